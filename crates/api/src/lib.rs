@@ -1,0 +1,1 @@
+//! Specs, orchestrator objects and the client that reaches them.

@@ -1,0 +1,1 @@
+//! Load generation and checking of what clients saw.

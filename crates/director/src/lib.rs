@@ -1,0 +1,1 @@
+//! The cluster map, and the leader's decisions about failover, placement and proofs.

@@ -1,0 +1,1 @@
+//! Authenticated, framed connections between a cluster's processes.

@@ -1,0 +1,1 @@
+//! The API process and its durable store.

@@ -1,0 +1,1 @@
+//! Pure decisions about a cluster: admission, leavers, coordinators, next steps.

@@ -1,0 +1,1 @@
+//! Write-all shard replication, free of I/O.

@@ -1,0 +1,1 @@
+//! The Redis Cluster protocol and Ebb's commands.

@@ -1,0 +1,1 @@
+//! One log for each process and one tree for each shard.
