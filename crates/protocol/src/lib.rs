@@ -1,1 +1,19 @@
-//! The vocabulary that the database's parts share.
+//! The vocabulary that the database's parts share: identities, the shard map, messages, and the
+//! traits between replication, storage and commands. No I/O happens here.
+
+pub mod admin;
+pub mod control;
+pub mod guard;
+mod ids;
+pub mod launch;
+pub mod log;
+pub mod map;
+pub mod operation;
+pub mod slots;
+pub mod store;
+
+pub use ids::{BootId, ClusterId, DiskId, EpochNumber, MemberId, ShardId, Time};
+pub use launch::{LogLevel, MemberConfig};
+
+/// Copies of every acknowledged write, each in its own zone.
+pub const COPIES: usize = 3;

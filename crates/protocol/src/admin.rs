@@ -1,0 +1,216 @@
+//! What the operator asks of the coordinators. Every request is idempotent, and is answered from
+//! state that the leader has confirmed with a quorum since the request arrived.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::map::ShardRecord;
+use crate::{MemberConfig, MemberId, ShardId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminRequest {
+    Observe,
+    Shards,
+    /// Runs the real placement as if exactly these members were excluded, and those added.
+    Preview {
+        exclude: BTreeSet<MemberId>,
+        add: Vec<MemberSpec>,
+    },
+    /// Refused if a higher `fence`, the operator's lease number, has been seen.
+    Change {
+        fence: u64,
+        change: Change,
+    },
+    /// Goes on from the best copies left of the shards that have too few witnesses.
+    Recover {
+        dry_run: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Sent to one member only, the seed, which starts the quorum as its sole voter. No shard exists
+    /// until `CreateShards`, so the operator can record the fact before any write is possible.
+    Bootstrap {
+        seed: MemberSpec,
+    },
+    /// Only admitted members may register. Admitting one again updates its capacity.
+    Admit(Vec<MemberSpec>),
+    /// Places the shards on the admitted members. Does nothing if shards exist.
+    CreateShards {
+        count: u32,
+    },
+    /// Replaces the whole set, by compare-and-set on [`Observation::exclusion_version`].
+    /// Retired members stay retired.
+    Exclude {
+        if_version: u64,
+        members: BTreeSet<MemberId>,
+    },
+    /// Answered once accepted; [`Observation::quorum`] shows the progress. New voters join as learners,
+    /// catch up, and enter by one joint change. A set that spans fewer than `zones` zones is refused.
+    SetVoters {
+        voters: BTreeSet<MemberId>,
+        zones: usize,
+    },
+    SetPolicy(Policy),
+    /// One proof round for these drained (or retired) members, after which they are committed as
+    /// retired. Answered by [`AdminReply::Proved`], or a refusal that says what it waits for.
+    ProveAndRetire(BTreeSet<MemberId>),
+    /// Drops retired members whose volumes are gone. Their ids stay refused.
+    Forget(BTreeSet<MemberId>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberSpec {
+    pub id: MemberId,
+    pub zone: String,
+    pub host: String,
+    pub capacity_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Policy {
+    /// Holds drains and rebalancing. Lost replicas are still rebuilt.
+    pub paused: bool,
+    /// Bytes a second into each member. `None` is `auto`.
+    pub drain_rate: Option<u64>,
+    /// About to restart, or in maintenance: hand off their primaries, and don't rebuild their
+    /// replicas elsewhere while they are away.
+    pub resting: BTreeSet<MemberId>,
+    /// Wanted, but not running yet. Rebalancing and drains wait for them, so that nothing moves twice.
+    pub awaited: BTreeSet<MemberId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AdminReply {
+    Done,
+    Observation(Box<Observation>),
+    Shards(Vec<ShardView>),
+    Preview(Preview),
+    Proved(Proof),
+    AtRisk(Vec<ShardAtRisk>),
+    Refused(Refusal),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("this member doesn't lead the coordinators")]
+    NotLeader { leader: Option<(MemberId, SocketAddr)> },
+    #[error("an operator with lease {fence} has taken over")]
+    Fenced { fence: u64 },
+    #[error("the exclusions changed meanwhile")]
+    Conflict,
+    /// Not now; it may pass later.
+    #[error("{0}")]
+    Waiting(String),
+    #[error("{0}")]
+    Invalid(String),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Observation {
+    pub version: u64,
+    pub fence: u64,
+    pub exclusion_version: u64,
+    /// The highest id ever admitted, forgotten ones included.
+    pub last_member: MemberId,
+    pub policy: Policy,
+    pub quorum: Quorum,
+    pub members: Vec<MemberView>,
+    pub shards: ShardCounts,
+    /// All bytes copied between members in the cluster's life. Survives restarts.
+    pub copied_bytes: u64,
+    /// Still to be copied for drains, repairs and rebalancing.
+    pub bytes_left: u64,
+    pub copy_bytes_per_second: u64,
+    /// No move is under way or planned.
+    pub balanced: bool,
+    /// Recent client load, as the members measure it.
+    pub requests_per_second: u64,
+    pub mean_request_micros: u64,
+    /// What blocks shards or drains, in words. Members appear as `{member:ID}`, for the reader to name.
+    pub blocked: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quorum {
+    pub leader: MemberId,
+    /// Both halves during a joint change.
+    pub voters: BTreeSet<MemberId>,
+    pub learners: BTreeSet<MemberId>,
+    /// The set being moved to, while a change is under way.
+    pub target: Option<BTreeSet<MemberId>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    Active,
+    Excluded,
+    /// Final: it never holds data or votes again.
+    Retired,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberView {
+    pub spec: MemberSpec,
+    pub standing: Standing,
+    pub address: Option<SocketAddr>,
+    pub up: bool,
+    /// How long this leader has seen it up, or down, without a break.
+    pub steady_millis: u64,
+    /// As reported by the running process.
+    pub config: Option<MemberConfig>,
+    pub bytes: u64,
+    pub disk_free_bytes: u64,
+    /// Active or proposed epochs and copy orders that name it.
+    pub replicas: usize,
+    pub primaries: usize,
+    /// Excluded or retired, named by no epoch, and not a coordinator.
+    pub drained: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardCounts {
+    pub total: usize,
+    /// The active epoch has 3 replicas, each up with the boot that it names.
+    pub writable: usize,
+    /// Writable, and all 3 are full.
+    pub fully_replicated: usize,
+    /// Shards with 0, 1, 2 and 3 live full replicas.
+    pub by_copies: [usize; 4],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardView {
+    pub record: ShardRecord,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Preview {
+    pub bytes_to_move: u64,
+    pub bytes_after: Vec<(MemberId, u64)>,
+    /// Replicas for which no member has room.
+    pub unplaced_bytes: u64,
+}
+
+/// Every shard that the leavers ever held had `nonce` synced by 3 full replicas in 3 zones, none leaving.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proof {
+    pub nonce: u64,
+    pub map_version: u64,
+    /// Each leaver, and how many shards were proved for it.
+    pub leavers: Vec<(MemberId, usize)>,
+    /// Every member whose replica took part.
+    pub replicas: BTreeSet<MemberId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardAtRisk {
+    pub shard: ShardId,
+    /// Who holds the best full copy left. With none, the shard starts again empty.
+    pub best_copy: Option<MemberId>,
+    pub reason: String,
+}

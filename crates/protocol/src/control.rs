@@ -1,0 +1,110 @@
+//! What a member and the coordinators' leader say to each other.
+//!
+//! They talk in *sessions*: ordered and lossless while they last. A member opens each with
+//! [`Report::Register`], and repeats every report about a shard until the map shows its effect, so
+//! the leader keeps nothing that it can't be told again.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::log::Position;
+use crate::map::{Activation, MapUpdate};
+use crate::{BootId, DiskId, EpochNumber, MemberConfig, MemberId, ShardId};
+
+/// Sent by the member's main loop, so that a wedged loop looks dead.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Report {
+    Register(Registration),
+    Heartbeat(Heartbeat),
+    Shard { shard: ShardId, epoch: EpochNumber, news: ShardNews },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    pub member: MemberId,
+    pub boot: BootId,
+    pub disk: DiskId,
+    pub address: SocketAddr,
+    /// What the process is really running with.
+    pub config: MemberConfig,
+    /// Every shard that it has any data for.
+    pub holdings: Vec<Holding>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    pub shard: ShardId,
+    pub last: Position,
+    pub full: bool,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// Replicas whose size changed noticeably since the session last heard of them.
+    pub sizes: Vec<ReplicaSize>,
+    /// Free space on the volume's file system.
+    pub disk_free_bytes: u64,
+    /// Bytes received in shard copies since this boot.
+    pub copied_bytes: u64,
+    /// Client requests answered since this boot, and the time that they took in all.
+    pub requests: u64,
+    pub request_micros: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaSize {
+    pub shard: ShardId,
+    /// The tree, in files and memory.
+    pub bytes: u64,
+    /// Log kept beyond the tree's needs: a stand-in's, or one held for an absent replica.
+    pub backlog_bytes: u64,
+}
+
+/// From the primary of the named epoch, unless stated otherwise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardNews {
+    /// Every replica of the proposed epoch holds the best log durably. `full` is who said so of itself.
+    Prepared { activation: Activation, full: Vec<MemberId> },
+    /// The proposed epoch can't be prepared as things stand. The primary keeps trying.
+    Stuck(Obstacle),
+    /// A replica of the proposed or active epoch hasn't answered or synced for too long. It can be the
+    /// primary itself.
+    Stalled(MemberId),
+    /// The target of a copy order is full and keeps up with the log, durably.
+    Filled { member: MemberId, boot: BootId },
+    /// From any holder: its files failed a checksum, so it is no longer full.
+    Damaged,
+    /// Three full replicas synced the nonce and found their files on disk.
+    Proved { nonce: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Obstacle {
+    /// Too few replicas of the active epoch can vouch for the latest state. These haven't answered.
+    NoWitness { silent: Vec<MemberId> },
+    /// The primary isn't full, or can't reach the best log from its own. Choose another.
+    PrimaryUnfit,
+    /// This new replica holds data that the primary's log doesn't connect to. That data is never
+    /// thrown away for a stand-in's log: choose another member, or give this one a copy as a learner.
+    Unconnected(MemberId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    Map(MapUpdate),
+    /// To a primary, after the map that activated these epochs. Answered by [`ShardNews::Proved`] or
+    /// by silence; it may be repeated.
+    Prove {
+        nonce: u64,
+        shards: Vec<(ShardId, EpochNumber)>,
+    },
+    /// Caps the copy bytes that this member receives each second.
+    Pace {
+        bytes_per_second: Option<u64>,
+    },
+}

@@ -1,0 +1,45 @@
+//! Switches that turn one safety rule off, so that tests can show that the suite notices.
+//! Without the `weaken` feature every guard is a constant `true`.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Guard {
+    TwoRestartedWitnesses,
+    BootIds,
+    ActivationBeforeServing,
+    ConfirmingRound,
+    FilesMeetLog,
+    FencedDrop,
+    CommittedTrees,
+    CommittedReplies,
+    WitnessReachesActivation,
+    AllThreeCopies,
+    SyncBeforeAck,
+    FreshProof,
+    RestartMarkedMembers,
+    Ticket,
+    CoordinatorRestartRule,
+}
+
+#[cfg(not(feature = "weaken"))]
+impl Guard {
+    pub const fn holds(self) -> bool {
+        true
+    }
+}
+
+#[cfg(feature = "weaken")]
+thread_local! {
+    static SWITCHED_OFF: std::cell::Cell<Option<Guard>> = const { std::cell::Cell::new(None) };
+}
+
+#[cfg(feature = "weaken")]
+impl Guard {
+    pub fn holds(self) -> bool {
+        SWITCHED_OFF.get() != Some(self)
+    }
+
+    /// Switches one guard off on this thread, and all others on.
+    pub fn switch_off(guard: Option<Guard>) {
+        SWITCHED_OFF.set(guard);
+    }
+}

@@ -1,0 +1,48 @@
+//! Identities, none of which is ever reused, and the clock that deterministic code is handed.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! identity {
+    ($(#[$doc:meta])* $name:ident($inner:ty), $format:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, $format, self.0)
+            }
+        }
+    };
+}
+
+identity!(
+    /// Random for each cluster. Keep it below 2^53, so that JSON tools carry it unchanged.
+    ClusterId(u64), "{:014x}"
+);
+identity!(
+    /// Counts up from 1 within a cluster.
+    MemberId(u32), "{}"
+);
+identity!(
+    /// Random for each process start.
+    BootId(u64), "{:016x}"
+);
+identity!(
+    /// Random, and written on a volume when a member first finds it empty.
+    DiskId(u64), "{:016x}"
+);
+identity!(
+    /// Counts from 0, in slot order.
+    ShardId(u16), "{}"
+);
+
+/// Rises with each proposed epoch of a shard. The first is 1.
+pub type EpochNumber = u64;
+
+/// Time since an arbitrary instant on one process's monotonic clock. Only liveness depends on it.
+pub type Time = Duration;

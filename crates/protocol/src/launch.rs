@@ -1,0 +1,68 @@
+//! What a member is given when it starts. Both files are JSON, readable by their owner only.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, MemberId};
+
+pub const LAUNCH_FORMAT: u32 = 1;
+
+/// A member that can't run with its configuration exits with this code.
+pub const BAD_CONFIG_EXIT_CODE: i32 = 78;
+
+/// Read by `ebb internal member FILE`. The process's standard input is its listening socket, and its
+/// standard error is its log.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct MemberLaunch {
+    pub format: u32,
+    pub cluster: ClusterId,
+    pub member: MemberId,
+    /// Where peers and clients reach the listening socket.
+    pub address: SocketAddr,
+    /// The member locks it, and keeps its state in the subfolders `data` and `coordinator`.
+    pub volume: PathBuf,
+    /// A folder for this member alone, in the host's memory: it outlives pods, but not a reboot.
+    pub marks: PathBuf,
+    /// A [`Directory`] that the host keeps current, replacing it atomically.
+    pub directory: PathBuf,
+    pub config: MemberConfig,
+    pub password: String,
+    pub peer_key: String,
+}
+
+/// Where a cluster's members were last known to listen. Only hints: peers check ids as they connect.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directory {
+    pub format: u32,
+    pub members: BTreeMap<MemberId, SocketAddr>,
+    /// The members to ask first.
+    pub coordinators: Vec<MemberId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct MemberConfig {
+    pub log_level: LogLevel,
+    /// In bytes.
+    pub cache_size: u64,
+}
+
+impl Default for MemberConfig {
+    fn default() -> Self {
+        Self { log_level: LogLevel::Info, cache_size: 64 << 20 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogLevel {
+    Error,
+    Warn,
+    Info,
+    Debug,
+    Trace,
+}

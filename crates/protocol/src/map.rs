@@ -1,0 +1,133 @@
+//! The parts of the cluster map that members are sent.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::log::Position;
+use crate::{BootId, COPIES, EpochNumber, MemberId, ShardId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replica {
+    pub member: MemberId,
+    /// Only this process start may take part in the epoch.
+    pub boot: BootId,
+    /// What the replica last said of itself. False for a stand-in.
+    pub full: bool,
+}
+
+/// Who holds a shard. Replicas are in distinct zones and include the primary.
+/// An epoch of fewer than [`COPIES`] replicas serves reads only.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    pub number: EpochNumber,
+    pub primary: MemberId,
+    pub replicas: Vec<Replica>,
+}
+
+impl Epoch {
+    pub fn replica(&self, member: MemberId) -> Option<&Replica> {
+        self.replicas.iter().find(|replica| replica.member == member)
+    }
+
+    pub fn takes_writes(&self) -> bool {
+        self.replicas.len() >= COPIES
+    }
+
+    pub fn full_copies(&self) -> usize {
+        self.replicas.iter().filter(|replica| replica.full).count()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub epoch: Epoch,
+    /// `ebb recover`: go on from the best log among the new replicas, without witnesses.
+    pub forced: bool,
+}
+
+/// What the new primary found and wrote while it prepared an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Activation {
+    /// The entry that opens the epoch. A witness's log reaches it.
+    pub start: Position,
+    /// The epoch that was active before, and the last of its indexes that survived. From this the
+    /// old primary learns the fate of the writes that it had in flight.
+    pub inherited: Option<Position>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ActiveEpoch {
+    pub epoch: Epoch,
+    pub activation: Activation,
+}
+
+/// Makes `to` full. The active primary drives it: it streams its log to `to`, and if that doesn't
+/// connect, or `to` isn't full, has it fetch the files of `from`, a full replica. If `to` is outside
+/// the active epoch it is a learner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyOrder {
+    pub to: MemberId,
+    pub from: MemberId,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardRecord {
+    pub id: ShardId,
+    /// `None` only before the shard's first epoch.
+    pub active: Option<ActiveEpoch>,
+    pub proposed: Option<Proposal>,
+    pub copies: Vec<CopyOrder>,
+    /// Replicas of earlier epochs, remembered until the shard is settled again. A new primary asks
+    /// them too, and rebuilds from their logs if they connect.
+    pub former: Vec<MemberId>,
+}
+
+impl ShardRecord {
+    /// Three full replicas, and no epoch change under way. A member that a settled record doesn't
+    /// name drops its copy, unless it is leaving.
+    pub fn is_settled(&self) -> bool {
+        self.proposed.is_none()
+            && self.active.as_ref().is_some_and(|active| active.epoch.full_copies() >= COPIES)
+    }
+
+    /// Whether the member is a replica of the active or proposed epoch, or is to receive a copy.
+    pub fn names(&self, member: MemberId) -> bool {
+        let active = self.active.iter().map(|active| &active.epoch);
+        let mut epochs = active.chain(self.proposed.iter().map(|proposal| &proposal.epoch));
+        epochs.any(|epoch| epoch.replica(member).is_some())
+            || self.copies.iter().any(|copy| copy.to == member)
+    }
+}
+
+/// A member, as its peers and clients need to know it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peer {
+    pub id: MemberId,
+    /// One port serves clients and peers. `None` until the member first registers.
+    pub address: Option<SocketAddr>,
+    pub boot: Option<BootId>,
+    pub up: bool,
+    /// Excluded or retired. A leaver keeps its files until its volume goes.
+    pub leaving: bool,
+}
+
+/// Committed changes to the map. The first update of a session is `complete`, and is sent only once
+/// the member's present boot is committed, so a member never acts on a map older than its own start.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapUpdate {
+    /// Never falls, across leaders too. A member ignores an update older than what it has.
+    pub version: u64,
+    /// Lists every peer and route, not only those that changed.
+    pub complete: bool,
+    /// 0 until the cluster has shards.
+    pub shard_count: u32,
+    pub peers: Vec<Peer>,
+    /// Members that are gone for good.
+    pub forgotten: Vec<MemberId>,
+    /// Active primaries. Those of shards that don't concern the member may come late, in batches.
+    pub routes: Vec<(ShardId, MemberId)>,
+    /// Records that name this member or list it as former, and those it may still hold data for
+    /// (registered holdings, or named earlier in the session), until one is sent settled.
+    pub shards: Vec<ShardRecord>,
+}

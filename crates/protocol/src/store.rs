@@ -1,0 +1,104 @@
+//! What replication needs from a disk.
+
+use bytes::Bytes;
+
+use crate::log::{Entry, LogShape, Position};
+use crate::{BootId, ShardId};
+
+/// Stored bytes failed a checksum or couldn't be read.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("shard {shard} is damaged on this disk: {cause}")]
+pub struct Damage {
+    pub shard: ShardId,
+    pub cause: String,
+}
+
+/// A member's copy of one shard. The default, an empty tree and an empty log that meet at position 0,
+/// is what a member has of every shard that it knows nothing about.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ReplicaState {
+    pub log: LogShape,
+    /// The highest index known to be committed, never below the log's base. After a restart it may be
+    /// lower than it was, but never below what the tree holds. A full replica's tree holds exactly this.
+    pub committed: u64,
+    /// There is no tree that meets the log: the replica is a stand-in, or its files are damaged.
+    pub log_only: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ReplicaUsage {
+    /// The tree, in files and memory: about what a copy of it would send.
+    pub bytes: u64,
+    pub backlog_bytes: u64,
+    /// An estimate.
+    pub keys: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct KeyPage {
+    pub keys: Vec<Bytes>,
+    /// The rank to go on from, or `None` at the end of the shard.
+    pub next_rank: Option<u64>,
+}
+
+/// Counts a process's syncs, from 1.
+pub type SyncId = u64;
+
+/// All of a member's replicas. No call waits for a write to the disk. Every change is visible at once,
+/// and durable when [`Store::synced`] reaches the [`Store::pending_sync`] read after it. A crash keeps
+/// some prefix of the changes that weren't durable yet. What a store recovers is durable before it is used.
+pub trait Store {
+    /// A shard's files, received whole, checked and synced, but not in use yet. Dropping it removes them.
+    type Copy;
+
+    /// Shards whose state is not the default.
+    fn shards(&self) -> Vec<ShardId>;
+    fn state(&self, shard: ShardId) -> &ReplicaState;
+    fn usage(&self, shard: ShardId) -> ReplicaUsage;
+
+    /// Adds consecutive entries, in place of any at or after the first one's index, which is above
+    /// `committed` and at most one past the log's end.
+    fn append(&mut self, shard: ShardId, entries: &[Entry]);
+    /// Entries from `from`, which is above the log's base: at least one, if there is one, and more up
+    /// to about `max_bytes`. Recent entries come from memory.
+    fn entries(&mut self, shard: ShardId, from: u64, max_bytes: usize) -> Result<Vec<Entry>, Damage>;
+    /// Raises `committed`, to the log's end at most, and applies the entries to a full replica's tree.
+    /// They may not be durable here yet, so a tree's files must never get ahead of the synced log.
+    fn commit(&mut self, shard: ShardId, index: u64);
+    /// Makes a shard in the default state a stand-in, whose log begins after `base`.
+    fn start_log(&mut self, shard: ShardId, base: Position);
+    /// While held, a full replica keeps entries that its files already cover, for a replica that is
+    /// absent or being copied, up to a cap. Every shard starts out held. A log-only replica keeps its
+    /// whole log regardless. A log's base moves only inside `commit`, `install`, `discard` and `maintain`.
+    fn hold_log(&mut self, shard: ShardId, hold: bool);
+
+    /// Committed values of a full replica.
+    fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage>;
+    /// About `limit` live keys at or after a [`crate::slots::rank_of`], never splitting one rank.
+    fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage>;
+
+    /// The last entry that a copy's files cover.
+    fn copy_position(copy: &Self::Copy) -> Position;
+    /// Replaces the tree, atomically, and makes the replica full. If the log contains the copy's
+    /// position, the entries after it stay, and the committed ones among them are applied (a long
+    /// backlog in slices, by `maintain`, with the replica log-only until it is done). Otherwise the log
+    /// starts again after that position.
+    fn install(&mut self, shard: ShardId, copy: Self::Copy);
+    /// Returns the shard to the default state and frees its space.
+    fn discard(&mut self, shard: ShardId);
+    /// Whether a full replica's files and the log are really in the volume, and not merely open.
+    fn is_on_disk(&mut self, shard: ShardId) -> bool;
+    /// Whether the disk is known to hold all that `boot` ever synced: it is this boot, or each start since
+    /// then found the disk matching its mark.
+    fn is_unbroken_since(&self, boot: BootId) -> bool;
+    /// Whether this start found the log damaged before its end, so that synced entries may be missing.
+    fn lost_synced_entries(&self) -> bool;
+
+    /// The sync that covers every change so far. It equals `synced` if there is nothing to wait for.
+    fn pending_sync(&self) -> SyncId;
+    fn synced(&self) -> SyncId;
+    /// Called at the end of each batch of work, and whenever the store asks to be woken: takes in finished
+    /// background work and starts the next sync. Returns the shards newly found damaged, by any call or by
+    /// a scrub; they are log-only from now on. A store short of memory or space delays its syncs.
+    fn maintain(&mut self) -> Vec<ShardId>;
+}
