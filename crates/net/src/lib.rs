@@ -1,1 +1,33 @@
 //! Authenticated, framed connections between a cluster's processes.
+//!
+//! Each process has one [`Endpoint`], through which it dials and accepts. A member has one port for
+//! clients and peers: a connection whose first byte is [`MAGIC`] belongs to [`Endpoint::accept`].
+
+pub mod admin;
+pub mod cuts;
+mod endpoint;
+pub mod frame;
+mod handshake;
+pub mod leader;
+pub mod search;
+
+pub use cuts::Gate;
+pub use endpoint::{Endpoint, OPERATOR};
+pub use frame::{FrameError, FrameReader, FrameWriter};
+pub use handshake::{Channel, Handshake, MAGIC};
+
+#[derive(Debug, thiserror::Error)]
+pub enum NetError {
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+    #[error("the peer closed the connection")]
+    Closed,
+    #[error("the peer didn't answer in time")]
+    TimedOut,
+    #[error("the peer hung up in the handshake: it may be another member, or have another key or version")]
+    Declined,
+    #[error("handshake refused: {0}")]
+    Refused(&'static str),
+}

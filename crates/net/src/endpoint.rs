@@ -1,0 +1,87 @@
+//! The one place where a process dials and accepts its peers.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ebb_protocol::launch::MemberLaunch;
+use ebb_protocol::{BootId, ClusterId, MemberId};
+use tokio::net::TcpStream;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+
+use crate::cuts::CutsFile;
+use crate::handshake::Identity;
+use crate::{Channel, FrameReader, FrameWriter, Gate, Handshake, NetError};
+
+/// Stands for whoever holds the peer key but isn't a member.
+pub const OPERATOR: MemberId = MemberId(0);
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Cheap to clone, and usable from any thread.
+#[derive(Clone)]
+pub struct Endpoint {
+    identity: Arc<Identity>,
+    cuts: Option<Arc<CutsFile>>,
+}
+
+impl Endpoint {
+    pub fn new(cluster: ClusterId, member: MemberId, boot: BootId, peer_key: &str) -> Self {
+        Self { identity: Arc::new(Identity::new(cluster, member, boot, peer_key)), cuts: None }
+    }
+
+    pub fn for_member(launch: &MemberLaunch, boot: BootId) -> Self {
+        Self::new(launch.cluster, launch.member, boot, &launch.peer_key).with_cuts_beside(&launch.directory)
+    }
+
+    pub fn with_cuts_beside(self, directory: &Path) -> Self {
+        Self { cuts: Some(Arc::new(CutsFile::beside(directory))), ..self }
+    }
+
+    pub fn member(&self) -> MemberId {
+        self.identity.member
+    }
+
+    /// Connects, and fails unless that very member of this cluster listens there. Gives up in 3 s.
+    pub async fn dial(
+        &self,
+        member: MemberId,
+        address: SocketAddr,
+        channel: Channel,
+    ) -> Result<(Handshake, TcpStream), NetError> {
+        in_time(async {
+            self.gate(member).opened().await;
+            let mut stream = TcpStream::connect(address).await?;
+            stream.set_nodelay(true)?;
+            Ok((self.identity.introduce(&mut stream, member, channel).await?, stream))
+        })
+        .await
+    }
+
+    /// Takes a connection whose first byte, still unread, is [`MAGIC`](crate::MAGIC). Reads nothing
+    /// past the handshake. Gives up in 3 s.
+    pub async fn accept(&self, mut stream: TcpStream) -> Result<(Handshake, TcpStream), NetError> {
+        stream.set_nodelay(true)?;
+        let peer = in_time(self.identity.receive(&mut stream, |peer| self.gate(peer))).await?;
+        Ok((peer, stream))
+    }
+
+    /// The way from this process to a peer.
+    pub fn gate(&self, to: MemberId) -> Gate {
+        Gate { file: self.cuts.clone(), from: self.member(), to }
+    }
+
+    pub fn framed(
+        &self,
+        peer: MemberId,
+        stream: TcpStream,
+    ) -> (FrameReader<OwnedReadHalf>, FrameWriter<OwnedWriteHalf>) {
+        let (source, sink) = stream.into_split();
+        (FrameReader::new(source), FrameWriter::new(sink, self.gate(peer)))
+    }
+}
+
+async fn in_time<T>(handshake: impl Future<Output = Result<T, NetError>>) -> Result<T, NetError> {
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| NetError::TimedOut)?
+}

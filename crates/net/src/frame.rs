@@ -1,0 +1,152 @@
+//! Frames: a little-endian `u32` that counts the rest, a version byte, then one postcard value.
+
+use bytes::{Buf, BytesMut};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::{Gate, NetError};
+
+pub const FRAME_VERSION: u8 = 1;
+/// Frames flow only after the handshake, and a buffer grows only as their bytes arrive.
+pub const MAX_FRAME_BYTES: usize = 256 << 20;
+
+const LENGTH_BYTES: usize = 4;
+const SMALLEST_READ: usize = 2 << 10;
+const LARGEST_READ: usize = 256 << 10;
+/// An emptied buffer larger than this is freed, so that idle connections stay small.
+const KEPT_BUFFER: usize = 2 * LARGEST_READ;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FrameError {
+    #[error("a frame of {0} bytes is outside the limits of 1 to {MAX_FRAME_BYTES}")]
+    Length(usize),
+    #[error("the peer speaks frame version {0}, and this build speaks {FRAME_VERSION}")]
+    Version(u8),
+    #[error("a frame doesn't hold the expected message: {0}")]
+    Malformed(#[from] postcard::Error),
+    #[error("a frame has bytes left over after its message")]
+    TrailingBytes,
+}
+
+/// Appends one frame. On an error the buffer is left as it was.
+pub fn encode<T: Serialize + ?Sized>(message: &T, buffer: &mut Vec<u8>) -> Result<(), FrameError> {
+    let start = buffer.len();
+    buffer.extend_from_slice(&[0, 0, 0, 0, FRAME_VERSION]);
+    let written = postcard::to_io(message, &mut *buffer).map(drop).map_err(FrameError::from);
+    let length = buffer.len() - start - LENGTH_BYTES;
+    if let Err(error) = written.and_then(|()| check_length(length)) {
+        buffer.truncate(start);
+        return Err(error);
+    }
+    buffer[start..start + LENGTH_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+    Ok(())
+}
+
+/// The first message in `bytes` and how many bytes it took, or `None` if its frame is incomplete.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<(T, usize)>, FrameError> {
+    let Some((length, rest)) = bytes.split_first_chunk::<LENGTH_BYTES>() else { return Ok(None) };
+    let length = u32::from_le_bytes(*length) as usize;
+    check_length(length)?;
+    if let Some(&version) = rest.first().filter(|&&version| version != FRAME_VERSION) {
+        return Err(FrameError::Version(version));
+    }
+    let Some(payload) = rest.get(1..length) else { return Ok(None) };
+    match postcard::take_from_bytes(payload)? {
+        (message, []) => Ok(Some((message, LENGTH_BYTES + length))),
+        _ => Err(FrameError::TrailingBytes),
+    }
+}
+
+fn check_length(length: usize) -> Result<(), FrameError> {
+    if (1..=MAX_FRAME_BYTES).contains(&length) { Ok(()) } else { Err(FrameError::Length(length)) }
+}
+
+pub struct FrameReader<R> {
+    source: R,
+    buffer: BytesMut,
+    read_size: usize,
+}
+
+impl<R: AsyncRead + Unpin> FrameReader<R> {
+    pub fn new(source: R) -> Self {
+        Self { source, buffer: BytesMut::new(), read_size: SMALLEST_READ }
+    }
+
+    /// The next message. Cancelling loses nothing.
+    pub async fn next<T: DeserializeOwned>(&mut self) -> Result<T, NetError> {
+        loop {
+            if let Some(message) = self.buffered()? {
+                return Ok(message);
+            }
+            self.fill().await?;
+        }
+    }
+
+    /// The next message if it has been read already, for callers that take messages in batches.
+    pub fn buffered<T: DeserializeOwned>(&mut self) -> Result<Option<T>, FrameError> {
+        let Some((message, used)) = decode(&self.buffer)? else { return Ok(None) };
+        self.buffer.advance(used);
+        if self.buffer.is_empty() && used > KEPT_BUFFER {
+            self.buffer = BytesMut::new();
+        }
+        Ok(Some(message))
+    }
+
+    async fn fill(&mut self) -> Result<(), NetError> {
+        self.buffer.reserve(self.read_size);
+        match self.source.read_buf(&mut self.buffer).await? {
+            0 => return Err(NetError::Closed),
+            read if read >= self.read_size => self.read_size = LARGEST_READ.min(self.read_size * 2),
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+pub struct FrameWriter<W> {
+    sink: W,
+    gate: Gate,
+    buffer: Vec<u8>,
+    written: usize,
+}
+
+impl<W: AsyncWrite + Unpin> FrameWriter<W> {
+    pub fn new(sink: W, gate: Gate) -> Self {
+        Self { sink, gate, buffer: Vec::new(), written: 0 }
+    }
+
+    /// Queues a message for the next [`flush`](Self::flush).
+    pub fn push<T: Serialize + ?Sized>(&mut self, message: &T) -> Result<(), FrameError> {
+        encode(message, &mut self.buffer)
+    }
+
+    /// Queues frames that [`encode`] made.
+    pub fn push_encoded(&mut self, frames: &[u8]) {
+        self.buffer.extend_from_slice(frames);
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.buffer.len() - self.written
+    }
+
+    /// Writes what is queued, waiting while the way to the peer is cut. Cancelling loses nothing.
+    pub async fn flush(&mut self) -> Result<(), NetError> {
+        while self.queued_bytes() > 0 {
+            self.gate.opened().await;
+            match self.sink.write(&self.buffer[self.written..]).await? {
+                0 => return Err(NetError::Closed),
+                written => self.written += written,
+            }
+        }
+        self.written = 0;
+        self.buffer.clear();
+        self.buffer.shrink_to(KEPT_BUFFER);
+        Ok(())
+    }
+
+    pub async fn send<T: Serialize + ?Sized>(&mut self, message: &T) -> Result<(), NetError> {
+        self.push(message)?;
+        self.flush().await
+    }
+}

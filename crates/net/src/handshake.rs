@@ -1,0 +1,146 @@
+//! Three messages of fixed sizes, so that nothing past them is read, each ending in an HMAC-SHA256.
+//!
+//! 1. The dialler's hello says who it is and whom it wants, with a nonce. Without the key it is
+//!    answered by nothing at all.
+//! 2. The acceptor's welcome adds its boot id and nonce, and signs both messages.
+//! 3. The dialler signs both in turn, which shows that the hello wasn't a replay.
+
+use bytes::{Buf, BufMut};
+use ebb_protocol::{BootId, ClusterId, MemberId};
+use ring::hmac;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::{Gate, NetError};
+
+/// The first byte of a peer's connection. No RESP request or inline command begins with it.
+pub const MAGIC: u8 = 0xEB;
+
+const VERSION: u8 = 1;
+const NONCE_BYTES: usize = 16;
+const TAG_BYTES: usize = 32;
+const HELLO_BYTES: usize = 3 + 8 + 4 + 4 + 8 + NONCE_BYTES;
+const WELCOME_BYTES: usize = 8 + NONCE_BYTES;
+
+/// What a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Channel {
+    Shard,
+    Copy,
+    Session,
+    Raft,
+    Admin,
+    /// One question to one member about its own part in the quorum, leader or no leader.
+    Direct,
+}
+
+impl Channel {
+    const ALL: [Self; 6] = [Self::Shard, Self::Copy, Self::Session, Self::Raft, Self::Admin, Self::Direct];
+}
+
+/// The other side, as it proved itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Handshake {
+    pub member: MemberId,
+    pub boot: BootId,
+    pub channel: Channel,
+}
+
+/// Keeps one message's tag from standing in for another's.
+#[derive(Clone, Copy)]
+enum Step {
+    Hello,
+    Welcome,
+    Confirm,
+}
+
+pub(crate) struct Identity {
+    pub cluster: ClusterId,
+    pub member: MemberId,
+    pub boot: BootId,
+    key: hmac::Key,
+}
+
+impl Identity {
+    pub fn new(cluster: ClusterId, member: MemberId, boot: BootId, peer_key: &str) -> Self {
+        Self { cluster, member, boot, key: hmac::Key::new(hmac::HMAC_SHA256, peer_key.as_bytes()) }
+    }
+
+    pub async fn introduce(
+        &self,
+        stream: &mut TcpStream,
+        member: MemberId,
+        channel: Channel,
+    ) -> Result<Handshake, NetError> {
+        let mut hello = vec![MAGIC, VERSION, channel as u8];
+        hello.put_u64_le(self.cluster.0);
+        hello.put_u32_le(member.0);
+        hello.put_u32_le(self.member.0);
+        hello.extend(self.boot_and_nonce());
+        stream.write_all(&self.signed(Step::Hello, &[], &hello)).await?;
+
+        let welcome = self.read_signed(stream, Step::Welcome, &hello, WELCOME_BYTES).await?;
+        let boot = BootId(welcome.as_slice().get_u64_le());
+        stream.write_all(&self.signed(Step::Confirm, &[hello, welcome].concat(), &[])).await?;
+        Ok(Handshake { member, boot, channel })
+    }
+
+    pub async fn receive(
+        &self,
+        stream: &mut TcpStream,
+        gate_to: impl Fn(MemberId) -> Gate,
+    ) -> Result<Handshake, NetError> {
+        let hello = self.read_signed(stream, Step::Hello, &[], HELLO_BYTES).await?;
+        let peer = self.check_hello(&hello)?;
+        let gate = gate_to(peer.member);
+        gate.reversed().opened().await;
+        gate.opened().await;
+
+        let welcome = self.boot_and_nonce();
+        stream.write_all(&self.signed(Step::Welcome, &hello, &welcome)).await?;
+        self.read_signed(stream, Step::Confirm, &[hello, welcome].concat(), 0).await?;
+        Ok(peer)
+    }
+
+    fn check_hello(&self, mut hello: &[u8]) -> Result<Handshake, NetError> {
+        if (hello.get_u8(), hello.get_u8()) != (MAGIC, VERSION) {
+            return Err(NetError::Refused("the peer speaks another version"));
+        }
+        let channel = Channel::ALL.get(usize::from(hello.get_u8()));
+        let channel = *channel.ok_or(NetError::Refused("the peer asks for an unknown channel"))?;
+        if ClusterId(hello.get_u64_le()) != self.cluster {
+            return Err(NetError::Refused("the peer belongs to another cluster"));
+        }
+        if MemberId(hello.get_u32_le()) != self.member {
+            return Err(NetError::Refused("the peer wants another member"));
+        }
+        Ok(Handshake { member: MemberId(hello.get_u32_le()), boot: BootId(hello.get_u64_le()), channel })
+    }
+
+    fn boot_and_nonce(&self) -> Vec<u8> {
+        [&self.boot.0.to_le_bytes()[..], &rand::random::<[u8; NONCE_BYTES]>()].concat()
+    }
+
+    fn signed(&self, step: Step, earlier: &[u8], body: &[u8]) -> Vec<u8> {
+        [body, hmac::sign(&self.key, &transcript(step, earlier, body)).as_ref()].concat()
+    }
+
+    async fn read_signed(
+        &self,
+        stream: &mut TcpStream,
+        step: Step,
+        earlier: &[u8],
+        body_bytes: usize,
+    ) -> Result<Vec<u8>, NetError> {
+        let mut body = vec![0; body_bytes + TAG_BYTES];
+        stream.read_exact(&mut body).await.map_err(|_| NetError::Declined)?;
+        let tag = body.split_off(body_bytes);
+        hmac::verify(&self.key, &transcript(step, earlier, &body), &tag)
+            .map_err(|_| NetError::Refused("the peer doesn't have this cluster's key"))?;
+        Ok(body)
+    }
+}
+
+fn transcript(step: Step, earlier: &[u8], body: &[u8]) -> Vec<u8> {
+    [&[step as u8], earlier, body].concat()
+}

@@ -1,0 +1,139 @@
+//! Finds the coordinators' leader, for a member's session or an operator's requests.
+
+use std::time::Duration;
+
+use ebb_protocol::launch::Directory;
+use serde::{Deserialize, Serialize};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::search::{Contact, Search, Whereabouts};
+use crate::{Channel, Endpoint, FrameReader, FrameWriter, NetError};
+
+/// A leader is never quiet for longer toward a session, or toward a request that it is working on.
+pub const PULSE_INTERVAL: Duration = Duration::from_millis(250);
+/// After this much quiet, look for a newer leader while still listening to the old one.
+pub const SUSPICION: Duration = Duration::from_millis(700);
+/// A line on which nothing was said for this long may be dead without our knowing.
+pub const LONGEST_SILENCE: Duration = Duration::from_secs(5);
+
+/// What a member says first on the `Session` and `Admin` channels. It sends `Elsewhere` whenever its
+/// belief changes, until it leads or the caller hangs up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Greeting {
+    Elsewhere(Whereabouts),
+    Leading { term: u64, known: Whereabouts },
+}
+
+/// What a leader says after [`Greeting::Leading`]. It hangs up when it stops leading.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromLeader<T> {
+    Item(T),
+    Pulse,
+    Moved(Whereabouts),
+}
+
+pub struct LeaderLine {
+    pub term: u64,
+    pub known: Whereabouts,
+    pub reader: FrameReader<OwnedReadHalf>,
+    pub writer: FrameWriter<OwnedWriteHalf>,
+}
+
+type Hint = (Contact, Whereabouts, oneshot::Sender<bool>);
+
+/// Searches until a member says that it leads in `least_term` or later. `new_directory` is polled for
+/// the directory, and returns it at least the first time.
+pub async fn find_leader(
+    endpoint: &Endpoint,
+    channel: Channel,
+    known: &Whereabouts,
+    least_term: u64,
+    mut new_directory: impl FnMut() -> Option<Directory>,
+) -> LeaderLine {
+    let start = Instant::now();
+    let mut search = Search::new(known, rand::random::<u32>() as usize);
+    let (hint_sender, mut hints) = mpsc::unbounded_channel::<Hint>();
+    let mut lines = JoinSet::new();
+    loop {
+        if let Some(directory) = new_directory() {
+            search.read_directory(directory);
+        }
+        for contact in search.due(start.elapsed()) {
+            let (endpoint, hints) = (endpoint.clone(), hint_sender.clone());
+            lines.spawn(async move { (contact, ask(&endpoint, contact, channel, &hints).await) });
+        }
+        tokio::select! {
+            Some((from, hint, keep)) = hints.recv() => drop(keep.send(search.heard(from, &hint))),
+            Some(Ok((contact, outcome))) = lines.join_next() => match outcome {
+                Ok(line) if line.term >= least_term => return line,
+                _ => search.ended(contact, start.elapsed()),
+            },
+            () = sleep_until(start + search.next_wake(start.elapsed())) => {}
+        }
+    }
+}
+
+async fn ask(
+    endpoint: &Endpoint,
+    contact: Contact,
+    channel: Channel,
+    hints: &mpsc::UnboundedSender<Hint>,
+) -> Result<LeaderLine, NetError> {
+    let (peer, stream) = endpoint.dial(contact.0, contact.1, channel).await?;
+    let (mut reader, writer) = endpoint.framed(peer.member, stream);
+    loop {
+        match timeout(LONGEST_SILENCE, reader.next()).await.map_err(|_| NetError::TimedOut)?? {
+            Greeting::Leading { term, known } => return Ok(LeaderLine { term, known, reader, writer }),
+            Greeting::Elsewhere(hint) => {
+                let (keep, verdict) = oneshot::channel();
+                if hints.send((contact, hint, keep)).is_err() || verdict.await != Ok(true) {
+                    return Err(NetError::Closed);
+                }
+            }
+        }
+    }
+}
+
+pub enum Heard<T> {
+    Item(T),
+    /// The line closed, or stayed quiet for [`LONGEST_SILENCE`].
+    Lost,
+    Superseded(Box<LeaderLine>),
+}
+
+/// Waits for the leader's next item, and keeps `known` current. A leader that goes quiet is given up
+/// only for a newer one, or after a long time, so a busy machine doesn't cost a session.
+pub async fn listen<T, F>(
+    reader: &mut FrameReader<OwnedReadHalf>,
+    known: &mut Whereabouts,
+    find_newer: impl Fn(Whereabouts) -> F,
+) -> Heard<T>
+where
+    T: serde::de::DeserializeOwned,
+    F: Future<Output = LeaderLine>,
+{
+    loop {
+        let message = match timeout(SUSPICION, reader.next()).await {
+            Ok(message) => message,
+            Err(_) => tokio::select! {
+                biased;
+                message = reader.next() => message,
+                newer = timeout(LONGEST_SILENCE, Box::pin(find_newer(known.clone()))) => {
+                    return newer.map_or(Heard::Lost, |line| Heard::Superseded(Box::new(line)));
+                }
+            },
+        };
+        match message {
+            Ok(FromLeader::Item(item)) => return Heard::Item(item),
+            Ok(FromLeader::Pulse) => {}
+            Ok(FromLeader::Moved(whereabouts)) => *known = whereabouts,
+            Err(error) => {
+                tracing::debug!(%error, "lost the line to the coordinators' leader");
+                return Heard::Lost;
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Decides whom to ask where the coordinators' leader is. No I/O happens here.
+//!
+//! Every suspected coordinator is asked at once and kept on the line, so a frozen one delays nothing
+//! and a new leader announces itself the moment it is elected. Other members are sampled, ever more
+//! slowly, in case the coordinators have all moved.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ebb_protocol::launch::Directory;
+use ebb_protocol::{MemberId, Time};
+use serde::{Deserialize, Serialize};
+
+const FIRST_RETRY: Duration = Duration::from_millis(10);
+const SLOWEST_RETRY: Duration = Duration::from_secs(1);
+const FIRST_SAMPLE: Duration = Duration::from_millis(150);
+const SAMPLE_SIZE: usize = 2;
+
+pub type Contact = (MemberId, SocketAddr);
+
+/// What one process believes about the coordinators.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Whereabouts {
+    pub leader: Option<Contact>,
+    pub coordinators: Vec<Contact>,
+}
+
+impl Whereabouts {
+    fn contacts(&self) -> impl Iterator<Item = Contact> {
+        self.leader.iter().chain(&self.coordinators).copied()
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Attempt {
+    open: bool,
+    not_before: Time,
+}
+
+/// One search, whose clock starts at zero.
+#[derive(Debug)]
+pub struct Search {
+    directory: Directory,
+    /// A member may be here under several addresses, since any source can be out of date.
+    suspects: BTreeSet<Contact>,
+    attempts: BTreeMap<Contact, Attempt>,
+    next_sample: Time,
+    cursor: usize,
+}
+
+impl Search {
+    /// `spread` differs between searchers, so that they don't all sample the same members.
+    pub fn new(known: &Whereabouts, spread: usize) -> Self {
+        Self {
+            directory: Directory::default(),
+            suspects: known.contacts().collect(),
+            attempts: BTreeMap::new(),
+            next_sample: FIRST_SAMPLE,
+            cursor: spread,
+        }
+    }
+
+    pub fn read_directory(&mut self, directory: Directory) {
+        let named = self.suspects.iter().map(|(member, _)| member).chain(&directory.coordinators);
+        // A new cluster has no coordinators yet, and is usually seeded at its first member.
+        let seed = directory.members.keys().next().filter(|_| directory.coordinators.is_empty());
+        let listed = named.chain(seed).filter_map(|member| Some((*member, *directory.members.get(member)?)));
+        self.suspects.extend(listed.collect::<Vec<_>>());
+        self.directory = directory;
+    }
+
+    /// Whom to dial now. Each stays open until [`ended`](Self::ended).
+    pub fn due(&mut self, now: Time) -> Vec<Contact> {
+        let mut wanted: Vec<Contact> = self.suspects.iter().copied().collect();
+        if now >= self.next_sample {
+            self.next_sample = now + patience(now).max(FIRST_SAMPLE);
+            wanted.extend(self.sample());
+        }
+        wanted.retain(|contact| {
+            let attempt = self.attempts.entry(*contact).or_default();
+            let is_due = !attempt.open && now >= attempt.not_before;
+            attempt.open |= is_due;
+            is_due
+        });
+        wanted
+    }
+
+    fn sample(&mut self) -> Vec<Contact> {
+        let members = &self.directory.members;
+        self.cursor = (self.cursor % members.len().max(1)) + SAMPLE_SIZE;
+        let chosen = members.iter().cycle().skip(self.cursor).take(SAMPLE_SIZE);
+        chosen.map(|(member, address)| (*member, *address)).collect()
+    }
+
+    /// Takes a hint, and says whether its sender is worth keeping on the line.
+    pub fn heard(&mut self, from: Contact, hint: &Whereabouts) -> bool {
+        for (member, address) in hint.contacts() {
+            self.suspects.insert((member, address));
+            self.suspects.extend(self.directory.members.get(&member).map(|listed| (member, *listed)));
+        }
+        self.suspects.contains(&from)
+    }
+
+    pub fn ended(&mut self, contact: Contact, now: Time) {
+        self.attempts.insert(contact, Attempt { open: false, not_before: now + patience(now) });
+    }
+
+    /// When to read the directory and call [`due`](Self::due) again, if nothing happens before.
+    pub fn next_wake(&self, now: Time) -> Time {
+        now + patience(now)
+    }
+}
+
+/// Waiting a fraction of the time already spent keeps short outages short and long ones cheap.
+fn patience(searched_for: Duration) -> Duration {
+    (searched_for / 8).clamp(FIRST_RETRY, SLOWEST_RETRY)
+}
