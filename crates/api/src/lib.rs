@@ -1,1 +1,27 @@
-//! Specs, orchestrator objects and the client that reaches them.
+//! Specs, the orchestrator's objects, and the client that reaches them.
+//!
+//! - People write a [`Manifest`], send a [`Command`], and read a [`Status`] or a [`Preview`].
+//! - An agent sends a [`Join`], follows a [`Watch`] of its host, and sends [`Report`]s.
+//! - The operator takes the [`Lease`], plans from a [`Snapshot`], and sends a [`Batch`] of [`Write`]s.
+
+mod client;
+mod error;
+mod home;
+mod names;
+mod object;
+mod objects;
+mod query;
+mod report;
+mod request;
+mod spec;
+
+pub use client::{Client, Touched, Watch};
+pub use error::{Error, ErrorKind, Result};
+pub use home::{Credentials, Home, write_private};
+pub use names::{OPERATOR_POD, closest, member_name, split_member_name, validate_name};
+pub use object::*;
+pub use objects::{Change, Objects, Snapshot};
+pub use query::*;
+pub use report::*;
+pub use request::*;
+pub use spec::*;

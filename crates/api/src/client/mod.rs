@@ -1,0 +1,262 @@
+//! The async client of the orchestrator. No call retries: an unreachable orchestrator is an error at once.
+
+mod transport;
+mod watch;
+
+use std::{
+    collections::BTreeSet,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use ebb_protocol::{MemberId, admin::Proof};
+use serde::de::DeserializeOwned;
+use transport::{Location, Transport};
+pub use watch::{Touched, Watch};
+
+use crate::*;
+
+/// Cheap to clone; clones share their connections.
+#[derive(Clone)]
+pub struct Client {
+    transport: Transport,
+}
+
+/// Unwraps the one kind of reply that a request gets.
+macro_rules! expect {
+    ($variant:path, $reply:expr) => {
+        match $reply {
+            $variant(value) => Ok(value),
+            _ => Err(Error::failed(
+                "the orchestrator gave the wrong kind of reply; is it the same version of ebb?",
+            )),
+        }
+    };
+}
+
+impl Client {
+    /// A client of this home's orchestrator. It connects on first use.
+    pub fn for_home(home: &Home) -> Result<Client> {
+        let credentials = Credentials::read(&home.token_file())?;
+        Ok(Client { transport: Transport::new(Location::File(home.address_file()), credentials)? })
+    }
+
+    /// A client of the orchestrator at `https://HOST:PORT`, or just `HOST:PORT`.
+    pub fn for_url(url: &str, token_file: &Path) -> Result<Client> {
+        let address = url.trim_start_matches("https://").trim_end_matches('/');
+        if address.contains('/')
+            || address.rsplit_once(':').is_none_or(|(_, port)| port.parse::<u16>().is_err())
+        {
+            return Err(Error::invalid(format!(
+                "{url:?} is not an orchestrator's URL; write https://HOST:PORT"
+            )));
+        }
+        let location = Location::HostAndPort(address.into());
+        Ok(Client { transport: Transport::new(location, Credentials::read(token_file)?)? })
+    }
+
+    /// `https://HOST:PORT`.
+    pub fn url(&self) -> Result<String> {
+        let never_started = |error| {
+            Error::new(
+                ErrorKind::Unreachable,
+                format!("the orchestrator has no address ({error}); run `ebb up`"),
+            )
+        };
+        Ok(format!("https://{}", self.transport.location.host_and_port().map_err(never_started)?))
+    }
+
+    /// A kubeconfig with which `kubectl` reaches this orchestrator. It holds the token.
+    pub fn kubeconfig(&self) -> Result<String> {
+        use base64::Engine;
+        let Credentials { token, ca_pem } = &*self.transport.credentials;
+        let (url, ca) = (self.url()?, base64::prelude::BASE64_STANDARD.encode(ca_pem));
+        Ok(format!(
+            "apiVersion: v1\nkind: Config\ncurrent-context: ebb\n\
+             clusters:\n- name: ebb\n  cluster:\n    server: {url}\n    tls-server-name: {SERVER_NAME}\n    \
+             certificate-authority-data: {ca}\n\
+             users:\n- name: ebb\n  user:\n    token: \"{token}\"\n\
+             contexts:\n- name: ebb\n  context: {{cluster: ebb, user: ebb, namespace: default}}\n"
+        ))
+    }
+
+    pub async fn request(&self, request: Request) -> Result<Reply> {
+        self.transport.post(REQUEST_PATH, &request).await
+    }
+
+    async fn query<T: DeserializeOwned>(&self, query: Query) -> Result<T> {
+        self.transport.post(QUERY_PATH, &query).await
+    }
+
+    pub fn watch(&self, filter: Filter) -> Watch {
+        Watch::new(self.clone(), filter)
+    }
+
+    /// One copy of every object.
+    pub async fn objects(&self) -> Result<Objects> {
+        let mut watch = self.watch(Filter::All);
+        watch.refresh().await?;
+        Ok(watch.objects().clone())
+    }
+
+    /// The orchestrator's pid.
+    pub async fn ping(&self) -> Result<u32> {
+        self.query(Query::Ping).await
+    }
+}
+
+/// For people.
+impl Client {
+    /// Runs a command in the name of the present user and machine.
+    pub async fn command(&self, command: Command, dry_run: bool) -> Result<Outcome> {
+        expect!(Reply::Outcome, self.request(Request::User { by: who_am_i(), dry_run, command }).await?)
+    }
+
+    /// Without forgotten ones.
+    pub async fn hosts(&self) -> Result<Vec<HostRow>> {
+        self.query(Query::Hosts).await
+    }
+
+    pub async fn pods(&self) -> Result<Vec<PodRow>> {
+        self.query(Query::Pods).await
+    }
+
+    pub async fn volumes(&self) -> Result<Vec<VolumeRow>> {
+        self.query(Query::Volumes).await
+    }
+
+    /// Without deleted ones.
+    pub async fn clusters(&self) -> Result<Vec<ClusterRow>> {
+        self.query(Query::Clusters).await
+    }
+
+    /// Computed now, from the objects and a fresh observation. Succeeds while the database is down.
+    pub async fn status(&self, cluster: &str) -> Result<Status> {
+        self.query(Query::Status { cluster: cluster.into() }).await
+    }
+
+    /// The status once the operator has recorded progress since `last`, or once `patience` has passed.
+    pub async fn next_status(&self, last: &Status, patience: Duration) -> Result<Status> {
+        self.query(Query::NextStatus { cluster: last.name.clone(), after: last.version, patience }).await
+    }
+
+    /// The status of every cluster.
+    pub async fn fleet(&self) -> Result<Vec<Status>> {
+        self.query(Query::Fleet).await
+    }
+
+    /// Fails while the database is down.
+    pub async fn shards(&self, cluster: &str) -> Result<Vec<ShardRow>> {
+        self.query(Query::Shards { cluster: cluster.into() }).await
+    }
+
+    /// Every record, oldest first.
+    pub async fn ledger(&self, cluster: &str) -> Result<Vec<Record>> {
+        self.query(Query::Ledger { cluster: cluster.into() }).await
+    }
+
+    /// Events with a sequence number above `after`, oldest first.
+    pub async fn events(&self, cluster: Option<&str>, after: u64) -> Result<Vec<Event>> {
+        self.query(Query::Events { cluster: cluster.map(Into::into), after }).await
+    }
+
+    /// `redis://:PASSWORD@HOST:PORT`. Waits a few seconds for a new cluster's front to start.
+    pub async fn endpoint(&self, cluster: &str) -> Result<String> {
+        self.query(Query::Endpoint { cluster: cluster.into() }).await
+    }
+
+    /// Lists the shards that too few disks survive for, and unless `dry_run` goes on from their best copies.
+    pub async fn recover(&self, cluster: &str, dry_run: bool) -> Result<Recovery> {
+        self.query(Query::Recover { cluster: cluster.into(), dry_run, by: who_am_i() }).await
+    }
+
+    /// A piece of a pod's log, from whichever host it is on. To follow, ask again from `next`.
+    pub async fn log(&self, pod: &str, from: LogPosition) -> Result<LogChunk> {
+        self.query(Query::Log { pod: pod.into(), from }).await
+    }
+
+    /// The URL of the read-only web page, with the key that opens it.
+    pub async fn ui_link(&self) -> Result<String> {
+        self.query(Query::UiLink).await
+    }
+}
+
+/// For agents and the front process.
+impl Client {
+    /// Until an agent has joined the running orchestrator, its reports and its host's watch fail with
+    /// [`ErrorKind::NotJoined`]. So it never acts on a store that hasn't heard of its volumes.
+    pub async fn join(&self, join: Join) -> Result<()> {
+        self.request(Request::Join(join)).await.map(drop)
+    }
+
+    pub async fn report(&self, report: Report) -> Result<()> {
+        self.request(Request::Report(report)).await.map(drop)
+    }
+
+    pub async fn set_endpoint(&self, cluster: &str, address: SocketAddr) -> Result<()> {
+        self.request(Request::SetEndpoint { cluster: cluster.into(), address }).await.map(drop)
+    }
+
+    /// Answers requests for this host's logs for ever. `log_file` gives the file of a pod, by name.
+    pub async fn serve_logs(&self, host: &str, log_file: impl Fn(&str) -> PathBuf) {
+        loop {
+            let requests = self.query::<Vec<LogRequest>>(Query::LogRequests { host: host.into() }).await;
+            let Ok(requests) = requests else {
+                tokio::time::sleep(Duration::from_millis(500)).await;
+                continue;
+            };
+            for LogRequest { id, pod, from } in requests {
+                let chunk = LogChunk::read(&log_file(&pod), from).map_err(|error| error.to_string());
+                // Whoever asked times out if this is lost.
+                let _ = self.query::<()>(Query::LogAnswer { id, chunk }).await;
+            }
+        }
+    }
+}
+
+/// For the operator. Once a newer one holds the lease, these fail with [`ErrorKind::Fenced`].
+impl Client {
+    pub async fn acquire_lease(&self, pod: Option<Uid>, floor: u64) -> Result<Lease> {
+        expect!(Reply::Lease, self.request(Request::AcquireLease { pod, floor }).await?)
+    }
+
+    pub async fn raise_lease(&self, lease: u64, floor: u64) -> Result<Lease> {
+        expect!(Reply::Lease, self.request(Request::RaiseLease { lease, floor }).await?)
+    }
+
+    /// Returns the store's version afterwards: a watch whose objects have reached it shows the writes.
+    pub async fn operate(&self, batch: Batch) -> Result<u64> {
+        expect!(Reply::Version, self.request(Request::Operate(batch)).await?)
+    }
+
+    pub async fn take_ticket(
+        &self,
+        lease: u64,
+        cluster: &str,
+        members: BTreeSet<MemberId>,
+    ) -> Result<Ticket> {
+        expect!(
+            Reply::Ticket,
+            self.request(Request::TakeTicket { lease, cluster: cluster.into(), members }).await?
+        )
+    }
+
+    /// Fails with [`ErrorKind::Refused`] if the ticket has lapsed; take another and prove again.
+    pub async fn destroy(
+        &self,
+        cluster: &str,
+        members: BTreeSet<MemberId>,
+        ticket: Ticket,
+        proof: Proof,
+    ) -> Result<u64> {
+        let request = Request::Destroy { cluster: cluster.into(), members, ticket, proof };
+        expect!(Reply::Version, self.request(request).await?)
+    }
+}
+
+fn who_am_i() -> String {
+    let user = ["USER", "LOGNAME"].into_iter().find_map(|name| std::env::var(name).ok());
+    let user = user.unwrap_or_else(|| format!("uid {}", rustix::process::getuid().as_raw()));
+    format!("{user}@{}", rustix::system::uname().nodename().to_string_lossy())
+}

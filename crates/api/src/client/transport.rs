@@ -1,0 +1,105 @@
+//! HTTPS to the orchestrator.
+
+use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Credentials, Error, ErrorKind, LONG_POLL, Result, SERVER_NAME};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = LONG_POLL.saturating_add(Duration::from_secs(10));
+
+/// Where the orchestrator listens.
+#[derive(Clone, Debug)]
+pub(super) enum Location {
+    /// A home's address file, read for each connection in case the port had to change.
+    File(PathBuf),
+    HostAndPort(String),
+}
+
+impl Location {
+    pub fn host_and_port(&self) -> std::io::Result<String> {
+        match self {
+            Location::HostAndPort(address) => Ok(address.clone()),
+            Location::File(path) => {
+                let text = std::fs::read_to_string(path)?;
+                let mut address: SocketAddr = text.trim().parse().map_err(std::io::Error::other)?;
+                if address.ip().is_unspecified() {
+                    address.set_ip(std::net::Ipv4Addr::LOCALHOST.into());
+                }
+                Ok(address.to_string())
+            }
+        }
+    }
+}
+
+/// Every request names [`SERVER_NAME`], which resolves to the location, so one certificate fits every address.
+impl Resolve for Location {
+    fn resolve(&self, _: Name) -> Resolving {
+        let address = self.host_and_port();
+        Box::pin(async move { Ok(Box::new(tokio::net::lookup_host(address?).await?) as Addrs) })
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Transport {
+    http: reqwest::Client,
+    pub location: Arc<Location>,
+    pub credentials: Arc<Credentials>,
+}
+
+impl Transport {
+    pub fn new(location: Location, credentials: Credentials) -> Result<Self> {
+        let location = Arc::new(location);
+        let build = || {
+            reqwest::Client::builder()
+                .use_rustls_tls()
+                .add_root_certificate(reqwest::Certificate::from_pem(credentials.ca_pem.as_bytes())?)
+                .dns_resolver(location.clone())
+                .no_proxy()
+                .connect_timeout(CONNECT_TIMEOUT)
+                .timeout(TIMEOUT)
+                .build()
+        };
+        let http = build().map_err(|error| {
+            let message =
+                format!("the token file's certificate is damaged ({}); copy it again", cause(&error));
+            Error::new(ErrorKind::Unauthorized, message)
+        })?;
+        Ok(Transport { http, location, credentials: Arc::new(credentials) })
+    }
+
+    pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
+        let request =
+            self.http.post(format!("https://{SERVER_NAME}{path}")).bearer_auth(&self.credentials.token);
+        let response = request.json(body).send().await.map_err(|error| self.unreachable(&error))?;
+        let status = response.status();
+        let bytes = response.bytes().await.map_err(|error| self.unreachable(&error))?;
+        let garbled = |error: serde_json::Error| {
+            Error::failed(format!(
+                "the orchestrator's answer ({status}) makes no sense: {error}; is it the same version of ebb?"
+            ))
+        };
+        if status.is_success() {
+            serde_json::from_slice(&bytes).map_err(garbled)
+        } else {
+            Err(serde_json::from_slice(&bytes).unwrap_or_else(garbled))
+        }
+    }
+
+    fn unreachable(&self, error: &reqwest::Error) -> Error {
+        let address = self.location.host_and_port().unwrap_or_else(|_| "its address".into());
+        let cause = cause(error);
+        if cause.contains("certificate") {
+            let message = format!("the token file is not that of the orchestrator at {address} ({cause})");
+            return Error::new(ErrorKind::Unauthorized, message);
+        }
+        let message = format!("cannot reach the orchestrator at {address}: {cause}; `ebb up` starts it");
+        Error::new(ErrorKind::Unreachable, message)
+    }
+}
+
+fn cause(error: &(dyn std::error::Error + 'static)) -> String {
+    std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error).to_string()
+}

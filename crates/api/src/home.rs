@@ -1,0 +1,137 @@
+//! The folder that holds an installation's state, and the credentials kept in it.
+
+use std::{
+    fs::{self, DirBuilder, File, OpenOptions},
+    io::{self, Write},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+};
+
+use crate::{Error, ErrorKind, Result};
+
+/// ```text
+/// orchestrator.pid
+/// token                   the API token and the CA; copy it to other machines for `ebb agent --join`
+/// orchestrator/
+///     address             where the API listens, kept across restarts
+///     store.redb          every object and the ledger
+///     tls.pem             the API's certificate and key
+///     lock  log
+/// hosts/NAME/             one agent's own folder: its volumes, pods and logs
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Home {
+    root: PathBuf,
+}
+
+impl Home {
+    /// Makes the path absolute, and touches nothing on disk.
+    pub fn new(root: impl AsRef<Path>) -> io::Result<Home> {
+        Ok(Home { root: std::path::absolute(root)? })
+    }
+
+    /// The given folder, else `$EBB_HOME`, else `~/.ebb`.
+    pub fn locate(given: Option<PathBuf>) -> io::Result<Home> {
+        let from_env = || std::env::var_os("EBB_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
+        let root = given.or_else(from_env).or_else(|| Some(std::env::home_dir()?.join(".ebb")));
+        Home::new(
+            root.ok_or_else(|| io::Error::other("there is no home folder; set EBB_HOME or pass --home"))?,
+        )
+    }
+
+    /// Creates the folders that are missing, for their owner only.
+    pub fn create(&self) -> io::Result<()> {
+        let mut builder = DirBuilder::new();
+        builder.recursive(true).mode(0o700);
+        builder.create(self.orchestrator_dir())?;
+        builder.create(self.hosts_dir())
+    }
+
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
+    pub fn orchestrator_pid(&self) -> PathBuf {
+        self.root.join("orchestrator.pid")
+    }
+
+    pub fn token_file(&self) -> PathBuf {
+        self.root.join("token")
+    }
+
+    pub fn orchestrator_dir(&self) -> PathBuf {
+        self.root.join("orchestrator")
+    }
+
+    /// Holds `IP:PORT`.
+    pub fn address_file(&self) -> PathBuf {
+        self.orchestrator_dir().join("address")
+    }
+
+    pub fn store_file(&self) -> PathBuf {
+        self.orchestrator_dir().join("store.redb")
+    }
+
+    pub fn tls_file(&self) -> PathBuf {
+        self.orchestrator_dir().join("tls.pem")
+    }
+
+    /// Locked (`flock`) for as long as the orchestrator runs, which tells a live one from a stale pid file.
+    pub fn orchestrator_lock(&self) -> PathBuf {
+        self.orchestrator_dir().join("lock")
+    }
+
+    pub fn orchestrator_log(&self) -> PathBuf {
+        self.orchestrator_dir().join("log")
+    }
+
+    pub fn hosts_dir(&self) -> PathBuf {
+        self.root.join("hosts")
+    }
+
+    /// `host` must have passed [`crate::validate_name`].
+    pub fn host_dir(&self, host: &str) -> PathBuf {
+        self.hosts_dir().join(host)
+    }
+}
+
+/// What a client needs to trust the orchestrator and be trusted by it.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Credentials {
+    pub token: String,
+    pub ca_pem: String,
+}
+
+const TOKEN_PREFIX: &str = "ebb-token-v1 ";
+
+impl Credentials {
+    pub fn read(path: &Path) -> Result<Credentials> {
+        let text = fs::read_to_string(path).map_err(|error| {
+            let message =
+                format!("cannot read the token file {}: {error}; `ebb up` creates it", path.display());
+            Error::new(ErrorKind::Unreachable, message)
+        })?;
+        let parts = text.strip_prefix(TOKEN_PREFIX).and_then(|rest| rest.split_once('\n'));
+        let (token, ca_pem) = parts.ok_or_else(|| {
+            let shown = path.display();
+            let message =
+                format!("{shown} is not an Ebb token file; copy `token` from the orchestrator's home");
+            Error::new(ErrorKind::Unauthorized, message)
+        })?;
+        Ok(Credentials { token: token.trim().into(), ca_pem: ca_pem.into() })
+    }
+
+    pub fn write(&self, path: &Path) -> io::Result<()> {
+        write_private(path, format!("{TOKEN_PREFIX}{}\n{}", self.token, self.ca_pem).as_bytes())
+    }
+}
+
+/// Replaces a file atomically and durably with one that only its owner can read.
+pub fn write_private(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let draft = path.with_added_extension("new");
+    let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+    file.write_all(contents)?;
+    file.sync_all()?;
+    fs::rename(&draft, path)?;
+    path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+}

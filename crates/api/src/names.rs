@@ -1,0 +1,45 @@
+//! Names of clusters, hosts, zones and members. They appear in paths, URLs and terminals, so few characters
+//! are allowed.
+
+use ebb_protocol::MemberId;
+
+use crate::{Error, Result};
+
+/// The operator's pod. No member can have this name, because theirs end in a number.
+pub const OPERATOR_POD: &str = "ebb-operator";
+
+const LONGEST: usize = 63;
+
+/// Accepts letters and digits, with `-`, `_` or `.` between them. `what` is "cluster", "host" or "zone".
+pub fn validate_name(what: &str, name: &str) -> Result<()> {
+    let edge = |c: char| c.is_ascii_alphanumeric();
+    let inner = |c: char| edge(c) || matches!(c, '-' | '_' | '.');
+    if name.len() <= LONGEST && name.starts_with(edge) && name.ends_with(edge) && name.chars().all(inner) {
+        return Ok(());
+    }
+    let shown: String = name.chars().take(LONGEST + 1).collect();
+    Err(Error::invalid(format!(
+        "{shown:?} is not a valid {what} name: use 1 to {LONGEST} letters and digits, with '-', '_' or '.' \
+         only between them"
+    )))
+}
+
+/// The name of a member, of its pod and of its volume.
+pub fn member_name(cluster: &str, member: MemberId) -> String {
+    format!("{cluster}-{}", member.0)
+}
+
+/// The inverse of [`member_name`].
+pub fn split_member_name(name: &str) -> Option<(&str, MemberId)> {
+    let (cluster, number) = name.rsplit_once('-')?;
+    let member = MemberId(number.parse().ok()?);
+    (member_name(cluster, member) == name).then_some((cluster, member))
+}
+
+/// The candidate that `typed` is most likely a slip for.
+pub fn closest<'a>(typed: &str, candidates: impl IntoIterator<Item = &'a str>) -> Option<&'a str> {
+    let typed = typed.to_lowercase();
+    let scored =
+        candidates.into_iter().map(|word| (strsim::jaro_winkler(&typed, &word.to_lowercase()), word));
+    scored.filter(|(score, _)| *score > 0.8).max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, word)| word)
+}

@@ -1,0 +1,108 @@
+//! A cluster: what users have asked of it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    net::SocketAddr,
+};
+
+use ebb_protocol::{ClusterId, MemberId};
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::{Metadata, OperatorState};
+use crate::ClusterSpec;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cluster {
+    pub metadata: Metadata,
+    pub id: ClusterId,
+    /// The newest accepted spec.
+    pub spec: ClusterSpec,
+    /// What admission made of the spec's defaults. The operator works toward this.
+    pub layout: Layout,
+    pub requests: Requests,
+    /// Where the front process that leads clients to live members listens for this cluster.
+    pub endpoint: Option<SocketAddr>,
+    pub state: OperatorState,
+}
+
+impl Cluster {
+    /// A cluster that has not been admitted yet: generation 0, with an empty layout.
+    pub fn draft(metadata: Metadata, id: ClusterId, spec: ClusterSpec) -> Self {
+        let (layout, requests, state) = Default::default();
+        Cluster { metadata, id, spec, layout, requests, endpoint: None, state }
+    }
+
+    pub fn name(&self) -> &str {
+        &self.metadata.name
+    }
+
+    pub fn revision(&self) -> Revision {
+        Revision {
+            generation: self.metadata.generation,
+            spec: self.spec.clone(),
+            layout: self.layout.clone(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// Members wanted in each zone.
+    pub zones: BTreeMap<String, u32>,
+    pub shards: u32,
+}
+
+/// A spec as it was at one generation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Revision {
+    pub generation: u64,
+    pub spec: ClusterSpec,
+    pub layout: Layout,
+}
+
+/// What users have asked for besides the spec.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Requests {
+    pub paused: bool,
+    /// Members to replace. An entry goes when its volume does, or on a cancel.
+    pub replace: BTreeSet<MemberId>,
+    /// The spec that the running operation started from. Set when a change is accepted, and cleared by
+    /// [`crate::Write::Finish`].
+    pub origin: Option<Revision>,
+    /// The newest accepted request that changes members or their config.
+    pub latest: Asked,
+    /// Stopped, with its volumes kept. It has no pods until its spec is applied again.
+    pub deleted: bool,
+    /// Rebuilt from volume labels after the store was lost or put back, so the spec may be old and the roster
+    /// incomplete. Pods are kept running, but no member is added or marked until a spec is applied.
+    pub adopted: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Asked {
+    /// Rises with each request; serves as an operation's id.
+    pub number: u64,
+    /// Such as `scale to 54 members`.
+    pub what: String,
+    /// Such as `ana@laptop`, as the client gave it.
+    pub by: String,
+    pub at: Timestamp,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Secret {
+    /// What clients give to `AUTH`.
+    pub password: String,
+    /// What members, the operator and the orchestrator prove to each other.
+    pub peer_key: String,
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Secret(..)")
+    }
+}

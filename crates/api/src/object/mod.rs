@@ -1,0 +1,81 @@
+//! What the orchestrator stores.
+
+mod cluster;
+mod ledger;
+mod operator_state;
+mod workload;
+
+use std::{collections::BTreeMap, fmt};
+
+pub use cluster::*;
+use jiff::Timestamp;
+pub use ledger::*;
+pub use operator_state::*;
+use serde::{Deserialize, Serialize};
+pub use workload::*;
+
+/// Tells an object from any other that had or will have its name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Uid(pub u64);
+
+impl fmt::Display for Uid {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl From<Uid> for String {
+    fn from(uid: Uid) -> String {
+        uid.to_string()
+    }
+}
+
+impl TryFrom<String> for Uid {
+    type Error = std::num::ParseIntError;
+
+    fn try_from(text: String) -> Result<Uid, Self::Error> {
+        u64::from_str_radix(&text, 16).map(Uid)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Metadata {
+    pub name: String,
+    pub uid: Uid,
+    /// The store's version when this object last changed.
+    pub resource_version: u64,
+    /// For a cluster, rises with each accepted spec.
+    pub generation: u64,
+    pub creation_timestamp: Timestamp,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub labels: BTreeMap<String, String>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub annotations: BTreeMap<String, String>,
+}
+
+impl Metadata {
+    pub fn new(name: impl Into<String>, uid: Uid, now: Timestamp) -> Self {
+        Metadata { name: name.into(), uid, creation_timestamp: now, ..Default::default() }
+    }
+}
+
+/// The right to act as the operator. Its number fences writes here and at the coordinators.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    pub number: u64,
+    pub since: Timestamp,
+}
+
+/// Something that happened, for people to read. Only the newest few thousand are kept.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    pub sequence: u64,
+    pub at: Timestamp,
+    pub cluster: Option<String>,
+    pub warning: bool,
+    /// One word in CamelCase, such as `RolledBack`.
+    pub reason: String,
+    pub message: String,
+}

@@ -1,0 +1,204 @@
+//! Hosts, and the volumes and pods on them.
+
+use std::{
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    path::PathBuf,
+};
+
+use ebb_protocol::{ClusterId, MemberId};
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::{Cluster, Layout, Metadata, Secret, Uid};
+use crate::{ClusterSpec, Config, member_name};
+
+/// A machine, or a share of one, looked after by one agent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Host {
+    pub metadata: Metadata,
+    pub zone: String,
+    /// The address its pods listen on.
+    pub ip: IpAddr,
+    /// The agent's pid when it last joined.
+    pub pid: u32,
+    /// The folder that holds its volumes.
+    pub volume_root: PathBuf,
+    /// Its agent's heartbeats are arriving. Its pods may well be alive when they aren't.
+    pub ready: bool,
+    pub retiring: bool,
+    /// Gone for good. The object stays until its last member has left through the ledger.
+    pub forgotten: bool,
+    pub maintenance_until: Option<Timestamp>,
+}
+
+impl Host {
+    /// A ready host on loopback.
+    pub fn new(name: &str, zone: &str) -> Self {
+        Host {
+            metadata: Metadata { name: name.into(), ..Default::default() },
+            zone: zone.into(),
+            ip: Ipv4Addr::LOCALHOST.into(),
+            pid: 0,
+            volume_root: PathBuf::new(),
+            ready: true,
+            retiring: false,
+            forgotten: false,
+            maintenance_until: None,
+        }
+    }
+
+    /// Its members must move elsewhere, and it takes no new ones.
+    pub fn is_leaving(&self) -> bool {
+        self.retiring || self.forgotten
+    }
+
+    pub fn in_maintenance(&self, now: Timestamp) -> bool {
+        self.maintenance_until.is_some_and(|until| now < until)
+    }
+}
+
+/// A member's folder. A cluster's volumes are its roster: a member exists exactly as long as its volume.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Volume {
+    pub metadata: Metadata,
+    pub cluster: String,
+    pub cluster_id: ClusterId,
+    pub member: MemberId,
+    pub host: String,
+    pub zone: String,
+    /// Capacity in bytes.
+    pub size: u64,
+    /// [`Volume::folder_name`] under the host's `volume_root`.
+    pub path: PathBuf,
+    /// Where its pod last listened. The next pod takes the same address if it can.
+    pub address: Option<SocketAddr>,
+    /// The next pod must not take `address`. Cleared once it reports another.
+    pub new_address: bool,
+}
+
+impl Volume {
+    pub fn new(cluster: &Cluster, member: MemberId, host: &Host, uid: Uid, now: Timestamp) -> Self {
+        let mut volume = Volume {
+            metadata: Metadata::new(member_name(&cluster.metadata.name, member), uid, now),
+            cluster: cluster.metadata.name.clone(),
+            cluster_id: cluster.id,
+            member,
+            host: host.metadata.name.clone(),
+            zone: host.zone.clone(),
+            size: cluster.spec.volume_size.0,
+            path: PathBuf::new(),
+            address: None,
+            new_address: false,
+        };
+        volume.path = host.volume_root.join(volume.folder_name());
+        volume
+    }
+
+    /// Includes the uid, so that a new cluster with an old name never opens the old one's folders.
+    pub fn folder_name(&self) -> String {
+        format!("{}.{}", self.metadata.name, self.metadata.uid)
+    }
+}
+
+/// What an agent keeps on disk with a volume, so that the volume and its cluster can be adopted again if the
+/// orchestrator's store is lost or old. It holds the cluster's secret.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct VolumeLabel {
+    pub volume: Volume,
+    pub secret: Secret,
+    pub generation: u64,
+    pub spec: ClusterSpec,
+    pub layout: Layout,
+    pub endpoint: Option<SocketAddr>,
+    pub deleted: bool,
+}
+
+impl VolumeLabel {
+    pub fn new(volume: &Volume, cluster: &Cluster, secret: &Secret) -> Self {
+        VolumeLabel {
+            volume: volume.clone(),
+            secret: secret.clone(),
+            generation: cluster.metadata.generation,
+            spec: cluster.spec.clone(),
+            layout: cluster.layout.clone(),
+            endpoint: cluster.endpoint,
+            deleted: cluster.requests.deleted,
+        }
+    }
+}
+
+/// A process that an agent keeps running. A pod never changes: to restart a member with another config, the
+/// operator deletes its pod and creates one with the same name and a new uid.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Pod {
+    pub metadata: Metadata,
+    pub host: String,
+    pub zone: String,
+    pub role: Role,
+    pub status: PodStatus,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
+pub enum Role {
+    /// Runs on the volume that has the pod's name.
+    Member {
+        cluster: String,
+        member: MemberId,
+        config: Config,
+    },
+    Operator,
+}
+
+impl Pod {
+    pub fn cluster(&self) -> Option<&str> {
+        match &self.role {
+            Role::Member { cluster, .. } => Some(cluster),
+            Role::Operator => None,
+        }
+    }
+
+    /// The config it was told to run with.
+    pub fn config(&self) -> Option<Config> {
+        match self.role {
+            Role::Member { config, .. } => Some(config),
+            Role::Operator => None,
+        }
+    }
+}
+
+/// The JSON file that an agent gives to `ebb internal operator FILE`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct OperatorLaunch {
+    /// [`ebb_protocol::launch::LAUNCH_FORMAT`].
+    pub format: u32,
+    pub url: String,
+    pub token_file: PathBuf,
+    pub pod_uid: Uid,
+}
+
+/// What the agent last reported.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct PodStatus {
+    /// `None` while it isn't running.
+    pub pid: Option<u32>,
+    pub address: Option<SocketAddr>,
+    pub started_at: Option<Timestamp>,
+    pub restarts: u32,
+    pub last_exit: Option<Exit>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Exit {
+    pub at: Timestamp,
+    /// `None` if a signal ended it, or if the agent could not tell.
+    pub code: Option<i32>,
+    /// Why, for people: the signal, the end of its log, or what kept it from starting.
+    pub message: String,
+}

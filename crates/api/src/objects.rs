@@ -1,0 +1,184 @@
+//! The whole of the orchestrator's state, the changes that keep a copy of it current, and one cluster's part of it.
+
+use std::{
+    collections::BTreeMap,
+    net::SocketAddr,
+    ops::Bound::{Excluded, Included},
+};
+
+use ebb_protocol::{ClusterId, MemberId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Cluster, Host, Lease, Pod, Record, Secret, Stage, Uid, Volume, member_name, split_member_name};
+
+/// Every object, by name. The orchestrator holds the original, and a [`crate::Watch`] a filtered copy.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Objects {
+    /// Rises with each transaction.
+    pub version: u64,
+    pub hosts: BTreeMap<String, Host>,
+    pub clusters: BTreeMap<String, Cluster>,
+    /// By cluster name.
+    pub secrets: BTreeMap<String, Secret>,
+    pub volumes: BTreeMap<String, Volume>,
+    pub pods: BTreeMap<String, Pod>,
+    /// Destroyed volumes whose folders are still to be removed. Nothing else lets an agent remove one.
+    pub tombstones: BTreeMap<Uid, Volume>,
+    pub ledgers: BTreeMap<ClusterId, Vec<Record>>,
+    /// The last known address of every member, by cluster name, also where the filter leaves its volume out.
+    pub addresses: BTreeMap<String, BTreeMap<MemberId, SocketAddr>>,
+    pub lease: Lease,
+}
+
+/// Sets an object, or with `None` removes it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    Host(String, Option<Host>),
+    Cluster(String, Option<Box<Cluster>>),
+    Secret(String, Option<Secret>),
+    Volume(String, Option<Volume>),
+    Pod(String, Option<Pod>),
+    Tombstone(Uid, Option<Volume>),
+    /// Appends to a ledger, at this index.
+    Record(ClusterId, usize, Record),
+    /// Stands in for a `Volume` change that a filter leaves out.
+    Address(String, Option<SocketAddr>),
+    Lease(Lease),
+}
+
+impl Change {
+    /// The name of the cluster it concerns, if it concerns just one.
+    pub fn cluster(&self) -> Option<&str> {
+        match self {
+            Change::Cluster(name, _) | Change::Secret(name, _) => Some(name),
+            Change::Volume(member, _)
+            | Change::Pod(member, _)
+            | Change::Address(member, _)
+            | Change::Record(_, _, Record { member, .. }) => Some(split_member_name(member)?.0),
+            Change::Tombstone(_, volume) => Some(&volume.as_ref()?.cluster),
+            Change::Host(..) | Change::Lease(_) => None,
+        }
+    }
+}
+
+impl Objects {
+    pub fn apply(&mut self, change: Change) {
+        match change {
+            Change::Host(name, host) => set(&mut self.hosts, name, host),
+            Change::Cluster(name, cluster) => set(&mut self.clusters, name, cluster.map(|cluster| *cluster)),
+            Change::Secret(name, secret) => set(&mut self.secrets, name, secret),
+            Change::Volume(name, volume) => {
+                self.set_address(&name, volume.as_ref().and_then(|volume| volume.address));
+                set(&mut self.volumes, name, volume);
+            }
+            Change::Pod(name, pod) => set(&mut self.pods, name, pod),
+            Change::Tombstone(uid, volume) => set(&mut self.tombstones, uid, volume),
+            Change::Record(cluster, _, record) => self.ledgers.entry(cluster).or_default().push(record),
+            Change::Address(name, address) => self.set_address(&name, address),
+            Change::Lease(lease) => self.lease = lease,
+        }
+    }
+
+    fn set_address(&mut self, member: &str, address: Option<SocketAddr>) {
+        let Some((cluster, member)) = split_member_name(member) else { return };
+        let addresses = self.addresses.entry(cluster.into()).or_default();
+        set(addresses, member, address);
+        if addresses.is_empty() {
+            self.addresses.remove(cluster);
+        }
+    }
+
+    pub fn volumes_of<'a>(&'a self, cluster: &'a str) -> impl Iterator<Item = (MemberId, &'a Volume)> {
+        members_in(&self.volumes, cluster)
+    }
+
+    pub fn pods_of<'a>(&'a self, cluster: &'a str) -> impl Iterator<Item = (MemberId, &'a Pod)> {
+        members_in(&self.pods, cluster)
+    }
+
+    pub fn ledger(&self, cluster: ClusterId) -> &[Record] {
+        self.ledgers.get(&cluster).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn snapshot(&self, cluster: &str) -> Option<Snapshot> {
+        Some(self.snapshot_with(self.clusters.get(cluster)?.clone()))
+    }
+
+    /// The snapshot of a cluster that need not be stored yet.
+    pub fn snapshot_with(&self, cluster: Cluster) -> Snapshot {
+        let name = cluster.name();
+        let mut host_load = BTreeMap::<&str, u32>::new();
+        for volume in self.volumes.values() {
+            *host_load.entry(&volume.host).or_default() += 1;
+        }
+        Snapshot {
+            hosts: self.hosts.clone(),
+            host_load: host_load.into_iter().map(|(host, count)| (host.into(), count)).collect(),
+            volumes: self.volumes_of(name).map(|(id, volume)| (id, volume.clone())).collect(),
+            pods: self.pods_of(name).map(|(id, pod)| (id, pod.clone())).collect(),
+            tombstones: self
+                .tombstones
+                .values()
+                .filter(|gone| gone.cluster_id == cluster.id)
+                .cloned()
+                .collect(),
+            removals: self
+                .ledger(cluster.id)
+                .iter()
+                .map(|record| (record.member_id, record.clone()))
+                .collect(),
+            cluster,
+        }
+    }
+}
+
+fn set<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) {
+    match value {
+        Some(value) => map.insert(key, value),
+        None => map.remove(&key),
+    };
+}
+
+fn members_in<'a, T>(
+    map: &'a BTreeMap<String, T>,
+    cluster: &'a str,
+) -> impl Iterator<Item = (MemberId, &'a T)> {
+    // ':' is the character after '9'.
+    let numbered = map.range((Included(format!("{cluster}-0")), Excluded(format!("{cluster}-:"))));
+    numbered.filter_map(move |(name, object)| {
+        let (owner, member) = split_member_name(name)?;
+        (owner == cluster).then_some((member, object))
+    })
+}
+
+/// All that the orchestrator knows about one cluster at one version. The planner's functions take this.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub cluster: Cluster,
+    /// Every host, whether or not this cluster uses it.
+    pub hosts: BTreeMap<String, Host>,
+    /// Volumes of all clusters on each host that has any.
+    pub host_load: BTreeMap<String, u32>,
+    /// The roster.
+    pub volumes: BTreeMap<MemberId, Volume>,
+    pub pods: BTreeMap<MemberId, Pod>,
+    /// Destroyed volumes whose agents have not yet confirmed that the folder is gone.
+    pub tombstones: Vec<Volume>,
+    /// The newest ledger record of every member that has one, destroyed and cancelled ones too.
+    pub removals: BTreeMap<MemberId, Record>,
+}
+
+impl Snapshot {
+    /// The stage of the member's removal, if one is open.
+    pub fn stage(&self, member: MemberId) -> Option<Stage> {
+        self.removals.get(&member).map(|record| record.stage).filter(|stage| stage.is_open())
+    }
+
+    pub fn member_name(&self, member: MemberId) -> String {
+        member_name(self.cluster.name(), member)
+    }
+
+    pub fn host_of(&self, member: MemberId) -> Option<&Host> {
+        self.hosts.get(&self.volumes.get(&member)?.host)
+    }
+}

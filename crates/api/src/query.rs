@@ -1,0 +1,152 @@
+//! Requests that store nothing in the orchestrator. [`crate::Client`] has a typed method for each.
+
+use std::{
+    fs::File,
+    io::{self, Read, Seek, SeekFrom},
+    path::Path,
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Change;
+
+/// Where a [`crate::Request`] is posted.
+pub const REQUEST_PATH: &str = "/rpc/v1/request";
+/// Where a [`Query`] is posted.
+pub const QUERY_PATH: &str = "/rpc/v1/query";
+/// The name in the orchestrator's certificate, whatever address it is reached at.
+pub const SERVER_NAME: &str = "orchestrator.ebb";
+/// How long the orchestrator holds a query that waits for news.
+pub const LONG_POLL: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Query {
+    Ping,
+    Hosts,
+    Pods,
+    Volumes,
+    Clusters,
+    Changes {
+        filter: Filter,
+        after: Cursor,
+        wait: bool,
+    },
+    Status {
+        cluster: String,
+    },
+    NextStatus {
+        cluster: String,
+        after: u64,
+        patience: Duration,
+    },
+    Fleet,
+    Shards {
+        cluster: String,
+    },
+    Ledger {
+        cluster: String,
+    },
+    Events {
+        cluster: Option<String>,
+        after: u64,
+    },
+    Endpoint {
+        cluster: String,
+    },
+    Recover {
+        cluster: String,
+        dry_run: bool,
+        by: String,
+    },
+    Log {
+        pod: String,
+        from: LogPosition,
+    },
+    /// From an agent: waits for `Log` queries about its pods.
+    LogRequests {
+        host: String,
+    },
+    LogAnswer {
+        id: u64,
+        chunk: Result<LogChunk, String>,
+    },
+    UiLink,
+}
+
+/// Which objects a watch copies.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Filter {
+    All,
+    /// For an agent: its host; the pods, volumes and tombstones on it; and every cluster, secret and address.
+    /// Of a cluster's state, `configs` and `notes` are left out.
+    Host(String),
+    /// For the front process: every cluster (trimmed likewise), secret, address and pod.
+    Endpoints,
+}
+
+/// A point in the stream of changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    /// Random for each start of the orchestrator, whose store may have been swapped in between.
+    pub boot: u64,
+    pub version: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delta {
+    pub cursor: Cursor,
+    /// The changes build the objects from nothing.
+    pub reset: bool,
+    pub changes: Vec<Change>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LogPosition {
+    /// From this byte: 0, or the `next` of the last chunk.
+    Offset(u64),
+    LastLines(usize),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LogChunk {
+    /// Empty at the end of the log.
+    pub text: String,
+    pub next: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogRequest {
+    pub id: u64,
+    pub pod: String,
+    pub from: LogPosition,
+}
+
+impl LogChunk {
+    const LARGEST: u64 = 1 << 20;
+
+    pub fn read(path: &Path, from: LogPosition) -> io::Result<LogChunk> {
+        let mut file = File::open(path)?;
+        let length = file.metadata()?.len();
+        let start = match from {
+            // Beyond the end means that the log was rotated.
+            LogPosition::Offset(offset) => {
+                if offset > length {
+                    0
+                } else {
+                    offset
+                }
+            }
+            LogPosition::LastLines(_) => length.saturating_sub(Self::LARGEST),
+        };
+        let mut bytes = Vec::new();
+        file.seek(SeekFrom::Start(start))?;
+        file.take(Self::LARGEST).read_to_end(&mut bytes)?;
+        let mut text = String::from_utf8_lossy(&bytes).into_owned();
+        if let LogPosition::LastLines(count) = from {
+            let kept: usize = text.split_inclusive('\n').rev().take(count).map(str::len).sum();
+            text.drain(..text.len() - kept);
+        }
+        Ok(LogChunk { text, next: start + bytes.len() as u64 })
+    }
+}

@@ -1,0 +1,320 @@
+//! What commands show: status, previews of a change, and lists. Their JSON is what `-o json` prints.
+
+use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf};
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::{Cluster, ClusterSpec, Config, Host, Operation, Pod, Role, Rollback, Stage, Volume};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Status {
+    pub name: String,
+    pub generation: u64,
+    /// The store's version that this was computed from.
+    pub version: u64,
+    #[serde(serialize_with = "crate::object::with_milliseconds")]
+    pub observed_at: Timestamp,
+    /// The coordinators answered. If not, `up`, `bytes`, `shards` and `drain` are unknown and read as nothing.
+    pub database_up: bool,
+    pub converged: bool,
+    pub paused: bool,
+    /// Stopped, with its volumes kept.
+    pub deleted: bool,
+    /// Empty once converged.
+    pub waiting_on: Vec<String>,
+    /// More about those of `waiting_on` that time alone may not cure.
+    pub blockers: Vec<Blocker>,
+    /// Worth knowing, but no obstacle to converging.
+    pub warnings: Vec<String>,
+    pub operation: Option<Operation>,
+    /// Set while the newest generation is one that undid a failed change.
+    pub rollback: Option<Rollback>,
+    pub desired_members: u32,
+    /// Every voter, dead ones too.
+    pub coordinators: Vec<String>,
+    pub coordinator_health: CoordinatorHealth,
+    pub members: Vec<MemberStatus>,
+    pub zones: Vec<ZoneStatus>,
+    pub shards: ShardCounts,
+    pub drain: Drain,
+    /// How many more whole zones could be lost now with every acknowledged write kept.
+    pub survives_zone_losses: u32,
+    pub free_bytes: u64,
+    pub load: Load,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Blocker {
+    pub cause: String,
+    pub members: Vec<String>,
+    pub shards: Vec<u32>,
+    /// A command that would help.
+    pub help: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct CoordinatorHealth {
+    pub leader: Option<String>,
+    pub desired: u32,
+    pub up: u32,
+    /// Distinct zones that the voters span.
+    pub zones: u32,
+    pub required_zones: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct MemberStatus {
+    pub name: String,
+    pub host: String,
+    pub zone: String,
+    pub up: bool,
+    /// Its shard data, without its log.
+    pub bytes: u64,
+    pub free_bytes: u64,
+    /// `None` for a member that is staying.
+    pub stage: Option<Stage>,
+    /// What the running process reports.
+    pub config: Option<Config>,
+    pub coordinator: bool,
+    pub replicas: u32,
+    pub primaries: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct ZoneStatus {
+    pub name: String,
+    pub desired: u32,
+    pub members: u32,
+    pub up: u32,
+    pub leaving: u32,
+    pub bytes: u64,
+    pub free_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct ShardCounts {
+    pub total: u32,
+    pub writable: u32,
+    pub fully_replicated: u32,
+    /// Shards with 0, 1, 2 and 3 full live copies.
+    pub by_copies: [u32; 4],
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Drain {
+    /// Copied between members since the operation began.
+    pub bytes_moved: u64,
+    pub bytes_left: u64,
+    pub bytes_per_second: u64,
+    pub eta_seconds: Option<f64>,
+}
+
+/// Client traffic as the members see it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Load {
+    pub requests_per_second: u64,
+    pub mean_request_micros: u64,
+}
+
+/// What a request does to one cluster, according to the real planner.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Preview {
+    /// The orchestrator fills in this, `generation` and `effect`.
+    pub name: String,
+    pub generation: u64,
+    pub effect: Effect,
+    /// One for each key that differs, such as `members: 90 -> 54`.
+    pub changes: Vec<String>,
+    pub leaving: Vec<Leaver>,
+    pub joining: Vec<Joiner>,
+    /// Leavers that would stay after all.
+    pub staying: Vec<String>,
+    /// Members that would restart with another config.
+    pub restarts: u32,
+    pub bytes_to_move: u64,
+    pub eta_seconds: Option<f64>,
+    pub zones: Vec<ZonePreview>,
+    pub coordinators_before: Vec<String>,
+    pub coordinators_after: Vec<String>,
+    pub warnings: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Effect {
+    #[default]
+    Unchanged,
+    Created,
+    Changed,
+    /// A deleted cluster starts again on its kept volumes.
+    Restored,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Leaver {
+    pub member: String,
+    pub host: String,
+    pub zone: String,
+    pub bytes: u64,
+    pub reason: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Joiner {
+    pub member: String,
+    pub host: String,
+    pub zone: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct ZonePreview {
+    pub name: String,
+    pub members_before: u32,
+    pub members_after: u32,
+    /// How full its survivors get, from 0 to 1.
+    pub fullness_after: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardRow {
+    pub id: u32,
+    /// The first and the last.
+    pub slots: [u16; 2],
+    pub epoch: u64,
+    pub primary: Option<String>,
+    pub replicas: Vec<ReplicaRow>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaRow {
+    pub member: String,
+    pub zone: String,
+    pub full: bool,
+}
+
+/// What `ebb recover` found, and did unless it was a dry run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Recovery {
+    pub dry_run: bool,
+    pub shards_at_risk: Vec<ShardAtRisk>,
+    pub messages: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardAtRisk {
+    pub id: u32,
+    pub slots: [u16; 2],
+    /// What is missing, and which copy it goes on from.
+    pub detail: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct HostRow {
+    pub name: String,
+    pub zone: String,
+    pub pid: u32,
+    pub ready: bool,
+    pub retiring: bool,
+    pub maintenance_until: Option<Timestamp>,
+}
+
+impl From<&Host> for HostRow {
+    fn from(host: &Host) -> Self {
+        let Host { pid, ready, retiring, maintenance_until, .. } = *host;
+        HostRow {
+            name: host.metadata.name.clone(),
+            zone: host.zone.clone(),
+            pid,
+            ready,
+            retiring,
+            maintenance_until,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct PodRow {
+    pub name: String,
+    pub uid: crate::Uid,
+    pub cluster: Option<String>,
+    /// `member` or `operator`.
+    pub role: String,
+    pub host: String,
+    pub zone: String,
+    pub pid: Option<u32>,
+    pub address: Option<SocketAddr>,
+    pub volume: Option<String>,
+    pub restarts: u32,
+    pub last_exit: Option<String>,
+}
+
+impl From<&Pod> for PodRow {
+    fn from(pod: &Pod) -> Self {
+        PodRow {
+            name: pod.metadata.name.clone(),
+            uid: pod.metadata.uid,
+            cluster: pod.cluster().map(Into::into),
+            role: if pod.role == Role::Operator { "operator" } else { "member" }.into(),
+            host: pod.host.clone(),
+            zone: pod.zone.clone(),
+            pid: pod.status.pid,
+            address: pod.status.address,
+            volume: pod.cluster().map(|_| pod.metadata.name.clone()),
+            restarts: pod.status.restarts,
+            last_exit: pod.status.last_exit.as_ref().map(|exit| exit.message.clone()),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VolumeRow {
+    pub name: String,
+    pub cluster: String,
+    pub member: String,
+    pub host: String,
+    pub zone: String,
+    pub path: PathBuf,
+    pub size: u64,
+}
+
+impl From<&Volume> for VolumeRow {
+    fn from(volume: &Volume) -> Self {
+        let Volume { metadata, cluster, host, zone, path, size, .. } = volume.clone();
+        VolumeRow { member: metadata.name.clone(), name: metadata.name, cluster, host, zone, path, size }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterRow {
+    pub name: String,
+    pub generation: u64,
+    pub spec: ClusterSpec,
+    /// Members wanted in each zone, also where the spec leaves that open.
+    pub zones: BTreeMap<String, u32>,
+    pub paused: bool,
+}
+
+impl From<&Cluster> for ClusterRow {
+    fn from(cluster: &Cluster) -> Self {
+        ClusterRow {
+            name: cluster.name().into(),
+            generation: cluster.metadata.generation,
+            spec: cluster.spec.clone(),
+            zones: cluster.layout.zones.clone(),
+            paused: cluster.requests.paused,
+        }
+    }
+}

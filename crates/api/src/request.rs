@@ -1,0 +1,251 @@
+//! Requests that change the orchestrator's state, and their replies. Each is one transaction: it happens whole and
+//! durably before its reply, or not at all.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::{IpAddr, SocketAddr},
+    path::PathBuf,
+    time::Duration,
+};
+
+use ebb_protocol::{ClusterId, MemberId, admin::Proof};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ClusterSpec, Config, Cursor, Layout, Lease, Manifest, OperatorState, Pod, PodStatus, Preview,
+    ProofSummary, Stage, Ticket, Uid, VolumeLabel,
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// From a person. `by` goes into the ledger. With `dry_run` the reply is the same, and nothing is stored.
+    User {
+        by: String,
+        dry_run: bool,
+        command: Command,
+    },
+    /// From an agent, when it starts and after [`crate::ErrorKind::NotJoined`].
+    Join(Join),
+    /// From an agent, on every change and at least every [`HEARTBEAT`].
+    Report(Report),
+    /// From the front process, once it listens for a cluster.
+    SetEndpoint {
+        cluster: String,
+        address: SocketAddr,
+    },
+    /// Takes the lease at once, with a number above the last and above `floor`. If `pod` is given, it must be the
+    /// uid of the operator's present pod.
+    AcquireLease {
+        pod: Option<Uid>,
+        floor: u64,
+    },
+    /// Lifts the holder's number above `floor`, which it learnt from coordinators that have seen a higher one.
+    RaiseLease {
+        lease: u64,
+        floor: u64,
+    },
+    Operate(Batch),
+    TakeTicket {
+        lease: u64,
+        cluster: String,
+        members: BTreeSet<MemberId>,
+    },
+    /// Deletes the volumes of `members`, which must be `verified`, and records them as `destroyed`. The proof
+    /// must have been asked for after the ticket was taken, and cannot be the one recorded with `verified`.
+    Destroy {
+        cluster: String,
+        members: BTreeSet<MemberId>,
+        ticket: Ticket,
+        proof: Proof,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// For `User`.
+    Outcome(Outcome),
+    /// For `AcquireLease` and `RaiseLease`.
+    Lease(Lease),
+    /// For `TakeTicket`.
+    Ticket(Ticket),
+    /// For the rest: the store's version afterwards.
+    Version(u64),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    /// All of the manifests or none. A generation of 0 means that the cluster must not exist.
+    Apply {
+        manifests: Vec<Manifest>,
+        if_generation: Option<u64>,
+    },
+    Scale {
+        cluster: String,
+        scale: Scale,
+    },
+    Replace {
+        cluster: String,
+        members: Vec<String>,
+    },
+    Cancel {
+        cluster: String,
+    },
+    Pause {
+        cluster: String,
+        paused: bool,
+    },
+    Retire {
+        hosts: Vec<String>,
+        undo: bool,
+    },
+    /// A duration of zero ends it.
+    Maintenance {
+        hosts: Vec<String>,
+        duration: Duration,
+    },
+    Forget {
+        host: String,
+    },
+    /// The reply waits until the agents of all ready hosts have killed the processes.
+    DeletePods {
+        pods: PodSelection,
+        new_addresses: bool,
+    },
+    /// Keeps the volumes, unless `destroy_data` repeats the cluster's name.
+    DeleteCluster {
+        cluster: String,
+        destroy_data: Option<String>,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Scale {
+    pub members: u32,
+    pub zones: Option<BTreeMap<String, u32>>,
+    pub coordinator_zones: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PodSelection {
+    /// The operator's too.
+    All,
+    Named(Vec<String>),
+}
+
+/// What a command did, or with a dry run would do.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Outcome {
+    pub dry_run: bool,
+    /// One for each cluster that the planner judged.
+    pub clusters: Vec<Preview>,
+    /// Sentences to print, such as `deleted 16 pods` or `nothing is running on payments`.
+    pub messages: Vec<String>,
+    /// Sentences for stderr, such as a host that could not be reached.
+    pub warnings: Vec<String>,
+}
+
+/// How often an agent reports when nothing changes.
+pub const HEARTBEAT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Join {
+    pub host: String,
+    pub zone: String,
+    pub ip: IpAddr,
+    pub pid: u32,
+    pub volume_root: PathBuf,
+    /// Every volume on its disk. Those that the store lacks are adopted.
+    pub volumes: Vec<VolumeLabel>,
+    /// The pods it is running. Those on adopted volumes are adopted too, so that they keep running.
+    pub pods: Vec<Pod>,
+}
+
+/// Only what changed need be listed; an empty report is a heartbeat.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub host: String,
+    /// The agent has killed the process of every pod that was deleted up to this point of its watch.
+    pub applied: Cursor,
+    pub pods: Vec<PodReport>,
+    /// Tombstones whose folders are gone.
+    pub removed: Vec<Uid>,
+}
+
+/// Ignored if the pod of that name now has another uid.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PodReport {
+    pub name: String,
+    pub uid: Uid,
+    pub status: PodStatus,
+}
+
+/// The operator's writes to one cluster, applied in order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    pub lease: u64,
+    pub cluster: String,
+    pub cluster_id: ClusterId,
+    /// The cluster's `resource_version` when the writes were planned. It changes with every user request that
+    /// concerns the cluster or any host, and with every write but those of pods and events. Only a batch of pod and
+    /// event writes may leave it out.
+    pub if_version: Option<u64>,
+    pub writes: Vec<Write>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Write {
+    SetState(Box<OperatorState>),
+    /// `member` must be at least `next_member` as it was before the batch.
+    CreateVolume {
+        member: MemberId,
+        host: String,
+    },
+    ResizeVolume {
+        member: MemberId,
+        size: u64,
+    },
+    /// On the member's volume. Does nothing if the pod exists.
+    CreatePod {
+        member: MemberId,
+        config: Config,
+    },
+    /// Its process is killed. Does nothing if there is no such pod.
+    DeletePod {
+        member: MemberId,
+    },
+    /// Appends to the ledger. The stage must follow the member's last ([`Stage::may_follow`]), and cannot be
+    /// `destroyed`, which only [`Request::Destroy`] writes.
+    Record {
+        member: MemberId,
+        stage: Stage,
+        operation: u64,
+        by: String,
+        reason: String,
+        proof: Option<ProofSummary>,
+    },
+    /// Makes this the spec, as a new generation, and sets `state.rollback`.
+    RollBack {
+        spec: ClusterSpec,
+        layout: Layout,
+        reason: String,
+    },
+    /// The cluster has converged: clears `requests.origin`.
+    Finish,
+    Event {
+        warning: bool,
+        reason: String,
+        message: String,
+    },
+}
+
+/// What the planner makes of a request that it accepts. The orchestrator stores it, as a new generation if the
+/// spec or layout differs.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Admission {
+    pub spec: ClusterSpec,
+    pub layout: Layout,
+    /// The new value of `requests.replace`.
+    pub replace: BTreeSet<MemberId>,
+    pub preview: Preview,
+}

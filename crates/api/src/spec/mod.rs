@@ -1,0 +1,220 @@
+//! The cluster spec: what a user asks for. This module checks that a spec makes sense on its own; whether it can
+//! be met on the present hosts is the planner's question.
+
+mod parse;
+mod units;
+
+use std::collections::BTreeMap;
+
+use ebb_protocol::{LogLevel, MemberConfig};
+pub use parse::parse_manifests;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+pub use units::{DrainRate, Period, Size};
+
+use crate::{Error, Result, validate_name};
+
+pub const API_VERSION: &str = "ebb/v1";
+pub const MOST_MEMBERS: u32 = 10_000;
+const MOST_SHARDS: u32 = 16_384;
+
+/// An Ebb cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Manifest {
+    #[schemars(extend("const" = API_VERSION))]
+    pub api_version: String,
+    #[schemars(extend("const" = "Cluster"))]
+    pub kind: String,
+    pub metadata: ManifestMetadata,
+    pub spec: ClusterSpec,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ManifestMetadata {
+    /// Letters and digits, with `-`, `_` or `.` between them.
+    pub name: String,
+    /// Kept for your own tools; Ebb does not read them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub labels: BTreeMap<String, String>,
+    /// Kept for your own tools; Ebb does not read them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub annotations: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct ClusterSpec {
+    /// The number of storage processes.
+    #[schemars(range(min = 3, max = MOST_MEMBERS))]
+    pub members: u32,
+    /// Members in each zone. Sums to `members`; 0 empties a zone. Default: even over the hosts' zones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zones: Option<BTreeMap<String, u32>>,
+    /// How many members are also coordinators.
+    #[serde(default = "default_coordinators")]
+    #[schemars(extend("enum" = [3, 5, 7, 9]))]
+    pub coordinators: u32,
+    /// Distinct zones that the coordinators must span. Default: one zone each.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schemars(range(min = 3, max = 9))]
+    pub coordinator_zones: Option<u32>,
+    /// Fixed at creation. Default: sized from `members`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schemars(range(min = 1, max = MOST_SHARDS))]
+    pub shards: Option<u32>,
+    /// A member's capacity.
+    #[serde(default = "default_volume_size")]
+    pub volume_size: Size,
+    /// `auto`, or a cap on what each member copies in a second.
+    #[serde(default)]
+    pub drain_rate: DrainRate,
+    /// How long a member may stay dead before a new one takes its place.
+    #[serde(default = "default_replace_after")]
+    pub replace_after: Period,
+    /// What every member must be running with.
+    #[serde(default)]
+    pub config: Config,
+}
+
+/// A member's configuration, with the spec's keys. Converts to and from [`MemberConfig`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "camelCase", deny_unknown_fields, default)]
+pub struct Config {
+    #[serde(deserialize_with = "units::log_level")]
+    #[schemars(with = "String", extend("enum" = units::LOG_LEVELS))]
+    pub log_level: LogLevel,
+    /// Memory for cached table blocks.
+    pub cache_size: Size,
+}
+
+fn default_coordinators() -> u32 {
+    5
+}
+
+fn default_volume_size() -> Size {
+    Size(256 << 30)
+}
+
+fn default_replace_after() -> Period {
+    Period(std::time::Duration::from_secs(300))
+}
+
+impl From<MemberConfig> for Config {
+    fn from(config: MemberConfig) -> Self {
+        Config { log_level: config.log_level, cache_size: Size(config.cache_size) }
+    }
+}
+
+impl From<Config> for MemberConfig {
+    fn from(config: Config) -> Self {
+        MemberConfig { log_level: config.log_level, cache_size: config.cache_size.0 }
+    }
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        MemberConfig::default().into()
+    }
+}
+
+impl Manifest {
+    pub fn new(name: impl Into<String>, spec: ClusterSpec) -> Self {
+        let metadata = ManifestMetadata { name: name.into(), ..Default::default() };
+        Manifest { api_version: API_VERSION.into(), kind: "Cluster".into(), metadata, spec }
+    }
+
+    pub fn validate(&self) -> Result<()> {
+        self.problem().map_or(Ok(()), |problem| Err(Error::invalid(problem.message)))
+    }
+
+    fn problem(&self) -> Option<Problem> {
+        if !self.api_version.eq_ignore_ascii_case(API_VERSION) {
+            return problem(
+                "apiVersion",
+                format!("apiVersion is {:?}; write {API_VERSION}", self.api_version),
+            );
+        }
+        if !self.kind.eq_ignore_ascii_case("Cluster") {
+            return problem("kind", format!("kind is {:?}; the only kind is Cluster", self.kind));
+        }
+        match validate_name("cluster", &self.metadata.name) {
+            Ok(()) => self.spec.problem(),
+            Err(error) => problem("name", error.message),
+        }
+    }
+}
+
+impl ClusterSpec {
+    /// A spec with every optional key left out.
+    pub fn new(members: u32) -> Self {
+        ClusterSpec {
+            members,
+            zones: None,
+            coordinators: default_coordinators(),
+            coordinator_zones: None,
+            shards: None,
+            volume_size: default_volume_size(),
+            drain_rate: DrainRate::Auto,
+            replace_after: default_replace_after(),
+            config: Config::default(),
+        }
+    }
+
+    /// The number of distinct zones that the coordinators must span.
+    pub fn required_coordinator_zones(&self) -> u32 {
+        self.coordinator_zones.unwrap_or(self.coordinators)
+    }
+
+    pub fn validate(&self) -> Result<()> {
+        self.problem().map_or(Ok(()), |problem| Err(Error::invalid(problem.message)))
+    }
+
+    fn problem(&self) -> Option<Problem> {
+        let ClusterSpec { members, coordinators, .. } = *self;
+        let spread = self.required_coordinator_zones();
+        if members > MOST_MEMBERS {
+            problem("members", format!("members is {members}; a cluster can have at most {MOST_MEMBERS}"))
+        } else if !matches!(coordinators, 3 | 5 | 7 | 9) {
+            problem("coordinators", format!("coordinators is {coordinators}; use 3, 5, 7 or 9"))
+        } else if !(3..=coordinators).contains(&spread) {
+            let message =
+                format!("coordinatorZones is {spread}; use 3 or more, up to coordinators ({coordinators})");
+            problem("coordinatorZones", message)
+        } else if let Some(shards) = self.shards.filter(|shards| !(1..=MOST_SHARDS).contains(shards)) {
+            problem("shards", format!("shards is {shards}; use 1 to {MOST_SHARDS}, or leave it out"))
+        } else if self.volume_size.0 == 0 {
+            problem("volumeSize", "volumeSize is 0; give a member's capacity, such as 256GiB".into())
+        } else {
+            self.zones_problem()
+        }
+    }
+
+    fn zones_problem(&self) -> Option<Problem> {
+        let zones = self.zones.as_ref()?;
+        if let Some(error) = zones.keys().find_map(|zone| validate_name("zone", zone).err()) {
+            return problem("zones", error.message);
+        }
+        let (sum, members) = (zones.values().map(|&count| u64::from(count)).sum::<u64>(), self.members);
+        if sum == u64::from(members) {
+            return None;
+        }
+        problem("zones", format!("zones add up to {sum}, but members is {members}; make them equal"))
+    }
+}
+
+/// What is wrong with a spec, and the key to point at.
+struct Problem {
+    key: &'static str,
+    message: String,
+}
+
+fn problem(key: &'static str, message: String) -> Option<Problem> {
+    Some(Problem { key, message })
+}
+
+/// The JSON Schema of a spec file, for editors.
+pub fn json_schema() -> serde_json::Value {
+    schemars::schema_for!(Manifest).to_value()
+}

@@ -1,0 +1,159 @@
+//! Sizes, rates, times and log levels as people write them.
+
+use std::{borrow::Cow, fmt, str::FromStr, time::Duration};
+
+use bytesize::ByteSize;
+use ebb_protocol::LogLevel;
+use jiff::SignedDuration;
+use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+/// A number of bytes, written `64MiB`, `50 GB` or `4096`. It prints exactly, in the largest unit that divides it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Size(pub u64);
+
+impl fmt::Display for Size {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        use bytesize::{GB, GIB, KB, KIB, MB, MIB, PB, PIB, TB, TIB};
+        let binary = [(PIB, "PiB"), (TIB, "TiB"), (GIB, "GiB"), (MIB, "MiB"), (KIB, "KiB")];
+        let decimal = [(PB, "PB"), (TB, "TB"), (GB, "GB"), (MB, "MB"), (KB, "KB")];
+        let exact = binary.into_iter().chain(decimal).filter(|(unit, _)| self.0.is_multiple_of(*unit));
+        let (unit, suffix) = exact.filter(|_| self.0 > 0).max().unwrap_or((1, "B"));
+        write!(f, "{}{suffix}", self.0 / unit)
+    }
+}
+
+impl FromStr for Size {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.trim().parse::<ByteSize>() {
+            Ok(ByteSize(bytes)) if bytes < u64::MAX => Ok(Size(bytes)),
+            _ => Err(format!("{text:?} is not a size; write one such as 64MiB or 256GiB")),
+        }
+    }
+}
+
+/// How fast each member may copy data during a drain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum DrainRate {
+    /// As fast as client latency allows.
+    #[default]
+    Auto,
+    PerSecond(Size),
+}
+
+impl DrainRate {
+    pub fn bytes_per_second(self) -> Option<u64> {
+        match self {
+            DrainRate::Auto => None,
+            DrainRate::PerSecond(Size(bytes)) => Some(bytes),
+        }
+    }
+}
+
+impl fmt::Display for DrainRate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            DrainRate::Auto => f.write_str("auto"),
+            DrainRate::PerSecond(size) => size.fmt(f),
+        }
+    }
+}
+
+impl FromStr for DrainRate {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let text = text.trim();
+        if text.eq_ignore_ascii_case("auto") {
+            return Ok(DrainRate::Auto);
+        }
+        match text.trim_end_matches("/s").parse() {
+            Ok(Size(0)) => {
+                Err("a drain rate of 0 would never finish; use `ebb pause` to hold a drain".into())
+            }
+            Ok(size) => Ok(DrainRate::PerSecond(size)),
+            Err(_) => Err(format!("{text:?} is not a drain rate; write auto, or a size such as 50MiB")),
+        }
+    }
+}
+
+/// A length of time, written `90s`, `5m` or `1h 30m`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Period(pub Duration);
+
+impl fmt::Display for Period {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:#}", SignedDuration::try_from(self.0).unwrap_or(SignedDuration::MAX))
+    }
+}
+
+impl FromStr for Period {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parsed = text.trim().to_lowercase().parse::<SignedDuration>().ok();
+        let period = parsed.and_then(|duration| Duration::try_from(duration).ok()).map(Period);
+        period.ok_or_else(|| format!("{text:?} is not a length of time; write one such as 90s, 5m or 2h"))
+    }
+}
+
+pub(super) const LOG_LEVELS: [&str; 5] = ["error", "warn", "info", "debug", "trace"];
+
+/// Reads a log level in any letter case.
+pub(super) fn log_level<'de, D: Deserializer<'de>>(deserializer: D) -> Result<LogLevel, D::Error> {
+    let text = String::deserialize(deserializer)?;
+    serde_json::from_value(text.trim().to_lowercase().into()).map_err(|_| {
+        de::Error::custom(format!("{text:?} is not a log level; use one of {}", LOG_LEVELS.join(", ")))
+    })
+}
+
+/// Reads a string or a bare number through `FromStr`.
+struct Text<T>(std::marker::PhantomData<T>);
+
+impl<T: FromStr<Err = String>> de::Visitor<'_> for Text<T> {
+    type Value = T;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a value such as 64MiB or 5m")
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<T, E> {
+        text.parse().map_err(E::custom)
+    }
+
+    fn visit_u64<E: de::Error>(self, number: u64) -> Result<T, E> {
+        self.visit_str(&number.to_string())
+    }
+}
+
+macro_rules! written_as_text {
+    ($type:ident, $schema:tt) => {
+        impl Serialize for $type {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.collect_str(self)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $type {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                deserializer.deserialize_any(Text(std::marker::PhantomData))
+            }
+        }
+
+        impl JsonSchema for $type {
+            fn schema_name() -> Cow<'static, str> {
+                stringify!($type).into()
+            }
+
+            fn json_schema(_: &mut SchemaGenerator) -> Schema {
+                json_schema!($schema)
+            }
+        }
+    };
+}
+
+written_as_text!(Size, { "type": ["string", "integer"], "pattern": "^[0-9.]+ ?[A-Za-z]{0,3}$" });
+written_as_text!(DrainRate, { "type": ["string", "integer"], "pattern": "^(auto|[0-9.]+ ?[A-Za-z]{0,3}(/s)?)$" });
+written_as_text!(Period, { "type": "string", "examples": ["90s", "5m"] });
