@@ -1,0 +1,246 @@
+//! Runs the real `ebb` binary in a throwaway home, the way a user's script would.
+//!
+//! Dropping an [`Ebb`] stops its processes and removes its home. If the test is failing, it first prints
+//! the status, the ledger and the end of each log. `EBB_KEEP_HOME=1` keeps a failed test's home.
+
+#![allow(dead_code, reason = "each test file uses a different part of the harness")]
+
+mod evidence;
+mod slots;
+
+use std::io::Write;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_ebb");
+
+/// Generous, so that only a real hang fails a test on a slow machine.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+pub const STAGES: [&str; 5] = ["marked", "excluded", "drained", "verified", "destroyed"];
+
+pub struct Ebb {
+    home: TempDir,
+    _slot: Option<slots::Slot>,
+}
+
+#[derive(Debug)]
+pub struct Outcome {
+    /// `None` if a signal ended the command.
+    pub code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Ebb {
+    /// An empty home. Waits until the machine has room for one more installation.
+    pub fn new() -> Self {
+        Self { _slot: Some(slots::take()), home: new_home() }
+    }
+
+    /// An empty home that takes no turn: for a test's second home, or one that starts nothing.
+    pub fn extra() -> Self {
+        Self { _slot: None, home: new_home() }
+    }
+
+    /// A running installation with three hosts in each of the zones `a` to `e`.
+    pub fn up() -> Self {
+        Self::up_with("a=3,b=3,c=3,d=3,e=3")
+    }
+
+    pub fn up_with(hosts: &str) -> Self {
+        let ebb = Self::new();
+        ebb.ok(&format!("up --hosts {hosts}"));
+        ebb
+    }
+
+    pub fn home(&self) -> &Path {
+        self.home.path()
+    }
+
+    /// `line` is split at white space.
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(BINARY);
+        command.args(line.split_whitespace()).env("EBB_HOME", self.home()).stdin(Stdio::null());
+        command
+    }
+
+    pub fn run(&self, line: &str) -> Outcome {
+        self.command(line).output().expect("run ebb").into()
+    }
+
+    pub fn run_with_input(&self, line: &str, input: impl AsRef<[u8]>) -> Outcome {
+        let mut command = self.command(line);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = command.spawn().expect("run ebb");
+        child.stdin.take().expect("stdin is piped").write_all(input.as_ref()).expect("write to ebb");
+        child.wait_with_output().expect("wait for ebb").into()
+    }
+
+    /// Runs a command that must succeed, and returns its standard output.
+    #[track_caller]
+    pub fn ok(&self, line: &str) -> String {
+        self.run(line).exited(0, line).stdout
+    }
+
+    /// Runs a command that must exit with `code`, and returns its standard error.
+    #[track_caller]
+    pub fn fails(&self, code: i32, line: &str) -> String {
+        self.run(line).exited(code, line).stderr
+    }
+
+    #[track_caller]
+    pub fn json(&self, line: &str) -> Value {
+        let text = self.ok(&format!("{line} -o json"));
+        serde_json::from_str(&text).unwrap_or_else(|error| panic!("`ebb {line}` printed {text:?}: {error}"))
+    }
+
+    #[track_caller]
+    pub fn list(&self, line: &str) -> Vec<Value> {
+        items(&self.json(line)).to_vec()
+    }
+
+    /// `spec` is the inside of a YAML mapping, such as `members: 9, shards: 16`.
+    pub fn try_apply(&self, name: &str, spec: &str) -> Outcome {
+        self.run_with_input("apply -f -", document(name, spec))
+    }
+
+    #[track_caller]
+    pub fn apply(&self, name: &str, spec: &str) {
+        self.try_apply(name, spec).exited(0, "apply");
+    }
+
+    /// Applies a spec and waits for it to converge.
+    #[track_caller]
+    pub fn create(&self, name: &str, spec: &str) {
+        self.apply(name, spec);
+        self.wait(name);
+    }
+
+    #[track_caller]
+    pub fn wait(&self, name: &str) {
+        self.ok(&format!("wait {name} --timeout {}s", PATIENCE.as_secs()));
+    }
+
+    #[track_caller]
+    pub fn status(&self, name: &str) -> Value {
+        self.json(&format!("status {name}"))
+    }
+
+    #[track_caller]
+    pub fn endpoint(&self, name: &str) -> String {
+        self.ok(&format!("endpoint {name}")).trim().to_owned()
+    }
+
+    /// Each member in the ledger, with the stages recorded for it, oldest first.
+    #[track_caller]
+    pub fn stages(&self, name: &str) -> std::collections::BTreeMap<String, Vec<String>> {
+        let mut stages = std::collections::BTreeMap::<_, Vec<_>>::new();
+        for record in self.list(&format!("ledger {name}")) {
+            stages.entry(text(&record["member"]).to_owned()).or_default().push(text(&record["stage"]).into());
+        }
+        stages
+    }
+
+    /// The live processes that run one of Ebb's roles for this home, found without asking Ebb.
+    pub fn processes(&self) -> Vec<i32> {
+        processes_under(self.home())
+    }
+
+    /// `kill -9` of the orchestrator, the agents and every pod. They are frozen first, so that all stop at
+    /// the same step and none restarts another.
+    pub fn kill_everything(&self) {
+        eventually("every process to die", || {
+            let processes = self.processes();
+            processes.iter().for_each(|&pid| signal(pid, Signal::STOP));
+            processes.iter().for_each(|&pid| signal(pid, Signal::KILL));
+            processes.is_empty().then_some(())
+        });
+    }
+}
+
+impl Drop for Ebb {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            evidence::print(self);
+            self.home.disable_cleanup(std::env::var_os("EBB_KEEP_HOME").is_some());
+        }
+        self.run("down");
+        self.processes().into_iter().for_each(|pid| signal(pid, Signal::KILL));
+    }
+}
+
+impl Outcome {
+    #[track_caller]
+    pub fn exited(self, code: i32, what: &str) -> Self {
+        assert_eq!(self.code, Some(code), "`ebb {what}`\nstdout: {}\nstderr: {}", self.stdout, self.stderr);
+        self
+    }
+}
+
+impl From<std::process::Output> for Outcome {
+    fn from(output: std::process::Output) -> Self {
+        Self {
+            code: output.status.code(),
+            stdout: String::from_utf8_lossy(&output.stdout).into_owned(),
+            stderr: String::from_utf8_lossy(&output.stderr).into_owned(),
+        }
+    }
+}
+
+fn new_home() -> TempDir {
+    tempfile::Builder::new().prefix("ebb-test-").tempdir().expect("make a home")
+}
+
+pub fn document(name: &str, spec: &str) -> String {
+    format!("apiVersion: ebb/v1\nkind: Cluster\nmetadata:\n  name: {name}\nspec: {{{spec}}}\n")
+}
+
+/// Polls until `attempt` gives a value.
+#[track_caller]
+pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(value) = attempt() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting for {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// A process that has already gone is no error.
+pub fn signal(pid: i32, signal: Signal) {
+    let _ = kill_process(Pid::from_raw(pid).expect("a pid is positive"), signal);
+}
+
+/// The live `ebb internal ROLE PATH` processes whose path is inside `folder`.
+pub fn processes_under(folder: &Path) -> Vec<i32> {
+    let runs_a_role = |pid: &i32| {
+        let line = std::fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+        let words: Vec<_> = line.split('\0').collect();
+        matches!(words[..], [_, "internal", _, path, ..] if Path::new(path).starts_with(folder))
+    };
+    let entries = std::fs::read_dir("/proc").expect("list processes").flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).filter(runs_a_role).collect()
+}
+
+#[track_caller]
+pub fn text(value: &Value) -> &str {
+    value.as_str().unwrap_or_else(|| panic!("{value} is not text"))
+}
+
+#[track_caller]
+pub fn number(value: &Value) -> u64 {
+    value.as_u64().unwrap_or_else(|| panic!("{value} is not a whole number"))
+}
+
+#[track_caller]
+pub fn items(value: &Value) -> &[Value] {
+    value.as_array().unwrap_or_else(|| panic!("{value} is not a list"))
+}

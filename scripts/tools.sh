@@ -1,0 +1,42 @@
+# Sourced from the repository's root. Puts the stock tools that the tests drive on PATH, and installs those
+# that are missing under target/tools. Only Debian's packages, if any are needed, ask for root.
+tools="$PWD/target/tools"
+export PATH="$tools/python/bin:$tools/conda/bin:$PATH"
+export NODE_PATH="$tools/node/node_modules"
+
+# Usage: need PROGRAM CONDA_PACKAGE DEBIAN_PACKAGE. Takes the conda-forge build where micromamba is at hand.
+need() {
+  command -v "$1" >/dev/null && return
+  echo "installing $1" >&2
+  if [ "$2" != - ] && command -v micromamba >/dev/null; then
+    local verb=create
+    [ -d "$tools/conda/conda-meta" ] && verb=install
+    micromamba "$verb" --quiet --yes --prefix "$tools/conda" --channel conda-forge "$2"
+  else
+    debian "$3"
+  fi
+}
+
+debian() {
+  if ! command -v apt-get >/dev/null; then
+    echo "the tests need what Debian packages as $1; install it, then run this again" >&2
+    exit 1
+  fi
+  local root=(env DEBIAN_FRONTEND=noninteractive)
+  [ "$(id -u)" = 0 ] || root=(sudo "${root[@]}")
+  "${root[@]}" apt-get update -qq
+  "${root[@]}" apt-get install -qq --no-install-recommends "$1" >/dev/null
+}
+
+need redis-server redis-server redis-server
+need kubectl kubernetes-client kubernetes-client
+need npm nodejs npm
+need python3 python python3-venv
+
+if [ ! -e "$tools/python/installed" ]; then
+  python3 -c 'import ensurepip' 2>/dev/null || debian python3-venv
+  python3 -m venv "$tools/python"
+  "$tools/python/bin/pip" install --quiet --disable-pip-version-check redis ruff mypy
+  touch "$tools/python/installed"
+fi
+[ -d "$NODE_PATH/ioredis" ] || npm install --silent --prefix "$tools/node" ioredis
