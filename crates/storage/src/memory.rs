@@ -1,0 +1,376 @@
+//! A deterministic [`Store`] in memory. Its owner decides when syncs finish, when logs are trimmed, and
+//! what a crash keeps.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::convert::Infallible;
+use std::io;
+
+use bytes::Bytes;
+use ebb_protocol::log::{Entry, Position};
+use ebb_protocol::slots::rank_of;
+use ebb_protocol::store::{Damage, KeyPage, ReplicaState, ReplicaUsage, Store, SyncId};
+use ebb_protocol::{BootId, DiskId, ShardId};
+
+use crate::mark::{Mark, Reach};
+use crate::memtable::{self, Memtable};
+use crate::rules;
+
+#[derive(Clone, Debug)]
+pub struct MemoryCopy {
+    position: Position,
+    tree: Memtable,
+}
+
+impl MemoryCopy {
+    pub fn bytes(&self) -> u64 {
+        self.tree.bytes
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Change {
+    Append(Vec<Entry>),
+    Commit(u64),
+    StartLog(Position),
+    Trim(u64),
+    Install(MemoryCopy),
+    LoseTree,
+    Discard,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Replica {
+    state: ReplicaState,
+    /// Those after the log's base.
+    entries: VecDeque<Entry>,
+    tree: Memtable,
+}
+
+impl Replica {
+    fn change(&mut self, change: &Change) {
+        match change {
+            Change::Append(entries) => {
+                for entry in entries {
+                    rules::append(&mut self.state, entry.position);
+                    self.entries.truncate(self.offset(entry.position.index - 1));
+                    self.entries.push_back(entry.clone());
+                }
+            }
+            Change::Commit(index) => {
+                let applied = self.state.committed;
+                rules::commit(&mut self.state, *index);
+                self.apply_after(applied);
+            }
+            Change::StartLog(base) => rules::start_log(&mut self.state, *base),
+            Change::Trim(index) => {
+                self.entries.drain(..self.offset(*index));
+                self.state.log.trim_up_to(*index);
+            }
+            Change::Install(copy) => {
+                if !rules::install(&mut self.state, copy.position) {
+                    self.entries.clear();
+                }
+                self.tree = copy.tree.clone();
+                self.apply_after(copy.position.index);
+            }
+            Change::LoseTree => {
+                self.state.log_only = true;
+                self.tree = Memtable::default();
+            }
+            Change::Discard => *self = Self::default(),
+        }
+    }
+
+    fn apply_after(&mut self, index: u64) {
+        if !self.state.log_only {
+            let committed = self.offset(index)..self.offset(self.state.committed);
+            self.entries.range(committed).for_each(|entry| self.tree.apply(entry));
+        }
+    }
+
+    /// Where the entry after `index` is.
+    fn offset(&self, index: u64) -> usize {
+        (index - self.state.log.base.index) as usize
+    }
+}
+
+/// What outlives a process. A clone is an old copy of the disk.
+#[derive(Clone, Debug)]
+pub struct MemoryDisk {
+    id: DiskId,
+    reach: Reach,
+    replicas: BTreeMap<ShardId, Replica>,
+    /// Trees with damage that nothing has found yet.
+    rotten: BTreeSet<ShardId>,
+    log_damaged: bool,
+}
+
+impl MemoryDisk {
+    pub fn empty(id: DiskId) -> Self {
+        Self {
+            id,
+            reach: Reach::default(),
+            replicas: BTreeMap::new(),
+            rotten: BTreeSet::new(),
+            log_damaged: false,
+        }
+    }
+
+    pub fn id(&self) -> DiskId {
+        self.id
+    }
+
+    pub fn state(&self, shard: ShardId) -> &ReplicaState {
+        self.replicas.get(&shard).map_or(&rules::UNKNOWN, |replica| &replica.state)
+    }
+
+    /// The next start finds the log damaged. Done to an old copy, this is a log cut in its middle.
+    pub fn damage_log(&mut self) {
+        self.log_damaged = true;
+    }
+
+    fn change(&mut self, shard: ShardId, change: &Change) {
+        self.replicas.entry(shard).or_default().change(change);
+        if matches!(change, Change::Install(_) | Change::LoseTree | Change::Discard) {
+            self.rotten.remove(&shard);
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct MemoryStore {
+    durable: MemoryDisk,
+    visible: MemoryDisk,
+    unsynced: VecDeque<(SyncId, ShardId, Change)>,
+    mark: Mark,
+    lost_synced_entries: bool,
+    released: BTreeSet<ShardId>,
+    newly_damaged: Vec<ShardId>,
+    synced: SyncId,
+    started: SyncId,
+    pending: SyncId,
+}
+
+impl MemoryStore {
+    /// Starts a process on `disk`. A reboot of the host loses the mark.
+    pub fn open(mut disk: MemoryDisk, mark: Option<Mark>, boot: BootId) -> Self {
+        let damaged = std::mem::take(&mut disk.log_damaged);
+        let (mut mark, lost_synced_entries) = Mark::begin(mark, disk.id, disk.reach, damaged, boot);
+        disk.reach = Reach { boot, syncs: disk.reach.syncs + 1 };
+        mark.synced = disk.reach;
+        Self {
+            durable: disk.clone(),
+            visible: disk,
+            unsynced: VecDeque::new(),
+            mark,
+            lost_synced_entries,
+            released: BTreeSet::new(),
+            newly_damaged: Vec::new(),
+            synced: 0,
+            started: 0,
+            pending: 0,
+        }
+    }
+
+    pub fn disk_id(&self) -> DiskId {
+        self.durable.id
+    }
+
+    /// What a crash now is sure to keep.
+    pub fn disk(&self) -> &MemoryDisk {
+        &self.durable
+    }
+
+    /// Whether `maintain` has started a sync that hasn't finished.
+    pub fn is_syncing(&self) -> bool {
+        self.started > self.synced
+    }
+
+    /// Finishes the oldest running sync, if there is one.
+    pub fn finish_sync(&mut self) -> bool {
+        if !self.is_syncing() {
+            return false;
+        }
+        self.synced += 1;
+        self.keep(self.unsynced.partition_point(|(sync, ..)| *sync <= self.synced));
+        self.durable.reach.syncs += 1;
+        self.mark.synced = self.durable.reach;
+        true
+    }
+
+    /// Makes every change so far durable, except for commits that no other change has followed.
+    pub fn sync_all(&mut self) {
+        self.started = self.pending;
+        while self.finish_sync() {}
+    }
+
+    pub fn unsynced_changes(&self) -> usize {
+        self.unsynced.len()
+    }
+
+    /// What a crash leaves if the first `kept` unsynced changes reached the disk.
+    pub fn crash(mut self, kept: usize) -> (MemoryDisk, Mark) {
+        self.keep(kept.min(self.unsynced.len()));
+        (self.durable, self.mark)
+    }
+
+    /// Trims a full replica's log to its commit point, unless it is held. A real store does this inside
+    /// `maintain`, so call it just before that.
+    pub fn flush(&mut self, shard: ShardId) {
+        if self.released.contains(&shard) {
+            self.overflow_log(shard);
+        }
+    }
+
+    /// As [`Self::flush`], for a log that has passed its cap, and so is trimmed even if it is held.
+    pub fn overflow_log(&mut self, shard: ShardId) {
+        let state = self.state(shard);
+        if !state.log_only && state.committed > state.log.base.index {
+            self.change(shard, Change::Trim(state.committed));
+        }
+    }
+
+    /// Damages a full replica's files. The next read, export or [`Self::scrub`] finds it.
+    pub fn damage(&mut self, shard: ShardId) {
+        let state = self.state(shard);
+        if !state.log_only && state.committed > 0 {
+            self.visible.rotten.insert(shard);
+            self.durable.rotten.insert(shard);
+        }
+    }
+
+    pub fn scrub(&mut self) {
+        for shard in self.visible.rotten.clone() {
+            let _ = self.tree(shard);
+        }
+    }
+
+    /// A copy to `install` in another store. It fails unless the replica is full and has reached `min_index`.
+    pub fn export(&mut self, shard: ShardId, min_index: u64) -> io::Result<MemoryCopy> {
+        let position = rules::export_position(self.state(shard), min_index)?;
+        Ok(MemoryCopy { position, tree: self.tree(shard).map_err(io::Error::other)?.clone() })
+    }
+
+    fn keep(&mut self, changes: usize) {
+        for (_, shard, change) in self.unsynced.drain(..changes) {
+            self.durable.change(shard, &change);
+        }
+    }
+
+    fn change(&mut self, shard: ShardId, change: Change) {
+        self.visible.change(shard, &change);
+        if !matches!(change, Change::Commit(_)) {
+            self.pending = self.started + 1;
+        }
+        self.unsynced.push_back((self.started + 1, shard, change));
+    }
+
+    fn tree(&mut self, shard: ShardId) -> Result<&Memtable, Damage> {
+        if self.visible.rotten.contains(&shard) {
+            self.change(shard, Change::LoseTree);
+            self.newly_damaged.push(shard);
+        }
+        match self.visible.replicas.entry(shard).or_default() {
+            replica if replica.state.log_only => Err(Damage { shard, cause: "it has no tree".into() }),
+            replica => Ok(&replica.tree),
+        }
+    }
+}
+
+impl Store for MemoryStore {
+    type Copy = MemoryCopy;
+
+    fn shards(&self) -> Vec<ShardId> {
+        self.visible.replicas.keys().copied().filter(|&shard| *self.state(shard) != rules::UNKNOWN).collect()
+    }
+
+    fn state(&self, shard: ShardId) -> &ReplicaState {
+        self.visible.state(shard)
+    }
+
+    fn usage(&self, shard: ShardId) -> ReplicaUsage {
+        self.visible.replicas.get(&shard).map_or_else(ReplicaUsage::default, |replica| ReplicaUsage {
+            bytes: replica.tree.bytes,
+            backlog_bytes: replica.entries.iter().map(|entry| entry.size() as u64).sum(),
+            keys: replica.tree.live_keys(),
+        })
+    }
+
+    fn append(&mut self, shard: ShardId, entries: &[Entry]) {
+        if !entries.is_empty() {
+            self.change(shard, Change::Append(entries.to_vec()));
+        }
+    }
+
+    fn entries(&mut self, shard: ShardId, from: u64, max_bytes: usize) -> Result<Vec<Entry>, Damage> {
+        assert!(from > self.state(shard).log.base.index, "entries are read above the log's base");
+        let replica = self.visible.replicas.entry(shard).or_default();
+        let entries = replica.entries.iter().skip(replica.offset(from - 1));
+        Ok(rules::take_bytes(entries.cloned(), max_bytes, Entry::size))
+    }
+
+    fn commit(&mut self, shard: ShardId, index: u64) {
+        if index > self.state(shard).committed {
+            self.change(shard, Change::Commit(index));
+        }
+    }
+
+    fn start_log(&mut self, shard: ShardId, base: Position) {
+        self.change(shard, Change::StartLog(base));
+    }
+
+    fn hold_log(&mut self, shard: ShardId, hold: bool) {
+        if hold {
+            self.released.remove(&shard);
+        } else {
+            self.released.insert(shard);
+        }
+    }
+
+    fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+        Ok(self.tree(shard)?.get(rank_of(key), key).flatten())
+    }
+
+    fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
+        let Ok(page) = memtable::page(self.tree(shard)?.rows_from(from_rank).map(Ok::<_, Infallible>), limit);
+        Ok(page)
+    }
+
+    fn copy_position(copy: &MemoryCopy) -> Position {
+        copy.position
+    }
+
+    fn install(&mut self, shard: ShardId, copy: MemoryCopy) {
+        self.change(shard, Change::Install(copy));
+    }
+
+    fn discard(&mut self, shard: ShardId) {
+        self.released.remove(&shard);
+        self.change(shard, Change::Discard);
+    }
+
+    fn is_on_disk(&mut self, shard: ShardId) -> bool {
+        !self.state(shard).log_only
+    }
+
+    fn is_unbroken_since(&self, boot: BootId) -> bool {
+        self.mark.is_unbroken_since(boot)
+    }
+
+    fn lost_synced_entries(&self) -> bool {
+        self.lost_synced_entries
+    }
+
+    fn pending_sync(&self) -> SyncId {
+        self.pending
+    }
+
+    fn synced(&self) -> SyncId {
+        self.synced
+    }
+
+    fn maintain(&mut self) -> Vec<ShardId> {
+        self.started = self.pending;
+        std::mem::take(&mut self.newly_damaged)
+    }
+}
