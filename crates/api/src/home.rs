@@ -16,7 +16,7 @@ use crate::{Error, ErrorKind, Result};
 ///     address             where the API listens, kept across restarts
 ///     store.redb          every object and the ledger
 ///     tls.pem             the API's certificate and key
-///     lock  log
+///     lock  orchestrator.log
 /// hosts/NAME/             one agent's own folder: its volumes, pods and logs
 /// ```
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,7 +82,7 @@ impl Home {
     }
 
     pub fn orchestrator_log(&self) -> PathBuf {
-        self.orchestrator_dir().join("log")
+        self.orchestrator_dir().join("orchestrator.log")
     }
 
     pub fn hosts_dir(&self) -> PathBuf {

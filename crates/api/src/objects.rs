@@ -6,10 +6,16 @@ use std::{
     ops::Bound::{Excluded, Included},
 };
 
-use ebb_protocol::{ClusterId, MemberId};
+use ebb_protocol::{
+    ClusterId, MemberId,
+    launch::{Directory, LAUNCH_FORMAT},
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{Cluster, Host, Lease, Pod, Record, Secret, Stage, Uid, Volume, member_name, split_member_name};
+use crate::{
+    Cluster, Host, Lease, OperatorState, Pod, Record, Secret, Stage, Uid, Volume, member_name,
+    split_member_name,
+};
 
 /// Every object, by name. The orchestrator holds the original, and a [`crate::Watch`] a filtered copy.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -79,6 +85,48 @@ impl Objects {
         }
     }
 
+    /// The change that puts back what `change` is about to replace. A record stands for its own removal.
+    pub fn inverse(&self, change: &Change) -> Change {
+        match change {
+            Change::Host(name, _) => Change::Host(name.clone(), self.hosts.get(name).cloned()),
+            Change::Cluster(name, _) => {
+                Change::Cluster(name.clone(), self.clusters.get(name).cloned().map(Box::new))
+            }
+            Change::Secret(name, _) => Change::Secret(name.clone(), self.secrets.get(name).cloned()),
+            Change::Volume(name, _) | Change::Address(name, _) => {
+                Change::Volume(name.clone(), self.volumes.get(name).cloned())
+            }
+            Change::Pod(name, _) => Change::Pod(name.clone(), self.pods.get(name).cloned()),
+            Change::Tombstone(uid, _) => Change::Tombstone(*uid, self.tombstones.get(uid).cloned()),
+            Change::Lease(_) => Change::Lease(self.lease),
+            Change::Record(..) => change.clone(),
+        }
+    }
+
+    /// The changes that build these objects from nothing.
+    pub fn as_changes(&self) -> impl Iterator<Item = Change> {
+        fn each<K: Clone, V: Clone>(
+            map: &BTreeMap<K, V>,
+            change: fn(K, Option<V>) -> Change,
+        ) -> impl Iterator<Item = Change> {
+            map.iter().map(move |(key, value)| change(key.clone(), Some(value.clone())))
+        }
+        let records = self.ledgers.iter().flat_map(|(&cluster, ledger)| {
+            ledger
+                .iter()
+                .enumerate()
+                .map(move |(index, record)| Change::Record(cluster, index, record.clone()))
+        });
+        each(&self.hosts, Change::Host)
+            .chain(each(&self.clusters, |name, cluster| Change::Cluster(name, cluster.map(Box::new))))
+            .chain(each(&self.secrets, Change::Secret))
+            .chain(each(&self.volumes, Change::Volume))
+            .chain(each(&self.pods, Change::Pod))
+            .chain(each(&self.tombstones, Change::Tombstone))
+            .chain(records)
+            .chain([Change::Lease(self.lease)])
+    }
+
     fn set_address(&mut self, member: &str, address: Option<SocketAddr>) {
         let Some((cluster, member)) = split_member_name(member) else { return };
         let addresses = self.addresses.entry(cluster.into()).or_default();
@@ -98,6 +146,17 @@ impl Objects {
 
     pub fn ledger(&self, cluster: ClusterId) -> &[Record] {
         self.ledgers.get(&cluster).map_or(&[], Vec::as_slice)
+    }
+
+    /// Where to look for the cluster's members and coordinators.
+    pub fn directory(&self, cluster: &str) -> Directory {
+        let state = self.clusters.get(cluster).map(|cluster| &cluster.state);
+        let first = |state: &OperatorState| match state.coordinators.as_slice() {
+            [] => state.seed.into_iter().collect(),
+            voters => voters.to_vec(),
+        };
+        let members = self.addresses.get(cluster).cloned().unwrap_or_default();
+        Directory { format: LAUNCH_FORMAT, members, coordinators: state.map(first).unwrap_or_default() }
     }
 
     pub fn snapshot(&self, cluster: &str) -> Option<Snapshot> {

@@ -1,5 +1,5 @@
-//! Requests that change the orchestrator's state, and their replies. Each is one transaction: it happens whole and
-//! durably before its reply, or not at all.
+//! Requests that change the orchestrator's state, and their replies. Each is one transaction: it happens whole
+//! before its reply, or not at all. All but reports, which an agent can repeat, are on disk by then.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -110,6 +110,12 @@ pub enum Command {
     DeletePods {
         pods: PodSelection,
         new_addresses: bool,
+    },
+    /// Adds a warning to a cluster's events.
+    Note {
+        cluster: String,
+        reason: String,
+        message: String,
     },
     /// Keeps the volumes, unless `destroy_data` repeats the cluster's name.
     DeleteCluster {
@@ -232,6 +238,8 @@ pub enum Write {
     },
     /// The cluster has converged: clears `requests.origin`.
     Finish,
+    /// Every member that the coordinators know has its volume again: clears `requests.adopted`.
+    ConfirmAdoption,
     Event {
         warning: bool,
         reason: String,

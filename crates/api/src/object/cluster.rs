@@ -77,7 +77,8 @@ pub struct Requests {
     /// Stopped, with its volumes kept. It has no pods until its spec is applied again.
     pub deleted: bool,
     /// Rebuilt from volume labels after the store was lost or put back, so the spec may be old and the roster
-    /// incomplete. Pods are kept running, but no member is added or marked until a spec is applied.
+    /// incomplete. Pods are kept running, but no member is added or marked until a spec is applied or the
+    /// operator has accounted for every member.
     pub adopted: bool,
 }
 
