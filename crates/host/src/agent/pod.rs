@@ -1,0 +1,261 @@
+//! Keeps one pod's process running until the pod is deleted.
+
+use std::net::{SocketAddr, TcpListener};
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use ebb_api::{Config, OperatorLaunch, Pod, Secret, Volume};
+use ebb_protocol::launch::{LAUNCH_FORMAT, MemberLaunch};
+use jiff::Timestamp;
+use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{info, warn};
+
+use super::host::Ended;
+use super::{Agent, volume};
+use crate::host_dir::{HELD_DOWN, PodDir};
+use crate::process::{Exit, Process, Role};
+use crate::{FORMAT, files, off_thread};
+
+/// How long a pod found on disk, and not running, waits to hear that it was deleted meanwhile.
+const RESUME_AFTER: Duration = Duration::from_secs(1);
+/// A process that ran for this long is started again at once.
+const STEADY: Duration = Duration::from_secs(3);
+const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    format: u32,
+    pod: Pod,
+}
+
+#[derive(Clone)]
+pub(super) struct Plan {
+    pub pod: Pod,
+    /// `None` for the operator.
+    pub member: Option<MemberPlan>,
+}
+
+#[derive(Clone)]
+pub(super) struct MemberPlan {
+    /// Its address is the last one used, with port 0 if there is none.
+    launch: MemberLaunch,
+    new_address: bool,
+}
+
+impl MemberPlan {
+    pub fn new(agent: &Agent, volume: &Volume, secret: &Secret, config: Config) -> MemberPlan {
+        let launch = MemberLaunch {
+            format: LAUNCH_FORMAT,
+            cluster: volume.cluster_id,
+            member: volume.member,
+            address: volume.address.unwrap_or(SocketAddr::new(agent.settings.ip, 0)),
+            volume: agent.dir.volumes().join(volume.folder_name()),
+            marks: Default::default(),
+            directory: agent.dir.directory(volume.cluster_id),
+            config: config.into(),
+            password: secret.password.clone(),
+            peer_key: secret.peer_key.clone(),
+        };
+        MemberPlan { launch, new_address: volume.new_address }
+    }
+}
+
+impl Plan {
+    /// The pod that an earlier agent was keeping in this folder.
+    pub fn left_in(dir: &PodDir) -> Option<Plan> {
+        let Record { format: FORMAT, pod } = files::read_json(&dir.record()).ok()? else { return None };
+        if pod.cluster().is_none() {
+            return Some(Plan { pod, member: None });
+        }
+        let launch: MemberLaunch = files::read_json(&dir.launch()).ok()?;
+        // A home that was moved or copied must not open the volumes at its old place.
+        let is_here = launch.volume.starts_with(dir.0.ancestors().nth(2)?);
+        is_here.then_some(Plan { pod, member: Some(MemberPlan { launch, new_address: false }) })
+    }
+}
+
+pub(super) struct Runner {
+    agent: Arc<Agent>,
+    dir: PodDir,
+    plan: Plan,
+    process: Option<Process>,
+}
+
+impl Runner {
+    pub fn new(agent: Arc<Agent>, mut plan: Plan, process: Option<Process>) -> Runner {
+        plan.pod.status.pid = process.as_ref().map(Process::pid);
+        agent.reporter.pod(&plan.pod);
+        Runner { dir: agent.dir.pod(&plan.pod.metadata.name), agent, plan, process }
+    }
+
+    /// Returns once `wanted` has been dropped and the process has ended.
+    pub async fn run(mut self, predecessor: Option<Ended>, mut wanted: watch::Receiver<bool>) {
+        if let Some(predecessor) = predecessor {
+            predecessor.wait().await;
+        }
+        if self.process.is_none() {
+            let _ = timeout(RESUME_AFTER, wanted.wait_for(|listed| *listed)).await;
+        }
+        let mut backoff = Duration::ZERO;
+        while wanted.has_changed().is_ok() {
+            let began = Instant::now();
+            let pause = match self.live_once(&mut wanted).await {
+                // Nothing is wrong with a process that someone killed.
+                Some(Exit::Signal(9)) => FIRST_BACKOFF.saturating_sub(began.elapsed()),
+                Some(_) if began.elapsed() >= STEADY => {
+                    backoff = Duration::ZERO;
+                    backoff
+                }
+                Some(_) => {
+                    backoff = (backoff * 2).clamp(FIRST_BACKOFF, LONGEST_BACKOFF);
+                    backoff
+                }
+                None => FIRST_BACKOFF,
+            };
+            tokio::select! {
+                () = sleep(pause) => {}
+                () = deleted(&mut wanted) => {}
+            }
+        }
+        let _ = std::fs::remove_file(self.dir.record());
+        self.agent.reporter.forget(self.plan.pod.metadata.uid);
+    }
+
+    /// `None` if the pod was deleted, or may not start yet.
+    async fn live_once(&mut self, wanted: &mut watch::Receiver<bool>) -> Option<Exit> {
+        let process = match self.process.take() {
+            Some(adopted) => adopted,
+            None => match self.start().await {
+                Ok(started) => started?,
+                Err(error) => {
+                    self.note_exit(None, format!("could not start: {error:#}"));
+                    return Some(Exit::Unknown);
+                }
+            },
+        };
+        tokio::select! {
+            exit = process.ended() => {
+                let last_words = files::last_line(&self.dir.log()).filter(|_| exit != Exit::Signal(9));
+                let message = last_words.map_or(exit.to_string(), |line| format!("{exit}: {line}"));
+                self.note_exit(if let Exit::Code(code) = exit { Some(code) } else { None }, message);
+                Some(exit)
+            }
+            () = deleted(wanted) => {
+                if let Err(error) = process.signal(Signal::KILL) {
+                    warn!("cannot kill pod {}: {error}", self.dir.name());
+                }
+                process.ended().await;
+                info!("killed pod {}, which was deleted", self.dir.name());
+                None
+            }
+        }
+    }
+
+    async fn start(&mut self) -> Result<Option<Process>> {
+        let (agent, dir, mut plan) = (self.agent.clone(), self.dir.clone(), self.plan.clone());
+        let (started, plan) = off_thread(move || Ok((start(&agent, &dir, &mut plan)?, plan))).await?;
+        if let Some(process) = &started {
+            info!("started pod {} with pid {}", self.dir.name(), process.pid());
+            self.plan = plan;
+            self.agent.reporter.pod(&self.plan.pod);
+        }
+        Ok(started)
+    }
+
+    fn note_exit(&mut self, code: Option<i32>, message: String) {
+        warn!("pod {} {message}", self.dir.name());
+        let status = &mut self.plan.pod.status;
+        status.pid = None;
+        status.restarts += 1;
+        status.last_exit = Some(ebb_api::Exit { at: Timestamp::now(), code, message });
+        self.agent.reporter.pod(&self.plan.pod);
+    }
+}
+
+async fn deleted(wanted: &mut watch::Receiver<bool>) {
+    while wanted.changed().await.is_ok() {}
+}
+
+/// `None` while `ebb chaos` holds the pod down.
+fn start(agent: &Agent, dir: &PodDir, plan: &mut Plan) -> Result<Option<Process>> {
+    files::create_private_dir(&dir.0)?;
+    let lock = files::try_lock(&dir.lock())?;
+    if lock.is_none() || dir.0.join(HELD_DOWN).exists() {
+        return Ok(None);
+    }
+    let mut command = match &mut plan.member {
+        Some(member) => {
+            let command = member_command(agent, dir, member)?;
+            plan.pod.status.address = Some(member.launch.address);
+            command
+        }
+        None => operator_command(agent, dir, &plan.pod)?,
+    };
+    if agent.settings.url.is_some() {
+        // This agent runs in the foreground, and its Ctrl-C is not for its pods.
+        command.process_group(0);
+    }
+    plan.pod.status.started_at = Some(Timestamp::now());
+    if let Err(error) = files::write_json(&dir.record(), &Record { format: FORMAT, pod: plan.pod.clone() }) {
+        // On a full disk a pod still starts again from the files that it has.
+        if !dir.record().exists() {
+            bail!(error);
+        }
+    }
+    let process = Process::spawn(command)?;
+    plan.pod.status.pid = Some(process.pid());
+    Ok(Some(process))
+}
+
+fn operator_command(agent: &Agent, dir: &PodDir, pod: &Pod) -> Result<Command> {
+    let launch = OperatorLaunch {
+        format: LAUNCH_FORMAT,
+        url: agent.client.url()?,
+        token_file: agent.settings.token_file.clone(),
+        pod_uid: pod.metadata.uid,
+    };
+    files::write_json(&dir.launch(), &launch)?;
+    Role::Operator.logging_to(&agent.executable, &dir.launch(), &dir.log())
+}
+
+fn member_command(agent: &Agent, dir: &PodDir, plan: &mut MemberPlan) -> Result<Command> {
+    // A restart runs what the host's file says, even if someone has edited it. The operator notices.
+    if dir.record().exists()
+        && let Ok(on_disk) = files::read_json::<MemberLaunch>(&dir.launch())
+        && on_disk.volume == plan.launch.volume
+    {
+        plan.launch.config = on_disk.config;
+    }
+    volume::create(&plan.launch.volume)?;
+    let listener = listen(agent, plan)?;
+    plan.new_address = false;
+    plan.launch.address = listener.local_addr()?;
+    plan.launch.marks = agent.ports.memory.marks(&agent.dir.0, plan.launch.cluster, plan.launch.member)?;
+    files::write_json(&dir.launch(), &plan.launch)?;
+
+    let mut command = Role::Member.logging_to(&agent.executable, &dir.launch(), &dir.log())?;
+    command.stdin(OwnedFd::from(listener));
+    Ok(command)
+}
+
+fn listen(agent: &Agent, plan: &MemberPlan) -> Result<TcpListener> {
+    let (ports, owner, old) = (&agent.ports, &plan.launch.volume, plan.launch.address.port());
+    if !plan.new_address
+        && ports.range.contains(old)
+        && !ports.memory.is_reserved_for_another(old, owner)
+        && let Some(listener) = ports.bind_again(old, owner)?
+    {
+        return Ok(listener);
+    }
+    let listener = ports.bind_any(owner, Some(old))?;
+    ports.memory.release(old, owner);
+    Ok(listener)
+}

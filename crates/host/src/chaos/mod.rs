@@ -1,0 +1,177 @@
+//! `ebb chaos`: faults for this home's own processes and volumes, on this machine.
+//!
+//! Everything is found from the home's folders, so it works while the orchestrator is down.
+
+mod disk;
+mod partition;
+mod target;
+
+use std::fs;
+
+use anyhow::{Context, Result};
+use ebb_api::{Config, Size};
+use ebb_protocol::LogLevel;
+use rustix::process::Signal;
+
+pub use self::disk::FileKind;
+pub use self::target::Targets;
+use self::target::{Member, Selection};
+use crate::host_dir::HELD_DOWN;
+use crate::{Installation, UpOptions, files, process};
+
+#[derive(Clone, Debug, clap::Subcommand)]
+pub enum Fault {
+    /// Crash processes once. Agents restart pods and the endpoint; `ebb up` restarts the rest
+    Kill(Targets),
+    /// Stop processes where they are, with their connections open
+    Freeze(Targets),
+    /// Let frozen processes go on
+    Thaw(Targets),
+    /// Kill members, hosts or zones, and keep them down until `revive` or `heal`
+    Down(Targets),
+    /// Start members, hosts or zones that were held down
+    Revive(Targets),
+    /// Cut members or the operator off from the rest of their cluster
+    Partition {
+        #[command(flatten)]
+        targets: Targets,
+        /// Cut them off from these members, hosts or zones only
+        #[arg(long, value_name = "NAME", value_delimiter = ',')]
+        from: Vec<String>,
+        /// Hold back only what the targets send
+        #[arg(long)]
+        one_way: bool,
+    },
+    /// End every partition, thaw every process, and revive whatever is held down
+    Heal,
+    /// Copy members' volumes aside, as they are at one instant
+    Snapshot(Targets),
+    /// Restart members on the copies that `snapshot` made: old disks
+    Restore(Targets),
+    /// Restart members on empty disks
+    Wipe(Targets),
+    /// Flip one bit in each member's files, under its running process
+    FlipBit {
+        #[command(flatten)]
+        targets: Targets,
+        #[arg(long = "in", value_enum, default_value_t)]
+        kind: FileKind,
+    },
+    /// Restart members without their marks, as a reboot of the machine would
+    DropMarks(Targets),
+    /// Restart members with a configuration that is not in their spec
+    Drift {
+        #[command(flatten)]
+        targets: Targets,
+        /// By default the log level is changed instead
+        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+        cache_size: Option<Size>,
+    },
+}
+
+fn parse_size(text: &str) -> Result<Size, serde_json::Error> {
+    serde_json::from_value(text.into())
+}
+
+/// Returns what it did, in a line or a few. Blocks, so it must not be called from async code.
+pub fn inject(installation: &Installation, fault: &Fault) -> Result<String> {
+    let select = |targets: &Targets| Selection::of(installation, targets);
+    match fault {
+        Fault::Kill(targets) => Ok(format!("killed {}", processes(kill(&select(targets)?)?))),
+        Fault::Freeze(targets) => {
+            Ok(format!("froze {}", processes(signal(&select(targets)?, Signal::STOP)?)))
+        }
+        Fault::Thaw(targets) => Ok(format!("thawed {}", processes(signal(&select(targets)?, Signal::CONT)?))),
+        Fault::Down(targets) => hold_down(&select(targets)?),
+        Fault::Revive(targets) => revive(&select(targets)?).map(|held| format!("revived {held}")),
+        Fault::Partition { targets, from, one_way } => {
+            let other = Targets { names: from.clone(), ..Default::default() };
+            let other = if from.is_empty() { None } else { Some(select(&other)?) };
+            partition::cut(&select(targets)?, other.as_ref(), *one_way)
+        }
+        Fault::Heal => heal(&Selection::everything(installation)),
+        Fault::Snapshot(targets) => each(&select(targets)?, disk::snapshot),
+        Fault::Restore(targets) => disk::restore(&select(targets)?),
+        Fault::Wipe(targets) => restart_with(&select(targets)?, "an empty disk", disk::wipe),
+        Fault::FlipBit { targets, kind } => each(&select(targets)?, |member| disk::flip_bit(member, *kind)),
+        Fault::DropMarks(targets) => restart_with(&select(targets)?, "no marks", disk::drop_marks),
+        Fault::Drift { targets, cache_size } => {
+            restart_with(&select(targets)?, "another config", |member| drift(member, *cache_size))
+        }
+    }
+}
+
+fn processes(count: usize) -> String {
+    format!("{count} {}", if count == 1 { "process" } else { "processes" })
+}
+
+fn signal(selection: &Selection, signal: Signal) -> Result<usize> {
+    let found = selection.processes()?;
+    found.iter().try_for_each(|found| found.process.signal(signal))?;
+    Ok(found.len())
+}
+
+/// All are frozen first, so that none sees another die.
+fn kill(selection: &Selection) -> Result<usize> {
+    let found = selection.processes()?;
+    for signal in [Signal::STOP, Signal::KILL] {
+        found.iter().try_for_each(|found| found.process.signal(signal))?;
+    }
+    process::await_ends(&found)?;
+    Ok(found.len())
+}
+
+fn hold_down(selection: &Selection) -> Result<String> {
+    let folders = selection.holdable()?;
+    for folder in &folders {
+        fs::write(folder.join(HELD_DOWN), "")
+            .with_context(|| format!("cannot write in {}", folder.display()))?;
+    }
+    let killed = kill(selection)? + process::kill_all(|| selection.processes())?;
+    Ok(format!("killed {}; they stay down until `ebb chaos revive` or `ebb chaos heal`", processes(killed)))
+}
+
+fn revive(selection: &Selection) -> Result<String> {
+    let lift = |folder: &std::path::Path| fs::remove_file(folder.join(HELD_DOWN)).is_ok();
+    let pods = selection.pods.iter().filter(|pod| lift(&pod.0)).count();
+    let hosts = selection.hosts.iter().filter(|host| lift(&host.0)).count();
+    // A host that joined from this machine is started again by whoever ran `ebb agent`.
+    if hosts > 0 && crate::installation::Setup::read(selection.installation.home())?.is_some() {
+        selection.installation.up(&UpOptions::default())?;
+    }
+    Ok(format!("{hosts} hosts and {pods} pods"))
+}
+
+fn heal(everything: &Selection) -> Result<String> {
+    let cuts = partition::heal(everything.installation)?;
+    let frozen = everything.processes()?.iter().filter(|found| found.process.is_frozen()).count();
+    signal(everything, Signal::CONT)?;
+    Ok(format!("ended {cuts} partitions, thawed {}, and revived {}", processes(frozen), revive(everything)?))
+}
+
+fn each(selection: &Selection, act: impl Fn(&Member) -> Result<String>) -> Result<String> {
+    Ok(selection.members()?.iter().map(act).collect::<Result<Vec<_>>>()?.join("\n"))
+}
+
+/// Kills the members together, and keeps their agents from starting them until all have been changed.
+fn restart_with(selection: &Selection, what: &str, change: impl Fn(&Member) -> Result<()>) -> Result<String> {
+    let members = selection.members()?;
+    let _locks = members.iter().map(|member| files::lock(&member.pod.lock())).collect::<Result<Vec<_>>>()?;
+    let launches: Vec<_> = members.iter().map(|member| member.pod.launch()).collect();
+    process::kill_all(|| process::find(|_, path| launches.iter().any(|launch| launch == path)))?;
+    members.iter().try_for_each(change)?;
+    let names: Vec<_> = members.iter().map(|member| member.pod.name()).collect();
+    Ok(format!("killed {}, to start again with {what}", names.join(", ")))
+}
+
+fn drift(member: &Member, cache_size: Option<Size>) -> Result<()> {
+    let mut config = Config::from(member.launch.config);
+    match cache_size {
+        Some(size) => config.cache_size = size,
+        None if config.log_level == LogLevel::Warn => config.log_level = LogLevel::Error,
+        None => config.log_level = LogLevel::Warn,
+    }
+    let mut launch = member.launch.clone();
+    launch.config = config.into();
+    files::write_json(&member.pod.launch(), &launch)
+}

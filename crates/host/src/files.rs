@@ -1,0 +1,136 @@
+//! Small files and folders, for their owner only.
+
+use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::limits::explain;
+
+/// A log is moved to `NAME.old` once it is this long.
+const LOG_BYTES: u64 = 4 << 20;
+
+fn private() -> OpenOptions {
+    let mut options = OpenOptions::new();
+    options.create(true).write(true).mode(0o600);
+    options
+}
+
+pub(crate) fn create_private_dir(path: &Path) -> Result<()> {
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    created.map_err(explain).with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// A folder that is already gone is no error.
+pub(crate) fn remove_dir(path: &Path) -> Result<()> {
+    match fs::remove_dir_all(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        outcome => outcome.with_context(|| format!("cannot remove {}", path.display())),
+    }
+}
+
+pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let parsed = fs::read(path).map_err(explain).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
+    parsed.with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Replaces a file atomically, without a sync: for what can be written again after a power cut.
+pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    let (draft, bytes) = (path.with_added_extension("new"), serde_json::to_vec(value)?);
+    if fs::read(path).is_ok_and(|present| present == bytes) {
+        return Ok(());
+    }
+    let written = private().truncate(true).open(&draft).and_then(|mut file| file.write_all(&bytes));
+    let replaced = written.and_then(|()| fs::rename(&draft, path));
+    replaced.map_err(explain).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Replaces a file atomically and durably.
+pub(crate) fn save_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    let saved = ebb_api::write_private(path, &serde_json::to_vec_pretty(value)?);
+    saved.map_err(explain).with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn open_lock(path: &Path) -> Result<File> {
+    private().open(path).map_err(explain).with_context(|| format!("cannot open {}", path.display()))
+}
+
+/// The lock lasts until the file is dropped or its process ends.
+pub(crate) fn lock(path: &Path) -> Result<File> {
+    let file = open_lock(path)?;
+    file.lock().with_context(|| format!("cannot lock {}", path.display()))?;
+    Ok(file)
+}
+
+/// `None` if another process holds the lock.
+pub(crate) fn try_lock(path: &Path) -> Result<Option<File>> {
+    let file = open_lock(path)?;
+    match file.try_lock() {
+        Ok(()) => Ok(Some(file)),
+        Err(TryLockError::WouldBlock) => Ok(None),
+        Err(TryLockError::Error(error)) => Err(error).context(format!("cannot lock {}", path.display())),
+    }
+}
+
+/// `None` if the lock stays taken for longer than a killed holder takes to end.
+pub(crate) fn lock_soon(path: &Path) -> Result<Option<File>> {
+    soon(|| try_lock(path))
+}
+
+/// Tries for up to a second.
+pub(crate) fn soon<T>(mut attempt: impl FnMut() -> Result<Option<T>>) -> Result<Option<T>> {
+    for _ in 0..200 {
+        if let Some(value) = attempt()? {
+            return Ok(Some(value));
+        }
+        std::thread::sleep(std::time::Duration::from_millis(5));
+    }
+    Ok(None)
+}
+
+/// Copies and truncates, because the writer keeps its descriptor and may outlive whoever rotates.
+pub(crate) fn bound_log(path: &Path) -> io::Result<()> {
+    let length = fs::metadata(path)?.len();
+    if length > LOG_BYTES {
+        let mut log = OpenOptions::new().read(true).write(true).open(path)?;
+        log.seek(SeekFrom::Start(length - LOG_BYTES))?;
+        let mut old = private().truncate(true).open(path.with_added_extension("old"))?;
+        // A full disk is no reason to let the log grow.
+        let _ = io::copy(&mut (&log).take(2 * LOG_BYTES), &mut old);
+        log.set_len(0)?;
+    }
+    Ok(())
+}
+
+/// The last line of a log that says anything, safe to show on a terminal.
+pub(crate) fn last_line(path: &Path) -> Option<String> {
+    let mut log = File::open(path).ok()?;
+    log.seek(SeekFrom::Start(log.metadata().ok()?.len().saturating_sub(1024))).ok()?;
+    let mut tail = Vec::new();
+    log.take(4096).read_to_end(&mut tail).ok()?;
+    let tail = String::from_utf8_lossy(&tail);
+    let line = tail.lines().rfind(|line| !line.trim().is_empty() && !line.starts_with("note: "))?;
+    Some(line.chars().filter(|c| !c.is_control()).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_log_is_cut_under_its_writer() {
+        let scratch = tempfile::tempdir().unwrap();
+        let path = scratch.path().join("log");
+        let mut writer = private().append(true).open(&path).unwrap();
+        writer.write_all(&vec![b'x'; 3 * LOG_BYTES as usize]).unwrap();
+
+        bound_log(&path).unwrap();
+        writer.write_all(b"\x1bafter\n").unwrap();
+        assert_eq!(fs::metadata(scratch.path().join("log.old")).unwrap().len(), LOG_BYTES);
+        assert_eq!(last_line(&path).as_deref(), Some("after"));
+    }
+}

@@ -1,0 +1,94 @@
+//! One agent's own folder.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use ebb_protocol::ClusterId;
+
+/// ```text
+/// agent.json  lock  log
+/// volumes/MEMBER.UID/     a member's state, and label.json, which says whose it is
+/// trash/                  destroyed volumes, while they are being removed
+/// pods/NAME/              pod.json, launch.json, lock and log
+/// clusters/ID.json        where the cluster's members listen
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct HostDir(pub PathBuf);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct PodDir(pub PathBuf);
+
+pub(crate) const LABEL: &str = "label.json";
+
+/// While a host's or a pod's folder has this file, which `ebb chaos down` makes, it isn't started.
+pub(crate) const HELD_DOWN: &str = "held-down";
+
+impl HostDir {
+    pub fn settings(&self) -> PathBuf {
+        self.0.join("agent.json")
+    }
+
+    pub fn lock(&self) -> PathBuf {
+        self.0.join("lock")
+    }
+
+    pub fn log(&self) -> PathBuf {
+        self.0.join("log")
+    }
+
+    pub fn volumes(&self) -> PathBuf {
+        self.0.join("volumes")
+    }
+
+    pub fn trash(&self) -> PathBuf {
+        self.0.join("trash")
+    }
+
+    pub fn clusters(&self) -> PathBuf {
+        self.0.join("clusters")
+    }
+
+    pub fn directory(&self, cluster: ClusterId) -> PathBuf {
+        self.clusters().join(format!("{cluster}.json"))
+    }
+
+    pub fn pod(&self, name: &str) -> PodDir {
+        PodDir(self.0.join("pods").join(name))
+    }
+
+    pub fn pods(&self) -> impl Iterator<Item = PodDir> + use<> {
+        children(&self.0.join("pods")).map(PodDir)
+    }
+}
+
+impl PodDir {
+    pub fn name(&self) -> &str {
+        self.0.file_name().and_then(|name| name.to_str()).unwrap_or_default()
+    }
+
+    /// There for as long as the agent is to keep the pod running.
+    pub fn record(&self) -> PathBuf {
+        self.0.join("pod.json")
+    }
+
+    pub fn launch(&self) -> PathBuf {
+        self.0.join("launch.json")
+    }
+
+    /// Held while the process is started, and by `ebb chaos` while it changes the volume.
+    pub fn lock(&self) -> PathBuf {
+        self.0.join("lock")
+    }
+
+    pub fn log(&self) -> PathBuf {
+        self.0.join("log")
+    }
+}
+
+/// In order of name. A missing folder has none.
+pub(crate) fn children(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let mut paths: Vec<_> = entries.map(|entry| entry.path()).collect();
+    paths.sort();
+    paths.into_iter()
+}

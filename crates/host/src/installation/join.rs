@@ -1,0 +1,86 @@
+//! `ebb agent`: makes this machine a host of an orchestrator elsewhere.
+
+use std::convert::Infallible;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use ebb_api::{Client, validate_name};
+
+use super::Installation;
+use crate::agent::Settings;
+use crate::host_dir::HostDir;
+use crate::process::Role;
+use crate::{FORMAT, PortRange, files};
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct JoinOptions {
+    /// The orchestrator, as https://HOST:PORT
+    #[arg(long, value_name = "URL")]
+    pub join: String,
+    /// A copy of the file `token` in the orchestrator's home
+    #[arg(long, value_name = "FILE")]
+    pub token_file: PathBuf,
+    /// The zone that this machine is in
+    #[arg(long)]
+    pub zone: String,
+    /// This host's name [default: the machine's]
+    #[arg(long)]
+    pub name: Option<String>,
+    /// The address that members listen on [default: the one that reaches the orchestrator]
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_ip)]
+    pub advertise: Option<IpAddr>,
+    /// The ports that members may take, one each
+    #[arg(long, value_name = "FIRST-LAST", default_value_t)]
+    pub ports: PortRange,
+}
+
+impl Installation {
+    /// Becomes the agent, in the foreground. Returns only if it can't.
+    pub fn join(&self, options: JoinOptions) -> Result<Infallible> {
+        let machine = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let name = options.name.unwrap_or_else(machine);
+        validate_name("host", &name)?;
+        validate_name("zone", &options.zone)?;
+        let token_file = std::path::absolute(&options.token_file)?;
+        let url = Client::for_url(&options.join, &token_file)?.url()?;
+        let ip = options.advertise.map_or_else(|| route_to(url.trim_start_matches("https://")), Ok)?;
+
+        let dir = HostDir(self.home.host_dir(&name));
+        files::create_private_dir(&dir.0)?;
+        ensure!(files::lock_soon(&dir.lock())?.is_some(), "the agent of host {name} is already running");
+        let JoinOptions { zone, ports, .. } = options;
+        let settings = Settings { format: FORMAT, name, zone, ip, ports, url: Some(url), token_file };
+        files::write_json(&dir.settings(), &settings)?;
+        close_fds::set_fds_cloexec_threadsafe(3, &[]);
+        Err(Role::Agent.command(&self.executable, &dir.settings()).exec()).context("cannot start the agent")
+    }
+}
+
+/// An IP address of this machine, or a name for one.
+pub(super) fn parse_ip(text: &str) -> Result<IpAddr, String> {
+    let ip = resolve((text, 0)).map_err(|error| format!("{error:#}"))?.ip();
+    match UdpSocket::bind((ip, 0)) {
+        Ok(_) if !ip.is_unspecified() => Ok(ip),
+        _ => Err(format!("{ip} is not one of this machine's addresses")),
+    }
+}
+
+fn resolve(address: impl ToSocketAddrs) -> Result<SocketAddr> {
+    address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).context("the name has no address")
+}
+
+/// Connecting a UDP socket chooses a route, and sends nothing.
+fn route_to(orchestrator: &str) -> Result<IpAddr> {
+    let find = || -> Result<IpAddr> {
+        let target = resolve(orchestrator)?;
+        let any =
+            if target.is_ipv4() { IpAddr::from(Ipv4Addr::UNSPECIFIED) } else { Ipv6Addr::UNSPECIFIED.into() };
+        let socket = UdpSocket::bind((any, 0))?;
+        socket.connect(target)?;
+        Ok(socket.local_addr()?.ip())
+    };
+    find()
+        .with_context(|| format!("cannot find a route to {orchestrator}; check --join, or give --advertise"))
+}

@@ -1,0 +1,163 @@
+//! A home's processes on this machine, as a whole.
+
+mod join;
+mod up;
+
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use ebb_api::Home;
+use tokio::time::{Instant, sleep};
+
+pub use self::join::JoinOptions;
+pub(crate) use self::up::Setup;
+pub use self::up::{Layout, UpOptions, UpReport};
+use crate::host_dir::{HostDir, children};
+use crate::memory::Memory;
+use crate::process::{self, Found, Process, Role};
+use crate::{endpoint, files, limits, off_thread};
+
+/// What a guard is told, if it is to remove the home too.
+const REMOVE_HOME: &[u8] = b"remove";
+
+#[derive(Clone, Debug)]
+pub struct Installation {
+    home: Home,
+    executable: PathBuf,
+}
+
+impl Installation {
+    /// `executable` is the `ebb` that its processes are to run. Nothing is created yet.
+    pub fn new(home: &Home, executable: impl Into<PathBuf>) -> Result<Installation> {
+        Ok(Installation { home: Home::new(resolve(home.root()))?, executable: executable.into() })
+    }
+
+    pub fn current(home: &Home) -> Result<Installation> {
+        Installation::new(home, std::env::current_exe().context("cannot find this program's own file")?)
+    }
+
+    pub fn home(&self) -> &Home {
+        &self.home
+    }
+
+    pub(crate) fn executable(&self) -> &Path {
+        &self.executable
+    }
+
+    pub(crate) fn hosts(&self) -> impl Iterator<Item = HostDir> + use<> {
+        children(&self.home.hosts_dir()).map(HostDir)
+    }
+
+    /// All of this home's processes but its guard.
+    pub(crate) fn processes(&self) -> Result<Vec<Found>> {
+        limits::raise();
+        let hosts = self.home.hosts_dir();
+        process::find(|role, path| match role {
+            Role::Orchestrator | Role::Endpoint => path == self.home.root(),
+            Role::Agent | Role::Operator | Role::Member => path.starts_with(&hosts),
+            Role::Guard => false,
+        })
+    }
+
+    /// Makes `up` and `down` take turns.
+    fn take_turn(&self) -> Result<std::fs::File> {
+        files::lock(&self.home.root().join("lock"))
+    }
+
+    /// Kills every process of this home, and returns how many there were. A member is always ready to be
+    /// killed, so there is no gentler way.
+    pub fn down(&self) -> Result<usize> {
+        // A home that is gone or full must still be stopped.
+        let _turn = self.take_turn();
+        let killed = process::kill_all(|| self.processes())?;
+        let _ = std::fs::remove_file(self.home.orchestrator_pid());
+        Memory::of_this_user().sweep();
+        Ok(killed)
+    }
+
+    /// Starts a process that stops this home, and with `remove_home` deletes it, once the guard is dropped
+    /// or the caller ends in any way.
+    pub fn guard(&self, remove_home: bool) -> Result<Guard> {
+        let mut command = Role::Guard.daemon(&self.executable, self.home.root(), Path::new("/dev/null"))?;
+        let mut child = command.stdin(Stdio::piped()).spawn().map_err(limits::explain)?;
+        if remove_home && let Some(pipe) = &mut child.stdin {
+            pipe.write_all(REMOVE_HOME).context("cannot reach the guard")?;
+        }
+        Ok(Guard(child))
+    }
+
+    /// The running endpoint, or a new one. `None` while someone else is starting it.
+    fn start_endpoint(&self) -> Result<Option<Process>> {
+        let folder = endpoint::folder(&self.home);
+        let Some(_turn) = files::try_lock(&folder.join("starting"))? else { return Ok(None) };
+        let running = process::find(|role, path| role == Role::Endpoint && path == self.home.root())?;
+        match running.into_iter().next() {
+            Some(found) => Ok(Some(found.process)),
+            None => {
+                let command =
+                    Role::Endpoint.daemon(&self.executable, self.home.root(), &folder.join("log"))?;
+                Process::spawn(command).map(Some)
+            }
+        }
+    }
+
+    /// Every local agent does this, so the endpoint comes back as long as any of them runs.
+    pub(crate) async fn keep_endpoint_running(self) {
+        loop {
+            let (began, installation) = (Instant::now(), self.clone());
+            match off_thread(move || installation.start_endpoint()).await {
+                Ok(Some(endpoint)) => drop(endpoint.ended().await),
+                Ok(None) => {}
+                Err(error) => tracing::warn!("cannot start the endpoint: {error:#}"),
+            }
+            sleep(Duration::from_millis(500).saturating_sub(began.elapsed())).await;
+        }
+    }
+}
+
+/// Processes are found by their paths, so a home must have one spelling, whether or not it exists yet.
+fn resolve(path: &Path) -> PathBuf {
+    path.canonicalize().unwrap_or_else(|_| match (path.parent(), path.file_name()) {
+        (Some(parent), Some(name)) => resolve(parent).join(name),
+        _ => path.into(),
+    })
+}
+
+/// Dropping it waits until the home has been stopped.
+#[must_use = "dropping a guard stops the home"]
+pub struct Guard(Child);
+
+impl Drop for Guard {
+    fn drop(&mut self) {
+        let _ = self.0.wait();
+    }
+}
+
+/// The guard's standard input ends when its owner does.
+pub(crate) fn stand_guard(home: &Path) -> Result<()> {
+    let installation = Installation::current(&Home::new(home)?)?;
+    let mut orders = Vec::new();
+    let _ = std::io::stdin().take(64).read_to_end(&mut orders);
+    installation.down()?;
+    if orders == REMOVE_HOME {
+        files::remove_dir(installation.home.root())?;
+        Memory::of_this_user().sweep();
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_home_has_one_spelling_even_before_it_exists() {
+        let scratch = tempfile::tempdir().unwrap();
+        let real = scratch.path().canonicalize().unwrap();
+        std::os::unix::fs::symlink(&real, real.join("link")).unwrap();
+        assert_eq!(resolve(&real.join("link/./new/home")), real.join("new/home"));
+    }
+}

@@ -1,0 +1,339 @@
+//! `ebb up`: starts whatever is missing, and waits until it is ready.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use ebb_api::{Client, Filter, Home, OPERATOR_POD, Objects, Watch, validate_name};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::Installation;
+use super::join::parse_ip;
+use crate::agent::Settings;
+use crate::host_dir::{HELD_DOWN, HostDir};
+use crate::memory::Memory;
+use crate::process::{Found, Process, Role};
+use crate::{FORMAT, PortRange, endpoint, files, limits};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(4);
+const MOST_HOSTS_IN_A_ZONE: u32 = 1000;
+
+/// How many hosts each zone has on this machine, such as `a=3,b=3,c=3`, or `none`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout(pub BTreeMap<String, u32>);
+
+impl Default for Layout {
+    fn default() -> Self {
+        Layout(["a", "b", "c", "d", "e"].map(|zone| (zone.to_owned(), 3)).into())
+    }
+}
+
+impl FromStr for Layout {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let mut zones = BTreeMap::new();
+        for part in text.split(',').filter(|_| text != "none") {
+            let parsed =
+                part.trim().split_once('=').and_then(|(zone, count)| Some((zone, count.parse().ok()?)));
+            let Some((zone, count @ 0..=MOST_HOSTS_IN_A_ZONE)) = parsed else {
+                return Err(format!(
+                    "write ZONE=COUNT, such as a=3,b=3,c=3, with counts up to {MOST_HOSTS_IN_A_ZONE}"
+                ));
+            };
+            validate_name("zone", zone).map_err(|error| error.message)?;
+            validate_name("host", &format!("{zone}-{count}")).map_err(|error| error.message)?;
+            if zones.insert(zone.to_owned(), count).is_some() {
+                return Err(format!("zone {zone} is named twice"));
+            }
+        }
+        Ok(Layout(zones))
+    }
+}
+
+/// Each is remembered, so a later `ebb up` needs none of them.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct UpOptions {
+    /// Hosts in each zone, or `none`; adds to those the home has [default: a=3,b=3,c=3,d=3,e=3]
+    #[arg(long, value_name = "ZONE=COUNT,...")]
+    pub hosts: Option<Layout>,
+    /// Where the orchestrator listens, for agents on other machines [default: a free port on loopback]
+    #[arg(long, value_name = "IP:PORT")]
+    pub listen: Option<SocketAddr>,
+    /// The address that endpoints and this machine's members listen on [default: that of --listen]
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_ip)]
+    pub advertise: Option<IpAddr>,
+    /// The ports that endpoints and members may take, one each [default: 12000-32767]
+    #[arg(long, value_name = "FIRST-LAST")]
+    pub ports: Option<PortRange>,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct UpReport {
+    pub url: String,
+    /// This machine's hosts that are ready, and their zones.
+    pub hosts: usize,
+    pub zones: usize,
+    /// What was missing: `orchestrator`, and the names of hosts.
+    pub started: Vec<String>,
+    pub warnings: Vec<String>,
+}
+
+/// What `ebb up` has been told so far.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Setup {
+    format: u32,
+    hosts: Layout,
+    listen: Option<SocketAddr>,
+    pub ip: IpAddr,
+    pub ports: PortRange,
+}
+
+impl Setup {
+    fn file(home: &Home) -> PathBuf {
+        home.root().join("setup.json")
+    }
+
+    pub fn read(home: &Home) -> Result<Option<Setup>> {
+        let file = Setup::file(home);
+        let setup: Option<Setup> = file.exists().then(|| files::read_json(&file)).transpose()?;
+        setup.iter().try_for_each(|setup| crate::check_format(setup.format, &file))?;
+        Ok(setup)
+    }
+
+    fn with(old: Option<&Setup>, options: &UpOptions) -> Result<Setup> {
+        let mut hosts = old.map(|old| &old.hosts).or(options.hosts.as_ref()).cloned().unwrap_or_default();
+        for (zone, &count) in options.hosts.iter().flat_map(|added| &added.0) {
+            hosts.0.entry(zone.clone()).and_modify(|had| *had = count.max(*had)).or_insert(count);
+        }
+        let old_ip = old.map(|old| old.ip).filter(|ip| !ip.is_loopback() || options.listen.is_none());
+        let ip = options.advertise.or(old_ip).or(options.listen.map(|listen| listen.ip()));
+        if ip.is_some_and(|ip| ip.is_unspecified()) {
+            let message = "with --listen on every address, say with --advertise which one others should use";
+            bail!(ebb_api::Error::invalid(message));
+        }
+        Ok(Setup {
+            format: FORMAT,
+            hosts,
+            listen: options.listen.or(old.and_then(|old| old.listen)),
+            ip: ip.unwrap_or(Ipv4Addr::LOCALHOST.into()),
+            ports: options.ports.or(old.map(|old| old.ports)).unwrap_or_default(),
+        })
+    }
+
+    fn agents(&self, home: &Home) -> Vec<Settings> {
+        let agent = |zone: &String, number| Settings {
+            format: FORMAT,
+            name: format!("{zone}-{number}"),
+            zone: zone.clone(),
+            ip: self.ip,
+            ports: self.ports,
+            url: None,
+            token_file: home.token_file(),
+        };
+        self.hosts.0.iter().flat_map(|(zone, &count)| (1..=count).map(move |n| agent(zone, n))).collect()
+    }
+}
+
+/// A process that `up` waits for.
+struct Awaited {
+    name: String,
+    process: Process,
+    log: PathBuf,
+}
+
+impl Awaited {
+    fn check(&self, what: &str, deadline: Instant) -> Result<()> {
+        let trouble = match self.process.ends_within(Duration::ZERO) {
+            true => "stopped",
+            false if Instant::now() > deadline => "is not ready after a minute",
+            false => return Ok(()),
+        };
+        bail!("{what} {trouble}{}", last_words(&self.log));
+    }
+}
+
+fn last_words(log: &Path) -> String {
+    files::last_line(log).map(|line| format!("; {} ends with: {line}", log.display())).unwrap_or_default()
+}
+
+fn take(running: &mut Vec<Found>, role: Role, path: &Path) -> Option<Process> {
+    let index = running.iter().position(|found| found.role == role && found.path == path)?;
+    Some(running.swap_remove(index).process)
+}
+
+impl Installation {
+    /// Blocks, so it must not be called from async code.
+    pub fn up(&self, options: &UpOptions) -> Result<UpReport> {
+        files::create_private_dir(&endpoint::folder(&self.home))?;
+        self.home.create().map_err(limits::explain)?;
+        let _turn = self.take_turn()?;
+        let running = self.processes()?;
+        let setup = self.record_setup(options, !running.is_empty())?;
+        Memory::of_this_user().sweep();
+        crate::block_on(self.start_missing(&setup, running))
+    }
+
+    fn record_setup(&self, options: &UpOptions, is_running: bool) -> Result<Setup> {
+        let old = Setup::read(&self.home)?;
+        let setup = Setup::with(old.as_ref(), options)?;
+        let moves =
+            old.as_ref().is_some_and(|old| Setup { hosts: old.hosts.clone(), ..setup.clone() } != *old);
+        if moves && is_running {
+            bail!(ebb_api::Error::refused(
+                "addresses and ports can't change while Ebb runs; run `ebb down` first"
+            ));
+        }
+        if let Some(listen) = setup.listen.filter(|_| moves || !self.home.address_file().exists()) {
+            ebb_api::write_private(&self.home.address_file(), listen.to_string().as_bytes())?;
+        }
+        if old.as_ref() != Some(&setup) {
+            files::save_json(&Setup::file(&self.home), &setup)?;
+        }
+        Ok(setup)
+    }
+
+    async fn start_missing(&self, setup: &Setup, mut running: Vec<Found>) -> Result<UpReport> {
+        let mut report = UpReport { warnings: limits::warnings(), ..Default::default() };
+        let client = self.start_orchestrator(&mut running, &mut report).await?;
+        report.url = client.url()?;
+        let mut watch = client.watch(Filter::All);
+        watch.refresh().await?;
+        let has_operator = self.processes()?.iter().any(|found| found.role == Role::Operator);
+        let old_lease = if has_operator { 0 } else { watch.objects().lease.number };
+
+        self.start_endpoint()?;
+        let (mut agents, mut zones) = (Vec::new(), std::collections::BTreeSet::new());
+        for settings in setup.agents(&self.home) {
+            let forgotten = watch.objects().hosts.get(&settings.name).is_some_and(|host| host.forgotten);
+            if !forgotten && let Some(agent) = self.start_agent(&settings, &mut running, &mut report)? {
+                agents.push(agent);
+                zones.insert(settings.zone);
+            }
+        }
+        (report.hosts, report.zones) = (agents.len(), zones.len());
+        self.await_ready(&mut watch, &agents, old_lease).await?;
+        Ok(report)
+    }
+
+    async fn start_orchestrator(&self, running: &mut Vec<Found>, report: &mut UpReport) -> Result<Client> {
+        let (root, log) = (self.home.root(), self.home.orchestrator_log());
+        let process = match take(running, Role::Orchestrator, root) {
+            Some(process) => process,
+            None => {
+                // One that was killed a moment ago may still hold its lock and its port.
+                drop(files::lock_soon(&self.home.orchestrator_lock())?);
+                let _ = files::bound_log(&log);
+                report.started.push("orchestrator".into());
+                Process::spawn(Role::Orchestrator.daemon(&self.executable, root, &log)?)?
+            }
+        };
+        ensure!(!process.is_frozen(), "the orchestrator is frozen; `ebb chaos heal` thaws it");
+        let (orchestrator, deadline) =
+            (Awaited { name: String::new(), process, log }, Instant::now() + PATIENCE);
+        loop {
+            if let Ok(client) = Client::for_home(&self.home)
+                && let Ok(Ok(_)) = timeout(Duration::from_secs(2), client.ping()).await
+            {
+                return Ok(client);
+            }
+            orchestrator.check("the orchestrator", deadline)?;
+            sleep(POLL).await;
+        }
+    }
+
+    /// `None` for a host that `ebb chaos` has put out of action.
+    fn start_agent(
+        &self,
+        settings: &Settings,
+        running: &mut Vec<Found>,
+        report: &mut UpReport,
+    ) -> Result<Option<Awaited>> {
+        let (name, dir) = (settings.name.clone(), HostDir(self.home.host_dir(&settings.name)));
+        let process = take(running, Role::Agent, &dir.settings());
+        if dir.0.join(HELD_DOWN).exists() || process.as_ref().is_some_and(Process::is_frozen) {
+            report
+                .warnings
+                .push(format!("host {name} is held down or frozen; `ebb chaos heal` brings it back"));
+            return Ok(None);
+        }
+        let process = match process {
+            Some(process) => process,
+            None => {
+                files::create_private_dir(&dir.0)?;
+                files::write_json(&dir.settings(), settings)?;
+                report.started.push(name.clone());
+                Process::spawn(Role::Agent.daemon(&self.executable, &dir.settings(), &dir.log())?)?
+            }
+        };
+        Ok(Some(Awaited { name, process, log: dir.log() }))
+    }
+
+    async fn await_ready(&self, watch: &mut Watch, agents: &[Awaited], old_lease: u64) -> Result<()> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            watch.refresh().await?;
+            let objects = watch.objects();
+            let has_joined = |agent: &&Awaited| {
+                objects
+                    .hosts
+                    .get(&agent.name)
+                    .is_some_and(|host| host.ready && host.pid == agent.process.pid())
+            };
+            if let Some(agent) = agents.iter().find(|agent| !has_joined(agent)) {
+                agent.check(&format!("the agent of host {}", agent.name), deadline)?;
+            } else if operator_is_ready(objects, agents, old_lease) {
+                return Ok(());
+            } else {
+                let operator = objects.pods.get(OPERATOR_POD);
+                let exit = operator.and_then(|pod| pod.status.last_exit.as_ref());
+                let why = exit.map(|exit| format!("; it {}", exit.message)).unwrap_or_default();
+                ensure!(Instant::now() < deadline, "the operator is not ready after a minute{why}");
+            }
+            sleep(POLL).await;
+        }
+    }
+}
+
+/// An operator that starts takes a new lease. One on another machine is not for `up` to wait for.
+fn operator_is_ready(objects: &Objects, agents: &[Awaited], old_lease: u64) -> bool {
+    let Some(pod) = objects.pods.get(OPERATOR_POD) else { return agents.is_empty() };
+    let is_here = agents.iter().any(|agent| agent.name == pod.host);
+    !is_here || (pod.status.pid.is_some() && objects.lease.number > old_lease)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hosts(text: &str) -> UpOptions {
+        UpOptions { hosts: Some(text.parse().unwrap()), ..Default::default() }
+    }
+
+    #[test]
+    fn later_runs_add_hosts_and_never_drop_one() {
+        let first = Setup::with(None, &hosts("a=2,b=1")).unwrap();
+        assert_eq!(Setup::with(Some(&first), &UpOptions::default()).unwrap(), first);
+        let second = Setup::with(Some(&first), &hosts("a=1,c=1")).unwrap();
+        assert_eq!(second.hosts, "a=2,b=1,c=1".parse().unwrap());
+    }
+
+    #[test]
+    fn a_layout_that_makes_no_sense_is_refused() {
+        for wrong in ["", "a", "a=x", "a=1,a=2", "../a=1", "a=-1", "a=100000"] {
+            assert!(wrong.parse::<Layout>().is_err(), "{wrong}");
+        }
+    }
+
+    #[test]
+    fn listening_everywhere_needs_an_address_to_advertise() {
+        let options = UpOptions { listen: Some("0.0.0.0:7400".parse().unwrap()), ..Default::default() };
+        assert!(Setup::with(None, &options).unwrap_err().to_string().contains("--advertise"));
+    }
+}

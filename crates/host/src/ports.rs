@@ -1,0 +1,139 @@
+//! Listening sockets, on ports that stay with their owner while it isn't running.
+
+use std::fmt;
+use std::io::ErrorKind;
+use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail};
+use serde::{Deserialize, Serialize};
+
+use crate::memory::Memory;
+use crate::{files, limits};
+
+/// After a mass restart every peer and client connects at once.
+const BACKLOG: i32 = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PortRange {
+    first: u16,
+    last: u16,
+}
+
+impl Default for PortRange {
+    /// Below the ports that Linux gives to outgoing connections.
+    fn default() -> Self {
+        PortRange { first: 12000, last: 32767 }
+    }
+}
+
+impl PortRange {
+    pub(crate) fn contains(self, port: u16) -> bool {
+        (self.first..=self.last).contains(&port)
+    }
+}
+
+impl FromStr for PortRange {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parsed = text.split_once('-').and_then(|(a, b)| Some((a.parse().ok()?, b.parse().ok()?)));
+        match parsed {
+            Some((first, last)) if 0 < first && first <= last => Ok(PortRange { first, last }),
+            _ => Err("give the first and the last port, such as 12000-12999".into()),
+        }
+    }
+}
+
+impl fmt::Display for PortRange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.first, self.last)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Ports {
+    pub ip: IpAddr,
+    pub range: PortRange,
+    pub memory: Memory,
+}
+
+impl Ports {
+    /// `None` if something else listens there.
+    pub fn bind(&self, port: u16, owner: &Path) -> Result<Option<TcpListener>> {
+        let address = SocketAddr::new(self.ip, port);
+        let listener = match TcpListener::bind(address) {
+            Ok(listener) => listener,
+            Err(error) if error.kind() == ErrorKind::AddrInUse => return Ok(None),
+            Err(error) => return Err(limits::explain(error).context(format!("cannot listen on {address}"))),
+        };
+        rustix::net::listen(&listener, BACKLOG).context("cannot lengthen a socket's backlog")?;
+        self.memory.reserve(port, owner)?;
+        Ok(Some(listener))
+    }
+
+    /// Gives the port's last user, which may still be dying, a moment to let go of it.
+    pub fn bind_again(&self, port: u16, owner: &Path) -> Result<Option<TcpListener>> {
+        files::soon(|| self.bind(port, owner))
+    }
+
+    /// Binds a port that is reserved for no other folder, and is not `avoid`.
+    pub fn bind_any(&self, owner: &Path, avoid: Option<u16>) -> Result<TcpListener> {
+        let PortRange { first, last } = self.range;
+        let start = rand::random_range(first..=last);
+        let ephemeral = ephemeral_ports();
+        // An outgoing connection could take an ephemeral port while its owner is down, so they come last.
+        let pass = |wanted: bool| {
+            let ephemeral = ephemeral.clone();
+            (start..=last).chain(first..start).filter(move |port| ephemeral.contains(port) == wanted)
+        };
+        for port in pass(false).chain(pass(true)) {
+            if Some(port) != avoid
+                && !self.memory.is_reserved_for_another(port, owner)
+                && let Some(listener) = self.bind(port, owner)?
+            {
+                return Ok(listener);
+            }
+        }
+        bail!("every port in {} is taken; widen the range with --ports", self.range)
+    }
+}
+
+fn ephemeral_ports() -> RangeInclusive<u16> {
+    let setting = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    let mut ends = setting.split_whitespace().filter_map(|end| end.parse().ok());
+    ends.next().unwrap_or(32768)..=ends.next().unwrap_or(60999)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn a_port_stays_with_its_owner_until_the_owner_is_deleted() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [first, second] = ["first", "second"].map(|name| scratch.path().join(name));
+        fs::create_dir(&first).unwrap();
+        let memory = Memory::at(scratch.path().join("shm"));
+        let mut ports = Ports { ip: [127, 0, 0, 1].into(), range: PortRange::default(), memory };
+        let port = ports.bind_any(&first, None).unwrap().local_addr().unwrap().port();
+
+        ports.range = PortRange { first: port, last: port };
+        assert!(ports.bind_any(&second, None).unwrap_err().to_string().contains("--ports"));
+
+        fs::remove_dir(&first).unwrap();
+        assert!(!ports.memory.is_reserved_for_another(port, &second));
+    }
+
+    #[test]
+    fn a_range_needs_two_ports_in_order() {
+        assert_eq!("100-200".parse(), Ok(PortRange { first: 100, last: 200 }));
+        for wrong in ["200-100", "0-5", "100", "1-70000"] {
+            assert!(wrong.parse::<PortRange>().is_err(), "{wrong}");
+        }
+    }
+}

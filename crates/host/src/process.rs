@@ -1,0 +1,277 @@
+//! Starting, finding and signalling Ebb's processes.
+//!
+//! Each runs as `ebb internal ROLE PATH`, with a path inside its home. The command line is the only record
+//! of a process, so no crash can leave one unrecorded and no stale pid file can name a stranger.
+
+use std::ffi::OsStr;
+use std::fs::{self, OpenOptions};
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, Signal, WaitId, WaitIdOptions};
+use tokio::net::unix::pipe;
+
+/// How long a killed process may take to end.
+const DYING: Duration = Duration::from_secs(60);
+
+/// Those that start others come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Role {
+    Orchestrator,
+    Agent,
+    Endpoint,
+    Operator,
+    Member,
+    Guard,
+}
+
+impl Role {
+    const ALL: [Role; 6] =
+        [Role::Orchestrator, Role::Agent, Role::Endpoint, Role::Operator, Role::Member, Role::Guard];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Role::Orchestrator => "orchestrator",
+            Role::Agent => "agent",
+            Role::Endpoint => "endpoint",
+            Role::Operator => "operator",
+            Role::Member => "member",
+            Role::Guard => "guard",
+        }
+    }
+
+    pub fn command(self, executable: &Path, path: &Path) -> Command {
+        let mut command = Command::new(executable);
+        command.arg0("ebb").args(["internal", self.name()]).arg(path);
+        command
+    }
+
+    /// A command that holds none of its caller's pipes.
+    pub fn logging_to(self, executable: &Path, path: &Path, log: &Path) -> Result<Command> {
+        let log = OpenOptions::new()
+            .create(true)
+            .append(true)
+            .mode(0o600)
+            .open(log)
+            .with_context(|| format!("cannot open the log {}", log.display()))?;
+        let mut command = self.command(executable, path);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).current_dir("/");
+        Ok(command)
+    }
+
+    /// A command in a session of its own, out of reach of the caller's terminal.
+    #[expect(unsafe_code, reason = "std has no stable way to start a session")]
+    pub fn daemon(self, executable: &Path, path: &Path, log: &Path) -> Result<Command> {
+        close_fds::set_fds_cloexec_threadsafe(3, &[]);
+        let mut command = self.logging_to(executable, path, log)?;
+        // SAFETY: the closure makes one system call, and neither allocates nor locks.
+        unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
+        Ok(command)
+    }
+}
+
+/// A handle on one process, which stays true when its pid is reused.
+#[derive(Debug)]
+pub(crate) struct Process {
+    pid: u32,
+    handle: OwnedFd,
+}
+
+/// How a process ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Exit {
+    Code(i32),
+    Signal(i32),
+    /// Only a process's parent is told.
+    Unknown,
+}
+
+impl std::fmt::Display for Exit {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Exit::Code(code) => write!(f, "exited with code {code}"),
+            Exit::Signal(signal) => write!(f, "was killed by signal {signal}"),
+            Exit::Unknown => write!(f, "ended"),
+        }
+    }
+}
+
+impl Process {
+    /// Takes the command, so that the descriptors given to the child are closed here on return.
+    pub fn spawn(mut command: Command) -> Result<Process> {
+        let mut child = command.spawn().map_err(crate::limits::explain).context("cannot start a process")?;
+        Process::open(child.id()).map_err(|error| {
+            let _ = child.kill().and_then(|()| child.wait());
+            crate::limits::explain(error).context("cannot watch a new process")
+        })
+    }
+
+    fn open(pid: u32) -> io::Result<Process> {
+        let raw = Pid::from_raw(pid as i32).ok_or(Errno::SRCH)?;
+        Ok(Process { pid, handle: rustix::process::pidfd_open(raw, PidfdFlags::empty())? })
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.pid
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).unwrap_or_default();
+        stat.rsplit_once(") ").is_some_and(|(_, state)| state.starts_with('T'))
+    }
+
+    /// Signalling a process that has ended is no error.
+    pub fn signal(&self, signal: Signal) -> io::Result<()> {
+        match rustix::process::pidfd_send_signal(&self.handle, signal) {
+            Ok(()) | Err(Errno::SRCH) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// A process has ended once its last thread has, whether or not anyone reaps it.
+    pub fn ends_within(&self, limit: Duration) -> bool {
+        let ended = self.is_readable_within(limit);
+        if ended {
+            self.reap();
+        }
+        ended
+    }
+
+    pub async fn ended(&self) -> Exit {
+        // A pidfd becomes readable when its process ends. It is never read, so any wrapper will do.
+        let watched = self.handle.try_clone().and_then(pipe::Receiver::from_owned_fd_unchecked);
+        if let Ok(watched) = watched {
+            let _ = watched.readable().await;
+        }
+        while !self.is_readable_within(Duration::ZERO) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        self.reap()
+    }
+
+    fn is_readable_within(&self, limit: Duration) -> bool {
+        let limit = Timespec { tv_sec: limit.as_secs() as _, tv_nsec: limit.subsec_nanos() as _ };
+        let mut polled = [PollFd::new(&self.handle, PollFlags::IN)];
+        rustix::io::retry_on_intr(|| rustix::event::poll(&mut polled, Some(&limit))) == Ok(1)
+    }
+
+    fn reap(&self) -> Exit {
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG;
+        let Ok(Some(status)) = rustix::process::waitid(WaitId::PidFd(self.handle.as_fd()), options) else {
+            return Exit::Unknown;
+        };
+        let code = status.exit_status().map(Exit::Code);
+        code.or(status.terminating_signal().map(Exit::Signal)).unwrap_or(Exit::Unknown)
+    }
+}
+
+/// A running process of Ebb's.
+#[derive(Debug)]
+pub(crate) struct Found {
+    pub role: Role,
+    pub path: PathBuf,
+    pub process: Process,
+}
+
+/// This user's other Ebb processes whose role and path are `wanted`.
+pub(crate) fn find(wanted: impl Fn(Role, &Path) -> bool) -> Result<Vec<Found>> {
+    let user = rustix::process::geteuid().as_raw();
+    let mut found = Vec::new();
+    for entry in fs::read_dir("/proc").context("cannot list /proc")?.flatten() {
+        let Some(pid) = entry.file_name().to_str().and_then(|name| name.parse().ok()) else { continue };
+        if pid == std::process::id() || !entry.metadata().is_ok_and(|folder| folder.uid() == user) {
+            continue;
+        }
+        let Some((role, path)) = identify(pid).filter(|(role, path)| wanted(*role, path)) else { continue };
+        match Process::open(pid) {
+            // The pid may have been reused before the handle was opened.
+            Ok(process) if identify(pid).is_some_and(|again| again.1 == path) => {
+                found.push(Found { role, path, process });
+            }
+            Err(error) if error.raw_os_error() != Some(Errno::SRCH.raw_os_error()) => {
+                return Err(crate::limits::explain(error).context(format!("cannot watch process {pid}")));
+            }
+            _ => {}
+        }
+    }
+    found.sort_by(|a, b| (a.role, &a.path).cmp(&(b.role, &b.path)));
+    Ok(found)
+}
+
+/// Kills the processes that `look` finds until it finds none, since one may have been starting another.
+pub(crate) fn kill_all(look: impl Fn() -> Result<Vec<Found>>) -> Result<usize> {
+    let (mut killed, mut clean_looks) = (0, 0);
+    while clean_looks < 2 {
+        let found = look()?;
+        for Found { process, .. } in &found {
+            process.signal(Signal::KILL).with_context(|| format!("cannot kill process {}", process.pid))?;
+        }
+        await_ends(&found)?;
+        killed += found.len();
+        clean_looks = if found.is_empty() { clean_looks + 1 } else { 0 };
+        if clean_looks == 1 {
+            // A process has no command line for an instant as it starts.
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+    Ok(killed)
+}
+
+pub(crate) fn await_ends(killed: &[Found]) -> Result<()> {
+    for Found { role, process, .. } in killed {
+        let (role, pid) = (role.name(), process.pid);
+        ensure!(process.ends_within(DYING), "the {role} with pid {pid} won't die; is its disk hung?");
+    }
+    Ok(())
+}
+
+/// A zombie's command line is empty, so it is never found.
+fn identify(pid: u32) -> Option<(Role, PathBuf)> {
+    parse_command_line(&fs::read(format!("/proc/{pid}/cmdline")).ok()?)
+}
+
+fn parse_command_line(line: &[u8]) -> Option<(Role, PathBuf)> {
+    let words: Vec<&[u8]> = line.strip_suffix(b"\0")?.split(|&byte| byte == 0).collect();
+    let [program, b"internal", role, path] = words[..] else { return None };
+    if Path::new(OsStr::from_bytes(program)).file_name()? != "ebb" {
+        return None;
+    }
+    let role = Role::ALL.into_iter().find(|known| known.name().as_bytes() == role)?;
+    Some((role, OsStr::from_bytes(path).into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_ebbs_own_command_lines_are_recognised() {
+        let member = parse_command_line(b"ebb\0internal\0member\0/a home/launch.json\0");
+        assert_eq!(member, Some((Role::Member, "/a home/launch.json".into())));
+        assert_eq!(parse_command_line(b"grep\0internal\0member\0/a home/launch.json\0"), None);
+        assert_eq!(parse_command_line(b"ebb\0internal\0member\0/home\0more\0"), None);
+        assert_eq!(parse_command_line(b""), None);
+    }
+
+    #[tokio::test]
+    async fn a_stopped_process_can_be_killed_and_is_reaped() {
+        let mut command = Command::new("sleep");
+        command.arg("600");
+        let process = Process::spawn(command).unwrap();
+        process.signal(Signal::STOP).unwrap();
+        assert!(!process.ends_within(Duration::ZERO));
+
+        process.signal(Signal::KILL).unwrap();
+        assert_eq!(process.ended().await, Exit::Signal(9));
+        process.signal(Signal::KILL).expect("a second signal is harmless");
+    }
+}
