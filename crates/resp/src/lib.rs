@@ -1,1 +1,37 @@
-//! The Redis Cluster protocol and Ebb's commands.
+//! The Redis Cluster protocol and Ebb's commands, free of I/O.
+//!
+//! A member keeps one [`Session`] for each connection and feeds it the bytes that arrive. Each [`Step`] is
+//! a finished reply, or a [`Request`] to run on a shard, whose outcome goes through [`encode`]. The member
+//! sends replies in the order of the steps.
+
+mod command;
+mod discovery;
+mod glob;
+mod inline;
+mod parser;
+mod reply;
+mod request;
+mod session;
+mod table;
+mod topology;
+
+use std::sync::Arc;
+
+use ebb_protocol::MemberId;
+
+pub use parser::MAX_REQUEST_BYTES;
+pub use reply::{Protocol, Reply, encode};
+pub use request::Request;
+pub use session::{Session, Step};
+pub use topology::{Node, Topology};
+
+/// What a session needs to know about the member that it runs in.
+pub trait Server {
+    fn password(&self) -> &str;
+    fn id(&self) -> MemberId;
+    /// Called only for `CLUSTER` and `SCAN`. Return the same value until the map changes, because it
+    /// keeps its encoded replies.
+    fn topology(&self) -> Arc<Topology>;
+    /// Keys in the shards that this member leads.
+    fn estimated_keys(&self) -> u64;
+}

@@ -1,0 +1,110 @@
+//! The commands by which clients learn about the server and the cluster.
+
+use bytes::Bytes;
+use ebb_protocol::slots::slot_of;
+
+use crate::parser::parse_integer;
+use crate::reply::{NOT_AN_INTEGER, OK, Reply};
+use crate::table::{self, COMMANDS, Query, Spec, is, unknown_subcommand};
+use crate::{Server, glob};
+
+/// The Redis release whose replies Ebb's follow. Clients choose their features by it.
+pub(crate) const REDIS_VERSION: &str = "7.2.0";
+
+/// Ebb's behaviour in Redis's terms, for the tools that ask.
+const SETTINGS: [(&str, &str); 7] = [
+    ("save", ""),
+    ("appendonly", "yes"),
+    ("appendfsync", "always"),
+    ("cluster-enabled", "yes"),
+    ("databases", "1"),
+    ("maxmemory-policy", "noeviction"),
+    ("proto-max-bulk-len", "8388608"),
+];
+
+pub(crate) fn answer(query: Query, arguments: &[Bytes], server: &dyn Server) -> Reply {
+    match (query, arguments) {
+        (Query::Ping, []) => Reply::Status("PONG"),
+        (Query::Ping | Query::Echo, [message]) => Reply::Bulk(message.clone()),
+        (Query::Ping | Query::Echo, _) => Reply::wrong_arity("ping"),
+        (Query::Info, sections) => info(sections, server),
+        (Query::Command, arguments) => command(arguments),
+        (Query::Cluster, arguments) => cluster(&arguments[0], &arguments[1..], server),
+        (Query::Config, arguments) => config(&arguments[0], &arguments[1..]),
+        (Query::DbSize, _) => Reply::Integer(server.estimated_keys() as i64),
+        (Query::Select, arguments) => match parse_integer(&arguments[0]) {
+            Some(0) => OK,
+            Some(_) => Reply::error("ERR SELECT is not allowed in cluster mode"),
+            None => NOT_AN_INTEGER,
+        },
+        (Query::Nothing, _) => OK,
+    }
+}
+
+fn cluster(subcommand: &[u8], arguments: &[Bytes], server: &dyn Server) -> Reply {
+    match arguments {
+        [] if is(subcommand, "slots") => server.topology().slots(),
+        [] if is(subcommand, "shards") => server.topology().shards(),
+        [] if is(subcommand, "nodes") => server.topology().nodes(server.id()),
+        [] if is(subcommand, "info") => server.topology().info(),
+        [] if is(subcommand, "myid") => Reply::bulk(server.topology().node_name(server.id())),
+        [key] if is(subcommand, "keyslot") => Reply::Integer(slot_of(key).into()),
+        _ => unknown_subcommand("CLUSTER", subcommand),
+    }
+}
+
+fn command(arguments: &[Bytes]) -> Reply {
+    let describe_all = || Reply::Array(COMMANDS.iter().map(Spec::describe).collect());
+    let Some((subcommand, arguments)) = arguments.split_first() else { return describe_all() };
+    match arguments {
+        [] if is(subcommand, "info") => describe_all(),
+        names if is(subcommand, "info") && names.len() <= 1000 => Reply::Array(
+            names.iter().map(|name| table::find(name).map_or(Reply::Null, Spec::describe)).collect(),
+        ),
+        [] if is(subcommand, "count") => Reply::Integer(COMMANDS.len() as i64),
+        [] if is(subcommand, "list") => {
+            Reply::Array(COMMANDS.iter().map(|spec| Reply::bulk(spec.name)).collect())
+        }
+        [name, arguments @ ..] if is(subcommand, "getkeys") => match table::look_up(name, arguments) {
+            Ok(spec) if spec.keys(arguments).next().is_none() => {
+                Reply::error("ERR The command has no key arguments")
+            }
+            Ok(spec) => Reply::Array(spec.keys(arguments).cloned().map(Reply::Bulk).collect()),
+            Err(error) => error,
+        },
+        _ => unknown_subcommand("COMMAND", subcommand),
+    }
+}
+
+fn config(subcommand: &[u8], patterns: &[Bytes]) -> Reply {
+    if !is(subcommand, "get") || patterns.is_empty() {
+        return unknown_subcommand("CONFIG", subcommand);
+    }
+    let wanted = |name: &str| {
+        patterns.iter().any(|pattern| is(pattern, name) || glob::matches(pattern, name.as_bytes()))
+    };
+    let settings = SETTINGS.into_iter().filter(|(name, _)| wanted(name));
+    Reply::Map(settings.map(|(name, value)| (name, Reply::bulk(value))).collect())
+}
+
+fn info(wanted: &[Bytes], server: &dyn Server) -> Reply {
+    let identity = format!(
+        "redis_version:{REDIS_VERSION}\r\nredis_mode:cluster\r\nserver_name:ebb\r\nebb_version:{}\r\nebb_member:{}",
+        env!("CARGO_PKG_VERSION"),
+        server.id()
+    );
+    let keyspace = format!("db0:keys={},expires=0,avg_ttl=0", server.estimated_keys());
+    let sections = [
+        ("Server", identity.as_str()),
+        ("Persistence", "loading:0\r\naof_enabled:1"),
+        ("Replication", "role:master\r\nconnected_slaves:0"),
+        ("Cluster", "cluster_enabled:1"),
+        ("Keyspace", keyspace.as_str()),
+    ];
+    let asks_for = |name: &str| wanted.iter().any(|word| is(word, name));
+    let everything = wanted.is_empty() || ["all", "default", "everything"].into_iter().any(asks_for);
+    let shown = sections.into_iter().filter(|(name, _)| everything || asks_for(name));
+    Reply::Text(
+        shown.map(|(name, fields)| format!("# {name}\r\n{fields}\r\n")).collect::<Vec<_>>().join("\r\n"),
+    )
+}

@@ -1,0 +1,197 @@
+//! Cuts a client's bytes into requests, in bounded memory.
+//!
+//! The parser takes bytes out of the read buffer as they arrive, and gives each argument an allocation of
+//! its own. So the buffer never has to hold a whole request, and a stored key or value keeps nothing else alive.
+
+use std::mem;
+
+use bytes::{Buf, Bytes, BytesMut};
+use ebb_protocol::slots::MAX_VALUE_BYTES;
+
+use crate::inline;
+
+/// The most that one request, or all of a transaction, may hold.
+pub const MAX_REQUEST_BYTES: usize = 32 << 20;
+/// Added to each argument's length, so that the cap also bounds a flood of empty arguments.
+const ARGUMENT_OVERHEAD: usize = 64;
+/// A request over the cap is read and thrown away, to keep the connection usable, up to this size.
+const MAX_DISCARDED_BYTES: usize = 1 << 30;
+const MAX_INLINE_BYTES: usize = 64 << 10;
+const MAX_HEADER_BYTES: usize = 32;
+const MAX_ARGUMENTS_BEFORE_AUTH: usize = 10;
+const MAX_ARGUMENT_BYTES_BEFORE_AUTH: usize = 16 << 10;
+
+pub(crate) const REQUEST_TOO_LARGE: &str =
+    "ERR request is too large: a command or transaction may hold 32 MiB";
+const ARGUMENT_TOO_LARGE: &str = "ERR argument is too large: a value may have 8 MiB, and a key 16 KiB";
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Parsed {
+    /// A command's name and its arguments.
+    Request(Vec<Bytes>),
+    /// Reported as soon as it is known. The rest of the request will be skipped.
+    TooLarge(&'static str),
+}
+
+/// The stream makes no sense from here on.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct ProtocolError(pub &'static str);
+
+#[derive(Default)]
+pub(crate) struct Parser {
+    arguments: Vec<Bytes>,
+    /// Zero between requests.
+    arguments_left: usize,
+    request_bytes: usize,
+    discarding: bool,
+    /// Bytes of the present argument still to come, once its header has been read.
+    body_left: Option<usize>,
+    body: Vec<u8>,
+    /// How much of an unfinished inline command has been searched for its end.
+    inline_searched: usize,
+}
+
+/// What a request counts toward [`MAX_REQUEST_BYTES`].
+pub(crate) fn weight(arguments: &[Bytes]) -> usize {
+    arguments.iter().map(|argument| argument.len() + ARGUMENT_OVERHEAD).sum()
+}
+
+/// Reads an integer as strictly as Redis does: only the form that it would print.
+pub(crate) fn parse_integer(text: &[u8]) -> Option<i64> {
+    match text {
+        [b'0'] | [b'1'..=b'9', ..] | [b'-', b'1'..=b'9', ..] => str::from_utf8(text).ok()?.parse().ok(),
+        _ => None,
+    }
+}
+
+impl Parser {
+    /// `None` asks for more input.
+    pub fn next(
+        &mut self,
+        input: &mut BytesMut,
+        authenticated: bool,
+    ) -> Result<Option<Parsed>, ProtocolError> {
+        while let Some(&marker) = input.first() {
+            if self.body_left.is_some() {
+                if !self.read_body(input)? {
+                    break;
+                }
+                if self.arguments_left == 0 && !mem::take(&mut self.discarding) {
+                    return Ok(Some(Parsed::Request(mem::take(&mut self.arguments))));
+                }
+            } else if self.arguments_left > 0 {
+                if marker != b'$' {
+                    return Err(ProtocolError("expected '$'"));
+                }
+                let Some(length) = read_header(input, "invalid bulk length")? else { break };
+                if let Some(refusal) = self.begin_argument(length, authenticated)? {
+                    return Ok(Some(refusal));
+                }
+            } else if marker == b'*' {
+                let Some(count) = read_header(input, "invalid multibulk length")? else { break };
+                if let Some(refusal) = self.begin_request(count, authenticated)? {
+                    return Ok(Some(refusal));
+                }
+            } else {
+                let Some(words) = self.read_inline(input)? else { break };
+                if !words.is_empty() {
+                    return Ok(Some(Parsed::Request(words)));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn begin_request(&mut self, count: i64, authenticated: bool) -> Result<Option<Parsed>, ProtocolError> {
+        // As in Redis, a negative count is an empty request, which gets no reply.
+        let count = usize::try_from(count).unwrap_or(0);
+        if !authenticated && count > MAX_ARGUMENTS_BEFORE_AUTH {
+            return Err(ProtocolError("unauthenticated multibulk length"));
+        }
+        if count > MAX_DISCARDED_BYTES / ARGUMENT_OVERHEAD {
+            return Err(ProtocolError("invalid multibulk length: a request may hold 32 MiB"));
+        }
+        self.arguments_left = count;
+        self.request_bytes = count * ARGUMENT_OVERHEAD;
+        self.arguments = Vec::with_capacity(count.min(64));
+        Ok(self.refuse_if_too_large(0))
+    }
+
+    fn begin_argument(&mut self, length: i64, authenticated: bool) -> Result<Option<Parsed>, ProtocolError> {
+        let length = usize::try_from(length).map_err(|_| ProtocolError("invalid bulk length"))?;
+        if !authenticated && length > MAX_ARGUMENT_BYTES_BEFORE_AUTH {
+            return Err(ProtocolError("unauthenticated bulk length"));
+        }
+        self.request_bytes = self.request_bytes.saturating_add(length);
+        if self.request_bytes > MAX_DISCARDED_BYTES {
+            return Err(ProtocolError("invalid bulk length: a value may have 8 MiB, and a request 32 MiB"));
+        }
+        self.body_left = Some(length);
+        let refusal = self.refuse_if_too_large(length);
+        if !self.discarding {
+            self.body = Vec::with_capacity(length);
+        }
+        Ok(refusal)
+    }
+
+    fn refuse_if_too_large(&mut self, argument_bytes: usize) -> Option<Parsed> {
+        let reason = match () {
+            _ if self.discarding => return None,
+            _ if argument_bytes > MAX_VALUE_BYTES => ARGUMENT_TOO_LARGE,
+            _ if self.request_bytes > MAX_REQUEST_BYTES => REQUEST_TOO_LARGE,
+            _ => return None,
+        };
+        self.discarding = true;
+        self.arguments = Vec::new();
+        Some(Parsed::TooLarge(reason))
+    }
+
+    /// Whether the argument is now complete.
+    fn read_body(&mut self, input: &mut BytesMut) -> Result<bool, ProtocolError> {
+        let left = self.body_left.unwrap_or(0);
+        let arrived = left.min(input.len());
+        if !self.discarding {
+            self.body.extend_from_slice(&input[..arrived]);
+        }
+        input.advance(arrived);
+        self.body_left = Some(left - arrived);
+        if input.len() < 2 {
+            return Ok(false);
+        }
+        if !input.starts_with(b"\r\n") {
+            return Err(ProtocolError("an argument is longer than its bulk length"));
+        }
+        input.advance(2);
+        self.body_left = None;
+        self.arguments_left -= 1;
+        if !self.discarding {
+            self.arguments.push(mem::take(&mut self.body).into());
+        }
+        Ok(true)
+    }
+
+    fn read_inline(&mut self, input: &mut BytesMut) -> Result<Option<Vec<Bytes>>, ProtocolError> {
+        let visible = &input[..input.len().min(MAX_INLINE_BYTES)];
+        let searched = mem::take(&mut self.inline_searched).min(visible.len());
+        let Some(offset) = visible[searched..].iter().position(|&byte| byte == b'\n') else {
+            if visible.len() == MAX_INLINE_BYTES {
+                return Err(ProtocolError("too big inline request"));
+            }
+            self.inline_searched = visible.len();
+            return Ok(None);
+        };
+        let words = inline::split(&visible[..searched + offset]);
+        input.advance(searched + offset + 1);
+        words.map(Some).ok_or(ProtocolError("unbalanced quotes in request"))
+    }
+}
+
+/// Takes a line such as `$12\r\n`, and returns its number.
+fn read_header(input: &mut BytesMut, invalid: &'static str) -> Result<Option<i64>, ProtocolError> {
+    let Some(end) = input.iter().take(MAX_HEADER_BYTES).position(|&byte| byte == b'\n') else {
+        return if input.len() < MAX_HEADER_BYTES { Ok(None) } else { Err(ProtocolError(invalid)) };
+    };
+    let number = input[1..end].strip_suffix(b"\r").and_then(parse_integer).ok_or(ProtocolError(invalid))?;
+    input.advance(end + 1);
+    Ok(Some(number))
+}

@@ -1,0 +1,130 @@
+//! Replies, and their encoding in RESP2 and RESP3.
+
+use std::borrow::Cow;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use ebb_protocol::operation::Outcome;
+
+/// The protocol version that a connection chose with `HELLO`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Protocol {
+    #[default]
+    Resp2,
+    Resp3,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    Status(&'static str),
+    /// Begins with its code, such as `ERR`.
+    Error(Cow<'static, str>),
+    Integer(i64),
+    Bulk(Bytes),
+    /// Lines for a person to read.
+    Text(String),
+    Null,
+    Array(Vec<Reply>),
+    Set(Vec<Reply>),
+    Map(Vec<(&'static str, Reply)>),
+    /// Already encoded, in a form that both versions share.
+    Encoded(Bytes),
+}
+
+pub(crate) const OK: Reply = Reply::Status("OK");
+pub(crate) const SYNTAX_ERROR: Reply = Reply::Error(Cow::Borrowed("ERR syntax error"));
+pub(crate) const NOT_AN_INTEGER: Reply =
+    Reply::Error(Cow::Borrowed("ERR value is not an integer or out of range"));
+pub(crate) const CROSS_SLOT: Reply =
+    Reply::Error(Cow::Borrowed("CROSSSLOT Keys in request don't hash to the same slot"));
+
+/// Appends the reply for a request's outcome.
+pub fn encode(outcome: &Outcome<Reply>, protocol: Protocol, out: &mut BytesMut) {
+    let error = match outcome {
+        Outcome::Done(reply) => return reply.write(protocol, out),
+        // Clients split at the last colon, and don't expect brackets around an IPv6 address.
+        Outcome::Moved { slot, to } => format!("MOVED {slot} {}:{}", to.ip(), to.port()),
+        Outcome::TryAgain(reason) => format!("TRYAGAIN {reason}"),
+        Outcome::ClusterDown(reason) => format!("CLUSTERDOWN {reason}"),
+        Outcome::Uncertain => {
+            "UNCERTAIN the write may or may not take effect; read the key before sending it again".into()
+        }
+    };
+    Reply::error(error).write(protocol, out);
+}
+
+impl Reply {
+    pub(crate) fn error(message: impl Into<Cow<'static, str>>) -> Self {
+        Self::Error(message.into())
+    }
+
+    pub(crate) fn wrong_arity(command: &str) -> Self {
+        Self::error(format!("ERR wrong number of arguments for '{command}' command"))
+    }
+
+    pub(crate) fn bulk(text: impl Into<Bytes>) -> Self {
+        Self::Bulk(text.into())
+    }
+
+    pub(crate) fn optional(value: Option<Bytes>) -> Self {
+        value.map_or(Self::Null, Self::Bulk)
+    }
+
+    pub(crate) fn to_bytes(&self, protocol: Protocol) -> Bytes {
+        if let Self::Encoded(bytes) = self {
+            return bytes.clone();
+        }
+        let mut out = BytesMut::new();
+        self.write(protocol, &mut out);
+        out.freeze()
+    }
+
+    fn write(&self, protocol: Protocol, out: &mut BytesMut) {
+        let resp3 = protocol == Protocol::Resp3;
+        match self {
+            Self::Status(status) => write_line(b'+', status.as_bytes(), out),
+            // An error may quote a client's bytes, which must not end the line early.
+            Self::Error(message) => write_line(b'-', message.replace(['\r', '\n'], " ").as_bytes(), out),
+            Self::Integer(number) => write_number(b':', *number, out),
+            Self::Bulk(bytes) => write_blob(b'$', bytes, out),
+            Self::Text(text) if resp3 => write_blob(b'=', format!("txt:{text}").as_bytes(), out),
+            Self::Text(text) => write_blob(b'$', text.as_bytes(), out),
+            Self::Null => out.put_slice(if resp3 { b"_\r\n" } else { b"$-1\r\n" }),
+            Self::Array(items) | Self::Set(items) => {
+                let marker = if resp3 && matches!(self, Self::Set(_)) { b'~' } else { b'*' };
+                write_number(marker, items.len(), out);
+                items.iter().for_each(|item| item.write(protocol, out));
+            }
+            Self::Map(pairs) => {
+                let (marker, length) = if resp3 { (b'%', pairs.len()) } else { (b'*', pairs.len() * 2) };
+                write_number(marker, length, out);
+                for (name, value) in pairs {
+                    write_blob(b'$', name.as_bytes(), out);
+                    value.write(protocol, out);
+                }
+            }
+            Self::Encoded(bytes) => out.put_slice(bytes),
+        }
+    }
+}
+
+/// The start of a client's word, for an error message.
+pub(crate) fn excerpt(word: &[u8]) -> Cow<'_, str> {
+    String::from_utf8_lossy(&word[..word.len().min(128)])
+}
+
+fn write_line(marker: u8, line: &[u8], out: &mut BytesMut) {
+    out.put_u8(marker);
+    out.put_slice(line);
+    out.put_slice(b"\r\n");
+}
+
+fn write_number(marker: u8, number: impl itoa::Integer, out: &mut BytesMut) {
+    write_line(marker, itoa::Buffer::new().format(number).as_bytes(), out);
+}
+
+fn write_blob(marker: u8, bytes: &[u8], out: &mut BytesMut) {
+    write_number(marker, bytes.len(), out);
+    out.reserve(bytes.len() + 2);
+    out.put_slice(bytes);
+    out.put_slice(b"\r\n");
+}
