@@ -1,11 +1,13 @@
 //! The operator's way to the coordinators.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, MemberSpec, Refusal};
 use ebb_protocol::launch::Directory;
 use ebb_protocol::{BootId, ClusterId, MemberId};
 use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::leader::{Heard, LeaderLine, find_leader, listen};
@@ -30,13 +32,27 @@ pub enum AdminError {
 /// What is asked of one member on the `Direct` channel.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DirectCall {
-    Bootstrap { seed: MemberSpec },
+    Bootstrap { seed: MemberSpec, fence: u64 },
+    Inspect,
+    ForceQuorum,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DirectReply {
     Done,
     Refused(Refusal),
+    Inspected(Option<Survivor>),
+}
+
+/// A member that holds a coordinator's log. The greatest has the best one.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Survivor {
+    pub lineage: u64,
+    /// Of its last entry.
+    pub term: u64,
+    pub index: u64,
+    pub member: MemberId,
+    pub voters: BTreeSet<MemberId>,
 }
 
 /// Keeps one connection to the leader, and has one request in flight at a time.
@@ -72,11 +88,8 @@ impl AdminClient {
     /// Follows the leader, so the reply is never [`Refusal::NotLeader`]. Safe to cancel.
     /// [`Change::Bootstrap`] goes to its seed alone.
     pub async fn request(&mut self, request: &AdminRequest) -> Result<AdminReply, AdminError> {
-        if let AdminRequest::Change { change: Change::Bootstrap { seed }, .. } = request {
-            return Ok(match self.call(seed.id, &DirectCall::Bootstrap { seed: seed.clone() }).await? {
-                DirectReply::Done => AdminReply::Done,
-                DirectReply::Refused(refusal) => AdminReply::Refused(refusal),
-            });
+        if let AdminRequest::Change { change: Change::Bootstrap { seed }, fence } = request {
+            return self.order(seed.id, DirectCall::Bootstrap { seed: seed.clone(), fence: *fence }).await;
         }
         let limit = self.timeout;
         timeout(limit, self.ask_leader(request)).await.map_err(|_| AdminError::NoLeader(limit))
@@ -96,12 +109,12 @@ impl AdminClient {
                 None => find(known.clone(), 0).await,
             };
             known.clone_from(&line.known);
-            let heard = match line.writer.send(request).await {
-                Ok(()) => listen(&mut line.reader, &mut line.known, |known| find(known, line.term + 1)).await,
-                Err(_) => Heard::Lost,
-            };
+            let mut heard = line.writer.send(request).await.map_or(Heard::Lost, |()| Heard::Moved);
+            while matches!(heard, Heard::Moved) {
+                heard = listen(&mut line.reader, &mut line.known, |known| find(known, line.term + 1)).await;
+            }
             match heard {
-                Heard::Item(AdminReply::Refused(Refusal::NotLeader { .. })) | Heard::Lost => {
+                Heard::Item(AdminReply::Refused(Refusal::NotLeader { .. })) | Heard::Lost | Heard::Moved => {
                     sleep(RETRY_PAUSE).await;
                 }
                 Heard::Superseded(newer) => *kept = Some(*newer),
@@ -113,15 +126,47 @@ impl AdminClient {
         }
     }
 
-    async fn call(&self, member: MemberId, call: &DirectCall) -> Result<DirectReply, AdminError> {
-        let address = *self.directory.members.get(&member).ok_or(AdminError::NoAddress(member))?;
-        let exchange = async {
-            let (_, stream) = self.endpoint.dial(member, address, Channel::Direct).await?;
-            let (mut reader, mut writer) = self.endpoint.framed(member, stream);
-            writer.send(call).await?;
-            reader.next().await
-        };
-        let reply = timeout(self.timeout, exchange).await.unwrap_or(Err(NetError::TimedOut));
-        reply.map_err(|cause| AdminError::Unreachable { member, cause })
+    /// Every reachable member that holds a coordinator's log, the best first. Needs no leader.
+    pub async fn survivors(&self) -> Vec<Survivor> {
+        let members = self.directory.members.keys();
+        let calls: JoinSet<_> = members.map(|member| self.call(*member, DirectCall::Inspect)).collect();
+        let found = calls.join_all().await.into_iter().filter_map(|reply| match reply {
+            Ok(DirectReply::Inspected(survivor)) => survivor,
+            _ => None,
+        });
+        found.collect::<BTreeSet<_>>().into_iter().rev().collect()
+    }
+
+    /// The last resort when the quorum is lost for good: restarts it from this survivor's log, which
+    /// may lack the latest changes. Refused while the survivor can reach a leader.
+    pub async fn force_quorum(&self, survivor: MemberId) -> Result<AdminReply, AdminError> {
+        self.order(survivor, DirectCall::ForceQuorum).await
+    }
+
+    async fn order(&self, member: MemberId, call: DirectCall) -> Result<AdminReply, AdminError> {
+        Ok(match self.call(member, call).await? {
+            DirectReply::Refused(refusal) => AdminReply::Refused(refusal),
+            DirectReply::Done | DirectReply::Inspected(_) => AdminReply::Done,
+        })
+    }
+
+    fn call(
+        &self,
+        member: MemberId,
+        call: DirectCall,
+    ) -> impl Future<Output = Result<DirectReply, AdminError>> + use<> {
+        let (endpoint, limit) = (self.endpoint.clone(), self.timeout);
+        let address = self.directory.members.get(&member).copied();
+        async move {
+            let address = address.ok_or(AdminError::NoAddress(member))?;
+            let exchange = async {
+                let (_, stream) = endpoint.dial(member, address, Channel::Direct).await?;
+                let (mut reader, mut writer) = endpoint.framed(member, stream);
+                writer.send(&call).await?;
+                reader.next().await
+            };
+            let reply = timeout(limit, exchange).await.unwrap_or(Err(NetError::TimedOut));
+            reply.map_err(|cause| AdminError::Unreachable { member, cause })
+        }
     }
 }

@@ -99,6 +99,8 @@ async fn ask(
 
 pub enum Heard<T> {
     Item(T),
+    /// The coordinators' whereabouts changed.
+    Moved,
     /// The line closed, or stayed quiet for [`LONGEST_SILENCE`].
     Lost,
     Superseded(Box<LeaderLine>),
@@ -129,7 +131,10 @@ where
         match message {
             Ok(FromLeader::Item(item)) => return Heard::Item(item),
             Ok(FromLeader::Pulse) => {}
-            Ok(FromLeader::Moved(whereabouts)) => *known = whereabouts,
+            Ok(FromLeader::Moved(whereabouts)) => {
+                *known = whereabouts;
+                return Heard::Moved;
+            }
             Err(error) => {
                 tracing::debug!(%error, "lost the line to the coordinators' leader");
                 return Heard::Lost;

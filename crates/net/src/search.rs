@@ -13,7 +13,8 @@ use ebb_protocol::{MemberId, Time};
 use serde::{Deserialize, Serialize};
 
 const FIRST_RETRY: Duration = Duration::from_millis(10);
-const SLOWEST_RETRY: Duration = Duration::from_secs(1);
+const RETRY_PER_MEMBER: Duration = Duration::from_micros(100);
+const SLOWEST_RETRY: Duration = Duration::from_millis(500);
 const FIRST_SAMPLE: Duration = Duration::from_millis(150);
 const SAMPLE_SIZE: usize = 2;
 
@@ -74,7 +75,7 @@ impl Search {
     pub fn due(&mut self, now: Time) -> Vec<Contact> {
         let mut wanted: Vec<Contact> = self.suspects.iter().copied().collect();
         if now >= self.next_sample {
-            self.next_sample = now + patience(now).max(FIRST_SAMPLE);
+            self.next_sample = now + FIRST_SAMPLE + 2 * self.patience(now);
             wanted.extend(self.sample());
         }
         wanted.retain(|contact| {
@@ -103,16 +104,18 @@ impl Search {
     }
 
     pub fn ended(&mut self, contact: Contact, now: Time) {
-        self.attempts.insert(contact, Attempt { open: false, not_before: now + patience(now) });
+        self.attempts.insert(contact, Attempt { open: false, not_before: now + self.patience(now) });
     }
 
     /// When to read the directory and call [`due`](Self::due) again, if nothing happens before.
     pub fn next_wake(&self, now: Time) -> Time {
-        now + patience(now)
+        now + self.patience(now)
     }
-}
 
-/// Waiting a fraction of the time already spent keeps short outages short and long ones cheap.
-fn patience(searched_for: Duration) -> Duration {
-    (searched_for / 8).clamp(FIRST_RETRY, SLOWEST_RETRY)
+    /// Waiting a fraction of the time already spent keeps short outages short and long ones cheap.
+    /// In a large cluster everyone searches at once, so each asks less often.
+    fn patience(&self, searched_for: Duration) -> Duration {
+        let least = FIRST_RETRY + RETRY_PER_MEMBER * self.directory.members.len() as u32;
+        (searched_for / 16).max(least).min(SLOWEST_RETRY)
+    }
 }

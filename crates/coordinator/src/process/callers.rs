@@ -1,0 +1,135 @@
+//! The leader's end of members' sessions and operators' connections.
+
+use std::collections::BTreeMap;
+
+use ebb_net::leader::{FromLeader, Greeting, PULSE_INTERVAL};
+use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter, Gate, Handshake, NetError, frame};
+use serde::Serialize;
+use tokio::net::TcpStream;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use super::Task;
+use super::service::{Event, Events};
+use crate::quorum::Input;
+
+/// Names a connection, and the session on it.
+pub(super) type CallerId = u64;
+
+struct Caller {
+    frames: mpsc::UnboundedSender<Vec<u8>>,
+    _task: Task,
+}
+
+pub(super) struct Callers {
+    endpoint: Endpoint,
+    events: Events,
+    open: BTreeMap<CallerId, Caller>,
+    last_id: CallerId,
+    /// Requests get ids of their own, which are never used twice.
+    requests: BTreeMap<u64, CallerId>,
+}
+
+impl Callers {
+    pub fn new(endpoint: Endpoint, events: Events) -> Self {
+        Self { endpoint, events, open: BTreeMap::new(), last_id: 0, requests: BTreeMap::new() }
+    }
+
+    pub fn accept(&mut self, peer: Handshake, stream: TcpStream, greeting: &Greeting) {
+        self.last_id += 1;
+        let (id, events) = (self.last_id, self.events.clone());
+        let inward = self.endpoint.gate(peer.member).reversed();
+        let (reader, writer) = self.endpoint.framed(peer.member, stream);
+        let (frames, outgoing) = mpsc::unbounded_channel();
+        let task = Task::spawn(async move {
+            tokio::select! {
+                _ = receive(id, peer, reader, inward, &events) => {}
+                _ = transmit(outgoing, writer) => {}
+            }
+            events.send(Event::HungUp(id, peer.channel));
+        });
+        self.open.insert(id, Caller { frames, _task: task });
+        self.send_frame(id, greeting);
+    }
+
+    pub fn is_open(&self, id: CallerId) -> bool {
+        self.open.contains_key(&id)
+    }
+
+    pub fn close(&mut self, id: CallerId) -> bool {
+        self.requests.retain(|_, caller| *caller != id);
+        self.open.remove(&id).is_some()
+    }
+
+    pub fn close_all(&mut self) {
+        self.open.clear();
+        self.requests.clear();
+    }
+
+    pub fn begin_request(&mut self, caller: CallerId) -> u64 {
+        self.last_id += 1;
+        self.requests.insert(self.last_id, caller);
+        self.last_id
+    }
+
+    pub fn reply(&mut self, request: u64, reply: &impl Serialize) {
+        if let Some(caller) = self.requests.remove(&request) {
+            self.send(caller, reply);
+        }
+    }
+
+    pub fn send(&self, id: CallerId, item: &impl Serialize) {
+        self.send_frame(id, &FromLeader::Item(item));
+    }
+
+    pub fn tell_all(&self, message: &FromLeader<()>) {
+        self.open.keys().for_each(|id| self.send_frame(*id, message));
+    }
+
+    fn send_frame(&self, id: CallerId, message: &impl Serialize) {
+        let Some(caller) = self.open.get(&id) else { return };
+        let mut bytes = Vec::new();
+        frame::encode(message, &mut bytes).expect("a leader's messages are far below the limit");
+        // If the task has ended, its `HungUp` is on the way.
+        let _ = caller.frames.send(bytes);
+    }
+}
+
+async fn receive(
+    id: CallerId,
+    peer: Handshake,
+    mut reader: FrameReader<OwnedReadHalf>,
+    inward: Gate,
+    events: &Events,
+) -> Result<(), NetError> {
+    loop {
+        if peer.channel == Channel::Session {
+            events.send(Event::Input(Input::Report {
+                session: id,
+                member: peer.member,
+                report: reader.next().await?,
+            }));
+        } else {
+            let request = reader.next().await?;
+            // Operators don't read the file of cuts, so theirs are applied here.
+            inward.opened().await;
+            events.send(Event::Request(id, request));
+        }
+    }
+}
+
+async fn transmit(
+    mut frames: mpsc::UnboundedReceiver<Vec<u8>>,
+    mut writer: FrameWriter<OwnedWriteHalf>,
+) -> Result<(), NetError> {
+    let mut batch = Vec::new();
+    loop {
+        match timeout(PULSE_INTERVAL, frames.recv_many(&mut batch, usize::MAX)).await {
+            Ok(0) => return Ok(()),
+            Ok(_) => batch.drain(..).for_each(|frame| writer.push_encoded(&frame)),
+            Err(_) => writer.push(&FromLeader::<()>::Pulse)?,
+        }
+        writer.flush().await?;
+    }
+}

@@ -1,0 +1,134 @@
+//! The coordinator's log and mark as files, written on a thread of their own so that a slow sync
+//! doesn't silence the coordinator.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::Receiver;
+
+use ebb_protocol::launch::MemberLaunch;
+
+use crate::quorum::{Memory, Recovered, Write, WriteId};
+
+/// The file grows by this many zeros at a time. A sync that only overwrites them needs no commit of
+/// the file system's journal, which waits for other writers.
+const GROWTH: usize = 256 << 10;
+
+fn log_path(launch: &MemberLaunch) -> PathBuf {
+    launch.volume.join("coordinator").join("log")
+}
+
+pub(super) fn has_log(launch: &MemberLaunch) -> bool {
+    log_path(launch).exists()
+}
+
+pub(super) struct Disk {
+    log_path: PathBuf,
+    mark_path: PathBuf,
+    log: Option<LogFile>,
+}
+
+struct LogFile {
+    file: File,
+    used: u64,
+    allocated: u64,
+}
+
+impl Disk {
+    pub fn open(launch: &MemberLaunch) -> io::Result<(Self, Recovered)> {
+        let (log_path, mark_path) = (log_path(launch), launch.marks.join("coordinator"));
+        let bytes = unless_missing(fs::read(&log_path))?;
+        let found =
+            Recovered::read(&bytes, &fs::read(&mark_path).unwrap_or_default()).map_err(io::Error::other)?;
+        let is_unreadable = found.intact_bytes == 0 && !bytes.is_empty();
+        if found.memory == Memory::Lost || is_unreadable {
+            let kept = log_path.with_extension("damaged");
+            tracing::warn!(?kept, "the coordinator's log is old or damaged; catching up from the others");
+            fs::copy(&log_path, kept)?;
+        }
+        let log = (found.intact_bytes > 0).then(|| LogFile::reopen(&log_path, &bytes, found.intact_bytes));
+        Ok((Self { log: log.transpose()?, log_path, mark_path }, found))
+    }
+
+    /// Runs until the sender is dropped.
+    pub fn serve(mut self, writes: &Receiver<Write>, mut done: impl FnMut(WriteId)) -> io::Result<()> {
+        while let Ok(first) = writes.recv() {
+            let mut batch = first;
+            for mut next in writes.try_iter() {
+                if !next.replaces_log {
+                    batch.bytes.append(&mut next.bytes);
+                    (next.bytes, next.replaces_log) = (batch.bytes, batch.replaces_log);
+                }
+                batch = next;
+            }
+            match &mut self.log {
+                Some(log) if !batch.replaces_log => log.append(batch.bytes)?,
+                _ => self.log = Some(LogFile::replace(&self.log_path, batch.bytes)?),
+            }
+            self.set_mark(batch.mark.as_deref())?;
+            done(batch.id);
+        }
+        Ok(())
+    }
+
+    /// No mark only costs time at the next start. A stale one could pass an old disk as current.
+    fn set_mark(&self, mark: Option<&[u8]>) -> io::Result<()> {
+        match mark.map(|mark| open_private(&self.mark_path)?.write_all_at(mark, 0)) {
+            Some(Ok(())) => Ok(()),
+            _ => unless_missing(fs::remove_file(&self.mark_path)),
+        }
+    }
+}
+
+impl LogFile {
+    fn reopen(path: &Path, bytes: &[u8], intact: usize) -> io::Result<Self> {
+        let file = open_private(path)?;
+        let is_torn = bytes[intact..].iter().any(|byte| *byte != 0);
+        if is_torn {
+            file.set_len(intact as u64)?;
+        }
+        // The process before may have been killed between a write, or a rename, and its sync.
+        file.sync_data()?;
+        sync_folder_of(path)?;
+        Ok(Self { used: intact as u64, allocated: file.metadata()?.len(), file })
+    }
+
+    fn replace(path: &Path, bytes: Vec<u8>) -> io::Result<Self> {
+        let folder = path.parent().expect("the log is in a folder");
+        if !folder.exists() {
+            fs::create_dir(folder)?;
+            sync_folder_of(folder)?;
+        }
+        let draft = path.with_extension("new");
+        let mut log = Self { file: open_private(&draft)?, used: 0, allocated: 0 };
+        log.file.set_len(0)?;
+        log.append(bytes)?;
+        fs::rename(draft, path)?;
+        sync_folder_of(path)?;
+        Ok(log)
+    }
+
+    fn append(&mut self, mut bytes: Vec<u8>) -> io::Result<()> {
+        let start = self.used;
+        self.used += bytes.len() as u64;
+        if self.used > self.allocated {
+            bytes.resize(bytes.len() + GROWTH, 0);
+            self.allocated = start + bytes.len() as u64;
+        }
+        self.file.write_all_at(&bytes, start)?;
+        self.file.sync_data()
+    }
+}
+
+fn open_private(path: &Path) -> io::Result<File> {
+    OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+fn sync_folder_of(path: &Path) -> io::Result<()> {
+    File::open(path.parent().expect("the path is inside the volume"))?.sync_all()
+}
+
+fn unless_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
+}

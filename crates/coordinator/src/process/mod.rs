@@ -1,0 +1,144 @@
+//! The control plane inside a member's process: its link to the leader, and, on a coordinator, the
+//! threads that run the quorum.
+
+mod callers;
+mod directory;
+mod disk;
+mod link;
+mod peers;
+mod service;
+
+use std::sync::{Arc, Mutex, PoisonError};
+
+use ebb_net::leader::Greeting;
+use ebb_net::search::Whereabouts;
+use ebb_net::{Channel, Endpoint, Handshake, NetError};
+use ebb_protocol::BootId;
+use ebb_protocol::control::{Order, Report};
+use ebb_protocol::launch::MemberLaunch;
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio::sync::{mpsc, watch};
+
+use service::Arrival;
+
+#[derive(Debug)]
+pub enum LinkEvent {
+    /// Answer with [`Report::Register`]. Reports before that one are dropped.
+    SessionOpened,
+    Order(Order),
+    SessionLost,
+}
+
+/// What the link and the coordinator's thread have found out.
+#[derive(Clone, Default, PartialEq)]
+struct Belief {
+    known: Whereabouts,
+    /// This member leads, and takes sessions.
+    serving: bool,
+    /// The link has a session, so `known` came from a leader.
+    linked: bool,
+}
+
+struct Shared {
+    launch: MemberLaunch,
+    endpoint: Endpoint,
+    belief: watch::Sender<Belief>,
+}
+
+impl Shared {
+    fn believe(&self, change: impl FnOnce(&mut Belief)) {
+        self.belief.send_if_modified(|belief| {
+            let before = belief.clone();
+            change(belief);
+            *belief != before
+        });
+    }
+}
+
+/// Cheap to clone. Dropping the last clone ends the link and the coordinator.
+#[derive(Clone)]
+pub struct ControlPlane {
+    shared: Arc<Shared>,
+    reports: mpsc::UnboundedSender<Report>,
+    /// The way to the coordinator's thread, which may have ended.
+    service: Arc<Mutex<Option<mpsc::UnboundedSender<Arrival>>>>,
+}
+
+impl ControlPlane {
+    /// Call inside a tokio runtime, once the volume is locked.
+    pub fn start(launch: &MemberLaunch, boot: BootId) -> (Self, mpsc::UnboundedReceiver<LinkEvent>) {
+        let endpoint = Endpoint::for_member(launch, boot);
+        let shared = Arc::new(Shared { launch: launch.clone(), endpoint, belief: watch::Sender::default() });
+        let service = disk::has_log(launch).then(|| service::spawn(shared.clone()));
+        let (reports, outgoing) = mpsc::unbounded_channel();
+        let (events, incoming) = mpsc::unbounded_channel();
+        tokio::spawn(link::run(shared.clone(), outgoing, events));
+        (Self { shared, reports, service: Arc::new(Mutex::new(service)) }, incoming)
+    }
+
+    /// Takes a connection on any channel but `Shard` and `Copy`.
+    pub fn accept(&self, peer: Handshake, stream: TcpStream) {
+        match peer.channel {
+            Channel::Raft | Channel::Direct => self.pass_to_service(peer, stream),
+            Channel::Session | Channel::Admin => drop(tokio::spawn(self.clone().keep_posted(peer, stream))),
+            Channel::Shard | Channel::Copy => unreachable!("data channels belong to the member"),
+        }
+    }
+
+    /// Dropped when there is no session.
+    pub fn report(&self, report: Report) {
+        // The link ends only with the runtime.
+        let _ = self.reports.send(report);
+    }
+
+    /// Tells a caller where the leader is until it hangs up, or until this member leads.
+    async fn keep_posted(self, peer: Handshake, mut stream: TcpStream) -> Result<(), NetError> {
+        let mut beliefs = self.shared.belief.subscribe();
+        let (mut source, sink) = stream.split();
+        let mut writer = ebb_net::FrameWriter::new(sink, self.shared.endpoint.gate(peer.member));
+        loop {
+            let belief = beliefs.borrow_and_update().clone();
+            if belief.serving {
+                self.pass_to_service(peer, stream);
+                return Ok(());
+            }
+            writer.send(&Greeting::Elsewhere(belief.known)).await?;
+            tokio::select! {
+                _ = beliefs.changed() => {}
+                _ = source.read_u8() => return Ok(()),
+                () = tokio::time::sleep(2 * ebb_net::leader::LONGEST_SILENCE) => return Ok(()),
+            }
+        }
+    }
+
+    fn pass_to_service(&self, peer: Handshake, stream: TcpStream) {
+        let Ok(stream) = stream.into_std() else { return };
+        let mut service = self.service.lock().unwrap_or_else(PoisonError::into_inner);
+        service.take_if(|arrivals| arrivals.is_closed());
+        let arrivals = service.get_or_insert_with(|| service::spawn(self.shared.clone()));
+        // If the thread is just ending, the caller sees the connection close and dials again.
+        let _ = arrivals.send((peer, stream));
+    }
+}
+
+/// A task that ends when this is dropped.
+struct Task(tokio::task::AbortHandle);
+
+impl Task {
+    fn spawn<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> Self {
+        Self(tokio::spawn(work).abort_handle())
+    }
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+/// A coordinator that can't keep its promises must not limp on. The pod is restarted.
+fn stop_process(cause: impl std::fmt::Display) -> ! {
+    tracing::error!("the coordinator stops this member: {cause}");
+    std::process::exit(1)
+}

@@ -1,0 +1,155 @@
+//! The rule for a coordinator whose disk may be old.
+//!
+//! It stays out of Raft until it has a *floor*: a log position that covers every committed entry that
+//! it may have forgotten. Then it takes entries again, but votes only for logs that reach the floor,
+//! and doesn't stand until its own does. The floor comes from a leader that commits a fresh entry
+//! without it, or from comparing notes in two rounds:
+//!
+//! 1. It learns the highest term from enough others to meet every majority. A candidate needs a
+//!    majority in the term before its own, so no forgotten vote is more than one term higher.
+//! 2. It moves enough others two terms up, which voids those votes and any acknowledgement still in
+//!    flight. The best log among them is the floor.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ebb_protocol::{MemberId, Time};
+
+use super::log::LogPosition;
+use super::membership::{Membership, NodeId, member_of, members_of};
+use super::message::{Notes, Question};
+
+const QUICKEST_REPEAT: Duration = Duration::from_millis(20);
+const SLOWEST_REPEAT: Duration = Duration::from_millis(200);
+
+pub(super) struct Doubt {
+    node: NodeId,
+    nonce: u64,
+    /// The newest membership that anyone has shown, and the index as of which they did.
+    membership: Membership,
+    membership_as_of: u64,
+    /// Coordinators that the membership may not name yet.
+    callers: BTreeSet<MemberId>,
+    replies: BTreeMap<MemberId, Notes>,
+    highest_term: u64,
+    /// Set once the first round is over.
+    new_term: Option<u64>,
+    floor: Option<LogPosition>,
+    since: Time,
+    ask_at: Time,
+    pub forgetful: bool,
+}
+
+impl Doubt {
+    pub fn new(now: Time, nonce: u64, own: Notes) -> Self {
+        let mut doubt = Self {
+            node: own.node,
+            nonce,
+            membership: own.membership,
+            membership_as_of: own.applied,
+            callers: BTreeSet::new(),
+            replies: BTreeMap::new(),
+            highest_term: own.term,
+            new_term: None,
+            floor: None,
+            since: now,
+            ask_at: now,
+            forgetful: own.forgetful,
+        };
+        doubt.conclude();
+        doubt
+    }
+
+    pub fn floor(&self) -> Option<LogPosition> {
+        self.floor
+    }
+
+    /// The term to be in before taking part.
+    pub fn least_term(&self) -> u64 {
+        self.floor.map_or(0, |floor| self.new_term.unwrap_or(floor.term))
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.ask_at
+    }
+
+    pub fn called_by(&mut self, member: MemberId) {
+        self.callers.insert(member);
+    }
+
+    /// Asking goes on after there is a floor, as a later reply can lower it: the best log at first
+    /// may end in an entry that was never committed, on a coordinator that has died since.
+    pub fn questions(&mut self, now: Time) -> Vec<(MemberId, Question)> {
+        if now < self.ask_at {
+            return Vec::new();
+        }
+        self.ask_at = now + ((now - self.since) / 8).clamp(QUICKEST_REPEAT, SLOWEST_REPEAT);
+        let least_term = self.new_term.unwrap_or(0);
+        let question = Question { nonce: self.nonce, least_term, wants_vouch: self.floor.is_none() };
+        let mut asked = members_of(self.membership.all_voters());
+        asked.append(&mut self.callers);
+        asked.remove(&member_of(self.node));
+        asked.into_iter().map(|member| (member, question)).collect()
+    }
+
+    pub fn vouched(&mut self, nonce: u64, fresh: LogPosition) {
+        if nonce == self.nonce && self.floor.is_none() {
+            self.floor = Some(fresh);
+            self.new_term = None;
+        }
+    }
+
+    pub fn hear(&mut self, nonce: u64, notes: Notes) {
+        let was_vouched_for = self.floor.is_some() && self.new_term.is_none();
+        if nonce != self.nonce || was_vouched_for {
+            return;
+        }
+        if notes.applied > self.membership_as_of {
+            if notes.membership != self.membership {
+                if self.floor.is_some() {
+                    return;
+                }
+                self.membership = notes.membership.clone();
+                self.new_term = None;
+                self.ask_at = self.since;
+            }
+            self.membership_as_of = notes.applied;
+        }
+        self.highest_term = self.highest_term.max(notes.term);
+        let member = member_of(notes.node);
+        if self.replies.get(&member).is_none_or(|earlier| earlier.term <= notes.term) {
+            self.replies.insert(member, notes);
+        }
+        self.conclude();
+    }
+
+    fn conclude(&mut self) {
+        if self.new_term.is_none() && self.meet_every_majority(|_| true) {
+            self.new_term = Some(self.highest_term + 2);
+            self.ask_at = self.since;
+        }
+        let Some(new_term) = self.new_term else { return };
+        let positions = self.replies.values().map(|notes| notes.last).chain([LogPosition::default()]);
+        let floors = positions
+            .filter(|floor| self.meet_every_majority(|notes| notes.term >= new_term && notes.last <= *floor));
+        self.floor = floors.chain(self.floor).min();
+    }
+
+    fn meet_every_majority(&self, counts: impl Fn(&Notes) -> bool) -> bool {
+        let meets = |voters: &BTreeSet<NodeId>| {
+            let (mut silent, mut witnesses) = (0, 0);
+            for &voter in voters.iter().filter(|voter| **voter != self.node) {
+                match self.replies.get(&member_of(voter)) {
+                    _ if member_of(voter) == member_of(self.node) => {}
+                    Some(notes) if notes.node != voter => {}
+                    Some(notes) if counts(notes) => witnesses += usize::from(!notes.forgetful),
+                    _ => silent += 1,
+                }
+            }
+            silent == 0 || witnesses >= voters.len().div_ceil(2)
+        };
+        !self.membership.voters.is_empty()
+            && meets(&self.membership.voters)
+            && meets(&self.membership.outgoing)
+    }
+}

@@ -1,0 +1,101 @@
+//! When to stand for election. The library's own timer draws on a global random source and counts in
+//! whole ticks, so followers never run it.
+
+use std::time::Duration;
+
+use ebb_protocol::Time;
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use super::node::Node;
+
+/// Ticks aren't made up for after a pause, so a stalled follower doesn't blame its leader.
+const SILENT_TICKS: u32 = 7;
+/// Voters stand in turn, so that they rarely split the vote.
+const TURN: Duration = Duration::from_millis(10);
+const QUICKEST_RETRY: Duration = Duration::from_millis(20);
+const SLOWEST_RETRY: Duration = Duration::from_millis(200);
+/// How long a real vote gets to finish. It doubles each time, to outlast slow disks.
+const FIRST_BALLOT: Duration = Duration::from_millis(100);
+const MOST_DOUBLINGS: u32 = 5;
+
+#[derive(Default)]
+pub(super) struct Election {
+    silent_ticks: u32,
+    vacancy: Option<Vacancy>,
+}
+
+struct Vacancy {
+    since: Time,
+    stand_at: Time,
+    ballots: u32,
+    voted_in: u64,
+}
+
+impl Election {
+    /// A vote found on disk is long over.
+    pub fn at_start(now: Time, node: &Node) -> Self {
+        Self { silent_ticks: 0, vacancy: Some(Vacancy { voted_in: node.term(), ..Vacancy::new(now, node) }) }
+    }
+
+    pub fn heard_leader(&mut self) {
+        self.silent_ticks = 0;
+    }
+
+    pub fn tick(&mut self, node: &mut Node) {
+        if node.leads() {
+            node.raw.tick();
+        } else if node.leader().is_some() {
+            self.silent_ticks += 1;
+            if self.silent_ticks >= SILENT_TICKS {
+                // Harmless if wrong: voters that still hear the leader ignore a request for their vote.
+                node.stand_back();
+            }
+        }
+    }
+
+    /// Lets another voter's attempt run its course.
+    pub fn give_way(&mut self, now: Time) {
+        if let Some(vacancy) = &mut self.vacancy {
+            vacancy.stand_at = vacancy.stand_at.max(now + 2 * QUICKEST_RETRY);
+        }
+    }
+
+    pub fn poll(&mut self, now: Time, node: &mut Node, may_stand: bool, random: &mut StdRng) {
+        if node.leader().is_some() {
+            self.vacancy = None;
+            return;
+        }
+        let vacancy = self.vacancy.get_or_insert_with(|| Vacancy::new(now, node));
+        let mut jittered = |wait: Duration| now + random.random_range(wait..2 * wait);
+        if node.raw.raft.vote != raft::INVALID_ID && node.term() > vacancy.voted_in {
+            vacancy.voted_in = node.term();
+            vacancy.stand_at = jittered(FIRST_BALLOT * (1 << vacancy.ballots.min(MOST_DOUBLINGS)));
+            vacancy.ballots += 1;
+        }
+        if now >= vacancy.stand_at {
+            vacancy.stand_at = jittered(((now - vacancy.since) / 16).clamp(QUICKEST_RETRY, SLOWEST_RETRY));
+            if may_stand && node.is_at_rest() && node.membership().votes(node.id()) {
+                node.raw.campaign().expect("a voter at rest can always campaign");
+            }
+        }
+    }
+
+    pub fn leaderless_since(&self) -> Option<Time> {
+        self.vacancy.as_ref().map(|vacancy| vacancy.since)
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.vacancy.as_ref().map_or(Time::MAX, |vacancy| vacancy.stand_at)
+    }
+}
+
+impl Vacancy {
+    fn new(now: Time, node: &Node) -> Self {
+        let turn = node.membership().all_voters().take_while(|voter| **voter != node.id()).count();
+        // A vote cast for a known candidate that never came to lead is a ballot still under way.
+        let has_led = node.last().term == node.term();
+        let voted_in = if has_led { node.term() } else { 0 };
+        Self { since: now, stand_at: now + TURN * turn as u32, ballots: 0, voted_in }
+    }
+}

@@ -1,0 +1,127 @@
+//! Messages from other coordinators, and the checks that come before Raft sees them.
+
+use ebb_protocol::{MemberId, Time};
+use protobuf::Message as _;
+use raft::StateRole;
+use raft::eraftpb::{Message, MessageType};
+
+use super::Coordinator;
+use super::log::{LogPosition, Promises, Record};
+use super::membership::member_of;
+use super::message::{Body, PeerMessage, Question};
+
+impl Coordinator {
+    pub(super) fn receive(&mut self, now: Time, from: MemberId, message: PeerMessage) {
+        if message.lineage < self.node.lineage {
+            return self.node.tell(from, Body::IAm(self.node.id()));
+        }
+        if message.lineage > self.node.lineage {
+            let promises =
+                Promises { node: self.draw_node_id(), lineage: message.lineage, ..Promises::default() };
+            self.start_over(now, Record { promises, ..Record::default() });
+        }
+        match (message.body, &mut self.doubt, &mut self.leadership) {
+            (Body::Raft(bytes), ..) => match Message::parse_from_bytes(&bytes) {
+                Ok(message) if member_of(message.from) == from => self.receive_raft(now, message),
+                _ => tracing::warn!(%from, "dropped a malformed message from a coordinator"),
+            },
+            (Body::WhoAreYou, ..) => self.node.tell(from, Body::IAm(self.node.id())),
+            (Body::IAm(node), _, Some(leadership)) if member_of(node) == from => leadership.announce(node),
+            (Body::Ask(question), ..) => self.receive_question(from, question),
+            (Body::Notes { nonce, notes }, Some(doubt), _) => doubt.hear(nonce, notes),
+            (Body::Vouch { nonce, fresh }, Some(doubt), _) => doubt.vouched(nonce, fresh),
+            _ => {}
+        }
+        if let Some(doubt) = &self.doubt {
+            self.node.raise_term(doubt.least_term());
+        }
+    }
+
+    fn receive_question(&mut self, from: MemberId, question: Question) {
+        // A working leader vouches instead, which spares everyone an election.
+        if self.node.leader().is_none() {
+            self.node.raise_term(question.least_term);
+        }
+        if let Some(leadership) = self.leadership.as_mut().filter(|_| question.wants_vouch) {
+            leadership.vouch_for(&mut self.node, from, question.nonce);
+        }
+        self.askers.insert(from, question.nonce);
+    }
+
+    fn receive_raft(&mut self, now: Time, mut message: Message) {
+        let from = message.from;
+        if message.to != self.node.id() {
+            return self.node.tell(member_of(from), Body::IAm(self.node.id()));
+        }
+        if let Some(doubt) = self.doubt.as_mut().filter(|doubt| doubt.floor().is_none()) {
+            return doubt.called_by(member_of(from));
+        }
+        if !self.admit(now, &mut message) {
+            return;
+        }
+        let is_current = message.term >= self.node.term();
+        // The library refuses only answers from nodes that have left, which nobody waits for.
+        let _ = self.node.raw.step(message);
+        if is_current && self.node.leader() == Some(from) {
+            self.election.heard_leader();
+        }
+        if let Some(leadership) = &mut self.leadership {
+            leadership.heard_from(now, from);
+        }
+    }
+
+    fn admit(&mut self, now: Time, message: &mut Message) -> bool {
+        let offered = LogPosition { term: message.log_term, index: message.index };
+        let reaches_floor = self.doubt.as_ref().is_none_or(|doubt| doubt.floor() <= Some(offered));
+        match message.msg_type {
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote if !reaches_floor => return false,
+            MessageType::MsgRequestPreVote if self.node.leader().is_none() => {
+                self.consider(now, message, offered)
+            }
+            // The library would count a late answer to an earlier attempt.
+            MessageType::MsgRequestPreVoteResponse => {
+                return message.reject || message.term == self.node.term() + 1;
+            }
+            MessageType::MsgTimeoutNow => {
+                // The library won't campaign with a membership change or a snapshot still to apply.
+                self.advance(now);
+                return self.doubt.is_none()
+                    && self.node.raw.raft.raft_log.applied == self.node.store().applied.index;
+            }
+            // The leader may credit this node with entries that an old disk doesn't have.
+            MessageType::MsgHeartbeat => {
+                let last = self.node.last();
+                message.commit = if last.term == message.term { message.commit.min(last.index) } else { 0 };
+            }
+            MessageType::MsgAppendResponse if message.reject => self.believe_rejection(message),
+            _ => {}
+        }
+        true
+    }
+
+    fn consider(&mut self, now: Time, request: &Message, offered: LogPosition) {
+        // Comparing notes relies on this: whoever backs a candidate is at most one term behind it.
+        self.node.raise_term(request.term.saturating_sub(1));
+        let own = self.node.last();
+        if request.term > self.node.term() && offered >= own {
+            self.election.give_way(now);
+            let is_rival = self.node.raw.raft.state == StateRole::PreCandidate;
+            if is_rival && (offered > own || request.from < self.node.id()) {
+                self.node.stand_back();
+            }
+        }
+    }
+
+    /// The library assumes that a follower's log never shrinks, and would never resend what it lost.
+    fn believe_rejection(&mut self, rejection: &Message) {
+        if !self.node.leads() || rejection.term != self.node.term() {
+            return;
+        }
+        let peer = self.node.raw.raft.mut_prs().get_mut(rejection.from);
+        if let Some(peer) = peer.filter(|peer| rejection.reject_hint < peer.matched) {
+            peer.matched = 0;
+            peer.become_probe();
+            peer.next_idx = rejection.index + 1;
+        }
+    }
+}

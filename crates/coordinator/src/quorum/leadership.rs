@@ -1,0 +1,213 @@
+//! What only the leader does, for one term: it hosts the director, confirms reads, steers the
+//! membership and vouches for restarted coordinators.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use ebb_director::{Action, ClusterMap, Command, Director, Event, RequestId};
+use ebb_protocol::admin::AdminRequest;
+use ebb_protocol::{MemberId, Time};
+
+use super::Output;
+use super::log::LogPosition;
+use super::membership::{NodeId, member_of, members_of};
+use super::message::Body;
+use super::node::Node;
+use super::store::encode;
+use super::voters::{Situation, Step};
+
+const RECENTLY: Duration = Duration::from_millis(500);
+/// A node within this many entries of the commit index keeps up.
+const CLOSE_ENOUGH: u64 = 64;
+const REPEAT_QUESTION: Duration = Duration::from_millis(50);
+/// A leader applies only what its own disk holds, so one whose disk trails the others' hands over.
+const SLOW_DISK: Duration = Duration::from_secs(2);
+
+struct ReadRound {
+    context: Vec<u8>,
+    /// The commit index, once a quorum has confirmed the leader.
+    index: Option<u64>,
+    requests: Vec<(RequestId, AdminRequest)>,
+}
+
+pub(super) struct Leadership {
+    pub term: u64,
+    director: Director,
+    /// Held while leadership is being handed over, which may yet be called off.
+    unproposed: Vec<Command>,
+    unconfirmed: Vec<(RequestId, AdminRequest)>,
+    rounds: VecDeque<ReadRound>,
+    rounds_begun: u64,
+    announced: BTreeMap<MemberId, NodeId>,
+    heard: BTreeMap<NodeId, Time>,
+    asked: BTreeMap<MemberId, Time>,
+    was_changing: Option<bool>,
+    /// Each asker's nonce, and the entry proposed for it.
+    vouching: BTreeMap<MemberId, (u64, LogPosition)>,
+    /// A committed index that the own disk lacked, and when.
+    trailing: Option<(u64, Time)>,
+}
+
+impl Leadership {
+    pub fn new(term: u64, director: Director) -> Self {
+        Self {
+            term,
+            director,
+            unproposed: Vec::new(),
+            unconfirmed: Vec::new(),
+            rounds: VecDeque::new(),
+            rounds_begun: 0,
+            announced: BTreeMap::new(),
+            heard: BTreeMap::new(),
+            asked: BTreeMap::new(),
+            was_changing: None,
+            vouching: BTreeMap::new(),
+            trailing: None,
+        }
+    }
+
+    pub fn inform(&mut self, now: Time, map: &ClusterMap, event: Event) {
+        self.director.handle(now, map, event);
+    }
+
+    pub fn request(&mut self, id: RequestId, request: AdminRequest) {
+        self.unconfirmed.push((id, request));
+    }
+
+    pub fn heard_from(&mut self, now: Time, node: NodeId) {
+        self.heard.insert(node, now);
+    }
+
+    pub fn announce(&mut self, node: NodeId) {
+        self.announced.insert(member_of(node), node);
+    }
+
+    pub fn vouch_for(&mut self, node: &mut Node, asker: MemberId, nonce: u64) {
+        let is_under_way = self.vouching.get(&asker).is_some_and(|(earlier, _)| *earlier == nonce);
+        if !is_under_way && node.raw.propose(Vec::new(), Vec::new()).is_ok() {
+            self.vouching.insert(asker, (nonce, node.last()));
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.director.deadline()
+    }
+
+    pub fn poll(&mut self, now: Time, node: &mut Node) {
+        let applied = node.store().applied;
+        for (asker, (nonce, fresh)) in self.vouching.extract_if(.., |_, (_, fresh)| *fresh <= applied) {
+            node.tell(asker, Body::Vouch { nonce, fresh });
+        }
+        self.steer(now, node);
+        self.confirm_reads(now, node);
+        for action in self.director.poll(now, node.map()) {
+            match action {
+                Action::Propose(command) => self.unproposed.push(command),
+                Action::Send { session, order } => node.outputs.push(Output::Order { session, order }),
+                Action::Close { session, reason } => node.outputs.push(Output::Close { session, reason }),
+                Action::Reply { id, reply } => node.outputs.push(Output::Reply { id, reply }),
+            }
+        }
+        if !self.unproposed.is_empty() && !is_handing_over(node) {
+            let batch = encode(&std::mem::take(&mut self.unproposed));
+            node.raw.propose(Vec::new(), batch).expect("a leader that stays takes every proposal");
+        }
+    }
+
+    fn confirm_reads(&mut self, now: Time, node: &mut Node) {
+        if !self.unconfirmed.is_empty() {
+            // With a context used twice, a late answer to the first use would confirm the second.
+            self.rounds_begun += 1;
+            let context = encode(&(self.term, self.rounds_begun));
+            node.raw.read_index(context.clone());
+            self.rounds.push_back(ReadRound {
+                context,
+                index: None,
+                requests: std::mem::take(&mut self.unconfirmed),
+            });
+        }
+        for read in node.confirmed_reads.drain(..) {
+            if let Some(round) = self.rounds.iter_mut().find(|round| round.context == read.request_ctx) {
+                round.index = Some(read.index);
+            }
+        }
+        let applied = node.store().applied.index;
+        while let Some(round) =
+            self.rounds.pop_front_if(|round| round.index.is_some_and(|index| index <= applied))
+        {
+            for (id, request) in round.requests {
+                self.inform(now, node.map(), Event::Admin { id, request });
+            }
+        }
+    }
+
+    fn steer(&mut self, now: Time, node: &mut Node) {
+        let (membership, keeping_up) = (node.membership(), self.keeping_up(now, node));
+        let target = node.map().voter_target().cloned().unwrap_or_else(|| members_of(&membership.voters));
+        let situation = Situation {
+            leader: node.id(),
+            membership,
+            target: &target,
+            announced: &self.announced,
+            keeping_up: &keeping_up,
+        };
+        let (strangers, is_changing, step) =
+            (situation.strangers(), !situation.is_settled(), situation.next_step());
+        if self.was_changing.replace(is_changing) != Some(is_changing) {
+            self.inform(now, node.map(), Event::QuorumChanging(is_changing));
+        }
+        for member in strangers {
+            if self.asked.get(&member).is_none_or(|at| now >= *at + REPEAT_QUESTION) {
+                self.asked.insert(member, now);
+                node.tell(member, Body::WhoAreYou);
+            }
+        }
+        let disk_is_slow = self.disk_is_slow(now, node);
+        match step {
+            _ if is_handing_over(node) => {}
+            _ if disk_is_slow => hand_over(node, &keeping_up),
+            _ if node.raw.raft.has_pending_conf() => {}
+            Some(Step::HandOver) => hand_over(node, &keeping_up),
+            Some(Step::Change(change)) => {
+                tracing::info!(?change, "changing the coordinators");
+                let change = change.for_raft(node.membership());
+                node.raw
+                    .propose_conf_change(Vec::new(), change)
+                    .expect("a leader that stays takes every proposal");
+            }
+            None => {}
+        }
+    }
+
+    fn keeping_up(&self, now: Time, node: &Node) -> BTreeSet<NodeId> {
+        let raft = &node.raw.raft;
+        let answers =
+            |id: NodeId| id == raft.id || self.heard.get(&id).is_some_and(|at| now <= *at + RECENTLY);
+        let is_close = |matched: u64| matched > 0 && matched + CLOSE_ENOUGH >= raft.raft_log.committed;
+        raft.prs()
+            .iter()
+            .filter(|(id, peer)| answers(**id) && is_close(peer.matched))
+            .map(|(id, _)| *id)
+            .collect()
+    }
+
+    fn disk_is_slow(&mut self, now: Time, node: &Node) -> bool {
+        let log = &node.raw.raft.raft_log;
+        self.trailing.take_if(|(index, _)| *index <= log.persisted);
+        log.committed > log.persisted
+            && now >= self.trailing.get_or_insert((log.committed, now)).1 + SLOW_DISK
+    }
+}
+
+fn is_handing_over(node: &Node) -> bool {
+    node.raw.raft.lead_transferee.is_some()
+}
+
+fn hand_over(node: &mut Node, keeping_up: &BTreeSet<NodeId>) {
+    let matched = |heir: &NodeId| node.raw.raft.prs().get(*heir).map(|peer| peer.matched);
+    let heirs = node.membership().voters.intersection(keeping_up).copied().filter(|heir| *heir != node.id());
+    if let Some(heir) = heirs.max_by_key(matched) {
+        tracing::info!(to = %member_of(heir), "handing over the lead of the coordinators");
+        node.raw.transfer_leader(heir);
+    }
+}

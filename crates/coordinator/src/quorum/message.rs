@@ -1,0 +1,54 @@
+//! What coordinators say to each other. Any message may be lost, delayed or repeated.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::log::LogPosition;
+use super::membership::{Membership, NodeId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerMessage {
+    /// Rises when a lost quorum is restarted by force. Lineages never mix their logs.
+    pub(super) lineage: u64,
+    pub(super) body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Body {
+    /// The library's own encoding.
+    Raft(Bytes),
+    WhoAreYou,
+    /// Also the answer to a message that was meant for another incarnation or lineage.
+    IAm(NodeId),
+    Ask(Question),
+    Notes {
+        nonce: u64,
+        notes: Notes,
+    },
+    /// The leader committed this entry after the question arrived.
+    Vouch {
+        nonce: u64,
+        fresh: LogPosition,
+    },
+}
+
+/// From a coordinator that may have forgotten votes and entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Question {
+    pub nonce: u64,
+    /// Move to this term before answering, unless you have a leader.
+    pub least_term: u64,
+    pub wants_vouch: bool,
+}
+
+/// One coordinator's durable state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Notes {
+    pub node: NodeId,
+    pub term: u64,
+    pub last: LogPosition,
+    pub applied: u64,
+    pub membership: Membership,
+    /// It knows that its disk lost something.
+    pub forgetful: bool,
+}

@@ -1,0 +1,264 @@
+//! Drives the Raft library: turns what it has ready into writes, and holds messages back until the
+//! writes that they speak for are durable.
+
+use std::collections::VecDeque;
+
+use ebb_director::{ClusterMap, Outcome};
+use ebb_protocol::MemberId;
+use protobuf::Message as _;
+use raft::eraftpb::{ConfChangeV2, Message, MessageType};
+use raft::{RawNode, ReadState, SnapshotStatus, StateRole};
+
+use super::log::{LogError, LogPosition, Promises, Record, StoredEntry, seal};
+use super::membership::{Membership, NodeId, member_of};
+use super::message::{Body, PeerMessage};
+use super::store::{Store, apply_commands};
+use super::{Output, Write, WriteId};
+
+/// A leader that hears from no majority in this many ticks steps down.
+const QUORUM_CHECK_TICKS: usize = 10;
+const MAX_MESSAGE_BYTES: u64 = 1 << 20;
+
+struct PendingWrite {
+    id: WriteId,
+    /// The last of the library's batches that is durable once this write is.
+    ready: u64,
+    term: u64,
+    messages: Vec<Message>,
+}
+
+/// When the file is rewritten from a checkpoint.
+struct Compaction {
+    least_bytes: usize,
+    /// The last checkpoint's position and size. `None` while there is no file.
+    checkpoint: Option<(LogPosition, usize)>,
+    appended_bytes: usize,
+}
+
+impl Compaction {
+    fn is_due(&self) -> bool {
+        self.checkpoint.is_none_or(|(_, bytes)| self.appended_bytes > self.least_bytes.max(2 * bytes))
+    }
+}
+
+pub(super) struct Node {
+    pub raw: RawNode<Store>,
+    pub lineage: u64,
+    /// Off while the node can't vouch for its own log.
+    pub keeps_mark: bool,
+    pub outputs: Vec<Output>,
+    pub confirmed_reads: Vec<ReadState>,
+    pending: VecDeque<PendingWrite>,
+    last_write: WriteId,
+    durable_term: u64,
+    compaction: Compaction,
+}
+
+impl Node {
+    /// `file_bytes` is the length of the file that `state` was read from, or 0.
+    pub fn new(state: Record, file_bytes: usize, compact_after_bytes: usize) -> Result<Self, LogError> {
+        let Promises { node, lineage, term, .. } = state.promises;
+        let checkpoint = state.checkpoint.as_ref().map(|checkpoint| (checkpoint.at, checkpoint.map.len()));
+        let store = Store::new(state)?;
+        let config = raft::Config {
+            id: node,
+            applied: store.applied.index,
+            heartbeat_tick: 1,
+            election_tick: QUORUM_CHECK_TICKS,
+            pre_vote: true,
+            check_quorum: true,
+            max_size_per_msg: MAX_MESSAGE_BYTES,
+            ..raft::Config::default()
+        };
+        let quiet = slog::Logger::root(slog::Discard, slog::o!());
+        Ok(Self {
+            raw: RawNode::new(&config, store, &quiet).map_err(|_| LogError::Senseless)?,
+            lineage,
+            keeps_mark: true,
+            outputs: Vec::new(),
+            confirmed_reads: Vec::new(),
+            pending: VecDeque::new(),
+            last_write: 0,
+            durable_term: if file_bytes > 0 { term } else { 0 },
+            compaction: Compaction {
+                least_bytes: compact_after_bytes,
+                checkpoint: checkpoint.filter(|_| file_bytes > 0),
+                appended_bytes: file_bytes,
+            },
+        })
+    }
+
+    /// Becomes another node, whose state replaces the file.
+    pub fn start_over(&mut self, state: Record) {
+        let fresh = Self::new(state, 0, self.compaction.least_bytes).expect("the state was just built");
+        *self = Self { outputs: std::mem::take(&mut self.outputs), last_write: self.last_write, ..fresh };
+        self.write(Vec::new());
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.raw.raft.id
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raw.raft.term
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        Some(self.raw.raft.leader_id).filter(|leader| *leader != raft::INVALID_ID)
+    }
+
+    pub fn leads(&self) -> bool {
+        self.raw.raft.state == StateRole::Leader
+    }
+
+    pub fn store(&self) -> &Store {
+        self.raw.store()
+    }
+
+    pub fn map(&self) -> &ClusterMap {
+        &self.store().map
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.store().membership
+    }
+
+    pub fn last(&self) -> LogPosition {
+        let log = &self.raw.raft.raft_log;
+        LogPosition { term: log.last_term(), index: log.last_index() }
+    }
+
+    /// Everything is durable, and everything known to be committed is applied.
+    pub fn is_at_rest(&self) -> bool {
+        self.pending.is_empty() && !self.raw.has_ready()
+    }
+
+    pub fn raise_term(&mut self, term: u64) {
+        if term > self.term() {
+            self.raw.raft.become_follower(term, raft::INVALID_ID);
+        }
+    }
+
+    /// Stops leading, following or campaigning, within the same term.
+    pub fn stand_back(&mut self) {
+        let term = self.term();
+        self.raw.raft.become_follower(term, raft::INVALID_ID);
+    }
+
+    pub fn tell(&mut self, to: MemberId, body: Body) {
+        self.outputs.push(Output::Send { to, message: PeerMessage { lineage: self.lineage, body } });
+    }
+
+    pub fn written(&mut self, through: WriteId) {
+        while let Some(write) = self.pending.pop_front_if(|write| write.id <= through) {
+            self.durable_term = write.term;
+            self.raw.on_persist_ready(write.ready);
+            write.messages.into_iter().for_each(|message| self.transmit(&message));
+        }
+    }
+
+    /// Carries out all that the library has ready.
+    pub fn advance(&mut self, mut observe: impl FnMut(&ClusterMap, Outcome)) {
+        while self.raw.has_ready() {
+            let mut ready = self.raw.ready();
+            if !ready.snapshot().is_empty() {
+                self.raw.mut_store().restore(ready.snapshot());
+                self.compaction.checkpoint = None;
+            }
+            if ready.must_sync() {
+                let entries: Vec<_> = ready.take_entries().into_iter().map(StoredEntry::from).collect();
+                self.raw.mut_store().append(&entries);
+                self.write(entries);
+            }
+            let (number, committed) = (ready.number(), ready.take_committed_entries());
+            let (prompt, after_sync) = (ready.take_messages(), ready.take_persisted_messages());
+            self.confirmed_reads.append(&mut ready.take_read_states());
+            self.raw.advance_append_async(ready);
+            match self.pending.back_mut() {
+                Some(write) => write.ready = number,
+                None => self.raw.on_persist_ready(number),
+            }
+            prompt.into_iter().for_each(|message| self.send(message, false));
+            for message in after_sync {
+                // It promises no entry, and a slow disk shouldn't look like a lost follower.
+                let needs_sync = message.msg_type != MessageType::MsgHeartbeatResponse;
+                self.send(message, needs_sync);
+            }
+            self.apply(committed.into_iter().map(StoredEntry::from), &mut observe);
+        }
+        let applied = self.store().applied.index.min(self.raw.raft.raft_log.persisted);
+        self.raw.advance_apply_to(applied);
+    }
+
+    fn apply(
+        &mut self,
+        entries: impl Iterator<Item = StoredEntry>,
+        mut observe: impl FnMut(&ClusterMap, Outcome),
+    ) {
+        let mut membership_changed = false;
+        for entry in entries {
+            if entry.changes_membership {
+                let change = ConfChangeV2::parse_from_bytes(&entry.data).expect("the library encoded it");
+                let state = self.raw.apply_conf_change(&change).expect("leaders propose only valid changes");
+                self.raw.mut_store().set_membership((&state).into());
+                membership_changed = true;
+            } else {
+                apply_commands(&mut self.raw.mut_store().map, &entry.data, &mut observe);
+            }
+            self.raw.mut_store().applied = entry.at;
+        }
+        // Otherwise the commit index rides on the next entry, which saves a sync for each commit.
+        if membership_changed {
+            self.write(Vec::new());
+        }
+    }
+
+    /// Records the present vote and commit index, with the entries just added to the store.
+    pub fn write(&mut self, entries: Vec<StoredEntry>) {
+        let raft = &self.raw.raft;
+        let last = self.store().last();
+        let promises =
+            Promises { node: raft.id, lineage: self.lineage, term: raft.term, vote: raft.vote, last };
+        let mut record = Record { promises, commit: raft.raft_log.committed, checkpoint: None, entries };
+        let replaces_log = self.compaction.is_due();
+        if replaces_log {
+            self.compact_into(&mut record);
+        }
+        let bytes = seal(&record);
+        self.compaction.appended_bytes += bytes.len();
+        self.last_write += 1;
+        let id = self.last_write;
+        self.pending.push_back(PendingWrite { id, ready: 0, term: promises.term, messages: Vec::new() });
+        let mark = self.keeps_mark.then(|| seal(&promises));
+        self.outputs.push(Output::Write(Write { id, replaces_log, bytes, mark }));
+    }
+
+    fn compact_into(&mut self, record: &mut Record) {
+        let checkpoint = self.store().checkpoint();
+        // Entries since the checkpoint before stay in memory, for followers that are a little behind.
+        if let Some((before, _)) = self.compaction.checkpoint.replace((checkpoint.at, checkpoint.map.len())) {
+            self.raw.mut_store().forget_through(before);
+        }
+        self.compaction.appended_bytes = 0;
+        record.entries = self.store().unapplied().to_vec();
+        record.checkpoint = Some(checkpoint);
+    }
+
+    fn send(&mut self, message: Message, needs_sync: bool) {
+        if message.msg_type == MessageType::MsgSnapshot {
+            // If it is lost, the follower rejects the next append and gets another.
+            self.raw.report_snapshot(message.to, SnapshotStatus::Finish);
+        }
+        // A sole voter leads at once, before its term is on disk.
+        let must_wait = needs_sync || self.durable_term < self.term();
+        match self.pending.back_mut() {
+            Some(write) if must_wait => write.messages.push(message),
+            _ => self.transmit(&message),
+        }
+    }
+
+    fn transmit(&mut self, message: &Message) {
+        let bytes = message.write_to_bytes().expect("the library's messages always encode");
+        self.tell(member_of(message.to), Body::Raft(bytes.into()));
+    }
+}

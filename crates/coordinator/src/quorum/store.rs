@@ -1,0 +1,166 @@
+//! The log's recent entries and the state that they led to, in memory, as Raft reads them.
+
+use ebb_director::{ClusterMap, Command, Outcome};
+use raft::eraftpb::{Entry, EntryType, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+
+use super::log::{Checkpoint, LogError, LogPosition, Record, StoredEntry};
+use super::membership::{Membership, members_of};
+
+pub(super) struct Store {
+    initial: HardState,
+    /// The entry before the first one kept.
+    base: LogPosition,
+    entries: Vec<StoredEntry>,
+    /// The last entry that `map` and `membership` reflect.
+    pub applied: LogPosition,
+    pub map: ClusterMap,
+    pub membership: Membership,
+}
+
+impl Store {
+    pub fn new(record: Record) -> Result<Self, LogError> {
+        let Checkpoint { at, membership, map } = record.checkpoint.unwrap_or_default();
+        let map = if map.is_empty() { Ok(ClusterMap::default()) } else { postcard::from_bytes(&map) };
+        let (term, vote) = (record.promises.term, record.promises.vote);
+        Ok(Self {
+            initial: HardState { term, vote, commit: record.commit, ..HardState::default() },
+            base: at,
+            entries: record.entries,
+            applied: at,
+            map: map.map_err(|_| LogError::Senseless)?,
+            membership,
+        })
+    }
+
+    pub fn restore(&mut self, snapshot: &Snapshot) {
+        let metadata = snapshot.get_metadata();
+        self.base = LogPosition { term: metadata.term, index: metadata.index };
+        self.applied = self.base;
+        self.entries.clear();
+        self.map =
+            postcard::from_bytes(&snapshot.data).expect("the leader runs a build with the same formats");
+        self.membership = metadata.get_conf_state().into();
+    }
+
+    pub fn append(&mut self, entries: &[StoredEntry]) {
+        if let Some(first) = entries.first() {
+            self.entries.truncate(self.offset(first.at.index));
+            self.entries.extend_from_slice(entries);
+        }
+    }
+
+    pub fn set_membership(&mut self, membership: Membership) {
+        self.map.set_quorum(members_of(membership.all_voters()), members_of(&membership.learners));
+        self.membership = membership;
+    }
+
+    pub fn checkpoint(&self) -> Checkpoint {
+        Checkpoint { at: self.applied, membership: self.membership.clone(), map: encode(&self.map).into() }
+    }
+
+    pub fn unapplied(&self) -> &[StoredEntry] {
+        &self.entries[self.offset(self.applied.index + 1)..]
+    }
+
+    pub fn last(&self) -> LogPosition {
+        self.entries.last().map_or(self.base, |entry| entry.at)
+    }
+
+    pub fn forget_through(&mut self, applied: LogPosition) {
+        if applied.index > self.base.index {
+            self.entries.drain(..self.offset(applied.index + 1));
+            self.base = applied;
+        }
+    }
+
+    fn offset(&self, index: u64) -> usize {
+        (index - self.base.index - 1) as usize
+    }
+}
+
+pub(super) fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("the map and its commands always encode")
+}
+
+/// An entry holds a batch of commands. An empty one only proves that a leader could commit it.
+pub(super) fn apply_commands(
+    map: &mut ClusterMap,
+    data: &[u8],
+    mut observe: impl FnMut(&ClusterMap, Outcome),
+) {
+    if data.is_empty() {
+        return;
+    }
+    let commands: Vec<Command> = postcard::from_bytes(data).expect("a build with the same formats wrote it");
+    for command in commands {
+        let outcome = map.apply(command);
+        observe(map, outcome);
+    }
+}
+
+impl From<Entry> for StoredEntry {
+    fn from(entry: Entry) -> Self {
+        Self {
+            at: LogPosition { term: entry.term, index: entry.index },
+            changes_membership: entry.entry_type == EntryType::EntryConfChangeV2,
+            data: entry.data,
+        }
+    }
+}
+
+impl From<&StoredEntry> for Entry {
+    fn from(stored: &StoredEntry) -> Self {
+        let entry_type =
+            if stored.changes_membership { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
+        let LogPosition { term, index } = stored.at;
+        Self { entry_type, term, index, data: stored.data.clone(), ..Self::default() }
+    }
+}
+
+impl raft::Storage for Store {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(RaftState::new(self.initial.clone(), (&self.membership).into()))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if low <= self.base.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let mut entries = self.entries[self.offset(low)..self.offset(high)].iter().map(Entry::from).collect();
+        raft::util::limit_size(&mut entries, max_size.into());
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match index.checked_sub(self.base.index) {
+            None => Err(StorageError::Compacted.into()),
+            Some(0) => Ok(self.base.term),
+            Some(_) => Ok(self.entries.get(self.offset(index)).ok_or(StorageError::Unavailable)?.at.term),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last().index)
+    }
+
+    /// Made on demand, because a new learner accepts only a snapshot that names it.
+    fn snapshot(&self, _least_index: u64, _to: u64) -> raft::Result<Snapshot> {
+        let Checkpoint { at, membership, map } = self.checkpoint();
+        let mut snapshot = Snapshot { data: map, ..Snapshot::default() };
+        let metadata = snapshot.mut_metadata();
+        (metadata.term, metadata.index) = (at.term, at.index);
+        metadata.set_conf_state((&membership).into());
+        Ok(snapshot)
+    }
+}
