@@ -1,1 +1,32 @@
-//! Pure decisions about a cluster: admission, leavers, coordinators, next steps.
+//! Every decision about a cluster, as pure functions of what the orchestrator stores (a
+//! [`Snapshot`](ebb_api::Snapshot)), what the coordinators answered, if they did (an
+//! [`Observation`](ebb_protocol::admin::Observation)), and the time.
+//!
+//! - The orchestrator judges requests with [`apply`], [`scale`], [`replace`], [`cancel`] and [`check_hosts`],
+//!   and reports with [`status`].
+//! - The operator does what [`missing_pods`] and [`next_step`] say.
+//!
+//! Both go through the same choice of leavers, joiners and coordinators, so a dry run shows what will happen.
+
+mod admission;
+pub mod coordinators;
+mod membership;
+mod pods;
+mod preview;
+mod quorum;
+pub mod removal;
+mod rollout;
+mod status;
+mod step;
+mod target;
+mod waits;
+mod words;
+mod world;
+mod zones;
+
+pub use admission::{apply, cancel, check_hosts, replace, scale};
+pub use pods::{directory, missing_pods};
+pub use preview::{placement_question, refine_preview};
+pub use status::status;
+pub use step::{Orders, Step, next_step, record_verified};
+pub use words::name_members;

@@ -1,10 +1,10 @@
 //! What the operator has decided about a cluster, and must remember when it dies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::MemberId;
 use jiff::Timestamp;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 
 use crate::Config;
 
@@ -25,8 +25,11 @@ pub struct OperatorState {
     pub configs: BTreeMap<MemberId, Config>,
     pub operation: Option<Operation>,
     pub rollback: Option<Rollback>,
-    /// Whatever else the operator must remember; see [`OperatorState::notes`].
-    pub notes: serde_json::Value,
+    /// The last config that the members ran with. A failed change goes back to it.
+    pub settled_config: Option<Config>,
+    pub restart: Option<Restart>,
+    /// Leavers that go because of `ebb retire` or `ebb replace`, and so come back if that is undone.
+    pub displaced: BTreeSet<MemberId>,
 }
 
 impl Default for OperatorState {
@@ -39,20 +42,21 @@ impl Default for OperatorState {
             configs: BTreeMap::new(),
             operation: None,
             rollback: None,
-            notes: serde_json::Value::Null,
+            settled_config: None,
+            restart: None,
+            displaced: BTreeSet::new(),
         }
     }
 }
 
-impl OperatorState {
-    /// The notes as the operator's own type, or its default if there are none that fit.
-    pub fn notes<T: DeserializeOwned + Default>(&self) -> T {
-        T::deserialize(&self.notes).unwrap_or_default()
-    }
-
-    pub fn set_notes<T: Serialize>(&mut self, notes: &T) {
-        self.notes = serde_json::to_value(notes).expect("notes are plain data");
-    }
+/// One batch of a rolling restart.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Restart {
+    pub members: BTreeSet<MemberId>,
+    /// Their pods have been replaced. Until then they are handing off their primaries.
+    pub restarted: bool,
+    /// When the present one of those two phases began.
+    pub since: Timestamp,
 }
 
 /// The work between a request and the next convergence.
@@ -66,6 +70,10 @@ pub struct Operation {
     pub finished_at: Option<Timestamp>,
     /// The coordinators' count of bytes copied when it began.
     pub bytes_moved_before: u64,
+    /// The number of the newest request that it covers.
+    pub request: u64,
+    /// Members from this id on were created for it.
+    pub first_member: MemberId,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,0 +1,103 @@
+//! The real orchestrator and the real database, behind the two traits.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use ebb_api::{Client, Error, ErrorKind, Reply, Request, Snapshot};
+use ebb_net::admin::AdminClient;
+use ebb_protocol::admin::{AdminReply, AdminRequest};
+use ebb_protocol::launch::Directory;
+use jiff::Timestamp;
+use tokio::sync::{Mutex, watch};
+use tokio::time::{sleep, timeout};
+
+use crate::{Database, Orchestrator};
+
+/// How long a write may take to show in the watch before the next pass goes on without it.
+const WATCH_LAG: Duration = Duration::from_secs(1);
+/// How long an observation may stay unanswered after addresses changed, before it is sent to the new ones.
+const REDIRECT_AFTER: Duration = Duration::from_millis(50);
+
+pub type Snapshots = watch::Receiver<Arc<Snapshot>>;
+
+/// What the operators of all clusters share.
+pub struct Session {
+    pub client: Client,
+    pub lease: AtomicU64,
+    /// Held while the lease is being raised.
+    pub raising: Mutex<()>,
+    /// The store's version that the snapshots have reached.
+    pub version: watch::Sender<u64>,
+}
+
+#[derive(Clone)]
+pub struct OrchestratorLink {
+    pub session: Arc<Session>,
+    pub snapshots: Snapshots,
+}
+
+impl Orchestrator for OrchestratorLink {
+    fn now(&self) -> Timestamp {
+        Timestamp::now()
+    }
+
+    fn lease(&self) -> u64 {
+        self.session.lease.load(Ordering::SeqCst)
+    }
+
+    fn snapshot(&mut self) -> Option<Arc<Snapshot>> {
+        Some(self.snapshots.borrow_and_update().clone())
+    }
+
+    async fn request(&mut self, request: Request) -> ebb_api::Result<Reply> {
+        let reply = self.session.client.request(request).await;
+        match &reply {
+            Ok(Reply::Version(written)) => {
+                let _ = timeout(WATCH_LAG, self.session.version.subscribe().wait_for(|seen| seen >= written)).await;
+            }
+            Err(error) if error.kind == ErrorKind::Fenced => {
+                // This process may itself have raised the lease for another cluster. Raising it by nothing tells.
+                self.raise_lease(0).await?;
+                return Err(Error::conflict("the lease was raised meanwhile"));
+            }
+            _ => {}
+        }
+        reply
+    }
+
+    async fn raise_lease(&mut self, floor: u64) -> ebb_api::Result<()> {
+        let _raising = self.session.raising.lock().await;
+        let lease = self.session.client.raise_lease(self.lease(), floor).await?;
+        self.session.lease.store(lease.number, Ordering::SeqCst);
+        Ok(())
+    }
+}
+
+pub struct DatabaseLink {
+    client: AdminClient,
+    snapshots: Snapshots,
+}
+
+impl DatabaseLink {
+    pub fn new(peer_key: &str, snapshots: Snapshots) -> Self {
+        let cluster = snapshots.borrow().cluster.id;
+        DatabaseLink { client: AdminClient::new(cluster, peer_key, Directory::default()), snapshots }
+    }
+}
+
+impl Database for DatabaseLink {
+    async fn request(&mut self, request: AdminRequest) -> Result<AdminReply, String> {
+        let directory = ebb_plan::directory(&self.snapshots.borrow_and_update());
+        self.client.set_directory(directory.clone());
+        // Giving up on an observation lets the pass act on what has changed, such as a pod that can't start.
+        let changed = async {
+            let _ = self.snapshots.changed().await;
+            sleep(REDIRECT_AFTER).await;
+        };
+        tokio::select! {
+            reply = self.client.request(&request) => reply.map_err(|error| error.to_string()),
+            () = changed, if request == AdminRequest::Observe => Err("no leader has answered yet".into()),
+        }
+    }
+}

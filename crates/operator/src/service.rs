@@ -1,0 +1,181 @@
+//! The operator's process: one watch of the orchestrator, and two tasks for each cluster.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use ebb_api::{Client, ErrorKind, Filter, Objects, OperatorLaunch, Snapshot, Touched};
+use ebb_protocol::launch::LAUNCH_FORMAT;
+use tokio::sync::watch;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{sleep, timeout};
+use tracing::Instrument;
+
+use crate::links::{DatabaseLink, OrchestratorLink, Session};
+use crate::{Failure, Progress, keep_pods, reconcile};
+
+/// The database sends no events, so a running operation is observed this often. Each member adds a little, which
+/// bounds the share of the leader's time that this takes.
+const BUSY: Duration = Duration::from_millis(10);
+const BUSY_PER_MEMBER: Duration = Duration::from_micros(100);
+/// An operation that shows no progress is observed less and less often, down to this.
+const STALLED: Duration = Duration::from_millis(250);
+/// A converged cluster is observed this often, to notice dead members and drift.
+const IDLE: Duration = Duration::from_secs(1);
+/// More passes than this in a row that all act are slowed down, in case an order never takes effect.
+const LONGEST_BURST: u32 = 50;
+const RETRY: Duration = Duration::from_millis(50);
+
+/// The whole of `ebb internal operator LAUNCH_FILE`. It ends only if another operator takes over.
+pub fn run(launch_file: &Path) -> ExitCode {
+    tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).with_target(false).init();
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
+    if let Err(error) = runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(serve(launch_file))) {
+        tracing::error!("{error:#}");
+    }
+    ExitCode::FAILURE
+}
+
+async fn serve(launch_file: &Path) -> anyhow::Result<()> {
+    let session = Arc::new(take_the_lease(launch_file).await?);
+    let mut watch = session.client.watch(Filter::All);
+    let mut fleet = Fleet { session, clusters: BTreeMap::new(), tasks: JoinSet::new() };
+    loop {
+        tokio::select! {
+            touched = watch.next() => match touched {
+                Ok(touched) => fleet.update(watch.objects(), touched),
+                Err(_) => sleep(RETRY).await,
+            },
+            Some(ended) = fleet.tasks.join_next() => match ended {
+                Ok(failure) => bail!("stopping: {failure}"),
+                Err(error) => ensure!(error.is_cancelled(), "stopping: {error}"),
+            },
+        }
+    }
+}
+
+async fn take_the_lease(launch_file: &Path) -> anyhow::Result<Session> {
+    let unreadable = || format!("cannot read the launch file {}", launch_file.display());
+    let text = std::fs::read(launch_file).with_context(unreadable)?;
+    let launch: OperatorLaunch = serde_json::from_slice(&text).with_context(unreadable)?;
+    ensure!(launch.format == LAUNCH_FORMAT, "the launch file is from another version of ebb; restart the agent");
+    let client = Client::for_url(&launch.url, &launch.token_file)?;
+    let lease = loop {
+        match client.acquire_lease(Some(launch.pod_uid), 0).await {
+            Err(error) if error.kind == ErrorKind::Unreachable => sleep(RETRY).await,
+            other => break other.context("cannot take the lease")?.number,
+        }
+    };
+    tracing::info!("holding lease {lease}");
+    Ok(Session { client, lease: lease.into(), raising: Default::default(), version: Default::default() })
+}
+
+struct Fleet {
+    session: Arc<Session>,
+    clusters: BTreeMap<String, Tended>,
+    /// A task ends only when the lease is lost.
+    tasks: JoinSet<Failure>,
+}
+
+struct Tended {
+    snapshots: watch::Sender<Arc<Snapshot>>,
+    tasks: [AbortHandle; 2],
+}
+
+impl Drop for Tended {
+    fn drop(&mut self) {
+        self.tasks.iter().for_each(AbortHandle::abort);
+    }
+}
+
+impl Fleet {
+    fn update(&mut self, objects: &Objects, touched: Touched) {
+        self.clusters.retain(|name, tended| {
+            objects.clusters.get(name).is_some_and(|cluster| cluster.id == tended.snapshots.borrow().cluster.id)
+        });
+        for name in objects.clusters.keys().filter(|name| touched.everything || touched.clusters.contains(*name)) {
+            let (Some(snapshot), Some(secret)) = (objects.snapshot(name), objects.secrets.get(name)) else { continue };
+            match self.clusters.get(name) {
+                Some(tended) => drop(tended.snapshots.send_replace(Arc::new(snapshot))),
+                None => self.tend(snapshot, &secret.peer_key),
+            }
+        }
+        self.session.version.send_replace(objects.version);
+    }
+
+    fn tend(&mut self, snapshot: Snapshot, peer_key: &str) {
+        let name = snapshot.cluster.name().to_owned();
+        let span = tracing::info_span!("cluster", name);
+        let (snapshots, receiver) = watch::channel(Arc::new(snapshot));
+        let database = DatabaseLink::new(peer_key, receiver.clone());
+        let orchestrator = OrchestratorLink { session: self.session.clone(), snapshots: receiver };
+        let tasks = [
+            self.tasks.spawn(tend_pods(orchestrator.clone()).instrument(span.clone())),
+            self.tasks.spawn(tend_cluster(orchestrator, database).instrument(span)),
+        ];
+        self.clusters.insert(name, Tended { snapshots, tasks });
+    }
+}
+
+async fn tend_pods(mut orchestrator: OrchestratorLink) -> Failure {
+    let mut log = FailureLog::default();
+    loop {
+        let outcome = keep_pods(&mut orchestrator).await;
+        log.note(&outcome);
+        match outcome {
+            Err(failure) if failure.is_fenced() => return failure,
+            Ok(Progress::Converged) => news_or(&mut orchestrator, Duration::MAX).await,
+            _ => news_or(&mut orchestrator, RETRY).await,
+        }
+    }
+}
+
+async fn tend_cluster(mut orchestrator: OrchestratorLink, mut database: DatabaseLink) -> Failure {
+    let mut log = FailureLog::default();
+    let (mut last, mut progressed_at, mut burst) = (Progress::Acted, Instant::now(), 0);
+    loop {
+        let outcome = reconcile(&mut orchestrator, &mut database).await;
+        log.note(&outcome);
+        let progress = match outcome {
+            Ok(progress) => progress,
+            Err(failure) if failure.is_fenced() => return failure,
+            Err(_) => Progress::Waiting { bytes_left: 0 },
+        };
+        if progress != last {
+            (last, progressed_at, burst) = (progress, Instant::now(), 0);
+        }
+        burst += 1;
+        let busy = BUSY + BUSY_PER_MEMBER * orchestrator.snapshots.borrow().volumes.len() as u32;
+        match last {
+            Progress::Acted if burst < LONGEST_BURST => {}
+            Progress::Converged => news_or(&mut orchestrator, IDLE).await,
+            _ => news_or(&mut orchestrator, (progressed_at.elapsed() / 20).min(STALLED).max(busy)).await,
+        }
+    }
+}
+
+/// Waits until the cluster's objects change, or for `limit`.
+async fn news_or(orchestrator: &mut OrchestratorLink, limit: Duration) {
+    if let Ok(Err(_cluster_is_gone)) = timeout(limit, orchestrator.snapshots.changed()).await {
+        std::future::pending().await
+    }
+}
+
+/// Logs a failure once, however often it repeats.
+#[derive(Default)]
+struct FailureLog {
+    last: Option<Failure>,
+}
+
+impl FailureLog {
+    fn note(&mut self, outcome: &Result<Progress, Failure>) {
+        let failure = outcome.as_ref().err().cloned();
+        if let Some(new) = failure.as_ref().filter(|_| failure != self.last) {
+            tracing::warn!("{new}");
+        }
+        self.last = failure;
+    }
+}

@@ -1,0 +1,165 @@
+//! Judging a request: it is accepted whole, or refused whole with the nearest one that would work.
+//!
+//! The check is against the target alone, never the cluster's health, so a fix is accepted while things are broken.
+
+use std::collections::BTreeSet;
+
+use ebb_api::{Admission, ClusterSpec, Error, Layout, Preview, Result, Scale, Snapshot};
+use ebb_protocol::MemberId;
+use ebb_protocol::admin::{Observation, default_shard_count};
+use jiff::Timestamp;
+
+use crate::preview::preview;
+use crate::target::{Target, usable_zones};
+use crate::world::World;
+use crate::zones::{self, ZoneCounts};
+
+/// How a suggestion is to be written.
+#[derive(Clone, Copy)]
+enum Wording {
+    SpecKeys,
+    ScaleCommand,
+}
+
+pub fn apply(
+    snapshot: &Snapshot,
+    seen: Option<&Observation>,
+    spec: &ClusterSpec,
+    now: Timestamp,
+) -> Result<Admission> {
+    spec.validate()?;
+    let world = World::new(snapshot, seen, now);
+    let (old, layout) = (&world.cluster.spec, &world.cluster.layout);
+    let zones = match &spec.zones {
+        Some(zones) => zones.clone(),
+        // Hosts that joined in a new zone are no reason for an edit of other keys to move data.
+        None if old.zones.is_none() && layout.zones.values().sum::<u32>() == spec.members => {
+            layout.zones.clone()
+        }
+        None => zones::even(spec.members, usable_zones(&world), &layout.zones),
+    };
+    admit(&world, spec.clone(), zones, world.cluster.requests.replace.clone(), Wording::SpecKeys)
+}
+
+pub fn scale(
+    snapshot: &Snapshot,
+    seen: Option<&Observation>,
+    scale: &Scale,
+    now: Timestamp,
+) -> Result<Admission> {
+    let world = World::new(snapshot, seen, now);
+    let mut spec =
+        ClusterSpec { members: scale.members, zones: scale.zones.clone(), ..world.cluster.spec.clone() };
+    spec.coordinator_zones = scale.coordinator_zones.or(spec.coordinator_zones);
+    spec.validate()?;
+    let zones = scale.zones.clone().unwrap_or_else(|| scaled_zones(&world, &spec));
+    let is_default = zones == zones::even(spec.members, usable_zones(&world), &zones);
+    if spec.zones.is_none() && (world.cluster.spec.zones.is_some() || !is_default) {
+        spec.zones = Some(zones.clone());
+    }
+    admit(&world, spec, zones, world.cluster.requests.replace.clone(), Wording::ScaleCommand)
+}
+
+pub fn replace(
+    snapshot: &Snapshot,
+    seen: Option<&Observation>,
+    members: &BTreeSet<MemberId>,
+    now: Timestamp,
+) -> Result<Admission> {
+    let world = World::new(snapshot, seen, now);
+    let cluster = world.cluster;
+    let replace = members | &cluster.requests.replace;
+    admit(&world, cluster.spec.clone(), cluster.layout.zones.clone(), replace, Wording::ScaleCommand)
+}
+
+/// `None` if no operation is running.
+pub fn cancel(snapshot: &Snapshot, seen: Option<&Observation>, now: Timestamp) -> Result<Option<Admission>> {
+    let world = World::new(snapshot, seen, now);
+    let Some(origin) = world.cluster.requests.origin.clone() else { return Ok(None) };
+    admit(&world, origin.spec, origin.layout.zones, BTreeSet::new(), Wording::ScaleCommand).map(Some)
+}
+
+/// Judges a snapshot in which hosts have just been retired, forgotten or brought back.
+pub fn check_hosts(snapshot: &Snapshot, seen: Option<&Observation>, now: Timestamp) -> Result<Preview> {
+    let world = World::new(snapshot, seen, now);
+    let target = Target::of(&world);
+    match target.host_problem(&world).filter(|_| !world.cluster.requests.deleted) {
+        Some(problem) => {
+            let problem = format!("{problem}. Add a host to that zone, or empty the zone first");
+            Err(refusal(&world, &target, problem, Wording::ScaleCommand))
+        }
+        None => Ok(preview(&world, snapshot)),
+    }
+}
+
+/// The present proportions, evened out as far as the coordinators and the data need.
+fn scaled_zones(world: &World, spec: &ClusterSpec) -> ZoneCounts {
+    let cluster = world.cluster;
+    let (present, members) = (&cluster.layout.zones, cluster.spec.members);
+    let origin = cluster.requests.origin.as_ref().map(|origin| &origin.layout.zones);
+    // Scaling from where the operation began keeps rounding errors from adding up.
+    let base = origin.filter(|origin| zones::proportional(members, origin) == *present).unwrap_or(present);
+    let wished = match cluster.spec.zones {
+        Some(_) => zones::proportional(spec.members, base),
+        None if present.len() == members as usize => zones::even(spec.members, usable_zones(world), base),
+        None => zones::even(spec.members, present.keys().map(String::as_str), base),
+    };
+    let works = |zones: &ZoneCounts| Target::new(spec, zones.clone()).problem(world).is_none();
+    std::iter::successors(Some(wished.clone()), zones::flatten).find(works).unwrap_or(wished)
+}
+
+fn admit(
+    world: &World,
+    spec: ClusterSpec,
+    zones: ZoneCounts,
+    replace: BTreeSet<MemberId>,
+    wording: Wording,
+) -> Result<Admission> {
+    let shards = shard_count(world, &spec)?;
+    let target = Target::new(&spec, zones);
+    if usable_zones(world).is_empty() {
+        return Err(Error::refused(
+            "no host can take members; start some with `ebb up` or `ebb agent --join`",
+        ));
+    }
+    if let Some(problem) = target.problem(world) {
+        return Err(refusal(world, &target, problem, wording));
+    }
+    let layout = Layout { zones: target.zones, shards };
+    let mut after = world.snapshot.clone();
+    (after.cluster.spec, after.cluster.layout) = (spec.clone(), layout.clone());
+    after.cluster.requests.replace.clone_from(&replace);
+    after.cluster.requests.adopted = false;
+    Ok(Admission { spec, layout, replace, preview: preview(world, &after) })
+}
+
+fn shard_count(world: &World, spec: &ClusterSpec) -> Result<u32> {
+    match (world.cluster.layout.shards, spec.shards) {
+        (0, asked) => Ok(asked.unwrap_or_else(|| default_shard_count(spec.members as usize))),
+        (fixed, Some(asked)) if asked != fixed => Err(Error::refused(format!(
+            "{}: shards is fixed at creation, and is {fixed}; write `shards: {fixed}` or leave it out",
+            world.cluster.name()
+        ))),
+        (fixed, _) => Ok(fixed),
+    }
+}
+
+fn refusal(world: &World, target: &Target, problem: String, wording: Wording) -> Error {
+    let name = world.cluster.name();
+    let Some(near) = target.nearest(world) else {
+        return Error::refused(format!(
+            "{name}: {problem}. No size works on the present hosts and volumeSize"
+        ));
+    };
+    let (members, layout, spread) = (near.members(), zones::show(&near.zones), near.spread.zones);
+    let suggestion = match wording {
+        Wording::ScaleCommand => {
+            format!("ebb scale {name} --members {members} --zones {layout} --coordinator-zones {spread}")
+        }
+        Wording::SpecKeys => {
+            let layout = layout.replace('=', ": ").replace(',', ", ");
+            format!("members: {members}, zones: {{{layout}}}, coordinatorZones: {spread}")
+        }
+    };
+    Error::refused(format!("{name}: {problem}. The nearest request that would work is `{suggestion}`"))
+}

@@ -1,0 +1,76 @@
+//! Which members should be the coordinators.
+//!
+//! The valid sets (the right size, enough zones, no zone with a majority) are the bases of a matroid. So taking
+//! candidates greedily, best first, finds a valid set whenever one exists, and keeps as many incumbents as any
+//! valid set can.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ebb_protocol::MemberId;
+
+/// What a set of coordinators must satisfy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Spread {
+    pub coordinators: usize,
+    pub zones: usize,
+}
+
+/// How much a member is wanted as a coordinator, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Merit {
+    /// A voter that is staying, and is up or only briefly away.
+    Incumbent,
+    /// Up and staying.
+    Ready,
+    /// A voter that has been down for long. It keeps its seat if nobody else can take it.
+    Dead,
+    /// A voter that is leaving. It too keeps its seat until somebody else can take it.
+    Leaving,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Candidate<'a> {
+    pub id: MemberId,
+    pub zone: &'a str,
+    pub merit: Merit,
+}
+
+impl Spread {
+    /// Losing one zone must leave a majority.
+    pub fn most_in_a_zone(self) -> usize {
+        self.coordinators / 2
+    }
+
+    /// Whether zones with these numbers of members can seat a valid set.
+    pub fn fits(self, members_by_zone: impl IntoIterator<Item = usize>) -> bool {
+        let seats: Vec<usize> =
+            members_by_zone.into_iter().map(|count| count.min(self.most_in_a_zone())).collect();
+        seats.iter().filter(|&&seats| seats > 0).count() >= self.zones
+            && seats.iter().sum::<usize>() >= self.coordinators
+    }
+
+    /// Whether a set whose members are in these zones is valid.
+    pub fn is_met_by<'a>(self, zones: impl IntoIterator<Item = &'a str>) -> bool {
+        let seats = crate::zones::tally(zones);
+        seats.values().sum::<u32>() as usize == self.coordinators
+            && self.fits(seats.values().map(|&seats| seats as usize))
+    }
+}
+
+/// The best valid set, or `None` if the candidates hold none. Among equals, the zone with the fewest seats
+/// goes first, and then the lowest id.
+pub fn choose(candidates: &[Candidate], spread: Spread) -> Option<BTreeSet<MemberId>> {
+    let mut waiting = candidates.to_vec();
+    let mut seats: BTreeMap<&str, usize> = BTreeMap::new();
+    let mut chosen = BTreeSet::new();
+    while chosen.len() < spread.coordinators {
+        let seats_in = |zone| seats.get(zone).copied().unwrap_or(0);
+        let may_share_a_zone = chosen.len() - seats.len() < spread.coordinators.saturating_sub(spread.zones);
+        let limit = if may_share_a_zone { spread.most_in_a_zone() } else { 1 };
+        waiting.retain(|candidate| !chosen.contains(&candidate.id) && seats_in(candidate.zone) < limit);
+        let best = *waiting.iter().min_by_key(|each| (each.merit, seats_in(each.zone), each.id))?;
+        *seats.entry(best.zone).or_default() += 1;
+        chosen.insert(best.id);
+    }
+    Some(chosen)
+}

@@ -1,0 +1,35 @@
+//! What needs nothing from the database: keeping pods in existence, and knowing where they listen.
+
+use ebb_api::{Snapshot, Stage, Write};
+use ebb_protocol::guard::Guard;
+use ebb_protocol::launch::{Directory, LAUNCH_FORMAT};
+
+use crate::world::assigned_config;
+
+/// Recreates deleted pods on their own volumes. Leavers get theirs too: until they are verified they may hold
+/// data that is needed, or a vote.
+pub fn missing_pods(snapshot: &Snapshot) -> Vec<Write> {
+    if snapshot.cluster.requests.deleted {
+        return Vec::new();
+    }
+    let needs_a_pod = |member| {
+        let running = snapshot
+            .stage(member)
+            .is_none_or(|stage| stage < Stage::Verified && Guard::RestartMarkedMembers.holds());
+        running
+            && !snapshot.pods.contains_key(&member)
+            && snapshot.host_of(member).is_some_and(|host| !host.forgotten)
+    };
+    let members = snapshot.volumes.keys().copied().filter(|&member| needs_a_pod(member));
+    members.map(|member| Write::CreatePod { member, config: assigned_config(snapshot, member) }).collect()
+}
+
+/// Where to look for the coordinators.
+pub fn directory(snapshot: &Snapshot) -> Directory {
+    let addresses = snapshot.volumes.iter().filter_map(|(&member, volume)| Some((member, volume.address?)));
+    Directory {
+        format: LAUNCH_FORMAT,
+        members: addresses.collect(),
+        coordinators: snapshot.cluster.state.coordinators.clone(),
+    }
+}

@@ -1,0 +1,163 @@
+//! What a request would do, worked out by the code that will do it.
+
+use std::collections::BTreeSet;
+
+use ebb_api::{Cluster, Joiner, Leaver, Preview, Snapshot, ZonePreview, split_member_name};
+use ebb_protocol::admin::{self, AdminRequest, MemberSpec};
+use ebb_protocol::{COPIES, MemberId};
+
+use crate::membership::Membership;
+use crate::words::bytes;
+use crate::world::{Member, World};
+use crate::{quorum, zones};
+
+/// What one member is taken to copy in a second, for estimates made before anything moves.
+const ASSUMED_COPY_RATE: u64 = 50 << 20;
+
+/// `after` is the snapshot with the request in it.
+pub fn preview(before: &World, after: &Snapshot) -> Preview {
+    let world = World::new(after, before.observation, before.now);
+    let plan = Membership::plan(&world);
+    let leaver = |member: &Member| Leaver {
+        member: world.name(member.id),
+        host: member.volume.host.clone(),
+        zone: member.zone().into(),
+        bytes: member.bytes(),
+        reason: match plan.leavers.get(&member.id) {
+            Some(cause) => cause.explain(&world, member),
+            None => after.removals[&member.id].reason.clone(),
+        },
+    };
+    let joining = plan.joiners.iter().map(|joiner| Joiner {
+        member: world.name(joiner.id),
+        host: joiner.host.metadata.name.clone(),
+        zone: joiner.host.zone.clone(),
+    });
+    let restarts = |member: &&Member| plan.keeps(member) && member.assigned != after.cluster.spec.config;
+    let mut preview = Preview {
+        changes: changes(before.cluster, &after.cluster),
+        leaving: world.members().filter(|member| !plan.keeps(member)).map(leaver).collect(),
+        joining: joining.collect(),
+        staying: world.names(plan.recalled.iter().copied()),
+        restarts: world.members().filter(restarts).count() as u32,
+        zones: zone_previews(&world),
+        coordinators_before: world.names(world.voters()),
+        coordinators_after: world.names(quorum::eventual_voters(&world, &plan)),
+        warnings: warnings(&world, &plan),
+        ..Default::default()
+    };
+    let held: u64 = preview.leaving.iter().map(|leaver| leaver.bytes).sum();
+    let share =
+        world.data_bytes().unwrap_or(0) * COPIES as u64 / u64::from(after.cluster.spec.members.max(1));
+    preview.bytes_to_move = held.max(share * preview.joining.len() as u64);
+    preview.eta_seconds =
+        world.observation.map(|_| preview.bytes_to_move as f64 / copy_rate(&world, &preview) as f64);
+    preview
+}
+
+/// Asks the coordinators how their placement would carry out a previewed change.
+pub fn placement_question(snapshot: &Snapshot, preview: &Preview) -> AdminRequest {
+    let spec = |joiner: &Joiner| {
+        let (zone, host) = (joiner.zone.clone(), joiner.host.clone());
+        Some(MemberSpec {
+            id: id_of(&joiner.member)?,
+            zone,
+            host,
+            capacity_bytes: snapshot.cluster.spec.volume_size.0,
+        })
+    };
+    AdminRequest::Preview {
+        exclude: preview.leaving.iter().filter_map(|leaver| id_of(&leaver.member)).collect(),
+        add: preview.joining.iter().filter_map(spec).collect(),
+    }
+}
+
+/// Replaces the estimates with the answer to [`placement_question`].
+pub fn refine_preview(preview: &mut Preview, snapshot: &Snapshot, volume_size: u64, placed: &admin::Preview) {
+    let seconds_a_byte = preview.eta_seconds.map(|eta| eta / preview.bytes_to_move.max(1) as f64);
+    preview.eta_seconds = seconds_a_byte.map(|seconds| seconds * placed.bytes_to_move as f64);
+    preview.bytes_to_move = placed.bytes_to_move;
+    for zone in &mut preview.zones {
+        let joins =
+            |id| preview.joining.iter().any(|new| new.zone == zone.name && id_of(&new.member) == Some(id));
+        let in_zone =
+            |id| snapshot.volumes.get(&id).map_or_else(|| joins(id), |volume| volume.zone == zone.name);
+        let fullest = placed.bytes_after.iter().filter(|(id, _)| in_zone(*id)).map(|(_, bytes)| *bytes).max();
+        zone.fullness_after = fullest.unwrap_or(0) as f64 / volume_size as f64;
+    }
+    if placed.unplaced_bytes > 0 {
+        let short = bytes(placed.unplaced_bytes);
+        preview
+            .warnings
+            .push(format!("no member has room for {short} of the shards, so the drain would wait"));
+    }
+}
+
+fn id_of(name: &str) -> Option<MemberId> {
+    Some(split_member_name(name)?.1)
+}
+
+fn changes(before: &Cluster, after: &Cluster) -> Vec<String> {
+    let keys = |Cluster { spec, layout, .. }: &Cluster| {
+        [
+            ("members", spec.members.to_string()),
+            ("zones", zones::show(&layout.zones)),
+            ("coordinators", spec.coordinators.to_string()),
+            ("coordinatorZones", spec.required_coordinator_zones().to_string()),
+            ("shards", layout.shards.to_string()),
+            ("volumeSize", spec.volume_size.to_string()),
+            ("drainRate", spec.drain_rate.to_string()),
+            ("replaceAfter", spec.replace_after.to_string()),
+            ("config.logLevel", format!("{:?}", spec.config.log_level).to_lowercase()),
+            ("config.cacheSize", spec.config.cache_size.to_string()),
+        ]
+    };
+    let change = |((key, old), (_, new)): ((&str, String), (&str, String))| match before.metadata.generation {
+        0 => Some(format!("{key}: {new}")),
+        _ => (old != new).then(|| format!("{key}: {old} -> {new}")),
+    };
+    keys(before).into_iter().zip(keys(after)).filter_map(change).collect()
+}
+
+fn zone_previews(world: &World) -> Vec<ZonePreview> {
+    let (before, after) = (zones::tally(world.members().map(Member::zone)), &world.cluster.layout.zones);
+    let data = world.data_bytes().unwrap_or(0);
+    let fullest = zones::fullest_member(after, data);
+    let zone_preview = |name: &String| {
+        let members_after = after.get(name).copied().unwrap_or(0);
+        let each = data.checked_div(members_after.into()).unwrap_or(0).min(fullest);
+        ZonePreview {
+            name: name.clone(),
+            members_before: before.get(name).copied().unwrap_or(0),
+            members_after,
+            fullness_after: each as f64 / world.cluster.spec.volume_size.0 as f64,
+        }
+    };
+    before.keys().chain(after.keys()).collect::<BTreeSet<_>>().into_iter().map(zone_preview).collect()
+}
+
+/// The rate of a running drain, or else a guess from the members that take part.
+fn copy_rate(world: &World, preview: &Preview) -> u64 {
+    let spec = &world.cluster.spec;
+    let receivers =
+        if preview.joining.is_empty() { spec.members.into() } else { preview.joining.len() as u64 };
+    let each = spec.drain_rate.bytes_per_second().unwrap_or(u64::MAX).min(ASSUMED_COPY_RATE);
+    let running = world.observation.filter(|seen| seen.bytes_left > 0).map(|seen| seen.copy_bytes_per_second);
+    running.filter(|&rate| rate > 0).unwrap_or(each * receivers).max(1)
+}
+
+fn warnings(world: &World, plan: &Membership) -> Vec<String> {
+    let mut warnings: Vec<String> = plan.obstacle.iter().cloned().collect();
+    if world.observation.is_none() && !plan.leavers.is_empty() {
+        warnings.push("the database did not answer, so room for the data is checked when it does".into());
+    }
+    if world.cluster.requests.paused {
+        warnings
+            .push(format!("the cluster is paused; `ebb resume {}` lets changes go on", world.cluster.name()));
+    }
+    let unready = plan.joiners.iter().filter(|joiner| !joiner.host.ready).map(|joiner| &joiner.host.zone);
+    for zone in unready.collect::<BTreeSet<_>>() {
+        warnings.push(format!("no host in zone {zone} is ready, so its new members start when one is"));
+    }
+    warnings
+}

@@ -1,0 +1,82 @@
+//! Ranks a cluster's members for [`crate::coordinators::choose`].
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ebb_protocol::MemberId;
+use ebb_protocol::admin::Standing;
+
+use crate::coordinators::{Candidate, Merit, choose};
+use crate::membership::Membership;
+use crate::target::spread_of;
+use crate::world::{Member, World, down_for};
+
+/// A voter keeps its seat through an outage this long, so one that restarts again and again causes no churn.
+const PATIENCE: Duration = Duration::from_secs(15);
+/// A member that is still joining holds up the whole change while it is down, so it gets less.
+const PATIENCE_WITH_A_LEARNER: Duration = Duration::from_secs(2);
+
+/// The voters, or the set that they are changing to.
+pub fn seated(world: &World) -> BTreeSet<MemberId> {
+    world.observation.and_then(|seen| seen.quorum.target.clone()).unwrap_or_else(|| world.voters())
+}
+
+/// The best set that can be had now. `None` while too few members are up to make a valid one.
+pub fn wanted_voters(world: &World, plan: &Membership) -> Option<BTreeSet<MemberId>> {
+    let staying = |member: &Member| plan.keeps(member) && member.standing == Some(Standing::Active);
+    choose(&candidates(world, staying, Member::is_up), spread_of(&world.cluster.spec))
+}
+
+/// The set that [`wanted_voters`] comes to once the plan is carried out.
+pub fn eventual_voters(world: &World, plan: &Membership) -> BTreeSet<MemberId> {
+    let mut all =
+        candidates(world, |member| plan.keeps(member), |member| member.view.is_none_or(|view| view.up));
+    all.extend(plan.joiners.iter().map(|new| Candidate {
+        id: new.id,
+        zone: &new.host.zone,
+        merit: Merit::Ready,
+    }));
+    choose(&all, spread_of(&world.cluster.spec)).unwrap_or_else(|| world.voters())
+}
+
+/// The zone of each voter.
+pub fn voter_zones<'a>(world: &World<'a>) -> Vec<&'a str> {
+    let stray = |id| Some(world.strays.iter().find(|stray| stray.spec.id == id)?.spec.zone.as_str());
+    world
+        .voters()
+        .into_iter()
+        .filter_map(|id| world.members.get(&id).map(Member::zone).or_else(|| stray(id)))
+        .collect()
+}
+
+pub fn voters_meet_the_spec(world: &World) -> bool {
+    spread_of(&world.cluster.spec).is_met_by(voter_zones(world))
+}
+
+fn candidates<'a>(
+    world: &World<'a>,
+    staying: impl Fn(&Member<'a>) -> bool,
+    up: impl Fn(&Member<'a>) -> bool,
+) -> Vec<Candidate<'a>> {
+    let (voters, seated) = (world.voters(), seated(world));
+    let merit = |id, staying: bool, ready: bool, down_for: Duration| {
+        let patience = if voters.contains(&id) { PATIENCE } else { PATIENCE_WITH_A_LEARNER };
+        if staying && seated.contains(&id) && down_for < patience {
+            Some(Merit::Incumbent)
+        } else if staying && ready {
+            Some(Merit::Ready)
+        } else {
+            voters.contains(&id).then_some(if staying { Merit::Dead } else { Merit::Leaving })
+        }
+    };
+    let members = world.members().filter_map(|member| {
+        let down_for = if member.in_maintenance { Duration::ZERO } else { member.down_for() };
+        let merit = merit(member.id, staying(member), up(member) && !member.in_maintenance, down_for)?;
+        Some(Candidate { id: member.id, zone: member.zone(), merit })
+    });
+    let strays = world.strays.iter().filter_map(|stray| {
+        let merit = merit(stray.spec.id, stray.standing == Standing::Active, false, down_for(stray))?;
+        Some(Candidate { id: stray.spec.id, zone: &stray.spec.zone, merit })
+    });
+    members.chain(strays).collect()
+}

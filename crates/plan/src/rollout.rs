@@ -1,0 +1,150 @@
+//! Bringing every member to the spec's config, one batch at a time, and going back if members can't start with it.
+//!
+//! A new config and a member that has drifted are the same case: a process reports something other than the spec.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ebb_api::{ClusterSpec, Restart, Write};
+use ebb_protocol::{COPIES, MemberId};
+
+use crate::step::Draft;
+use crate::world::{Member, World, ids};
+
+/// Lets clients follow the redirects to the new primaries before the old ones hang up.
+const LINGER: Duration = Duration::from_millis(300);
+/// A primary with nowhere to go doesn't hold a restart for longer than this.
+const HANDOFF_LIMIT: Duration = Duration::from_secs(10);
+/// After this a batch is given up and chosen again, so that its members don't stay resting.
+const BATCH_LIMIT: Duration = Duration::from_secs(30);
+/// This many failed starts in a row on a new config count against it, whatever the exit code.
+const FAILED_STARTS: u32 = 3;
+
+/// Needs nothing from the database, which a bad config may have taken down.
+pub fn undo_failures(world: &World, draft: &mut Draft) {
+    let spec = &world.cluster.spec;
+    let failed: Vec<&Member> = world.members().filter(|member| cannot_start(world, member)).collect();
+    let on_the_spec = failed.iter().find(|member| member.assigned == spec.config);
+    let settled = world.state.settled_config.filter(|settled| *settled != spec.config);
+    if let Some((member, config)) = on_the_spec.zip(settled) {
+        let why = member.exit().map_or("", |exit| &exit.message);
+        let reason = format!("{} could not start with the new config: {why}", world.name(member.id));
+        draft.state.restart = None;
+        let (spec, layout) = (ClusterSpec { config, ..spec.clone() }, world.cluster.layout.clone());
+        draft.writes.push(Write::RollBack { spec, layout, reason });
+        return;
+    }
+    for member in failed.iter().filter(|member| member.assigned != spec.config) {
+        draft.restart_pod(member.id, spec.config);
+    }
+}
+
+fn cannot_start(world: &World, member: &Member) -> bool {
+    let just_restarted = world
+        .state
+        .restart
+        .as_ref()
+        .is_some_and(|batch| batch.restarted && batch.members.contains(&member.id));
+    let keeps_failing = member.pod.is_some_and(|pod| pod.status.restarts >= FAILED_STARTS)
+        && member.exit().is_some_and(|exit| exit.code.is_some_and(|code| code != 0));
+    member.rejects_its_config() || (just_restarted && keeps_failing)
+}
+
+pub fn roll(world: &World, draft: &mut Draft) {
+    settle(world, draft);
+    let Some(batch) = &world.state.restart else {
+        let next = next_batch(world);
+        draft.state.restart = next.map(|members| Restart { members, restarted: false, since: world.now });
+        return;
+    };
+    let members: Vec<&Member> = world.staying().filter(|member| batch.members.contains(&member.id)).collect();
+    let waited = world.since(batch.since);
+    let over = if batch.restarted {
+        members.iter().all(|member| member.reported() == Some(member.assigned))
+    } else {
+        world.cluster.requests.paused || !members.iter().any(|member| is_outdated(world, member))
+    };
+    if over || waited > BATCH_LIMIT {
+        draft.state.restart = None;
+    } else if !batch.restarted && may_restart(world, &members, waited) {
+        for member in &members {
+            draft.restart_pod(member.id, world.cluster.spec.config);
+        }
+        let members = ids(members);
+        draft.event(
+            "Restarting",
+            format!("restarting {} with the spec's config", world.list(members.clone())),
+        );
+        draft.state.restart = Some(Restart { members, restarted: true, since: world.now });
+    }
+}
+
+pub fn is_outdated(world: &World, member: &Member) -> bool {
+    let wanted = world.cluster.spec.config;
+    member.reported().is_some_and(|reported| reported != wanted || member.assigned != wanted)
+}
+
+/// Members that were given the new config and are down. Nobody else gets it until they are back.
+pub fn halted_by(world: &World) -> BTreeSet<MemberId> {
+    let wanted = world.cluster.spec.config;
+    let on_trial = |member: &Member| member.assigned == wanted && world.state.settled_config != Some(wanted);
+    ids(world.staying().filter(|member| on_trial(member) && !member.is_up() && member.host_is_ready()))
+}
+
+/// A config is settled once every member that is up, and every one that was given it, runs it.
+fn settle(world: &World, draft: &mut Draft) {
+    let wanted = world.cluster.spec.config;
+    let agrees =
+        |member: &Member| member.reported().map_or(member.assigned != wanted, |config| config == wanted);
+    let running = world.staying().find_map(Member::reported);
+    if running.is_some() && (world.state.settled_config.is_none() || world.staying().all(agrees)) {
+        draft.state.settled_config = running;
+    }
+}
+
+/// The outdated members of one zone. With only 3 zones it takes half, and the rest stand in for them.
+fn next_batch(world: &World) -> Option<BTreeSet<MemberId>> {
+    let due = |member: &Member| is_outdated(world, member) && member.host_is_ready();
+    if world.cluster.requests.paused
+        || !world.is_whole()
+        || !world.staying().any(due)
+        || !halted_by(world).is_empty()
+    {
+        return None;
+    }
+    let mut zones: BTreeMap<&str, Vec<&Member>> = BTreeMap::new();
+    for member in world.staying().filter(|member| member.is_up()) {
+        zones.entry(member.zone()).or_default().push(member);
+    }
+    let batch_in = |members: &Vec<&Member>| {
+        let most = if zones.len() > COPIES { members.len() } else { (members.len() / 2).max(1) };
+        let mut batch = BTreeSet::new();
+        for member in members.iter().filter(|member| due(member)) {
+            batch.insert(member.id);
+            if batch.len() > most || !quorum_survives(world, &batch) {
+                batch.remove(&member.id);
+            }
+        }
+        batch
+    };
+    zones.values().map(batch_in).find(|batch| !batch.is_empty())
+}
+
+/// The fresh check before a batch goes down.
+fn may_restart(world: &World, members: &[&Member], waited: Duration) -> bool {
+    let batch = ids(members.iter().copied());
+    let resting = world.observation.is_some_and(|seen| seen.policy.resting.is_superset(&batch));
+    let handed_off = members.iter().all(|member| member.view.is_some_and(|view| view.primaries == 0));
+    let ready = resting && waited > if handed_off { LINGER } else { HANDOFF_LIMIT };
+    ready && world.is_whole() && quorum_survives(world, &batch)
+}
+
+fn quorum_survives(world: &World, batch: &BTreeSet<MemberId>) -> bool {
+    let Some(seen) = world.observation else { return false };
+    let quorum = &seen.quorum;
+    let left = |id: &&MemberId| !batch.contains(id) && world.members.get(id).is_some_and(Member::is_up);
+    match &quorum.target {
+        Some(target) => batch.is_disjoint(target) && batch.is_disjoint(&quorum.voters),
+        None => 2 * quorum.voters.iter().filter(left).count() > quorum.voters.len(),
+    }
+}

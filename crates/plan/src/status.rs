@@ -1,0 +1,192 @@
+//! What `ebb status` shows.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ebb_api::{
+    Blocker, CoordinatorHealth, Drain, Load, MemberStatus, ShardCounts, Snapshot, Status, ZoneStatus,
+};
+use ebb_protocol::admin::Observation;
+use jiff::Timestamp;
+
+use crate::membership::Membership;
+use crate::quorum;
+use crate::waits::{self, Wait};
+use crate::words::{bytes, name_members};
+use crate::world::{Member, World};
+
+pub fn status(snapshot: &Snapshot, observation: Option<&Observation>, now: Timestamp) -> Status {
+    let world = World::new(snapshot, observation, now);
+    let cluster = world.cluster;
+    let mut waits = waits::unmet(&world, &Membership::plan(&world));
+    if waits.is_empty() {
+        waits.extend(open_operation(&world));
+    }
+    let blocker = |wait: &Wait| Blocker {
+        cause: wait.text.clone(),
+        members: world.names(wait.members.iter().copied()),
+        help: wait.help.clone(),
+        ..Default::default()
+    };
+    let members = member_rows(&world);
+    let shards =
+        observation.map_or(ShardCounts { total: cluster.layout.shards, ..Default::default() }, shard_counts);
+    Status {
+        name: cluster.name().into(),
+        generation: cluster.metadata.generation,
+        observed_at: now,
+        database_up: observation.is_some(),
+        converged: waits.is_empty(),
+        paused: cluster.requests.paused,
+        deleted: cluster.requests.deleted,
+        blockers: waits.iter().filter(|wait| wait.stuck).map(blocker).collect(),
+        warnings: warnings(&world, waits.is_empty()),
+        waiting_on: waits.into_iter().map(|wait| wait.text).collect(),
+        operation: world.state.operation.clone(),
+        rollback: world
+            .state
+            .rollback
+            .clone()
+            .filter(|undone| undone.to_generation == cluster.metadata.generation),
+        desired_members: cluster.spec.members,
+        coordinators: world.names(world.voters()),
+        coordinator_health: coordinator_health(&world),
+        zones: zone_rows(&world, &members),
+        free_bytes: members
+            .iter()
+            .filter(|member| member.stage.is_none())
+            .map(|member| member.free_bytes)
+            .sum(),
+        members,
+        survives_zone_losses: shards
+            .by_copies
+            .iter()
+            .position(|&count| count > 0)
+            .unwrap_or(0)
+            .saturating_sub(1) as u32,
+        shards,
+        drain: observation.map(|seen| drain(&world, seen)).unwrap_or_default(),
+        load: observation.map_or_else(Load::default, |seen| Load {
+            requests_per_second: seen.requests_per_second,
+            mean_request_micros: seen.mean_request_micros,
+        }),
+        ..Default::default()
+    }
+}
+
+/// A cluster has converged only once the operator has closed the operation. Otherwise a request that follows at
+/// once would join it, and `cancel` would go back too far.
+fn open_operation(world: &World) -> Option<Wait> {
+    let open = world.running_operation().is_some() || world.cluster.requests.origin.is_some();
+    match world.observation {
+        _ if world.has_new_request() => Some(Wait::on("the operator to take up the newest request")),
+        Some(seen) if open && !seen.balanced => {
+            Some(Wait::on(format!("the shards to be rebalanced ({} left)", bytes(seen.bytes_left))))
+        }
+        _ => open.then(|| Wait::on("the operator to close the operation")),
+    }
+}
+
+fn member_rows(world: &World) -> Vec<MemberStatus> {
+    let voters = world.voters();
+    let row = |member: &Member| MemberStatus {
+        name: world.name(member.id),
+        host: member.volume.host.clone(),
+        zone: member.zone().into(),
+        up: member.is_up(),
+        bytes: member.bytes(),
+        free_bytes: member
+            .view
+            .map_or(0, |view| member.volume.size.saturating_sub(view.bytes).min(view.disk_free_bytes)),
+        stage: member.stage,
+        config: member.reported(),
+        coordinator: voters.contains(&member.id),
+        replicas: member.view.map_or(0, |view| view.replicas as u32),
+        primaries: member.view.map_or(0, |view| view.primaries as u32),
+    };
+    world.members().map(row).collect()
+}
+
+fn zone_rows(world: &World, members: &[MemberStatus]) -> Vec<ZoneStatus> {
+    let mut zones: BTreeMap<&str, ZoneStatus> = BTreeMap::new();
+    for (name, &desired) in &world.cluster.layout.zones {
+        zones.entry(name).or_default().desired = desired;
+    }
+    for member in members {
+        let zone = zones.entry(&member.zone).or_default();
+        zone.members += 1;
+        zone.up += u32::from(member.up);
+        zone.leaving += u32::from(member.stage.is_some());
+        zone.bytes += member.bytes;
+        zone.free_bytes += if member.stage.is_none() { member.free_bytes } else { 0 };
+    }
+    zones.into_iter().map(|(name, zone)| ZoneStatus { name: name.into(), ..zone }).collect()
+}
+
+fn shard_counts(seen: &Observation) -> ShardCounts {
+    ShardCounts {
+        total: seen.shards.total as u32,
+        writable: seen.shards.writable as u32,
+        fully_replicated: seen.shards.fully_replicated as u32,
+        by_copies: seen.shards.by_copies.map(|count| count as u32),
+    }
+}
+
+fn coordinator_health(world: &World) -> CoordinatorHealth {
+    let up = world.voters().into_iter().filter(|id| world.members.get(id).is_some_and(Member::is_up));
+    CoordinatorHealth {
+        leader: world.observation.map(|seen| world.name(seen.quorum.leader)),
+        desired: world.cluster.spec.coordinators,
+        up: up.count() as u32,
+        zones: quorum::voter_zones(world).into_iter().collect::<BTreeSet<_>>().len() as u32,
+        required_zones: world.cluster.spec.required_coordinator_zones(),
+    }
+}
+
+fn drain(world: &World, seen: &Observation) -> Drain {
+    let not_begun = world.has_new_request() && world.running_operation().is_none();
+    let operation = world.state.operation.as_ref().filter(|_| !not_begun);
+    let bytes_moved =
+        operation.map_or(0, |operation| seen.copied_bytes.saturating_sub(operation.bytes_moved_before));
+    // Just after a restart the coordinators have measured no rate, so the operation's average stands in.
+    let average = world.running_operation().map(|operation| {
+        bytes_moved as f64 / world.since(operation.started_at).as_secs_f64().max(f64::MIN_POSITIVE)
+    });
+    let rate =
+        [Some(seen.copy_bytes_per_second as f64), average].into_iter().flatten().find(|&rate| rate > 0.0);
+    let eta_seconds = match seen.bytes_left {
+        0 => Some(0.0),
+        _ if world.cluster.requests.paused => None,
+        left => rate.map(|rate| left as f64 / rate),
+    };
+    Drain {
+        bytes_moved,
+        bytes_left: seen.bytes_left,
+        bytes_per_second: seen.copy_bytes_per_second,
+        eta_seconds,
+    }
+}
+
+fn warnings(world: &World, converged: bool) -> Vec<String> {
+    let mut warnings = Vec::new();
+    let blocked = world.observation.iter().flat_map(|seen| &seen.blocked).filter(|_| converged);
+    warnings.extend(blocked.map(|text| name_members(world.cluster.name(), text)));
+    for gone in &world.snapshot.tombstones {
+        if world.snapshot.hosts.get(&gone.host).is_some_and(|host| !host.ready) {
+            warnings.push(format!(
+                "the folder of {} is removed when host {} is back",
+                gone.metadata.name, gone.host
+            ));
+        }
+    }
+    let resting: BTreeSet<&str> = world
+        .members()
+        .filter(|member| member.in_maintenance)
+        .map(|member| member.volume.host.as_str())
+        .collect();
+    warnings.extend(resting.into_iter().map(|host| format!("host {host} is in maintenance")));
+    if world.cluster.requests.adopted {
+        warnings
+            .push("the cluster was rebuilt from its volumes; apply its spec to allow changes again".into());
+    }
+    warnings
+}

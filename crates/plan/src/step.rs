@@ -1,0 +1,357 @@
+//! The operator's next step.
+//!
+//! Whatever must be remembered is written to the orchestrator before the database hears of it. So a step is either
+//! one atomic batch of writes or, when nothing is left to write, orders for the coordinators.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ebb_api::{Config, Operation, OperatorState, ProofSummary, Snapshot, Stage, Write};
+use ebb_protocol::admin::{Change, MemberSpec, MemberView, Observation, Policy, Proof, Standing};
+use ebb_protocol::{COPIES, MemberId};
+use jiff::Timestamp;
+
+use crate::membership::{Cause, Membership};
+use crate::removal::{self, Next, Seen};
+use crate::world::{Member, World, down_for, ids};
+use crate::{quorum, rollout, waits};
+
+/// How long placement waits for a new member to start before it goes on without it.
+const START_LIMIT: Duration = Duration::from_secs(30);
+const OPERATOR: &str = "the operator";
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Step {
+    /// One transaction, on condition that the cluster has not changed.
+    Write(Vec<Write>),
+    /// Starts the coordinators on the seed, and if that works, writes that it did.
+    Bootstrap {
+        seed: MemberSpec,
+        then: Vec<Write>,
+    },
+    Order(Orders),
+    /// Nothing can be done until something changes.
+    Wait,
+    /// Nothing needs doing.
+    Rest,
+}
+
+/// For the coordinators, in this order.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Orders {
+    pub changes: Vec<Change>,
+    /// To prove and retire, and then record with [`record_verified`].
+    pub verify: BTreeSet<MemberId>,
+    /// To take a ticket for, prove again and delete.
+    pub destroy: BTreeSet<MemberId>,
+}
+
+/// `lease` is the operator's lease number.
+pub fn next_step(snapshot: &Snapshot, observation: Option<&Observation>, lease: u64, now: Timestamp) -> Step {
+    let world = World::new(snapshot, observation, now);
+    if world.cluster.requests.deleted {
+        return Step::Rest;
+    }
+    let mut draft = Draft { state: world.state.clone(), writes: Vec::new() };
+    rollout::undo_failures(&world, &mut draft);
+    if !draft.writes.is_empty() {
+        return Step::Write(draft.finish(&world));
+    }
+    match observation {
+        _ if !world.state.initialised => create(&world, draft),
+        Some(seen) => operate(&world, seen, lease, draft),
+        None => Step::Wait,
+    }
+}
+
+/// Records the leavers of a proof as verified, and stops their pods.
+pub fn record_verified(snapshot: &Snapshot, members: &BTreeSet<MemberId>, proof: &Proof) -> Vec<Write> {
+    let proved = proof.leavers.iter().map(|(member, _)| *member);
+    let due =
+        proved.filter(|member| members.contains(member) && snapshot.stage(*member) == Some(Stage::Drained));
+    let writes = |member| {
+        [
+            record(snapshot, member, Stage::Verified, Some(ProofSummary::of(proof, member))),
+            Write::DeletePod { member },
+        ]
+    };
+    due.flat_map(writes).collect()
+}
+
+/// Writes that are being gathered into one batch.
+pub struct Draft {
+    pub state: OperatorState,
+    pub writes: Vec<Write>,
+}
+
+impl Draft {
+    pub fn event(&mut self, reason: &str, message: String) {
+        self.writes.push(Write::Event { warning: false, reason: reason.into(), message });
+    }
+
+    pub fn restart_pod(&mut self, member: MemberId, config: Config) {
+        self.state.configs.insert(member, config);
+        self.writes.extend([Write::DeletePod { member }, Write::CreatePod { member, config }]);
+    }
+
+    fn finish(mut self, world: &World) -> Vec<Write> {
+        if self.state != *world.state {
+            self.writes.insert(0, Write::SetState(Box::new(self.state)));
+        }
+        self.writes
+    }
+}
+
+/// The seed is recorded before it is bootstrapped, so that no crash can lead to two of them.
+fn create(world: &World, mut draft: Draft) -> Step {
+    let plan = Membership::plan(world);
+    take_up_request(world, &mut draft);
+    add_joiners(world, &plan, &mut draft);
+    let seed = world.state.seed.and_then(|seed| world.members.get(&seed));
+    let seed = seed.filter(|seed| seed.host.is_some_and(|host| !host.forgotten));
+    if seed.is_none() {
+        let present = world.members().filter(|member| member.host_is_ready()).map(|member| member.id);
+        let joining =
+            plan.joiners.iter().filter(|new| new.host.ready && plan.obstacle.is_none()).map(|new| new.id);
+        draft.state.seed = present.chain(joining).next();
+        draft.state.coordinators = draft.state.seed.into_iter().collect();
+    }
+    let writes = draft.finish(world);
+    let listens =
+        |seed: &&Member| seed.pod.is_some_and(|pod| pod.status.pid.is_some() && pod.status.address.is_some());
+    match seed.filter(listens) {
+        _ if !writes.is_empty() => Step::Write(writes),
+        Some(seed) => {
+            let state = OperatorState { initialised: true, ..world.state.clone() };
+            Step::Bootstrap { seed: seed.spec(), then: vec![Write::SetState(Box::new(state))] }
+        }
+        None => Step::Wait,
+    }
+}
+
+fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> Step {
+    let plan = Membership::plan(world);
+    let paused = world.cluster.requests.paused;
+    let next = |member: &Member| {
+        let next = removal::next(member.stage?, Seen::of(member), plan.recalled.contains(&member.id));
+        Some((member.id, next.unless_paused(paused)))
+    };
+    let removals: BTreeMap<MemberId, Next> = world.members().filter_map(next).collect();
+
+    take_up_request(world, &mut draft);
+    keep_books(world, &mut draft);
+    if !paused {
+        mark_leavers(world, &plan, &mut draft);
+        add_joiners(world, &plan, &mut draft);
+    }
+    advance_ledger(world, &removals, &mut draft);
+    rollout::roll(world, &mut draft);
+
+    let orders = orders(world, seen, lease, &plan, &removals);
+    let met = waits::unmet(world, &plan).is_empty();
+    let quiet = draft.writes.is_empty() && draft.state == *world.state && orders == Orders::default();
+    if met && quiet && (seen.balanced || paused) {
+        finish_operation(world, &mut draft);
+    }
+    match draft.finish(world) {
+        writes if !writes.is_empty() => Step::Write(writes),
+        _ if !quiet => Step::Order(orders),
+        _ if met && world.running_operation().is_none() => Step::Rest,
+        _ => Step::Wait,
+    }
+}
+
+fn take_up_request(world: &World, draft: &mut Draft) {
+    if world.has_new_request() {
+        let asked = &world.cluster.requests.latest;
+        begin_operation(world, draft, &asked.what, &asked.by);
+    }
+}
+
+/// A request in mid-operation gets an id of its own, but the count of bytes and the clock run on.
+fn begin_operation(world: &World, draft: &mut Draft, what: &str, by: &str) {
+    let fresh = Operation {
+        started_at: world.now,
+        bytes_moved_before: world.observation.map_or(0, |seen| seen.copied_bytes),
+        first_member: world.state.next_member,
+        ..Default::default()
+    };
+    let request = world.cluster.requests.latest.number;
+    let id = world.state.operation.as_ref().map_or(1, |last| last.id + 1).max(request);
+    let base = world.running_operation().cloned().unwrap_or(fresh);
+    draft.state.operation = Some(Operation { id, request, what: what.into(), by: by.into(), ..base });
+}
+
+fn finish_operation(world: &World, draft: &mut Draft) {
+    if let Some(operation) = world.running_operation() {
+        draft.state.operation = Some(Operation { finished_at: Some(world.now), ..operation.clone() });
+        let seconds = world.since(operation.started_at).as_secs_f64();
+        draft.event("Converged", format!("converged after {seconds:.1} s: {}", operation.what));
+    }
+    if world.running_operation().is_some() || world.cluster.requests.origin.is_some() {
+        draft.writes.push(Write::Finish);
+    }
+}
+
+fn keep_books(world: &World, draft: &mut Draft) {
+    let voters: Vec<MemberId> = world.voters().into_iter().collect();
+    if voters != world.state.coordinators {
+        draft.event("Coordinators", format!("the coordinators are now {}", world.list(voters.clone())));
+        draft.state.coordinators = voters;
+    }
+    draft.state.configs = world.members().map(|member| (member.id, member.assigned)).collect();
+    draft.state.displaced.retain(|&member| world.snapshot.stage(member).is_some());
+    let size = world.cluster.spec.volume_size.0;
+    let resized = world.staying().filter(|member| member.volume.size != size);
+    draft.writes.extend(resized.map(|member| Write::ResizeVolume { member: member.id, size }));
+}
+
+/// All in one batch, so that a request is never half applied.
+fn mark_leavers(world: &World, plan: &Membership, draft: &mut Draft) {
+    if plan.leavers.is_empty() || plan.obstacle.is_some() {
+        return;
+    }
+    if draft.state.operation.as_ref().is_none_or(|operation| operation.finished_at.is_some()) {
+        let dead = plan.leavers.values().any(|cause| *cause == Cause::Dead);
+        begin_operation(world, draft, if dead { "replace dead members" } else { "remove members" }, OPERATOR);
+    }
+    let Operation { id: operation, by, .. } = draft.state.operation.clone().unwrap_or_default();
+    for (&member, cause) in &plan.leavers {
+        let reason = cause.explain(world, &world.members[&member]);
+        let by = if *cause == Cause::Dead { OPERATOR.into() } else { by.clone() };
+        draft.writes.push(Write::Record { member, stage: Stage::Marked, operation, by, reason, proof: None });
+        draft.state.displaced.extend(cause.is_displacement().then_some(member));
+    }
+    draft.event("Marked", format!("marked {} for removal", world.list(plan.leavers.keys().copied())));
+}
+
+/// New members start on the settled config, and take a newer one with their zone's batch.
+fn add_joiners(world: &World, plan: &Membership, draft: &mut Draft) {
+    if plan.joiners.is_empty() || plan.obstacle.is_some() {
+        return;
+    }
+    let config = world.state.settled_config.unwrap_or(world.cluster.spec.config);
+    for joiner in &plan.joiners {
+        let (member, host) = (joiner.id, joiner.host.metadata.name.clone());
+        draft.state.configs.insert(member, config);
+        draft.writes.extend([Write::CreateVolume { member, host }, Write::CreatePod { member, config }]);
+    }
+    draft.event("Added", format!("added {}", world.list(plan.joiners.iter().map(|joiner| joiner.id))));
+}
+
+fn advance_ledger(world: &World, removals: &BTreeMap<MemberId, Next>, draft: &mut Draft) {
+    for (&id, next) in removals {
+        let member = &world.members[&id];
+        if let Next::Record(stage) = next {
+            draft.writes.push(record(world.snapshot, id, *stage, None));
+        }
+        // Coordinators that were recovered from old disks can need a verified member again.
+        let needed = !matches!(Seen::of(member), Seen::Drained | Seen::Retired) && member.host_is_ready();
+        match (member.stage, member.pod) {
+            (Some(Stage::Verified), Some(_)) if !needed => draft.writes.push(Write::DeletePod { member: id }),
+            (Some(Stage::Verified), None) if needed => draft.restart_pod(id, member.assigned),
+            _ => {}
+        }
+    }
+}
+
+/// A later stage, under the operation that marked the member.
+fn record(snapshot: &Snapshot, member: MemberId, stage: Stage, proof: Option<ProofSummary>) -> Write {
+    let last = &snapshot.removals[&member];
+    let asked = &snapshot.cluster.requests.latest;
+    let (by, reason) = match stage {
+        Stage::Cancelled => (asked.by.clone(), format!("it is needed again: {}", asked.what)),
+        _ => (last.by.clone(), last.reason.clone()),
+    };
+    Write::Record { member, stage, operation: last.operation, by, reason, proof }
+}
+
+fn orders(
+    world: &World,
+    seen: &Observation,
+    lease: u64,
+    plan: &Membership,
+    removals: &BTreeMap<MemberId, Next>,
+) -> Orders {
+    let mut changes = Vec::new();
+    let policy = policy(world);
+    let awaits_nobody = policy.awaited.is_empty();
+    // Any change shuts out older operators, so a new one sends this one even if it says nothing new.
+    if policy != seen.policy || seen.fence < lease {
+        changes.push(Change::SetPolicy(policy));
+    }
+    let differs =
+        |member: &&Member| !member.is_retired() && member.view.is_none_or(|view| view.spec != member.spec());
+    let admit: Vec<MemberSpec> = world.members().filter(differs).map(Member::spec).collect();
+    changes.extend((!admit.is_empty()).then_some(Change::Admit(admit)));
+    changes.extend(exclusion(world, seen, removals));
+    if let Some(voters) = quorum::wanted_voters(world, plan).filter(|wanted| *wanted != quorum::seated(world))
+    {
+        changes.push(Change::SetVoters {
+            voters,
+            zones: world.cluster.spec.required_coordinator_zones() as usize,
+        });
+    }
+    if seen.shards.total == 0 && changes.is_empty() && awaits_nobody && can_hold_data(world, seen) {
+        changes.push(Change::CreateShards { count: world.cluster.layout.shards });
+    }
+    let strays = |keep: fn(&MemberView) -> bool| -> BTreeSet<MemberId> {
+        world.strays.iter().filter(|stray| keep(stray)).map(|stray| stray.spec.id).collect()
+    };
+    let gone = strays(|stray| stray.standing == Standing::Retired);
+    changes.extend((!gone.is_empty()).then_some(Change::Forget(gone)));
+
+    let at = |step| removals.iter().filter(move |(_, next)| **next == step).map(|(member, _)| *member);
+    let drained_strays = strays(|stray| stray.standing == Standing::Excluded && stray.drained);
+    Orders {
+        changes,
+        verify: at(Next::Verify).chain(drained_strays).collect(),
+        destroy: at(Next::Destroy).collect(),
+    }
+}
+
+/// No write is taken before the coordinators could lose a zone.
+fn can_hold_data(world: &World, seen: &Observation) -> bool {
+    let zones: BTreeSet<&str> = world.staying().filter(|member| member.is_up()).map(Member::zone).collect();
+    zones.len() >= COPIES && seen.quorum.target.is_none() && quorum::voters_meet_the_spec(world)
+}
+
+fn policy(world: &World) -> Policy {
+    let mut resting = ids(world.members().filter(|member| member.in_maintenance));
+    resting.extend(world.state.restart.iter().flat_map(|batch| &batch.members));
+    let starting = |member: &&Member| {
+        let young = world.since(member.volume.metadata.creation_timestamp) < START_LIMIT;
+        let empty = member.view.is_none_or(|view| view.replicas == 0);
+        young && empty && !member.is_up() && member.host_is_ready() && !member.rejects_its_config()
+    };
+    Policy {
+        paused: world.cluster.requests.paused,
+        drain_rate: world.cluster.spec.drain_rate.bytes_per_second(),
+        resting,
+        awaited: ids(world.staying().filter(starting)),
+    }
+}
+
+/// The whole set at once, so that no shard moves to a member that is about to leave too.
+fn exclusion(world: &World, seen: &Observation, removals: &BTreeMap<MemberId, Next>) -> Option<Change> {
+    let excluded = seen.members.iter().filter(|view| view.standing == Standing::Excluded);
+    let excluded: BTreeSet<MemberId> = excluded.map(|view| view.spec.id).collect();
+    let requests = &world.cluster.requests;
+    let leaves = |member: &&Member| match removals.get(&member.id) {
+        Some(Next::Exclude) => true,
+        Some(Next::Include) => false,
+        // Without a record it is marked before any order goes out, unless a pause holds that.
+        None if !requests.paused => false,
+        _ => excluded.contains(&member.id),
+    };
+    let mut members = ids(world.members().filter(leaves));
+    let lost = |stray: &MemberView| {
+        stray.standing == Standing::Active && down_for(stray) > world.cluster.spec.replace_after.0
+    };
+    let strays = world
+        .strays
+        .iter()
+        .filter(|stray| excluded.contains(&stray.spec.id) || (lost(stray) && !requests.paused));
+    members.extend(strays.map(|stray| stray.spec.id));
+    (members != excluded).then_some(Change::Exclude { if_version: seen.exclusion_version, members })
+}

@@ -1,0 +1,242 @@
+//! Everything that stands between a cluster and its spec, in words. `converged` means that there is nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ebb_api::Stage;
+use ebb_protocol::admin::{Observation, Standing};
+use ebb_protocol::{COPIES, MemberId};
+
+use crate::membership::Membership;
+use crate::words::{bytes, count, list, name_members};
+use crate::world::{Member, World, ids};
+use crate::{quorum, rollout};
+
+pub struct Wait {
+    pub text: String,
+    pub members: BTreeSet<MemberId>,
+    /// Time alone may not cure it.
+    pub stuck: bool,
+    /// A command that would help.
+    pub help: Option<String>,
+}
+
+impl Wait {
+    pub fn on(text: impl Into<String>) -> Wait {
+        Wait { text: text.into(), members: BTreeSet::new(), stuck: false, help: None }
+    }
+
+    /// `None` if there are no members. `text` is given their names.
+    fn about(
+        world: &World,
+        members: BTreeSet<MemberId>,
+        text: impl FnOnce(String) -> String,
+    ) -> Option<Wait> {
+        (!members.is_empty())
+            .then(|| Wait { members: members.clone(), ..Wait::on(text(world.list(members))) })
+    }
+
+    fn stuck(self, help: Option<String>) -> Wait {
+        Wait { stuck: true, help, ..self }
+    }
+}
+
+/// What the spec asks for and the cluster doesn't have.
+pub fn unmet(world: &World, plan: &Membership) -> Vec<Wait> {
+    let name = world.cluster.name();
+    if world.cluster.requests.deleted {
+        return vec![
+            Wait::on("the cluster is deleted, and its volumes are kept")
+                .stuck(Some("ebb apply -f FILE".into())),
+        ];
+    }
+    let mut waits = Vec::new();
+    match world.observation {
+        Some(seen) => {
+            waits.extend(roster(world, plan));
+            waits.extend(removals(world, seen, plan));
+            waits.extend(shards(seen));
+            waits.extend(coordinators(world, seen, plan));
+            waits.extend(config(world));
+        }
+        None if world.state.initialised => {
+            let voters = world.list(world.voters());
+            waits.push(
+                Wait::on(format!("the database is down: its coordinators ({voters}) are not answering"))
+                    .stuck(None),
+            );
+        }
+        None => waits.push(Wait::on(plan.obstacle.as_deref().unwrap_or("the first members to start"))),
+    }
+    waits.extend(down_members(world));
+    if waits.is_empty() {
+        return waits;
+    }
+    let blocked = world.observation.iter().flat_map(|seen| &seen.blocked);
+    waits.extend(blocked.map(|text| Wait::on(name_members(name, text)).stuck(None)));
+    if world.cluster.requests.paused {
+        let paused = Wait::on("the cluster is paused: drains, restarts and removals are held");
+        waits.insert(0, paused.stuck(Some(format!("ebb resume {name}"))));
+    }
+    waits
+}
+
+fn roster(world: &World, plan: &Membership) -> Vec<Wait> {
+    let name = world.cluster.name();
+    let mut waits = Vec::new();
+    if let Some(obstacle) = &plan.obstacle {
+        waits.push(
+            Wait::on(format!("the change can't start: {obstacle}")).stuck(Some(format!("ebb cancel {name}"))),
+        );
+    }
+    let leavers = plan.leavers.keys().copied().collect();
+    waits.extend(Wait::about(world, leavers, |names| format!("{names} to be marked for removal")));
+    waits.extend(Wait::about(world, plan.recalled.clone(), |names| {
+        format!("the removal of {names} to be cancelled")
+    }));
+    if !plan.joiners.is_empty() {
+        waits.push(Wait::on(format!("{} to be created", count(plan.joiners.len(), "member"))));
+    }
+    let strays = world.strays.iter().filter(|stray| stray.standing != Standing::Retired);
+    let strays = strays.map(|stray| stray.spec.id).collect();
+    waits.extend(Wait::about(world, strays, |names| format!("the hosts of {names} to report their volumes")));
+
+    let as_specified = crate::zones::tally(world.staying().map(Member::zone)) == world.cluster.layout.zones
+        && !world
+            .staying()
+            .any(|member| member.host_is_leaving() || world.cluster.requests.replace.contains(&member.id));
+    if plan.is_empty() && !as_specified && world.cluster.requests.adopted {
+        let text = "the cluster was rebuilt from its volumes, and gains or loses no member until its spec is applied";
+        waits.push(Wait::on(text).stuck(Some("ebb apply -f FILE".into())));
+    }
+    waits
+}
+
+fn removals(world: &World, seen: &Observation, plan: &Membership) -> Vec<Wait> {
+    let at = |stages: &[Stage]| {
+        ids(world
+            .members()
+            .filter(|member| !plan.keeps(member) && member.stage.is_some_and(|at| stages.contains(&at))))
+    };
+    let left = bytes(seen.bytes_left);
+    let short = seen.shards.total.saturating_sub(seen.shards.fully_replicated);
+    let proof = Wait::about(world, at(&[Stage::Drained, Stage::Verified]), |names| match short {
+        0 => format!("a fresh proof that the data of {names} is safe elsewhere"),
+        _ => format!(
+            "the removal of {names} waits for a proof, which needs {COPIES} full live replicas: {} short of that",
+            count(short, "shard")
+        ),
+    });
+    let on_a_ready_host =
+        |host| world.snapshot.hosts.get(host).is_some_and(|host| host.ready && !host.forgotten);
+    let folders = world.snapshot.tombstones.iter().filter(|gone| on_a_ready_host(&gone.host));
+    let waits = [
+        Wait::about(world, at(&[Stage::Marked]), |names| format!("{names} to be excluded")),
+        Wait::about(world, at(&[Stage::Excluded]), |names| format!("{names} to drain ({left} left)")),
+        proof.map(|wait| Wait { stuck: short > 0, ..wait }),
+        Wait::about(world, folders.map(|gone| gone.member).collect(), |names| {
+            format!("the folders of {names} to be removed")
+        }),
+    ];
+    waits.into_iter().flatten().collect()
+}
+
+fn shards(seen: &Observation) -> Vec<Wait> {
+    let total = seen.shards.total;
+    if total == 0 {
+        return vec![Wait::on("the shards to be created")];
+    }
+    let lacking = |have: usize, what: &str| {
+        (have < total).then(|| Wait::on(format!("{} of {total} shards to {what}", total - have)))
+    };
+    let waits = [
+        lacking(seen.shards.writable, "take writes"),
+        lacking(seen.shards.fully_replicated, "have 3 full live replicas"),
+    ];
+    waits.into_iter().flatten().collect()
+}
+
+fn coordinators(world: &World, seen: &Observation, plan: &Membership) -> Vec<Wait> {
+    let (spec, voters) = (&world.cluster.spec, world.voters());
+    let wanted = quorum::wanted_voters(world, plan);
+    if let Some(wanted) = wanted.filter(|wanted| *wanted != voters).or_else(|| seen.quorum.target.clone()) {
+        return Vec::from_iter(Wait::about(world, wanted, |names| {
+            format!("the coordinators to change to {names}")
+        }));
+    }
+    let (number, zones) = (spec.coordinators, spec.required_coordinator_zones());
+    let mut waits = Vec::new();
+    if !quorum::voters_meet_the_spec(world) {
+        waits.push(Wait::on(format!("enough members to be up for {number} coordinators in {zones} zones")));
+    }
+    let voters = || world.members().filter(|member| voters.contains(&member.id));
+    let has_no_heir = |member: &Member| {
+        let neighbours =
+            world.members().filter(|other| other.zone() == member.zone() && other.id != member.id);
+        !neighbours.into_iter().any(|other| other.is_up() && plan.keeps(other))
+    };
+    let seats = quorum::voter_zones(world);
+    let spare_zone =
+        world.members().any(|other| other.is_up() && plan.keeps(other) && !seats.contains(&other.zone()));
+    for member in voters().filter(|member| !member.is_up() || !plan.keeps(member)) {
+        let (name, zone) = (world.name(member.id), member.zone());
+        let state = if member.is_up() { "leaving" } else { "down" };
+        let wait = if has_no_heir(member) && !spare_zone {
+            let why = format!("no other member is up in zone {zone}, and there is no spare zone");
+            Wait::on(format!("coordinator {name} is {state} and keeps its seat: {why}")).stuck(None)
+        } else {
+            Wait::on(format!("coordinator {name}, which is {state}, to return or be replaced"))
+        };
+        waits.push(Wait { members: [member.id].into(), ..wait });
+    }
+    waits
+}
+
+fn config(world: &World) -> Vec<Wait> {
+    let outdated = ids(world.staying().filter(|member| rollout::is_outdated(world, member)));
+    let halted = if outdated.is_empty() { BTreeSet::new() } else { rollout::halted_by(world) };
+    let batch = world.state.restart.as_ref().map(|batch| batch.members.clone()).unwrap_or_default();
+    let resized =
+        ids(world.staying().filter(|member| member.volume.size != world.cluster.spec.volume_size.0));
+    let waits = [
+        Wait::about(world, outdated, |names| format!("{names} to run the spec's config")),
+        Wait::about(world, batch, |names| format!("the restart of {names}")),
+        Wait::about(world, halted, |names| {
+            format!("{names} to start with the new config, before others get it")
+        }),
+        Wait::about(world, resized, |names| format!("the volumes of {names} to be resized")),
+    ];
+    waits.into_iter().flatten().collect()
+}
+
+/// Members that are down, grouped by what is known of the cause.
+fn down_members(world: &World) -> Vec<Wait> {
+    let name = world.cluster.name();
+    let running =
+        |member: &Member| member.pod.is_some_and(|pod| pod.status.pid.is_some()) && member.host_is_ready();
+    let is_down =
+        |member: &&Member| if world.observation.is_some() { !member.is_up() } else { !running(member) };
+    let mut groups: BTreeMap<(String, Option<String>), Vec<&Member>> = BTreeMap::new();
+    for member in world.staying().filter(is_down) {
+        let cause = match (member.pod, member.exit()) {
+            _ if member.in_maintenance => ("in maintenance".into(), None),
+            _ if !member.host_is_ready() => ("the host is not ready".into(), Some("ebb up".into())),
+            (None, _) => ("the pod is being recreated".into(), None),
+            (_, Some(exit)) if member.rejects_its_config() => (
+                format!("it can't start with its config: {}", exit.message),
+                Some("ebb apply -f FILE".into()),
+            ),
+            _ if member.down_for().as_secs() >= 10 => {
+                ("it has been silent for a while".into(), Some(format!("ebb replace {name} MEMBER")))
+            }
+            _ => ("starting or not answering".into(), None),
+        };
+        groups.entry(cause).or_default().push(member);
+    }
+    let wait = |((cause, help), members): ((String, Option<String>), Vec<&Member>)| {
+        let zones = list(members.iter().map(|member| member.zone()).collect::<BTreeSet<_>>());
+        let wait =
+            Wait::about(world, ids(members), |names| format!("{names} (zone {zones}) to be up: {cause}"))?;
+        Some(Wait { stuck: help.is_some(), help, ..wait })
+    };
+    groups.into_iter().filter_map(wait).collect()
+}

@@ -1,0 +1,189 @@
+//! What the orchestrator and the coordinators each know of a cluster, joined member by member.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ebb_api::{Cluster, Config, Exit, Host, Operation, OperatorState, Pod, Snapshot, Stage, Volume};
+use ebb_protocol::admin::{MemberSpec, MemberView, Observation, Standing};
+use ebb_protocol::launch::BAD_CONFIG_EXIT_CODE;
+use ebb_protocol::{COPIES, MemberId};
+use jiff::Timestamp;
+
+use crate::words;
+
+pub struct World<'a> {
+    pub snapshot: &'a Snapshot,
+    pub cluster: &'a Cluster,
+    pub state: &'a OperatorState,
+    /// `None` if the coordinators didn't answer.
+    pub observation: Option<&'a Observation>,
+    pub now: Timestamp,
+    pub members: BTreeMap<MemberId, Member<'a>>,
+    /// Known to the coordinators, but without a volume: just destroyed, or on a host that has not joined since
+    /// the orchestrator's store was lost.
+    pub strays: Vec<&'a MemberView>,
+}
+
+pub struct Member<'a> {
+    pub id: MemberId,
+    pub volume: &'a Volume,
+    pub host: Option<&'a Host>,
+    pub pod: Option<&'a Pod>,
+    /// The stage of its removal, if one is open.
+    pub stage: Option<Stage>,
+    pub view: Option<&'a MemberView>,
+    /// `None` if it has not been admitted, or the coordinators didn't answer.
+    pub standing: Option<Standing>,
+    /// The config that its next pod gets.
+    pub assigned: Config,
+    pub in_maintenance: bool,
+}
+
+impl<'a> World<'a> {
+    pub fn new(snapshot: &'a Snapshot, observation: Option<&'a Observation>, now: Timestamp) -> Self {
+        let cluster = &snapshot.cluster;
+        let mut views: BTreeMap<MemberId, &MemberView> =
+            observation.iter().flat_map(|seen| &seen.members).map(|view| (view.spec.id, view)).collect();
+        let members = snapshot.volumes.iter().map(|(&id, volume)| {
+            let (host, pod, view) =
+                (snapshot.hosts.get(&volume.host), snapshot.pods.get(&id), views.remove(&id));
+            // The coordinators forget only retired members, so this volume comes from an old store.
+            let forgotten = observation.is_some_and(|seen| id <= seen.last_member);
+            let member = Member {
+                id,
+                volume,
+                host,
+                pod,
+                view,
+                stage: snapshot.stage(id),
+                standing: view.map(|view| view.standing).or(forgotten.then_some(Standing::Retired)),
+                assigned: assigned_config(snapshot, id),
+                in_maintenance: host.is_some_and(|host| host.in_maintenance(now)),
+            };
+            (id, member)
+        });
+        let members = members.collect();
+        let strays = views.into_values().collect();
+        World { snapshot, cluster, state: &cluster.state, observation, now, members, strays }
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &Member<'a>> {
+        self.members.values()
+    }
+
+    pub fn staying(&self) -> impl Iterator<Item = &Member<'a>> {
+        self.members().filter(|member| member.stage.is_none())
+    }
+
+    pub fn name(&self, member: MemberId) -> String {
+        self.snapshot.member_name(member)
+    }
+
+    pub fn names(&self, members: impl IntoIterator<Item = MemberId>) -> Vec<String> {
+        members.into_iter().map(|member| self.name(member)).collect()
+    }
+
+    pub fn list(&self, members: impl IntoIterator<Item = MemberId>) -> String {
+        words::list(self.names(members))
+    }
+
+    /// As observed now, or else as last recorded.
+    pub fn voters(&self) -> BTreeSet<MemberId> {
+        let recorded = || self.state.coordinators.iter().copied().collect();
+        self.observation.map_or_else(recorded, |seen| seen.quorum.voters.clone())
+    }
+
+    /// The size of one copy of all the data.
+    pub fn data_bytes(&self) -> Option<u64> {
+        Some(self.observation?.members.iter().map(|view| view.bytes).sum::<u64>() / COPIES as u64)
+    }
+
+    /// Every shard has 3 full live replicas.
+    pub fn is_whole(&self) -> bool {
+        self.observation
+            .is_some_and(|seen| seen.shards.total > 0 && seen.shards.fully_replicated == seen.shards.total)
+    }
+
+    pub fn running_operation(&self) -> Option<&'a Operation> {
+        self.state.operation.as_ref().filter(|operation| operation.finished_at.is_none())
+    }
+
+    /// A request has been accepted that the operator has not yet taken up.
+    pub fn has_new_request(&self) -> bool {
+        self.state
+            .operation
+            .as_ref()
+            .is_none_or(|operation| operation.request != self.cluster.requests.latest.number)
+    }
+
+    /// A clock that was set back ends a wait early, rather than drawing it out.
+    pub fn since(&self, then: Timestamp) -> Duration {
+        self.now.duration_since(then).unsigned_abs()
+    }
+}
+
+/// A member keeps the config it has, so that recreating pods never spreads a change.
+pub fn assigned_config(snapshot: &Snapshot, member: MemberId) -> Config {
+    let state = &snapshot.cluster.state;
+    let running = || snapshot.pods.get(&member)?.config();
+    let recorded = state.configs.get(&member).copied().or_else(running);
+    recorded.or(state.settled_config).unwrap_or(snapshot.cluster.spec.config)
+}
+
+impl<'a> Member<'a> {
+    pub fn zone(&self) -> &'a str {
+        &self.volume.zone
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.view.is_some_and(|view| view.up)
+    }
+
+    /// Zero if it is up, or if nobody knows.
+    pub fn down_for(&self) -> Duration {
+        self.view.map_or(Duration::ZERO, down_for)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.view.map_or(0, |view| view.bytes)
+    }
+
+    /// What its running process says it has.
+    pub fn reported(&self) -> Option<Config> {
+        self.view.filter(|view| view.up)?.config.map(Config::from)
+    }
+
+    pub fn host_is_ready(&self) -> bool {
+        self.host.is_some_and(|host| host.ready && !host.forgotten)
+    }
+
+    pub fn host_is_leaving(&self) -> bool {
+        self.host.is_some_and(Host::is_leaving)
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.standing == Some(Standing::Retired)
+    }
+
+    /// How its process last ended, if it is down.
+    pub fn exit(&self) -> Option<&'a Exit> {
+        self.pod?.status.last_exit.as_ref().filter(|_| !self.is_up())
+    }
+
+    pub fn rejects_its_config(&self) -> bool {
+        self.exit().is_some_and(|exit| exit.code == Some(BAD_CONFIG_EXIT_CODE))
+    }
+
+    pub fn spec(&self) -> MemberSpec {
+        let Volume { zone, host, size, .. } = self.volume;
+        MemberSpec { id: self.id, zone: zone.clone(), host: host.clone(), capacity_bytes: *size }
+    }
+}
+
+pub fn down_for(view: &MemberView) -> Duration {
+    Duration::from_millis(if view.up { 0 } else { view.steady_millis })
+}
+
+pub fn ids<'a, 'b: 'a>(members: impl IntoIterator<Item = &'a Member<'b>>) -> BTreeSet<MemberId> {
+    members.into_iter().map(|member| member.id).collect()
+}

@@ -1,0 +1,110 @@
+//! How many members each zone gets, and how much data such a layout holds.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use ebb_protocol::COPIES;
+
+/// Members in each zone. Zones without members are left out.
+pub type ZoneCounts = BTreeMap<String, u32>;
+
+pub fn tally<'a>(zones: impl IntoIterator<Item = &'a str>) -> ZoneCounts {
+    let mut counts: BTreeMap<&str, u32> = BTreeMap::new();
+    for zone in zones {
+        *counts.entry(zone).or_default() += 1;
+    }
+    counts.into_iter().map(|(zone, count)| (zone.to_owned(), count)).collect()
+}
+
+/// Spreads `members` evenly. Zones that have more members in `present` get the odd ones, so fewer move.
+pub fn even<'a>(members: u32, zones: impl IntoIterator<Item = &'a str>, present: &ZoneCounts) -> ZoneCounts {
+    let mut zones: Vec<&str> = zones.into_iter().collect();
+    zones.sort_by_key(|&zone| (Reverse(present.get(zone)), zone));
+    tally(zones.into_iter().cycle().take(members as usize))
+}
+
+/// Keeps the proportions of `present`, but gives every zone a member before any gets a second.
+pub fn proportional(members: u32, present: &ZoneCounts) -> ZoneCounts {
+    let total: i64 = present.values().map(|&count| i64::from(count)).sum();
+    let mut shares: Vec<(&str, i64, i64)> = present
+        .iter()
+        .map(|(zone, &count)| (zone.as_str(), i64::from(count) * i64::from(members), 0))
+        .collect();
+    for _ in 0..members {
+        let neediest = shares.iter_mut().min_by_key(|(_, owed, given)| (*given > 0, given * total - owed));
+        if let Some((_, _, given)) = neediest {
+            *given += 1;
+        }
+    }
+    shares
+        .into_iter()
+        .filter(|share| share.2 > 0)
+        .map(|(zone, _, given)| (zone.into(), given as u32))
+        .collect()
+}
+
+/// Moves one member from the largest zone to the smallest, or gives `None` if the zones are even.
+pub fn flatten(counts: &ZoneCounts) -> Option<ZoneCounts> {
+    let (largest, most) = counts.iter().max_by_key(|(_, count)| **count)?;
+    let (smallest, fewest) = counts.iter().min_by_key(|(_, count)| **count)?;
+    let mut flatter = counts.clone();
+    flatter.extend([(largest.clone(), most - 1), (smallest.clone(), fewest + 1)]);
+    (most - fewest > 1).then_some(flatter)
+}
+
+/// The bytes on a member of the fullest zone, once `data` (one copy of everything) is spread as evenly as the
+/// zones allow. A zone holds one copy at most, so the room in a large zone doesn't help a small one.
+pub fn fullest_member(counts: &ZoneCounts, data: u64) -> u64 {
+    let mut sizes: Vec<u64> = counts.values().map(|&count| u64::from(count)).collect();
+    sizes.sort_by_key(|&size| Reverse(size));
+    let with_full_zones = |full: usize| {
+        let others: u64 = sizes.iter().skip(full).sum();
+        let left = data.saturating_mul((COPIES - full) as u64);
+        if others == 0 { u64::MAX } else { left.div_ceil(others) }
+    };
+    (0..COPIES).map(with_full_zones).max().unwrap_or(0)
+}
+
+/// As `--zones` takes it: `a=3,b=3,c=2`.
+pub fn show(counts: &ZoneCounts) -> String {
+    counts.iter().map(|(zone, count)| format!("{zone}={count}")).collect::<Vec<_>>().join(",")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn counts(sizes: &[u32]) -> ZoneCounts {
+        ('a'..).map(String::from).zip(sizes.iter().copied()).collect()
+    }
+
+    #[test]
+    fn a_shrink_keeps_the_proportions() {
+        assert_eq!(proportional(54, &counts(&[30, 20, 20, 10, 10])), counts(&[18, 12, 12, 6, 6]));
+        assert_eq!(proportional(9, &counts(&[3, 3, 3, 3, 3])), counts(&[2, 2, 2, 2, 1]));
+    }
+
+    #[test]
+    fn the_same_size_changes_nothing() {
+        let present = counts(&[17, 1, 4, 1, 9]);
+        assert_eq!(proportional(32, &present), present);
+    }
+
+    #[test]
+    fn a_small_zone_keeps_its_last_member() {
+        assert_eq!(proportional(6, &counts(&[50, 40, 1, 1, 1])), counts(&[2, 1, 1, 1, 1]));
+    }
+
+    #[test]
+    fn odd_members_stay_where_they_are() {
+        assert_eq!(even(4, ["a", "b", "c"], &counts(&[1, 1, 2])), counts(&[1, 1, 2]));
+    }
+
+    #[test]
+    fn room_is_judged_by_zone() {
+        assert_eq!(fullest_member(&counts(&[2, 2, 2, 2, 2]), 100), 30);
+        assert_eq!(fullest_member(&counts(&[8, 1, 1]), 100), 100);
+        assert_eq!(fullest_member(&counts(&[20, 2, 1, 1]), 100), 50);
+        assert_eq!(fullest_member(&counts(&[5, 5]), 100), u64::MAX);
+    }
+}
