@@ -51,15 +51,19 @@ impl Orchestrator for OrchestratorLink {
     }
 
     async fn request(&mut self, request: Request) -> ebb_api::Result<Reply> {
+        let used = lease_in(&request);
         let reply = self.session.client.request(request).await;
         match &reply {
             Ok(Reply::Version(written)) => {
-                let _ = timeout(WATCH_LAG, self.session.version.subscribe().wait_for(|seen| seen >= written)).await;
+                let _ = timeout(WATCH_LAG, self.session.version.subscribe().wait_for(|seen| seen >= written))
+                    .await;
             }
             Err(error) if error.kind == ErrorKind::Fenced => {
-                // This process may itself have raised the lease for another cluster. Raising it by nothing tells.
-                self.raise_lease(0).await?;
-                return Err(Error::conflict("the lease was raised meanwhile"));
+                // This process may itself have raised the lease, for another cluster.
+                let _raised = self.session.raising.lock().await;
+                if used != Some(self.lease()) {
+                    return Err(Error::conflict("the lease was raised meanwhile"));
+                }
             }
             _ => {}
         }
@@ -68,9 +72,20 @@ impl Orchestrator for OrchestratorLink {
 
     async fn raise_lease(&mut self, floor: u64) -> ebb_api::Result<()> {
         let _raising = self.session.raising.lock().await;
-        let lease = self.session.client.raise_lease(self.lease(), floor).await?;
-        self.session.lease.store(lease.number, Ordering::SeqCst);
+        if self.lease() < floor {
+            let lease = self.session.client.raise_lease(self.lease(), floor).await?;
+            self.session.lease.store(lease.number, Ordering::SeqCst);
+        }
         Ok(())
+    }
+}
+
+fn lease_in(request: &Request) -> Option<u64> {
+    match request {
+        Request::Operate(batch) => Some(batch.lease),
+        Request::TakeTicket { lease, .. } => Some(*lease),
+        Request::Destroy { ticket, .. } => Some(ticket.lease),
+        _ => None,
     }
 }
 

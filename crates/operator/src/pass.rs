@@ -40,7 +40,9 @@ pub enum Progress {
     /// It changed something, so there may be more to do at once.
     Acted,
     /// It waits for the cluster, which has this much still to copy.
-    Waiting { bytes_left: u64 },
+    Waiting {
+        bytes_left: u64,
+    },
     Converged,
 }
 
@@ -76,7 +78,10 @@ pub async fn keep_pods(orchestrator: &mut impl Orchestrator) -> Result<Progress,
 }
 
 /// Takes the cluster one step toward its spec.
-pub async fn reconcile(orchestrator: &mut impl Orchestrator, database: &mut impl Database) -> Result<Progress, Failure> {
+pub async fn reconcile(
+    orchestrator: &mut impl Orchestrator,
+    database: &mut impl Database,
+) -> Result<Progress, Failure> {
     let Some(before) = orchestrator.snapshot() else { return Ok(Progress::Converged) };
     let running = before.cluster.state.initialised && !before.cluster.requests.deleted;
     let observed = if running { Some(observe(database).await) } else { None };
@@ -149,7 +154,9 @@ impl<O: Orchestrator, D: Database> Pass<'_, O, D> {
 
     fn describe(&self, write: &Write) -> Option<String> {
         match write {
-            Write::Record { member, stage, .. } => Some(format!("{} is {stage}", self.snapshot.member_name(*member))),
+            Write::Record { member, stage, .. } => {
+                Some(format!("{} is {stage}", self.snapshot.member_name(*member)))
+            }
             Write::RollBack { reason, .. } => Some(format!("rolling back: {reason}")),
             Write::Event { message, .. } => Some(message.clone()),
             _ => None,
@@ -165,7 +172,10 @@ impl<O: Orchestrator, D: Database> Pass<'_, O, D> {
     async fn carry_out(&mut self, orders: Orders) -> Result<(), Failure> {
         let mut refused = Ok(());
         let mut note = |result: Result<(), Failure>| match result {
-            Err(Failure::Refused(refusal)) => Ok(refused = Err(refusal.into())),
+            Err(Failure::Refused(refusal)) => {
+                refused = Err(refusal.into());
+                Ok(())
+            }
             other => other,
         };
         for change in orders.changes {
@@ -197,9 +207,14 @@ impl<O: Orchestrator, D: Database> Pass<'_, O, D> {
     /// process is paused.
     async fn destroy(&mut self, members: BTreeSet<MemberId>) -> Result<(), Failure> {
         let cluster = self.snapshot.cluster.name().to_owned();
-        let take = Request::TakeTicket { lease: self.lease, cluster: cluster.clone(), members: members.clone() };
+        let take =
+            Request::TakeTicket { lease: self.lease, cluster: cluster.clone(), members: members.clone() };
         let Reply::Ticket(ticket) = self.orchestrator.request(take).await? else { return Err(wrong_reply()) };
-        let proof = if Guard::FreshProof.holds() { self.prove(&members).await? } else { unproved(self.snapshot, &members) };
+        let proof = if Guard::FreshProof.holds() {
+            self.prove(&members).await?
+        } else {
+            unproved(self.snapshot, &members)
+        };
         let count = members.len();
         self.orchestrator.request(Request::Destroy { cluster, members, ticket, proof }).await?;
         tracing::info!("destroyed {count} volumes");
@@ -212,5 +227,10 @@ impl<O: Orchestrator, D: Database> Pass<'_, O, D> {
 fn unproved(snapshot: &Snapshot, members: &BTreeSet<MemberId>) -> Proof {
     let leavers = members.iter().map(|&member| (member, 0)).collect();
     let staying = snapshot.volumes.keys().copied().filter(|&member| snapshot.stage(member).is_none());
-    Proof { nonce: snapshot.cluster.metadata.resource_version, map_version: 0, leavers, replicas: staying.collect() }
+    Proof {
+        nonce: snapshot.cluster.metadata.resource_version,
+        map_version: 0,
+        leavers,
+        replicas: staying.collect(),
+    }
 }

@@ -61,7 +61,10 @@ async fn take_the_lease(launch_file: &Path) -> anyhow::Result<Session> {
     let unreadable = || format!("cannot read the launch file {}", launch_file.display());
     let text = std::fs::read(launch_file).with_context(unreadable)?;
     let launch: OperatorLaunch = serde_json::from_slice(&text).with_context(unreadable)?;
-    ensure!(launch.format == LAUNCH_FORMAT, "the launch file is from another version of ebb; restart the agent");
+    ensure!(
+        launch.format == LAUNCH_FORMAT,
+        "the launch file is from another version of ebb; restart the agent"
+    );
     let client = Client::for_url(&launch.url, &launch.token_file)?;
     let lease = loop {
         match client.acquire_lease(Some(launch.pod_uid), 0).await {
@@ -94,10 +97,17 @@ impl Drop for Tended {
 impl Fleet {
     fn update(&mut self, objects: &Objects, touched: Touched) {
         self.clusters.retain(|name, tended| {
-            objects.clusters.get(name).is_some_and(|cluster| cluster.id == tended.snapshots.borrow().cluster.id)
+            objects
+                .clusters
+                .get(name)
+                .is_some_and(|cluster| cluster.id == tended.snapshots.borrow().cluster.id)
         });
-        for name in objects.clusters.keys().filter(|name| touched.everything || touched.clusters.contains(*name)) {
-            let (Some(snapshot), Some(secret)) = (objects.snapshot(name), objects.secrets.get(name)) else { continue };
+        for name in
+            objects.clusters.keys().filter(|name| touched.everything || touched.clusters.contains(*name))
+        {
+            let (Some(snapshot), Some(secret)) = (objects.snapshot(name), objects.secrets.get(name)) else {
+                continue;
+            };
             match self.clusters.get(name) {
                 Some(tended) => drop(tended.snapshots.send_replace(Arc::new(snapshot))),
                 None => self.tend(snapshot, &secret.peer_key),
