@@ -5,13 +5,15 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::log::Position;
-use crate::{BootId, COPIES, EpochNumber, MemberId, ShardId};
+use crate::{BootId, COPIES, DiskId, EpochNumber, MemberId, ShardId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replica {
     pub member: MemberId,
     /// Only this process start may take part in the epoch.
     pub boot: BootId,
+    /// The volume that it had then. One that was emptied since is no witness.
+    pub disk: DiskId,
     /// What the replica last said of itself. False for a stand-in.
     pub full: bool,
 }
