@@ -1,0 +1,63 @@
+//! Fetches the shard map for all threads, off their paths, and never in a storm.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::{Arc, Mutex, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use crate::Endpoint;
+use crate::routes::SlotMap;
+
+const MIN_PAUSE: Duration = Duration::from_millis(40);
+const MAX_PAUSE: Duration = Duration::from_millis(200);
+
+pub(super) struct MapWatch {
+    endpoint: Endpoint,
+    map: Mutex<Arc<SlotMap>>,
+    version: AtomicU64,
+    wanted: SyncSender<()>,
+}
+
+impl MapWatch {
+    /// Its thread ends when it is dropped.
+    pub fn start(endpoint: Endpoint) -> anyhow::Result<Arc<Self>> {
+        let map = Mutex::new(Arc::new(SlotMap::first(&endpoint)?));
+        let (wanted, requests) = mpsc::sync_channel(1);
+        let watch = Arc::new(Self { endpoint, map, version: AtomicU64::new(0), wanted });
+        let weak = Arc::downgrade(&watch);
+        thread::Builder::new().name("bench-map".into()).spawn(move || fetch_on_request(&weak, &requests))?;
+        Ok(watch)
+    }
+
+    pub fn password(&self) -> &str {
+        &self.endpoint.password
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version.load(Ordering::Acquire)
+    }
+
+    pub fn latest(&self) -> (u64, Arc<SlotMap>) {
+        (self.version(), self.map.lock().unwrap().clone())
+    }
+
+    pub fn refresh(&self) {
+        // A full channel means that a fetch is already wanted.
+        let _ = self.wanted.try_send(());
+    }
+}
+
+fn fetch_on_request(watch: &Weak<MapWatch>, requests: &Receiver<()>) {
+    while requests.recv().is_ok()
+        && let Some(watch) = watch.upgrade()
+    {
+        let started = Instant::now();
+        if let Ok(map) = watch.latest().1.newer(&watch.endpoint) {
+            *watch.map.lock().unwrap() = Arc::new(map);
+            watch.version.fetch_add(1, Ordering::Release);
+        }
+        // A larger map costs more, so it is fetched less often.
+        thread::sleep((started.elapsed() * 4).clamp(MIN_PAUSE, MAX_PAUSE));
+    }
+}

@@ -1,0 +1,228 @@
+//! One thread's connections to every member, and the requests that wait for them.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ebb_protocol::Time;
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token};
+use rustix::io::Errno;
+use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+
+use super::checker::Checker;
+use super::link::{Link, SUSPICIOUS_SILENCE};
+use super::map_watch::MapWatch;
+use super::request::Request;
+use crate::Value;
+use crate::routes::Routes;
+
+const RECONNECT_PAUSE: Duration = Duration::from_millis(20);
+/// A silent connection is closed after this long, or much sooner if its oldest request's slot has a new owner.
+const MAX_SILENCE: Duration = Duration::from_secs(15);
+const MAX_SILENCE_OF_A_FORMER_OWNER: Duration = Duration::from_secs(1);
+const ALARM: Token = Token(usize::MAX);
+const LINK_BITS: u32 = 16;
+
+pub(super) enum Ending {
+    Reply(Value),
+    /// Sent, and then the connection closed.
+    Lost,
+    /// Not sent, because no member is known for the slot or because its time ran out.
+    Unsent,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Limits {
+    pub links_to_a_member: usize,
+    pub requests_on_a_link: usize,
+}
+
+pub(super) struct Pool {
+    poll: Poll,
+    events: Events,
+    /// `poll` counts in whole milliseconds, and oversleeping would be charged to the cluster as latency.
+    alarm: OwnedFd,
+    alarm_set_for: Time,
+    map: Arc<MapWatch>,
+    map_version: u64,
+    routes: Routes,
+    members: Vec<Member>,
+    buffer: Vec<u8>,
+    pub limits: Limits,
+    pub ended: Vec<(Request, Ending)>,
+}
+
+#[derive(Default)]
+struct Member {
+    waiting: VecDeque<Request>,
+    /// A link keeps its place, which is part of its token.
+    links: Vec<Option<Link>>,
+    connect_after: Time,
+}
+
+impl Pool {
+    pub fn new(map: Arc<MapWatch>, limits: Limits) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let alarm = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        poll.registry().register(&mut SourceFd(&alarm.as_raw_fd()), ALARM, Interest::READABLE)?;
+        let (map_version, latest) = map.latest();
+        Ok(Self {
+            poll,
+            events: Events::with_capacity(1024),
+            alarm,
+            alarm_set_for: Time::ZERO,
+            routes: Routes::new(&latest),
+            map,
+            map_version,
+            members: Vec::new(),
+            buffer: vec![0; 64 << 10],
+            limits,
+            ended: Vec::new(),
+        })
+    }
+
+    pub fn submit(&mut self, request: Request) {
+        let Some(member) = self.routes.owner(request.slot) else {
+            self.map.refresh();
+            return self.ended.push((request, Ending::Unsent));
+        };
+        if member >= self.members.len() {
+            self.members.resize_with(member + 1, Member::default);
+        }
+        self.members[member].waiting.push_back(request);
+    }
+
+    /// One `MOVED` is about one slot. Its neighbours have moved too, and a new map will say so.
+    pub fn redirect(&mut self, slot: u16, to: SocketAddr) {
+        self.routes.assign(slot..=slot, to);
+        self.map.refresh();
+    }
+
+    pub fn send(&mut self, checker: &mut Checker, now: Time) -> io::Result<()> {
+        self.follow_map();
+        for member in 0..self.members.len() {
+            for place in 0..self.members[member].links.len() {
+                let Member { waiting, links, .. } = &mut self.members[member];
+                if waiting.is_empty() {
+                    break;
+                }
+                if let Some(link) = &mut links[place]
+                    && link.send(waiting, self.limits.requests_on_a_link, checker, now).is_err()
+                {
+                    self.close(member, place, now);
+                }
+            }
+            if !self.members[member].waiting.is_empty() {
+                self.add_link(member, now)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sleeps until something arrives, or until `deadline`.
+    pub fn wait(&mut self, deadline: Time, now: Time) -> io::Result<()> {
+        let may_sleep = deadline > now && self.ended.is_empty();
+        if may_sleep && deadline != self.alarm_set_for {
+            let it_value = Timespec::try_from(deadline - now).map_err(io::Error::other)?;
+            let once = Itimerspec { it_interval: Timespec::default(), it_value };
+            rustix::time::timerfd_settime(&self.alarm, TimerfdTimerFlags::empty(), &once)?;
+            self.alarm_set_for = deadline;
+        }
+        match self.poll.poll(&mut self.events, Some(if may_sleep { deadline - now } else { Duration::ZERO }))
+        {
+            Err(error) if error.kind() == ErrorKind::Interrupted => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Reads from the connections that `wait` found ready.
+    pub fn receive(&mut self, now: Time) {
+        let mut broken = Vec::new();
+        for event in self.events.iter().filter(|event| event.token() != ALARM) {
+            let (member, place) = (event.token().0 >> LINK_BITS, event.token().0 % (1 << LINK_BITS));
+            let Some(link) = &mut self.members[member].links[place] else { continue };
+            let closing = event.is_read_closed() || event.is_error();
+            let deliver = |request, reply| self.ended.push((request, Ending::Reply(reply)));
+            let read = if event.is_readable() || closing {
+                link.receive(closing, &mut self.buffer, now, deliver)
+            } else {
+                Ok(())
+            };
+            if read.and_then(|()| link.flush()).is_err() {
+                broken.push((member, place));
+            }
+        }
+        broken.into_iter().for_each(|(member, place)| self.close(member, place, now));
+    }
+
+    /// Gives up on silent connections, and on waiting requests that were due before `expired`.
+    pub fn sweep(&mut self, expired: Time, now: Time) {
+        for member in 0..self.members.len() {
+            while let Some(request) =
+                self.members[member].waiting.pop_front_if(|request| request.due < expired)
+            {
+                self.ended.push((request, Ending::Unsent));
+            }
+            for place in 0..self.members[member].links.len() {
+                let Some(link) = &self.members[member].links[place] else { continue };
+                let owns = link
+                    .in_flight
+                    .front()
+                    .is_some_and(|oldest| self.routes.owner(oldest.slot) == Some(member));
+                if link.silence(now) > if owns { MAX_SILENCE } else { MAX_SILENCE_OF_A_FORMER_OWNER } {
+                    self.close(member, place, now);
+                } else if link.silence(now) > SUSPICIOUS_SILENCE {
+                    self.map.refresh();
+                }
+            }
+        }
+    }
+
+    fn follow_map(&mut self) {
+        if self.map.version() == self.map_version {
+            return;
+        }
+        let (version, latest) = self.map.latest();
+        self.map_version = version;
+        if self.routes.adopt(&latest) {
+            let queues: Vec<_> =
+                self.members.iter_mut().map(|member| std::mem::take(&mut member.waiting)).collect();
+            queues.into_iter().flatten().for_each(|request| self.submit(request));
+        }
+    }
+
+    /// Connects one at a time, so that a member that is down gets no flood.
+    fn add_link(&mut self, number: usize, now: Time) -> io::Result<()> {
+        let member = &mut self.members[number];
+        let usable = |link: &Link| link.is_logged_in() && link.silence(now) <= SUSPICIOUS_SILENCE;
+        let place = member.links.iter().position(Option::is_none).unwrap_or(member.links.len());
+        if now < member.connect_after
+            || place >= self.limits.links_to_a_member
+            || !member.links.iter().flatten().all(usable)
+        {
+            return Ok(());
+        }
+        member.links.resize_with(member.links.len().max(place + 1), || None);
+        let token = Token(number << LINK_BITS | place);
+        match Link::open(self.routes.address(number), self.map.password(), self.poll.registry(), token, now) {
+            Ok(link) => member.links[place] = Some(link),
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::MFILE) => {
+                return Err(io::Error::other("too many open files: raise `ulimit -n`, or use fewer clients"));
+            }
+            Err(_) => self.close(number, place, now),
+        }
+        Ok(())
+    }
+
+    fn close(&mut self, member: usize, place: usize, now: Time) {
+        let member = &mut self.members[member];
+        member.connect_after = now + RECONNECT_PAUSE;
+        let lost = member.links[place].take().into_iter().flat_map(|link| link.in_flight);
+        self.ended.extend(lost.map(|request| (request, Ending::Lost)));
+        self.map.refresh();
+    }
+}
