@@ -1,1 +1,76 @@
-fn main() {}
+//! The `ebb` command. The same binary is every process of an installation.
+
+mod args;
+mod change;
+mod install;
+mod output;
+mod read;
+mod view;
+mod wait;
+
+use std::path::Path;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser};
+use ebb_api::{Client, Home};
+
+use crate::args::{Action, Cli, Role};
+use crate::output::Format;
+
+fn main() -> ExitCode {
+    let Cli { home, output: format, action } = Cli::parse();
+    let home = || Ok::<_, anyhow::Error>(Home::locate(home)?);
+    let result = match action {
+        Action::Internal { role, path } => return play(role, &path),
+        Action::Install(action) => home().and_then(|home| install::run(&home, action, format)),
+        Action::Change(action) => home().and_then(|home| block_on(change::run(&home, action, format))),
+        Action::Read(action) => {
+            home().and_then(|home| block_on(read::run(&Client::for_home(&home)?, action, format)))
+        }
+        Action::Schema => Format::Json.print(&ebb_api::json_schema(), |_| String::new()),
+        Action::Completions { shell } => completions(shell),
+    };
+    result.map_or_else(|error| report(&error), |()| ExitCode::SUCCESS)
+}
+
+/// Each role builds the runtime and the logging that it needs, so nothing is started before it.
+fn play(role: Role, path: &Path) -> ExitCode {
+    match role {
+        Role::Orchestrator => ExitCode::FAILURE, // ebb_orchestrator::run(path),
+
+        Role::Operator => ExitCode::FAILURE, // ebb_operator::run(path),
+
+        Role::Member => ExitCode::FAILURE, // ebb_member::run(path),
+
+        Role::Agent => ebb_host::run_agent(path),
+        Role::Endpoint => ebb_host::run_endpoint(path),
+        Role::Guard => ebb_host::run_guard(path),
+    }
+}
+
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(command);
+    runtime.shutdown_background();
+    result
+}
+
+fn completions(shell: clap_complete::Shell) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "ebb", &mut script);
+    output::write(&String::from_utf8(script)?)
+}
+
+fn report(error: &anyhow::Error) -> ExitCode {
+    if error.is::<output::ReaderLeft>() {
+        return ExitCode::SUCCESS;
+    }
+    let code = match error.downcast_ref::<ebb_api::Error>() {
+        Some(error) => error.exit_code(),
+        None if error.is::<wait::TimedOut>() => 4,
+        None => 1,
+    };
+    output::note(&format!("{}: {error:#}", if code == 3 { "refused" } else { "error" }));
+    ExitCode::from(code)
+}

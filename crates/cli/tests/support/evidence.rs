@@ -34,7 +34,7 @@ fn logs_under(folder: &Path) -> Vec<PathBuf> {
     for path in std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()) {
         if path.is_dir() && !path.ends_with("volumes") {
             logs.extend(logs_under(&path));
-        } else if path.extension().is_some_and(|extension| extension == "log") {
+        } else if path.ends_with("log") || path.extension().is_some_and(|extension| extension == "log") {
             logs.push(path);
         }
     }

@@ -1,0 +1,279 @@
+//! The command line.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use clap::{Args, Parser, Subcommand, ValueEnum};
+use ebb_api::{Period, Size};
+
+use crate::output::Format;
+
+const EXIT_CODES: &str = "Exit codes:
+  0  done
+  1  failed
+  2  wrong usage, or a spec that doesn't parse or validate
+  3  refused as unsafe or impossible; nothing changed
+  4  `wait` ran out of time";
+
+/// A replicated key-value store that can be shrunk while it serves, and the operator that runs it.
+#[derive(Parser)]
+#[command(name = "ebb", version, after_help = EXIT_CODES)]
+pub struct Cli {
+    /// The folder that holds the installation [default: $EBB_HOME, else ~/.ebb]
+    #[arg(long, global = true, value_name = "DIR", help_heading = "Global options")]
+    pub home: Option<PathBuf>,
+    /// How to print the result
+    #[arg(short, long, global = true, default_value = "text", ignore_case = true)]
+    #[arg(value_name = "FORMAT", help_heading = "Global options")]
+    pub output: Format,
+    #[command(subcommand)]
+    pub action: Action,
+}
+
+#[derive(Subcommand)]
+pub enum Action {
+    #[command(flatten)]
+    Install(Install),
+    #[command(flatten)]
+    Change(Change),
+    #[command(flatten)]
+    Read(Read),
+    /// Print the JSON Schema of a spec, for editors
+    Schema,
+    /// Print the script that completes ebb's commands in a shell
+    Completions { shell: clap_complete::Shell },
+    /// What `ebb up` and the agents start
+    #[command(hide = true)]
+    Internal { role: Role, path: PathBuf },
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Role {
+    Orchestrator,
+    Operator,
+    Member,
+    Agent,
+    Endpoint,
+    Guard,
+}
+
+/// Commands that act on this machine's processes.
+#[derive(Subcommand)]
+pub enum Install {
+    /// Start the orchestrator, the agents and the operator, or whichever of them are missing
+    Up(ebb_host::UpOptions),
+    /// Stop every process of this home, and keep all data
+    Down,
+    /// Make this machine a host of an orchestrator elsewhere
+    Agent(ebb_host::JoinOptions),
+    /// Inject a fault into this home's own processes and disks
+    #[command(subcommand)]
+    Chaos(ebb_host::chaos::Fault),
+}
+
+#[derive(Args, Clone, Copy)]
+pub struct DryRun {
+    /// Show what would happen, and change nothing
+    #[arg(long)]
+    pub dry_run: bool,
+}
+
+/// Commands that ask the orchestrator for a change.
+#[derive(Subcommand)]
+pub enum Change {
+    /// Record a spec and print what changes, or refuse it
+    Apply {
+        /// YAML or JSON; `-` is standard input
+        #[arg(short, long = "filename", visible_alias = "file", value_name = "FILE")]
+        file: PathBuf,
+        /// Refuse unless the cluster is at this generation (0: it must not exist)
+        #[arg(long, value_name = "N")]
+        if_generation: Option<u64>,
+        #[command(flatten)]
+        mode: DryRun,
+    },
+    /// Grow or shrink a cluster
+    Scale {
+        name: String,
+        /// The new number of members
+        #[arg(long, value_name = "N")]
+        members: u32,
+        /// Members in each zone [default: the present proportions]
+        #[arg(long, value_name = "a=9,b=9,...", value_parser = zone_counts)]
+        zones: Option<BTreeMap<String, u32>>,
+        /// Distinct zones that the coordinators must span
+        #[arg(long, value_name = "N")]
+        coordinator_zones: Option<u32>,
+        #[command(flatten)]
+        mode: DryRun,
+    },
+    /// Move coordinators and members off these hosts, in every cluster
+    Retire {
+        #[arg(required = true, value_name = "HOST")]
+        hosts: Vec<String>,
+        /// Let the hosts be used again
+        #[arg(long)]
+        undo: bool,
+        #[command(flatten)]
+        mode: DryRun,
+    },
+    /// Add a new member for each of these, and remove these through the ledger
+    Replace {
+        name: String,
+        #[arg(required = true, value_name = "MEMBER")]
+        members: Vec<String>,
+        #[command(flatten)]
+        mode: DryRun,
+    },
+    /// Go back to the spec that the running operation started from
+    Cancel {
+        name: String,
+        #[command(flatten)]
+        mode: DryRun,
+    },
+    /// Hold drains, restarts and removals; pods and lost replicas are still restored
+    Pause { name: String },
+    /// Release what `pause` holds
+    Resume { name: String },
+    /// Hand off these hosts' primaries, and hold back copies and replacement for a while
+    Maintenance {
+        #[arg(required = true, value_name = "HOST")]
+        hosts: Vec<String>,
+        /// For how long, such as 30m; 0s ends it
+        #[arg(long = "for", value_name = "TIME")]
+        period: Period,
+    },
+    /// Drop a host that is gone for good; its members leave through the ledger
+    Forget {
+        host: String,
+        #[command(flatten)]
+        mode: DryRun,
+    },
+    /// Delete pods, or stop a cluster
+    #[command(subcommand)]
+    Delete(Delete),
+    /// Last resort: go on from the best copies left, which may lose acknowledged writes
+    Recover {
+        name: String,
+        /// The cluster's name once more
+        #[arg(long, value_name = "NAME", required_unless_present = "dry_run")]
+        accept_data_loss: Option<String>,
+        #[command(flatten)]
+        mode: DryRun,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum Delete {
+    /// Kill pods and remove their objects; volumes stay, and the pods are recreated
+    #[command(alias = "pod")]
+    Pods {
+        /// Every pod of every cluster, and the operator
+        #[arg(long, conflicts_with = "pods")]
+        all: bool,
+        #[arg(value_name = "POD", required_unless_present = "all")]
+        pods: Vec<String>,
+        /// Give the recreated pods different addresses
+        #[arg(long)]
+        new_addresses: bool,
+    },
+    /// Stop a cluster and keep its volumes; applying its spec again brings the data back
+    #[command(alias = "clusters")]
+    Cluster {
+        name: String,
+        /// Also destroy its data, for good; takes the cluster's name once more
+        #[arg(long, value_name = "NAME")]
+        destroy_data: Option<String>,
+    },
+}
+
+/// Commands that change nothing.
+#[derive(Subcommand)]
+pub enum Read {
+    /// Show progress until the newest spec has converged
+    Wait {
+        name: String,
+        /// Exit with 4 after this long
+        #[arg(long, default_value = "10m", value_name = "TIME")]
+        timeout: Period,
+    },
+    /// Show the fleet, or one cluster
+    Status {
+        name: Option<String>,
+        /// Keep showing it as it changes
+        #[arg(short, long)]
+        watch: bool,
+        /// List every member, however many there are
+        #[arg(long, requires = "name")]
+        members: bool,
+    },
+    /// Show every removal: who asked, each stage's time, and the proofs
+    Ledger { name: String },
+    /// Show the shard map
+    Shards { name: String },
+    /// Show what has happened, oldest first
+    Events {
+        name: Option<String>,
+        /// Keep printing events as they happen
+        #[arg(short, long, visible_alias = "watch", short_alias = 'w')]
+        follow: bool,
+    },
+    /// Print a pod's log
+    Logs {
+        pod: String,
+        /// Keep printing as the log grows
+        #[arg(short, long)]
+        follow: bool,
+        /// Start this many lines from the end
+        #[arg(long, value_name = "LINES")]
+        tail: Option<usize>,
+    },
+    /// List the orchestrator's objects
+    Get { kind: Kind },
+    /// Print the address and password that Redis clients connect with
+    Endpoint { name: String },
+    /// Print a kubeconfig with which kubectl reaches this orchestrator
+    Kubeconfig,
+    /// Open the read-only web page
+    Ui {
+        /// Only print the link
+        #[arg(long)]
+        no_open: bool,
+    },
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Kind {
+    #[value(alias = "pod")]
+    Pods,
+    #[value(alias = "volume")]
+    Volumes,
+    #[value(aliases = ["host", "nodes", "node"])]
+    Hosts,
+    #[value(alias = "cluster")]
+    Clusters,
+}
+
+pub fn value_size(text: &str) -> Result<usize, String> {
+    match text.parse()? {
+        Size(bytes @ 1..=0x80_0000) => Ok(bytes as usize),
+        _ => Err("a value is between 1B and 8MiB".into()),
+    }
+}
+
+pub fn skew(text: &str) -> Result<f64, String> {
+    let exponent = text.parse().ok().filter(|exponent| (0.0..=10.0).contains(exponent));
+    exponent.ok_or_else(|| "write a number from 0 to 10, such as 0.99".into())
+}
+
+pub fn zone_counts(text: &str) -> Result<BTreeMap<String, u32>, String> {
+    let mut counts = BTreeMap::new();
+    for pair in text.split(',').map(str::trim).filter(|pair| !pair.is_empty()) {
+        let parsed = pair.split_once('=').and_then(|(zone, count)| Some((zone, count.trim().parse().ok()?)));
+        let (zone, count) = parsed.ok_or_else(|| format!("{pair:?} is not ZONE=COUNT, such as a=9"))?;
+        if counts.insert(zone.trim().to_owned(), count).is_some() {
+            return Err(format!("zone {zone:?} is given twice"));
+        }
+    }
+    Ok(counts)
+}

@@ -1,0 +1,37 @@
+//! Commands that start, stop or hurt this machine's processes.
+
+use anyhow::Result;
+use ebb_api::Home;
+use ebb_host::{Installation, chaos};
+use serde_json::json;
+
+use crate::args::Install;
+use crate::output::{self, Format};
+use crate::view::units::{count, some_of};
+
+pub fn run(home: &Home, action: Install, format: Format) -> Result<()> {
+    let installation = Installation::current(home)?;
+    match action {
+        Install::Up(options) => {
+            let report = installation.up(&options)?;
+            report.warnings.iter().for_each(|warning| output::note(&format!("warning: {warning}")));
+            format.print(&report, |report| {
+                let (hosts, zones) = (count(report.hosts, "host"), count(report.zones, "zone"));
+                let started =
+                    if report.started.is_empty() { "nothing".into() } else { some_of(&report.started) };
+                format!("started {started}\nready at {}, with {hosts} in {zones}\n", report.url)
+            })
+        }
+        Install::Down => {
+            let stopped = installation.down()?;
+            format.print(&json!({ "stopped": stopped }), |_| {
+                format!("stopped {}; all data is kept\n", count(stopped, "process"))
+            })
+        }
+        Install::Agent(options) => installation.join(options).map(drop),
+        Install::Chaos(fault) => {
+            let done = chaos::inject(&installation, &fault)?;
+            format.print(&json!({ "message": done }), |_| format!("{done}\n"))
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Commands that change nothing.
+
+use std::io::IsTerminal;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::Result;
+use console::Term;
+use ebb_api::{Client, ErrorKind, LogPosition};
+use serde::Serialize;
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::args::{Kind, Read};
+use crate::output::{self, Format};
+use crate::view::{self, lists};
+use crate::wait;
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(200);
+
+pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
+    match action {
+        Read::Wait { name, timeout } => wait::run(client, &name, timeout, format).await,
+        Read::Status { name: Some(name), watch, members } => {
+            let as_text = |status: &_| view::status::cluster(status, members);
+            show(format, watch, async || client.status(&name).await, as_text).await
+        }
+        Read::Status { name: None, watch, .. } => {
+            show(format, watch, async || client.fleet().await, |fleet| view::status::fleet(fleet)).await
+        }
+        Read::Ledger { name } => format.print(&client.ledger(&name).await?[..], view::ledger::audit_trail),
+        Read::Shards { name } => format.print(&client.shards(&name).await?[..], lists::shards),
+        Read::Events { name, follow: true } => follow_events(client, name.as_deref(), format).await,
+        Read::Events { name, .. } => {
+            format.print(&client.events(name.as_deref(), 0).await?[..], lists::events)
+        }
+        Read::Logs { pod, follow, tail } => logs(client, &pod, follow, tail, format).await,
+        Read::Get { kind: Kind::Pods } => format.print(&client.pods().await?[..], lists::pods),
+        Read::Get { kind: Kind::Volumes } => format.print(&client.volumes().await?[..], lists::volumes),
+        Read::Get { kind: Kind::Hosts } => format.print(&client.hosts().await?[..], lists::hosts),
+        Read::Get { kind: Kind::Clusters } => format.print(&client.clusters().await?[..], lists::clusters),
+        Read::Endpoint { name } => print_url(&client.endpoint(&name).await?, format),
+        Read::Kubeconfig => {
+            let kubeconfig = client.kubeconfig()?;
+            format.print(&json!({ "kubeconfig": kubeconfig }), |_| kubeconfig.clone())
+        }
+        Read::Ui { no_open } => {
+            let link = client.ui_link().await?;
+            if !no_open && std::io::stdout().is_terminal() {
+                open_in_browser(&link);
+            }
+            print_url(&link, format)
+        }
+    }
+}
+
+fn print_url(url: &str, format: Format) -> Result<()> {
+    format.print(&json!({ "url": url }), |_| format!("{url}\n"))
+}
+
+/// The link is printed anyway, so a machine without a browser is no error.
+fn open_in_browser(link: &str) {
+    let mut opener = std::process::Command::new("xdg-open");
+    let _ = opener.arg(link).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
+}
+
+/// Prints a value once or, with `watch`, for ever: redrawn on a terminal, and appended in a pipe.
+async fn show<T: Serialize>(
+    format: Format,
+    watch: bool,
+    fetch: impl AsyncFn() -> ebb_api::Result<T>,
+    as_text: impl Fn(&T) -> String,
+) -> Result<()> {
+    if !watch {
+        return format.print(&fetch().await?, as_text);
+    }
+    let terminal = Some(Term::stdout()).filter(|terminal| terminal.is_term() && format == Format::Text);
+    let mut outage = Outage::default();
+    loop {
+        if let Some(value) = outage.ride_out(fetch().await)? {
+            let mut text = as_text(&value) + "\n";
+            if let Some(terminal) = &terminal {
+                terminal.clear_screen()?;
+                let rows = usize::from(terminal.size().0).saturating_sub(1);
+                text = text.split_inclusive('\n').take(rows).collect();
+            }
+            format.print_next(&value, |_| text)?;
+        }
+        sleep(WATCH_INTERVAL).await;
+    }
+}
+
+async fn follow_events(client: &Client, cluster: Option<&str>, format: Format) -> Result<()> {
+    let (mut after, mut outage) = (0, Outage::default());
+    loop {
+        for event in outage.ride_out(client.events(cluster, after).await)?.unwrap_or_default() {
+            format.print_next(&event, lists::event_line)?;
+            after = event.sequence;
+        }
+        sleep(FOLLOW_INTERVAL).await;
+    }
+}
+
+async fn logs(client: &Client, pod: &str, follow: bool, tail: Option<usize>, format: Format) -> Result<()> {
+    let mut chunk = client.log(pod, tail.map_or(LogPosition::Offset(0), LogPosition::LastLines)).await?;
+    let mut lines = Vec::new();
+    let mut unfinished = String::new();
+    loop {
+        unfinished += &chunk.text;
+        let at_end = chunk.text.is_empty();
+        let whole = unfinished.rfind('\n').map_or(0, |last| last + 1);
+        let whole = if at_end && !follow { unfinished.len() } else { whole };
+        lines.extend(unfinished.drain(..whole).as_str().lines().map(String::from));
+        if follow || format == Format::Text {
+            lines.drain(..).try_for_each(|line| format.print_next(&line, |line| format!("{line}\n")))?;
+        }
+        if at_end && !follow {
+            return format.print(&lines, |_| String::new());
+        }
+        if at_end {
+            sleep(FOLLOW_INTERVAL).await;
+        }
+        match client.log(pod, LogPosition::Offset(chunk.next)).await {
+            Ok(next) => chunk = next,
+            // The pod may be between a deletion and its return, or the orchestrator restarting.
+            Err(_) if follow => chunk.text.clear(),
+            Err(error) => return Err(error.into()),
+        }
+    }
+}
+
+/// Lets a long-running command outlast a restart of the orchestrator, and says so once.
+#[derive(Default)]
+pub struct Outage {
+    reported: bool,
+}
+
+impl Outage {
+    pub fn ride_out<T>(&mut self, answer: ebb_api::Result<T>) -> Result<Option<T>> {
+        match answer {
+            Err(error) if error.kind == ErrorKind::Unreachable => {
+                if !std::mem::replace(&mut self.reported, true) {
+                    output::note(&format!("still trying: {error}"));
+                }
+                Ok(None)
+            }
+            answer => {
+                self.reported = false;
+                Ok(Some(answer?))
+            }
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! What a request did, or would do.
+
+use ebb_api::{Effect, Outcome, Preview, Recovery};
+
+use super::units::{bytes, count, seconds, some_of};
+use super::{Facts, indent, table};
+
+const DRY_RUN: &str = "This was a dry run: nothing changed.\n";
+
+pub fn outcome(outcome: &Outcome) -> String {
+    let mut text: String = outcome.messages.iter().map(|message| format!("{message}\n")).collect();
+    text.extend(outcome.clusters.iter().map(|cluster| preview(cluster, outcome.dry_run)));
+    if outcome.dry_run {
+        text += DRY_RUN;
+    }
+    text
+}
+
+fn preview(preview: &Preview, dry_run: bool) -> String {
+    let effect = match preview.effect {
+        Effect::Unchanged => "spec unchanged",
+        Effect::Created => "created",
+        Effect::Changed => "changed",
+        Effect::Restored => "restored on its kept volumes",
+    };
+    let would_be = if dry_run && preview.effect != Effect::Unchanged { "would be " } else { "" };
+    let mut text = format!("{}: {would_be}{effect} (generation {})\n", preview.name, preview.generation);
+    text += &summary(preview).indented();
+    if dry_run {
+        text += &details(preview);
+    }
+    text
+}
+
+fn summary(preview: &Preview) -> Facts {
+    let mut facts = Facts::default();
+    facts.add_all("Spec", preview.changes.iter().cloned());
+    let leaving: Vec<_> = preview.leaving.iter().map(|leaver| leaver.member.clone()).collect();
+    let joining: Vec<_> = preview.joining.iter().map(|joiner| joiner.member.clone()).collect();
+    for (label, members) in [("Leaving", &leaving), ("Joining", &joining), ("Staying", &preview.staying)] {
+        if !members.is_empty() {
+            facts.add(label, format!("{}: {}", count(members.len(), "member"), some_of(members)));
+        }
+    }
+    if preview.restarts > 0 {
+        facts.add("Restarts", format!("{}, a zone at a time", count(preview.restarts, "member")));
+    }
+    if preview.bytes_to_move > 0 || !leaving.is_empty() {
+        let eta = preview.eta_seconds.map_or(String::new(), |eta| format!(", about {}", seconds(eta)));
+        facts.add("To move", format!("{}{eta}", bytes(preview.bytes_to_move)));
+    }
+    let (before, after) = (&preview.coordinators_before, &preview.coordinators_after);
+    if before != after && !before.is_empty() {
+        facts.add_all(
+            "Coordinators",
+            [format!("before: {}", some_of(before)), format!("after:  {}", some_of(after))],
+        );
+    } else if !after.is_empty() && (preview.effect != Effect::Unchanged || !leaving.is_empty()) {
+        facts.add("Coordinators", some_of(after) + if before == after { " (as before)" } else { "" });
+    }
+    facts
+}
+
+fn details(preview: &Preview) -> String {
+    let mut text = String::new();
+    if !preview.leaving.is_empty() {
+        let rows = preview.leaving.iter().cloned();
+        let rows =
+            rows.map(|leaver| [leaver.member, leaver.host, leaver.zone, bytes(leaver.bytes), leaver.reason]);
+        text += &format!("\n{}", indent(&table(["LEAVER", "HOST", "ZONE", "DATA", "WHY"], rows)));
+    }
+    if !preview.zones.is_empty() {
+        let rows = preview.zones.iter().map(|zone| {
+            let members = format!("{} -> {}", zone.members_before, zone.members_after);
+            [zone.name.clone(), members, format!("{:.1}%", zone.fullness_after * 100.0)]
+        });
+        text += &format!("\n{}\n", indent(&table(["ZONE", "MEMBERS", "FULL AFTERWARDS"], rows)));
+    }
+    text
+}
+
+pub fn recovery(recovery: &Recovery) -> String {
+    let mut text = String::new();
+    if !recovery.shards_at_risk.is_empty() {
+        let rows = recovery.shards_at_risk.iter().map(|shard| {
+            [shard.id.to_string(), format!("{}-{}", shard.slots[0], shard.slots[1]), shard.detail.clone()]
+        });
+        text += &table(["SHARD", "SLOTS", "AT RISK BECAUSE"], rows);
+    }
+    text.extend(recovery.messages.iter().map(|message| format!("{message}\n")));
+    if recovery.dry_run {
+        text += DRY_RUN;
+    }
+    text
+}

@@ -1,0 +1,80 @@
+//! Objects, shards and events as tables.
+
+use ebb_api::{ClusterRow, Event, HostRow, PodRow, ShardRow, VolumeRow};
+
+use super::table;
+use super::units::{bytes, or_dash, time, yes_no};
+
+pub fn hosts(hosts: &[HostRow]) -> String {
+    let rows = hosts.iter().cloned().map(|host| {
+        let until = or_dash(host.maintenance_until.map(time));
+        [host.name, host.zone, host.pid.to_string(), yes_no(host.ready), yes_no(host.retiring), until]
+    });
+    table(["NAME", "ZONE", "PID", "READY", "RETIRING", "MAINTENANCE UNTIL"], rows)
+}
+
+pub fn pods(pods: &[PodRow]) -> String {
+    let rows = pods.iter().cloned().map(|pod| {
+        let (pid, address, restarts) = (or_dash(pod.pid), or_dash(pod.address), pod.restarts.to_string());
+        [pod.name, pod.role, pod.host, pod.zone, pid, address, restarts, or_dash(pod.last_exit)]
+    });
+    table(["NAME", "ROLE", "HOST", "ZONE", "PID", "ADDRESS", "RESTARTS", "LAST EXIT"], rows)
+}
+
+pub fn volumes(volumes: &[VolumeRow]) -> String {
+    let rows = volumes.iter().cloned().map(|volume| {
+        let (size, path) = (bytes(volume.size), volume.path.display().to_string());
+        [volume.name, volume.cluster, volume.host, volume.zone, size, path]
+    });
+    table(["NAME", "CLUSTER", "HOST", "ZONE", "SIZE", "PATH"], rows)
+}
+
+pub fn clusters(clusters: &[ClusterRow]) -> String {
+    let rows = clusters.iter().map(|cluster| {
+        let zones: Vec<_> = cluster.zones.iter().map(|(zone, members)| format!("{zone}={members}")).collect();
+        [
+            cluster.name.clone(),
+            cluster.generation.to_string(),
+            cluster.spec.members.to_string(),
+            zones.join(","),
+            cluster.spec.coordinators.to_string(),
+            yes_no(cluster.paused),
+        ]
+    });
+    table(["NAME", "GENERATION", "MEMBERS", "ZONES", "COORDINATORS", "PAUSED"], rows)
+}
+
+pub fn shards(shards: &[ShardRow]) -> String {
+    let rows = shards.iter().map(|shard| {
+        let replicas = shard.replicas.iter().map(|replica| {
+            format!("{} ({}{})", replica.member, replica.zone, if replica.full { "" } else { ", not full" })
+        });
+        [
+            shard.id.to_string(),
+            format!("{}-{}", shard.slots[0], shard.slots[1]),
+            shard.epoch.to_string(),
+            or_dash(shard.primary.as_ref()),
+            replicas.collect::<Vec<_>>().join(", "),
+        ]
+    });
+    table(["SHARD", "SLOTS", "EPOCH", "PRIMARY", "REPLICAS"], rows)
+}
+
+pub fn events(events: &[Event]) -> String {
+    table(["TIME", "CLUSTER", "TYPE", "REASON", "MESSAGE"], events.iter().map(event_cells))
+}
+
+pub fn event_line(event: &Event) -> String {
+    table([""; 5], [event_cells(event)])
+}
+
+fn event_cells(event: &Event) -> [String; 5] {
+    let kind = if event.warning { "Warning" } else { "Normal" };
+    [
+        time(event.at),
+        or_dash(event.cluster.as_ref()),
+        kind.into(),
+        event.reason.clone(),
+        event.message.clone(),
+    ]
+}

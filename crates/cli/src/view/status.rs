@@ -1,0 +1,301 @@
+//! Status answers three questions, in this order: is my data safe, how long will this take, and what is it
+//! waiting for?
+
+use ebb_api::{Blocker, Drain, MemberStatus, Stage, Status};
+
+use super::units::{bar, bytes, count, or_dash, seconds, some_of, time, yes_no};
+use super::{Facts, indent, table};
+
+/// A larger cluster lists only the members that are down or leaving, and no more than this many.
+const MEMBERS_LISTED: usize = 20;
+const OPEN_STAGES: [Stage; 4] = [Stage::Marked, Stage::Excluded, Stage::Drained, Stage::Verified];
+
+pub fn fleet(fleet: &[Status]) -> String {
+    if fleet.is_empty() {
+        return "No clusters yet. `ebb apply -f FILE` creates one.\n".into();
+    }
+    let rows = fleet.iter().map(|status| {
+        let known = |text: String| or_dash(status.database_up.then_some(text));
+        [
+            status.name.clone(),
+            state(status).into(),
+            safety(status).into(),
+            format!("{}/{}", members_up(status), status.members.len()),
+            status.desired_members.to_string(),
+            known(format!("{}/{}", status.shards.fully_replicated, status.shards.total)),
+            known(bytes(status.drain.bytes_left)),
+            or_dash(eta(&status.drain)),
+            or_dash(status.waiting_on.first()),
+        ]
+    });
+    table(["NAME", "STATE", "DATA", "UP", "WANTED", "FULL SHARDS", "TO MOVE", "ETA", "WAITING ON"], rows)
+}
+
+pub fn cluster(status: &Status, every_member: bool) -> String {
+    let mut facts = three_answers(status);
+    facts.add("Coordinators", coordinators(status));
+    if status.database_up {
+        let stored = status.members.iter().map(|member| member.bytes).sum();
+        facts.add(
+            "Space",
+            format!("{} stored with replicas, {} free", bytes(stored), bytes(status.free_bytes)),
+        );
+        let (requests, micros) = (status.load.requests_per_second, status.load.mean_request_micros);
+        if requests > 0 {
+            facts.add("Load", format!("{requests} requests/s, {} on average", seconds(micros as f64 / 1e6)));
+        }
+    }
+    facts.add("Observed", time(status.observed_at));
+    format!("{}{}\n{}{}", title(status), facts.indented(), zones(status), members(status, every_member))
+}
+
+/// What `wait` redraws on a terminal.
+pub fn progress(status: &Status) -> String {
+    format!("{}{}\n{}", title(status), three_answers(status).indented(), zones(status))
+}
+
+/// What `wait` prints now and then in a pipe.
+pub fn line(status: &Status) -> String {
+    let mut parts = vec![format!("{}/{} members up", members_up(status), status.members.len())];
+    parts.extend((status.drain.bytes_left > 0).then(|| amount_left(&status.drain)));
+    parts.extend(status.waiting_on.first().map(|first| format!("waiting on: {first}")));
+    format!("{}: {}", status.name, parts.join("; "))
+}
+
+pub fn converged(status: &Status, waited: &str) -> String {
+    let (members, shards) = (count(status.members.len(), "member"), count(status.shards.total, "shard"));
+    format!("{} converged after {waited}: {members}, {shards} with 3 copies in 3 zones\n", status.name)
+}
+
+fn title(status: &Status) -> String {
+    format!("{}: {} (generation {})\n", status.name, state(status), status.generation)
+}
+
+fn state(status: &Status) -> &'static str {
+    match status {
+        Status { deleted: true, .. } => "deleted, volumes kept",
+        Status { database_up: false, .. } => "database down",
+        Status { paused: true, .. } => "PAUSED",
+        Status { rollback: Some(_), .. } => "ROLLED BACK",
+        Status { converged: true, .. } => "converged",
+        Status { blockers, .. } if !blockers.is_empty() => "BLOCKED",
+        _ => "converging",
+    }
+}
+
+fn safety(status: &Status) -> &'static str {
+    match status.shards.by_copies {
+        _ if !status.database_up => "UNAVAILABLE",
+        [0, 0, 0, _] => "SAFE",
+        [0, 0, ..] => "DEGRADED",
+        _ => "AT RISK",
+    }
+}
+
+fn three_answers(status: &Status) -> Facts {
+    let mut facts = Facts::default();
+    facts.add_all("Data", data(status));
+    if let Some(rollback) = &status.rollback {
+        facts.add("Rollback", format!("generation {} failed: {}", rollback.from_generation, rollback.reason));
+    }
+    if let Some(operation) = &status.operation {
+        let elapsed =
+            operation.finished_at.unwrap_or(status.observed_at).duration_since(operation.started_at);
+        let elapsed = seconds(elapsed.as_secs_f64().max(0.0));
+        let (label, verb) =
+            if operation.finished_at.is_some() { ("Last change", "took") } else { ("Doing", "running for") };
+        facts.add(label, format!("{}, asked for by {}; {verb} {elapsed}", operation.what, operation.by));
+    }
+    let drain = &status.drain;
+    if drain.bytes_left > 0 {
+        let bar = bar(drain.bytes_moved, drain.bytes_moved + drain.bytes_left);
+        facts.add("Moving", format!("{bar}  {} moved, {}", bytes(drain.bytes_moved), amount_left(drain)));
+    }
+    facts.add_all("Waiting on", status.waiting_on.iter().cloned());
+    for blocker in &status.blockers {
+        facts.add_all("BLOCKED", blocked(blocker));
+    }
+    facts.add_all("Warning", status.warnings.iter().cloned());
+    facts
+}
+
+fn data(status: &Status) -> Vec<String> {
+    let (verdict, shards) = (safety(status), &status.shards);
+    if !status.database_up {
+        let cause = if status.deleted { "the cluster is stopped" } else { "the coordinators don't answer" };
+        return vec![format!("{verdict}: {cause}, so copies can't be counted; the volumes are kept")];
+    }
+    let copies = if shards.by_copies[3] == shards.total {
+        format!("all {} have 3 copies in 3 zones", count(shards.total, "shard"))
+    } else {
+        let present = shards.by_copies.iter().enumerate().rev().filter(|(_, shards)| **shards > 0);
+        let parts: Vec<_> = present.map(|(copies, shards)| format!("{shards} with {copies}")).collect();
+        format!("shards by live copies: {}", parts.join(", "))
+    };
+    let margin = match status.survives_zone_losses {
+        0 => "cannot afford to lose another zone".into(),
+        zones => format!("survives the loss of {}", count(zones, "zone")),
+    };
+    let mut lines = vec![format!("{verdict}: {copies}; {margin}")];
+    if shards.writable < shards.total {
+        lines.push(format!(
+            "{} of {} shards take no writes now",
+            shards.total - shards.writable,
+            shards.total
+        ));
+    }
+    lines
+}
+
+fn blocked(blocker: &Blocker) -> Vec<String> {
+    let mut lines = vec![blocker.cause.clone()];
+    lines.extend((!blocker.members.is_empty()).then(|| format!("members: {}", some_of(&blocker.members))));
+    lines.extend((!blocker.shards.is_empty()).then(|| format!("shards: {}", some_of(&blocker.shards))));
+    lines.extend(blocker.help.iter().map(|help| format!("try: {help}")));
+    lines
+}
+
+fn amount_left(drain: &Drain) -> String {
+    let mut text = format!("{} left", bytes(drain.bytes_left));
+    text.extend((drain.bytes_per_second > 0).then(|| format!(" at {}/s", bytes(drain.bytes_per_second))));
+    text.extend(eta(drain).map(|eta| format!(", about {eta}")));
+    text
+}
+
+fn eta(drain: &Drain) -> Option<String> {
+    drain.eta_seconds.filter(|_| drain.bytes_left > 0).map(seconds)
+}
+
+fn members_up(status: &Status) -> usize {
+    status.members.iter().filter(|member| member.up).count()
+}
+
+fn coordinators(status: &Status) -> String {
+    let health = &status.coordinator_health;
+    let marked = |name: &String| {
+        if health.leader.as_ref() == Some(name) { format!("{name} (leader)") } else { name.clone() }
+    };
+    let names: Vec<_> = status.coordinators.iter().map(marked).collect();
+    let zones = count(health.zones, "zone");
+    format!(
+        "{} of {} up, in {zones} ({} required): {}",
+        health.up,
+        names.len(),
+        health.required_zones,
+        some_of(&names)
+    )
+}
+
+fn zones(status: &Status) -> String {
+    let rows = status.zones.iter().map(|zone| {
+        let at =
+            |stage| status.members.iter().filter(|m| m.zone == zone.name && m.stage == Some(stage)).count();
+        let stages = OPEN_STAGES.iter().map(|&stage| (at(stage), stage)).filter(|(members, _)| *members > 0);
+        let leaving: Vec<_> = stages.map(|(members, stage)| format!("{members} {stage}")).collect();
+        [
+            zone.name.clone(),
+            format!("{}/{}", zone.up, zone.members),
+            zone.desired.to_string(),
+            bytes(zone.bytes),
+            bytes(zone.free_bytes),
+            if leaving.is_empty() { "-".into() } else { leaving.join(", ") },
+        ]
+    });
+    indent(&table(["ZONE", "UP", "WANTED", "DATA", "FREE", "LEAVING"], rows))
+}
+
+fn members(status: &Status, every_member: bool) -> String {
+    let mut listed: Vec<_> = status.members.iter().collect();
+    if !every_member && listed.len() > MEMBERS_LISTED {
+        listed.retain(|member| !member.up || member.stage.is_some());
+        listed.sort_by_key(|member| member.up);
+        listed.truncate(MEMBERS_LISTED);
+    }
+    let mut text = String::new();
+    if !listed.is_empty() {
+        let header =
+            ["MEMBER", "HOST", "ZONE", "UP", "DATA", "REPLICAS", "PRIMARIES", "COORDINATOR", "STAGE"];
+        text += &format!("\n{}", indent(&table(header, listed.iter().copied().map(member_cells))));
+    }
+    if listed.len() < status.members.len() {
+        text += &format!(
+            "\n  `ebb status {} --members` lists all {} members.\n",
+            status.name,
+            status.members.len()
+        );
+    }
+    text
+}
+
+fn member_cells(member: &MemberStatus) -> [String; 9] {
+    [
+        member.name.clone(),
+        member.host.clone(),
+        member.zone.clone(),
+        yes_no(member.up),
+        bytes(member.bytes),
+        member.replicas.to_string(),
+        member.primaries.to_string(),
+        or_dash(member.coordinator.then_some("yes")),
+        or_dash(member.stage),
+    ]
+}
+
+#[cfg(test)]
+mod tests {
+    use ebb_api::ShardCounts;
+
+    use super::*;
+
+    fn with_copies(by_copies: [u32; 4], survives_zone_losses: u32) -> Status {
+        let total = by_copies.iter().sum();
+        let shards = ShardCounts { total, writable: total, fully_replicated: by_copies[3], by_copies };
+        Status {
+            name: "payments".into(),
+            database_up: true,
+            shards,
+            survives_zone_losses,
+            ..Status::default()
+        }
+    }
+
+    #[test]
+    fn the_worst_shard_decides_how_safe_the_data_is_called() {
+        assert!(cluster(&with_copies([0, 0, 0, 64], 2), false).contains("SAFE: all 64 shards have 3 copies"));
+        assert!(
+            cluster(&with_copies([0, 0, 1, 63], 1), false)
+                .contains("DEGRADED: shards by live copies: 63 with 3, 1 with 2")
+        );
+        assert!(cluster(&with_copies([0, 1, 0, 63], 0), false).contains("AT RISK"));
+    }
+
+    #[test]
+    fn data_that_cannot_be_observed_is_never_called_safe() {
+        let text = cluster(&Status::default(), false);
+        assert!(text.contains("UNAVAILABLE") && !text.contains("SAFE"), "{text}");
+    }
+
+    #[test]
+    fn a_blocked_drain_shows_its_progress_its_cause_and_what_to_try() {
+        let mut status = with_copies([0, 0, 0, 64], 2);
+        status.drain = Drain {
+            bytes_moved: 3 << 30,
+            bytes_left: 1 << 30,
+            bytes_per_second: 1 << 20,
+            eta_seconds: Some(1024.0),
+        };
+        let help = Some("ebb cancel payments".into());
+        status.blockers =
+            vec![Blocker { cause: "zone a is full".into(), members: vec![], shards: vec![7, 9], help }];
+        let text = progress(&status);
+        for expected in [
+            "75%",
+            "1.0 GiB left at 1.0 MiB/s, about 17 min 4 s",
+            "zone a is full",
+            "shards: 7, 9",
+            "try: ebb cancel payments",
+        ] {
+            assert!(text.contains(expected), "{expected:?} is missing from\n{text}");
+        }
+    }
+}
