@@ -9,75 +9,76 @@
 //! - After each [`ClusterMap::apply`], pass the outcome in as [`Event::Applied`].
 //! - After a batch of events, and at [`Director::deadline`], call [`Director::poll`]. The more events
 //!   between two polls, the larger the batches that it proposes.
+//!
+//! Placement gives each shard a *home*: three members, committed to the map so that a new leader
+//! carries on with the same plan. Each shard is then steered on its own. `epochs` picks the best epoch
+//! that its live holders allow, and `copies` brings the data to home members that lack it.
 
-use std::collections::BTreeSet;
-use std::net::SocketAddr;
+mod command;
+mod copies;
+mod director;
+mod epochs;
+mod knowledge;
+mod map;
+mod observe;
+mod pace;
+mod placement;
+mod planning;
+mod proof;
+mod proposer;
+mod publisher;
+mod recover;
+mod reports;
+mod roster;
+mod situation;
 
-use ebb_protocol::admin::{AdminReply, AdminRequest, MemberSpec};
+use std::time::Duration;
+
+use ebb_protocol::MemberId;
+use ebb_protocol::admin::{AdminReply, AdminRequest};
 use ebb_protocol::control::{Order, Report};
-use ebb_protocol::{MemberId, Time};
-use serde::{Deserialize, Serialize};
+
+pub use command::{Command, Outcome};
+pub use director::Director;
+pub use map::ClusterMap;
 
 /// Chosen by the host: rises with each session accepted, and is never reused.
 pub type SessionId = u64;
 /// Chosen by the host, and given back with the reply.
 pub type RequestId = u64;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Command(MemberSpec, u64);
-
-impl Command {
-    /// The first command of a cluster. It admits the seed.
-    pub fn bootstrap(seed: MemberSpec, fence: u64) -> Self {
-        Self(seed, fence)
-    }
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// A member that sends nothing for this long is down.
+    pub silence: Duration,
+    /// How long a member may be away before its replicas are rebuilt elsewhere. It gets a second more
+    /// for each GiB that it holds, because waiting is cheaper than copying.
+    pub repair_grace: Duration,
+    /// How many distinct followers placement gives a primary.
+    pub scatter_width: usize,
 }
 
-#[derive(Clone, Debug, Default)]
-pub struct Outcome {}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct ClusterMap {}
-
-impl ClusterMap {
-    pub fn apply(&mut self, _command: Command) -> Outcome {
-        Outcome {}
-    }
-
-    /// Call for each Raft membership entry, in log order. `voters` has both halves of a joint one.
-    pub fn set_quorum(&mut self, _voters: BTreeSet<MemberId>, _learners: BTreeSet<MemberId>) {}
-
-    /// The voters last asked for. The host moves Raft's configuration to them, and keeps it there.
-    pub fn voter_target(&self) -> Option<&BTreeSet<MemberId>> {
-        None
-    }
-
-    /// Where the member last registered.
-    pub fn address(&self, _member: MemberId) -> Option<SocketAddr> {
-        None
-    }
-
-    /// Admitted and not retired.
-    pub fn may_vote(&self, _member: MemberId) -> bool {
-        false
-    }
-
-    pub fn version(&self) -> u64 {
-        0
+impl Default for Settings {
+    fn default() -> Self {
+        Self { silence: Duration::from_millis(1200), repair_grace: Duration::from_secs(15), scatter_width: 2 }
     }
 }
-
-#[derive(Clone, Debug, Default)]
-pub struct Settings {}
 
 #[derive(Debug)]
 pub enum Event {
     /// A session opens with its first report, which is `Register`. `member` is who authenticated.
-    Report { session: SessionId, member: MemberId, report: Report },
+    Report {
+        session: SessionId,
+        member: MemberId,
+        report: Report,
+    },
     /// The connection ended. Not needed after [`Action::Close`], and harmless then.
     SessionClosed(SessionId),
     /// Passed in only after a read-index round that began after the request arrived.
-    Admin { id: RequestId, request: AdminRequest },
+    Admin {
+        id: RequestId,
+        request: AdminRequest,
+    },
     Applied(Outcome),
     /// Whether Raft's configuration is joint, or has a wanted voter that can't vote yet.
     QuorumChanging(bool),
@@ -91,22 +92,7 @@ pub enum Action {
     Reply { id: RequestId, reply: AdminReply },
 }
 
-pub struct Director {}
-
-impl Director {
-    /// `seed` is random for each term: proofs take their nonces from it.
-    pub fn new(_now: Time, _map: &ClusterMap, _leader: MemberId, _seed: u64, _settings: Settings) -> Self {
-        Self {}
-    }
-
-    pub fn handle(&mut self, _now: Time, _map: &ClusterMap, _event: Event) {}
-
-    pub fn poll(&mut self, _now: Time, _map: &ClusterMap) -> Vec<Action> {
-        Vec::new()
-    }
-
-    /// When to poll again if nothing happens before.
-    pub fn deadline(&self) -> Time {
-        Time::MAX
-    }
+/// Breaks ties without favouring any id, and the same way every time.
+fn scramble(first: u64, second: u64) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(&second.to_le_bytes(), first)
 }

@@ -1,0 +1,79 @@
+//! What the leader proposes, and what applying it did.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use ebb_protocol::admin::{Change, MemberSpec, Refusal};
+use ebb_protocol::map::{Activation, CopyOrder, Proposal};
+use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
+use serde::{Deserialize, Serialize};
+
+/// One entry of the coordinators' log. Its steps are checked and applied one by one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Command {
+    /// Lets a leader recognise its own commands. 0 is nobody's.
+    pub(crate) id: u64,
+    pub(crate) steps: Vec<Step>,
+}
+
+impl Command {
+    /// The first command of a cluster. It admits the seed.
+    pub fn bootstrap(seed: MemberSpec, fence: u64) -> Self {
+        Self { id: 0, steps: vec![Step::Change { fence, change: Change::Bootstrap { seed } }] }
+    }
+}
+
+/// Part of the stored format: add variants at the end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Step {
+    /// `ProveAndRetire` is proposed only once its proof has passed.
+    Change {
+        fence: u64,
+        change: Change,
+    },
+    Register {
+        member: MemberId,
+        start: Start,
+    },
+    /// The member has been away for longer than it is worth waiting.
+    Lost(MemberId),
+    Copied {
+        member: MemberId,
+        boot: BootId,
+        bytes: u64,
+    },
+    Plan {
+        basis: u64,
+        calm_micros: u64,
+        homes: Vec<(ShardId, Vec<MemberId>)>,
+    },
+    Shard(ShardId, ShardStep),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ShardStep {
+    Propose(Proposal),
+    Activate { epoch: EpochNumber, activation: Activation, full: Vec<MemberId> },
+    SetFull { epoch: EpochNumber, member: MemberId, full: bool },
+    SetCopies(Vec<CopyOrder>),
+}
+
+/// One start of a member's process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Start {
+    pub boot: BootId,
+    pub disk: DiskId,
+    pub address: SocketAddr,
+}
+
+/// What a command changed. The leader hands it to its [`Director`](crate::Director).
+#[derive(Clone, Debug, Default)]
+pub struct Outcome {
+    pub(crate) command: u64,
+    /// By the step's index.
+    pub(crate) refusals: Vec<(usize, Refusal)>,
+    pub(crate) members: BTreeSet<MemberId>,
+    pub(crate) records: BTreeSet<ShardId>,
+    pub(crate) homes: Vec<ShardId>,
+    pub(crate) policy_changed: bool,
+}

@@ -1,0 +1,278 @@
+//! Decides which copies a shard needs, and starts each as soon as its members have room for it.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ebb_protocol::map::CopyOrder;
+use ebb_protocol::{MemberId, ShardId, Time};
+
+use crate::command::ShardStep;
+use crate::planning::usable_capacity;
+use crate::situation::Situation;
+use crate::{ClusterMap, Director};
+
+/// A shard with one copy left waits only long enough to tell a loss from a restart.
+const WAIT_WITH_ONE_COPY: Duration = Duration::from_secs(2);
+/// Past this, a log held for an absent replica costs more than a new copy.
+const LARGE_BACKLOG_BYTES: u64 = 128 << 20;
+/// Two at a time, so that one transfers while the other starts or ends. Short copies may be more.
+const COPIES_PER_TARGET: std::ops::RangeInclusive<usize> = 2..=8;
+/// More than the least number of copies run only while they hold less than this much work.
+const PIPELINE_DEPTH: Duration = Duration::from_millis(100);
+const COPIES_PER_SOURCE: usize = 8;
+const COPIES_PER_HOST: usize = 24;
+/// Left free on a file system, for logs and compaction.
+const DISK_RESERVE_BYTES: u64 = 64 << 20;
+/// A target that receives nothing for this long is passed over for as long again.
+const STUCK_AFTER: Duration = Duration::from_secs(30);
+
+/// A copy that waits to start. Those that sort first start first: repairs, then the largest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Waiting {
+    live_copies: usize,
+    bytes: Reverse<u64>,
+    shard: ShardId,
+}
+
+#[derive(Default)]
+pub(crate) struct CopyQueue {
+    by_target: BTreeMap<MemberId, BTreeSet<Waiting>>,
+    by_shard: BTreeMap<ShardId, (Waiting, Vec<MemberId>)>,
+    /// Orders, committed or proposed, that are moving files.
+    running: BTreeMap<ShardId, Vec<CopyOrder>>,
+    /// When each target with a running copy last made progress.
+    progress_at: BTreeMap<MemberId, Time>,
+    /// Targets whose next copy doesn't fit.
+    pub short_of_space: BTreeSet<MemberId>,
+    /// Whether anything happened that may let a copy start.
+    pub changed: bool,
+}
+
+/// What the running copies take up.
+#[derive(Default)]
+struct Usage {
+    targets: BTreeMap<MemberId, Inflow>,
+    hosts: BTreeMap<usize, Inflow>,
+    sources: BTreeMap<MemberId, usize>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Inflow {
+    copies: usize,
+    bytes: u64,
+}
+
+/// The free space that a file system needs before it takes a copy.
+pub(crate) fn disk_needed(copy_bytes: u64) -> u64 {
+    copy_bytes.saturating_mul(2).saturating_add(DISK_RESERVE_BYTES)
+}
+
+impl CopyQueue {
+    pub fn receivers(&self) -> BTreeSet<MemberId> {
+        self.running.values().flatten().map(|copy| copy.to).collect()
+    }
+
+    pub fn note_progress(&mut self, now: Time, target: MemberId) {
+        self.progress_at.entry(target).and_modify(|at| *at = now);
+    }
+
+    /// Targets that have just been found to make no progress, and until when to pass them over.
+    pub fn newly_stuck(&mut self, now: Time) -> Vec<(MemberId, Time)> {
+        let since = |target| self.progress_at.get(&target).copied().unwrap_or(now);
+        self.progress_at = self.receivers().into_iter().map(|target| (target, since(target))).collect();
+        let stuck = self.progress_at.extract_if(.., |_, at| now >= *at + STUCK_AFTER);
+        stuck.map(|(target, _)| (target, now + STUCK_AFTER)).collect()
+    }
+
+    fn set_running(&mut self, shard: ShardId, orders: Vec<CopyOrder>) {
+        if self.running.get(&shard).map_or(&[][..], Vec::as_slice) != orders {
+            self.changed = true;
+            self.running.remove(&shard);
+            self.running.extend((!orders.is_empty()).then_some((shard, orders)));
+        }
+    }
+
+    fn set_waiting(&mut self, waiting: Waiting, targets: Vec<MemberId>) {
+        let entry = (!targets.is_empty()).then_some((waiting, targets));
+        if self.by_shard.get(&waiting.shard) == entry.as_ref() {
+            return;
+        }
+        self.withdraw(waiting.shard);
+        if let Some((waiting, targets)) = entry {
+            for target in &targets {
+                self.by_target.entry(*target).or_default().insert(waiting);
+            }
+            self.by_shard.insert(waiting.shard, (waiting, targets));
+            self.changed = true;
+        }
+    }
+
+    /// Takes the shard's waiting copies off the queue, until it is next steered.
+    pub fn withdraw(&mut self, shard: ShardId) {
+        let Some((waiting, targets)) = self.by_shard.remove(&shard) else { return };
+        for target in targets {
+            let queue = self.by_target.entry(target).or_default();
+            queue.remove(&waiting);
+            if queue.is_empty() {
+                self.by_target.remove(&target);
+            }
+        }
+    }
+}
+
+impl Situation<'_> {
+    /// Members that should be made full, whether or not they are up.
+    fn copy_targets(&self) -> Vec<MemberId> {
+        let mut targets: Vec<MemberId> = self.owed().collect();
+        targets.retain(|member| {
+            !self.is_leaving(*member) || self.is_returning(*member) || self.is_ordered(*member)
+        });
+        let home_can_help =
+            targets.iter().any(|member| self.roster.is_up(*member) && !self.has_stalled(*member));
+        for replica in self.replicas().iter().filter(|replica| !replica.full) {
+            let keep_going = self.is_ordered(replica.member) && self.live_copies() <= 1;
+            if !targets.contains(&replica.member) && (keep_going || (!home_can_help && self.is_urgent())) {
+                targets.push(replica.member);
+            }
+        }
+        targets
+    }
+
+    fn is_ordered(&self, member: MemberId) -> bool {
+        self.record.copies.iter().any(|copy| copy.to == member)
+    }
+
+    /// Whether stand-ins should be filled without waiting for absent members.
+    fn is_urgent(&self) -> bool {
+        let may_return = |&member: &MemberId| {
+            self.roster.may_be_restarting(self.now, member)
+                || self.roster.is(member, |member| self.now < member.since + WAIT_WITH_ONE_COPY)
+        };
+        let mut absent = self.record.former.iter().filter(|member| !self.roster.is_up(**member));
+        (self.live_copies() <= 1 && !absent.any(may_return))
+            || self.known.backlog_bytes() >= LARGE_BACKLOG_BYTES
+    }
+
+    fn sources(&self) -> impl Iterator<Item = MemberId> {
+        let members = self.replicas().iter().filter(|replica| replica.full).map(|replica| replica.member);
+        members.filter(|member| self.has_files(*member))
+    }
+
+    /// Leavers and followers have the fewest clients to disturb.
+    fn best_source(&self, busy: &BTreeMap<MemberId, usize>) -> Option<MemberId> {
+        let primary = self.active()?.primary;
+        let sending = |member: &MemberId| busy.get(member).copied().unwrap_or(0);
+        let free = self.sources().filter(|member| sending(member) < COPIES_PER_SOURCE);
+        free.min_by_key(|member| (sending(member), !self.is_leaving(*member), *member == primary))
+    }
+
+    /// The orders that need no place in the queue: those still wanted, and returning members'.
+    fn standing_orders(&self, targets: &[MemberId]) -> Vec<CopyOrder> {
+        let order = |&to: &MemberId| {
+            let old = self.record.copies.iter().find(|copy| copy.to == to).copied();
+            if old.is_some_and(|copy| self.sources().any(|source| source == copy.from)) {
+                return old;
+            }
+            let from = self.best_source(&BTreeMap::new()).filter(|_| old.is_some() || self.is_returning(to));
+            from.map(|from| CopyOrder { to, from }).or(old)
+        };
+        targets.iter().filter_map(order).collect()
+    }
+
+    fn moves_files(&self, copy: &CopyOrder) -> bool {
+        let done = self.known.filled.contains(&copy.to) || self.is_returning(copy.to);
+        self.roster.is_up(copy.to) && !done
+    }
+}
+
+impl Director {
+    /// Brings the shard's copy orders in line with what it needs, and queues the rest.
+    pub(crate) fn copy_step(&mut self, map: &ClusterMap, shard: ShardId) -> Option<ShardStep> {
+        let situation = self.situation(map, shard);
+        let copies = &situation.record.copies;
+        if !situation.is_serving() || situation.record.proposed.is_some() {
+            self.copies.withdraw(shard);
+            return None;
+        }
+        let mut targets = situation.copy_targets();
+        let orders = situation.standing_orders(&targets);
+        let unchanged = orders.len() == copies.len() && orders.iter().all(|order| copies.contains(order));
+        let running = orders.iter().copied().filter(|copy| situation.moves_files(copy)).collect();
+        targets.retain(|target| unchanged && !situation.is_ordered(*target) && self.roster.is_up(*target));
+        let (live_copies, bytes) = (situation.live_copies(), Reverse(situation.known.bytes));
+        self.copies.set_running(shard, running);
+        self.copies.set_waiting(Waiting { live_copies, bytes, shard }, targets);
+        (!unchanged).then_some(ShardStep::SetCopies(orders))
+    }
+
+    /// Starts every waiting copy that has room.
+    pub(crate) fn start_copies(&mut self, map: &ClusterMap) {
+        if self.planning.is_outdated() || !std::mem::take(&mut self.copies.changed) {
+            return;
+        }
+        let mut usage = Usage::default();
+        for (shard, orders) in &self.copies.running {
+            let live = orders.iter().filter(|order| self.roster.is_up(order.to));
+            live.for_each(|order| self.count(&mut usage, *shard, order));
+        }
+        // Whoever has most left to receive decides when the drain ends, so it goes first.
+        let mut targets: Vec<_> = self.copies.by_target.iter().collect();
+        targets.sort_by_key(|(_, queue)| (queue.first().map(|next| next.live_copies), Reverse(queue.len())));
+        let mut started: BTreeMap<ShardId, Vec<CopyOrder>> = BTreeMap::new();
+        let mut short_of_space = BTreeSet::new();
+        for (&to, queue) in targets {
+            for &Waiting { shard, .. } in queue {
+                if !self.has_slot(&usage, to) {
+                    break;
+                }
+                let situation = self.situation(map, shard);
+                if !self.has_space(map, &usage, to, situation.known.bytes) {
+                    short_of_space.insert(to);
+                } else if let Some(from) = situation.best_source(&usage.sources) {
+                    self.count(&mut usage, shard, &CopyOrder { to, from });
+                    started.entry(shard).or_default().push(CopyOrder { to, from });
+                }
+            }
+        }
+        self.copies.short_of_space = short_of_space;
+        for (shard, new) in started {
+            self.copies.running.entry(shard).or_default().extend(&new);
+            let orders = map.shard(shard).record.copies.iter().copied().chain(new).collect();
+            self.propose_for_shard(shard, ShardStep::SetCopies(orders));
+        }
+        self.send_pace(map);
+    }
+
+    fn count(&self, usage: &mut Usage, shard: ShardId, order: &CopyOrder) {
+        let host = self.roster.members[&order.to].host;
+        for inflow in [usage.targets.entry(order.to).or_default(), usage.hosts.entry(host).or_default()] {
+            inflow.copies += 1;
+            inflow.bytes += self.known(shard).bytes;
+        }
+        *usage.sources.entry(order.from).or_default() += 1;
+    }
+
+    fn inflows(&self, usage: &Usage, target: MemberId) -> (Inflow, Inflow) {
+        let host = self.roster.get(target).and_then(|target| usage.hosts.get(&target.host));
+        (usage.targets.get(&target).copied().unwrap_or_default(), host.copied().unwrap_or_default())
+    }
+
+    /// A copy that a crash cuts starts again, so no more run at once than it takes to stay busy.
+    fn has_slot(&self, usage: &Usage, target: MemberId) -> bool {
+        let (own, host) = self.inflows(usage, target);
+        let depth = self.pace.expected_rate() as f64 * PIPELINE_DEPTH.as_secs_f64();
+        let wanted =
+            if (own.bytes as f64) < depth { COPIES_PER_TARGET.end() } else { COPIES_PER_TARGET.start() };
+        self.roster.is_up(target) && own.copies < *wanted && host.copies < COPIES_PER_HOST
+    }
+
+    /// Members of one host are taken to share a file system.
+    fn has_space(&self, map: &ClusterMap, usage: &Usage, target: MemberId, bytes: u64) -> bool {
+        let (own, host) = self.inflows(usage, target);
+        let free = self.roster.members[&target].disk_free_bytes;
+        let capacity = usable_capacity(&map.members[&target].spec);
+        free.is_some_and(|free| free >= disk_needed(host.bytes + bytes))
+            && self.bytes_on(map, target) + own.bytes + bytes <= capacity
+    }
+}

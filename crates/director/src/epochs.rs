@@ -1,0 +1,264 @@
+//! Decides a shard's next epoch, and when to propose or activate it.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use ebb_protocol::admin::Standing;
+use ebb_protocol::control::Obstacle;
+use ebb_protocol::map::{Epoch, Proposal, Replica};
+use ebb_protocol::{COPIES, MemberId};
+
+use crate::command::ShardStep;
+use crate::knowledge::Fault;
+
+use crate::roster::Liveness;
+use crate::scramble;
+use crate::situation::Situation;
+
+/// A proposal that shows no progress for this long is superseded. It doubles each time in a row.
+const PATIENCE: Duration = Duration::from_secs(4);
+/// How long a new shard waits for a home member before it starts elsewhere.
+const WAIT_AT_CREATION: Duration = Duration::from_secs(3);
+/// Catching up more than this inside an epoch change would stall clients.
+const SMALL_BACKLOG_BYTES: u64 = 4 << 20;
+/// A primary's shards are spread over this many stand-ins.
+const STAND_INS_PER_PRIMARY: u16 = 2;
+
+/// A member's claim to a place in the next epoch, strongest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Claim {
+    Current,
+    /// Behind by little, if at all.
+    Returning,
+    /// Already a replica, without the files.
+    StandIn,
+    /// Has no data yet, and is to get it anyway.
+    Destined,
+    /// Taken only if no other member can supply the zone.
+    LastResort,
+}
+
+impl Situation<'_> {
+    /// The step that the shard's epochs need now, if any.
+    pub fn epoch_step(&self) -> Option<ShardStep> {
+        match &self.record.proposed {
+            Some(proposal) => self.follow_up(proposal),
+            None => self.mark_fullness().or_else(|| self.change_epoch()),
+        }
+    }
+
+    fn follow_up(&self, proposal: &Proposal) -> Option<ShardStep> {
+        let epoch = &proposal.epoch;
+        if let Some((activation, full)) = self.known.attempt.prepared.clone() {
+            return Some(ShardStep::Activate { epoch: epoch.number, activation, full });
+        }
+        let failed = |replica: &Replica| {
+            !self.roster.has_stayed(replica)
+                || self.has_stalled(replica.member)
+                || self.has(replica.member, Fault::Unconnected)
+        };
+        let must_replace =
+            self.is_overdue() || self.predates_leap(epoch) || (self.known.forced && !proposal.forced);
+        let unfit = self.has(epoch.primary, Fault::Unfit) || self.known.damaged.contains(&epoch.primary);
+        if !(must_replace || unfit || epoch.replicas.iter().any(failed)) || self.awaits_anyone_in(epoch) {
+            return None;
+        }
+        let next = self.best_epoch()?;
+        (must_replace || !same_processes(&next, epoch)).then(|| self.propose(next))
+    }
+
+    /// Whether the proposal is getting nowhere, for no reason that another primary would share.
+    pub fn is_overdue(&self) -> bool {
+        let attempt = &self.known.attempt;
+        let excused = matches!(&attempt.obstacle, Some(Obstacle::NoWitness { silent })
+            if silent.iter().all(|member| !self.roster.is_up(*member)));
+        let patience = PATIENCE * (1 << self.known.timeouts.min(4));
+        self.record.proposed.is_some() && !excused && self.now >= attempt.since + patience
+    }
+
+    /// Records that a replica has become full, or has stopped being so, with no epoch change.
+    fn mark_fullness(&self) -> Option<ShardStep> {
+        let epoch = self.active().filter(|_| self.is_serving())?;
+        let changed = epoch.replicas.iter().find(|replica| replica.full != self.has_files(replica.member))?;
+        let step = ShardStep::SetFull { epoch: epoch.number, member: changed.member, full: !changed.full };
+        (changed.member != epoch.primary).then_some(step)
+    }
+
+    fn change_epoch(&self) -> Option<ShardStep> {
+        let Some(active) = self.active() else {
+            let late = |member: &MemberId| {
+                self.roster
+                    .is(*member, |member| !member.is_up() && self.now < member.since + WAIT_AT_CREATION)
+            };
+            let ready = !self.home.is_empty() && !self.home.iter().any(late);
+            return self.best_epoch().filter(|_| ready).map(|epoch| self.propose(epoch));
+        };
+        if self.awaits_anyone_in(active) {
+            return None;
+        }
+        self.best_epoch()
+            .filter(|next| self.predates_leap(active) || !same_processes(next, active))
+            .map(|next| self.propose(next))
+    }
+
+    fn predates_leap(&self, epoch: &Epoch) -> bool {
+        epoch.number < self.map.epoch_floor
+    }
+
+    /// A stand-in for a member that is about to register would only have to be swapped out again.
+    fn awaits_anyone_in(&self, epoch: &Epoch) -> bool {
+        let all_restarted = !self.replicas().iter().any(|replica| self.roster.has_stayed(replica));
+        epoch.replicas.iter().chain(self.replicas()).any(|&Replica { member, .. }| {
+            let expected = self.roster.is(member, |member| member.liveness == Liveness::Expected);
+            let restarting = all_restarted && self.roster.may_be_restarting(self.now, member);
+            (expected || restarting) && !self.has_stalled(member)
+        })
+    }
+
+    fn propose(&self, epoch: Epoch) -> ShardStep {
+        ShardStep::Propose(Proposal { epoch, forced: self.known.forced })
+    }
+
+    /// `None` if no member that is up can lead.
+    fn best_epoch(&self) -> Option<Epoch> {
+        let mut claims: Vec<(Claim, MemberId)> =
+            self.involved().into_iter().filter_map(|member| Some((self.claim(member)?, member))).collect();
+        claims.sort_by_key(|&(claim, member)| {
+            let is_replica = self.replica(member).is_some();
+            (claim, !self.home.contains(&member), self.is_leaving(member), !is_replica)
+        });
+        let (last_resorts, claims): (Vec<_>, Vec<_>) =
+            claims.into_iter().partition(|(claim, _)| *claim == Claim::LastResort);
+
+        let primary = self.best_primary()?;
+        let mut chosen = vec![primary];
+        self.take_while_short(&mut chosen, claims.into_iter().map(|(_, member)| member));
+        self.take_while_short(&mut chosen, self.stand_ins(primary, true));
+        self.take_while_short(&mut chosen, last_resorts.into_iter().map(|(_, member)| member));
+        self.take_while_short(&mut chosen, self.stand_ins(primary, false));
+
+        let replica = |member| {
+            let start = self.roster.session(member)?.start;
+            Some(Replica { member, boot: start.boot, disk: start.disk, full: self.has_files(member) })
+        };
+        let replicas = chosen.into_iter().map(replica).collect::<Option<_>>()?;
+        Some(Epoch { number: self.map.next_epoch(self.record.id), primary, replicas })
+    }
+
+    /// Members that are up and have, or are meant to have, something to do with the shard.
+    fn involved(&self) -> Vec<MemberId> {
+        let mut members: Vec<MemberId> = self.replicas().iter().map(|replica| replica.member).collect();
+        members.extend(self.home.iter().chain(&self.record.former).chain(&self.known.filled));
+        if self.known.forced {
+            members.extend(self.known.holders.keys());
+        }
+        members.sort_unstable();
+        members.dedup();
+        members.retain(|id| {
+            self.roster.is(*id, |member| member.is_up() && member.standing != Standing::Retired)
+        });
+        members
+    }
+
+    fn claim(&self, member: MemberId) -> Option<Claim> {
+        let has_caught_up = self.known.filled.contains(&member);
+        if self.has_stalled(member) {
+            return has_caught_up.then_some(Claim::LastResort);
+        }
+        if self.has(member, Fault::Unconnected) {
+            return None;
+        }
+        if self.replica(member).is_some() {
+            return Some(if self.has_files(member) { Claim::Current } else { Claim::StandIn });
+        }
+        if has_caught_up {
+            return (!self.waits_for_other_copies()).then_some(Claim::Current);
+        }
+        // While the shard can take writes, a newcomer catches up as a learner, off the clients' path.
+        if self.is_writable() && self.replicas().iter().all(|replica| !self.has_stalled(replica.member)) {
+            return None;
+        }
+        Some(match self.known.holders.contains_key(&member) {
+            true if self.is_returning(member) && self.known.backlog_bytes() <= SMALL_BACKLOG_BYTES => {
+                Claim::Returning
+            }
+            false if self.home.contains(&member) => Claim::Destined,
+            _ => Claim::LastResort,
+        })
+    }
+
+    /// One epoch change can take in several learners, and must not remove a running copy's source.
+    fn waits_for_other_copies(&self) -> bool {
+        let running = |to: MemberId| self.roster.is_up(to) && !self.known.filled.contains(&to);
+        self.is_fully_replicated()
+            && self.replicas().iter().all(|replica| !self.has_stalled(replica.member))
+            && self.record.copies.iter().any(|copy| running(copy.to))
+    }
+
+    pub fn best_primary(&self) -> Option<MemberId> {
+        let is_candidate = |member: &MemberId| {
+            let learner_on_hold = self.replica(*member).is_none() && self.waits_for_other_copies();
+            self.has_files(*member) && !learner_on_hold
+        };
+        let best = self.involved().into_iter().filter(is_candidate).min_by_key(|&member| {
+            let presence = &self.roster.members[&member];
+            let current = self.is_current(member);
+            let log = self.known.holders.get(&member).filter(|_| !current).map(|holder| holder.last);
+            let unfit = self.has(member, Fault::Unfit) || self.has(member, Fault::Unconnected);
+            let leads_now = self.active().is_some_and(|epoch| epoch.primary == member);
+            (
+                (unfit, !current, self.has_stalled(member), Reverse(log)),
+                (presence.resting, presence.is_leaving(), !self.home.contains(&member)),
+                (self.home.first() != Some(&member), !leads_now, presence.leads),
+            )
+        });
+        best.or_else(|| self.primary_of_empty_shard())
+    }
+
+    /// With no full copy left, `ebb recover` starts the shard again on a member that has none of it.
+    fn primary_of_empty_shard(&self) -> Option<MemberId> {
+        if !self.known.forced {
+            return None;
+        }
+        let members = self.home.iter().copied().chain(self.roster.up_from(self.record.id.0.into()));
+        members
+            .filter(|member| self.roster.is_up(*member) && !self.is_leaving(*member))
+            .min_by_key(|member| (self.has(*member, Fault::Unfit), self.known.holders.contains_key(member)))
+    }
+
+    /// Members that could join with no data. The order depends on the primary, so that it gains few
+    /// new peers while different primaries turn to different members.
+    fn stand_ins(&self, primary: MemberId, choosy: bool) -> impl Iterator<Item = MemberId> {
+        let seed = scramble(primary.0.into(), (self.record.id.0 % STAND_INS_PER_PRIMARY).into());
+        self.roster.up_from(seed).filter(move |&id| {
+            let member = &self.roster.members[&id];
+            let ideal = !member.is_leaving()
+                && !member.resting
+                && self.now >= member.suspect_until
+                && member.is_heard(self.now)
+                && !self.known.holders.contains_key(&id);
+            let able = member.standing != Standing::Retired
+                && !self.has_stalled(id)
+                && !self.has(id, Fault::Unconnected);
+            able && (ideal || !choosy)
+        })
+    }
+
+    fn take_while_short(&self, chosen: &mut Vec<MemberId>, mut candidates: impl Iterator<Item = MemberId>) {
+        let zone = |member: &MemberId| self.roster.members[member].zone;
+        while chosen.len() < COPIES.min(self.roster.live_zones()) {
+            let is_new_zone =
+                |candidate: &MemberId| chosen.iter().all(|member| zone(member) != zone(candidate));
+            let Some(member) = candidates.find(is_new_zone) else { return };
+            chosen.push(member);
+        }
+    }
+}
+
+fn same_processes(first: &Epoch, second: &Epoch) -> bool {
+    let in_second =
+        |replica: &Replica| second.replica(replica.member).is_some_and(|it| it.boot == replica.boot);
+    first.primary == second.primary
+        && first.replicas.len() == second.replicas.len()
+        && first.replicas.iter().all(in_second)
+}

@@ -1,0 +1,103 @@
+//! What the leader has been told about a shard. None of it is committed: members tell the next
+//! leader again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ebb_protocol::control::Obstacle;
+use ebb_protocol::log::Position;
+use ebb_protocol::map::Activation;
+use ebb_protocol::{MemberId, Time};
+
+#[derive(Debug, Default)]
+pub(crate) struct Knowledge {
+    pub bytes: u64,
+    /// Who has any data for the shard.
+    pub holders: BTreeMap<MemberId, Holder>,
+    /// Who is sent its record.
+    pub watchers: BTreeSet<MemberId>,
+    /// Targets of copy orders that have caught up with the active epoch.
+    pub filled: BTreeSet<MemberId>,
+    pub damaged: BTreeSet<MemberId>,
+    marks: Vec<Mark>,
+    pub attempt: Attempt,
+    /// Proposals in a row that made no progress.
+    pub timeouts: u32,
+    /// The active and proposed epoch numbers that `filled` and `attempt` are about.
+    pub epochs: (Option<u64>, Option<u64>),
+    /// The member whose `leads` counts this shard.
+    pub leader: Option<MemberId>,
+    /// `ebb recover` has given up on finding witnesses.
+    pub forced: bool,
+    /// A step for it is proposed and not applied, so its record is about to change.
+    pub in_flight: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Holder {
+    pub full: bool,
+    /// Its log reaches at least this far.
+    pub last: Position,
+    pub backlog_bytes: u64,
+}
+
+/// How the proposed epoch is getting on.
+#[derive(Debug, Default)]
+pub(crate) struct Attempt {
+    pub since: Time,
+    pub prepared: Option<(Activation, Vec<MemberId>)>,
+    pub obstacle: Option<Obstacle>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    /// It held up the primary `of`.
+    Stalled { of: MemberId },
+    /// Its data doesn't connect to the primary's log, so it can come back only as a learner.
+    Unconnected,
+    /// It failed to prepare an epoch as the primary.
+    Unfit,
+}
+
+#[derive(Debug)]
+struct Mark {
+    member: MemberId,
+    fault: Fault,
+    until: Time,
+}
+
+/// How long a member's data is taken to be as a primary found it.
+pub(crate) const FINDING_LASTS: Duration = Duration::from_secs(30);
+
+impl Knowledge {
+    pub fn mark(&mut self, member: MemberId, fault: Fault, until: Time) {
+        self.marks.retain(|mark| (mark.member, mark.fault) != (member, fault));
+        self.marks.push(Mark { member, fault, until });
+    }
+
+    pub fn unmark(&mut self, wrong: impl Fn(MemberId, Fault) -> bool) {
+        self.marks.retain(|mark| !wrong(mark.member, mark.fault));
+    }
+
+    /// The faults that still count, each with whose it is.
+    pub fn faults(&self, now: Time) -> impl Iterator<Item = (MemberId, Fault)> {
+        self.marks.iter().filter(move |mark| now < mark.until).map(|mark| (mark.member, mark.fault))
+    }
+
+    /// Whom this primary has reported since the shard was last in order.
+    pub fn accused_by(&self, primary: MemberId) -> impl Iterator<Item = MemberId> {
+        let reports = self.marks.iter().filter(move |mark| mark.fault == Fault::Stalled { of: primary });
+        reports.map(|mark| mark.member)
+    }
+
+    /// What was known of an earlier process says nothing about a new one.
+    pub fn forget_process(&mut self, member: MemberId) {
+        self.filled.remove(&member);
+        self.damaged.remove(&member);
+        self.unmark(|marked, _| marked == member);
+    }
+
+    pub fn backlog_bytes(&self) -> u64 {
+        self.holders.values().map(|holder| holder.backlog_bytes).max().unwrap_or(0)
+    }
+}

@@ -1,0 +1,207 @@
+//! The operator's changes. Each is checked whole before any of it takes effect.
+
+use std::collections::BTreeSet;
+
+use ebb_protocol::admin::{Change, MemberSpec, Refusal, Standing};
+use ebb_protocol::guard::Guard;
+use ebb_protocol::map::ShardRecord;
+use ebb_protocol::slots::SLOTS;
+use ebb_protocol::{COPIES, MemberId, ShardId};
+
+use super::{ClusterMap, Member, Shard, named};
+use crate::command::Outcome;
+
+impl ClusterMap {
+    pub(super) fn apply_change(
+        &mut self,
+        fence: u64,
+        change: Change,
+        outcome: &mut Outcome,
+    ) -> Result<(), Refusal> {
+        self.check_fence(fence)?;
+        self.fence = fence;
+        match change {
+            Change::Bootstrap { seed } if self.members.is_empty() => self.admit(vec![seed], outcome),
+            Change::Bootstrap { .. } => Ok(()),
+            Change::Admit(specs) => self.admit(specs, outcome),
+            Change::CreateShards { count } => self.create_shards(count, outcome),
+            Change::Exclude { if_version, members } => self.exclude(if_version, &members, outcome),
+            Change::SetVoters { voters, zones } => self.set_voter_target(voters, zones),
+            Change::SetPolicy(policy) => {
+                outcome.policy_changed |= policy != self.policy;
+                outcome.members.extend(policy.resting.symmetric_difference(&self.policy.resting));
+                self.policy = policy;
+                Ok(())
+            }
+            Change::ProveAndRetire(leavers) => self.retire(&leavers, outcome),
+            Change::Forget(members) => self.forget(&members, outcome),
+        }
+    }
+
+    pub(crate) fn check_fence(&self, fence: u64) -> Result<(), Refusal> {
+        if fence < self.fence { Err(Refusal::Fenced { fence: self.fence }) } else { Ok(()) }
+    }
+
+    fn admit(&mut self, specs: Vec<MemberSpec>, outcome: &mut Outcome) -> Result<(), Refusal> {
+        for spec in &specs {
+            if self.forgotten.contains(&spec.id) {
+                return Err(Refusal::Invalid(format!("id {} belonged to a removed member", spec.id)));
+            }
+            if let Some(member) = self.members.get(&spec.id).filter(|member| member.spec.zone != spec.zone) {
+                let (member, zone) = (named(spec.id), &member.spec.zone);
+                return Err(Refusal::Invalid(format!("{member} is in zone {zone}, and can't change zones")));
+            }
+        }
+        for spec in specs {
+            outcome.members.insert(spec.id);
+            let newcomer = || Member {
+                spec: spec.clone(),
+                standing: Standing::Active,
+                start: None,
+                lost: false,
+                held: BTreeSet::new(),
+                copied_bytes: 0,
+            };
+            self.members.entry(spec.id).or_insert_with(newcomer).spec.capacity_bytes = spec.capacity_bytes;
+        }
+        Ok(())
+    }
+
+    fn create_shards(&mut self, count: u32, outcome: &mut Outcome) -> Result<(), Refusal> {
+        if !self.shards.is_empty() {
+            return Ok(());
+        }
+        if !(1..=SLOTS as u32).contains(&count) {
+            return Err(Refusal::Invalid(format!("a cluster has 1 to {SLOTS} shards, not {count}")));
+        }
+        self.check_enough_zones(|member| member.standing == Standing::Active)?;
+        for id in (0..count as u16).map(ShardId) {
+            self.shards.push(Shard { record: ShardRecord { id, ..Default::default() }, home: Vec::new() });
+            outcome.homes.push(id);
+        }
+        Ok(())
+    }
+
+    fn check_enough_zones(&self, stays: impl Fn(&Member) -> bool) -> Result<(), Refusal> {
+        let staying = self.members.values().filter(|member| stays(member));
+        let zones = self.zones_of(staying.map(|member| member.spec.id))?;
+        if zones.len() >= COPIES {
+            return Ok(());
+        }
+        let zones = Vec::from_iter(zones).join(", ");
+        Err(Refusal::Invalid(format!("shards need {COPIES} zones, and members would be left in: {zones}")))
+    }
+
+    fn exclude(
+        &mut self,
+        if_version: u64,
+        excluded: &BTreeSet<MemberId>,
+        outcome: &mut Outcome,
+    ) -> Result<(), Refusal> {
+        for member in excluded.difference(&self.forgotten) {
+            self.member(*member)?;
+        }
+        let wanted = |member: &Member| match member.standing {
+            Standing::Retired => Standing::Retired,
+            _ if excluded.contains(&member.spec.id) => Standing::Excluded,
+            _ => Standing::Active,
+        };
+        if self.members.values().all(|member| member.standing == wanted(member)) {
+            return Ok(());
+        }
+        if if_version != self.exclusion_version {
+            return Err(Refusal::Conflict);
+        }
+        if !self.shards.is_empty() {
+            self.check_enough_zones(|member| wanted(member) == Standing::Active)?;
+        }
+        self.exclusion_version += 1;
+        for member in self.members.values_mut().filter(|member| member.standing != wanted(member)) {
+            member.standing = wanted(member);
+            outcome.members.insert(member.spec.id);
+        }
+        Ok(())
+    }
+
+    fn set_voter_target(&mut self, voters: BTreeSet<MemberId>, zones: usize) -> Result<(), Refusal> {
+        let spanned = self.zones_of(voters.iter().copied())?;
+        if spanned.len() < zones.max(1) {
+            let spanned = Vec::from_iter(spanned).join(", ");
+            return Err(Refusal::Invalid(format!(
+                "coordinators must span {zones} zones, and these are in: {spanned}"
+            )));
+        }
+        self.voter_target = Some(voters);
+        Ok(())
+    }
+
+    /// Excluded or retired, named by no shard, and not a coordinator.
+    pub(crate) fn check_drained(&self, id: MemberId) -> Result<(), Refusal> {
+        let waiting = |why: &str| Err(Refusal::Waiting(format!("{} {why}", named(id))));
+        if self.forgotten.contains(&id) {
+            return Ok(());
+        }
+        let Some(member) = self.members.get(&id) else { return waiting("is unknown to the coordinators") };
+        if member.standing == Standing::Active {
+            return waiting("is not excluded");
+        }
+        if self.is_coordinator(id) {
+            return waiting("is still a coordinator");
+        }
+        match member.held.iter().find(|shard| self.shard(**shard).record.names(id)) {
+            Some(shard) => waiting(&format!("still holds shard {shard}")),
+            None => Ok(()),
+        }
+    }
+
+    /// What a proof for this member must cover. Of a forgotten member, any shard may be on the volume.
+    pub(crate) fn shards_held(&self, member: MemberId) -> Vec<ShardId> {
+        match self.members.get(&member) {
+            Some(member) => member.held.iter().copied().collect(),
+            None => self.records().map(|record| record.id).collect(),
+        }
+    }
+
+    /// Whether the active epoch has three full replicas, none of them leaving.
+    pub(crate) fn is_whole(&self, shard: ShardId) -> bool {
+        self.shard(shard).record.active.as_ref().is_some_and(|active| {
+            let stays = |member| self.standing(member) == Some(Standing::Active);
+            let replicas = active.epoch.replicas.iter();
+            replicas.filter(|replica| replica.full && stays(replica.member)).count() >= COPIES
+        })
+    }
+
+    fn retire(&mut self, leavers: &BTreeSet<MemberId>, outcome: &mut Outcome) -> Result<(), Refusal> {
+        for &leaver in leavers {
+            self.check_drained(leaver)?;
+            let short = self.shards_held(leaver).into_iter().find(|shard| !self.is_whole(*shard));
+            if let Some(shard) = short.filter(|_| Guard::FreshProof.holds()) {
+                return Err(Refusal::Waiting(format!("shard {shard} lost a full replica during the proof")));
+            }
+        }
+        for member in self.members.values_mut().filter(|member| leavers.contains(&member.spec.id)) {
+            member.standing = Standing::Retired;
+            outcome.members.insert(member.spec.id);
+        }
+        for shard in &mut self.shards {
+            shard.home.retain(|member| !leavers.contains(member));
+            if shard.record.former.iter().any(|member| leavers.contains(member)) {
+                shard.record.former.retain(|member| !leavers.contains(member));
+                outcome.records.insert(shard.record.id);
+            }
+        }
+        Ok(())
+    }
+
+    fn forget(&mut self, members: &BTreeSet<MemberId>, outcome: &mut Outcome) -> Result<(), Refusal> {
+        if let Some(member) = members.iter().find(|member| self.serving(**member).is_ok()) {
+            return Err(Refusal::Invalid(format!("{} is not retired", named(*member))));
+        }
+        for &member in members {
+            self.members.remove(&member);
+            self.forgotten.insert(member);
+            outcome.members.insert(member);
+        }
+        Ok(())
+    }
+}

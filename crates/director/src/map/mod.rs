@@ -1,0 +1,201 @@
+//! The state that the coordinators replicate. A leader decides from what it knew when it proposed,
+//! so every rule that safety rests on is checked again here, in log order.
+
+mod changes;
+mod shards;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use ebb_protocol::admin::{MemberSpec, Policy, Refusal, Standing};
+use ebb_protocol::map::ShardRecord;
+use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::command::{Command, Outcome, Start, Step};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    version: u64,
+    pub(crate) fence: u64,
+    pub(crate) exclusion_version: u64,
+    pub(crate) members: BTreeMap<MemberId, Member>,
+    pub(crate) forgotten: BTreeSet<MemberId>,
+    pub(crate) policy: Policy,
+    pub(crate) voters: BTreeSet<MemberId>,
+    pub(crate) learners: BTreeSet<MemberId>,
+    voter_target: Option<BTreeSet<MemberId>>,
+    pub(crate) shards: Vec<Shard>,
+    /// Epochs below this were numbered before a [`leap`](Self::leap), and must be replaced.
+    pub(crate) epoch_floor: EpochNumber,
+    /// A fingerprint of the members that the homes were planned for.
+    pub(crate) plan_basis: u64,
+    /// Mean client latency before the planned moves began, for a leader elected in the middle of them.
+    pub(crate) calm_micros: u64,
+    pub(crate) copied_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Member {
+    pub spec: MemberSpec,
+    pub standing: Standing,
+    pub start: Option<Start>,
+    /// Away for longer than the grace period. Registering clears it.
+    pub lost: bool,
+    /// Every shard that ever named it. A proof covers them all.
+    pub held: BTreeSet<ShardId>,
+    /// How much of its present boot's copying `copied_bytes` includes.
+    pub copied_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Shard {
+    pub record: ShardRecord,
+    /// Where placement wants its replicas, the primary first.
+    pub home: Vec<MemberId>,
+}
+
+impl ClusterMap {
+    pub fn apply(&mut self, command: Command) -> Outcome {
+        self.version += 1;
+        let mut outcome = Outcome { command: command.id, ..Outcome::default() };
+        for (index, step) in command.steps.into_iter().enumerate() {
+            if let Err(refusal) = self.apply_step(step, &mut outcome) {
+                outcome.refusals.push((index, refusal));
+            }
+        }
+        outcome
+    }
+
+    /// Call for each Raft membership entry, in log order. `voters` has both halves of a joint one.
+    pub fn set_quorum(&mut self, voters: BTreeSet<MemberId>, learners: BTreeSet<MemberId>) {
+        self.voters = voters;
+        self.learners = learners;
+    }
+
+    /// For a quorum that restarts from a log which may lack the last commits: moves the version and
+    /// the epoch numbers past any that members can have seen, and has every shard start a new epoch.
+    pub fn leap(&mut self) {
+        const LEAP: u64 = 1 << 32;
+        self.version += LEAP;
+        self.epoch_floor = self.records().map(shards::latest_epoch).fold(self.epoch_floor, u64::max) + LEAP;
+    }
+
+    pub(crate) fn next_epoch(&self, shard: ShardId) -> EpochNumber {
+        self.epoch_floor.max(shards::latest_epoch(&self.shard(shard).record) + 1)
+    }
+
+    /// The voters last asked for. The host moves Raft's configuration to them, and keeps it there.
+    pub fn voter_target(&self) -> Option<&BTreeSet<MemberId>> {
+        self.voter_target.as_ref()
+    }
+
+    /// Where the member last registered.
+    pub fn address(&self, member: MemberId) -> Option<SocketAddr> {
+        Some(self.members.get(&member)?.start?.address)
+    }
+
+    /// Admitted and not retired.
+    pub fn may_vote(&self, member: MemberId) -> bool {
+        self.serving(member).is_ok()
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn records(&self) -> impl ExactSizeIterator<Item = &ShardRecord> {
+        self.shards.iter().map(|shard| &shard.record)
+    }
+
+    /// `None` for a member that was never admitted, or is forgotten.
+    pub fn standing(&self, member: MemberId) -> Option<Standing> {
+        self.members.get(&member).map(|member| member.standing)
+    }
+
+    pub(crate) fn shard(&self, shard: ShardId) -> &Shard {
+        &self.shards[usize::from(shard.0)]
+    }
+
+    pub(crate) fn is_coordinator(&self, member: MemberId) -> bool {
+        self.voters.contains(&member)
+            || self.learners.contains(&member)
+            || self.voter_target.as_ref().is_some_and(|target| target.contains(&member))
+    }
+
+    fn apply_step(&mut self, step: Step, outcome: &mut Outcome) -> Result<(), Refusal> {
+        match step {
+            Step::Change { fence, change } => self.apply_change(fence, change, outcome)?,
+            Step::Register { member, start } => {
+                self.register(member, start)?;
+                outcome.members.insert(member);
+            }
+            Step::Lost(member) => {
+                self.member_mut(member)?.lost = true;
+                outcome.members.insert(member);
+            }
+            Step::Copied { member, boot, bytes } => self.count_copied(member, boot, bytes)?,
+            Step::Plan { basis, calm_micros, homes } => {
+                homes.iter().try_for_each(|(shard, home)| self.check_home(*shard, home))?;
+                (self.plan_basis, self.calm_micros) = (basis, calm_micros);
+                for (shard, home) in homes {
+                    self.shards[usize::from(shard.0)].home = home;
+                    outcome.homes.push(shard);
+                }
+            }
+            Step::Shard(shard, step) => {
+                self.apply_to_shard(shard, step)?;
+                outcome.records.insert(shard);
+            }
+        }
+        Ok(())
+    }
+
+    fn register(&mut self, member: MemberId, start: Start) -> Result<(), Refusal> {
+        let member = self.member_mut(member)?;
+        if member.start.is_none_or(|earlier| earlier.boot != start.boot) {
+            member.copied_bytes = 0;
+        }
+        member.start = Some(start);
+        member.lost = false;
+        Ok(())
+    }
+
+    fn count_copied(&mut self, member: MemberId, boot: BootId, bytes: u64) -> Result<(), Refusal> {
+        let member = self.member_mut(member)?;
+        if member.start.is_some_and(|start| start.boot == boot) && bytes > member.copied_bytes {
+            let added = bytes - std::mem::replace(&mut member.copied_bytes, bytes);
+            self.copied_bytes = self.copied_bytes.saturating_add(added);
+        }
+        Ok(())
+    }
+
+    fn member(&self, member: MemberId) -> Result<&Member, Refusal> {
+        self.members.get(&member).ok_or_else(|| unknown(member))
+    }
+
+    fn member_mut(&mut self, member: MemberId) -> Result<&mut Member, Refusal> {
+        self.members.get_mut(&member).ok_or_else(|| unknown(member))
+    }
+
+    /// A member that may still hold data or vote.
+    fn serving(&self, id: MemberId) -> Result<&Member, Refusal> {
+        match self.member(id)? {
+            member if member.standing != Standing::Retired => Ok(member),
+            _ => Err(Refusal::Invalid(format!("{} is retired", named(id)))),
+        }
+    }
+
+    fn zones_of(&self, members: impl IntoIterator<Item = MemberId>) -> Result<BTreeSet<&str>, Refusal> {
+        members.into_iter().map(|member| Ok(self.serving(member)?.spec.zone.as_str())).collect()
+    }
+}
+
+fn unknown(member: MemberId) -> Refusal {
+    Refusal::Invalid(format!("{} is not a member of this cluster", named(member)))
+}
+
+/// The placeholder that readers replace with the member's name.
+pub(crate) fn named(member: MemberId) -> String {
+    format!("{{member:{member}}}")
+}

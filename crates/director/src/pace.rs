@@ -1,0 +1,130 @@
+//! How fast copies may run. Under `auto` they take whatever leaves the clients' latency alone.
+
+use std::time::Duration;
+
+use ebb_protocol::Time;
+use ebb_protocol::control::{HEARTBEAT_INTERVAL, Order};
+
+use crate::{Action, ClusterMap, Director};
+
+const MIB: f64 = (1 << 20) as f64;
+/// For each receiver. A drain starts at this rate, but at no more than `FIRST_TOTAL` in all: members
+/// may share a disk.
+const FIRST_RATE: f64 = 256.0 * MIB;
+const FIRST_TOTAL: f64 = 1200.0 * MIB;
+/// Latency that copies didn't cause must not stop them.
+const LEAST_TOTAL: f64 = 200.0 * MIB;
+const LEAST_RATE: f64 = MIB;
+/// Mean latency may rise by this factor, or by this many microseconds if that is more.
+const TOLERATED_FACTOR: f64 = 1.5;
+const TOLERATED_MICROS: f64 = 2000.0;
+const SPEED_UP: f64 = 1.15;
+const SLOW_DOWN: f64 = 0.8;
+/// Fewer requests in a window say nothing about latency.
+const ENOUGH_REQUESTS: u64 = 20;
+const WINDOW: Duration = HEARTBEAT_INTERVAL;
+
+/// What members reported during one window.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Sample {
+    pub requests: u64,
+    pub request_micros: u64,
+    pub copied_bytes: u64,
+}
+
+pub(crate) struct Pace {
+    pub sample: Sample,
+    window_start: Time,
+    /// Mean latency while nothing is being copied. 0 until measured.
+    pub calm_micros: f64,
+    /// Bytes a second into all receivers together. `None` while no client would notice.
+    budget: Option<f64>,
+    /// What each receiver was last allowed.
+    cap: Option<u64>,
+    pub requests_per_second: f64,
+    pub mean_request_micros: f64,
+    pub copy_bytes_per_second: f64,
+}
+
+impl Pace {
+    pub fn new(now: Time, calm_micros: u64) -> Self {
+        Self {
+            sample: Sample::default(),
+            window_start: now,
+            calm_micros: calm_micros as f64,
+            budget: Some(FIRST_TOTAL),
+            cap: None,
+            requests_per_second: 0.0,
+            mean_request_micros: 0.0,
+            copy_bytes_per_second: 0.0,
+        }
+    }
+
+    /// Ends the window if it is over, and adjusts the budget by what it showed.
+    pub fn adjust(&mut self, now: Time, copying: bool) {
+        if now < self.window_start + WINDOW {
+            return;
+        }
+        let seconds = (now - std::mem::replace(&mut self.window_start, now)).as_secs_f64();
+        let sample = std::mem::take(&mut self.sample);
+        let copy_rate = sample.copied_bytes as f64 / seconds;
+        smooth(&mut self.requests_per_second, sample.requests as f64 / seconds, 0.3);
+        smooth(&mut self.copy_bytes_per_second, copy_rate, 0.3);
+        if sample.requests < ENOUGH_REQUESTS {
+            self.budget = (self.requests_per_second >= ENOUGH_REQUESTS as f64).then_some(self.budget());
+            return;
+        }
+        let latency = sample.request_micros as f64 / sample.requests as f64;
+        smooth(&mut self.mean_request_micros, latency, 0.3);
+        if !copying || self.calm_micros == 0.0 {
+            smooth(&mut self.calm_micros, latency, 0.15);
+            self.budget = Some(FIRST_TOTAL);
+            return;
+        }
+        let tolerated = (self.calm_micros * TOLERATED_FACTOR).max(self.calm_micros + TOLERATED_MICROS);
+        // A budget far above the real rate would take many windows to bite.
+        let ceiling = (2.0 * self.copy_bytes_per_second).max(FIRST_TOTAL);
+        let factor = if latency > tolerated { SLOW_DOWN } else { SPEED_UP };
+        self.budget = Some((self.budget() * factor).clamp(LEAST_TOTAL, ceiling));
+    }
+
+    fn budget(&self) -> f64 {
+        self.budget.unwrap_or(FIRST_TOTAL)
+    }
+
+    /// A guess at what one receiver takes in a second.
+    pub fn expected_rate(&self) -> u64 {
+        self.cap.unwrap_or(u64::MAX).min(FIRST_RATE as u64)
+    }
+
+    fn share_out(&mut self, fixed: Option<u64>, receivers: usize) -> Option<u64> {
+        let share = |budget: f64| (budget / receivers.max(1) as f64).max(LEAST_RATE) as u64;
+        self.cap = fixed.or(self.budget.map(share));
+        self.cap
+    }
+}
+
+fn smooth(average: &mut f64, value: f64, weight: f64) {
+    *average = if *average == 0.0 { value } else { *average + weight * (value - *average) };
+}
+
+impl Director {
+    /// Tells each receiver its cap, unless it has nearly that one already.
+    pub(crate) fn send_pace(&mut self, map: &ClusterMap) {
+        let receivers = self.copies.receivers();
+        let cap = self.pace.share_out(map.policy.drain_rate, receivers.len());
+        let is_near = |told: Option<u64>| match (told, cap, map.policy.drain_rate) {
+            (Some(told), Some(cap), None) => told.abs_diff(cap) < cap / 10,
+            _ => told == cap,
+        };
+        for member in receivers {
+            let member = self.roster.get_mut(member).filter(|member| member.is_up());
+            let Some(session) = member.and_then(|member| member.session.as_mut()) else { continue };
+            if !session.pace.is_some_and(is_near) {
+                session.pace = Some(cap);
+                let order = Order::Pace { bytes_per_second: cap };
+                self.actions.push(Action::Send { session: session.id, order });
+            }
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Gives each vacant replica a site.
+
+use std::cmp::Reverse;
+
+use ebb_protocol::COPIES;
+
+use super::{Item, Layout};
+use crate::scramble;
+
+impl Layout<'_> {
+    /// Works through runs of shards that have the same replicas, and gives a run the same new sites
+    /// for as long as they are under their quotas.
+    pub(super) fn fill_vacancies(&mut self, scatter_width: usize) {
+        let takers = self.sites.iter().filter(|site| site.takes).count().max(1);
+        let copysets_led = (scatter_width / (COPIES - 1)).max(1);
+        let longest_run = self.items.len().div_ceil(takers * copysets_led);
+        let order = self.vacant_items();
+        let copysets: Vec<_> = self.items.iter().map(Item::copyset).collect();
+        let groups = order.chunk_by(|a, b| copysets[*a] == copysets[*b]);
+        for run in groups.flat_map(|group| group.chunks(longest_run)) {
+            let mut favourites = Vec::new();
+            for &item in run {
+                self.fill(item, &mut favourites);
+            }
+        }
+    }
+
+    /// Outsized shards first, then those with the least choice of zone.
+    fn vacant_items(&self) -> Vec<usize> {
+        let mean = self.items.iter().map(Item::weight).sum::<i64>() / self.items.len().max(1) as i64;
+        let mut order: Vec<usize> = (0..self.items.len()).collect();
+        order.retain(|item| self.items[*item].vacancies() > 0);
+        order.sort_by_cached_key(|item| {
+            let item = &self.items[*item];
+            (Reverse(item.weight() / (2 * mean)), item.vacancies(), item.copyset(), item.incumbents.clone())
+        });
+        order
+    }
+
+    fn fill(&mut self, item: usize, favourites: &mut Vec<usize>) {
+        let weight = self.items[item].weight();
+        favourites.retain(|site| self.excess[*site] + weight / 2 <= 0);
+        while self.items[item].vacancies() > 0 {
+            let favourite = favourites.iter().copied().find(|site| self.accepts(*site, item, None));
+            let Some(site) = favourite.or_else(|| self.neediest(item)) else { return };
+            if favourite.is_none() {
+                favourites.push(site);
+            }
+            self.add(site, item);
+        }
+    }
+
+    /// The zone that lacks most goes first, or a large one would run out of shards that it can take.
+    fn neediest(&self, item: usize) -> Option<usize> {
+        let candidates = (0..self.sites.len()).filter(|site| self.accepts(*site, item, None));
+        candidates.min_by_key(|&site| {
+            let (zone, item) = (self.sites[site].zone, item as u64);
+            let tie_breaks = (scramble(item, zone as u64), scramble(item, site as u64));
+            (self.zone_excess[zone], tie_breaks.0, self.excess[site], tie_breaks.1)
+        })
+    }
+}

@@ -1,0 +1,243 @@
+//! Runs placement when the members that can hold data have changed, and commits the new homes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ebb_protocol::admin::{MemberSpec, Preview, Standing};
+use ebb_protocol::{COPIES, MemberId, Time};
+
+use crate::command::Step;
+use crate::copies::disk_needed;
+use crate::placement::{Goals, Item, Site, Slot, Tie, place};
+use crate::situation::Situation;
+use crate::{ClusterMap, Director, scramble};
+
+/// How often to look for what no event announces, such as room on a disk.
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// Shards grow unevenly. Their homes are reviewed once one has changed by this much, or by a quarter.
+const NOTABLE_GROWTH_BYTES: u64 = 32 << 20;
+const REVIEW_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct Planning {
+    /// Whether the members may have changed since the homes were last checked against them.
+    pub in_doubt: bool,
+    pub in_flight: bool,
+    reviewed_at: Time,
+    planned_at: Time,
+    /// Each shard's size at that time.
+    planned_bytes: Vec<u64>,
+}
+
+impl Planning {
+    pub fn is_outdated(&self) -> bool {
+        self.in_doubt || self.in_flight
+    }
+}
+
+/// The members that may hold replicas, as placement is to see them.
+#[derive(Default)]
+struct Candidates {
+    members: Vec<MemberId>,
+    sites: Vec<Site>,
+    index: BTreeMap<MemberId, usize>,
+    zones: BTreeMap<String, usize>,
+}
+
+/// The rest is for logs, and for files that compaction is replacing.
+pub(crate) fn usable_capacity(spec: &MemberSpec) -> u64 {
+    spec.capacity_bytes - spec.capacity_bytes / 20
+}
+
+impl Candidates {
+    fn add(&mut self, spec: &MemberSpec, takes: bool) {
+        let next_zone = self.zones.len();
+        let zone = *self.zones.entry(spec.zone.clone()).or_insert(next_zone);
+        self.index.insert(spec.id, self.sites.len());
+        self.members.push(spec.id);
+        self.sites.push(Site { zone, capacity: usable_capacity(spec), takes });
+    }
+
+    fn fingerprint(&self, seed: u64) -> u64 {
+        let facts = self.members.iter().zip(&self.sites);
+        facts.flat_map(|(id, site)| [id.0.into(), site.capacity, site.takes.into()]).fold(seed, scramble)
+    }
+}
+
+impl Director {
+    /// Members that drains and rebalancing wait for.
+    pub(crate) fn awaited<'a>(&'a self, map: &'a ClusterMap) -> impl Iterator<Item = MemberId> + 'a {
+        let has_run = |member: &MemberId| map.members.get(member).is_some_and(|it| it.start.is_some());
+        map.policy.awaited.iter().copied().filter(move |member| !has_run(member))
+    }
+
+    fn holds_moves(&self, map: &ClusterMap) -> bool {
+        map.policy.paused || self.awaited(map).next().is_some()
+    }
+
+    /// Called often, and cheap unless there is a reason to plan.
+    pub(crate) fn review_plan(&mut self, map: &ClusterMap) {
+        let periodic = self.now >= self.planning.reviewed_at + RETRY_INTERVAL;
+        // Sizes and holdings are known only once the members have registered.
+        let blind = self.roster.roll_call_until().is_some();
+        if map.shards.is_empty() {
+            self.planning.in_doubt = false;
+        }
+        if map.shards.is_empty() || blind || self.planning.in_flight || !(self.planning.in_doubt || periodic)
+        {
+            return;
+        }
+        self.planning.reviewed_at = self.now;
+        let held = self.holds_moves(map);
+        let candidates =
+            self.candidates(map, |member| !held && map.standing(member) != Some(Standing::Active));
+        let basis = candidates.fingerprint(u64::from(held) + u64::from(map.policy.paused));
+        let stale = basis != map.plan_basis || self.has_stranded_home(map, &candidates);
+        if stale || self.is_time_to_retry(map) {
+            self.plan(map, &candidates, basis, !held);
+        }
+        self.planning.in_doubt = false;
+    }
+
+    /// A stand-in may have been adopted, or a member retired, under a plan that was on its way.
+    fn has_stranded_home(&self, map: &ClusterMap, candidates: &Candidates) -> bool {
+        let stranded = |home: &[MemberId]| {
+            home.len() < COPIES || home.iter().any(|member| !candidates.index.contains_key(member))
+        };
+        self.now >= self.planning.planned_at + RETRY_INTERVAL
+            && map.shards.iter().any(|it| stranded(&it.home))
+    }
+
+    fn is_time_to_retry(&mut self, map: &ClusterMap) -> bool {
+        let age = self.now.saturating_sub(self.planning.planned_at);
+        if age >= RETRY_INTERVAL && !self.copies.short_of_space.is_empty() {
+            return true;
+        }
+        if age < REVIEW_INTERVAL || !self.unfinished.is_empty() {
+            return false;
+        }
+        self.planning.planned_at = self.now;
+        self.planning.planned_bytes.resize(map.shards.len(), 0);
+        let mut sizes = self.shards.iter().zip(&self.planning.planned_bytes);
+        sizes.any(|(known, before)| known.bytes.abs_diff(*before) > NOTABLE_GROWTH_BYTES.max(before / 4))
+    }
+
+    fn plan(&mut self, map: &ClusterMap, candidates: &Candidates, basis: u64, rebalance: bool) {
+        let placed = self.run_placement(map, candidates, rebalance);
+        let changed = map.shards.iter().zip(placed).filter_map(|(shard, sites)| {
+            let mut home: Vec<MemberId> = sites.into_iter().map(|site| candidates.members[site]).collect();
+            self.keep_unplaced(self.situation(map, shard.record.id), &mut home);
+            let same = home.first() == shard.home.first()
+                && home.len() == shard.home.len()
+                && home.iter().all(|member| shard.home.contains(member));
+            (!same).then_some((shard.record.id, home))
+        });
+        let homes: Vec<_> = changed.collect();
+        self.planning.planned_at = self.now;
+        self.planning.planned_bytes = self.shards.iter().map(|known| known.bytes).collect();
+        if basis != map.plan_basis || !homes.is_empty() {
+            tracing::info!(shards = homes.len(), "planned new homes");
+            self.planning.in_flight = true;
+            self.proposer.push(Step::Plan { basis, calm_micros: self.pace.calm_micros as u64, homes });
+        }
+    }
+
+    /// A replica that has nowhere to go stays where it is, or was.
+    fn keep_unplaced(&self, situation: Situation, home: &mut Vec<MemberId>) {
+        let full = situation.replicas().iter().filter(|replica| replica.full).map(|replica| replica.member);
+        for member in full.chain(situation.record.former.iter().rev().copied()) {
+            let zone = |member: MemberId| self.roster.get(member).map(|member| member.zone);
+            if home.len() < COPIES && home.iter().all(|other| zone(*other) != zone(member)) {
+                home.push(member);
+            }
+        }
+    }
+
+    fn candidates(&self, map: &ClusterMap, must_empty: impl Fn(MemberId) -> bool) -> Candidates {
+        let mut candidates = Candidates::default();
+        let creating = map.shards.first().is_some_and(|shard| shard.home.is_empty());
+        let typical_bytes =
+            self.shards.iter().map(|known| known.bytes).sum::<u64>() / self.shards.len().max(1) as u64;
+        for (&id, member) in &map.members {
+            let presence = &self.roster.members[&id];
+            if must_empty(id) || member.standing == Standing::Retired || (member.lost && !presence.resting) {
+                continue;
+            }
+            let has_disk = presence.disk_free_bytes.is_none_or(|free| free >= disk_needed(typical_bytes));
+            let works = member.start.is_some() && !member.lost && self.now >= presence.stuck_until;
+            candidates
+                .add(&member.spec, member.standing == Standing::Active && (creating || (works && has_disk)));
+        }
+        candidates
+    }
+
+    fn run_placement(&self, map: &ClusterMap, candidates: &Candidates, rebalance: bool) -> Vec<Vec<usize>> {
+        let items = map.records().map(|record| self.item(self.situation(map, record.id), candidates));
+        let goals = Goals { scatter_width: self.settings.scatter_width, rebalance };
+        place(&candidates.sites, items.collect(), goals)
+    }
+
+    /// Starts from where the data really is, so that a move that hasn't begun is forgotten.
+    fn item(&self, situation: Situation, candidates: &Candidates) -> Item {
+        let Situation { map, record, home, .. } = situation;
+        let at_home =
+            |test: &dyn Fn(MemberId) -> bool| home.iter().copied().filter(|it| test(*it)).collect::<Vec<_>>();
+        let works = |member| self.roster.is(member, |member| self.now >= member.stuck_until);
+        let under_way = |member| record.names(member) || record.former.contains(&member);
+        let goes_on =
+            |member| !map.policy.paused || !situation.is_fully_replicated() || situation.has_files(member);
+        let returning = record.former.iter().copied().filter(|it| situation.is_returning(*it) && works(*it));
+        let full = situation.replicas().iter().filter(|replica| replica.full).map(|replica| replica.member);
+        let claims = [
+            (Tie::Held, at_home(&|member| situation.is_full_replica(member))),
+            (Tie::Pinned, returning.filter(|_| situation.live_copies() < COPIES).collect()),
+            (Tie::Pinned, at_home(&|member| under_way(member) && works(member) && goes_on(member))),
+            (Tie::Held, full.collect()),
+        ];
+        let mut slots: Vec<Slot> = Vec::new();
+        for (tie, members) in claims {
+            for &site in members.iter().filter_map(|member| candidates.index.get(member)) {
+                let zone = |site: usize| candidates.sites[site].zone;
+                if slots.len() < COPIES && slots.iter().all(|slot| zone(slot.site) != zone(site)) {
+                    slots.push(Slot { site, tie });
+                }
+            }
+        }
+        let primaries = home.first().into_iter().chain(situation.active().map(|epoch| &epoch.primary));
+        let incumbents = primaries.filter_map(|member| candidates.index.get(member).copied()).collect();
+        Item { bytes: situation.known.bytes, slots, incumbents }
+    }
+
+    /// What placement would do if exactly these members were excluded, and those added.
+    pub(crate) fn preview(
+        &self,
+        map: &ClusterMap,
+        exclude: &BTreeSet<MemberId>,
+        add: &[MemberSpec],
+    ) -> Preview {
+        let mut candidates = self.candidates(map, |member| exclude.contains(&member));
+        for (member, site) in candidates.members.iter().zip(&mut candidates.sites) {
+            let member = &map.members[member];
+            site.takes |= member.standing == Standing::Excluded || member.start.is_none();
+        }
+        for spec in
+            add.iter().filter(|spec| !map.members.contains_key(&spec.id) && !exclude.contains(&spec.id))
+        {
+            candidates.add(spec, true);
+        }
+        let bytes_after = candidates.members.iter().map(|member| (*member, 0)).collect();
+        let mut preview = Preview { bytes_after, ..Preview::default() };
+        for (record, sites) in map.records().zip(self.run_placement(map, &candidates, true)) {
+            let situation = self.situation(map, record.id);
+            let bytes = situation.known.bytes;
+            preview.unplaced_bytes += (COPIES - sites.len()) as u64 * bytes;
+            for site in sites {
+                preview.bytes_after[site].1 += bytes;
+                if !situation.is_full_replica(candidates.members[site]) {
+                    preview.bytes_to_move += bytes;
+                }
+            }
+        }
+        preview
+    }
+}

@@ -1,0 +1,79 @@
+//! Gathers steps into commands, and remembers who waits for each.
+
+use std::collections::BTreeMap;
+
+use ebb_protocol::admin::AdminReply;
+use ebb_protocol::{BootId, MemberId, ShardId};
+
+use crate::RequestId;
+use crate::command::{Command, Step};
+
+/// While this many commands are on their way, further steps gather into one large batch.
+const COMMANDS_IN_FLIGHT: usize = 3;
+
+/// Whom to tell, or what to look at again, once a step has been applied or refused.
+pub(crate) enum Sequel {
+    Nothing,
+    Steer(ShardId),
+    Planned,
+    Reply(RequestId, AdminReply),
+}
+
+pub(crate) struct Proposer {
+    next_id: u64,
+    gathered: Vec<(Step, Sequel)>,
+    /// Byte counts, which ride along with other steps.
+    copied: BTreeMap<MemberId, Step>,
+    in_flight: BTreeMap<u64, Vec<Sequel>>,
+}
+
+impl Proposer {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            next_id: seed >> 1 | 1,
+            gathered: Vec::new(),
+            copied: BTreeMap::new(),
+            in_flight: BTreeMap::new(),
+        }
+    }
+
+    pub fn push(&mut self, step: Step) {
+        let sequel = match &step {
+            Step::Shard(shard, _) => Sequel::Steer(*shard),
+            Step::Plan { .. } => Sequel::Planned,
+            _ => Sequel::Nothing,
+        };
+        self.gathered.push((step, sequel));
+    }
+
+    /// `reply` is sent if the step is applied, and its refusal if not.
+    pub fn push_for(&mut self, request: RequestId, step: Step, reply: AdminReply) {
+        self.gathered.push((step, Sequel::Reply(request, reply)));
+    }
+
+    pub fn note_copied(&mut self, member: MemberId, boot: BootId, bytes: u64) {
+        self.copied.insert(member, Step::Copied { member, boot, bytes });
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.in_flight.len() < COMMANDS_IN_FLIGHT
+    }
+
+    /// Byte counts get a command of their own only if `flush` is set.
+    pub fn next_command(&mut self, flush: bool) -> Option<Command> {
+        let worthwhile = !self.gathered.is_empty() || (flush && !self.copied.is_empty());
+        if !worthwhile || !self.has_room() {
+            return None;
+        }
+        std::mem::take(&mut self.copied).into_values().for_each(|step| self.push(step));
+        let (steps, sequels) = std::mem::take(&mut self.gathered).into_iter().unzip();
+        self.next_id += 1;
+        self.in_flight.insert(self.next_id, sequels);
+        Some(Command { id: self.next_id, steps })
+    }
+
+    /// One for each step of the command, or none if it is another leader's.
+    pub fn applied(&mut self, command: u64) -> Vec<Sequel> {
+        self.in_flight.remove(&command).unwrap_or_default()
+    }
+}

@@ -1,0 +1,295 @@
+//! Sessions, and what members say in them.
+
+use std::time::Duration;
+
+use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Obstacle, Registration, Report, ShardNews};
+use ebb_protocol::map::Epoch;
+use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
+
+use crate::command::{Start, Step};
+use crate::knowledge::{FINDING_LASTS, Fault, Holder};
+use crate::roster::{Liveness, Session};
+use crate::{Action, ClusterMap, Director, SessionId};
+
+/// How long a member that stalled a primary is avoided. It doubles if that happens again soon.
+const SUSPECT_FOR: std::ops::RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_secs(64);
+/// A process heard from this long after another claimed its place is the one that is alive.
+const CONTEST: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
+
+/// A registration for a member that has a session already, under another boot. Boot ids have no order,
+/// and only one process can hold a volume: whichever of the two falls silent is the old one.
+pub(crate) struct Contender {
+    session: SessionId,
+    since: Time,
+    registration: Registration,
+}
+
+impl Director {
+    pub(crate) fn on_report(
+        &mut self,
+        map: &ClusterMap,
+        session: SessionId,
+        member: MemberId,
+        report: Report,
+    ) {
+        if let Report::Register(registration) = report {
+            return self.on_register(map, session, member, registration);
+        }
+        let current = self.roster.get_mut(member).and_then(|member| member.session.as_mut());
+        let Some(current) = current.filter(|current| current.id == session) else { return };
+        current.heard_at = self.now;
+        if self.contenders.get(&member).is_some_and(|contender| self.now >= contender.since + CONTEST) {
+            self.dismiss_contender(member);
+        }
+        match report {
+            Report::Heartbeat(heartbeat) => self.on_heartbeat(map, member, heartbeat),
+            Report::Shard { shard, epoch, news } if self.roster.is_up(member) && self.exists(shard) => {
+                self.on_news(map, member, shard, epoch, news);
+                self.dirty.insert(shard);
+            }
+            _ => {}
+        }
+    }
+
+    fn exists(&self, shard: ShardId) -> bool {
+        usize::from(shard.0) < self.shards.len()
+    }
+
+    fn on_register(
+        &mut self,
+        map: &ClusterMap,
+        session: SessionId,
+        member: MemberId,
+        registration: Registration,
+    ) {
+        let Some(presence) = self.roster.get(member).filter(|_| registration.member == member) else {
+            let why =
+                if map.forgotten.contains(&member) { "was removed for good" } else { "is not admitted" };
+            return self.refuse(session, format!("member {member} {why}"));
+        };
+        match &presence.session {
+            Some(current) if current.start.boot != registration.boot && presence.is_heard(self.now) => {
+                self.dismiss_contender(member);
+                self.sessions.insert(session, member);
+                self.contenders.insert(member, Contender { session, since: self.now, registration });
+            }
+            Some(current) if current.id > session && current.start.boot == registration.boot => {
+                self.refuse(session, "a newer session is open".into());
+            }
+            _ => self.open_session(map, session, registration),
+        }
+    }
+
+    fn refuse(&mut self, session: SessionId, reason: String) {
+        self.sessions.remove(&session);
+        self.actions.push(Action::Close { session, reason });
+    }
+
+    fn dismiss_contender(&mut self, member: MemberId) {
+        if let Some(contender) = self.contenders.remove(&member) {
+            self.refuse(contender.session, format!("another process is running as member {member}"));
+        }
+    }
+
+    /// Lets in each contender whose rival has gone, or gone quiet.
+    pub(crate) fn settle_contests(&mut self, map: &ClusterMap) {
+        let has_won =
+            |member: &MemberId, _: &mut Contender| !self.roster.is(*member, |it| it.is_heard(self.now));
+        for (member, contender) in self.contenders.extract_if(.., has_won).collect::<Vec<_>>() {
+            self.on_register(map, contender.session, member, contender.registration);
+        }
+    }
+
+    fn open_session(&mut self, map: &ClusterMap, id: SessionId, registration: Registration) {
+        let Registration { member, boot, disk, address, config, holdings } = registration;
+        let (start, committed) = (Start { boot, disk, address }, &map.members[&member]);
+        let restarted = committed.start.is_none_or(|committed| committed.boot != boot);
+        let session =
+            Session { id, start, config, heard_at: self.now, load: None, copied_bytes: 0, pace: None };
+        let Some(presence) = self.roster.get_mut(member) else { return };
+        let (replaced, was_up) = (presence.session.replace(session), presence.is_up());
+        for shard in presence.shards.clone() {
+            let known = self.known_mut(shard);
+            known.holders.remove(&member);
+            if restarted {
+                known.forget_process(member);
+            }
+        }
+        if let Some(replaced) = replaced.filter(|replaced| replaced.id != id) {
+            self.refuse(replaced.id, "a newer session is open".into());
+        }
+        for holding in holdings.iter().filter(|holding| usize::from(holding.shard.0) < map.shards.len()) {
+            self.watch(member, holding.shard);
+            let holder = Holder { full: holding.full, last: holding.last, backlog_bytes: 0 };
+            self.known_mut(holding.shard).holders.insert(member, holder);
+            self.note_size(map, member, holding.shard, holding.bytes);
+        }
+        self.sessions.insert(id, member);
+        self.roster.note_registration(self.now, restarted);
+        if committed.start == Some(start) && !committed.lost {
+            return self.come_up(member);
+        }
+        if was_up {
+            self.set_liveness(member, Liveness::Expected);
+        }
+        self.proposer.push(Step::Register { member, start });
+    }
+
+    /// Follows the map: a member is up while its session's boot is the committed one.
+    pub(crate) fn match_session(&mut self, map: &ClusterMap, member: MemberId) {
+        let Some(presence) = self.roster.get(member) else { return };
+        let Some(start) = presence.session.as_ref().map(|session| session.start) else { return };
+        let committed = &map.members[&member];
+        if committed.start == Some(start) && !committed.lost {
+            if !presence.is_up() {
+                self.come_up(member);
+            }
+        } else if presence.is_up() {
+            // A step proposed before this session opened has overwritten what it registered.
+            self.proposer.push(Step::Register { member, start });
+            if committed.start != Some(start) {
+                self.set_liveness(member, Liveness::Expected);
+            }
+        }
+    }
+
+    fn come_up(&mut self, member: MemberId) {
+        self.set_liveness(member, Liveness::Up);
+        self.publisher.newcomers.insert(member);
+    }
+
+    pub(crate) fn on_session_closed(&mut self, session: SessionId) {
+        let Some(member) = self.sessions.remove(&session) else { return };
+        if self.contenders.get(&member).is_some_and(|contender| contender.session == session) {
+            self.contenders.remove(&member);
+        } else if let Some(presence) = self.roster.get_mut(member) {
+            presence.session = None;
+            tracing::info!(%member, "a member is down");
+            self.set_liveness(member, Liveness::Down);
+        }
+    }
+
+    pub(crate) fn end_session(&mut self, member: MemberId, reason: &str) {
+        if let Some(session) = self.roster.get(member).and_then(|it| it.session.as_ref()).map(|it| it.id) {
+            tracing::info!(%member, reason, "closing a session");
+            self.on_session_closed(session);
+            self.refuse(session, reason.into());
+        }
+    }
+
+    fn on_heartbeat(&mut self, map: &ClusterMap, member: MemberId, heartbeat: Heartbeat) {
+        let Some(presence) = self.roster.get_mut(member) else { return };
+        self.copies.changed |= presence.disk_free_bytes.replace(heartbeat.disk_free_bytes).is_none();
+        let Some(session) = &mut presence.session else { return };
+        let copied = heartbeat.copied_bytes.saturating_sub(session.copied_bytes);
+        session.copied_bytes = heartbeat.copied_bytes;
+        if let Some((requests, micros)) = session.load.replace((heartbeat.requests, heartbeat.request_micros))
+        {
+            let sample = &mut self.pace.sample;
+            sample.requests += heartbeat.requests.saturating_sub(requests);
+            sample.request_micros += heartbeat.request_micros.saturating_sub(micros);
+            sample.copied_bytes += copied;
+        }
+        if copied > 0 {
+            self.proposer.note_copied(member, session.start.boot, heartbeat.copied_bytes);
+            self.copies.note_progress(self.now, member);
+        }
+        for size in heartbeat.sizes.iter().filter(|size| usize::from(size.shard.0) < map.shards.len()) {
+            if self.known(size.shard).watchers.contains(&member) {
+                self.known_mut(size.shard).holders.entry(member).or_default().backlog_bytes =
+                    size.backlog_bytes;
+                self.note_size(map, member, size.shard, size.bytes);
+            }
+        }
+    }
+
+    /// The primary's word is taken. Another holder's is better than none.
+    fn note_size(&mut self, map: &ClusterMap, member: MemberId, shard: ShardId, bytes: u64) {
+        let leads =
+            map.shard(shard).record.active.as_ref().is_some_and(|active| active.epoch.primary == member);
+        let known = self.known_mut(shard);
+        if leads || known.bytes == 0 {
+            known.bytes = bytes;
+        }
+    }
+
+    fn on_news(
+        &mut self,
+        map: &ClusterMap,
+        from: MemberId,
+        shard: ShardId,
+        number: EpochNumber,
+        news: ShardNews,
+    ) {
+        let (now, record) = (self.now, &map.shard(shard).record);
+        let leads = |epoch: &&Epoch| {
+            let is_that_process = epoch.replica(from).is_some_and(|replica| self.roster.has_stayed(replica));
+            epoch.number == number && epoch.primary == from && is_that_process
+        };
+        let active = record.active.as_ref().map(|active| &active.epoch).filter(leads);
+        let proposed = record.proposed.as_ref().map(|proposal| &proposal.epoch).filter(leads);
+        // Once a change is proposed, the old primary's replicas are sealed, and of course stall.
+        let latest = proposed.or(active.filter(|_| record.proposed.is_none()));
+        let known = &mut self.shards[usize::from(shard.0)];
+        match news {
+            ShardNews::Prepared { activation, full } if proposed.is_some() => {
+                known.attempt.prepared = Some((activation, full));
+            }
+            ShardNews::Stuck(obstacle) if proposed.is_some() => {
+                match obstacle {
+                    Obstacle::PrimaryUnfit => known.mark(from, Fault::Unfit, now + FINDING_LASTS),
+                    Obstacle::Unconnected(member) => {
+                        known.mark(member, Fault::Unconnected, now + FINDING_LASTS)
+                    }
+                    Obstacle::NoWitness { .. } => {}
+                }
+                known.attempt.obstacle = Some(obstacle);
+            }
+            ShardNews::Stalled(member) if latest.is_some_and(|epoch| epoch.replica(member).is_some()) => {
+                self.on_stalled(shard, from, member);
+            }
+            ShardNews::Filled { member, boot } if active.is_some() => {
+                let is_that_process = self.roster.session(member).is_some_and(|it| it.start.boot == boot);
+                if is_that_process && record.copies.iter().any(|copy| copy.to == member) {
+                    known.filled.insert(member);
+                    known.damaged.remove(&member);
+                    known.holders.entry(member).or_default().full = true;
+                    known.unmark(|marked, fault| marked == member && !matches!(fault, Fault::Stalled { .. }));
+                    self.copies.note_progress(now, member);
+                }
+            }
+            ShardNews::Damaged => {
+                known.damaged.insert(from);
+                known.filled.remove(&from);
+                known.holders.entry(from).or_default().full = false;
+            }
+            ShardNews::Proved { nonce } => {
+                active.into_iter().for_each(|epoch| self.proofs.on_proved(shard, epoch, nonce));
+            }
+            _ => {}
+        }
+    }
+
+    /// Believes the primary, unless it has now blamed two members that the leader hears well.
+    fn on_stalled(&mut self, shard: ShardId, primary: MemberId, accused: MemberId) {
+        let now = self.now;
+        let is_heard = |member: MemberId| self.roster.is(member, |member| member.is_heard(now));
+        let blamed_another = self.known(shard).accused_by(primary).any(|it| it != accused && is_heard(it));
+        let culprit = if blamed_another && is_heard(accused) { primary } else { accused };
+        let Some(presence) = self.roster.get_mut(culprit) else { return };
+        if now >= presence.suspect_until {
+            let again = now < presence.suspect_until + *SUSPECT_FOR.end();
+            let period = if again { 2 * presence.suspect_for } else { Duration::ZERO };
+            presence.suspect_for = period.clamp(*SUSPECT_FOR.start(), *SUSPECT_FOR.end());
+            presence.suspect_until = now + presence.suspect_for;
+            tracing::warn!(member = %culprit, %primary, %shard, "a replica has stalled");
+        }
+        let until = presence.suspect_until.max(now + *SUSPECT_FOR.start());
+        let known = self.known_mut(shard);
+        if culprit == primary {
+            known.unmark(|_, fault| fault == Fault::Stalled { of: primary });
+        }
+        known.filled.remove(&culprit);
+        known.mark(culprit, Fault::Stalled { of: primary }, until);
+    }
+}

@@ -1,0 +1,262 @@
+//! Which members are up, as this leader sees it. Only liveness depends on these judgements.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ebb_protocol::admin::Standing;
+use ebb_protocol::control::HEARTBEAT_INTERVAL;
+use ebb_protocol::map::Replica;
+use ebb_protocol::{MemberConfig, MemberId, ShardId, Time};
+
+use crate::command::Start;
+use crate::{ClusterMap, SessionId, scramble};
+
+/// A live member is heard from more often than this.
+pub(crate) const QUIET: Duration = HEARTBEAT_INTERVAL.saturating_mul(5).checked_div(2).unwrap();
+/// A new leader waits this long after the latest registration for the next: longer after a restart,
+/// because processes start more unevenly than they reconnect.
+const WAIT_AFTER_RECONNECT: Duration = Duration::from_millis(200);
+const WAIT_AFTER_RESTART: Duration = Duration::from_millis(1000);
+/// Until most members have found it, a new leader blames their absence on the search.
+const WAIT_FOR_MOST: Duration = Duration::from_secs(3);
+/// However members trickle in, nobody is waited for longer than this.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Liveness {
+    /// Not heard from in this term, and not judged yet.
+    Expected,
+    /// In session, with its boot committed.
+    Up,
+    Down,
+}
+
+#[derive(Debug)]
+pub(crate) struct Session {
+    pub id: SessionId,
+    pub start: Start,
+    pub config: MemberConfig,
+    pub heard_at: Time,
+    /// Requests answered and the microseconds that they took, as last reported.
+    pub load: Option<(u64, u64)>,
+    pub copied_bytes: u64,
+    /// The cap last ordered.
+    pub pace: Option<Option<u64>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Presence {
+    pub zone: usize,
+    pub host: usize,
+    pub standing: Standing,
+    pub resting: bool,
+    pub liveness: Liveness,
+    /// When `liveness` last changed.
+    pub since: Time,
+    pub session: Option<Session>,
+    pub disk_free_bytes: Option<u64>,
+    /// The shards whose records it is sent.
+    pub shards: BTreeSet<ShardId>,
+    /// How many shards it leads, or is about to.
+    pub leads: usize,
+    /// Until when, and for how long, it is avoided for having stalled a primary.
+    pub suspect_until: Time,
+    pub suspect_for: Duration,
+    /// Its copies made no progress, so placement gives it none until then.
+    pub stuck_until: Time,
+}
+
+pub(crate) struct Roster {
+    pub members: BTreeMap<MemberId, Presence>,
+    /// Zones and hosts, numbered.
+    labels: BTreeMap<String, usize>,
+    /// Members that are up, in an order that mixes zones.
+    up: BTreeSet<(u64, MemberId)>,
+    up_by_zone: BTreeMap<usize, usize>,
+    elected_at: Time,
+    roll_call_until: Option<Time>,
+    last_restart: Option<Time>,
+}
+
+impl Presence {
+    pub fn is_up(&self) -> bool {
+        self.liveness == Liveness::Up
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.standing != Standing::Active
+    }
+
+    pub fn live_session(&self) -> Option<&Session> {
+        self.session.as_ref().filter(|_| self.is_up())
+    }
+
+    fn silent_for(&self, now: Time) -> Option<Duration> {
+        self.session.as_ref().map(|session| now.saturating_sub(session.heard_at))
+    }
+
+    pub fn is_heard(&self, now: Time) -> bool {
+        self.silent_for(now).is_some_and(|silence| silence < QUIET)
+    }
+}
+
+impl Roster {
+    pub fn new(now: Time, map: &ClusterMap) -> Self {
+        let mut roster = Self {
+            members: BTreeMap::new(),
+            labels: BTreeMap::new(),
+            up: BTreeSet::new(),
+            up_by_zone: BTreeMap::new(),
+            elected_at: now,
+            roll_call_until: Some(now + WAIT_AFTER_RECONNECT),
+            last_restart: None,
+        };
+        for (&id, member) in &map.members {
+            roster.refresh(now, map, id);
+            if member.start.is_some() && !member.lost && member.standing != Standing::Retired {
+                roster.set_liveness(now, id, Liveness::Expected);
+            }
+        }
+        roster
+    }
+
+    /// Takes in what the map now says of a member.
+    pub fn refresh(&mut self, now: Time, map: &ClusterMap, id: MemberId) {
+        let Some(member) = map.members.get(&id) else { return };
+        let (zone, host) = (self.label(&member.spec.zone), self.label(&member.spec.host));
+        let presence = self.members.entry(id).or_insert_with(|| Presence {
+            zone,
+            host,
+            standing: member.standing,
+            resting: false,
+            liveness: Liveness::Down,
+            since: now,
+            session: None,
+            disk_free_bytes: None,
+            shards: BTreeSet::new(),
+            leads: 0,
+            suspect_until: Time::ZERO,
+            suspect_for: Duration::ZERO,
+            stuck_until: Time::ZERO,
+        });
+        presence.standing = member.standing;
+        presence.resting = map.policy.resting.contains(&id);
+    }
+
+    fn label(&mut self, name: &str) -> usize {
+        let next = self.labels.len();
+        *self.labels.entry(name.to_owned()).or_insert(next)
+    }
+
+    pub fn get(&self, member: MemberId) -> Option<&Presence> {
+        self.members.get(&member)
+    }
+
+    pub fn get_mut(&mut self, member: MemberId) -> Option<&mut Presence> {
+        self.members.get_mut(&member)
+    }
+
+    pub fn is(&self, member: MemberId, test: impl FnOnce(&Presence) -> bool) -> bool {
+        self.get(member).is_some_and(test)
+    }
+
+    pub fn is_up(&self, member: MemberId) -> bool {
+        self.is(member, Presence::is_up)
+    }
+
+    pub fn session(&self, member: MemberId) -> Option<&Session> {
+        self.get(member)?.live_session()
+    }
+
+    /// Whether the very process that the epoch names is up.
+    pub fn has_stayed(&self, replica: &Replica) -> bool {
+        self.session(replica.member).is_some_and(|session| session.start.boot == replica.boot)
+    }
+
+    pub fn set_liveness(&mut self, now: Time, member: MemberId, liveness: Liveness) {
+        let Some(presence) = self.members.get_mut(&member) else { return };
+        let before = std::mem::replace(&mut presence.liveness, liveness);
+        if (before == Liveness::Up) == (liveness == Liveness::Up) {
+            return;
+        }
+        presence.since = now;
+        let (key, in_zone) = ((scramble(0, member.0.into()), member), self.up_by_zone.entry(presence.zone));
+        if liveness == Liveness::Up {
+            self.up.insert(key);
+            *in_zone.or_default() += 1;
+        } else {
+            self.up.remove(&key);
+            *in_zone.or_default() -= 1;
+        }
+    }
+
+    pub fn live_zones(&self) -> usize {
+        self.up_by_zone.values().filter(|members| **members > 0).count()
+    }
+
+    /// Every member that is up, starting from a place that `seed` picks.
+    pub fn up_from(&self, seed: u64) -> impl Iterator<Item = MemberId> {
+        let start = (seed, MemberId(0));
+        self.up.range(start..).chain(self.up.range(..start)).map(|(_, member)| *member)
+    }
+
+    pub fn note_registration(&mut self, now: Time, restarted: bool) {
+        if restarted {
+            self.last_restart = Some(now);
+        }
+        if let Some(until) = &mut self.roll_call_until {
+            let wait = if restarted { WAIT_AFTER_RESTART } else { WAIT_AFTER_RECONNECT };
+            *until = (*until).max(now + wait).min(self.elected_at + LONGEST_WAIT);
+        }
+    }
+
+    pub fn roll_call_until(&self) -> Option<Time> {
+        self.roll_call_until
+    }
+
+    /// Ends the wait for members to find a new leader, if it is time. Returns those that haven't.
+    pub fn end_roll_call(&mut self, now: Time) -> Vec<MemberId> {
+        let Some(until) = self.roll_call_until else { return Vec::new() };
+        let expected = self.members.iter().filter(|(_, member)| member.liveness == Liveness::Expected);
+        let absent: Vec<MemberId> = expected.map(|(id, _)| *id).collect();
+        if now < until && !absent.is_empty() {
+            return Vec::new();
+        }
+        if absent.len() > self.up.len() && now < self.elected_at + WAIT_FOR_MOST {
+            self.roll_call_until = Some(now + WAIT_AFTER_RECONNECT);
+            return Vec::new();
+        }
+        self.roll_call_until = None;
+        absent
+    }
+
+    /// Whether a member that is away is likely to register in a moment, as others are doing.
+    pub fn may_be_restarting(&self, now: Time, member: MemberId) -> bool {
+        let others_are = self.last_restart.is_some_and(|at| now < at + WAIT_AFTER_RESTART);
+        self.is(member, |member| match member.liveness {
+            Liveness::Up => false,
+            Liveness::Expected => true,
+            Liveness::Down => others_are && now < member.since + LONGEST_WAIT,
+        })
+    }
+
+    /// The leader itself didn't run for a while, so that time is held against nobody.
+    pub fn excuse(&mut self, pause: Duration) {
+        for session in self.members.values_mut().filter_map(|member| member.session.as_mut()) {
+            session.heard_at += pause;
+        }
+        if let Some(until) = &mut self.roll_call_until {
+            *until += pause;
+            self.elected_at += pause;
+        }
+    }
+
+    /// Members that have been silent for too long. When most are quiet at once, the leader's own
+    /// connection or host is the likelier cause, and it is more patient.
+    pub fn silent(&self, now: Time, limit: Duration) -> Vec<MemberId> {
+        let silences = || self.members.iter().filter_map(|(id, member)| Some((*id, member.silent_for(now)?)));
+        let quiet = silences().filter(|(_, silence)| *silence >= QUIET).count();
+        let limit = if 2 * quiet > silences().count() { 3 * limit } else { limit };
+        silences().filter(|(_, silence)| *silence >= limit).map(|(id, _)| id).collect()
+    }
+}

@@ -1,0 +1,112 @@
+//! One shard's record, home and holders, seen together.
+
+use ebb_protocol::map::{Epoch, Replica, ShardRecord};
+use ebb_protocol::{COPIES, MemberId, Time};
+
+use crate::ClusterMap;
+use crate::knowledge::{Fault, Knowledge};
+use crate::roster::{Presence, Roster};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Situation<'a> {
+    pub now: Time,
+    pub map: &'a ClusterMap,
+    pub record: &'a ShardRecord,
+    pub home: &'a [MemberId],
+    pub known: &'a Knowledge,
+    pub roster: &'a Roster,
+}
+
+impl<'a> Situation<'a> {
+    pub fn active(&self) -> Option<&'a Epoch> {
+        self.record.active.as_ref().map(|active| &active.epoch)
+    }
+
+    /// Those of the active epoch.
+    pub fn replicas(&self) -> &'a [Replica] {
+        self.active().map_or(&[], |epoch| &epoch.replicas)
+    }
+
+    pub fn replica(&self, member: MemberId) -> Option<&'a Replica> {
+        self.active()?.replica(member)
+    }
+
+    /// Whether the map has it as a full replica, up or not.
+    pub fn is_full_replica(&self, member: MemberId) -> bool {
+        self.replica(member).is_some_and(|replica| replica.full)
+    }
+
+    /// Whether it is up and has all the files, though its log may be behind.
+    pub fn has_files(&self, member: MemberId) -> bool {
+        let full = match self.replica(member).filter(|replica| self.roster.has_stayed(replica)) {
+            Some(replica) => replica.full,
+            None => self.known.holders.get(&member).is_some_and(|holder| holder.full),
+        };
+        self.roster.is_up(member)
+            && !self.known.damaged.contains(&member)
+            && (full || self.known.filled.contains(&member) || self.record.active.is_none())
+    }
+
+    /// Whether it has the files and, as far as is known, a log that reaches into the active epoch.
+    pub fn is_current(&self, member: MemberId) -> bool {
+        let Some(active) = &self.record.active else { return self.has_files(member) };
+        let reaches = |replica: &Replica| {
+            self.roster.has_stayed(replica)
+                || self.known.holders.get(&member).is_some_and(|held| held.last >= active.activation.start)
+        };
+        self.has_files(member)
+            && (self.known.filled.contains(&member) || self.replica(member).is_some_and(reaches))
+    }
+
+    /// A former holder that needs only what it missed.
+    pub fn is_returning(&self, member: MemberId) -> bool {
+        self.record.former.contains(&member)
+            && self.has_files(member)
+            && !self.has(member, Fault::Unconnected)
+    }
+
+    pub fn has(&self, member: MemberId, fault: Fault) -> bool {
+        self.known.faults(self.now).any(|marked| marked == (member, fault))
+    }
+
+    pub fn has_stalled(&self, member: MemberId) -> bool {
+        let mut faults = self.known.faults(self.now);
+        faults.any(|(marked, fault)| marked == member && matches!(fault, Fault::Stalled { .. }))
+    }
+
+    pub fn is_leaving(&self, member: MemberId) -> bool {
+        self.roster.get(member).is_none_or(Presence::is_leaving)
+    }
+
+    /// Whether every process that the active epoch names is up.
+    pub fn is_serving(&self) -> bool {
+        self.active().is_some() && self.replicas().iter().all(|replica| self.roster.has_stayed(replica))
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.replicas().len() >= COPIES && self.is_serving()
+    }
+
+    pub fn live_copies(&self) -> usize {
+        self.replicas().iter().filter(|replica| replica.full && self.has_files(replica.member)).count()
+    }
+
+    pub fn is_fully_replicated(&self) -> bool {
+        self.is_writable() && self.live_copies() >= COPIES
+    }
+
+    /// Home members that aren't full replicas yet.
+    pub fn owed(&self) -> impl Iterator<Item = MemberId> + use<'a> {
+        let situation = *self;
+        self.home.iter().copied().filter(move |member| !situation.is_full_replica(*member))
+    }
+
+    /// Whether nothing is left to do until something changes.
+    pub fn is_at_rest(&self) -> bool {
+        self.record.is_settled()
+            && self.record.copies.is_empty()
+            && self.is_fully_replicated()
+            && self.owed().next().is_none()
+            && self.active().map(|epoch| &epoch.primary) == self.home.first()
+    }
+}
