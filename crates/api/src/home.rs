@@ -12,6 +12,7 @@ use crate::{Error, ErrorKind, Result};
 /// ```text
 /// orchestrator.pid
 /// token                   the API token and the CA; copy it to other machines for `ebb agent --join`
+/// viewer-key              opens the web page and metrics, and nothing else
 /// orchestrator/
 ///     address             where the API listens, kept across restarts
 ///     store.redb          every object and the ledger
@@ -57,6 +58,10 @@ impl Home {
 
     pub fn token_file(&self) -> PathBuf {
         self.root.join("token")
+    }
+
+    pub fn viewer_key_file(&self) -> PathBuf {
+        self.root.join("viewer-key")
     }
 
     pub fn orchestrator_dir(&self) -> PathBuf {

@@ -53,6 +53,19 @@ pub enum Change {
 }
 
 impl Change {
+    pub fn is_removal(&self) -> bool {
+        use Change::*;
+        matches!(
+            self,
+            Host(_, None)
+                | Cluster(_, None)
+                | Secret(_, None)
+                | Volume(_, None)
+                | Pod(_, None)
+                | Tombstone(_, None)
+        )
+    }
+
     /// The name of the cluster it concerns, if it concerns just one.
     pub fn cluster(&self) -> Option<&str> {
         match self {

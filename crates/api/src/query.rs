@@ -79,7 +79,7 @@ pub enum Query {
 pub enum Filter {
     All,
     /// For an agent: its host; the pods, volumes and tombstones on it; and every cluster, secret and address.
-    /// Of a cluster's state, `configs` and `notes` are left out.
+    /// Of a cluster's state, `configs` is left out.
     Host(String),
     /// For the front process: every cluster (trimmed likewise), secret, address and pod.
     Endpoints,

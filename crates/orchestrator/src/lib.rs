@@ -1,1 +1,19 @@
-//! The API process and its durable store.
+//! The API process: it stores specs, pods, volumes and the ledger, admits requests, and feeds watches.
+//!
+//! [`Core`] decides, with no I/O. One thread (`writer`) runs it and commits its entries to the `store`; only then
+//! does the `feed` show them to readers. The `service` adds what the coordinators say right now, and the `server`
+//! speaks HTTP to `ebb`, `kubectl`, browsers and Prometheus.
+
+mod core;
+mod feed;
+mod lookup;
+mod observer;
+mod process;
+mod relay;
+mod server;
+mod service;
+mod store;
+mod writer;
+
+pub use crate::core::{Core, Entry, Grave, Now, Observations, Settings, clusters_to_observe};
+pub use process::{run, start};

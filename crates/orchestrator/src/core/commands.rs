@@ -1,0 +1,226 @@
+//! What people ask for: specs, hosts, pods and whole clusters.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use ebb_api::{
+    Cluster, Command, Effect, Error, Host, OPERATOR_POD, Objects, Outcome, Period, PodSelection, Preview,
+    Result, Volume,
+};
+
+use super::{Observations, Transaction, specs::Asker};
+use crate::lookup;
+
+/// The clusters whose fresh observations the planner would like for this command.
+pub fn clusters_to_observe(objects: &Objects, command: &Command) -> BTreeSet<String> {
+    match command {
+        Command::Apply { manifests, .. } => {
+            manifests.iter().map(|manifest| manifest.metadata.name.clone()).collect()
+        }
+        Command::Scale { cluster, .. } | Command::Replace { cluster, .. } | Command::Cancel { cluster } => {
+            [cluster.clone()].into()
+        }
+        Command::Retire { hosts, .. } => clusters_on(objects, hosts),
+        Command::Forget { host } => clusters_on(objects, std::slice::from_ref(host)),
+        _ => BTreeSet::new(),
+    }
+}
+
+fn clusters_on(objects: &Objects, hosts: &[String]) -> BTreeSet<String> {
+    let volumes = objects.volumes.values().filter(|volume| hosts.contains(&volume.host));
+    volumes.map(|volume| volume.cluster.clone()).collect()
+}
+
+fn judged(clusters: Vec<Preview>) -> Outcome {
+    Outcome { clusters, ..Default::default() }
+}
+
+fn said(message: String) -> Outcome {
+    Outcome { messages: vec![message], ..Default::default() }
+}
+
+impl Transaction<'_> {
+    pub(super) fn command(
+        &mut self,
+        command: Command,
+        by: &str,
+        dry_run: bool,
+        observed: &Observations,
+    ) -> Result<Outcome> {
+        let by: String = by.chars().filter(|c| !c.is_control()).take(100).collect();
+        let asker = Asker { by: &by, observed };
+        let outcome = match command {
+            Command::Apply { manifests, if_generation } => {
+                let applied =
+                    manifests.into_iter().map(|manifest| self.apply(manifest, if_generation, asker));
+                judged(applied.collect::<Result<_>>()?)
+            }
+            Command::Scale { cluster, scale } => judged(vec![self.scale(&cluster, &scale, asker)?]),
+            Command::Replace { cluster, members } => judged(vec![self.replace(&cluster, &members, asker)?]),
+            Command::Cancel { cluster } => match self.cancel(&cluster, asker)? {
+                Some(preview) => judged(vec![preview]),
+                None => said(format!("nothing is running on {cluster}, so there is nothing to cancel")),
+            },
+            Command::Pause { cluster, paused } => self.pause(&cluster, paused, &by)?,
+            Command::Retire { hosts, undo } => self.retire(&hosts, undo, dry_run, asker)?,
+            Command::Maintenance { hosts, duration } => self.maintain(&hosts, duration, &by)?,
+            Command::Forget { host } => self.forget(host, asker)?,
+            Command::DeletePods { pods, new_addresses } => self.delete_pods(pods, new_addresses, &by)?,
+            Command::Note { cluster, reason, message } => {
+                self.warn(Some(&cluster), &reason, format!("{message}, by {by}"));
+                Outcome::default()
+            }
+            Command::DeleteCluster { cluster, destroy_data } => {
+                self.delete_cluster(&cluster, destroy_data, &by)?
+            }
+        };
+        Ok(Outcome { dry_run, ..outcome })
+    }
+
+    fn pause(&mut self, name: &str, paused: bool, by: &str) -> Result<Outcome> {
+        let mut cluster = lookup::running_cluster(self.objects(), name)?.clone();
+        let (reason, state) = if paused { ("Paused", "paused") } else { ("Resumed", "running") };
+        if std::mem::replace(&mut cluster.requests.paused, paused) == paused {
+            return Ok(said(format!("{name} is already {state}")));
+        }
+        self.notice(Some(name), reason, format!("by {by}"));
+        self.put_cluster(cluster);
+        Ok(said(format!("{name} is {state}")))
+    }
+
+    /// Also moves every cluster's version, so that no plan made with the old hosts is stored.
+    fn edit_hosts(&mut self, names: &[String], edit: impl Fn(&mut Host)) -> Result<()> {
+        if names.is_empty() {
+            return Err(Error::invalid("name at least one host; `ebb get hosts` lists them"));
+        }
+        for name in names {
+            let mut host = lookup::host(self.objects(), name)?.clone();
+            edit(&mut host);
+            self.put_host(host);
+        }
+        let clusters: Vec<Cluster> = self.objects().clusters.values().cloned().collect();
+        clusters.into_iter().for_each(|cluster| self.put_cluster(cluster));
+        Ok(())
+    }
+
+    /// Has the planner judge each running cluster with members on hosts that are now to be vacated, or no longer.
+    fn replan(&mut self, hosts: &[String], what: &str, asker: Asker) -> Result<Outcome> {
+        let vacating = hosts.iter().any(|name| self.objects().hosts[name].is_leaving());
+        let mut outcome = Outcome::default();
+        for name in clusters_on(self.objects(), hosts) {
+            let Ok(cluster) = lookup::running_cluster(self.objects(), &name).cloned() else {
+                outcome
+                    .warnings
+                    .push(format!("{name} is stopped; its volumes stay until it is applied again"));
+                continue;
+            };
+            let (snapshot, observed) = self.view(cluster, asker);
+            let preview = match ebb_plan::check_hosts(&snapshot, observed, self.now.wall) {
+                // Lifting a retirement only adds choices, so it is never refused.
+                Err(_) if !vacating => Preview::default(),
+                judged => judged?,
+            };
+            let (origin, mut cluster) = (snapshot.cluster.revision(), snapshot.cluster);
+            outcome.clusters.push(Preview {
+                name,
+                generation: origin.generation,
+                effect: Effect::Changed,
+                ..preview
+            });
+            self.begin_operation(&mut cluster, origin, what.into(), asker.by);
+            self.put_cluster(cluster);
+        }
+        Ok(outcome)
+    }
+
+    fn retire(&mut self, hosts: &[String], undo: bool, dry_run: bool, asker: Asker) -> Result<Outcome> {
+        self.edit_hosts(hosts, |host| host.retiring = !undo)?;
+        let names = hosts.join(", ");
+        let (reason, message) = match (undo, dry_run) {
+            (false, false) => ("Retiring", format!("retiring {names}")),
+            (false, true) => ("Retiring", format!("would retire {names}")),
+            (true, false) => ("RetirementLifted", format!("no longer retiring {names}")),
+            (true, true) => ("RetirementLifted", format!("would stop retiring {names}")),
+        };
+        self.notice(None, reason, format!("{message}, by {}", asker.by));
+        let outcome =
+            self.replan(hosts, &format!("{} {names}", if undo { "keep" } else { "retire" }), asker)?;
+        Ok(Outcome { messages: vec![message], ..outcome })
+    }
+
+    fn forget(&mut self, name: String, asker: Asker) -> Result<Outcome> {
+        if lookup::host(self.objects(), &name)?.ready {
+            return Err(Error::refused(format!(
+                "the agent of {name} has reported in the last {:?}, so the host is not gone; `ebb retire {name}` \
+                 moves the members off a live one",
+                self.core.settings.host_timeout
+            )));
+        }
+        let hosts = std::slice::from_ref(&name);
+        self.edit_hosts(hosts, |host| host.forgotten = true)?;
+        let outcome = self.replan(hosts, &format!("forget {name}"), asker)?;
+        self.drop_emptied_hosts();
+        self.warn(None, "HostForgotten", format!("host {name}, by {}", asker.by));
+        Ok(Outcome { messages: vec![format!("forgot {name}")], ..outcome })
+    }
+
+    fn maintain(&mut self, hosts: &[String], duration: Duration, by: &str) -> Result<Outcome> {
+        let too_long = |_| Error::invalid("that is too long for maintenance; retire the host instead");
+        let until = self.now.wall.checked_add(duration).map_err(too_long)?;
+        self.edit_hosts(hosts, |host| host.maintenance_until = (!duration.is_zero()).then_some(until))?;
+        let message = match duration {
+            Duration::ZERO => format!("maintenance has ended on {}", hosts.join(", ")),
+            _ => format!("maintenance on {} for {}, until {until:.0}", hosts.join(", "), Period(duration)),
+        };
+        self.notice(None, "Maintenance", format!("{message}, by {by}"));
+        Ok(said(message))
+    }
+
+    fn delete_pods(&mut self, selection: PodSelection, new_addresses: bool, by: &str) -> Result<Outcome> {
+        let objects = self.objects();
+        let names: BTreeSet<String> = match selection {
+            PodSelection::All => objects.pods.keys().cloned().collect(),
+            PodSelection::Named(names) => {
+                names.iter().try_for_each(|name| lookup::pod(objects, name).map(drop))?;
+                names.into_iter().collect()
+            }
+        };
+        let clusters: BTreeSet<_> =
+            names.iter().map(|name| objects.pods[name].cluster().map(str::to_owned)).collect();
+        for name in &names {
+            match name.as_str() {
+                OPERATOR_POD => self.remove_operator(),
+                member => self.remove_pod(member),
+            }
+            if let Some(volume) = self.objects().volumes.get(name).filter(|_| new_addresses) {
+                self.put_volume(Volume { new_address: true, ..volume.clone() });
+            }
+        }
+        let message = match names.first() {
+            Some(only) if names.len() == 1 => format!("deleted pod {only}"),
+            _ => format!("deleted {} pods", names.len()),
+        };
+        for cluster in clusters {
+            self.warn(cluster.as_deref(), "PodsDeleted", format!("{message}, by {by}"));
+        }
+        Ok(said(message))
+    }
+
+    fn delete_cluster(&mut self, name: &str, destroy_data: Option<String>, by: &str) -> Result<Outcome> {
+        let mut cluster = lookup::cluster(self.objects(), name)?.clone();
+        let message = if let Some(repeated) = destroy_data {
+            format!("destroyed {name} and its {} volumes", self.destroy_cluster(&cluster, &repeated)?)
+        } else {
+            let pods: Vec<_> =
+                self.objects().pods_of(name).map(|(_, pod)| pod.metadata.name.clone()).collect();
+            pods.iter().for_each(|pod| self.remove_pod(pod));
+            (cluster.requests.deleted, cluster.requests.paused) = (true, false);
+            self.put_cluster(cluster);
+            let kept = self.objects().volumes_of(name).count();
+            format!(
+                "stopped {name} and kept its {kept} volumes; applying its spec again brings the data back"
+            )
+        };
+        self.warn(Some(name), "ClusterDeleted", format!("{message} (by {by})"));
+        Ok(said(message))
+    }
+}

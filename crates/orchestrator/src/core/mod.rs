@@ -1,0 +1,149 @@
+//! The orchestrator's decisions, with no I/O: state, a request and the time go in; a reply and the writes to
+//! persist come out. The caller makes the writes durable before it passes on the reply or shows the changes.
+
+mod adoption;
+mod agents;
+mod commands;
+mod destroy;
+mod operate;
+mod saved;
+mod specs;
+mod transaction;
+
+use std::{collections::BTreeMap, time::Duration};
+
+pub(crate) use agents::not_joined;
+pub use commands::clusters_to_observe;
+use ebb_api::{Objects, Reply, Request, Result};
+use ebb_protocol::{ClusterId, Time, admin::Observation};
+use jiff::Timestamp;
+use rand::{SeedableRng, rngs::StdRng};
+pub use saved::{Entry, Grave};
+use transaction::Transaction;
+
+/// Fresh observations of the clusters that a command concerns, by name. One that is down is absent.
+pub type Observations = BTreeMap<String, Observation>;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// For records that people read.
+    pub wall: Timestamp,
+    /// For tickets and heartbeats.
+    pub monotonic: Time,
+}
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub ticket_lifetime: Duration,
+    /// A host is not ready once its agent has been silent for this long.
+    pub host_timeout: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Settings { ticket_lifetime: Duration::from_secs(3), host_timeout: Duration::from_secs(5) }
+    }
+}
+
+pub struct Core {
+    objects: Objects,
+    graves: BTreeMap<ClusterId, Grave>,
+    last_event: u64,
+    settings: Settings,
+    random: StdRng,
+    // The rest is lost in a restart.
+    /// When each agent that has joined since the start was last heard.
+    heard: BTreeMap<String, Time>,
+    /// Silence before this is the orchestrator's own fault: it was down, or paused.
+    listening_since: Time,
+    last_tick: Time,
+    tickets: BTreeMap<u64, destroy::IssuedTicket>,
+}
+
+impl Core {
+    /// `saved` is the newest entry for each [`Entry::key`], in key order; or every entry ever written, in order.
+    pub fn restore(saved: impl IntoIterator<Item = Entry>, settings: Settings, seed: u64, now: Now) -> Core {
+        let mut core = Core {
+            objects: Objects::default(),
+            graves: BTreeMap::new(),
+            last_event: 0,
+            settings,
+            random: StdRng::seed_from_u64(seed),
+            heard: BTreeMap::new(),
+            listening_since: now.monotonic,
+            last_tick: now.monotonic,
+            tickets: BTreeMap::new(),
+        };
+        for entry in saved {
+            match entry {
+                Entry::Change(change) => core.objects.apply(*change),
+                entry => core.absorb(&entry),
+            }
+        }
+        core
+    }
+
+    pub fn objects(&self) -> &Objects {
+        &self.objects
+    }
+
+    /// A request that fails changes nothing and writes nothing.
+    pub fn handle(
+        &mut self,
+        request: Request,
+        observed: &Observations,
+        now: Now,
+    ) -> Result<(Reply, Vec<Entry>)> {
+        let keep = !matches!(request, Request::User { dry_run: true, .. });
+        let mut transaction = Transaction::begin(self, now);
+        let reply = transaction.dispatch(request, observed)?;
+        let entries = transaction.finish(keep);
+        Ok((reply.unwrap_or(Reply::Version(self.objects.version)), entries))
+    }
+
+    /// Notices silent hosts. Call it about twice a second.
+    pub fn tick(&mut self, now: Now) -> Vec<Entry> {
+        if now.monotonic.saturating_sub(self.last_tick) > self.settings.host_timeout / 2 {
+            self.listening_since = now.monotonic;
+        }
+        self.last_tick = now.monotonic;
+        let mut transaction = Transaction::begin(self, now);
+        transaction.notice_silent_hosts();
+        transaction.finish(true)
+    }
+
+    /// Takes in an entry that is not a change of objects.
+    fn absorb(&mut self, entry: &Entry) {
+        match entry {
+            Entry::Version(version) => self.objects.version = *version,
+            Entry::Event(event) => self.last_event = self.last_event.max(event.sequence),
+            Entry::Grave(grave) => drop(self.graves.insert(grave.id, grave.clone())),
+            Entry::Change(_) => {}
+        }
+    }
+}
+
+impl Transaction<'_> {
+    /// `None` stands for the store's version, which is known once the transaction commits.
+    fn dispatch(&mut self, request: Request, observed: &Observations) -> Result<Option<Reply>> {
+        Ok(match request {
+            Request::User { by, dry_run, command } => {
+                Some(Reply::Outcome(self.command(command, &by, dry_run, observed)?))
+            }
+            Request::AcquireLease { pod, floor } => Some(Reply::Lease(self.acquire_lease(pod, floor)?)),
+            Request::RaiseLease { lease, floor } => Some(Reply::Lease(self.raise_lease(lease, floor)?)),
+            Request::TakeTicket { lease, cluster, members } => {
+                Some(Reply::Ticket(self.take_ticket(lease, &cluster, &members)?))
+            }
+            Request::Join(join) => self.join(join).map(|()| None)?,
+            Request::Report(report) => self.report(report).map(|()| None)?,
+            Request::SetEndpoint { cluster, address } => {
+                self.set_endpoint(&cluster, address).map(|()| None)?
+            }
+            Request::Operate(batch) => self.operate(batch).map(|()| None)?,
+            Request::Destroy { cluster, members, ticket, proof } => {
+                self.destroy_proved(&cluster, &members, &ticket, &proof).map(|()| None)?
+            }
+        })
+    }
+}

@@ -1,0 +1,167 @@
+//! The operator's lease, and the writes that it fences.
+
+use std::collections::BTreeMap;
+
+use ebb_api::{
+    Batch, Change, Cluster, Config, Error, ErrorKind, Lease, OPERATOR_POD, OperatorState, Pod, PodStatus,
+    Record, Result, Role, Rollback, Stage, Uid, Volume, Write, member_name,
+};
+use ebb_protocol::MemberId;
+
+use super::Transaction;
+use crate::lookup;
+
+/// A cluster part-way through a batch.
+struct Working {
+    cluster: Cluster,
+    first_unused_member: MemberId,
+    /// Read from the ledger when first needed.
+    stages: Option<BTreeMap<MemberId, Stage>>,
+}
+
+impl Transaction<'_> {
+    pub(super) fn acquire_lease(&mut self, pod: Option<Uid>, floor: u64) -> Result<Lease> {
+        if pod.is_some() && pod != self.objects().pods.get(OPERATOR_POD).map(|pod| pod.metadata.uid) {
+            return Err(Error::new(ErrorKind::Fenced, "this operator's pod has been deleted"));
+        }
+        Ok(self.advance_lease(floor))
+    }
+
+    pub(super) fn raise_lease(&mut self, lease: u64, floor: u64) -> Result<Lease> {
+        self.check_lease(lease)?;
+        Ok(self.advance_lease(floor))
+    }
+
+    pub(super) fn advance_lease(&mut self, floor: u64) -> Lease {
+        let number = self.objects().lease.number.max(floor).saturating_add(1);
+        let lease = Lease { number, since: self.now.wall };
+        self.change(Change::Lease(lease));
+        lease
+    }
+
+    pub(super) fn check_lease(&self, lease: u64) -> Result<()> {
+        match self.objects().lease.number {
+            current if current == lease => Ok(()),
+            current => {
+                Err(Error::new(ErrorKind::Fenced, format!("lease {lease} has passed; it is now {current}")))
+            }
+        }
+    }
+
+    pub(super) fn operate(&mut self, batch: Batch) -> Result<()> {
+        self.check_lease(batch.lease)?;
+        let cluster = lookup::cluster(self.objects(), &batch.cluster)?.clone();
+        let only_pods = |write: &Write| {
+            matches!(write, Write::CreatePod { .. } | Write::DeletePod { .. } | Write::Event { .. })
+        };
+        let decides = !batch.writes.iter().all(only_pods);
+        if decides && batch.if_version.is_none() {
+            return Err(Error::invalid("only pod and event writes can go without the cluster's version"));
+        }
+        let stale = batch.if_version.is_some_and(|version| version != cluster.metadata.resource_version);
+        if stale || cluster.id != batch.cluster_id {
+            return Err(Error::conflict(format!(
+                "{} changed since these writes were planned",
+                batch.cluster
+            )));
+        }
+        let mut working = Working { first_unused_member: cluster.state.next_member, cluster, stages: None };
+        for write in batch.writes {
+            self.write(&mut working, write)?;
+        }
+        if decides {
+            self.put_cluster(working.cluster);
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, working: &mut Working, write: Write) -> Result<()> {
+        let cluster = &mut working.cluster;
+        match write {
+            Write::SetState(state) => {
+                let next_member = state.next_member.max(cluster.state.next_member);
+                let initialised = state.initialised || cluster.state.initialised;
+                cluster.state = OperatorState { next_member, initialised, ..*state };
+            }
+            Write::CreateVolume { member, host } => self.create_volume(working, member, &host)?,
+            Write::ResizeVolume { member, size } => {
+                let volume = lookup::volume(self.objects(), cluster.name(), member)?.clone();
+                self.put_volume(Volume { size, ..volume });
+            }
+            Write::CreatePod { member, config } => self.create_pod(cluster, member, config)?,
+            Write::DeletePod { member } => self.remove_pod(&member_name(cluster.name(), member)),
+            Write::Record { member: member_id, stage, operation, by, reason, proof } => {
+                let member = lookup::volume(self.objects(), cluster.name(), member_id)?.metadata.name.clone();
+                let (at, lease) = (self.now.wall, self.objects().lease.number);
+                self.record(
+                    working,
+                    Record { operation, member, member_id, stage, at, by, reason, lease, proof },
+                )?;
+            }
+            Write::RollBack { spec, layout, reason } => {
+                let from_generation = cluster.metadata.generation;
+                let to_generation = from_generation + 1;
+                (cluster.metadata.generation, cluster.spec, cluster.layout) = (to_generation, spec, layout);
+                self.warn(
+                    Some(cluster.name()),
+                    "RolledBack",
+                    format!("generation {from_generation}: {reason}"),
+                );
+                cluster.state.rollback =
+                    Some(Rollback { from_generation, to_generation, reason, at: self.now.wall });
+            }
+            Write::Finish => cluster.requests.origin = None,
+            Write::ConfirmAdoption => cluster.requests.adopted = false,
+            Write::Event { warning, reason, message } => {
+                self.event(Some(cluster.name()), warning, &reason, message)
+            }
+        }
+        Ok(())
+    }
+
+    fn create_volume(&mut self, working: &mut Working, member: MemberId, host: &str) -> Result<()> {
+        let cluster = &mut working.cluster;
+        let name = member_name(cluster.name(), member);
+        if member < working.first_unused_member || self.objects().volumes.contains_key(&name) {
+            return Err(Error::conflict(format!("there has already been a member {name}")));
+        }
+        let host = lookup::host(self.objects(), host)?.clone();
+        let volume = Volume::new(cluster, member, &host, self.new_uid(), self.now.wall);
+        self.put_volume(volume);
+        cluster.state.next_member = cluster.state.next_member.max(MemberId(member.0.saturating_add(1)));
+        Ok(())
+    }
+
+    fn create_pod(&mut self, cluster: &Cluster, member: MemberId, config: Config) -> Result<()> {
+        let cluster_name = cluster.name();
+        if cluster.requests.deleted {
+            return Err(Error::conflict(format!("{cluster_name} has been deleted")));
+        }
+        let Volume { metadata, host, zone, .. } =
+            lookup::volume(self.objects(), cluster_name, member)?.clone();
+        if !self.objects().pods.contains_key(&metadata.name) {
+            let role = Role::Member { cluster: cluster_name.into(), member, config };
+            let metadata = self.new_metadata(&metadata.name);
+            self.put_pod(Pod { metadata, host, zone, role, status: PodStatus::default() });
+        }
+        Ok(())
+    }
+
+    fn record(&mut self, working: &mut Working, record: Record) -> Result<()> {
+        let Record { member, member_id, stage, .. } = &record;
+        if *stage == Stage::Destroyed {
+            return Err(Error::refused(
+                "`destroyed` is recorded only together with the deletion, on a proof",
+            ));
+        }
+        let ledger = self.objects().ledger(working.cluster.id);
+        let read_stages = || ledger.iter().map(|record| (record.member_id, record.stage)).collect();
+        let last = working.stages.get_or_insert_with(read_stages).insert(*member_id, *stage);
+        if !stage.may_follow(last) {
+            let last = last.map_or("not in the ledger".into(), |last| last.to_string());
+            return Err(Error::conflict(format!("{member} is {last}, so it cannot become {stage}")));
+        }
+        self.append(working.cluster.id, record);
+        Ok(())
+    }
+}

@@ -1,0 +1,52 @@
+//! What the core asks to have persisted.
+
+use ebb_api::{Change, Event};
+use ebb_protocol::{ClusterId, MemberId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Entry {
+    Change(Box<Change>),
+    Event(Event),
+    Grave(Grave),
+    /// Ends a transaction.
+    Version(u64),
+}
+
+/// A cluster that a person destroyed. Its volumes are never adopted, and its members' names never used again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Grave {
+    pub id: ClusterId,
+    pub name: String,
+    pub next_member: MemberId,
+}
+
+impl Entry {
+    /// Older events are overwritten.
+    pub const EVENTS_KEPT: u64 = 10_000;
+
+    /// An entry replaces the last one with its key.
+    pub fn key(&self) -> String {
+        match self {
+            Entry::Version(_) => "version".into(),
+            Entry::Event(event) => format!("event/{}", event.sequence % Self::EVENTS_KEPT),
+            Entry::Grave(grave) => format!("grave/{}", grave.id),
+            Entry::Change(change) => match &**change {
+                Change::Host(name, _) => format!("host/{name}"),
+                Change::Cluster(name, _) => format!("cluster/{name}"),
+                Change::Secret(name, _) => format!("secret/{name}"),
+                Change::Volume(name, _) => format!("volume/{name}"),
+                Change::Address(name, _) => format!("address/{name}"),
+                Change::Pod(name, _) => format!("pod/{name}"),
+                Change::Tombstone(uid, _) => format!("tombstone/{uid}"),
+                Change::Record(cluster, index, _) => format!("ledger/{cluster}/{index:012}"),
+                Change::Lease(_) => "lease".into(),
+            },
+        }
+    }
+
+    /// Nothing need be kept under its key.
+    pub fn is_removal(&self) -> bool {
+        matches!(self, Entry::Change(change) if change.is_removal())
+    }
+}

@@ -1,0 +1,135 @@
+//! Requests that change what a cluster should be. The planner judges each inside the transaction, so a refusal is
+//! immediate and whole whether or not an operator is running.
+
+use std::collections::BTreeSet;
+
+use ebb_api::{
+    Admission, Asked, Change, Cluster, ClusterSpec, Effect, Error, Manifest, Preview, Result, Revision,
+    Scale, Secret, Snapshot, member_name,
+};
+use ebb_protocol::{ClusterId, MemberId, admin::Observation};
+use rand::{Rng, distr::SampleString};
+
+use super::{Observations, Transaction};
+use crate::lookup;
+
+/// Who is asking, and what the databases looked like a moment ago.
+#[derive(Clone, Copy)]
+pub(super) struct Asker<'a> {
+    pub by: &'a str,
+    pub observed: &'a Observations,
+}
+
+impl Transaction<'_> {
+    pub(super) fn apply(
+        &mut self,
+        manifest: Manifest,
+        if_generation: Option<u64>,
+        asker: Asker,
+    ) -> Result<Preview> {
+        manifest.validate()?;
+        let Manifest { metadata, spec, .. } = manifest;
+        let name = &metadata.name;
+        let known = self.objects().clusters.get(name).cloned();
+        let mut cluster = known.unwrap_or_else(|| self.new_cluster(name, &spec));
+        let generation = cluster.metadata.generation;
+        if let Some(expected) = if_generation.filter(|&expected| expected != generation) {
+            return Err(Error::conflict(format!(
+                "{name} is at generation {generation}, not {expected}; see what changed with `ebb get clusters`"
+            )));
+        }
+        (cluster.metadata.labels, cluster.metadata.annotations) = (metadata.labels, metadata.annotations);
+        let (snapshot, observed) = self.view(cluster, asker);
+        let admission = ebb_plan::apply(&snapshot, observed, &spec, self.now.wall)?;
+        let what =
+            if generation == 0 { format!("create with {} members", spec.members) } else { "apply".into() };
+        Ok(self.accept(snapshot.cluster, admission, what, asker))
+    }
+
+    pub(super) fn scale(&mut self, name: &str, scale: &Scale, asker: Asker) -> Result<Preview> {
+        let cluster = lookup::running_cluster(self.objects(), name)?.clone();
+        let coordinator_zones = scale.coordinator_zones.or(cluster.spec.coordinator_zones);
+        let zones = scale.zones.clone();
+        ClusterSpec { members: scale.members, zones, coordinator_zones, ..cluster.spec.clone() }
+            .validate()?;
+        let (snapshot, observed) = self.view(cluster, asker);
+        let admission = ebb_plan::scale(&snapshot, observed, scale, self.now.wall)?;
+        Ok(self.accept(snapshot.cluster, admission, format!("scale to {} members", scale.members), asker))
+    }
+
+    pub(super) fn replace(&mut self, name: &str, members: &[String], asker: Asker) -> Result<Preview> {
+        let cluster = lookup::running_cluster(self.objects(), name)?.clone();
+        let find = |typed: &String| lookup::member(self.objects(), name, typed);
+        let members: BTreeSet<MemberId> = members.iter().map(find).collect::<Result<_>>()?;
+        let (snapshot, observed) = self.view(cluster, asker);
+        let admission = ebb_plan::replace(&snapshot, observed, &members, self.now.wall)?;
+        let names: Vec<_> = members.iter().map(|&member| member_name(name, member)).collect();
+        Ok(self.accept(snapshot.cluster, admission, format!("replace {}", names.join(", ")), asker))
+    }
+
+    /// `None` if nothing is running.
+    pub(super) fn cancel(&mut self, name: &str, asker: Asker) -> Result<Option<Preview>> {
+        let (snapshot, observed) = self.view(lookup::running_cluster(self.objects(), name)?.clone(), asker);
+        let admission = ebb_plan::cancel(&snapshot, observed, self.now.wall)?;
+        Ok(admission.map(|admission| self.accept(snapshot.cluster, admission, "cancel".into(), asker)))
+    }
+
+    pub(super) fn view<'a>(&self, cluster: Cluster, asker: Asker<'a>) -> (Snapshot, Option<&'a Observation>) {
+        let observed = asker.observed.get(cluster.name());
+        (self.objects().snapshot_with(cluster), observed)
+    }
+
+    fn new_cluster(&mut self, name: &str, spec: &ClusterSpec) -> Cluster {
+        let id = ClusterId(self.core.random.random_range(1..1 << 53));
+        let mut cluster = Cluster::draft(self.new_metadata(name), id, spec.clone());
+        let namesakes = self.core.graves.values().filter(|grave| grave.name == name);
+        cluster.state.next_member = namesakes.map(|grave| grave.next_member).fold(MemberId(1), Ord::max);
+        let mut word = |length| rand::distr::Alphanumeric.sample_string(&mut self.core.random, length);
+        let secret = Secret { password: word(32), peer_key: word(43) };
+        self.change(Change::Secret(name.into(), Some(secret)));
+        cluster
+    }
+
+    fn accept(&mut self, mut cluster: Cluster, admission: Admission, what: String, asker: Asker) -> Preview {
+        let Admission { spec, layout, replace, preview } = admission;
+        let revised = spec != cluster.spec || layout != cluster.layout;
+        let effect = match cluster.metadata.generation {
+            0 => Effect::Created,
+            _ if cluster.requests.deleted => Effect::Restored,
+            _ if revised || replace != cluster.requests.replace || cluster.requests.adopted => {
+                Effect::Changed
+            }
+            _ => Effect::Unchanged,
+        };
+        let before = cluster.revision();
+        if revised || matches!(effect, Effect::Created | Effect::Restored) {
+            cluster.metadata.generation += 1;
+        }
+        (cluster.spec, cluster.layout, cluster.requests.replace) = (spec, layout, replace);
+        (cluster.requests.deleted, cluster.requests.adopted) = (false, false);
+        let (name, generation) = (cluster.name().to_owned(), cluster.metadata.generation);
+        if effect != Effect::Unchanged {
+            let what = if what == "apply" { format!("apply generation {generation}") } else { what };
+            let origin = if effect == Effect::Created { cluster.revision() } else { before };
+            self.begin_operation(&mut cluster, origin, what, asker.by);
+        }
+        if self.objects().clusters.get(&name) != Some(&cluster) {
+            self.put_cluster(cluster);
+        }
+        Preview { name, generation, effect, ..preview }
+    }
+
+    /// Or adds to the one that is running. The cluster is not converged again until the operator has finished it.
+    pub(super) fn begin_operation(
+        &mut self,
+        cluster: &mut Cluster,
+        origin: Revision,
+        what: String,
+        by: &str,
+    ) {
+        cluster.requests.origin.get_or_insert(origin);
+        self.notice(Some(cluster.name()), "Requested", format!("{what}, by {by}"));
+        let number = cluster.requests.latest.number + 1;
+        cluster.requests.latest = Asked { number, what, by: by.into(), at: self.now.wall };
+    }
+}

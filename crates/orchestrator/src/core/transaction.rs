@@ -1,0 +1,141 @@
+//! Changes that take effect together or not at all.
+
+use std::collections::BTreeSet;
+
+use ebb_api::{Change, Cluster, Event, Host, Metadata, Objects, Pod, Record, Uid, Volume, split_member_name};
+use ebb_protocol::ClusterId;
+use rand::Rng;
+
+use super::{Core, Entry, Now};
+
+/// Changes the objects in place, so that later steps see earlier ones, and undoes them if dropped uncommitted.
+pub(super) struct Transaction<'a> {
+    pub core: &'a mut Core,
+    pub now: Now,
+    entries: Vec<Entry>,
+    undo: Vec<Change>,
+    events: u64,
+    /// Members seen to fail, by name. They void the tickets that are out.
+    failed: BTreeSet<String>,
+}
+
+impl<'a> Transaction<'a> {
+    pub fn begin(core: &'a mut Core, now: Now) -> Self {
+        Transaction { core, now, entries: Vec::new(), undo: Vec::new(), events: 0, failed: BTreeSet::new() }
+    }
+
+    /// Commits, or for a dry run undoes everything.
+    pub fn finish(mut self, keep: bool) -> Vec<Entry> {
+        if !keep {
+            return Vec::new();
+        }
+        self.place_operator();
+        self.undo.clear();
+        for (cluster, member) in self.failed.iter().filter_map(|name| split_member_name(name)) {
+            self.core.tickets.values_mut().for_each(|ticket| ticket.note_failure(cluster, member));
+        }
+        let mut entries = std::mem::take(&mut self.entries);
+        if !entries.is_empty() {
+            entries.push(Entry::Version(self.version()));
+        }
+        entries.iter().for_each(|entry| self.core.absorb(entry));
+        entries
+    }
+
+    pub fn objects(&self) -> &Objects {
+        &self.core.objects
+    }
+
+    /// The version that this transaction will have.
+    fn version(&self) -> u64 {
+        self.core.objects.version + 1
+    }
+
+    pub fn new_uid(&mut self) -> Uid {
+        Uid(self.core.random.random())
+    }
+
+    pub fn new_metadata(&mut self, name: &str) -> Metadata {
+        Metadata::new(name, self.new_uid(), self.now.wall)
+    }
+
+    pub fn change(&mut self, change: Change) {
+        self.undo.push(self.objects().inverse(&change));
+        self.core.objects.apply(change.clone());
+        self.entries.push(Entry::Change(Box::new(change)));
+    }
+
+    pub fn save(&mut self, entry: Entry) {
+        self.entries.push(entry);
+    }
+
+    pub fn put_host(&mut self, mut host: Host) {
+        host.metadata.resource_version = self.version();
+        self.change(Change::Host(host.metadata.name.clone(), Some(host)));
+    }
+
+    pub fn put_cluster(&mut self, mut cluster: Cluster) {
+        cluster.metadata.resource_version = self.version();
+        self.change(Change::Cluster(cluster.name().into(), Some(Box::new(cluster))));
+    }
+
+    pub fn put_volume(&mut self, mut volume: Volume) {
+        volume.metadata.resource_version = self.version();
+        self.change(Change::Volume(volume.metadata.name.clone(), Some(volume)));
+    }
+
+    pub fn put_pod(&mut self, mut pod: Pod) {
+        pod.metadata.resource_version = self.version();
+        self.change(Change::Pod(pod.metadata.name.clone(), Some(pod)));
+    }
+
+    pub fn remove_pod(&mut self, name: &str) {
+        if self.objects().pods.contains_key(name) {
+            self.note_failure(name);
+            self.change(Change::Pod(name.into(), None));
+        }
+    }
+
+    pub fn append(&mut self, cluster: ClusterId, record: Record) {
+        self.change(Change::Record(cluster, self.objects().ledger(cluster).len(), record));
+    }
+
+    pub fn note_failure(&mut self, member: &str) {
+        self.failed.insert(member.into());
+    }
+
+    pub fn event(&mut self, cluster: Option<&str>, warning: bool, reason: &str, message: String) {
+        self.events += 1;
+        self.save(Entry::Event(Event {
+            sequence: self.core.last_event + self.events,
+            at: self.now.wall,
+            cluster: cluster.map(Into::into),
+            warning,
+            reason: reason.into(),
+            message,
+        }));
+    }
+
+    pub fn notice(&mut self, cluster: Option<&str>, reason: &str, message: String) {
+        self.event(cluster, false, reason, message);
+    }
+
+    pub fn warn(&mut self, cluster: Option<&str>, reason: &str, message: String) {
+        self.event(cluster, true, reason, message);
+    }
+}
+
+impl Drop for Transaction<'_> {
+    fn drop(&mut self) {
+        let objects = &mut self.core.objects;
+        while let Some(change) = self.undo.pop() {
+            match change {
+                Change::Record(cluster, 0, _) => drop(objects.ledgers.remove(&cluster)),
+                Change::Record(cluster, index, _) => {
+                    objects.ledgers.entry(cluster).or_default().truncate(index)
+                }
+                change => objects.apply(change),
+            }
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! The stored state as readers see it, with the recent changes that watches follow.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::{RwLock, RwLockReadGuard},
+};
+
+use ebb_api::{Change, Cluster, Cursor, Delta, Event, Filter, Objects};
+use tokio::sync::watch;
+
+use crate::Entry;
+
+/// A watch that falls further behind starts again from a full copy.
+const CHANGES_KEPT: usize = 30_000;
+/// A cluster is large, so only this many of its versions are kept for watches.
+const CLUSTER_VERSIONS_KEPT: usize = 2_000;
+
+pub struct Feed {
+    view: RwLock<View>,
+    published: watch::Sender<()>,
+}
+
+pub struct View {
+    pub objects: Objects,
+    pub events: VecDeque<Event>,
+    boot: u64,
+    recent: VecDeque<Logged>,
+    cluster_versions: usize,
+    /// `recent` holds every change after this version.
+    complete_after: u64,
+}
+
+pub struct Logged {
+    pub version: u64,
+    pub change: Change,
+    pub created: bool,
+    /// For a removal, the object that was removed, as a change that sets it.
+    pub removed: Option<Change>,
+}
+
+impl Feed {
+    pub fn new(objects: Objects, mut events: Vec<Event>, boot: u64) -> Self {
+        events.sort_by_key(|event| event.sequence);
+        let complete_after = objects.version;
+        let view = View {
+            objects,
+            events: events.into(),
+            boot,
+            recent: VecDeque::new(),
+            cluster_versions: 0,
+            complete_after,
+        };
+        Feed { view: RwLock::new(view), published: watch::Sender::new(()) }
+    }
+
+    pub fn read(&self) -> RwLockReadGuard<'_, View> {
+        self.view.read().expect("a panic ends the process")
+    }
+
+    pub fn publish(&self, entries: Vec<Entry>) {
+        let mut view = self.view.write().expect("a panic ends the process");
+        entries.into_iter().for_each(|entry| view.take(entry));
+        drop(view);
+        self.published.send_replace(());
+    }
+
+    /// Looks again after each publication, until `look` finds something.
+    pub async fn until<T>(&self, mut look: impl FnMut(&View) -> Option<T>) -> T {
+        let mut published = self.published.subscribe();
+        loop {
+            if let Some(found) = look(&self.read()) {
+                return found;
+            }
+            published.changed().await.expect("the feed holds the sender");
+        }
+    }
+}
+
+impl View {
+    fn take(&mut self, entry: Entry) {
+        match entry {
+            Entry::Change(change) => {
+                let before = self.objects.inverse(&change);
+                let (created, removed) = (before.is_removal(), change.is_removal().then_some(before));
+                self.objects.apply((*change).clone());
+                self.cluster_versions += usize::from(matches!(*change, Change::Cluster(..)));
+                self.recent.push_back(Logged {
+                    version: self.objects.version + 1,
+                    change: *change,
+                    created,
+                    removed,
+                });
+            }
+            Entry::Event(event) => {
+                tracing::info!(
+                    "{} {}: {}",
+                    event.cluster.as_deref().unwrap_or("-"),
+                    event.reason,
+                    event.message
+                );
+                if self.events.len() as u64 == Entry::EVENTS_KEPT {
+                    self.events.pop_front();
+                }
+                self.events.push_back(event);
+            }
+            Entry::Version(version) => {
+                self.objects.version = version;
+                self.trim();
+            }
+            Entry::Grave(_) => {}
+        }
+    }
+
+    fn trim(&mut self) {
+        while self.recent.len() > CHANGES_KEPT || self.cluster_versions > CLUSTER_VERSIONS_KEPT {
+            let Some(oldest) = self.recent.pop_front() else { return };
+            self.cluster_versions -= usize::from(matches!(oldest.change, Change::Cluster(..)));
+            self.complete_after = oldest.version;
+        }
+    }
+
+    pub fn cursor(&self) -> Cursor {
+        Cursor { boot: self.boot, version: self.objects.version }
+    }
+
+    /// Every change after `version`, or `None` if they are not all kept.
+    pub fn since(&self, version: u64) -> Option<impl DoubleEndedIterator<Item = &Logged>> {
+        let first = self.recent.partition_point(|logged| logged.version <= version);
+        (self.complete_after..=self.objects.version).contains(&version).then(|| self.recent.range(first..))
+    }
+
+    pub fn delta(&self, filter: &Filter, after: Cursor) -> Delta {
+        let Some(recent) = self.since(after.version).filter(|_| after.boot == self.boot) else {
+            let changes =
+                self.objects.as_changes().filter_map(|change| filtered(filter, &change, None)).collect();
+            return Delta { cursor: self.cursor(), reset: true, changes };
+        };
+        // Of several versions of a cluster, only the last is worth sending.
+        let mut sent = BTreeSet::new();
+        let newest = recent.rev().filter(|logged| match &logged.change {
+            Change::Cluster(name, _) => sent.insert(name),
+            _ => true,
+        });
+        let mut changes: Vec<_> =
+            newest.filter_map(|logged| filtered(filter, &logged.change, logged.removed.as_ref())).collect();
+        changes.reverse();
+        Delta { cursor: self.cursor(), reset: false, changes }
+    }
+}
+
+/// The host that a change concerns.
+pub fn host_of(change: &Change) -> Option<&str> {
+    match change {
+        Change::Host(name, _) => Some(name),
+        Change::Volume(_, volume) | Change::Tombstone(_, volume) => Some(&volume.as_ref()?.host),
+        Change::Pod(_, pod) => Some(&pod.as_ref()?.host),
+        _ => None,
+    }
+}
+
+fn filtered(filter: &Filter, change: &Change, removed: Option<&Change>) -> Option<Change> {
+    let wanted = match filter {
+        Filter::All => true,
+        Filter::Host(host) => host_of(removed.unwrap_or(change)) == Some(host),
+        Filter::Endpoints => matches!(change, Change::Pod(..)),
+    };
+    match change {
+        _ if wanted => Some(change.clone()),
+        Change::Secret(..) => Some(change.clone()),
+        Change::Cluster(name, cluster) => {
+            Some(Change::Cluster(name.clone(), cluster.as_deref().map(trimmed)))
+        }
+        Change::Volume(name, volume) => {
+            Some(Change::Address(name.clone(), volume.as_ref().and_then(|volume| volume.address)))
+        }
+        _ => None,
+    }
+}
+
+fn trimmed(cluster: &Cluster) -> Box<Cluster> {
+    let mut cluster = Box::new(cluster.clone());
+    cluster.state.configs.clear();
+    cluster
+}

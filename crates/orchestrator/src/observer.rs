@@ -1,0 +1,111 @@
+//! The orchestrator's own line to each cluster's coordinators, for status, admission and recovery.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
+
+use ebb_api::{Error, Result};
+use ebb_net::admin::AdminClient;
+use ebb_protocol::{
+    ClusterId,
+    admin::{AdminReply, AdminRequest, Observation},
+    launch::Directory,
+};
+
+use crate::{feed::Feed, lookup};
+
+/// After this the database counts as down.
+const OBSERVE_TIMEOUT: Duration = Duration::from_millis(900);
+const ASK_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Observer {
+    feed: Arc<Feed>,
+    lines: Mutex<BTreeMap<ClusterId, Arc<tokio::sync::Mutex<Line>>>>,
+}
+
+struct Line {
+    client: AdminClient,
+    /// The last observation, and when it was asked for.
+    last: Option<(Instant, Option<Arc<Observation>>)>,
+}
+
+/// What it takes to call one cluster.
+struct Contact {
+    id: ClusterId,
+    peer_key: String,
+    directory: Directory,
+}
+
+impl Contact {
+    fn client(&self) -> AdminClient {
+        AdminClient::new(self.id, &self.peer_key, self.directory.clone())
+    }
+}
+
+impl Observer {
+    pub fn new(feed: Arc<Feed>) -> Self {
+        Observer { feed, lines: Mutex::default() }
+    }
+
+    /// An observation asked for after this call began, or `None` if the database is down. Callers that wait
+    /// together share one.
+    pub async fn observe(&self, cluster: &str) -> Option<Arc<Observation>> {
+        let wanted = Instant::now();
+        let contact = self.contact(cluster).ok()?;
+        let line = self.line(&contact);
+        let mut line = line.lock().await;
+        // Whoever waited through a failure has waited long enough.
+        let good_enough = |(asked, seen): &&(Instant, Option<_>)| {
+            *asked >= wanted || (seen.is_none() && *asked + OBSERVE_TIMEOUT >= wanted)
+        };
+        if let Some((_, seen)) = line.last.as_ref().filter(good_enough) {
+            return seen.clone();
+        }
+        line.client.set_directory(contact.directory);
+        let asked = Instant::now();
+        let seen = tokio::select! {
+            reply = line.client.request(&AdminRequest::Observe) => match reply {
+                Ok(AdminReply::Observation(observation)) => Some(Arc::from(observation)),
+                _ => None,
+            },
+            () = tokio::time::sleep(OBSERVE_TIMEOUT) => None,
+        };
+        line.last = Some((asked, seen.clone()));
+        seen
+    }
+
+    /// A request on a connection of its own, so that a slow one holds up no status.
+    pub async fn ask(&self, cluster: &str, request: &AdminRequest) -> Result<AdminReply> {
+        let mut client = self.contact(cluster)?.client();
+        client.set_timeout(ASK_TIMEOUT);
+        match client.request(request).await {
+            Ok(AdminReply::Refused(refusal)) => Err(Error::refused(refusal.to_string())),
+            Ok(reply) => Ok(reply),
+            Err(error) => {
+                Err(Error::failed(format!("{cluster} is down: {error}; see `ebb status {cluster}`")))
+            }
+        }
+    }
+
+    fn contact(&self, name: &str) -> Result<Contact> {
+        let objects = &self.feed.read().objects;
+        let cluster = lookup::running_cluster(objects, name)?;
+        let started = objects.pods_of(name).any(|(_, pod)| pod.status.pid.is_some());
+        let Some(secret) = objects.secrets.get(name).filter(|_| started) else {
+            return Err(Error::failed(format!("no member of {name} is running; see `ebb status {name}`")));
+        };
+        Ok(Contact { id: cluster.id, peer_key: secret.peer_key.clone(), directory: objects.directory(name) })
+    }
+
+    fn line(&self, contact: &Contact) -> Arc<tokio::sync::Mutex<Line>> {
+        let mut lines = self.lines.lock().expect("a panic ends the process");
+        if !lines.contains_key(&contact.id) {
+            let clusters = &self.feed.read().objects.clusters;
+            lines.retain(|id, _| clusters.values().any(|cluster| cluster.id == *id));
+        }
+        let connect = || Arc::new(Line { client: contact.client(), last: None }.into());
+        lines.entry(contact.id).or_insert_with(connect).clone()
+    }
+}

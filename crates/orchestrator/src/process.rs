@@ -1,0 +1,80 @@
+//! Starting the orchestrator in a home.
+
+use std::{fs::File, path::Path, process::ExitCode, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, anyhow};
+use ebb_api::{Home, Period};
+
+use crate::{
+    Core, Entry, Settings,
+    feed::Feed,
+    server,
+    service::Service,
+    store::Store,
+    writer::{Clock, Writer},
+};
+
+const TICKET_LIFETIME_VARIABLE: &str = "EBB_TICKET_LIFETIME";
+
+/// The whole process. It has no shutdown but a signal, since every reply is already on disk.
+pub fn run(home: &Path) -> ExitCode {
+    tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).init();
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report_panic(panic);
+        std::process::abort();
+    }));
+    let threads = std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 8);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build();
+    let result = runtime.map_err(Into::into).and_then(|runtime| {
+        runtime.block_on(async { start(&Home::new(home)?, settings_from_environment()?).await?.await })
+    });
+    if let Err(error) = result {
+        tracing::error!("{error:#}");
+    }
+    ExitCode::FAILURE
+}
+
+fn settings_from_environment() -> Result<Settings> {
+    let mut settings = Settings::default();
+    if let Ok(text) = std::env::var(TICKET_LIFETIME_VARIABLE) {
+        settings.ticket_lifetime =
+            text.parse::<Period>().map_err(|why| anyhow!("{TICKET_LIFETIME_VARIABLE}: {why}"))?.0;
+    }
+    Ok(settings)
+}
+
+/// Opens the store and the port. The future that it returns serves until the store fails.
+pub async fn start(home: &Home, settings: Settings) -> Result<impl Future<Output = Result<()>> + use<>> {
+    home.create().with_context(|| format!("cannot create {}", home.root().display()))?;
+    let lock = lock(home).await?;
+    ebb_api::write_private(&home.orchestrator_pid(), format!("{}\n", std::process::id()).as_bytes())?;
+    let (store, saved) = Store::open(&home.store_file())?;
+    let events = saved
+        .iter()
+        .filter_map(|entry| if let Entry::Event(event) = entry { Some(event.clone()) } else { None });
+    let (events, clock) = (events.collect(), Clock::start());
+    let core = Core::restore(saved, settings, rand::random(), clock.now());
+    let feed = Arc::new(Feed::new(core.objects().clone(), events, rand::random_range(1..u64::MAX)));
+    let (writer, failure) = Writer::spawn(core, store, feed.clone(), clock);
+    let serving = server::bind(home, Service::new(feed, writer))?;
+    Ok(async move {
+        let _lock = lock;
+        tokio::select! {
+            () = serving => Ok(()),
+            error = failure => Err(error.unwrap_or_else(|_| anyhow!("the store's thread ended"))),
+        }
+    })
+}
+
+/// Waits a little, because a process that was just killed, or one that is only checking, may still hold the lock.
+async fn lock(home: &Home) -> Result<File> {
+    let file = File::options().create(true).append(true).open(home.orchestrator_lock())?;
+    for _ in 0..100 {
+        if file.try_lock().is_ok() {
+            return Ok(file);
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    Err(anyhow!("an orchestrator is already running in {}", home.root().display()))
+}

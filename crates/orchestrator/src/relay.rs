@@ -1,0 +1,80 @@
+//! What passes between agents and people without being stored: how far each agent has come, and pods' logs.
+//! Agents only ever dial out, so a log request waits here until its host collects it.
+
+use std::{collections::BTreeMap, sync::Mutex, time::Duration};
+
+use ebb_api::{Error, LONG_POLL, LogChunk, LogPosition, LogRequest, Result};
+use tokio::{
+    sync::{oneshot, watch},
+    time::timeout,
+};
+
+const LOG_TIMEOUT: Duration = Duration::from_secs(5);
+
+type LogAnswer = std::result::Result<LogChunk, String>;
+
+#[derive(Default)]
+pub struct Relay {
+    /// For each host that has joined, the version up to which its deleted pods are dead.
+    applied: watch::Sender<BTreeMap<String, u64>>,
+    /// Log requests that no agent has collected, by id, with their hosts.
+    uncollected: watch::Sender<BTreeMap<u64, (String, LogRequest)>>,
+    askers: Mutex<BTreeMap<u64, oneshot::Sender<LogAnswer>>>,
+}
+
+impl Relay {
+    pub fn note_applied(&self, host: String, version: u64) {
+        self.applied.send_if_modified(|applied| applied.insert(host, version) != Some(version));
+    }
+
+    pub fn has_joined(&self, host: &str) -> bool {
+        self.applied.borrow().contains_key(host)
+    }
+
+    pub async fn until_applied(&self, host: &str, version: u64) {
+        let reached =
+            |applied: &BTreeMap<String, u64>| applied.get(host).is_some_and(|&applied| applied >= version);
+        let _ = self.applied.subscribe().wait_for(reached).await;
+    }
+
+    pub async fn ask_log(&self, host: &str, pod: &str, from: LogPosition) -> Result<LogChunk> {
+        let (id, (asker, answered)) = (rand::random(), oneshot::channel());
+        self.askers().retain(|_, asker| !asker.is_closed());
+        self.askers().insert(id, asker);
+        let request = LogRequest { id, pod: pod.into(), from };
+        self.uncollected.send_modify(|waiting| {
+            waiting.retain(|id, _| self.askers().contains_key(id));
+            waiting.insert(id, (host.into(), request));
+        });
+        match timeout(LOG_TIMEOUT, answered).await {
+            Ok(Ok(Ok(chunk))) => Ok(chunk),
+            Ok(Ok(Err(cause))) => Err(Error::failed(format!("{host} cannot read the log of {pod}: {cause}"))),
+            _ => Err(Error::failed(format!(
+                "the agent of {host}, which has the log, does not answer; try `ebb up`"
+            ))),
+        }
+    }
+
+    pub async fn collect_log_requests(&self, host: &str) -> Vec<LogRequest> {
+        let mut uncollected = self.uncollected.subscribe();
+        let _ =
+            timeout(LONG_POLL, uncollected.wait_for(|waiting| waiting.values().any(|(to, _)| to == host)))
+                .await;
+        let mut requests = Vec::new();
+        self.uncollected.send_if_modified(|waiting| {
+            requests.extend(waiting.extract_if(.., |_, (to, _)| to == host).map(|(_, (_, request))| request));
+            false
+        });
+        requests
+    }
+
+    pub fn answer_log(&self, id: u64, answer: LogAnswer) {
+        if let Some(asker) = self.askers().remove(&id) {
+            let _ = asker.send(answer);
+        }
+    }
+
+    fn askers(&self) -> std::sync::MutexGuard<'_, BTreeMap<u64, oneshot::Sender<LogAnswer>>> {
+        self.askers.lock().expect("a panic ends the process")
+    }
+}

@@ -1,0 +1,79 @@
+//! What `kubectl` asks before anything else: which resources there are, and what can be done to them.
+
+use axum::{Json, Router, routing::get};
+use serde_json::{Value, json};
+
+use crate::server::App;
+
+const READ: [&str; 3] = ["get", "list", "watch"];
+
+pub fn routes() -> Router<App> {
+    let group_version = json!({"groupVersion": "ebb/v1", "version": "v1"});
+    let group = json!({"name": "ebb", "versions": [group_version], "preferredVersion": group_version});
+    let version = concat!("v1.34.0+ebb.", env!("CARGO_PKG_VERSION"));
+    let documents = [
+        ("/version", json!({"major": "1", "minor": "34", "gitVersion": version})),
+        ("/api", json!({"kind": "APIVersions", "versions": ["v1"]})),
+        ("/apis", json!({"kind": "APIGroupList", "apiVersion": "v1", "groups": [group]})),
+        ("/api/v1", core_resources()),
+        ("/apis/ebb/v1", ebb_resources()),
+        (
+            "/api/v1/namespaces/default",
+            json!({"kind": "Namespace", "apiVersion": "v1", "metadata": {"name": "default"}}),
+        ),
+        ("/openapi/v3", json!({"paths": {"apis/ebb/v1": {"serverRelativeURL": "/openapi/v3/apis/ebb/v1"}}})),
+        ("/openapi/v3/apis/ebb/v1", open_api()),
+    ];
+    documents
+        .into_iter()
+        .fold(Router::new(), |router, (path, document)| router.route(path, get(Json(document))))
+}
+
+fn resource(name: &str, kind: &str, short_names: &[&str], writes: &[&str]) -> Value {
+    json!({
+        "name": name,
+        "singularName": kind.to_lowercase(),
+        "kind": kind,
+        "namespaced": kind == "Pod",
+        "shortNames": short_names,
+        "verbs": ([&READ, writes].concat()),
+    })
+}
+
+fn resource_list(group_version: &str, resources: &[Value]) -> Value {
+    json!({"kind": "APIResourceList", "apiVersion": "v1", "groupVersion": group_version, "resources": resources})
+}
+
+fn core_resources() -> Value {
+    let log =
+        json!({"name": "pods/log", "singularName": "", "kind": "Pod", "namespaced": true, "verbs": ["get"]});
+    resource_list(
+        "v1",
+        &[resource("pods", "Pod", &["po"], &["delete"]), log, resource("nodes", "Node", &["no"], &[])],
+    )
+}
+
+fn ebb_resources() -> Value {
+    let clusters = resource("clusters", "Cluster", &[], &["create", "update", "patch", "delete"]);
+    let scale = json!({
+        "name": "clusters/scale", "singularName": "", "namespaced": false, "verbs": ["get", "patch", "update"],
+        "group": "autoscaling", "version": "v1", "kind": "Scale",
+    });
+    resource_list("ebb/v1", &[clusters, scale, resource("volumes", "Volume", &[], &[])])
+}
+
+/// Just enough to say that the server validates fields itself, and takes merge patches.
+fn open_api() -> Value {
+    let patch = json!({
+        "x-kubernetes-group-version-kind": {"group": "ebb", "version": "v1", "kind": "Cluster"},
+        "parameters": [{"name": "fieldValidation", "in": "query", "schema": {"type": "string"}}],
+        "requestBody": {"content": {"application/merge-patch+json": {}}},
+        "responses": {"200": {"description": "OK"}},
+    });
+    json!({
+        "openapi": "3.0.0",
+        "info": {"title": "Ebb", "version": "v1"},
+        "paths": {"/apis/ebb/v1/clusters/{name}": {"patch": patch}},
+        "components": {"schemas": {}},
+    })
+}

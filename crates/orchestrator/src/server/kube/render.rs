@@ -1,0 +1,239 @@
+//! Ebb's objects in the shapes that Kubernetes tools expect.
+
+use ebb_api::{Cluster, Host, Metadata, Objects, Pod, Size, Volume};
+use jiff::Timestamp;
+use serde_json::{Value, json};
+
+use crate::feed::Logged;
+use ebb_api::Change;
+
+const ZONE_LABEL: &str = "topology.kubernetes.io/zone";
+const CLUSTER_LABEL: &str = "ebb/cluster";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    Pod,
+    Node,
+    Volume,
+    Cluster,
+}
+
+/// An object, and its row in `kubectl get`.
+pub struct Rendered {
+    pub object: Value,
+    cells: Vec<Value>,
+}
+
+impl Kind {
+    pub fn name(self) -> String {
+        format!("{self:?}")
+    }
+
+    pub fn api_version(self) -> &'static str {
+        match self {
+            Kind::Pod | Kind::Node => "v1",
+            Kind::Volume | Kind::Cluster => "ebb/v1",
+        }
+    }
+
+    /// Those before the bar are always shown, and the rest with `-o wide`.
+    fn columns(self) -> &'static str {
+        match self {
+            Kind::Pod => "Name Ready Status Restarts Zone Age | Address Node Pid",
+            Kind::Node => "Name Status Zone Age | IP Pid",
+            Kind::Volume => "Name Cluster Node Zone Size Age | Path",
+            Kind::Cluster => "Name Desired Members Generation Phase Age | Endpoint",
+        }
+    }
+
+    pub fn list(self, objects: &Objects) -> Vec<Rendered> {
+        use crate::server::rpc::in_member_order;
+        match self {
+            Kind::Pod => in_member_order(&objects.pods).map(pod).collect(),
+            Kind::Volume => in_member_order(&objects.volumes).map(volume).collect(),
+            Kind::Node => objects.hosts.keys().filter_map(|name| self.get(objects, name)).collect(),
+            Kind::Cluster => objects.clusters.keys().filter_map(|name| self.get(objects, name)).collect(),
+        }
+    }
+
+    pub fn get(self, objects: &Objects, name: &str) -> Option<Rendered> {
+        match self {
+            Kind::Pod => objects.pods.get(name).map(pod),
+            Kind::Volume => objects.volumes.get(name).map(volume),
+            Kind::Node => objects.hosts.get(name).filter(|host| !host.forgotten).map(node),
+            Kind::Cluster => objects
+                .clusters
+                .get(name)
+                .filter(|found| !found.requests.deleted)
+                .map(|found| cluster(objects, found)),
+        }
+    }
+
+    /// The type and the object of the watch event for a change, if it is one of this kind.
+    pub fn event(self, objects: &Objects, logged: &Logged) -> Option<(&'static str, Rendered)> {
+        let (mut rendered, hidden) = match (self, logged.removed.as_ref().unwrap_or(&logged.change)) {
+            (Kind::Pod, Change::Pod(_, Some(changed))) => (pod(changed), false),
+            (Kind::Volume, Change::Volume(_, Some(changed))) => (volume(changed), false),
+            (Kind::Node, Change::Host(_, Some(changed))) => (node(changed), changed.forgotten),
+            (Kind::Cluster, Change::Cluster(_, Some(changed))) => {
+                (cluster(objects, changed), changed.requests.deleted)
+            }
+            _ => return None,
+        };
+        rendered.object["metadata"]["resourceVersion"] = logged.version.to_string().into();
+        let gone = hidden || logged.removed.is_some();
+        Some((
+            if gone {
+                "DELETED"
+            } else if logged.created {
+                "ADDED"
+            } else {
+                "MODIFIED"
+            },
+            rendered,
+        ))
+    }
+
+    pub fn as_list(self, items: Vec<Rendered>, version: u64) -> Value {
+        let items: Vec<_> = items.into_iter().map(|item| item.object).collect();
+        let metadata = json!({"resourceVersion": version.to_string()});
+        json!({"kind": self.name() + "List", "apiVersion": self.api_version(), "metadata": metadata, "items": items})
+    }
+
+    pub fn as_table(self, items: Vec<Rendered>, version: u64) -> Value {
+        let columns = self.columns().split('|').enumerate().flat_map(|(priority, names)| {
+            names.split_whitespace().map(move |name| {
+                let format = if name == "Name" { "name" } else { "" };
+                json!({"name": name, "type": "string", "format": format, "description": "", "priority": priority})
+            })
+        });
+        let rows = items.into_iter().map(|item| json!({"cells": item.cells, "object": item.object}));
+        json!({
+            "kind": "Table",
+            "apiVersion": "meta.k8s.io/v1",
+            "metadata": {"resourceVersion": version.to_string()},
+            "columnDefinitions": columns.collect::<Vec<_>>(),
+            "rows": rows.collect::<Vec<_>>(),
+        })
+    }
+
+    fn render(
+        self,
+        metadata: &Metadata,
+        labels: &[(&str, &str)],
+        spec: Value,
+        status: Value,
+        cells: Value,
+    ) -> Rendered {
+        let mut shown = json!(metadata);
+        shown["resourceVersion"] = metadata.resource_version.to_string().into();
+        shown["creationTimestamp"] = format!("{:.0}", metadata.creation_timestamp).into();
+        labels.iter().for_each(|&(key, value)| shown["labels"][key] = value.into());
+        if self == Kind::Pod {
+            shown["namespace"] = "default".into();
+        }
+        let object = json!({"apiVersion": self.api_version(), "kind": self.name(), "metadata": shown, "spec": spec, "status": status});
+        Rendered { object, cells: cells.as_array().cloned().unwrap_or_default() }
+    }
+}
+
+fn condition(name: &str, holds: bool) -> Value {
+    json!([{"type": name, "status": if holds { "True" } else { "False" }}])
+}
+
+fn age(metadata: &Metadata) -> String {
+    match Timestamp::now().duration_since(metadata.creation_timestamp).as_secs().max(0) {
+        seconds @ ..120 => format!("{seconds}s"),
+        seconds @ ..7_200 => format!("{}m", seconds / 60),
+        seconds @ ..172_800 => format!("{}h", seconds / 3_600),
+        seconds => format!("{}d", seconds / 86_400),
+    }
+}
+
+fn pod(pod: &Pod) -> Rendered {
+    let Pod { metadata, host, zone, status, .. } = pod;
+    let role = if pod.cluster().is_some() { "member" } else { "operator" };
+    let mut labels = vec![("ebb/role", role), (ZONE_LABEL, zone)];
+    labels.extend(pod.cluster().map(|cluster| (CLUSTER_LABEL, cluster)));
+    let running = status.pid.is_some();
+    let (phase, shown) = match &status.last_exit {
+        _ if running => ("Running", "Running"),
+        Some(_) => ("Running", "CrashLoopBackOff"),
+        None => ("Pending", "Pending"),
+    };
+    let container = json!({"name": role, "image": "ebb", "imageID": "", "ready": running, "restartCount": status.restarts});
+    let ready = format!("{}/1", u8::from(running));
+    Kind::Pod.render(
+        metadata,
+        &labels,
+        json!({"nodeName": host, "containers": [{"name": role, "image": "ebb"}]}),
+        json!({
+            "phase": phase,
+            "podIP": status.address.map(|address| address.ip()),
+            "conditions": condition("Ready", running),
+            "containerStatuses": [container],
+        }),
+        json!([
+            metadata.name,
+            ready,
+            shown,
+            status.restarts,
+            zone,
+            age(metadata),
+            status.address,
+            host,
+            status.pid
+        ]),
+    )
+}
+
+fn node(host: &Host) -> Rendered {
+    let Host { metadata, zone, ip, pid, ready, retiring, .. } = host;
+    let mut shown = vec![if *ready { "Ready" } else { "NotReady" }];
+    shown.extend(retiring.then_some("Retiring"));
+    shown.extend(host.in_maintenance(Timestamp::now()).then_some("Maintenance"));
+    Kind::Node.render(
+        metadata,
+        &[(ZONE_LABEL, zone)],
+        json!({"unschedulable": retiring}),
+        json!({"conditions": condition("Ready", *ready), "addresses": [{"type": "InternalIP", "address": ip}]}),
+        json!([metadata.name, shown.join(","), zone, age(metadata), ip, pid]),
+    )
+}
+
+fn volume(volume: &Volume) -> Rendered {
+    let Volume { metadata, cluster, host, zone, path, .. } = volume;
+    let size = Size(volume.size);
+    Kind::Volume.render(
+        metadata,
+        &[(CLUSTER_LABEL, cluster), (ZONE_LABEL, zone)],
+        json!({"cluster": cluster, "member": metadata.name, "nodeName": host, "size": size, "path": path}),
+        json!({}),
+        json!([metadata.name, cluster, host, zone, size, age(metadata), path]),
+    )
+}
+
+fn cluster(objects: &Objects, cluster: &Cluster) -> Rendered {
+    let Cluster { metadata, spec, requests, endpoint, .. } = cluster;
+    let members = objects.volumes_of(cluster.name()).count();
+    let settled = requests.origin.is_none();
+    let phase = if requests.paused {
+        "Paused"
+    } else if settled {
+        "Settled"
+    } else {
+        "Changing"
+    };
+    Kind::Cluster.render(
+        metadata,
+        &[],
+        json!(spec),
+        json!({
+            "members": members,
+            "phase": phase,
+            "observedGeneration": metadata.generation,
+            "conditions": condition("Settled", settled),
+        }),
+        json!([metadata.name, spec.members, members, metadata.generation, phase, age(metadata), endpoint]),
+    )
+}

@@ -1,0 +1,177 @@
+//! `apply`, `scale` and `delete`. Each becomes the command that `ebb` would send, so it meets the same refusals.
+
+use axum::{
+    Json,
+    body::Bytes,
+    extract::{Path, Query, State},
+    http::{HeaderMap, header},
+};
+use ebb_api::{Command, Error, Manifest, PodSelection, Scale, parse_manifests};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{Answer, not_found, render::Kind};
+use crate::server::App;
+
+#[derive(Deserialize, Default)]
+#[serde(rename_all = "camelCase", default)]
+pub struct WriteOptions {
+    dry_run: Option<String>,
+}
+
+impl WriteOptions {
+    async fn run(&self, app: &App, command: Command) -> Answer<()> {
+        app.service.command(command, "kubectl".into(), self.dry_run.is_some()).await?;
+        Ok(())
+    }
+}
+
+fn current(app: &App, kind: Kind, name: &str) -> Answer<Value> {
+    Ok(kind.get(&app.service.feed.read().objects, name).ok_or_else(|| not_found(kind, name))?.object)
+}
+
+fn invalid(error: impl ToString) -> Error {
+    Error::invalid(error.to_string())
+}
+
+/// The object after a PUT or any kind of PATCH.
+fn updated(mut object: Value, headers: &HeaderMap, body: &[u8]) -> Answer<Value> {
+    let version = object["metadata"]["resourceVersion"].clone();
+    let content_type =
+        headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
+    if content_type.contains("apply-patch") {
+        object = json!(parse_manifests(body)?[0]);
+    } else if content_type.contains("json-patch") {
+        let patch: json_patch::Patch = serde_json::from_slice(body).map_err(invalid)?;
+        json_patch::patch(&mut object, &patch).map_err(invalid)?;
+    } else if content_type.contains("merge-patch") {
+        json_patch::merge(&mut object, &serde_json::from_slice(body).map_err(invalid)?);
+    } else {
+        object = serde_json::from_slice(body).map_err(invalid)?;
+    }
+    match object.pointer("/metadata/resourceVersion") {
+        Some(given) if *given != version => {
+            Err(Error::conflict("the object has changed; read it again").into())
+        }
+        _ => Ok(object),
+    }
+}
+
+/// Drops the fields that the server sets, and is strict about the rest.
+fn manifest(mut object: Value) -> Answer<Manifest> {
+    if let Some(metadata) = object.get_mut("metadata").and_then(Value::as_object_mut) {
+        let ours = ["uid", "resourceVersion", "generation", "creationTimestamp"];
+        metadata.retain(|key, _| !ours.contains(&key.as_str()));
+    }
+    object.as_object_mut().and_then(|object| object.remove("status"));
+    Ok(serde_json::from_value(object).map_err(invalid)?)
+}
+
+async fn apply(app: &App, options: &WriteOptions, manifest: Manifest, if_generation: Option<u64>) -> Answer {
+    options.run(app, Command::Apply { manifests: vec![manifest.clone()], if_generation }).await?;
+    Ok(Json(if options.dry_run.is_some() {
+        json!(manifest)
+    } else {
+        current(app, Kind::Cluster, &manifest.metadata.name)?
+    }))
+}
+
+pub async fn create_cluster(
+    State(app): State<App>,
+    Query(options): Query<WriteOptions>,
+    body: Bytes,
+) -> Answer {
+    let manifest = manifest(serde_json::from_slice(&body).map_err(invalid)?)?;
+    let generation = match app.service.feed.read().objects.clusters.get(&manifest.metadata.name) {
+        Some(kept) if kept.requests.deleted => kept.metadata.generation,
+        Some(live) => return Err(Error::conflict(format!("cluster {} already exists", live.name())).into()),
+        None => 0,
+    };
+    apply(&app, &options, manifest, Some(generation)).await
+}
+
+pub async fn update_cluster(
+    State(app): State<App>,
+    Path(name): Path<String>,
+    Query(options): Query<WriteOptions>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Answer {
+    let creates =
+        headers.get(header::CONTENT_TYPE).is_some_and(|value| value == "application/apply-patch+yaml");
+    let before = current(&app, Kind::Cluster, &name)
+        .or_else(|missing| if creates { Ok(Value::Null) } else { Err(missing) })?;
+    let generation = before["metadata"]["generation"].as_u64();
+    let manifest = manifest(updated(before, &headers, &body)?)?;
+    if manifest.metadata.name != name {
+        return Err(Error::invalid("a cluster cannot be renamed").into());
+    }
+    apply(&app, &options, manifest, generation).await
+}
+
+fn scale_of(app: &App, name: &str) -> Answer<Value> {
+    let cluster = current(app, Kind::Cluster, name)?;
+    Ok(json!({
+        "apiVersion": "autoscaling/v1",
+        "kind": "Scale",
+        "metadata": {"name": name, "resourceVersion": cluster["metadata"]["resourceVersion"]},
+        "spec": {"replicas": cluster["spec"]["members"]},
+        "status": {"replicas": cluster["status"]["members"]},
+    }))
+}
+
+pub async fn get_scale(State(app): State<App>, Path(name): Path<String>) -> Answer {
+    scale_of(&app, &name).map(Json)
+}
+
+pub async fn update_scale(
+    State(app): State<App>,
+    Path(name): Path<String>,
+    Query(options): Query<WriteOptions>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Answer {
+    let wanted = updated(scale_of(&app, &name)?, &headers, &body)?;
+    // Go leaves a count of zero out.
+    let members = wanted.pointer("/spec/replicas").map_or(Ok(0), u32::deserialize).map_err(invalid)?;
+    options
+        .run(&app, Command::Scale { cluster: name.clone(), scale: Scale { members, ..Default::default() } })
+        .await?;
+    scale_of(&app, &name).map(Json)
+}
+
+pub async fn delete(
+    kind: Kind,
+    State(app): State<App>,
+    Path(name): Path<String>,
+    Query(mut options): Query<WriteOptions>,
+    body: Bytes,
+) -> Answer {
+    let object = current(&app, kind, &name)?;
+    // A deletion's options come in its body.
+    let in_body: Value = serde_json::from_slice(&body).unwrap_or_default();
+    options.dry_run = options.dry_run.or(in_body["dryRun"][0].as_str().map(Into::into));
+    if in_body["preconditions"].get("uid").is_some_and(|uid| *uid != object["metadata"]["uid"]) {
+        return Err(Error::conflict(format!("{name} has another uid now")).into());
+    }
+    let command = match kind {
+        Kind::Pod => Command::DeletePods { pods: PodSelection::Named(vec![name]), new_addresses: false },
+        Kind::Cluster => Command::DeleteCluster { cluster: name, destroy_data: None },
+        Kind::Node | Kind::Volume => return read_only(kind, Path(name)).await,
+    };
+    options.run(&app, command).await?;
+    Ok(Json(object))
+}
+
+pub async fn read_only(kind: Kind, Path(name): Path<String>) -> Answer {
+    let cluster = ebb_api::split_member_name(&name).map_or("CLUSTER", |(cluster, _)| cluster);
+    let reason = match kind {
+        Kind::Volume => format!(
+            "volume {name} is destroyed only after a fresh proof that its data has 3 full replicas elsewhere; \
+             use `ebb replace {cluster} {name}`, or scale the cluster down"
+        ),
+        Kind::Node => format!("nodes belong to their agents; use `ebb retire {name}` or `ebb forget {name}`"),
+        Kind::Pod | Kind::Cluster => "pods follow their cluster's spec; change that instead".into(),
+    };
+    Err(Error::refused(reason).into())
+}

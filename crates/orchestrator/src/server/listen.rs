@@ -1,0 +1,99 @@
+//! Ports that stay the same across restarts, and the connections that arrive on them.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    ops::Range,
+    path::Path,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpSocket, TcpStream},
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+
+/// Below the ports of members and of outgoing connections, so that none of those takes it during a restart.
+const PORTS: Range<u16> = 10_000..12_000;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longer than a client keeps an idle connection, so that no request is sent into a closing one.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const LARGEST_HEAD: usize = 64 << 10;
+
+/// Listens on the address in the file, or on a free port of loopback, and records where.
+pub fn bind_remembered(file: &Path) -> Result<TcpListener> {
+    let remembered = std::fs::read_to_string(file).ok().and_then(|text| text.trim().parse().ok());
+    let wanted: SocketAddr = remembered.unwrap_or((Ipv4Addr::LOCALHOST, 0).into());
+    // Other machines know the port, but clients on this one read the file.
+    let may_move = wanted.port() == 0 || wanted.ip().is_loopback();
+    let spares = std::iter::repeat_with(|| rand::random_range(PORTS)).take(if may_move { 200 } else { 0 });
+    let mut attempts = [wanted.port()]
+        .into_iter()
+        .filter(|&port| port != 0)
+        .chain(spares)
+        .map(|port| bind((wanted.ip(), port).into()));
+    let first = attempts.next().context("there is no port to try")?;
+    let listener = first.or_else(|error| attempts.find_map(Result::ok).ok_or(error));
+    let listener = listener
+        .with_context(|| format!("cannot listen on {wanted}; choose another with `ebb up --listen`"))?;
+    let address = listener.local_addr()?;
+    if Some(address) != remembered {
+        ebb_api::write_private(file, format!("{address}\n").as_bytes())?;
+    }
+    Ok(listener)
+}
+
+fn bind(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(4096)
+}
+
+/// Serves `secure` over TLS. Browsers don't know our CA, so this machine alone may also have `plain`, without TLS.
+pub async fn serve(listener: TcpListener, tls: TlsAcceptor, secure: Router, plain: Router) {
+    loop {
+        let stream = match listener.accept().await {
+            Ok((stream, _)) => stream,
+            Err(error) => {
+                tracing::warn!(
+                    "cannot accept a connection: {error}; is the limit on open files (ulimit -n) too low?"
+                );
+                sleep(Duration::from_millis(100)).await;
+                continue;
+            }
+        };
+        let _ = stream.set_nodelay(true);
+        let (tls, secure, plain) = (tls.clone(), secure.clone(), plain.clone());
+        tokio::spawn(async move {
+            if is_plain_and_local(&stream).await {
+                converse(stream, plain).await;
+            } else if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
+                converse(stream, secure).await;
+            }
+        });
+    }
+}
+
+async fn is_plain_and_local(stream: &TcpStream) -> bool {
+    let (Ok(peer), Ok(own)) = (stream.peer_addr(), stream.local_addr()) else { return false };
+    let mut first = [0];
+    (peer.ip().is_loopback() || peer.ip() == own.ip())
+        && matches!(timeout(HANDSHAKE_TIMEOUT, stream.peek(&mut first)).await, Ok(Ok(1)))
+        && first[0].is_ascii_uppercase()
+}
+
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router) {
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(LARGEST_HEAD);
+    // A connection that breaks is its client's business.
+    let _ = http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).await;
+}

@@ -1,0 +1,86 @@
+//! The two paths that `ebb` itself calls.
+
+use axum::{
+    Json, Router,
+    extract::{State, rejection::JsonRejection},
+    response::{IntoResponse, Response},
+    routing::post,
+};
+use ebb_api::{
+    ClusterRow, Error, HostRow, PodRow, QUERY_PATH, Query, REQUEST_PATH, Request, Result, VolumeRow,
+};
+use serde::Serialize;
+
+use super::{App, http_status};
+use crate::lookup;
+
+pub fn routes() -> Router<App> {
+    Router::new().route(REQUEST_PATH, post(request)).route(QUERY_PATH, post(query))
+}
+
+pub fn failure(error: Error) -> Response {
+    (http_status(error.kind), Json(error)).into_response()
+}
+
+fn unreadable(rejection: JsonRejection) -> Error {
+    Error::invalid(format!("the orchestrator cannot read the request: {}", rejection.body_text()))
+}
+
+fn json(value: impl Serialize) -> Response {
+    Json(value).into_response()
+}
+
+async fn request(State(app): State<App>, body: Result<Json<Request>, JsonRejection>) -> Response {
+    let reply = async { app.service.request(body.map_err(unreadable)?.0).await };
+    reply.await.map_or_else(failure, json)
+}
+
+async fn query(State(app): State<App>, body: Result<Json<Query>, JsonRejection>) -> Response {
+    async { answer(&app, body.map_err(unreadable)?.0).await }.await.unwrap_or_else(failure)
+}
+
+async fn answer(app: &App, query: Query) -> Result<Response> {
+    let service = &app.service;
+    let view = || service.feed.read();
+    Ok(match query {
+        Query::Ping => json(std::process::id()),
+        Query::Hosts => rows::<_, HostRow>(view().objects.hosts.values().filter(|host| !host.forgotten)),
+        Query::Pods => rows::<_, PodRow>(in_member_order(&view().objects.pods)),
+        Query::Volumes => rows::<_, VolumeRow>(in_member_order(&view().objects.volumes)),
+        Query::Clusters => rows::<_, ClusterRow>(
+            view().objects.clusters.values().filter(|cluster| !cluster.requests.deleted),
+        ),
+        Query::Ledger { cluster } => {
+            let objects = &view().objects;
+            json(objects.ledger(lookup::cluster(objects, &cluster)?.id))
+        }
+        Query::Changes { filter, after, wait } => json(service.changes(&filter, after, wait).await?),
+        Query::Status { cluster } => json(service.status(&cluster).await?),
+        Query::NextStatus { cluster, after, patience } => {
+            json(service.next_status(&cluster, after, patience).await?)
+        }
+        Query::Fleet => json(service.fleet().await),
+        Query::Shards { cluster } => json(service.shards(&cluster).await?),
+        Query::Events { cluster, after } => json(service.events(cluster.as_deref(), after)?),
+        Query::Endpoint { cluster } => json(service.endpoint(&cluster).await?),
+        Query::Recover { cluster, dry_run, by } => json(service.recover(&cluster, dry_run, &by).await?),
+        Query::Log { pod, from } => json(service.log(&pod, from).await?),
+        Query::LogRequests { host } => json(service.relay.collect_log_requests(&host).await),
+        Query::LogAnswer { id, chunk } => {
+            service.relay.answer_log(id, chunk);
+            json(())
+        }
+        Query::UiLink => json(&*app.ui_link),
+    })
+}
+
+fn rows<T, Row: From<T> + Serialize>(objects: impl Iterator<Item = T>) -> Response {
+    json(objects.map(Row::from).collect::<Vec<_>>())
+}
+
+/// So that `db-2` comes before `db-10`.
+pub fn in_member_order<T>(objects: &std::collections::BTreeMap<String, T>) -> impl Iterator<Item = &T> {
+    let mut named: Vec<_> = objects.iter().collect();
+    named.sort_by_cached_key(|(name, _)| ebb_api::split_member_name(name));
+    named.into_iter().map(|(_, object)| object)
+}

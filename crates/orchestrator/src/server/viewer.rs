@@ -1,0 +1,60 @@
+//! The read-only paths: the web page, its data, and metrics.
+
+use axum::{
+    Json, Router,
+    extract::{Path, State},
+    http::header,
+    response::{Html, IntoResponse, Response},
+    routing::get,
+};
+use serde_json::json;
+
+use super::{App, metrics, rpc::failure};
+
+const PAGE: &str = concat!(
+    include_str!("../../ui/page.html"),
+    "<style>",
+    include_str!("../../ui/page.css"),
+    "</style><script>",
+    include_str!("../../ui/page.js"),
+    "</script>"
+);
+const POLICY: &str = "default-src 'none'; script-src 'unsafe-inline'; style-src 'unsafe-inline'; connect-src 'self'; \
+                      img-src data:; frame-ancestors 'none'";
+const EVENTS_SHOWN: usize = 12;
+
+pub fn routes() -> Router<App> {
+    // The address holds the key, so it is neither passed on nor cached.
+    let headers = [
+        (header::CONTENT_SECURITY_POLICY, POLICY),
+        (header::REFERRER_POLICY, "no-referrer"),
+        (header::CACHE_CONTROL, "no-store"),
+    ];
+    Router::new()
+        .route("/", get((headers, Html(PAGE))))
+        .route("/ui/v1/fleet", get(fleet))
+        .route("/ui/v1/clusters/{name}", get(cluster))
+        .route("/metrics", get(scrape))
+}
+
+async fn fleet(State(app): State<App>) -> Response {
+    let mut clusters = app.service.fleet().await;
+    clusters.iter_mut().for_each(|status| status.members.clear());
+    let objects = &app.service.feed.read().objects;
+    let hosts: Vec<ebb_api::HostRow> =
+        objects.hosts.values().filter(|host| !host.forgotten).map(Into::into).collect();
+    Json(json!({"clusters": clusters, "hosts": hosts})).into_response()
+}
+
+async fn cluster(State(app): State<App>, Path(name): Path<String>) -> Response {
+    let events = app.service.events(Some(&name), 0).unwrap_or_default();
+    let newest: Vec<_> = events.iter().rev().take(EVENTS_SHOWN).collect();
+    let status = app.service.status(&name).await;
+    status.map_or_else(failure, |status| Json(json!({"status": status, "events": newest})).into_response())
+}
+
+async fn scrape(State(app): State<App>) -> Response {
+    let fleet = app.service.fleet().await;
+    let text = metrics::render(&app.service.feed.read().objects, &fleet);
+    ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response()
+}

@@ -1,0 +1,279 @@
+//! What the orchestrator does for its callers, whichever protocol they speak.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use ebb_api::{
+    Change, Command, Cursor, Delta, Error, Event, Filter, LONG_POLL, LogChunk, LogPosition, Outcome, Preview,
+    Recovery, ReplicaRow, Reply, Request, Result, ShardAtRisk, ShardRow, Size, Status, member_name,
+};
+use ebb_protocol::{
+    ShardId,
+    admin::{AdminReply, AdminRequest, ShardView},
+    slots::slots_of,
+};
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use crate::{
+    Observations, clusters_to_observe,
+    core::not_joined,
+    feed::{Feed, View, host_of},
+    lookup,
+    observer::Observer,
+    relay::Relay,
+    writer::Writer,
+};
+
+/// How long a reply waits for something that an agent or the front process does within milliseconds.
+const PATIENCE: Duration = Duration::from_secs(10);
+const REFINE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Service {
+    pub feed: Arc<Feed>,
+    pub relay: Relay,
+    observer: Observer,
+    writer: Writer,
+}
+
+impl Service {
+    pub fn new(feed: Arc<Feed>, writer: Writer) -> Self {
+        Service { observer: Observer::new(feed.clone()), feed, relay: Relay::default(), writer }
+    }
+
+    pub async fn request(&self, request: Request) -> Result<Reply> {
+        let progress = match request {
+            Request::User { by, dry_run, command } => {
+                return self.command(command, by, dry_run).await.map(Reply::Outcome);
+            }
+            Request::Join(ref join) => Some((join.host.clone(), Cursor::default())),
+            Request::Report(ref report) => Some((report.host.clone(), report.applied)),
+            _ => None,
+        };
+        let (reply, _) = self.writer.submit(request, Observations::new()).await?;
+        if let Some((host, applied)) = progress {
+            let this_boot = applied.boot == self.feed.read().cursor().boot;
+            self.relay.note_applied(host, if this_boot { applied.version } else { 0 });
+        }
+        Ok(reply)
+    }
+
+    pub async fn command(&self, command: Command, by: String, dry_run: bool) -> Result<Outcome> {
+        let kills = !dry_run && matches!(command, Command::DeletePods { .. } | Command::DeleteCluster { .. });
+        let clusters = clusters_to_observe(&self.feed.read().objects, &command);
+        let volume_sizes = match &command {
+            Command::Apply { manifests, .. } => manifests
+                .iter()
+                .map(|manifest| (manifest.metadata.name.clone(), manifest.spec.volume_size))
+                .collect(),
+            _ => BTreeMap::new(),
+        };
+        let observe = async |name: String| {
+            let observation = self.observer.observe(&name).await?;
+            Some((name, Arc::unwrap_or_clone(observation)))
+        };
+        let observed = join_all(clusters.into_iter().map(observe)).await.into_iter().flatten().collect();
+        let (reply, version) = self.writer.submit(Request::User { by, dry_run, command }, observed).await?;
+        let Reply::Outcome(mut outcome) = reply else { unreachable!("a command gets an outcome") };
+        if dry_run {
+            join_all(outcome.clusters.iter_mut().map(|preview| self.refine(preview, &volume_sizes))).await;
+        }
+        if kills {
+            outcome.warnings.extend(self.await_kills(version).await);
+        }
+        Ok(outcome)
+    }
+
+    /// Replaces the planner's estimates by what the coordinators' real placement would do, if they answer soon.
+    async fn refine(&self, preview: &mut Preview, new_volume_sizes: &BTreeMap<String, Size>) {
+        let moves_data = !(preview.leaving.is_empty() && preview.joining.is_empty());
+        let Some(snapshot) = self.feed.read().objects.snapshot(&preview.name).filter(|_| moves_data) else {
+            return;
+        };
+        let question = ebb_plan::placement_question(&snapshot, preview);
+        if let Ok(Ok(AdminReply::Preview(placed))) =
+            timeout(REFINE_TIMEOUT, self.observer.ask(&preview.name, &question)).await
+        {
+            let volume_size =
+                new_volume_sizes.get(&preview.name).unwrap_or(&snapshot.cluster.spec.volume_size);
+            ebb_plan::refine_preview(preview, &snapshot, volume_size.0, &placed);
+        }
+    }
+
+    /// Waits for the agents whose pods the transaction deleted, and returns a warning for each that is silent.
+    async fn await_kills(&self, version: u64) -> Vec<String> {
+        let hosts: BTreeSet<String> = {
+            let view = self.feed.read();
+            let changes = view.since(version.saturating_sub(1)).into_iter().flatten();
+            let removed = changes
+                .filter(|logged| logged.version == version)
+                .filter_map(|logged| logged.removed.as_ref());
+            removed.filter_map(host_of).map(Into::into).collect()
+        };
+        let confirm = async |host: String| {
+            let is_unready =
+                |view: &View| view.objects.hosts.get(&host).is_none_or(|host| !host.ready).then_some(());
+            tokio::select! {
+                biased;
+                () = self.relay.until_applied(&host, version) => None,
+                _ = timeout(PATIENCE, self.feed.until(is_unready)) => {
+                    Some(format!("the agent of {host} is not answering; it will kill its processes when it is back"))
+                }
+            }
+        };
+        join_all(hosts.into_iter().map(confirm)).await.into_iter().flatten().collect()
+    }
+
+    pub async fn changes(&self, filter: &Filter, mut after: Cursor, wait: bool) -> Result<Delta> {
+        if let Filter::Host(host) = filter
+            && !self.relay.has_joined(host)
+        {
+            return Err(not_joined(host));
+        }
+        let news = self.feed.until(|view| {
+            let delta = view.delta(filter, after);
+            after = delta.cursor;
+            (!wait || delta.reset || !delta.changes.is_empty()).then_some(delta)
+        });
+        let news = timeout(LONG_POLL, news).await;
+        Ok(news.unwrap_or(Delta { cursor: after, reset: false, changes: Vec::new() }))
+    }
+
+    pub async fn status(&self, name: &str) -> Result<Status> {
+        let observed = self.observer.observe(name).await;
+        let (snapshot, version) = {
+            let objects = &self.feed.read().objects;
+            (objects.snapshot_with(lookup::cluster(objects, name)?.clone()), objects.version)
+        };
+        Ok(Status { version, ..ebb_plan::status(&snapshot, observed.as_deref(), jiff::Timestamp::now()) })
+    }
+
+    pub async fn next_status(&self, name: &str, mut after: u64, patience: Duration) -> Result<Status> {
+        let progress = self.feed.until(|view| {
+            let concerns = |change: &Change| {
+                matches!(change, Change::Cluster(..) | Change::Tombstone(..))
+                    && change.cluster() == Some(name)
+            };
+            let found = view.since(after).is_none_or(|mut recent| {
+                recent.any(|logged| concerns(logged.removed.as_ref().unwrap_or(&logged.change)))
+            });
+            after = view.objects.version;
+            found.then_some(())
+        });
+        let _ = timeout(patience.min(LONG_POLL), progress).await;
+        self.status(name).await
+    }
+
+    pub async fn fleet(&self) -> Vec<Status> {
+        let names: Vec<_> = self.feed.read().objects.clusters.keys().cloned().collect();
+        join_all(names.iter().map(|name| self.status(name))).await.into_iter().flatten().collect()
+    }
+
+    pub async fn shards(&self, name: &str) -> Result<Vec<ShardRow>> {
+        let AdminReply::Shards(shards) = self.observer.ask(name, &AdminRequest::Shards).await? else {
+            return Err(unexpected_reply());
+        };
+        let objects = &self.feed.read().objects;
+        let row = |ShardView { record, .. }: &ShardView| {
+            let epoch = record.active.as_ref().map(|active| &active.epoch);
+            let replicas = epoch.iter().flat_map(|epoch| &epoch.replicas).map(|replica| {
+                let member = member_name(name, replica.member);
+                let zone = objects.volumes.get(&member).map(|volume| volume.zone.clone()).unwrap_or_default();
+                ReplicaRow { member, zone, full: replica.full }
+            });
+            ShardRow {
+                id: record.id.0.into(),
+                slots: slot_range(record.id, shards.len()),
+                epoch: epoch.map_or(0, |epoch| epoch.number),
+                primary: epoch.map(|epoch| member_name(name, epoch.primary)),
+                replicas: replicas.collect(),
+            }
+        };
+        Ok(shards.iter().map(row).collect())
+    }
+
+    pub async fn recover(&self, name: &str, dry_run: bool, by: &str) -> Result<Recovery> {
+        let shard_count = lookup::running_cluster(&self.feed.read().objects, name)?.layout.shards as usize;
+        let AdminReply::AtRisk(at_risk) = self.observer.ask(name, &AdminRequest::Recover { dry_run }).await?
+        else {
+            return Err(unexpected_reply());
+        };
+        let shards_at_risk: Vec<_> = at_risk
+            .into_iter()
+            .map(|risk| {
+                let source = risk
+                    .best_copy
+                    .map(|member| format!("goes on from the copy on {}", member_name(name, member)));
+                let detail = format!(
+                    "{}; {}",
+                    ebb_plan::name_members(name, &risk.reason),
+                    source.as_deref().unwrap_or("starts again empty")
+                );
+                ShardAtRisk { id: risk.shard.0.into(), slots: slot_range(risk.shard, shard_count), detail }
+            })
+            .collect();
+        let message = match (shards_at_risk.len(), dry_run) {
+            (0, _) => format!("no shard of {name} needs recovery"),
+            (count, true) => format!("{count} shards may lose acknowledged writes if {name} is recovered"),
+            (count, false) => {
+                format!("{count} shards go on from the best copies left, and may have lost writes")
+            }
+        };
+        if !dry_run && !shards_at_risk.is_empty() {
+            let command =
+                Command::Note { cluster: name.into(), reason: "Recovered".into(), message: message.clone() };
+            self.command(command, by.into(), false).await?;
+        }
+        Ok(Recovery { dry_run, shards_at_risk, messages: vec![message] })
+    }
+
+    pub async fn endpoint(&self, name: &str) -> Result<String> {
+        let known = self.feed.until(|view| match lookup::running_cluster(&view.objects, name) {
+            Ok(cluster) => Some(Ok(format!(
+                "redis://:{}@{}",
+                view.objects.secrets.get(name)?.password,
+                cluster.endpoint?
+            ))),
+            Err(error) => Some(Err(error)),
+        });
+        let no_front = |_| {
+            Err(Error::failed(format!(
+                "{name} has no endpoint yet; `ebb up` starts the process that serves it"
+            )))
+        };
+        timeout(PATIENCE, known).await.unwrap_or_else(no_front)
+    }
+
+    pub fn events(&self, cluster: Option<&str>, after: u64) -> Result<Vec<Event>> {
+        let view = self.feed.read();
+        let concerns = |event: &&Event| cluster.is_none() || event.cluster.as_deref() == cluster;
+        // A destroyed cluster's events outlive it.
+        if let Some(name) = cluster.filter(|_| !view.events.iter().any(|event| concerns(&event))) {
+            lookup::cluster(&view.objects, name)?;
+        }
+        Ok(view.events.iter().filter(concerns).filter(|event| event.sequence > after).cloned().collect())
+    }
+
+    /// A member's log is on its volume's host, also while it has no pod.
+    pub async fn log(&self, pod: &str, from: LogPosition) -> Result<LogChunk> {
+        let host = {
+            let objects = &self.feed.read().objects;
+            match objects.volumes.get(pod) {
+                Some(volume) => volume.host.clone(),
+                None => lookup::pod(objects, pod)?.host.clone(),
+            }
+        };
+        self.relay.ask_log(&host, pod, from).await
+    }
+}
+
+fn slot_range(shard: ShardId, shard_count: usize) -> [u16; 2] {
+    slots_of(shard, shard_count).into_inner().into()
+}
+
+fn unexpected_reply() -> Error {
+    Error::failed("the coordinators gave the wrong kind of reply; do they run the same version of ebb?")
+}
