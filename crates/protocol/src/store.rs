@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::log::{Entry, LogShape, Position};
-use crate::{BootId, ShardId};
+use crate::{BootId, DiskId, ShardId};
 
 /// Stored bytes failed a checksum or couldn't be read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -91,8 +91,9 @@ pub trait Store {
     /// Whether the disk is known to hold all that `boot` ever synced: it is this boot, or each start since
     /// then found the disk matching its mark.
     fn is_unbroken_since(&self, boot: BootId) -> bool;
-    /// Whether this start found the log damaged before its end, so that synced entries may be missing.
-    fn lost_synced_entries(&self) -> bool;
+    /// A start that finds synced changes missing, because the log is damaged before its end or is behind its
+    /// mark, keeps what is sound and durably takes a new id.
+    fn disk_id(&self) -> DiskId;
 
     /// The sync that covers every change so far. It equals `synced` if there is nothing to wait for.
     fn pending_sync(&self) -> SyncId;

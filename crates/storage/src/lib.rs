@@ -1,9 +1,12 @@
 //! A member's replicas: [`DiskStore`] on a volume, and [`MemoryStore`] for tests and simulation.
+//! `docs/storage.md` describes the files.
 
+mod disk;
 mod mark;
 mod memory;
 mod memtable;
 mod rules;
 
+pub use disk::{DISK_FAILURE_EXIT_CODE, DiskCopy, DiskStore, Export, Import, Limits, Options};
 pub use mark::Mark;
 pub use memory::{MemoryCopy, MemoryDisk, MemoryStore};

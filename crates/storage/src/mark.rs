@@ -14,45 +14,57 @@ pub struct Reach {
     pub syncs: u64,
 }
 
+/// What a starting process finds on its disk.
+#[derive(Clone, Copy)]
+pub struct Found {
+    pub disk: DiskId,
+    pub reach: Reach,
+    /// The log itself shows that something synced is missing.
+    pub damaged: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
-    disk: DiskId,
+    pub(crate) disk: DiskId,
     /// Oldest first. Each but the first found all that its predecessors had synced.
     boots: Vec<BootId>,
     pub(crate) synced: Reach,
 }
 
 impl Mark {
-    /// The mark for a new boot that found the disk at `found`, and whether synced writes are known to be
-    /// missing, as the log's own `damaged` state or the old mark shows.
-    pub(crate) fn begin(
-        old: Option<Self>,
-        disk: DiskId,
-        found: Reach,
-        damaged: bool,
-        boot: BootId,
-    ) -> (Self, bool) {
-        let old = old.filter(|old| old.disk == disk);
-        let matches = old.as_ref().and_then(|old| old.is_reached_by(found));
-        let lost = damaged || matches == Some(false);
+    /// The mark for a new boot. If the log or the old mark shows that synced writes are missing, it names a
+    /// new disk, so that this one never again passes for the disk that had them.
+    pub(crate) fn begin(old: Option<Self>, found: Found, boot: BootId) -> Self {
+        let old = old.filter(|old| old.disk == found.disk);
+        let is_whole = old.as_ref().and_then(|old| old.is_reached_by(found.reach));
+        let fresh = |disk| Self { disk, boots: Vec::new(), synced: Reach { boot, syncs: 0 } };
         let mut mark = match old {
-            Some(old) if matches == Some(true) && !lost => Self { synced: found, ..old },
-            _ => Self { disk, boots: Vec::new(), synced: Reach { boot, syncs: 0 } },
+            _ if found.damaged || is_whole == Some(false) => {
+                fresh(DiskId(xxhash_rust::xxh3::xxh3_64_with_seed(&boot.0.to_le_bytes(), found.disk.0)))
+            }
+            Some(old) if is_whole == Some(true) => old,
+            _ => fresh(found.disk),
         };
         mark.boots.drain(..(mark.boots.len() + 1).saturating_sub(MAX_BOOTS));
         mark.boots.push(boot);
-        (mark, lost)
+        mark
     }
 
     pub(crate) fn is_unbroken_since(&self, boot: BootId) -> bool {
         self.boots.contains(&boot)
     }
 
-    /// `None` if the disk was last written by a boot that this mark doesn't know. Counts of syncs alone
-    /// would not do: a disk that was once put back has two histories with the same counts.
+    pub(crate) fn continues_an_earlier_boot(&self) -> bool {
+        self.boots.len() > 1
+    }
+
+    /// `None` if it can't be told. Enough syncs are no proof: a disk that was once put back has two
+    /// histories with the same counts.
     fn is_reached_by(&self, found: Reach) -> Option<bool> {
-        let place =
-            |reach: Reach| Some((self.boots.iter().position(|&boot| boot == reach.boot)?, reach.syncs));
+        if found.syncs < self.synced.syncs {
+            return Some(false);
+        }
+        let place = |reach: Reach| self.boots.iter().position(|&boot| boot == reach.boot);
         Some(place(found)? >= place(self.synced)?)
     }
 }

@@ -11,7 +11,7 @@ use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{Damage, KeyPage, ReplicaState, ReplicaUsage, Store, SyncId};
 use ebb_protocol::{BootId, DiskId, ShardId};
 
-use crate::mark::{Mark, Reach};
+use crate::mark::{Found, Mark, Reach};
 use crate::memtable::{self, Memtable};
 use crate::rules;
 
@@ -143,7 +143,7 @@ pub struct MemoryStore {
     visible: MemoryDisk,
     unsynced: VecDeque<(SyncId, ShardId, Change)>,
     mark: Mark,
-    lost_synced_entries: bool,
+
     released: BTreeSet<ShardId>,
     newly_damaged: Vec<ShardId>,
     synced: SyncId,
@@ -155,7 +155,8 @@ impl MemoryStore {
     /// Starts a process on `disk`. A reboot of the host loses the mark.
     pub fn open(mut disk: MemoryDisk, mark: Option<Mark>, boot: BootId) -> Self {
         let damaged = std::mem::take(&mut disk.log_damaged);
-        let (mut mark, lost_synced_entries) = Mark::begin(mark, disk.id, disk.reach, damaged, boot);
+        let mut mark = Mark::begin(mark, Found { disk: disk.id, reach: disk.reach, damaged }, boot);
+        disk.id = mark.disk;
         disk.reach = Reach { boot, syncs: disk.reach.syncs + 1 };
         mark.synced = disk.reach;
         Self {
@@ -163,17 +164,12 @@ impl MemoryStore {
             visible: disk,
             unsynced: VecDeque::new(),
             mark,
-            lost_synced_entries,
             released: BTreeSet::new(),
             newly_damaged: Vec::new(),
             synced: 0,
             started: 0,
             pending: 0,
         }
-    }
-
-    pub fn disk_id(&self) -> DiskId {
-        self.durable.id
     }
 
     /// What a crash now is sure to keep.
@@ -271,7 +267,7 @@ impl MemoryStore {
             self.newly_damaged.push(shard);
         }
         match self.visible.replicas.entry(shard).or_default() {
-            replica if replica.state.log_only => Err(Damage { shard, cause: "it has no tree".into() }),
+            replica if replica.state.log_only => Err(rules::no_tree(shard)),
             replica => Ok(&replica.tree),
         }
     }
@@ -357,8 +353,8 @@ impl Store for MemoryStore {
         self.mark.is_unbroken_since(boot)
     }
 
-    fn lost_synced_entries(&self) -> bool {
-        self.lost_synced_entries
+    fn disk_id(&self) -> DiskId {
+        self.durable.id
     }
 
     fn pending_sync(&self) -> SyncId {

@@ -1,7 +1,8 @@
 //! How each call changes a [`ReplicaState`], whatever holds the bytes.
 
+use ebb_protocol::ShardId;
 use ebb_protocol::log::{LogShape, Position};
-use ebb_protocol::store::ReplicaState;
+use ebb_protocol::store::{Damage, ReplicaState};
 
 /// The state of a shard that a store knows nothing about.
 pub static UNKNOWN: ReplicaState = ReplicaState {
@@ -35,6 +36,10 @@ pub fn install(state: &mut ReplicaState, copy: Position) -> bool {
     }
     state.log_only = false;
     meets
+}
+
+pub fn no_tree(shard: ShardId) -> Damage {
+    Damage { shard, cause: "it has only a log".into() }
 }
 
 /// The position that a copy made now would cover, or why none can be made.

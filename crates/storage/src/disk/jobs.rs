@@ -1,0 +1,190 @@
+//! Work that waits for the disk. Each job has a thread of its own, so an idle store has none.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+
+use ebb_protocol::ShardId;
+use ebb_protocol::log::Entry;
+
+use super::backlog::spill_row;
+use super::replica::Stamp;
+use super::table::{BadTable, Fault, Shelf, Table, TableWriter};
+use super::tree::{Run, memtable_rows, newest_rows};
+use super::volume::spawn;
+use crate::memtable::{Memtable, Row};
+
+/// Merges and scrubs give way to clients when cores are short. Flushes don't, because writes wait for them.
+const BACKGROUND_NICENESS: i32 = 10;
+
+/// Each lane runs a bounded number of jobs, so that a long merge holds up neither flushes nor short merges.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Lane {
+    Flush,
+    SmallMerge,
+    LargeMerge,
+    Scrub,
+}
+
+/// A replica as it was when a job began.
+#[derive(Clone, Copy)]
+pub struct Subject {
+    pub shard: ShardId,
+    pub incarnation: u64,
+}
+
+/// What a flush takes out of memory.
+#[derive(Clone, Copy)]
+pub struct FlushPlan {
+    pub memtables: usize,
+    pub cost: u64,
+    pub applied: u64,
+    pub committed: u64,
+    /// Every entry after `committed` is in the log at or after this point.
+    pub started: Stamp,
+}
+
+pub struct Flushed {
+    pub run: Option<Run>,
+    pub spills: Vec<Arc<Table>>,
+}
+
+pub enum Report {
+    Flushed(Subject, FlushPlan, Result<Flushed, Fault>),
+    /// With the ids of the runs that were merged.
+    Merged(Subject, Vec<u64>, Result<Option<Run>, Fault>),
+    Scrubbed(Vec<BadTable>),
+    /// From a copy that was being sent.
+    Damaged(BadTable),
+}
+
+#[derive(Clone)]
+pub struct Reporter {
+    reports: mpsc::Sender<(Option<Lane>, Report)>,
+    wake: Arc<dyn Fn() + Send + Sync>,
+}
+
+impl Reporter {
+    pub fn report(&self, lane: Option<Lane>, report: Report) {
+        // The store may have closed.
+        let _ = self.reports.send((lane, report));
+        self.wake();
+    }
+
+    pub fn wake(&self) {
+        (self.wake)();
+    }
+}
+
+pub struct Jobs {
+    shelf: Arc<Shelf>,
+    pub reporter: Reporter,
+    reports: mpsc::Receiver<(Option<Lane>, Report)>,
+    running: [usize; 4],
+    threads: Vec<JoinHandle<()>>,
+    closing: Arc<AtomicBool>,
+}
+
+impl Jobs {
+    pub fn new(shelf: Arc<Shelf>, wake: Arc<dyn Fn() + Send + Sync>) -> Self {
+        let (sender, reports) = mpsc::channel();
+        let reporter = Reporter { reports: sender, wake };
+        Self { shelf, reporter, reports, running: [0; 4], threads: Vec::new(), closing: Arc::default() }
+    }
+
+    pub fn has_room(&self, lane: Lane) -> bool {
+        self.running[lane as usize] < if lane == Lane::Flush { 2 } else { 1 }
+    }
+
+    pub fn is_running(&self, lane: Lane) -> bool {
+        self.running[lane as usize] > 0
+    }
+
+    pub fn next_report(&mut self) -> Option<Report> {
+        let (lane, report) = self.reports.try_recv().ok()?;
+        if let Some(lane) = lane {
+            self.running[lane as usize] -= 1;
+        }
+        self.threads.retain(|thread| !thread.is_finished());
+        Some(report)
+    }
+
+    /// `is_oldest` says that no older run exists, so that deletions needn't be written.
+    pub fn flush(
+        &mut self,
+        subject: Subject,
+        plan: FlushPlan,
+        input: (Vec<Arc<Memtable>>, Vec<Entry>),
+        is_oldest: bool,
+    ) {
+        self.start(Lane::Flush, "ebb-flush", move |writer| {
+            let (memtables, entries) = input;
+            let flush = || {
+                let run = Run::new(writer.write(newest_rows(memtable_rows(&memtables, 0)), is_oldest)?);
+                Ok(Flushed { run, spills: writer.write(entries.iter().map(spill_row).map(Ok), false)? })
+            };
+            Report::Flushed(subject, plan, flush())
+        });
+    }
+
+    pub fn merge(&mut self, lane: Lane, subject: Subject, runs: Vec<Run>, is_oldest: bool) {
+        self.start(lane, "ebb-merge", move |writer| {
+            let merged = writer.write(newest_rows(runs.iter().map(Run::all_rows).collect()), is_oldest);
+            Report::Merged(subject, runs.iter().map(Run::id).collect(), merged.map(Run::new))
+        });
+    }
+
+    pub fn scrub(&mut self, tables: Vec<Arc<Table>>) {
+        self.start(Lane::Scrub, "ebb-scrub", move |_| {
+            Report::Scrubbed(tables.iter().filter_map(|table| table.verify().err()).collect())
+        });
+    }
+
+    fn start(&mut self, lane: Lane, name: &str, job: impl FnOnce(&Writer) -> Report + Send + 'static) {
+        self.running[lane as usize] += 1;
+        let writer = Writer { shelf: self.shelf.clone(), closing: self.closing.clone() };
+        let reporter = self.reporter.clone();
+        self.threads.push(spawn(name, move || {
+            if lane != Lane::Flush {
+                // On Linux this applies to the calling thread alone.
+                let _ = rustix::process::nice(BACKGROUND_NICENESS);
+            }
+            reporter.report(Some(lane), job(&writer));
+        }));
+    }
+}
+
+impl Drop for Jobs {
+    fn drop(&mut self) {
+        self.closing.store(true, Ordering::Relaxed);
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
+struct Writer {
+    shelf: Arc<Shelf>,
+    closing: Arc<AtomicBool>,
+}
+
+impl Writer {
+    fn write(
+        &self,
+        rows: impl Iterator<Item = Result<Row, BadTable>>,
+        drop_deletions: bool,
+    ) -> Result<Vec<Arc<Table>>, Fault> {
+        let mut writer = TableWriter::new(&self.shelf);
+        for row in rows {
+            let row = row.map_err(Fault::Input)?;
+            if self.closing.load(Ordering::Relaxed) {
+                return Err(Fault::Output(std::io::ErrorKind::Interrupted.into()));
+            }
+            if row.value.is_some() || !drop_deletions {
+                writer.push(row).map_err(Fault::Output)?;
+            }
+        }
+        let tables = writer.finish().map_err(Fault::Output)?;
+        // So that the event loop doesn't have to.
+        tables.iter().try_for_each(|table| table.open().map(drop)).map_err(Fault::Input)?;
+        Ok(tables)
+    }
+}

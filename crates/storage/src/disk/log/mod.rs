@@ -1,0 +1,217 @@
+//! The process's one log. The event loop fills batches, and one thread syncs all that are waiting at once.
+
+pub mod frame;
+pub mod record;
+pub mod segments;
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Condvar, Mutex};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use ebb_protocol::log::Entry;
+use ebb_protocol::store::SyncId;
+
+use self::record::Record;
+use self::segments::{FileId, Segments};
+use super::volume::{is_full, spawn, stop};
+
+const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
+
+struct Batch {
+    sync: SyncId,
+    segment: u64,
+    records: Vec<u8>,
+    orders: Orders,
+}
+
+/// What the sync thread does along with a batch.
+#[derive(Clone, Copy, Default)]
+pub struct Orders {
+    /// Segments before this one aren't needed once the batch is durable.
+    pub oldest_segment: u64,
+    /// Back-pressure: how long to wait before the sync.
+    pub delay: Duration,
+}
+
+#[derive(Default)]
+struct Queue {
+    batches: VecDeque<Batch>,
+    alarm: Option<Instant>,
+    closed: bool,
+    current_file: Option<FileId>,
+}
+
+#[derive(Default)]
+struct Shared {
+    queue: Mutex<Queue>,
+    changed: Condvar,
+    synced: AtomicU64,
+    alarm_rang: AtomicBool,
+}
+
+pub struct Log {
+    shared: Arc<Shared>,
+    thread: Option<JoinHandle<()>>,
+    records: Vec<u8>,
+    submitted: SyncId,
+    pub segment: u64,
+    segment_bytes: u64,
+}
+
+impl Log {
+    /// Syncs `records` to the end of `segment`, which holds `segment_bytes`, and then starts the thread.
+    pub fn start(
+        mut segments: Segments,
+        (segment, segment_bytes): (u64, u64),
+        records: &[u8],
+        wake: Arc<dyn Fn() + Send + Sync>,
+    ) -> io::Result<Self> {
+        segments.write(segment, records)?;
+        let shared = Arc::new(Shared::default());
+        shared.queue.lock().unwrap().current_file = Some(segments.sync()?.clone());
+        let syncer = Syncer { shared: shared.clone(), segments, segment, wake };
+        let thread = Some(spawn("ebb-log", move || syncer.run()));
+        Ok(Self { shared, thread, records: Vec::new(), submitted: 0, segment, segment_bytes })
+    }
+
+    pub fn push(&mut self, record: &Record<&Entry>) {
+        record.encode(&mut self.records);
+    }
+
+    pub fn has_records(&self) -> bool {
+        !self.records.is_empty()
+    }
+
+    pub fn pending(&self) -> SyncId {
+        self.submitted + u64::from(self.has_records())
+    }
+
+    pub fn synced(&self) -> SyncId {
+        self.shared.synced.load(Ordering::Acquire)
+    }
+
+    pub fn segment_bytes(&self) -> u64 {
+        self.segment_bytes
+    }
+
+    /// Sends the records that haven't been submitted, which end in a checkpoint, to a new segment.
+    pub fn roll(&mut self) {
+        self.segment += 1;
+        self.segment_bytes = 0;
+    }
+
+    pub fn submit(&mut self, orders: Orders) {
+        self.submitted += 1;
+        self.segment_bytes += (frame::HEADER_BYTES + self.records.len()) as u64;
+        let next_records = Vec::with_capacity(self.records.len().min(64 << 10));
+        let records = std::mem::replace(&mut self.records, next_records);
+        let batch = Batch { sync: self.submitted, segment: self.segment, records, orders };
+        let mut queue = self.shared.queue.lock().unwrap();
+        match queue.batches.back_mut() {
+            Some(waiting) if waiting.segment == batch.segment => {
+                waiting.records.extend_from_slice(&batch.records);
+                (waiting.sync, waiting.orders) = (batch.sync, orders);
+            }
+            _ => {
+                queue.batches.push_back(batch);
+                drop(queue);
+                self.shared.changed.notify_one();
+            }
+        }
+    }
+
+    /// Has the store woken after `wait` at the latest. The sync thread doubles as its only timer.
+    pub fn set_alarm(&self, wait: Duration) {
+        let time = Instant::now() + wait;
+        let mut queue = self.shared.queue.lock().unwrap();
+        if queue.alarm.is_none_or(|alarm| time < alarm) {
+            queue.alarm = Some(time);
+            self.shared.changed.notify_one();
+        }
+    }
+
+    pub fn alarm_rang(&self) -> bool {
+        self.shared.alarm_rang.swap(false, Ordering::AcqRel)
+    }
+
+    pub fn is_on_disk(&self) -> bool {
+        let file = self.shared.queue.lock().unwrap().current_file.clone();
+        file.is_some_and(|file| file.is_still_there())
+    }
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        self.shared.queue.lock().unwrap().closed = true;
+        self.shared.changed.notify_one();
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+struct Syncer {
+    shared: Arc<Shared>,
+    segments: Segments,
+    segment: u64,
+    wake: Arc<dyn Fn() + Send + Sync>,
+}
+
+impl Syncer {
+    fn run(mut self) {
+        while let Some(batch) = self.next_batch() {
+            std::thread::sleep(batch.orders.delay);
+            if !self.write(&batch) {
+                return;
+            }
+            let file = self.segments.sync().unwrap_or_else(|error| stop("the log can't be synced", error));
+            if std::mem::replace(&mut self.segment, batch.segment) != batch.segment {
+                self.shared.queue.lock().unwrap().current_file = Some(file.clone());
+            }
+            self.shared.synced.store(batch.sync, Ordering::Release);
+            (self.wake)();
+            self.segments.retire_below(batch.orders.oldest_segment);
+        }
+    }
+
+    /// Waits for space if there is none. Returns false if the log was closed meanwhile.
+    fn write(&mut self, batch: &Batch) -> bool {
+        let mut warned = false;
+        while let Err(error) = self.segments.write(batch.segment, &batch.records) {
+            if !is_full(&error) {
+                stop("the log can't be written", error);
+            }
+            if !std::mem::replace(&mut warned, true) {
+                tracing::error!("the disk is full, and writes wait until space is freed");
+            }
+            if self.shared.queue.lock().unwrap().closed {
+                return false;
+            }
+            self.segments.remove_spares();
+            std::thread::sleep(FULL_DISK_RETRY);
+        }
+        true
+    }
+
+    fn next_batch(&self) -> Option<Batch> {
+        let mut queue = self.shared.queue.lock().unwrap();
+        while !queue.closed {
+            let until_alarm = queue.alarm.map(|alarm| alarm.saturating_duration_since(Instant::now()));
+            if until_alarm == Some(Duration::ZERO) {
+                queue.alarm = None;
+                drop(queue);
+                self.shared.alarm_rang.store(true, Ordering::Release);
+                (self.wake)();
+                queue = self.shared.queue.lock().unwrap();
+            } else if let Some(batch) = queue.batches.pop_front() {
+                return Some(batch);
+            } else if let Some(wait) = until_alarm {
+                queue = self.shared.changed.wait_timeout(queue, wait).unwrap().0;
+            } else {
+                queue = self.shared.changed.wait(queue).unwrap();
+            }
+        }
+        None
+    }
+}

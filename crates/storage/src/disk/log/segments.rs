@@ -1,0 +1,192 @@
+//! Writes frames to segment files, and keeps the mark in step with them.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use super::frame::{self, Salt};
+use crate::disk::sealed;
+use crate::disk::volume::{Kind, Volume, in_context, is_full};
+use crate::mark::{Mark, Reach};
+
+/// A sync that only overwrites blocks needs no change to the file system's own records, so a new segment
+/// is filled with zeros a step ahead of its frames, and old segments are used again.
+const MIN_GROWTH: u64 = 32 << 10;
+const MAX_GROWTH: u64 = 512 << 10;
+const MAX_SPARES: usize = 2;
+
+/// Which file a path led to when it was opened.
+#[derive(Clone, PartialEq, Eq)]
+pub struct FileId {
+    path: PathBuf,
+    device_and_inode: (u64, u64),
+}
+
+impl FileId {
+    pub fn is_still_there(&self) -> bool {
+        fs::metadata(&self.path).is_ok_and(|file| (file.dev(), file.ino()) == self.device_and_inode)
+    }
+}
+
+struct Segment {
+    number: u64,
+    file: File,
+    id: FileId,
+    length: u64,
+    offset: u64,
+}
+
+impl Segment {
+    fn open(volume: &Volume, number: u64, offset: u64) -> io::Result<Self> {
+        let path = volume.path(Kind::Segment, number);
+        let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).open(&path)?;
+        let found = file.metadata()?;
+        let id = FileId { path, device_and_inode: (found.dev(), found.ino()) };
+        Ok(Self { number, file, id, length: found.len(), offset })
+    }
+
+    fn write(&mut self, frame: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(frame, self.offset)?;
+        self.offset += frame.len() as u64;
+        if self.offset > self.length {
+            self.length = self.offset;
+            // After a large frame, zeros would cost more than they save.
+            let growth = self.length.clamp(MIN_GROWTH, MAX_GROWTH);
+            if (frame.len() as u64) < growth / 4 {
+                match self.file.write_all_at(&vec![0; growth as usize], self.length) {
+                    Ok(()) => self.length += growth,
+                    Err(error) if is_full(&error) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+pub struct MarkFile {
+    file: File,
+    mark: Mark,
+}
+
+impl MarkFile {
+    fn path(marks_dir: &Path) -> PathBuf {
+        marks_dir.join("storage")
+    }
+
+    pub fn read(marks_dir: &Path) -> Option<Mark> {
+        sealed::read(&mut File::open(Self::path(marks_dir)).ok()?).ok()
+    }
+
+    pub fn create(marks_dir: &Path, mark: Mark) -> io::Result<Self> {
+        let path = Self::path(marks_dir);
+        let create = || {
+            fs::create_dir_all(marks_dir)?;
+            let file = OpenOptions::new().write(true).create(true).truncate(false).open(&path)?;
+            // An old mark that the disk fell short of stays until the disk's new id is durable.
+            if mark.continues_an_earlier_boot() {
+                file.write_all_at(&sealed::encode(&mark), 0)?;
+            }
+            Ok(file)
+        };
+        Ok(Self { file: create().map_err(in_context(&path))?, mark })
+    }
+
+    fn advance(&mut self, synced: Reach) -> io::Result<()> {
+        self.mark.synced = synced;
+        self.file.write_all_at(&sealed::encode(&self.mark), 0)
+    }
+}
+
+pub struct Segments {
+    volume: Arc<Volume>,
+    current: Option<Segment>,
+    live: BTreeSet<u64>,
+    spares: BTreeSet<u64>,
+    reach: Reach,
+    mark: MarkFile,
+}
+
+impl Segments {
+    pub fn new(volume: Arc<Volume>, reach: Reach, mark: MarkFile) -> io::Result<Self> {
+        let (live, spares) = (volume.list(Kind::Segment)?, volume.list(Kind::Spare)?);
+        Ok(Self { volume, current: None, live, spares, reach, mark })
+    }
+
+    /// Goes on after a segment's last frame, and writes that frame again: if its sync failed, the kernel may
+    /// hold pages that it will serve but never store.
+    pub fn resume(&mut self, number: u64, last_frame: std::ops::Range<u64>) -> io::Result<()> {
+        let segment = Segment::open(&self.volume, number, last_frame.end)?;
+        let mut frame = vec![0; (last_frame.end - last_frame.start) as usize];
+        segment.file.read_exact_at(&mut frame, last_frame.start)?;
+        segment.file.write_all_at(&frame, last_frame.start)?;
+        self.current = Some(segment);
+        Ok(())
+    }
+
+    /// Adds a frame to segment `number`, which is the current one or a new one. If the disk is full,
+    /// nothing has changed and the call can be repeated.
+    pub fn write(&mut self, number: u64, records: &[u8]) -> io::Result<()> {
+        if self.current.as_ref().is_none_or(|segment| segment.number != number) {
+            self.start(number)?;
+        }
+        let segment = self.current.as_mut().expect("a segment was started");
+        let reach = Reach { syncs: self.reach.syncs + 1, ..self.reach };
+        segment.write(&frame::encode(
+            Salt::new(self.volume.first_disk_id, number),
+            segment.offset,
+            reach,
+            records,
+        ))?;
+        self.reach = reach;
+        Ok(())
+    }
+
+    pub fn sync(&mut self) -> io::Result<&FileId> {
+        let segment = self.current.as_ref().expect("a frame was written");
+        segment.file.sync_data()?;
+        if !segment.id.is_still_there() {
+            return Err(io::Error::other(format!("{} was removed or replaced", segment.id.path.display())));
+        }
+        self.mark.advance(self.reach)?;
+        Ok(&segment.id)
+    }
+
+    fn start(&mut self, number: u64) -> io::Result<()> {
+        // Otherwise a new segment could be started in a folder that has taken the place of ours.
+        if self.current.as_ref().is_some_and(|segment| !segment.id.is_still_there()) {
+            return Err(io::Error::other("the log was removed or replaced"));
+        }
+        if let Some(spare) = self.spares.pop_first() {
+            fs::rename(self.volume.path(Kind::Spare, spare), self.volume.path(Kind::Segment, number))?;
+        }
+        let segment = Segment::open(&self.volume, number, 0)?;
+        self.volume.sync_folder().map_err(io::Error::other)?;
+        self.live.insert(number);
+        self.current = Some(segment);
+        Ok(())
+    }
+
+    pub fn retire_below(&mut self, number: u64) {
+        while self.live.first().is_some_and(|&oldest| oldest < number) {
+            let oldest = self.live.pop_first().expect("there is a first");
+            let path = self.volume.path(Kind::Segment, oldest);
+            if self.spares.len() < MAX_SPARES
+                && fs::rename(&path, self.volume.path(Kind::Spare, oldest)).is_ok()
+            {
+                self.spares.insert(oldest);
+            } else {
+                self.volume.remove(path);
+            }
+        }
+    }
+
+    pub fn remove_spares(&mut self) {
+        for spare in std::mem::take(&mut self.spares) {
+            self.volume.remove(self.volume.path(Kind::Spare, spare));
+        }
+    }
+}

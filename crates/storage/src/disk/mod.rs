@@ -1,0 +1,238 @@
+//! A member's replicas on its volume: one log for the process, and a tree of tables for each shard.
+//!
+//! The log is the only thing that changes in place. It holds the shards' entries, and also the manifests that
+//! say which tables make up each tree. So one sync orders everything: a table counts only once the entries in
+//! it are durable, and installing or discarding a shard is one record.
+
+mod backlog;
+mod copy;
+mod jobs;
+mod log;
+mod options;
+mod recovery;
+mod replica;
+mod sealed;
+mod store;
+mod table;
+mod tree;
+mod upkeep;
+mod volume;
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+use std::sync::Arc;
+
+use ebb_protocol::log::Entry;
+use ebb_protocol::store::{Damage, Store, SyncId};
+use ebb_protocol::{DiskId, ShardId};
+
+pub use self::copy::{DiskCopy, Export, Import};
+use self::jobs::Jobs;
+use self::log::record::Record;
+use self::log::segments::{MarkFile, Segments};
+use self::log::{Log, Orders};
+pub use self::options::{Limits, Options};
+use self::recovery::Recovered;
+use self::replica::{Replica, Stamp};
+use self::table::{BadTable, Shelf, Table};
+use self::upkeep::Upkeep;
+pub use self::volume::DISK_FAILURE_EXIT_CODE;
+use self::volume::{Kind, Volume, in_context};
+use crate::mark::{Found, Mark, Reach};
+use crate::rules;
+
+pub struct DiskStore {
+    log: Log,
+    jobs: Jobs,
+    shelf: Arc<Shelf>,
+    limits: Limits,
+    replicas: BTreeMap<ShardId, Replica>,
+    mark: Mark,
+
+    synced: SyncId,
+    /// The cost of every entry logged so far.
+    clock: u64,
+    oldest_pinned_segment: u64,
+    /// Commit points ride on the next sync, and never cause one.
+    unlogged_commits: BTreeSet<ShardId>,
+    /// Tables that can go once a sync has finished.
+    replaced_tables: VecDeque<(SyncId, Arc<Table>)>,
+    bad_tables: Vec<BadTable>,
+    newly_damaged: Vec<ShardId>,
+    upkeep: Upkeep,
+}
+
+impl DiskStore {
+    /// Recovers what the folder holds, or claims it if it is empty. The caller has locked the volume.
+    pub fn open(options: Options) -> io::Result<Self> {
+        Self::open_with(options, Limits::default())
+    }
+
+    pub fn open_with(options: Options, limits: Limits) -> io::Result<Self> {
+        let mut store = Self::recover(&options, limits).map_err(in_context(&options.dir))?;
+        store.check_tables().map_err(in_context(&options.dir))?;
+        let mut budget = 2 * limits.window_bytes;
+        for shard in store.shards() {
+            store.catch_up(shard, budget as usize);
+            budget = budget.saturating_sub(store.replicas[&shard].unflushed_cost);
+        }
+        store.look_again_soon();
+        Ok(store)
+    }
+
+    fn recover(options: &Options, limits: Limits) -> io::Result<Self> {
+        let volume = Arc::new(Volume::open(options)?);
+        let shelf = Arc::new(Shelf::new(volume.clone(), options.cache_bytes, limits.table_bytes));
+        let found = recovery::recover(&shelf)?;
+        let old_mark = MarkFile::read(&options.marks_dir);
+        let Recovered { disk, reach, damaged, .. } = found;
+        let mark = Mark::begin(old_mark, Found { disk, reach, damaged }, options.boot);
+        if mark.disk != disk {
+            tracing::error!("synced writes are missing from this disk, so it takes a new id: {}", mark.disk);
+        }
+        let mark_file = MarkFile::create(&options.marks_dir, mark.clone())?;
+        let segments = Segments::new(volume, Reach { boot: options.boot, ..reach }, mark_file)?;
+        let mut upkeep = Upkeep::default();
+        upkeep.last_scrubbed = rand::random();
+        Ok(Self {
+            log: start_log(segments, &found, mark.disk, options)?,
+            jobs: Jobs::new(shelf.clone(), options.wake.clone()),
+            shelf,
+            limits,
+            replicas: found.replicas,
+            mark,
+
+            synced: 0,
+            clock: found.clock,
+            oldest_pinned_segment: 0,
+            unlogged_commits: BTreeSet::new(),
+            replaced_tables: VecDeque::new(),
+            bad_tables: Vec::new(),
+            newly_damaged: Vec::new(),
+            upkeep,
+        })
+    }
+
+    /// Gives up tables that are missing, and removes those that a crash left unfinished or replaced.
+    fn check_tables(&mut self) -> io::Result<()> {
+        let volume = self.shelf.volume.clone();
+        let mut unclaimed = volume.list(Kind::Table)?;
+        let tables = self.replicas.values().flat_map(Replica::tables);
+        let missing = tables.filter(|table| !unclaimed.remove(&table.meta.number));
+        let missing: Vec<_> = missing.map(|table| table.bad(io::ErrorKind::NotFound.into())).collect();
+        missing.iter().for_each(|bad| self.give_up_table(bad));
+        unclaimed.into_iter().for_each(|number| volume.remove(volume.path(Kind::Table, number)));
+        Ok(())
+    }
+
+    /// Free space on the file system that holds the volume.
+    pub fn free_bytes(&self) -> u64 {
+        self.shelf.volume.free_bytes()
+    }
+
+    /// Takes a full replica as it is at its commit point, which must have reached `min_index`.
+    pub fn export(&mut self, shard: ShardId, min_index: u64) -> io::Result<Export> {
+        let position = rules::export_position(self.state(shard), min_index)?;
+        let tree = &self.replicas.entry(shard).or_default().tree;
+        let (bytes, memtables, runs) = (tree.bytes(), tree.memtables.clone(), tree.runs.clone());
+        Ok(Export { shard, position, bytes, memtables, runs, reporter: self.jobs.reporter.clone() })
+    }
+
+    pub fn import(&self, shard: ShardId) -> Import {
+        Import { shard, shelf: self.shelf.clone() }
+    }
+
+    fn replica(&mut self, shard: ShardId) -> &mut Replica {
+        self.replicas.entry(shard).or_default()
+    }
+
+    fn now(&self) -> Stamp {
+        Stamp { segment: self.log.segment, clock: self.clock }
+    }
+
+    /// Logs a replica's state and tables as they are now.
+    fn log_manifest(&mut self, shard: ShardId) {
+        let replica = self.replicas.entry(shard).or_default();
+        self.log.push(&Record::Manifest(shard, Cow::Owned(replica.manifest())));
+        let tables: Vec<_> = replica.tables().cloned().collect();
+        tables.iter().for_each(|table| table.set_named_in_log(true));
+        let numbers: BTreeSet<_> = tables.iter().map(|table| table.meta.number).collect();
+        let previous = std::mem::replace(&mut replica.logged_tables, tables);
+        let replaced = previous.into_iter().filter(|table| !numbers.contains(&table.meta.number));
+        self.replaced_tables.extend(replaced.map(|table| (self.log.pending(), table)));
+    }
+
+    fn submit(&mut self) {
+        for shard in std::mem::take(&mut self.unlogged_commits) {
+            self.log.push(&Record::Commit(shard, self.state(shard).committed));
+        }
+        if self.log.segment_bytes() >= self.limits.segment_bytes {
+            self.log.push(&checkpoint(self.mark.disk, &self.replicas));
+            self.log.roll();
+            self.upkeep.due = true;
+        }
+        // The segment before this one stands in if this one's checkpoint is damaged.
+        let oldest_segment = self.oldest_pinned_segment.min(self.log.segment - 1);
+        self.log.submit(Orders { oldest_segment, delay: self.upkeep.delay });
+    }
+
+    fn catch_up(&mut self, shard: ShardId, max_bytes: usize) {
+        if let Err(bad) = self.replica(shard).catch_up(max_bytes) {
+            self.give_up_table(&bad);
+        }
+    }
+
+    /// Reads that find damage leave the log's base where it is, so a bad spill file waits for `maintain`.
+    fn found_damage(&mut self, shard: ShardId, bad: BadTable) -> Damage {
+        let damage = Damage { shard, cause: bad.cause.clone() };
+        if self.replica(shard).tree.tables().any(|table| table.meta.number == bad.number) {
+            self.give_up_table(&bad);
+        } else {
+            self.bad_tables.push(bad);
+        }
+        self.look_again_soon();
+        damage
+    }
+
+    fn give_up_table(&mut self, bad: &BadTable) {
+        let is_bad = |table: &Arc<Table>| table.meta.number == bad.number;
+        let Some((&shard, replica)) = self.replicas.iter_mut().find(|(_, it)| it.tables().any(is_bad)) else {
+            return;
+        };
+        let was_treeless = replica.treeless;
+        match replica.backlog.spills.iter().find(|spill| is_bad(spill)) {
+            Some(spill) => replica.lose_entries(backlog::last_index(spill)),
+            None if was_treeless => return,
+            None => replica.lose_tree(),
+        }
+        tracing::error!(%shard, "found damage: {}", bad.cause);
+        if replica.treeless {
+            self.newly_damaged.push(shard);
+        }
+        self.log_manifest(shard);
+    }
+}
+
+fn checkpoint(disk: DiskId, replicas: &BTreeMap<ShardId, Replica>) -> Record<'static, &'static Entry> {
+    let known = replicas.iter().filter(|(_, replica)| replica.state != rules::UNKNOWN);
+    Record::Checkpoint(disk, known.map(|(&shard, replica)| (shard, replica.manifest())).collect())
+}
+
+/// Syncs a first frame, which makes all that was recovered durable. It goes at the log's end, unless the
+/// disk has a new id or a crash cut the start of a segment.
+fn start_log(mut segments: Segments, found: &Recovered, disk: DiskId, options: &Options) -> io::Result<Log> {
+    let mut records = Vec::new();
+    let is_whole = disk == found.disk;
+    let place = match found.end.clone() {
+        Some((segment, last_frame)) if is_whole && segment == found.highest_segment => {
+            segments.resume(segment, last_frame.clone())?;
+            (segment, last_frame.end)
+        }
+        _ => {
+            checkpoint(disk, &found.replicas).encode(&mut records);
+            (if is_whole { found.highest_segment.max(1) } else { found.highest_segment + 1 }, 0)
+        }
+    };
+    Log::start(segments, place, &records, options.wake.clone())
+}

@@ -1,0 +1,50 @@
+//! What a store is opened with.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ebb_protocol::{BootId, ClusterId, MemberId};
+
+#[derive(Clone)]
+pub struct Options {
+    /// A folder for the store alone. It is made if its parent exists.
+    pub dir: PathBuf,
+    /// A folder in the host's memory, outside the volume.
+    pub marks_dir: PathBuf,
+    pub cluster: ClusterId,
+    pub member: MemberId,
+    pub boot: BootId,
+    pub cache_bytes: u64,
+    /// Called, from any thread, when `maintain` should run.
+    pub wake: Arc<dyn Fn() + Send + Sync>,
+}
+
+/// Sizes for the whole process. Tests shrink them, so that a few writes reach every path.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub segment_bytes: u64,
+    /// An entry leaves memory, and the log, before entries that take this much memory have followed it.
+    /// So this bounds both memory and the replay at start-up.
+    pub window_bytes: u64,
+    pub table_bytes: u64,
+    /// A held log may keep this much, or half the size of its tree if that is more.
+    pub held_log_bytes: u64,
+    /// How often a store that holds data scrubs some of it, and looks for memory to give back.
+    pub tick: Duration,
+    /// How long each sync waits when flushes or merges are as far behind as they may get.
+    pub longest_delay: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            segment_bytes: 8 << 20,
+            window_bytes: 96 << 20,
+            table_bytes: 64 << 20,
+            held_log_bytes: 64 << 20,
+            tick: Duration::from_secs(15),
+            longest_delay: Duration::from_millis(200),
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! Reads the log at start-up. The newest segment alone says what each replica holds. Older ones only supply
+//! the contents of recent entries, and since a position names one entry for good, any copy of it will do.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Read};
+use std::ops::Range;
+use std::sync::Arc;
+
+use ebb_protocol::log::{Entry, LogShape};
+use ebb_protocol::{DiskId, ShardId};
+
+use super::backlog;
+use super::log::frame::{Salt, sound_frames};
+use super::log::record::{self, EntryView, Manifest, Record};
+use super::replica::{Replica, Stamp};
+use super::sealed::invalid;
+use super::table::Shelf;
+use super::volume::{Kind, Volume};
+use crate::mark::Reach;
+use crate::rules;
+
+#[derive(Default)]
+pub struct Recovered {
+    pub replicas: BTreeMap<ShardId, Replica>,
+    pub disk: DiskId,
+    pub reach: Reach,
+    /// The segment and the frame at which the log ends, if there is a log.
+    pub end: Option<(u64, Range<u64>)>,
+    pub highest_segment: u64,
+    pub clock: u64,
+    /// Something that was synced is missing.
+    pub damaged: bool,
+}
+
+pub fn recover(shelf: &Arc<Shelf>) -> io::Result<Recovered> {
+    let volume = &shelf.volume;
+    let segments = volume.list(Kind::Segment)?;
+    let mut recovered = Recovered {
+        disk: volume.first_disk_id,
+        highest_segment: segments.last().copied().unwrap_or(0),
+        ..Recovered::default()
+    };
+    let mut buffer = Vec::new();
+    for &number in segments.iter().rev() {
+        recovered.damaged |= !read_segment(volume, number, &mut buffer)?;
+        if let Some(manifests) =
+            replay(Salt::new(volume.first_disk_id, number), number, &buffer, &mut recovered)?
+        {
+            let replicas =
+                manifests.into_iter().map(|(shard, it)| (shard, Replica::from_manifest(shelf, it)));
+            recovered.replicas = replicas.collect();
+            break;
+        }
+        // Only the segment that was being started can lack its checkpoint by a crash.
+        recovered.damaged |= number != recovered.highest_segment;
+    }
+    recovered.damaged |= recovered.end.is_none() && !volume.list(Kind::Table)?.is_empty();
+
+    let mut found = Contents::default();
+    for &number in &segments {
+        read_segment(volume, number, &mut buffer)?;
+        for frame in sound_frames(Salt::new(volume.first_disk_id, number), &buffer) {
+            for record in record::decode(frame.records) {
+                found.take(record.map_err(unreadable)?, number, &mut recovered.replicas);
+            }
+        }
+    }
+    recovered.clock = found.clock;
+    for (shard, replica) in &mut recovered.replicas {
+        if !fill(replica, found.entries.remove(shard).unwrap_or_default()) {
+            tracing::error!(%shard, "entries are missing from the log, so the shard's log is cut before them");
+            recovered.damaged = true;
+        }
+    }
+    Ok(recovered)
+}
+
+/// Returns false if the device gave only the start of the segment.
+fn read_segment(volume: &Volume, number: u64, buffer: &mut Vec<u8>) -> io::Result<bool> {
+    buffer.clear();
+    match File::open(volume.path(Kind::Segment, number))?.read_to_end(buffer) {
+        Err(error) if error.raw_os_error() == Some(libc::EIO) => Ok(false),
+        read => read.map(|_| true),
+    }
+}
+
+fn unreadable(error: postcard::Error) -> io::Error {
+    invalid(format!(
+        "the log has a sound record that this build can't read ({error}). Was it written by a later one?"
+    ))
+}
+
+/// The replicas at the end of a segment's unbroken frames, or `None` if it lacks even the first.
+fn replay(
+    salt: Salt,
+    number: u64,
+    segment: &[u8],
+    recovered: &mut Recovered,
+) -> io::Result<Option<BTreeMap<ShardId, Manifest>>> {
+    let mut manifests = None;
+    let mut end = 0;
+    for frame in sound_frames(salt, segment) {
+        // A frame is written only once the one before it is durable, so the gap is not a torn write.
+        if frame.offset != end {
+            tracing::error!(segment = number, offset = end, "the log is damaged before its end");
+            recovered.damaged = true;
+            break;
+        }
+        end = frame.end();
+        recovered.reach = frame.reach;
+        recovered.end = Some((number, frame.offset as u64..end as u64));
+        for record in record::decode(frame.records) {
+            match (record.map_err(unreadable)?, &mut manifests) {
+                (Record::Checkpoint(disk, all), _) => {
+                    recovered.disk = disk;
+                    manifests = Some(BTreeMap::from_iter(all));
+                }
+                (record, Some(manifests)) => change(manifests, record),
+                (_, None) => {}
+            }
+        }
+    }
+    Ok(manifests)
+}
+
+fn change(manifests: &mut BTreeMap<ShardId, Manifest>, record: Record<EntryView>) {
+    match record {
+        Record::Append(shard, entry) => {
+            rules::append(&mut manifests.entry(shard).or_default().state, entry.position)
+        }
+        Record::Commit(shard, index) => rules::commit(&mut manifests.entry(shard).or_default().state, index),
+        Record::Manifest(shard, manifest) => drop(manifests.insert(shard, manifest.into_owned())),
+        Record::Repeat(..) | Record::Checkpoint(..) => {}
+    }
+}
+
+/// The index of the last entry that the log doesn't have to supply.
+fn last_not_recent(replica: &Replica) -> u64 {
+    let spilled = replica.backlog.spills.last().map_or(0, |spill| backlog::last_index(spill));
+    spilled.max(replica.state.log.base.index)
+}
+
+#[derive(Default)]
+struct Contents {
+    /// For each shard, a place for each of its recent entries.
+    entries: BTreeMap<ShardId, Vec<Option<(Entry, Stamp)>>>,
+    clock: u64,
+}
+
+impl Contents {
+    fn take(&mut self, record: Record<EntryView>, segment: u64, replicas: &mut BTreeMap<ShardId, Replica>) {
+        let (Record::Append(shard, view) | Record::Repeat(shard, view)) = &record else { return };
+        let stamp = Stamp { segment, clock: self.clock };
+        self.clock += backlog::view_cost(view);
+        let Some(replica) = replicas.get_mut(shard) else { return };
+        let Some(place) = view.position.index.checked_sub(last_not_recent(replica) + 1) else { return };
+        if replica.state.log.contains(view.position) {
+            let entries = self.entries.entry(*shard).or_default();
+            entries.resize(entries.len().max(place as usize + 1), None);
+            entries[place as usize] = Some((replica.backlog.arena.own(view), stamp));
+        }
+    }
+}
+
+/// Gives a replica its recent entries. Returns false if its log had to be cut at one that is missing.
+fn fill(replica: &mut Replica, mut entries: Vec<Option<(Entry, Stamp)>>) -> bool {
+    let mut last = last_not_recent(replica);
+    let covered = replica.tree.flushed.saturating_sub(last) as usize;
+    let mut whole = true;
+    if !replica.treeless && (0..covered).any(|place| entries.get(place).is_none_or(Option::is_none)) {
+        entries.drain(..covered.min(entries.len()));
+        last = replica.tree.flushed;
+        replica.lose_entries(last);
+        whole = false;
+    }
+    for (entry, stamp) in entries.into_iter().map_while(|entry| entry) {
+        last += 1;
+        replica.backlog.push(entry);
+        replica.oldest = Some(replica.oldest.map_or(stamp, |oldest| oldest.min(stamp)));
+    }
+    let state = &mut replica.state;
+    if last == state.log.last().index {
+        return whole;
+    }
+    let end = state.log.position_at(last).expect("the cut is within the log");
+    let earlier_epochs = state.log.ends.iter().copied().filter(|run_end| run_end.index < last);
+    let ends = earlier_epochs.chain((end != state.log.base).then_some(end)).collect();
+    state.log = LogShape { base: state.log.base, ends };
+    state.committed = state.committed.min(last);
+    false
+}

@@ -1,0 +1,182 @@
+//! One shard on this disk: its log's entries, its tree, and the rules that keep the two meeting.
+
+use std::sync::Arc;
+
+use ebb_protocol::log::{Entry, Position};
+use ebb_protocol::store::ReplicaState;
+
+use super::backlog::{self, Backlog};
+use super::log::record::Manifest;
+use super::table::{BadTable, Shelf, Table, TableMeta};
+use super::tree::{Run, Tree};
+use crate::rules;
+
+/// A point in the process's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stamp {
+    pub segment: u64,
+    /// The cost of all the entries logged before it.
+    pub clock: u64,
+}
+
+#[derive(Default)]
+pub struct Replica {
+    pub state: ReplicaState,
+    pub tree: Tree,
+    /// The tree is missing or damaged. Damaged files stay until a copy replaces them, in case every
+    /// replica is damaged and a person has to save what can be saved.
+    pub treeless: bool,
+    pub backlog: Backlog,
+    /// The recent entries were all logged at or after this point.
+    pub oldest: Option<Stamp>,
+    /// The cost of the entries in the memtables.
+    pub unflushed_cost: u64,
+    pub released: bool,
+    pub flushing: bool,
+    /// Changes with the tree or the log as a whole, so that work on the old ones is thrown away.
+    pub incarnation: u64,
+    /// The tables in the last manifest that was logged.
+    pub logged_tables: Vec<Arc<Table>>,
+}
+
+impl Replica {
+    /// The replica that a manifest describes, still without its recent entries.
+    pub fn from_manifest(shelf: &Arc<Shelf>, manifest: Manifest) -> Self {
+        let tables =
+            |metas: Vec<TableMeta>| metas.into_iter().map(|meta| Table::in_log(shelf, meta)).collect();
+        let runs = manifest.runs.into_iter().filter_map(|run| Run::new(tables(run))).collect();
+        let mut replica = Self {
+            treeless: manifest.state.log_only,
+            state: manifest.state,
+            tree: Tree::new(runs, manifest.flushed),
+            backlog: Backlog::new(tables(manifest.spills)),
+            ..Self::default()
+        };
+        replica.logged_tables = replica.tables().cloned().collect();
+        replica
+    }
+
+    pub fn manifest(&self) -> Manifest {
+        Manifest {
+            state: ReplicaState { log_only: self.treeless, ..self.state.clone() },
+            flushed: self.tree.flushed,
+            runs: self.tree.runs.iter().map(Run::metas).collect(),
+            spills: self.backlog.spills.iter().map(|spill| spill.meta).collect(),
+        }
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.tree.tables().chain(&self.backlog.spills)
+    }
+
+    pub fn memory(&self) -> u64 {
+        self.backlog.memory().max(self.unflushed_cost)
+    }
+
+    pub fn append(&mut self, entry: &Entry, now: Stamp) {
+        rules::append(&mut self.state, entry.position);
+        let entry = self.backlog.arena.copy(entry);
+        self.backlog.push(entry);
+        self.oldest.get_or_insert(now);
+    }
+
+    pub fn commit(&mut self, index: u64) {
+        rules::commit(&mut self.state, index);
+        if !self.state.log_only {
+            let entries = self.backlog.recent_from(self.tree.applied + 1);
+            for entry in entries.take_while(|entry| entry.position.index <= self.state.committed) {
+                self.tree.apply(entry);
+                self.unflushed_cost += backlog::cost(entry);
+            }
+        }
+    }
+
+    /// Whether the tree is behind the commit point, as it is for a while after a copy is installed.
+    pub fn is_catching_up(&self) -> bool {
+        self.state.log_only && !self.treeless
+    }
+
+    /// Applies about `max_bytes` more of the backlog. The replica is full if that was all.
+    pub fn catch_up(&mut self, max_bytes: usize) -> Result<(), BadTable> {
+        if self.treeless {
+            return Ok(());
+        }
+        self.state.log_only = true;
+        let mut bytes = 0;
+        while self.tree.applied < self.state.committed && bytes < max_bytes {
+            let entries = self.backlog.read(self.tree.applied + 1, (max_bytes - bytes).min(256 << 10))?;
+            assert!(!entries.is_empty(), "a log holds its committed entries");
+            for entry in entries.iter().take_while(|entry| entry.position.index <= self.state.committed) {
+                self.tree.apply(entry);
+                self.unflushed_cost += backlog::cost(entry);
+                bytes += entry.size();
+            }
+        }
+        self.state.log_only = self.tree.applied < self.state.committed;
+        Ok(())
+    }
+
+    pub fn install(&mut self, runs: Vec<Run>, position: Position) {
+        if !rules::install(&mut self.state, position) {
+            self.backlog = Backlog::default();
+            self.oldest = None;
+        }
+        self.tree = Tree::new(runs, position.index);
+        self.treeless = false;
+        self.state.log_only = true;
+        self.start_over();
+    }
+
+    pub fn lose_tree(&mut self) {
+        self.treeless = true;
+        self.state.log_only = true;
+        self.tree.memtables.clear();
+        self.start_over();
+    }
+
+    /// Gives up the log as far as `index`, and the tree too if it can't do without those entries.
+    pub fn lose_entries(&mut self, index: u64) {
+        if !self.treeless && index > self.tree.flushed {
+            self.lose_tree();
+        }
+        self.trim_up_to(index);
+    }
+
+    fn start_over(&mut self) {
+        self.incarnation = rand::random();
+        self.flushing = false;
+        self.unflushed_cost = 0;
+    }
+
+    pub fn keeps_flushed_entries(&self) -> bool {
+        self.state.log_only || !self.released
+    }
+
+    /// Drops the entries that the tree's files cover, as far as they aren't held. Returns whether any went.
+    pub fn trim(&mut self, held_log_bytes: u64) -> bool {
+        if self.state.log_only {
+            return false;
+        }
+        let mut up_to = self.tree.flushed;
+        if !self.released {
+            let cap = held_log_bytes.max(self.tree.bytes() / 2);
+            let mut kept = 0;
+            let newest_over_cap = self.backlog.spills.iter().rev().find(|spill| {
+                kept += spill.meta.bytes;
+                kept > cap
+            });
+            up_to = up_to.min(newest_over_cap.map_or(0, |spill| backlog::last_index(spill)));
+        }
+        let trims = up_to > self.state.log.base.index;
+        if trims {
+            self.trim_up_to(up_to);
+        }
+        trims
+    }
+
+    fn trim_up_to(&mut self, index: u64) {
+        self.state.log.trim_up_to(index);
+        self.backlog.trim_up_to(index);
+        self.oldest.take_if(|_| self.backlog.first_recent().is_none());
+    }
+}

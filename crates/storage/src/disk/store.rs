@@ -1,0 +1,151 @@
+//! What replication calls.
+
+use bytes::Bytes;
+use ebb_protocol::log::{Entry, Position};
+use ebb_protocol::store::{Damage, KeyPage, ReplicaState, ReplicaUsage, Store, SyncId};
+use ebb_protocol::{BootId, DiskId, ShardId};
+
+use super::log::record::Record;
+use super::replica::Replica;
+use super::table::BadTable;
+use super::tree::Tree;
+use super::upkeep::CATCH_UP_SLICE_BYTES;
+use super::{DiskCopy, DiskStore, backlog};
+use crate::rules;
+
+impl DiskStore {
+    fn read<T>(
+        &mut self,
+        shard: ShardId,
+        read: impl FnOnce(&Tree) -> Result<T, BadTable>,
+    ) -> Result<T, Damage> {
+        let replica = self.replica(shard);
+        if replica.state.log_only {
+            return Err(rules::no_tree(shard));
+        }
+        read(&replica.tree).map_err(|bad| self.found_damage(shard, bad))
+    }
+}
+
+impl Store for DiskStore {
+    type Copy = DiskCopy;
+
+    fn shards(&self) -> Vec<ShardId> {
+        self.replicas
+            .iter()
+            .filter(|(_, replica)| replica.state != rules::UNKNOWN)
+            .map(|(&shard, _)| shard)
+            .collect()
+    }
+
+    fn state(&self, shard: ShardId) -> &ReplicaState {
+        self.replicas.get(&shard).map_or(&rules::UNKNOWN, |replica| &replica.state)
+    }
+
+    fn usage(&self, shard: ShardId) -> ReplicaUsage {
+        let Some(replica) = self.replicas.get(&shard) else { return ReplicaUsage::default() };
+        let tree = (!replica.treeless).then_some(&replica.tree);
+        ReplicaUsage {
+            bytes: tree.map_or(0, Tree::bytes),
+            backlog_bytes: replica.backlog.bytes(),
+            keys: tree.map_or(0, Tree::estimated_keys),
+        }
+    }
+
+    fn append(&mut self, shard: ShardId, entries: &[Entry]) {
+        let now = self.now();
+        let replica = self.replicas.entry(shard).or_default();
+        for entry in entries {
+            replica.append(entry, now);
+            self.log.push(&Record::Append(shard, entry));
+            self.clock += backlog::cost(entry);
+        }
+    }
+
+    fn entries(&mut self, shard: ShardId, from: u64, max_bytes: usize) -> Result<Vec<Entry>, Damage> {
+        let replica = self.replica(shard);
+        assert!(from > replica.state.log.base.index, "entries are read above the log's base");
+        replica.backlog.read(from, max_bytes).map_err(|bad| self.found_damage(shard, bad))
+    }
+
+    fn commit(&mut self, shard: ShardId, index: u64) {
+        let replica = self.replica(shard);
+        if index > replica.state.committed {
+            replica.commit(index);
+            self.unlogged_commits.insert(shard);
+        }
+    }
+
+    fn start_log(&mut self, shard: ShardId, base: Position) {
+        let replica = self.replica(shard);
+        rules::start_log(&mut replica.state, base);
+        replica.lose_tree();
+        self.log_manifest(shard);
+    }
+
+    fn hold_log(&mut self, shard: ShardId, hold: bool) {
+        let was_released = std::mem::replace(&mut self.replica(shard).released, !hold);
+        self.upkeep.due |= !hold && !was_released;
+    }
+
+    fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+        self.read(shard, |tree| tree.get(key))
+    }
+
+    fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
+        self.read(shard, |tree| tree.scan(from_rank, limit))
+    }
+
+    fn copy_position(copy: &DiskCopy) -> Position {
+        copy.position
+    }
+
+    fn install(&mut self, shard: ShardId, copy: DiskCopy) {
+        assert_eq!(shard, copy.shard, "a copy is installed as the shard that it was made of");
+        self.replica(shard).install(copy.runs, copy.position);
+        self.log_manifest(shard);
+        self.catch_up(shard, CATCH_UP_SLICE_BYTES);
+        self.upkeep.due = true;
+    }
+
+    fn discard(&mut self, shard: ShardId) {
+        let replica = self.replica(shard);
+        let logged_tables = std::mem::take(&mut replica.logged_tables);
+        *replica = Replica { logged_tables, incarnation: rand::random(), ..Replica::default() };
+        self.log_manifest(shard);
+        self.upkeep.due = true;
+    }
+
+    fn is_on_disk(&mut self, shard: ShardId) -> bool {
+        let presence = self.read(shard, |tree| tree.tables().try_for_each(|table| table.check_presence()));
+        presence.is_ok() && self.log.is_on_disk()
+    }
+
+    fn is_unbroken_since(&self, boot: BootId) -> bool {
+        self.mark.is_unbroken_since(boot)
+    }
+
+    fn disk_id(&self) -> DiskId {
+        self.mark.disk
+    }
+
+    fn pending_sync(&self) -> SyncId {
+        self.log.pending()
+    }
+
+    fn synced(&self) -> SyncId {
+        self.synced
+    }
+
+    fn maintain(&mut self) -> Vec<ShardId> {
+        self.synced = self.log.synced();
+        while let Some((_, table)) = self.replaced_tables.pop_front_if(|(sync, _)| *sync <= self.synced) {
+            table.set_named_in_log(false);
+        }
+        self.keep_up();
+        if self.log.has_records() {
+            self.submit();
+        }
+        std::mem::take(&mut self.newly_damaged)
+    }
+}

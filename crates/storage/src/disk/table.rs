@@ -1,0 +1,311 @@
+//! Immutable files of sorted rows, in `lsm-tree`'s table format. Each is opened when it is first read.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
+use lsm_tree::{Checksum, InternalValue, SeqNo, Slice, ValueType};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+
+use super::volume::{Kind, Volume, WRITE_BEHIND_BYTES, stop, write_behind};
+use crate::memtable::Row;
+
+const MAX_OPEN_TABLES: u64 = 2048;
+const RANK_BYTES: usize = 8;
+const TAIL_BYTES: u64 = 1024;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableMeta {
+    /// Names the file. It is random, so that no older state of the log can mistake a later file for its own.
+    pub number: u64,
+    pub bytes: u64,
+    /// Of the whole file.
+    pub checksum: u128,
+    /// Of the file's last [`TAIL_BYTES`]. `lsm-tree` allocates by a count in them before it checks them.
+    pub tail_checksum: u64,
+    pub first_rank: u64,
+    pub rows: u64,
+    pub deletions: u64,
+}
+
+/// A table failed a checksum or couldn't be read.
+#[derive(Debug)]
+pub struct BadTable {
+    pub number: u64,
+    pub cause: String,
+}
+
+/// Why tables couldn't be written.
+#[derive(Debug)]
+pub enum Fault {
+    Input(BadTable),
+    Output(io::Error),
+}
+
+/// What all of a process's tables share.
+pub struct Shelf {
+    pub volume: Arc<Volume>,
+    blocks: Arc<lsm_tree::Cache>,
+    open: quick_cache::sync::Cache<u64, lsm_tree::Table>,
+    table_bytes: u64,
+}
+
+impl Shelf {
+    pub fn new(volume: Arc<Volume>, cache_bytes: u64, table_bytes: u64) -> Self {
+        let file_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+        let open_tables = file_limit.map_or(MAX_OPEN_TABLES, |limit| (limit / 4).clamp(8, MAX_OPEN_TABLES));
+        let blocks = Arc::new(lsm_tree::Cache::with_capacity_bytes(cache_bytes));
+        Self { volume, blocks, open: quick_cache::sync::Cache::new(open_tables as usize), table_bytes }
+    }
+}
+
+/// The file is removed when the last user lets go of it, unless the log names it.
+pub struct Table {
+    pub meta: TableMeta,
+    shelf: Arc<Shelf>,
+    named_in_log: AtomicBool,
+}
+
+impl Drop for Table {
+    fn drop(&mut self) {
+        self.shelf.open.remove(&self.meta.number);
+        if !*self.named_in_log.get_mut() {
+            self.shelf.volume.remove(self.path());
+        }
+    }
+}
+
+impl Table {
+    pub fn in_log(shelf: &Arc<Shelf>, meta: TableMeta) -> Arc<Self> {
+        Arc::new(Self { meta, shelf: shelf.clone(), named_in_log: true.into() })
+    }
+
+    /// A table whose file is still to be made.
+    pub fn new(shelf: &Arc<Shelf>, meta: TableMeta) -> Self {
+        Self {
+            meta: TableMeta { number: rand::random(), ..meta },
+            shelf: shelf.clone(),
+            named_in_log: false.into(),
+        }
+    }
+
+    pub fn set_named_in_log(&self, named: bool) {
+        self.named_in_log.store(named, Ordering::Release);
+    }
+
+    pub fn path(&self) -> PathBuf {
+        self.shelf.volume.path(Kind::Table, self.meta.number)
+    }
+
+    pub fn get(&self, key: &TableKey) -> Result<Option<Option<Bytes>>, BadTable> {
+        let found =
+            self.open()?.get(&key.bytes, SeqNo::MAX, key.hash).map_err(|error| self.bad(to_io(error)))?;
+        Ok(found.map(|item| to_row(item).value))
+    }
+
+    pub fn rows_from(&self, rank: u64) -> impl Iterator<Item = Result<Row, BadTable>> {
+        self.rows(self.open().map(|table| table.range(Slice::new(&rank.to_be_bytes())..)))
+    }
+
+    /// Reads the file from end to end, past the cache.
+    pub fn all_rows(&self) -> impl Iterator<Item = Result<Row, BadTable>> {
+        self.rows(self.open().and_then(|table| table.scan().map_err(|error| self.bad(to_io(error)))))
+    }
+
+    fn rows(
+        &self,
+        items: Result<impl Iterator<Item = lsm_tree::Result<InternalValue>>, BadTable>,
+    ) -> impl Iterator<Item = Result<Row, BadTable>> {
+        let (items, failure) = match items {
+            Ok(items) => (Some(items), None),
+            Err(failure) => (None, Some(Err(failure))),
+        };
+        let rows =
+            items.into_iter().flatten().map(|item| item.map(to_row).map_err(|error| self.bad(to_io(error))));
+        failure.into_iter().chain(rows)
+    }
+
+    pub fn open(&self) -> Result<lsm_tree::Table, BadTable> {
+        self.shelf.open.get_or_insert_with(&self.meta.number, || {
+            let tail = File::open(self.path()).and_then(|file| tail_checksum(&file, self.meta.bytes));
+            if tail.map_err(|error| self.bad(error))? != self.meta.tail_checksum {
+                return Err(self.bad(io::Error::other("its end fails its checksum")));
+            }
+            let (checksum, blocks) = (Checksum::from_raw(self.meta.checksum), self.shelf.blocks.clone());
+            lsm_tree::Table::recover(self.path(), checksum, 0, self.meta.number, blocks, None, false, false)
+                .map_err(|error| self.bad(to_io(error)))
+        })
+    }
+
+    pub fn check_presence(&self) -> Result<(), BadTable> {
+        match std::fs::metadata(self.path()).map_err(|error| self.bad(error))?.len() {
+            bytes if bytes == self.meta.bytes => Ok(()),
+            bytes => Err(self.bad(io::Error::other(format!("it has {bytes} of {} bytes", self.meta.bytes)))),
+        }
+    }
+
+    /// Checks the whole file as the device has it, where the file system lets us past its cache.
+    pub fn verify(&self) -> Result<(), BadTable> {
+        let checksum = match self.read_checksum(libc::O_DIRECT) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => self.read_checksum(0),
+            direct => direct,
+        };
+        self.compare(checksum)
+    }
+
+    pub fn verify_cached(&self) -> Result<(), BadTable> {
+        self.compare(self.read_checksum(0))
+    }
+
+    fn compare(&self, checksum: io::Result<u128>) -> Result<(), BadTable> {
+        match checksum.map_err(|error| self.bad(error))? {
+            checksum if checksum == self.meta.checksum => Ok(()),
+            _ => Err(self.bad(io::Error::other("it fails its checksum"))),
+        }
+    }
+
+    fn read_checksum(&self, flags: i32) -> io::Result<u128> {
+        const ALIGNMENT: usize = 4096;
+        const CHUNK: usize = 256 << 10;
+        let file = File::options().read(true).custom_flags(flags).open(self.path())?;
+        let mut buffer = vec![0u8; CHUNK + ALIGNMENT];
+        let start = buffer.as_ptr().align_offset(ALIGNMENT);
+        let chunk = &mut buffer[start..start + CHUNK];
+        let mut hasher = Xxh3Default::new();
+        let mut offset = 0;
+        while offset < self.meta.bytes {
+            let read = file.read_at(chunk, offset)?;
+            if read == 0 {
+                break;
+            }
+            hasher.update(&chunk[..read]);
+            offset += read as u64;
+        }
+        Ok(hasher.digest128())
+    }
+
+    /// A process that has run out of files or memory says nothing about the table, which must not be given up.
+    pub fn bad(&self, error: io::Error) -> BadTable {
+        if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM)) {
+            stop("a table can't be read (check the limits on open files, ulimit -n, and on memory)", error);
+        }
+        BadTable { number: self.meta.number, cause: format!("{}: {error}", self.path().display()) }
+    }
+}
+
+/// A key as tables hold it, after its rank.
+pub struct TableKey {
+    bytes: Vec<u8>,
+    hash: u64,
+}
+
+impl TableKey {
+    pub fn new(rank: u64, key: &[u8]) -> Self {
+        let bytes = ranked(rank, key);
+        Self { hash: Bloom::get_hash(&bytes), bytes }
+    }
+}
+
+fn tail_checksum(file: &File, file_bytes: u64) -> io::Result<u64> {
+    let mut tail = vec![0; file_bytes.min(TAIL_BYTES) as usize];
+    file.read_exact_at(&mut tail, file_bytes.saturating_sub(TAIL_BYTES))?;
+    Ok(xxh3_64(&tail))
+}
+
+fn ranked(rank: u64, key: &[u8]) -> Vec<u8> {
+    [&rank.to_be_bytes(), key].concat()
+}
+
+fn to_row(item: InternalValue) -> Row {
+    let value = (!item.is_tombstone()).then(|| item.value.into());
+    let mut key = Bytes::from(item.key.user_key);
+    Row { rank: bytes::Buf::get_u64(&mut key), key, value }
+}
+
+fn to_io(error: lsm_tree::Error) -> io::Error {
+    match error {
+        lsm_tree::Error::Io(error) => error,
+        lsm_tree::Error::ChecksumMismatch { .. } => io::Error::other("a block fails its checksum"),
+        other => io::Error::other(other),
+    }
+}
+
+/// Writes sorted rows as tables of bounded size, never splitting one rank.
+pub struct TableWriter {
+    shelf: Arc<Shelf>,
+    finished: Vec<Arc<Table>>,
+    current: Option<Unfinished>,
+}
+
+struct Unfinished {
+    writer: lsm_tree::table::Writer,
+    file: File,
+    table: Table,
+    last_rank: u64,
+    written_behind: u64,
+}
+
+impl TableWriter {
+    pub fn new(shelf: &Arc<Shelf>) -> Self {
+        Self { shelf: shelf.clone(), finished: Vec::new(), current: None }
+    }
+
+    pub fn push(&mut self, row: Row) -> io::Result<()> {
+        let is_full = |open: &Unfinished| open.table.meta.bytes >= self.shelf.table_bytes;
+        if self.current.as_ref().is_some_and(|open| is_full(open) && open.last_rank != row.rank) {
+            self.finish_table()?;
+        }
+        let open = match &mut self.current {
+            Some(open) => open,
+            none => none.insert(Unfinished::start(&self.shelf, row.rank)?),
+        };
+        let meta = &mut open.table.meta;
+        let kind = if row.value.is_some() { ValueType::Value } else { ValueType::Tombstone };
+        let value = row.value.unwrap_or_default();
+        meta.rows += 1;
+        meta.deletions += u64::from(kind == ValueType::Tombstone);
+        meta.bytes += (RANK_BYTES + row.key.len() + value.len()) as u64;
+        open.last_rank = row.rank;
+        // Which run a row is in decides its age, so every row has sequence number 0.
+        let item = InternalValue::from_components(ranked(row.rank, &row.key), value, 0, kind);
+        open.writer.write(item).map_err(to_io)?;
+        if meta.bytes >= open.written_behind + WRITE_BEHIND_BYTES {
+            open.written_behind = meta.bytes;
+            write_behind(&open.file)?;
+        }
+        Ok(())
+    }
+
+    /// If there are any tables, they and the whole folder have been synced.
+    pub fn finish(mut self) -> io::Result<Vec<Arc<Table>>> {
+        self.finish_table()?;
+        Ok(self.finished)
+    }
+
+    fn finish_table(&mut self) -> io::Result<()> {
+        if let Some(Unfinished { writer, file, mut table, .. }) = self.current.take() {
+            let (_, checksum) = writer.finish().map_err(to_io)?.expect("a table is started for a row");
+            table.meta.checksum = checksum.into_u128();
+            table.meta.bytes = file.metadata()?.len();
+            table.meta.tail_checksum = tail_checksum(&file, table.meta.bytes)?;
+            self.finished.push(Arc::new(table));
+        }
+        Ok(())
+    }
+}
+
+impl Unfinished {
+    fn start(shelf: &Arc<Shelf>, first_rank: u64) -> io::Result<Self> {
+        let table = Table::new(shelf, TableMeta { first_rank, ..TableMeta::default() });
+        let writer = lsm_tree::table::Writer::new(table.path(), 0, 0).map_err(to_io)?;
+        let writer = writer.use_partitioned_index().use_partitioned_filter();
+        Ok(Self { writer, file: File::open(table.path())?, table, last_rank: first_rank, written_behind: 0 })
+    }
+}

@@ -1,0 +1,154 @@
+//! A shard's keys: memtables in front of sorted runs of tables. The newest that names a key wins.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ebb_protocol::log::Entry;
+use ebb_protocol::slots::rank_of;
+use ebb_protocol::store::KeyPage;
+
+use super::table::{BadTable, Table, TableKey, TableMeta};
+use crate::memtable::{self, Memtable, Row};
+
+/// How many runs of about one size are merged into one.
+const FAN_IN: usize = 5;
+/// Runs this small all count as one size.
+const SMALL_RUN_BYTES: u64 = 256 << 10;
+
+pub type Rows<'a> = Box<dyn Iterator<Item = Result<Row, BadTable>> + 'a>;
+
+/// One or more tables whose ranks don't overlap, in order.
+#[derive(Clone)]
+pub struct Run {
+    pub tables: Vec<Arc<Table>>,
+    pub bytes: u64,
+    rows: u64,
+    deletions: u64,
+    pub merging: bool,
+}
+
+impl Run {
+    pub fn new(tables: Vec<Arc<Table>>) -> Option<Self> {
+        let sum = |field: fn(&TableMeta) -> u64| tables.iter().map(|table| field(&table.meta)).sum();
+        let (bytes, rows, deletions) =
+            (sum(|meta| meta.bytes), sum(|meta| meta.rows), sum(|meta| meta.deletions));
+        (!tables.is_empty()).then_some(Self { tables, bytes, rows, deletions, merging: false })
+    }
+
+    pub fn id(&self) -> u64 {
+        self.tables[0].meta.number
+    }
+
+    pub fn metas(&self) -> Vec<TableMeta> {
+        self.tables.iter().map(|table| table.meta).collect()
+    }
+
+    pub fn all_rows(&self) -> Rows<'_> {
+        Box::new(self.tables.iter().flat_map(|table| table.all_rows()))
+    }
+
+    fn tables_from(&self, rank: u64) -> &[Arc<Table>] {
+        &self.tables[self.tables.partition_point(|table| table.meta.first_rank <= rank).saturating_sub(1)..]
+    }
+}
+
+#[derive(Default)]
+pub struct Tree {
+    /// Newest first. Only the newest changes, and only while no copy or flush is reading it.
+    pub memtables: Vec<Arc<Memtable>>,
+    /// Newest first.
+    pub runs: Vec<Run>,
+    /// The last entry in the runs.
+    pub flushed: u64,
+    /// The last entry in the runs or the memtables.
+    pub applied: u64,
+}
+
+impl Tree {
+    pub fn new(runs: Vec<Run>, flushed: u64) -> Self {
+        Self { memtables: Vec::new(), runs, flushed, applied: flushed }
+    }
+
+    pub fn apply(&mut self, entry: &Entry) {
+        assert_eq!(entry.position.index, self.applied + 1, "a tree takes each entry once, in order");
+        self.applied += 1;
+        if self.memtables.first().is_none_or(|newest| Arc::strong_count(newest) > 1) {
+            self.memtables.insert(0, Arc::default());
+        }
+        Arc::make_mut(&mut self.memtables[0]).apply(entry);
+    }
+
+    pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, BadTable> {
+        let rank = rank_of(key);
+        if let Some(value) = self.memtables.iter().find_map(|memtable| memtable.get(rank, key)) {
+            return Ok(value);
+        }
+        let key = TableKey::new(rank, key);
+        for run in &self.runs {
+            if let Some(value) = run.tables_from(rank)[0].get(&key)? {
+                return Ok(value);
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn scan(&self, rank: u64, limit: usize) -> Result<KeyPage, BadTable> {
+        let mut sources = memtable_rows(&self.memtables, rank);
+        for run in &self.runs {
+            sources.push(Box::new(run.tables_from(rank).iter().flat_map(move |table| table.rows_from(rank))));
+        }
+        memtable::page(newest_rows(sources), limit)
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.runs.iter().flat_map(|run| &run.tables)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        let in_memory: u64 = self.memtables.iter().map(|memtable| memtable.bytes).sum();
+        in_memory + self.runs.iter().map(|run| run.bytes).sum::<u64>()
+    }
+
+    /// Counts a key once for each run or memtable that has a value for it.
+    pub fn estimated_keys(&self) -> u64 {
+        let in_memory = self.memtables.iter().map(|memtable| (memtable.live_keys(), memtable.deletions));
+        let in_runs = self.runs.iter().map(|run| (run.rows - run.deletions, run.deletions));
+        in_memory.chain(in_runs).rev().fold(0, |older, (live, deleted)| older.saturating_sub(deleted) + live)
+    }
+
+    /// The runs that are worth merging now. All are, once the newer ones could have made `garbage_percent`
+    /// of the oldest obsolete: that bounds the space used. Otherwise runs of about one size are.
+    pub fn runs_to_merge(&self, garbage_percent: u64) -> [Option<Range<usize>>; 2] {
+        let free = self.runs.iter().take_while(|run| !run.merging).count();
+        let all = self.runs.split_last().filter(|(oldest, newer)| {
+            let row_bytes = oldest.bytes / oldest.rows;
+            let garbage: u64 = newer.iter().map(|run| run.bytes + run.deletions * row_bytes).sum();
+            free == self.runs.len() && garbage * 100 >= oldest.bytes * garbage_percent
+        });
+        let alike = (0..free).find_map(|first| {
+            let largest = 3 * self.runs[first].bytes.max(SMALL_RUN_BYTES);
+            let count = self.runs[first..free].iter().take_while(|run| run.bytes <= largest).count();
+            (count >= FAN_IN).then_some(first..first + count)
+        });
+        [all.map(|_| 0..free), alike]
+    }
+}
+
+pub fn memtable_rows(memtables: &[Arc<Memtable>], rank: u64) -> Vec<Rows<'_>> {
+    memtables.iter().map(|memtable| Box::new(memtable.rows_from(rank).map(Ok)) as Rows).collect()
+}
+
+/// Merges sorted sources, which are given newest first, into one row for each key.
+pub fn newest_rows(sources: Vec<Rows<'_>>) -> impl Iterator<Item = Result<Row, BadTable>> {
+    use itertools::Itertools;
+    type Aged = Result<(Row, usize), BadTable>;
+    fn order((row, age): &(Row, usize)) -> (u64, &[u8], usize) {
+        (row.rank, &row.key, *age)
+    }
+    let aged = sources.into_iter().enumerate().map(|(age, rows)| rows.map(move |row| Ok((row?, age))));
+    // An error sorts first, so nothing is taken from an older source in place of what couldn't be read.
+    aged.kmerge_by(|a: &Aged, b: &Aged| a.as_ref().ok().map(order) < b.as_ref().ok().map(order))
+        .map_ok(|(row, _)| row)
+        .dedup_by(|a, b| matches!((a, b), (Ok(a), Ok(b)) if a.rank == b.rank && a.key == b.key))
+}

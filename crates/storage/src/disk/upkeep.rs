@@ -1,0 +1,313 @@
+//! Decides what to flush, merge and scrub, and takes in the results.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ebb_protocol::ShardId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::DiskStore;
+use super::jobs::{FlushPlan, Flushed, Lane, Report, Subject};
+use super::log::record::Record;
+use super::replica::Replica;
+use super::table::{Fault, Table};
+use super::tree::Run;
+use super::volume::{is_full, stop};
+
+/// How much of a backlog one call applies.
+pub const CATCH_UP_SLICE_BYTES: usize = 512 << 10;
+const FULL_DISK_RETRY: Duration = Duration::from_secs(1);
+/// Each tick scrubs at least this much, and enough to get through everything in `SCRUB_TICKS`: a week.
+const MIN_SCRUB_BYTES: u64 = 4 << 20;
+const SCRUB_TICKS: u64 = 40_000;
+/// Syncs slow down from the first number of runs in one tree, and all but stop at the second.
+const CROWDED_RUNS: (u64, u64) = (28, 44);
+
+#[derive(Default)]
+pub struct Upkeep {
+    /// Something other than an append has happened since the last look at the replicas.
+    pub due: bool,
+    clock_at_last_look: u64,
+    clock_at_last_tick: u64,
+    next_tick: Option<Instant>,
+    /// Nothing was written between two ticks, so memory is being given back.
+    is_quiet: bool,
+    waits_for_space: bool,
+    pub delay: Duration,
+    /// Tables are scrubbed in the order of their numbers.
+    pub last_scrubbed: u64,
+    scrub_debt: u64,
+}
+
+impl DiskStore {
+    pub(super) fn keep_up(&mut self) {
+        while let Some(report) = self.jobs.next_report() {
+            self.take_report(report);
+            self.upkeep.due = true;
+        }
+        if self.log.alarm_rang() {
+            self.upkeep.waits_for_space = false;
+            self.upkeep.due = true;
+            self.tick();
+        }
+        let logged = self.clock - self.upkeep.clock_at_last_look;
+        if std::mem::take(&mut self.upkeep.due) || logged >= self.limits.window_bytes / 512 {
+            self.upkeep.clock_at_last_look = self.clock;
+            self.look_at_replicas();
+        }
+    }
+
+    fn look_at_replicas(&mut self) {
+        for bad in std::mem::take(&mut self.bad_tables) {
+            self.give_up_table(&bad);
+        }
+        self.continue_catching_up();
+        let held_log_bytes = self.limits.held_log_bytes;
+        let trimmed =
+            self.replicas.iter_mut().filter_map(|(&shard, it)| it.trim(held_log_bytes).then_some(shard));
+        trimmed.collect::<Vec<_>>().into_iter().for_each(|shard| self.log_manifest(shard));
+        if !self.upkeep.waits_for_space {
+            self.start_flushes();
+            self.start_merges();
+        }
+        self.upkeep.delay = self.back_pressure();
+        let pins = self.replicas.values().filter_map(|replica| replica.oldest);
+        self.oldest_pinned_segment = pins.map(|stamp| stamp.segment).min().unwrap_or(self.log.segment);
+        self.schedule_tick();
+    }
+
+    fn memory(&self) -> u64 {
+        self.replicas.values().map(Replica::memory).sum()
+    }
+
+    fn continue_catching_up(&mut self) {
+        // One that has filled its memtable waits for the flush, whose report brings us back here.
+        let limit = self.limits.window_bytes / 3;
+        let has_room = self.memory() < self.limits.window_bytes;
+        let may_go_on =
+            |replica: &Replica| replica.unflushed_cost < limit && (has_room || replica.unflushed_cost == 0);
+        let behind = self.replicas.iter().find(|(_, replica)| replica.is_catching_up() && may_go_on(replica));
+        if let Some((&shard, _)) = behind {
+            self.catch_up(shard, CATCH_UP_SLICE_BYTES);
+            self.look_again_soon();
+        }
+    }
+
+    pub(super) fn look_again_soon(&mut self) {
+        self.upkeep.due = true;
+        self.jobs.reporter.wake();
+    }
+
+    /// A number from 0 to 99 that differs between shards and members, and from one time to the next. Under
+    /// an even load they would otherwise all flush, and all merge, at the same moment.
+    fn jitter(&self, shard: ShardId, occasion: u64) -> u64 {
+        xxh3_64_with_seed(&occasion.to_le_bytes(), self.mark.disk.0 ^ u64::from(shard.0)) % 100
+    }
+
+    fn start_flushes(&mut self) {
+        while self.jobs.has_room(Lane::Flush) {
+            let is_short = self.memory() >= self.limits.window_bytes;
+            let is_quiet = self.upkeep.is_quiet && self.clock == self.upkeep.clock_at_last_tick;
+            let due = self.replicas.iter().filter(|(shard, replica)| {
+                let can_free_memory = replica.unflushed_cost > 0
+                    || replica.backlog.first_recent().is_some_and(|first| first <= replica.state.committed);
+                let is_due = self.is_old(**shard, replica)
+                    || can_free_memory
+                        && (is_short || is_quiet || replica.memory() >= self.limits.window_bytes / 3);
+                is_due && !replica.flushing
+            });
+            let Some((&shard, _)) = due.max_by_key(|(_, replica)| replica.memory()) else { return };
+            self.start_flush(shard);
+        }
+    }
+
+    fn is_old(&self, shard: ShardId, replica: &Replica) -> bool {
+        replica.oldest.is_some_and(|oldest| {
+            let window = self.limits.window_bytes;
+            self.clock - oldest.clock >= window / 2 + window / 200 * self.jitter(shard, oldest.clock)
+        })
+    }
+
+    fn start_flush(&mut self, shard: ShardId) {
+        let started = self.now();
+        let replica = self.replicas.get_mut(&shard).expect("the shard was just found");
+        let committed = replica.state.committed;
+        for entry in replica.backlog.recent_from(committed + 1) {
+            self.log.push(&Record::Repeat(shard, entry));
+        }
+        let mut spilled = Vec::new();
+        if replica.keeps_flushed_entries() {
+            spilled.extend(
+                replica.backlog.recent_from(0).take_while(|it| it.position.index <= committed).cloned(),
+            );
+        }
+        let memtables = replica.tree.memtables.clone();
+        replica.tree.memtables.insert(0, Arc::default());
+        replica.flushing = true;
+        let (applied, cost) = (replica.tree.applied, replica.unflushed_cost);
+        let plan = FlushPlan { memtables: memtables.len(), cost, applied, committed, started };
+        let subject = Subject { shard, incarnation: replica.incarnation };
+        self.jobs.flush(subject, plan, (memtables, spilled), replica.tree.runs.is_empty());
+    }
+
+    fn start_merges(&mut self) {
+        if !self.jobs.has_room(Lane::SmallMerge) && !self.jobs.has_room(Lane::LargeMerge) {
+            return;
+        }
+        let mut crowded: Vec<_> =
+            self.replicas.iter().filter(|(_, it)| !it.treeless && it.tree.runs.len() > 1).collect();
+        crowded.sort_by_key(|(_, replica)| std::cmp::Reverse(replica.tree.runs.len()));
+        for shard in crowded.into_iter().map(|(&shard, _)| shard).collect::<Vec<_>>() {
+            self.start_merge(shard);
+        }
+    }
+
+    fn start_merge(&mut self, shard: ShardId) {
+        let tree = &self.replicas[&shard].tree;
+        let garbage_percent = 50 + self.jitter(shard, tree.runs.last().map_or(0, Run::id)) * 3 / 10;
+        let choice = tree.runs_to_merge(garbage_percent).into_iter().flatten().find_map(|runs| {
+            let bytes = tree.runs[runs.clone()].iter().map(|run| run.bytes).sum();
+            let lane = if bytes <= 2 * self.limits.table_bytes { Lane::SmallMerge } else { Lane::LargeMerge };
+            (self.jobs.has_room(lane) && self.shelf.volume.has_room_for(bytes)).then_some((lane, runs))
+        });
+        let Some((lane, chosen)) = choice else { return };
+        let replica = self.replicas.get_mut(&shard).expect("the shard was just found");
+        let is_oldest = chosen.end == replica.tree.runs.len();
+        let runs = &mut replica.tree.runs[chosen];
+        runs.iter_mut().for_each(|run| run.merging = true);
+        self.jobs.merge(lane, Subject { shard, incarnation: replica.incarnation }, runs.to_vec(), is_oldest);
+    }
+
+    fn take_report(&mut self, report: Report) {
+        match report {
+            Report::Flushed(subject, plan, flushed) => self.finish_flush(subject, plan, flushed),
+            Report::Merged(subject, inputs, merged) => self.finish_merge(subject, &inputs, merged),
+            Report::Scrubbed(bad_tables) => self.bad_tables.extend(bad_tables),
+            Report::Damaged(bad) => self.bad_tables.push(bad),
+        }
+    }
+
+    fn unchanged(&mut self, subject: Subject) -> Option<&mut Replica> {
+        self.replicas.get_mut(&subject.shard).filter(|replica| replica.incarnation == subject.incarnation)
+    }
+
+    fn finish_flush(&mut self, subject: Subject, plan: FlushPlan, flushed: Result<Flushed, Fault>) {
+        let held_log_bytes = self.limits.held_log_bytes;
+        let Some(replica) = self.unchanged(subject) else { return };
+        replica.flushing = false;
+        let Flushed { run, spills } = match flushed {
+            Ok(flushed) => flushed,
+            Err(fault) => return self.take_fault(fault),
+        };
+        let tree = &mut replica.tree;
+        tree.memtables.truncate(tree.memtables.len() - plan.memtables);
+        tree.runs.splice(..0, run);
+        tree.flushed = plan.applied;
+        replica.unflushed_cost -= plan.cost;
+        replica.backlog.add_spills(spills);
+        replica.trim(held_log_bytes);
+        // If the log came to be held during the flush, its entries are still here, and the next one spills them.
+        match replica.backlog.first_recent() {
+            None => replica.oldest = None,
+            Some(first) if first > plan.committed => replica.oldest = replica.oldest.max(Some(plan.started)),
+            Some(_) => {}
+        }
+        self.log_manifest(subject.shard);
+    }
+
+    fn finish_merge(&mut self, subject: Subject, inputs: &[u64], merged: Result<Option<Run>, Fault>) {
+        let Some(replica) = self.unchanged(subject) else { return };
+        let runs = &mut replica.tree.runs;
+        let first =
+            runs.iter().position(|run| run.id() == inputs[0]).expect("runs stay while they are merged");
+        let inputs = first..first + inputs.len();
+        match merged {
+            Ok(run) => {
+                runs.splice(inputs, run);
+                self.log_manifest(subject.shard);
+            }
+            Err(fault) => {
+                runs[inputs].iter_mut().for_each(|run| run.merging = false);
+                self.take_fault(fault);
+            }
+        }
+    }
+
+    fn take_fault(&mut self, fault: Fault) {
+        match fault {
+            Fault::Input(bad) => self.bad_tables.push(bad),
+            Fault::Output(error) if is_full(&error) => {
+                tracing::error!("the disk is full, and flushes wait until space is freed");
+                self.upkeep.waits_for_space = true;
+                self.log.set_alarm(FULL_DISK_RETRY);
+            }
+            Fault::Output(error) => stop("a table can't be written", error),
+        }
+    }
+
+    /// Every write waits for a sync, so slower syncs hold writers to the pace of flushes and merges.
+    fn back_pressure(&self) -> Duration {
+        let excess =
+            |value: u64, (low, high): (u64, u64)| value.saturating_sub(low) as f64 / (high - low) as f64;
+        let window = self.limits.window_bytes;
+        let is_merging = self.jobs.is_running(Lane::SmallMerge) || self.jobs.is_running(Lane::LargeMerge);
+        let sound = self.replicas.values().filter(|replica| is_merging && !replica.treeless);
+        let runs = sound.map(|replica| replica.tree.runs.len() as u64).max().unwrap_or(0);
+        // Uncommitted entries can't be flushed, and only a sync gets them committed.
+        let is_flushing = self.jobs.is_running(Lane::Flush) || self.upkeep.waits_for_space;
+        let memory = if is_flushing { self.memory() } else { 0 };
+        let pressure = excess(memory, (window, window * 7 / 4)).max(excess(runs, CROWDED_RUNS));
+        self.limits.longest_delay.mul_f64(pressure.min(1.0).powi(2))
+    }
+
+    /// An empty store sets no timer.
+    fn schedule_tick(&mut self) {
+        let has_tables = || self.replicas.values().any(|replica| !replica.logged_tables.is_empty());
+        if self.upkeep.next_tick.is_none() && (has_tables() || self.has_memory_to_give_back()) {
+            self.upkeep.next_tick = Some(Instant::now() + self.limits.tick);
+            self.log.set_alarm(self.limits.tick);
+        }
+    }
+
+    fn has_memory_to_give_back(&self) -> bool {
+        self.memory() >= self.limits.window_bytes / 32
+    }
+
+    fn tick(&mut self) {
+        let Some(time) = self.upkeep.next_tick else { return };
+        if let Some(wait) = time.checked_duration_since(Instant::now()) {
+            return self.log.set_alarm(wait);
+        }
+        self.upkeep.next_tick = None;
+        self.upkeep.is_quiet = self.clock == self.upkeep.clock_at_last_tick && self.has_memory_to_give_back();
+        self.upkeep.clock_at_last_tick = self.clock;
+        self.scrub_some();
+    }
+
+    fn scrub_some(&mut self) {
+        let sound = self.replicas.values().flat_map(|replica| {
+            replica.tree.tables().filter(|_| !replica.treeless).chain(&replica.backlog.spills)
+        });
+        let mut tables: Vec<&Arc<Table>> = sound.collect();
+        let share =
+            MIN_SCRUB_BYTES.max(tables.iter().map(|table| table.meta.bytes).sum::<u64>() / SCRUB_TICKS);
+        let upkeep = &mut self.upkeep;
+        upkeep.scrub_debt = upkeep.scrub_debt.saturating_sub(share);
+        if !self.jobs.has_room(Lane::Scrub) {
+            return;
+        }
+        tables.sort_by_key(|table| table.meta.number.wrapping_sub(upkeep.last_scrubbed).wrapping_sub(1));
+        let mut chosen = Vec::new();
+        for table in tables {
+            if upkeep.scrub_debt >= share {
+                break;
+            }
+            upkeep.scrub_debt += table.meta.bytes;
+            upkeep.last_scrubbed = table.meta.number;
+            chosen.push(table.clone());
+        }
+        if !chosen.is_empty() {
+            self.jobs.scrub(chosen);
+        }
+    }
+}

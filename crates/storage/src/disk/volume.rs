@@ -1,0 +1,194 @@
+//! The store's folder: whose it is, what its files are called, and how they are removed.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
+
+use ebb_protocol::{ClusterId, DiskId, MemberId};
+use serde::{Deserialize, Serialize};
+
+use super::{Options, sealed};
+
+/// A process exits with this code when it can no longer vouch for its disk.
+pub const DISK_FAILURE_EXIT_CODE: i32 = 74;
+
+/// Copies and merges leave this much free, for the log and for flushes.
+const RESERVE_BYTES: u64 = 32 << 20;
+
+/// After a failed sync nothing is known about what the disk holds. Only a new process, which reads it
+/// again, may answer for it.
+pub fn stop(what: impl Display, error: impl Display) -> ! {
+    eprintln!("storage: stopping, because {what}: {error}");
+    std::process::exit(DISK_FAILURE_EXIT_CODE)
+}
+
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+pub fn in_context(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Segment,
+    /// A segment that is no longer needed, and waits to be written over.
+    Spare,
+    Table,
+}
+
+impl Kind {
+    fn extension(self) -> &'static str {
+        match self {
+            Self::Segment => "log",
+            Self::Spare => "spare",
+            Self::Table => "table",
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    cluster: ClusterId,
+    member: MemberId,
+    disk: DiskId,
+}
+
+pub struct Volume {
+    dir: PathBuf,
+    folder: File,
+    /// Checkpoints hold the present id.
+    pub first_disk_id: DiskId,
+    /// Files to remove. `Some` while a thread is at it.
+    trash: Arc<Mutex<Option<Vec<PathBuf>>>>,
+    remover: Mutex<Option<JoinHandle<()>>>,
+}
+
+impl Volume {
+    pub fn open(options: &Options) -> io::Result<Self> {
+        let dir = std::path::absolute(&options.dir)?;
+        if !dir.exists() {
+            fs::create_dir(&dir)?;
+        }
+        let mut volume = Self {
+            folder: File::open(&dir)?,
+            dir,
+            first_disk_id: DiskId(0),
+            trash: Arc::default(),
+            remover: Mutex::default(),
+        };
+        let path = volume.dir.join("identity");
+        let identity = match File::open(&path) {
+            Ok(mut file) => sealed::read(&mut file).map_err(|error| {
+                sealed::invalid(format!("can't read the identity file: {error}. Replace this member"))
+            })?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => volume.claim(&path, options)?,
+            Err(error) => return Err(error),
+        };
+        if (identity.cluster, identity.member) != (options.cluster, options.member) {
+            return Err(sealed::invalid(format!(
+                "it belongs to member {} of cluster {}, not to member {} of cluster {}. Check the volume's path",
+                identity.member, identity.cluster, options.member, options.cluster
+            )));
+        }
+        volume.first_disk_id = identity.disk;
+        Ok(volume)
+    }
+
+    fn claim(&self, path: &Path, options: &Options) -> io::Result<Identity> {
+        if !self.list(Kind::Segment)?.is_empty() || !self.list(Kind::Table)?.is_empty() {
+            return Err(sealed::invalid("it holds data but no identity file. Replace this member"));
+        }
+        let disk = DiskId(rand::random());
+        let identity = Identity { cluster: options.cluster, member: options.member, disk };
+        let draft = path.with_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(&sealed::encode(&identity))?;
+        file.sync_all()?;
+        fs::rename(draft, path)?;
+        self.sync_folder()?;
+        File::open(self.dir.parent().unwrap_or(&self.dir))?.sync_all()?;
+        Ok(identity)
+    }
+
+    pub fn path(&self, kind: Kind, number: u64) -> PathBuf {
+        self.dir.join(format!("{number:016x}.{}", kind.extension()))
+    }
+
+    pub fn list(&self, kind: Kind) -> io::Result<BTreeSet<u64>> {
+        let mut numbers = BTreeSet::new();
+        for file in fs::read_dir(&self.dir)? {
+            let name = file?.file_name();
+            let parts = name.to_str().and_then(|name| name.split_once('.'));
+            let stem = parts.filter(|(stem, extension)| stem.len() == 16 && *extension == kind.extension());
+            numbers.extend(stem.and_then(|(stem, _)| u64::from_str_radix(stem, 16).ok()));
+        }
+        Ok(numbers)
+    }
+
+    pub fn sync_folder(&self) -> io::Result<()> {
+        self.folder.sync_all()
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        rustix::fs::fstatvfs(&self.folder).map_or(0, |space| space.f_bavail * space.f_frsize)
+    }
+
+    pub fn has_room_for(&self, bytes: u64) -> bool {
+        self.free_bytes() >= bytes.saturating_add(RESERVE_BYTES)
+    }
+
+    /// Removes a file on another thread, since freeing its blocks can wait for the device.
+    pub fn remove(&self, path: PathBuf) {
+        let mut trash = self.trash.lock().unwrap();
+        if trash.is_none() {
+            let trash = self.trash.clone();
+            *self.remover.lock().unwrap() = Some(spawn("ebb-remove", move || {
+                while let Some(path) = next_to_remove(&trash) {
+                    // What stays is removed at the next start.
+                    let _ = fs::remove_file(path);
+                }
+            }));
+        }
+        trash.get_or_insert_default().push(path);
+    }
+}
+
+impl Drop for Volume {
+    fn drop(&mut self) {
+        let _ = self.remover.get_mut().unwrap().take().map(JoinHandle::join);
+    }
+}
+
+fn next_to_remove(trash: &Mutex<Option<Vec<PathBuf>>>) -> Option<PathBuf> {
+    let mut trash = trash.lock().unwrap();
+    let path = trash.as_mut()?.pop();
+    trash.take_if(|_| path.is_none());
+    path
+}
+
+pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
+    let started = std::thread::Builder::new().name(name.into()).spawn(work);
+    started
+        .unwrap_or_else(|error| stop("a thread can't start (check the limit on processes, ulimit -u)", error))
+}
+
+/// Sends a file's new pages to the device once the previous lot has arrived. A bulk writer that calls this
+/// after each [`WRITE_BEHIND_BYTES`] never has more than that queued in front of a log sync.
+#[allow(unsafe_code)]
+pub fn write_behind(file: &File) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+    // SAFETY: the call takes no pointers, and `file` keeps the descriptor open.
+    match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+pub const WRITE_BEHIND_BYTES: u64 = 1 << 20;

@@ -1,0 +1,4 @@
+//! `DiskStore` on real files.
+
+mod against_memory;
+mod support;

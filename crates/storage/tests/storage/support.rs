@@ -1,0 +1,199 @@
+//! A store in a temporary folder, with limits so small that a few writes reach every path.
+
+use std::fs;
+use std::io;
+use std::net::{TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use ebb_protocol::log::{Effect, Entry, Position};
+use ebb_protocol::store::Store;
+use ebb_protocol::{BootId, ClusterId, MemberId, ShardId};
+use ebb_storage::{DiskCopy, DiskStore, Export, Import, Limits, Options};
+use tempfile::TempDir;
+
+pub const SHARD: ShardId = ShardId(7);
+pub const TINY: Limits = Limits {
+    segment_bytes: 4 << 10,
+    window_bytes: 48 << 10,
+    table_bytes: 8 << 10,
+    held_log_bytes: 1 << 20,
+    tick: Duration::from_secs(3600),
+    longest_delay: Duration::from_millis(1),
+};
+
+/// A volume and the folder for its mark.
+pub struct Home(TempDir);
+
+impl Home {
+    pub fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    /// For tests that open a store thousands of times.
+    pub fn in_memory() -> Self {
+        tempfile::tempdir_in("/dev/shm").map_or_else(|_| Self::new(), Self)
+    }
+
+    pub fn data(&self) -> PathBuf {
+        self.0.path().join("data")
+    }
+
+    pub fn open(&self, limits: Limits) -> Running {
+        Running::open(options(self.0.path()), limits).unwrap()
+    }
+
+    pub fn options(&self) -> Options {
+        options(self.0.path())
+    }
+
+    /// Sorted by name.
+    pub fn files(&self, extension: &str) -> Vec<PathBuf> {
+        let paths = fs::read_dir(self.data()).unwrap().map(|file| file.unwrap().path());
+        let mut paths: Vec<_> =
+            paths.filter(|path| path.extension().is_some_and(|it| it == extension)).collect();
+        paths.sort();
+        paths
+    }
+
+    pub fn lose_mark(&self) {
+        fs::remove_dir_all(self.options().marks_dir).unwrap();
+    }
+
+    /// The volume of a store that is closed, or has nothing to do.
+    pub fn image(&self) -> Image {
+        let paths = fs::read_dir(self.data()).unwrap().map(|file| file.unwrap().path());
+        Image(paths.filter_map(|path| Some((path.file_name()?.into(), fs::read(&path).ok()?))).collect())
+    }
+
+    pub fn restore(&self, image: &Image) {
+        let _ = fs::remove_dir_all(self.data());
+        fs::create_dir(self.data()).unwrap();
+        image.0.iter().for_each(|(name, bytes)| fs::write(self.data().join(name), bytes).unwrap());
+    }
+}
+
+#[derive(Clone)]
+pub struct Image(pub Vec<(PathBuf, Vec<u8>)>);
+
+pub fn options(home: &Path) -> Options {
+    Options {
+        dir: home.join("data"),
+        marks_dir: home.join("marks"),
+        cluster: ClusterId(1),
+        member: MemberId(2),
+        boot: BootId(rand::random()),
+        cache_bytes: 1 << 20,
+        wake: Arc::new(|| {}),
+    }
+}
+
+pub struct Running {
+    pub store: DiskStore,
+    pub boot: BootId,
+    pub damaged: Vec<ShardId>,
+    wakes: mpsc::Receiver<()>,
+}
+
+impl Running {
+    pub fn open(options: Options, limits: Limits) -> io::Result<Self> {
+        let (sender, wakes) = mpsc::channel();
+        let boot = options.boot;
+        let wake = Arc::new(move || sender.send(()).unwrap_or_default());
+        Ok(Self {
+            store: DiskStore::open_with(Options { wake, ..options }, limits)?,
+            boot,
+            damaged: Vec::new(),
+            wakes,
+        })
+    }
+
+    /// Calls `maintain` only when the store asks, so a missing wake-up fails the test.
+    #[track_caller]
+    pub fn until(&mut self, done: impl Fn(&DiskStore) -> bool) {
+        loop {
+            self.damaged.extend(self.store.maintain());
+            if done(&self.store) {
+                return;
+            }
+            self.wakes.recv_timeout(Duration::from_secs(60)).expect("the store went quiet");
+        }
+    }
+
+    #[track_caller]
+    pub fn sync(&mut self) {
+        self.until(|store| store.synced() == store.pending_sync());
+    }
+
+    /// For what happens without a wake-up, such as the removal of a file.
+    #[track_caller]
+    pub fn eventually(&mut self, done: impl Fn() -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !done() {
+            assert!(Instant::now() < deadline, "it never happened");
+            self.damaged.extend(self.store.maintain());
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    }
+
+    /// Appends, syncs and commits the entries that `numbered` makes, ten at a time.
+    pub fn write(&mut self, shard: ShardId, indexes: std::ops::RangeInclusive<u64>) {
+        for entries in indexes.map(numbered).collect::<Vec<_>>().chunks(10) {
+            self.store.append(shard, entries);
+            self.sync();
+            self.store.commit(shard, u64::MAX);
+        }
+    }
+
+    #[track_caller]
+    pub fn assert_holds(&mut self, shard: ShardId, indexes: std::ops::RangeInclusive<u64>) {
+        for Effect { key, value } in indexes.flat_map(|index| numbered(index).effects) {
+            assert_eq!(self.store.get(shard, &key).unwrap(), value, "{key:?}");
+        }
+    }
+}
+
+pub fn at(epoch: u64, index: u64) -> Position {
+    Position { epoch, index }
+}
+
+pub fn put(position: Position, key: impl Into<Bytes>, value: Option<Bytes>) -> Entry {
+    Entry { position, effects: vec![Effect { key: key.into(), value }], proof_nonce: None }
+}
+
+/// An entry of epoch 1 that sets a key of its own.
+pub fn numbered(index: u64) -> Entry {
+    put(at(1, index), format!("key {index}"), Some(format!("value {index:0>60}").into()))
+}
+
+pub fn socket_pair() -> (TcpStream, TcpStream) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    (TcpStream::connect(listener.local_addr().unwrap()).unwrap(), listener.accept().unwrap().0)
+}
+
+pub fn transfer(
+    export: Export,
+    import: Import,
+    on_bytes: impl FnMut(u64) -> io::Result<()>,
+) -> (io::Result<()>, io::Result<DiskCopy>) {
+    let (mut sending, mut receiving) = socket_pair();
+    let sender = std::thread::spawn(move || export.send(&mut sending));
+    let received = import.receive(&mut receiving, on_bytes);
+    drop(receiving);
+    (sender.join().unwrap(), received)
+}
+
+pub fn copy(source: &mut Running, target: &Running, shard: ShardId) -> DiskCopy {
+    let (sent, received) =
+        transfer(source.store.export(shard, 0).unwrap(), target.store.import(shard), |_| Ok(()));
+    sent.unwrap();
+    received.unwrap()
+}
+
+pub fn flip_bit(path: &Path, offset: usize, bit: usize) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[offset] ^= 1 << (bit % 8);
+    fs::write(path, bytes).unwrap();
+}
