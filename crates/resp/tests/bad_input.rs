@@ -1,0 +1,149 @@
+//! Oversized, endless, cut and mangled requests. `PROPTEST_CASES=1000000` turns the properties into a fuzzing pass.
+
+mod support;
+
+use ebb_protocol::slots::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+use support::{Connection, readable, request};
+
+#[test]
+fn the_largest_key_and_value_fit_and_one_byte_more_gets_an_error_on_a_usable_connection() {
+    let mut connection = Connection::logged_in();
+    let long = vec![b'x'; MAX_VALUE_BYTES + 1];
+    assert!(connection.call(&[b"SET", &long[..=MAX_KEY_BYTES], b"v"]).starts_with("-ERR key is too large"));
+    assert!(connection.call(&[b"SET", b"k", &long, b"NX"]).starts_with("-ERR argument is too large"));
+    assert!(connection.keys.is_empty());
+    assert_eq!(connection.call(&[b"SET", &long[..MAX_KEY_BYTES], &long[..MAX_VALUE_BYTES]]), "+OK");
+}
+
+#[test]
+fn an_oversized_value_is_refused_before_it_arrives_and_is_not_kept() {
+    let mut connection = Connection::logged_in();
+    let reply = connection.feed(b"*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$104857600\r\n");
+    assert!(readable(&reply).starts_with("-ERR argument is too large"));
+    for _ in 0..100 {
+        assert!(connection.feed(&[b'x'; 1 << 20]).is_empty() && connection.input.is_empty());
+    }
+    assert_eq!(connection.say("\r\nPING"), "+PONG");
+}
+
+#[test]
+fn a_request_or_a_transaction_is_capped_as_a_whole() {
+    let mut connection = Connection::logged_in();
+    let value = vec![b'x'; MAX_VALUE_BYTES];
+    let pairs = [b"k".as_slice(), &value].repeat(4);
+    assert!(
+        connection
+            .call(&[&[b"MSET".as_slice()], &pairs[..]].concat())
+            .starts_with("-ERR request is too large")
+    );
+
+    connection.say("MULTI");
+    let replies = [(); 4].map(|()| connection.call(&[b"SET", b"k", &value]));
+    assert!(replies[2] == "+QUEUED" && replies[3].starts_with("-ERR request is too large"));
+    assert!(connection.say("EXEC").starts_with("-EXECABORT"));
+    assert!(connection.keys.is_empty());
+}
+
+#[test]
+fn a_short_request_cannot_ask_for_an_endless_reply() {
+    let mut connection = Connection::logged_in();
+    connection.call(&[b"SET", b"k", &vec![b'x'; MAX_VALUE_BYTES]]);
+    assert!(connection.say(&format!("MGET {}", "k ".repeat(1000))).starts_with("-ERR reply is too large"));
+    let replies = connection.say(&format!("MULTI; {} GETDEL k; EXEC", "GET k;".repeat(8)));
+    assert!(replies.ends_with("64 MiB of values at once"));
+    assert_eq!(connection.say("EXISTS k"), ":1");
+}
+
+#[test]
+fn endless_or_broken_framing_closes_the_connection() {
+    let endless_line = vec![b'x'; 100_000];
+    let endless_header = [b"*".as_slice(), &[b'1'; 100]].concat();
+    let cases: [&[u8]; 8] = [
+        &endless_line,
+        &endless_header,
+        b"*9223372036854775807\r\n",
+        b"*1\r\n$9223372036854775807\r\n",
+        b"*1\r\n$-1\r\n",
+        b"*1\r\n:1\r\n",
+        b"*1\r\n$1\r\nabc",
+        b"SET k \"open\r\n",
+    ];
+    for bytes in cases {
+        let mut connection = Connection::logged_in();
+        assert!(readable(&connection.feed(bytes)).starts_with("-ERR Protocol error") && connection.closed);
+        assert!(connection.feed(b"PING\r\n").is_empty());
+    }
+}
+
+#[test]
+fn before_the_password_only_tiny_requests_are_read() {
+    for bytes in [b"*11\r\n".as_slice(), b"*2\r\n$4\r\nAUTH\r\n$16385\r\n"] {
+        let mut connection = Connection::default();
+        assert!(readable(&connection.feed(bytes)).contains("unauthenticated") && connection.closed);
+    }
+}
+
+#[test]
+fn stored_bytes_do_not_keep_the_read_buffer_alive() {
+    let mut connection = Connection::logged_in();
+    connection.call(&[b"MSET", b"{k}1", b"one", b"{k}2", b"two"]);
+    assert!(connection.keys.iter().all(|(key, value)| key.is_unique() && value.is_unique()));
+}
+
+#[test]
+fn inline_commands_may_quote_and_escape() {
+    let mut connection = Connection::logged_in();
+    assert_eq!(connection.say(r#"ECHO "a\x41\t\"b"; ECHO 'it\'s \n'"#), "$5 aA\t\"b $7 it's \\n");
+}
+
+fn word() -> impl Strategy<Value = Vec<u8>> {
+    let known = "k {k}2 other 0 1 -1 9223372036854775807 -9223372036854775808 2 3 nx xx get ifeq ex match count type \
+                 [a-* slots nodes shards info keyslot getkeys list auth default secret setname id mset";
+    let known = select(Vec::from_iter(known.split_whitespace())).prop_map(Vec::from);
+    prop_oneof![8 => known, 1 => vec(any::<u8>(), 0..12)]
+}
+
+/// Requests that are framed well, and often make sense.
+fn stream() -> impl Strategy<Value = Vec<u8>> {
+    let listing = Connection::logged_in().say("COMMAND LIST");
+    let names = listing.split(' ').filter(|word| !word.starts_with(['*', '$'])).map(Vec::from);
+    let command = (select(Vec::from_iter(names)), vec(word(), 0..5), any::<bool>()).prop_map(
+        |(name, mut words, inline)| {
+            words.insert(0, name);
+            if inline { [words.join(&b' '), b"\r\n".into()].concat() } else { request(&words) }
+        },
+    );
+    vec(command, 0..20).prop_map(|commands| commands.concat())
+}
+
+fn mangled_stream() -> impl Strategy<Value = Vec<u8>> {
+    let byte = prop_oneof![select(b"*$\r\n-09\"'\\ ".as_slice()), any::<u8>()];
+    (stream(), vec((any::<Index>(), vec(byte, 0..9), 0..3usize), 0..4)).prop_map(|(mut bytes, edits)| {
+        for (place, inserted, removed) in edits {
+            let from = place.index(bytes.len() + 1);
+            bytes.splice(from..bytes.len().min(from + removed), inserted);
+        }
+        bytes
+    })
+}
+
+proptest! {
+    #[test]
+    fn any_bytes_get_the_same_replies_however_they_are_cut(bytes in mangled_stream(), cut in 1..40usize) {
+        let (mut whole, mut pieces) = (Connection::logged_in(), Connection::logged_in());
+        let replies: Vec<u8> = bytes.chunks(cut).flat_map(|piece| pieces.feed(piece)).collect();
+        prop_assert_eq!(readable(&whole.feed(&bytes)), readable(&replies));
+        prop_assert_eq!(whole.keys, pieces.keys);
+    }
+
+    #[test]
+    fn any_key_and_value_come_back_unchanged(key in vec(any::<u8>(), 0..50), value in vec(any::<u8>(), 0..200)) {
+        let mut connection = Connection::logged_in();
+        connection.call(&[b"SET", &key, &value]);
+        let expected = [format!("${}\r\n", value.len()).as_bytes(), &value, b"\r\n"].concat();
+        prop_assert_eq!(connection.feed(&request(&[b"GET".as_slice(), &key])), expected);
+    }
+}

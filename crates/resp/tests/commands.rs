@@ -1,0 +1,114 @@
+//! What is Ebb's own. The `ebb` crate's tests compare the replies on keys with those of a real Redis server.
+
+mod support;
+
+use std::collections::BTreeSet;
+
+use bytes::BytesMut;
+use ebb_protocol::operation::Outcome;
+use ebb_resp::Protocol;
+use support::{Connection, PRIMARIES, readable, shard_of_key};
+
+#[test]
+fn nothing_is_told_or_changed_without_the_password() {
+    let mut connection = Connection::default();
+    for command in
+        ["GET k", "SET k v", "PING", "INFO", "CLUSTER SLOTS", "COMMAND", "SCAN 0", "MULTI", "HELLO 3"]
+    {
+        assert!(connection.say(command).starts_with("-NOAUTH"), "{command}");
+    }
+    for attempt in ["AUTH guess", "AUTH secre", "AUTH ''", "AUTH root secret", "HELLO 3 AUTH default guess"] {
+        assert!(connection.say(attempt).starts_with("-WRONGPASS"), "{attempt}");
+        assert!(connection.say("GET k").starts_with("-NOAUTH"));
+    }
+    assert_eq!(connection.say("AUTH default secret; GET k"), "+OK $-1");
+    assert!(connection.say("RESET; GET k").starts_with("+RESET -NOAUTH"));
+}
+
+#[test]
+fn each_reply_uses_the_protocol_version_in_force_for_its_request() {
+    let replies =
+        Connection::logged_in().say("GET k; HELLO 3; GET k; MGET k; CONFIG GET appendonly; HELLO 2; GET k");
+    assert!(replies.starts_with("$-1 %7 $6 server"), "{replies}");
+    assert!(replies.contains("modules *0 _ *1 _ %1 $10 appendonly $3 yes *14 "), "{replies}");
+    assert!(replies.ends_with("$-1"), "{replies}");
+}
+
+#[test]
+fn ifeq_sets_only_over_the_expected_value() {
+    let mut connection = Connection::logged_in();
+    assert_eq!(connection.say("SET k a IFEQ a; SET k a; SET k b IFEQ x; SET k b IFEQ a"), "$-1 +OK $-1 +OK");
+    assert_eq!(connection.say("SET k c IFEQ x GET; SET k c IFEQ b GET; GET k"), "$1 b $1 b $1 c");
+}
+
+#[test]
+fn what_ebb_lacks_is_refused_by_name_and_aborts_a_transaction() {
+    for command in ["LPUSH k v", "SET k v EX 10", "WATCH k", "CLUSTER FAILOVER", "CONFIG SET save x"] {
+        let mut connection = Connection::logged_in();
+        let reply = connection.say(command);
+        assert!(reply.starts_with("-ERR") && reply.contains("Ebb does not support"), "{reply}");
+        assert!(connection.say(&format!("MULTI; SET k v; {command}; EXEC")).contains("-EXECABORT"));
+        assert!(connection.keys.is_empty());
+    }
+}
+
+#[test]
+fn a_clients_bytes_cannot_add_a_line_to_an_error() {
+    let reply = Connection::logged_in().feed(&support::request(&["x\r\n+OK\r\n"]));
+    assert_eq!(reply.iter().filter(|&&byte| byte == b'\n').count(), 1);
+}
+
+#[test]
+fn a_scan_returns_each_key_of_the_shards_that_this_member_leads() {
+    let mut connection = Connection::logged_in();
+    (0..300).for_each(|number| drop(connection.say(&format!("SET key{number} v; SET other{number} v"))));
+    let (mut cursor, mut found) = ("0".to_owned(), Vec::new());
+    loop {
+        let page = connection.say(&format!("SCAN {cursor} MATCH key* COUNT 25"));
+        cursor = page.split(' ').nth(2).unwrap().into();
+        found.extend(page.split(' ').filter(|word| word.starts_with("key")).map(String::from));
+        if cursor == "0" {
+            break;
+        }
+    }
+    let keys = (0..300).map(|number| format!("key{number}"));
+    let led: BTreeSet<_> = keys.filter(|key| PRIMARIES[shard_of_key(key.as_bytes())] == 1).collect();
+    found.sort();
+    assert_eq!(found, Vec::from_iter(led));
+    assert_eq!(connection.say("SCAN 18446744073709551615"), "*2 $1 0 *0");
+}
+
+#[test]
+fn the_map_joins_neighbouring_shards_of_one_primary() {
+    let mut connection = Connection::logged_in();
+    let [one, two] = [1, 2].map(|member| format!("{:024x}{member:016x}", 0xabc));
+    assert_eq!(
+        connection.say("CLUSTER NODES").split_once(' ').unwrap().1,
+        format!(
+            "{one} 127.0.0.1:7001@7001 myself,master - 0 0 1 connected 0-8191 12288-16383\n\
+             {two} 127.0.0.1:7002@7002 master - 0 0 2 connected 8192-12287"
+        )
+    );
+    let slots = connection.say("CLUSTER SLOTS");
+    assert!(
+        slots.starts_with(&format!("*3 *3 :0 :8191 *3 $9 127.0.0.1 :7001 $40 {one} *3 :8192")),
+        "{slots}"
+    );
+    assert!(connection.say("CLUSTER SHARDS").starts_with("*2 *4 $5 slots *4 :0 :8191 :12288 :16383"));
+    assert!(connection.say("CLUSTER INFO").contains("cluster_state:ok"));
+    assert_eq!(connection.say("CLUSTER MYID; CLUSTER KEYSLOT foo; DBSIZE"), format!("$40 {one} :12182 :42"));
+}
+
+#[test]
+fn outcomes_carry_the_codes_that_clients_act_on() {
+    for (outcome, start) in [
+        (Outcome::Moved { slot: 7, to: "[::1]:7001".parse().unwrap() }, "-MOVED 7 ::1:7001"),
+        (Outcome::TryAgain("busy"), "-TRYAGAIN busy"),
+        (Outcome::ClusterDown("two zones are down"), "-CLUSTERDOWN two zones are down"),
+        (Outcome::Uncertain, "-UNCERTAIN "),
+    ] {
+        let mut reply = BytesMut::new();
+        ebb_resp::encode(&outcome, Protocol::Resp2, &mut reply);
+        assert!(readable(&reply).starts_with(start), "{reply:?}");
+    }
+}

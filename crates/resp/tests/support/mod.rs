@@ -1,0 +1,132 @@
+//! One connection to a member that keeps its keys in memory.
+
+#![allow(dead_code, reason = "each test file uses a different part")]
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use ebb_protocol::operation::{Keys, Operation, Outcome};
+use ebb_protocol::slots::{rank_of, shard_of, slot_of};
+use ebb_protocol::store::{Damage, KeyPage};
+use ebb_protocol::{ClusterId, MemberId};
+use ebb_resp::{Node, Server, Session, Step, Topology};
+
+/// The primary of each shard. This member is 1.
+pub const PRIMARIES: [u32; 4] = [1, 1, 2, 1];
+
+#[derive(Default)]
+pub struct Connection {
+    session: Session,
+    pub input: BytesMut,
+    pub keys: BTreeMap<Bytes, Bytes>,
+    pub closed: bool,
+}
+
+struct Member;
+
+struct Shard<'a> {
+    slot: u16,
+    writable: bool,
+    keys: &'a mut BTreeMap<Bytes, Bytes>,
+}
+
+impl Connection {
+    pub fn logged_in() -> Self {
+        let mut connection = Self::default();
+        assert_eq!(connection.say("AUTH secret"), "+OK");
+        connection
+    }
+
+    /// Sends inline commands, separated by `;`, and returns the replies with spaces for line ends.
+    pub fn say(&mut self, commands: &str) -> String {
+        readable(&self.feed(format!("{}\r\n", commands.replace(';', "\n")).as_bytes()))
+    }
+
+    pub fn call(&mut self, words: &[&[u8]]) -> String {
+        readable(&self.feed(&request(words)))
+    }
+
+    pub fn feed(&mut self, bytes: &[u8]) -> BytesMut {
+        self.input.extend_from_slice(bytes);
+        let mut output = BytesMut::new();
+        while let Some(step) = self.session.next(&mut self.input, &Member) {
+            assert!(!self.closed, "a step came after the close");
+            match step {
+                Step::Reply(reply) => output.extend_from_slice(&reply),
+                Step::Close(reply) => {
+                    output.extend_from_slice(&reply);
+                    self.closed = true;
+                }
+                Step::Run(request) => {
+                    let mut shard =
+                        Shard { slot: request.slot(), writable: request.may_write(), keys: &mut self.keys };
+                    let reply = request.run(&mut shard).unwrap();
+                    ebb_resp::encode(&Outcome::Done(reply), request.protocol(), &mut output);
+                }
+            }
+        }
+        output
+    }
+}
+
+pub fn request(words: &[impl AsRef<[u8]>]) -> Vec<u8> {
+    let mut bytes = format!("*{}\r\n", words.len()).into_bytes();
+    for word in words.iter().map(AsRef::as_ref) {
+        bytes.extend([format!("${}\r\n", word.len()).as_bytes(), word, b"\r\n"].concat());
+    }
+    bytes
+}
+
+pub fn readable(replies: &[u8]) -> String {
+    String::from_utf8_lossy(replies).replace("\r\n", " ").trim_end().into()
+}
+
+pub fn shard_of_key(key: &[u8]) -> usize {
+    shard_of(slot_of(key), PRIMARIES.len()).0.into()
+}
+
+impl Server for Member {
+    fn password(&self) -> &str {
+        "secret"
+    }
+
+    fn id(&self) -> MemberId {
+        MemberId(1)
+    }
+
+    fn topology(&self) -> Arc<Topology> {
+        let node = |id| Some(Node { id: MemberId(id), address: ([127, 0, 0, 1], 7000 + id as u16).into() });
+        Arc::new(Topology::new(ClusterId(0xabc), 9, PRIMARIES.map(node).into()))
+    }
+
+    fn estimated_keys(&self) -> u64 {
+        42
+    }
+}
+
+/// Also holds each request to what it declared: its slot, and whether it writes.
+impl Keys for Shard<'_> {
+    fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+        assert_eq!(slot_of(key), self.slot);
+        Ok(self.keys.get(key).cloned())
+    }
+
+    fn set(&mut self, key: Bytes, value: Option<Bytes>) {
+        assert!(self.writable && slot_of(&key) == self.slot);
+        match value {
+            Some(value) => self.keys.insert(key, value),
+            None => self.keys.remove(&key),
+        };
+    }
+
+    fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
+        let shard = usize::from(shard_of(self.slot, PRIMARIES.len()).0);
+        let wanted = |key: &&Bytes| shard_of_key(key) == shard && rank_of(key) >= from_rank;
+        let mut keys: Vec<_> = self.keys.keys().filter(wanted).cloned().collect();
+        keys.sort_by_key(|key| rank_of(key));
+        let next_rank = keys.get(limit).map(|key| rank_of(key));
+        keys.truncate(limit);
+        Ok(KeyPage { keys, next_rank })
+    }
+}
