@@ -1,1 +1,41 @@
 //! Write-all shard replication, free of I/O.
+//!
+//! A [`Node`] is one member's part in all of its shards. Its caller feeds it client requests, peers'
+//! messages, the coordinators' orders and the time, calls [`Node::flush`] after each batch, and carries
+//! out the [`Output`]s. Messages may be lost, repeated or reordered.
+//!
+//! A primary numbers each write, sends it to the other two replicas while it syncs its own log, and
+//! answers once all three have synced. A read is answered once the writes that it saw are committed
+//! and every replica has confirmed the epoch since it arrived, so no answer depends on a clock.
+//!
+//! Every failure, restart and move is an epoch change, which takes a member through these roles:
+//!
+//! ```text
+//! proposed by the    seals the old replicas,    opens the epoch with an empty     activated by the
+//! coordinators   ──► takes the best log     ──► entry, which all replicas sync ─► coordinators
+//!                    (candidate.rs)             (leader.rs, progress.rs)          (serves)
+//! ```
+//!
+//! A promise to refuse older epochs lives only in memory: epochs name each replica's boot, so a
+//! restarted process refuses them all anyway.
+
+mod candidate;
+mod copying;
+mod follower;
+mod leader;
+mod local;
+mod message;
+mod node;
+mod overlay;
+mod progress;
+mod proof;
+mod requests;
+mod routing;
+mod shard;
+mod timing;
+
+pub use local::{CopyRequest, Output, Ticket};
+pub use message::Message;
+pub use node::Node;
+pub use routing::Routing;
+pub use timing::TICK;

@@ -1,0 +1,167 @@
+//! A proposed primary finding the shard's latest state: it seals the old replicas until it has enough
+//! witnesses, then makes its own log the best one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ebb_protocol::control::{Obstacle, ShardNews};
+use ebb_protocol::guard::Guard;
+use ebb_protocol::log::Position;
+use ebb_protocol::map::{ActiveEpoch, Proposal, Replica, ShardRecord};
+use ebb_protocol::store::Store;
+use ebb_protocol::{BootId, MemberId, Time};
+
+use crate::local::{Local, Term};
+use crate::message::{Answer, Ask, Testimony};
+use crate::timing;
+
+pub(crate) struct Candidate {
+    pub term: Term,
+    pub proposal: Proposal,
+    /// The epoch being replaced.
+    pub old: Option<ActiveEpoch>,
+    pub testimonies: BTreeMap<MemberId, Testimony>,
+    /// Old and new replicas, and former holders.
+    holders: BTreeSet<MemberId>,
+    fetching: Option<(MemberId, Time)>,
+    started: Time,
+    asked: Time,
+}
+
+impl Candidate {
+    pub fn start<S: Store, R>(local: &mut Local<S, R>, record: &ShardRecord, proposal: &Proposal) -> Self {
+        let old_replicas = record.active.iter().flat_map(|active| &active.epoch.replicas);
+        let replicas = old_replicas.chain(&proposal.epoch.replicas).map(|replica| replica.member);
+        let mut candidate = Self {
+            term: Term { shard: record.id, epoch: proposal.epoch.number },
+            proposal: proposal.clone(),
+            old: record.active.clone(),
+            testimonies: BTreeMap::new(),
+            holders: replicas.chain(record.former.iter().copied()).collect(),
+            fetching: None,
+            started: local.now,
+            asked: local.now,
+        };
+        candidate.testimonies.insert(local.me, local.testimony(record.id, candidate.old_boot(local.me)));
+        candidate.seal_the_silent(local);
+        candidate
+    }
+
+    pub fn receive<S: Store, R>(
+        &mut self,
+        local: &mut Local<S, R>,
+        from: MemberId,
+        boot: BootId,
+        answer: Answer,
+    ) {
+        if self.proposal.epoch.replica(from).is_some_and(|replica| replica.boot != boot) {
+            return;
+        }
+        let was_fetching = self.fetching.is_some_and(|(source, _)| source == from);
+        match answer {
+            Answer::Sealed(testimony) => {
+                self.testimonies.insert(from, testimony);
+            }
+            Answer::Fetched { previous, entries } if was_fetching => {
+                local.adopt(self.term.shard, previous, &entries);
+                self.fetching = None;
+            }
+            _ => {}
+        }
+    }
+
+    /// Fetches what there is to fetch. True once this member's log holds every acknowledged write.
+    pub fn advance<S: Store, R>(&mut self, local: &mut Local<S, R>) -> bool {
+        if self.fetching.is_some() || self.silent_new_replica().is_some() || !local.is_full(self.term.shard) {
+            return false;
+        }
+        let Some(required) = self.required_position() else { return false };
+        if let Some((source, after)) = self.better_log(local) {
+            self.fetching = Some((source, local.now));
+            local.ask(source, self.term, Ask::Fetch { after });
+            return false;
+        }
+        let last = local.log(self.term.shard).last();
+        required <= last && last.epoch < self.term.epoch
+    }
+
+    pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>) {
+        if let Some((source, _)) = self.fetching.take_if(|(_, since)| local.since(*since) > timing::RESEND) {
+            self.testimonies.remove(&source);
+        }
+        if local.since(self.asked) > timing::RESEND {
+            self.seal_the_silent(local);
+        }
+    }
+
+    /// Why the epoch can't be opened, once that is clear.
+    pub fn trouble<S: Store, R>(&self, local: &Local<S, R>) -> Option<ShardNews> {
+        if !local.is_full(self.term.shard) {
+            return Some(ShardNews::Stuck(Obstacle::PrimaryUnfit));
+        }
+        let silent: Vec<MemberId> = self.silent().collect();
+        if self.fetching.is_some() || (!silent.is_empty() && local.since(self.started) < timing::SILENCE) {
+            return None;
+        }
+        Some(match (self.silent_new_replica(), self.required_position()) {
+            (Some(member), _) => ShardNews::Stalled(member),
+            (None, Some(_)) => ShardNews::Stuck(Obstacle::PrimaryUnfit),
+            (None, None) => ShardNews::Stuck(Obstacle::NoWitness { silent }),
+        })
+    }
+
+    /// A position that is known to cover every acknowledged write, once there are enough witnesses.
+    fn required_position(&self) -> Option<Position> {
+        let Some(old) = self.old.as_ref().filter(|_| !self.proposal.forced) else {
+            return Some(Position::default());
+        };
+        let answered = |replica: &Replica| self.testimonies.get(&replica.member);
+        let witness = |replica: &Replica| {
+            answered(replica).filter(|testimony| {
+                let took_part =
+                    testimony.disk == replica.disk && testimony.log.last() >= old.activation.start;
+                took_part || !Guard::WitnessReachesActivation.holds()
+            })
+        };
+        let witnesses: Vec<&Testimony> = old.epoch.replicas.iter().filter_map(witness).collect();
+        // One disk may be an old copy that nobody noticed, so a restarted witness needs company.
+        let enough = witnesses.iter().any(|witness| witness.unbroken)
+            || witnesses.len() >= 2
+            || old.epoch.replicas.iter().all(|replica| answered(replica).is_some())
+            || !Guard::TwoRestartedWitnesses.holds();
+        witnesses.iter().map(|witness| witness.log.last()).max().filter(|_| enough)
+    }
+
+    /// The best log that is ahead of this member's and connects to it. Taking such logs one after
+    /// another rebuilds a former holder from the stand-ins that followed it.
+    fn better_log<S: Store, R>(&self, local: &Local<S, R>) -> Option<(MemberId, Position)> {
+        let mine = local.store.state(self.term.shard);
+        let others = self.testimonies.iter().filter(|(member, _)| **member != local.me);
+        others
+            .filter(|(_, theirs)| theirs.log.last() > mine.log.last())
+            .filter_map(|(&member, theirs)| {
+                Some((theirs.log.last(), member, mine.log.meeting_point(&theirs.log)?))
+            })
+            .filter(|(_, _, meeting)| meeting.index >= mine.committed)
+            .max()
+            .map(|(_, member, meeting)| (member, meeting))
+    }
+
+    fn seal_the_silent<S: Store, R>(&mut self, local: &mut Local<S, R>) {
+        self.asked = local.now;
+        for member in self.silent() {
+            local.ask(member, self.term, Ask::Seal { old_boot: self.old_boot(member) });
+        }
+    }
+
+    fn silent(&self) -> impl Iterator<Item = MemberId> {
+        self.holders.iter().copied().filter(|member| !self.testimonies.contains_key(member))
+    }
+
+    fn silent_new_replica(&self) -> Option<MemberId> {
+        self.silent().find(|&member| self.proposal.epoch.replica(member).is_some())
+    }
+
+    fn old_boot(&self, member: MemberId) -> Option<BootId> {
+        Some(self.old.as_ref()?.epoch.replica(member)?.boot)
+    }
+}

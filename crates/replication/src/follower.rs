@@ -1,0 +1,69 @@
+//! A replica or learner taking a primary's log.
+
+use ebb_protocol::MemberId;
+use ebb_protocol::guard::Guard;
+use ebb_protocol::log::Position;
+use ebb_protocol::store::Store;
+
+use crate::local::{Durable, Local, Term};
+use crate::message::{Ack, Answer, Append};
+
+pub(crate) struct Follower {
+    pub term: Term,
+    pub primary: MemberId,
+    /// How far the log is known to equal the primary's.
+    matched: u64,
+    /// What the latest sync asked for will make true.
+    syncing: (u64, bool),
+    ack: Ack,
+    owes_ack: bool,
+}
+
+impl Follower {
+    pub fn new(term: Term, primary: MemberId) -> Self {
+        Self { term, primary, matched: 0, syncing: (0, false), ack: Ack::default(), owes_ack: false }
+    }
+
+    pub fn append<S: Store, R>(&mut self, local: &mut Local<S, R>, append: Append) {
+        let shard = self.term.shard;
+        let has_no_data = local.log(shard).last() == Position::default();
+        if append.may_start_log && has_no_data && append.previous != Position::default() {
+            local.store.start_log(shard, append.previous);
+        }
+        if !local.adopt(shard, append.previous, &append.entries) {
+            return local.answer(self.primary, self.term, Answer::Gap);
+        }
+        self.matched = self.matched.max(append.previous.index + append.entries.len() as u64);
+        let committed =
+            if Guard::CommittedTrees.holds() { append.committed.min(self.matched) } else { self.matched };
+        if committed > local.committed(shard) {
+            local.store.commit(shard, committed);
+        }
+        self.owes_ack |= append.wants_ack || append.round > self.ack.round;
+        self.ack.round = self.ack.round.max(append.round);
+    }
+
+    pub fn synced(&mut self, durable: Durable) {
+        self.ack.durable = durable.index;
+        self.ack.full = durable.full;
+        self.owes_ack = true;
+    }
+
+    pub fn flush<S: Store, R>(&mut self, local: &mut Local<S, R>) {
+        let state = (self.matched, local.is_full(self.term.shard));
+        if self.matched > 0 && std::mem::replace(&mut self.syncing, state) != state {
+            local.await_sync(self.term, self.matched);
+        }
+        if std::mem::take(&mut self.owes_ack) {
+            local.answer(self.primary, self.term, Answer::Ack(self.ack));
+        }
+    }
+
+    pub fn vouch<S: Store, R>(&self, local: &mut Local<S, R>, nonce: u64, index: u64) {
+        let shard = self.term.shard;
+        if self.ack.durable >= index && self.ack.full && local.is_full(shard) && local.store.is_on_disk(shard)
+        {
+            local.answer(self.primary, self.term, Answer::Vouched { nonce });
+        }
+    }
+}

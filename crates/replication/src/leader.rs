@@ -1,0 +1,254 @@
+//! A shard's primary: it brings the replicas to its log, and once the epoch is active, runs requests.
+
+use ebb_protocol::control::{Obstacle, ShardNews};
+use ebb_protocol::guard::Guard;
+use ebb_protocol::log::{Effect, Entry, Position};
+use ebb_protocol::map::{Activation, CopyOrder, Epoch};
+use ebb_protocol::operation::{Operation, Outcome};
+use ebb_protocol::store::Store;
+use ebb_protocol::{BootId, MemberId, Time};
+
+use crate::candidate::Candidate;
+use crate::local::{Durable, Local, Term};
+use crate::message::Answer;
+use crate::overlay::{Overlay, View};
+use crate::progress::Progress;
+use crate::proof::Proof;
+use crate::requests::{Request, Waiter, Waiters};
+use crate::timing;
+
+const DAMAGED: &str = "this copy of the shard is damaged, and another is taking over";
+
+pub(crate) struct Leader {
+    pub term: Term,
+    pub epoch: Epoch,
+    /// Set once the coordinators have activated the epoch.
+    pub serving_since: Option<Time>,
+    activation: Activation,
+    others: Vec<Progress>,
+    overlay: Overlay,
+    proofs: Vec<Proof>,
+    /// How far this member's own log is synced, and how far a sync has been asked for.
+    durable: u64,
+    syncing: u64,
+    unsynced_since: Option<Time>,
+    /// The latest confirming round, and whether a read is waiting for a new one.
+    round: u64,
+    wants_round: bool,
+    wants_commit_shared: bool,
+}
+
+impl Leader {
+    /// Opens the epoch with an empty entry, so that its log outranks every older one.
+    pub fn open<S: Store, R>(local: &mut Local<S, R>, candidate: &Candidate) -> Self {
+        let (term, epoch) = (candidate.term, candidate.proposal.epoch.clone());
+        let log = local.log(term.shard);
+        let inherited = candidate.old.as_ref().and_then(|old| {
+            Some(Position { epoch: old.epoch.number, index: log.last_index_up_to(old.epoch.number)? })
+        });
+        let start = Position { epoch: term.epoch, index: log.last().index + 1 };
+        let mut leader = Self {
+            term,
+            epoch,
+            serving_since: None,
+            activation: Activation { start, inherited },
+            others: Vec::new(),
+            overlay: Overlay::default(),
+            proofs: Vec::new(),
+            durable: 0,
+            syncing: 0,
+            unsynced_since: None,
+            round: 0,
+            wants_round: false,
+            wants_commit_shared: false,
+        };
+        leader.append(local, Vec::new(), None);
+        for replica in leader.epoch.replicas.iter().filter(|replica| replica.member != local.me) {
+            let mut progress = Progress::new(term, replica.member, replica.boot, false, local.now);
+            progress.connect(local, &candidate.testimonies[&replica.member]);
+            leader.others.push(progress);
+        }
+        leader
+    }
+
+    pub fn activate<S: Store, R>(&mut self, local: &mut Local<S, R>) {
+        if self.serving_since.is_none() {
+            self.serving_since = Some(local.now);
+            local.store.commit(self.term.shard, self.activation.start.index);
+        }
+    }
+
+    /// Makes the learners, and the stand-ins being filled, those that the map orders.
+    pub fn follow_copy_orders<S: Store, R>(&mut self, local: &mut Local<S, R>, orders: &[CopyOrder]) {
+        let source_for = |member| orders.iter().find(|order| order.to == member).map(|order| order.from);
+        let live_boot = |local: &Local<S, R>, member| local.routing.peer(member).filter(|peer| peer.up)?.boot;
+        self.others.retain(|other| {
+            !other.is_learner
+                || (source_for(other.member).is_some() && live_boot(local, other.member) == Some(other.boot))
+        });
+        for order in orders {
+            let is_known = order.to == local.me || self.others.iter().any(|other| other.member == order.to);
+            if let Some(boot) = live_boot(local, order.to).filter(|_| !is_known) {
+                let mut learner = Progress::new(self.term, order.to, boot, true, local.now);
+                learner.probe(local);
+                self.others.push(learner);
+            }
+        }
+        self.others.iter_mut().for_each(|other| other.copy_source = source_for(other.member));
+    }
+
+    pub fn run<S: Store, O: Operation>(
+        &mut self,
+        local: &mut Local<S, O::Reply>,
+        waiters: &mut Waiters<O>,
+        request: Request<O>,
+    ) {
+        let mut view = View::new(self.term.shard, &mut local.store, &self.overlay);
+        let Ok(reply) = request.operation.run(&mut view) else {
+            return local.reply(request.ticket, Outcome::TryAgain(DAMAGED));
+        };
+        local.value_bytes_read += view.bytes_read;
+        let (effects, observed) = view.finish();
+        let (index, round) = if effects.is_empty() {
+            self.wants_round = true;
+            (if Guard::CommittedReplies.holds() { observed } else { 0 }, self.round + 1)
+        } else {
+            (self.append(local, effects, None), 0)
+        };
+        waiters.push(self.term.epoch, Waiter { request, reply, index, round });
+    }
+
+    pub fn prove<S: Store, R>(&mut self, local: &mut Local<S, R>, nonce: u64) {
+        let can_prove = self.serving_since.is_some() && self.epoch.takes_writes();
+        if can_prove && self.proofs.iter().all(|proof| proof.nonce != nonce) {
+            let index = self.append(local, Vec::new(), Some(nonce));
+            let replicas = self.epoch.replicas.iter().map(|replica| replica.member).collect();
+            self.proofs.push(Proof::new(nonce, index, replicas, local.now));
+        }
+    }
+
+    fn append<S: Store, R>(
+        &mut self,
+        local: &mut Local<S, R>,
+        effects: Vec<Effect>,
+        proof_nonce: Option<u64>,
+    ) -> u64 {
+        let index = local.log(self.term.shard).last().index + 1;
+        let entry = Entry { position: Position { epoch: self.term.epoch, index }, effects, proof_nonce };
+        self.overlay.add(&entry);
+        local.store.append(self.term.shard, &[entry]);
+        index
+    }
+
+    pub fn receive<S: Store, R>(
+        &mut self,
+        local: &mut Local<S, R>,
+        from: MemberId,
+        boot: BootId,
+        answer: Answer,
+    ) {
+        let is_sender =
+            |other: &&mut Progress| other.member == from && (other.boot == boot || !Guard::BootIds.holds());
+        let Some(other) = self.others.iter_mut().find(is_sender) else { return };
+        if let Answer::Vouched { nonce } = answer {
+            self.proofs.iter_mut().filter(|proof| proof.nonce == nonce).for_each(|proof| proof.vouched(from));
+        }
+        other.receive(local, answer);
+    }
+
+    pub fn synced(&mut self, durable: Durable) {
+        self.durable = durable.index;
+        self.unsynced_since = None;
+    }
+
+    /// Commits, answers and sends whatever has become possible.
+    pub fn flush<S: Store, O: Operation>(
+        &mut self,
+        local: &mut Local<S, O::Reply>,
+        waiters: &mut Waiters<O>,
+    ) {
+        self.round += u64::from(std::mem::take(&mut self.wants_round));
+        if self.serving_since.is_some() {
+            self.commit(local, waiters);
+            self.proofs.retain_mut(|proof| proof.advance(local, self.term));
+            for other in &mut self.others {
+                // The source of the files must know that what they are to cover is committed.
+                self.wants_commit_shared |= other.call_for_copy(local);
+            }
+        }
+        let share_commit = std::mem::take(&mut self.wants_commit_shared);
+        self.others.iter_mut().for_each(|other| other.flush(local, self.round, share_commit));
+        let last = local.log(self.term.shard).last().index;
+        if std::mem::replace(&mut self.syncing, last) != last {
+            local.await_sync(self.term, last);
+        }
+        self.unsynced_since = (self.durable < last).then(|| self.unsynced_since.unwrap_or(local.now));
+    }
+
+    fn commit<S: Store, O: Operation>(&mut self, local: &mut Local<S, O::Reply>, waiters: &mut Waiters<O>) {
+        let durable = self.durable_everywhere();
+        if durable > local.committed(self.term.shard) {
+            local.store.commit(self.term.shard, durable);
+            self.overlay.release(durable);
+        }
+        let confirmed =
+            self.replicas().filter(|_| Guard::ConfirmingRound.holds()).map(|other| other.ack.round).min();
+        waiters.release(local, durable, confirmed.unwrap_or(self.round));
+    }
+
+    fn durable_everywhere(&self) -> u64 {
+        let theirs = self.replicas().map(|other| other.ack.durable);
+        let theirs = if Guard::AllThreeCopies.holds() { theirs.min() } else { theirs.max() };
+        theirs.map_or(self.durable, |theirs| theirs.min(self.durable))
+    }
+
+    pub fn is_prepared(&self) -> bool {
+        self.durable_everywhere() >= self.activation.start.index
+    }
+
+    fn replicas(&self) -> impl Iterator<Item = &Progress> {
+        self.others.iter().filter(|other| !other.is_learner)
+    }
+
+    pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>, was_held_up: bool) {
+        // Under load, the next append carries the commit index anyway.
+        self.wants_commit_shared |= self.durable == self.syncing;
+        if was_held_up {
+            self.unsynced_since = None;
+            self.others.iter_mut().for_each(|other| other.forgive(local.now));
+        }
+        self.others.iter_mut().for_each(|other| other.tick(local));
+    }
+
+    pub fn is_idle(&self) -> bool {
+        let others_are_idle = self.others.iter().all(|other| other.is_idle(self.syncing));
+        self.serving_since.is_some()
+            && self.proofs.is_empty()
+            && self.unsynced_since.is_none()
+            && others_are_idle
+    }
+
+    /// What the coordinators need to hear, as long as it is true.
+    pub fn news<S: Store, R>(&self, local: &Local<S, R>, news: &mut Vec<ShardNews>) {
+        if self.serving_since.is_none() && self.is_prepared() {
+            let full = self.replicas().filter(|other| other.ack.full).map(|other| other.member);
+            news.push(ShardNews::Prepared {
+                activation: self.activation,
+                full: full.chain([local.me]).collect(),
+            });
+        }
+        if self.unsynced_since.is_some_and(|since| local.since(since) > timing::HUNG_DISK) {
+            news.push(ShardNews::Stalled(local.me));
+        }
+        for other in &self.others {
+            if other.copy_source.is_some() && other.is_filled() {
+                news.push(ShardNews::Filled { member: other.member, boot: other.boot });
+            }
+            if !other.is_learner && other.is_unconnected() && self.serving_since.is_none() {
+                news.push(ShardNews::Stuck(Obstacle::Unconnected(other.member)));
+            } else if !other.is_learner && other.is_stalled(local.now) {
+                news.push(ShardNews::Stalled(other.member));
+            }
+        }
+    }
+}

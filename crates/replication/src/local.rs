@@ -1,0 +1,159 @@
+//! What all of a member's shards share: its identity, disk, view of the cluster and outbox.
+
+use std::collections::VecDeque;
+
+use ebb_protocol::control::{Report, ShardNews};
+use ebb_protocol::guard::Guard;
+use ebb_protocol::log::{Entry, LogShape, Position};
+use ebb_protocol::map::{Epoch, Replica};
+use ebb_protocol::operation::Outcome;
+use ebb_protocol::store::{Store, SyncId};
+use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
+
+use crate::message::{Answer, Ask, Body, Message, Testimony};
+use crate::routing::Routing;
+
+/// The caller's name for a request.
+pub type Ticket = u64;
+
+#[derive(Debug)]
+pub enum Output<Reply> {
+    /// Exactly one for each request.
+    Reply(Ticket, Outcome<Reply>),
+    Send(MemberId, Message),
+    Report(Report),
+    /// Fetch a shard's files, and pass the result, failure too, to [`crate::Node::copy_finished`].
+    StartCopy(CopyRequest),
+    /// The copy with this id is no longer wanted.
+    CancelCopy(u64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CopyRequest {
+    pub id: u64,
+    pub shard: ShardId,
+    pub from: MemberId,
+    pub min_index: u64,
+}
+
+/// A shard in one epoch: what a message, report or sync is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Term {
+    pub shard: ShardId,
+    pub epoch: EpochNumber,
+}
+
+/// What becomes true of a replica when a sync completes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Durable {
+    pub term: Term,
+    pub index: u64,
+    pub full: bool,
+}
+
+pub(crate) struct Local<S, Reply> {
+    pub me: MemberId,
+    pub boot: BootId,
+    pub now: Time,
+    pub store: S,
+    pub routing: Routing,
+    pub outputs: Vec<Output<Reply>>,
+    pub copies_started: u64,
+    pub value_bytes_read: usize,
+    syncing: VecDeque<(SyncId, Durable)>,
+}
+
+impl<S: Store, Reply> Local<S, Reply> {
+    pub fn new(me: MemberId, boot: BootId, store: S, now: Time) -> Self {
+        let routing = Routing::default();
+        Self {
+            me,
+            boot,
+            now,
+            store,
+            routing,
+            outputs: Vec::new(),
+            copies_started: 0,
+            value_bytes_read: 0,
+            syncing: VecDeque::new(),
+        }
+    }
+
+    pub fn log(&self, shard: ShardId) -> &LogShape {
+        &self.store.state(shard).log
+    }
+
+    pub fn committed(&self, shard: ShardId) -> u64 {
+        self.store.state(shard).committed
+    }
+
+    pub fn is_full(&self, shard: ShardId) -> bool {
+        !self.store.state(shard).log_only || !Guard::FilesMeetLog.holds()
+    }
+
+    /// This member's place in an epoch, if the epoch names this very process.
+    pub fn my_part<'a>(&self, epoch: &'a Epoch) -> Option<&'a Replica> {
+        epoch.replica(self.me).filter(|replica| replica.boot == self.boot)
+    }
+
+    pub fn since(&self, earlier: Time) -> Time {
+        self.now.saturating_sub(earlier)
+    }
+
+    pub fn ask(&mut self, to: MemberId, term: Term, ask: Ask) {
+        self.send(to, term, Body::Ask(ask));
+    }
+
+    pub fn answer(&mut self, to: MemberId, term: Term, answer: Answer) {
+        self.send(to, term, Body::Answer(answer));
+    }
+
+    fn send(&mut self, to: MemberId, Term { shard, epoch }: Term, body: Body) {
+        self.outputs.push(Output::Send(to, Message { shard, epoch, body }));
+    }
+
+    pub fn report(&mut self, Term { shard, epoch }: Term, news: ShardNews) {
+        self.outputs.push(Output::Report(Report::Shard { shard, epoch, news }));
+    }
+
+    pub fn reply(&mut self, ticket: Ticket, outcome: Outcome<Reply>) {
+        self.outputs.push(Output::Reply(ticket, outcome));
+    }
+
+    pub fn testimony(&self, shard: ShardId, old_boot: Option<BootId>) -> Testimony {
+        Testimony {
+            disk: self.store.disk_id(),
+            log: self.log(shard).clone(),
+            committed: self.committed(shard),
+            full: self.is_full(shard),
+            unbroken: old_boot.is_some_and(|boot| self.store.is_unbroken_since(boot)),
+        }
+    }
+
+    /// Makes the log equal to another from `previous` to the end of `entries`. Returns false, and
+    /// changes nothing, if they don't connect or if that would replace a committed entry.
+    pub fn adopt(&mut self, shard: ShardId, previous: Position, entries: &[Entry]) -> bool {
+        let state = self.store.state(shard);
+        let known = entries.iter().take_while(|entry| state.log.contains(entry.position)).count();
+        let fresh = &entries[known..];
+        let replaces_committed = fresh.first().is_some_and(|entry| entry.position.index <= state.committed);
+        if !state.log.contains(previous) || replaces_committed {
+            return false;
+        }
+        if !fresh.is_empty() {
+            self.store.append(shard, fresh);
+        }
+        true
+    }
+
+    /// Has [`Self::take_synced`] say when the replica, as it is now, is durable up to `index`.
+    pub fn await_sync(&mut self, term: Term, index: u64) {
+        let sync = if Guard::SyncBeforeAck.holds() { self.store.pending_sync() } else { 0 };
+        self.syncing.push_back((sync, Durable { term, index, full: self.is_full(term.shard) }));
+    }
+
+    pub fn take_synced(&mut self) -> Option<Durable> {
+        let synced = self.store.synced();
+        self.syncing.pop_front_if(|(sync, _)| *sync <= synced).map(|(_, durable)| durable)
+    }
+}

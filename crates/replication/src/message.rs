@@ -1,0 +1,103 @@
+//! What the holders of a shard say to each other.
+
+use ebb_protocol::log::{Entry, LogShape, Position};
+use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
+use serde::{Deserialize, Serialize};
+
+/// One batch of entries stays about this small, so that catching up doesn't hold up other shards.
+pub const BATCH_BYTES: usize = 128 << 10;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub(crate) shard: ShardId,
+    /// The epoch of the primary that sends the message, or that it answers.
+    pub(crate) epoch: EpochNumber,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Ask(Ask),
+    Answer(Answer),
+}
+
+/// From a primary, proposed or active. Each makes the receiver refuse older epochs from then on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Ask {
+    /// Asks for a testimony. `old_boot` is the receiver's boot in the epoch being replaced.
+    Seal {
+        old_boot: Option<BootId>,
+    },
+    Fetch {
+        after: Position,
+    },
+    Append(Append),
+    Copy(CopyCall),
+    Vouch {
+        nonce: u64,
+        index: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Sealed(Testimony),
+    Fetched {
+        previous: Position,
+        entries: Vec<Entry>,
+    },
+    Ack(Ack),
+    /// An append didn't connect to the log.
+    Gap,
+    Vouched {
+        nonce: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Append {
+    /// The process start that the epoch names. Any other ignores the message.
+    pub boot: BootId,
+    pub previous: Position,
+    pub entries: Vec<Entry>,
+    pub committed: u64,
+    pub round: u64,
+    /// A receiver with no data starts its log after `previous`, as a stand-in.
+    pub may_start_log: bool,
+    /// Answer now, besides when the entries are synced.
+    pub wants_ack: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ack {
+    pub durable: u64,
+    pub round: u64,
+    /// Durably so.
+    pub full: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct CopyCall {
+    pub from: MemberId,
+    /// The files must cover this index.
+    pub min_index: u64,
+    /// For a learner, the end of the log that the copy supersedes. `None` fills a stand-in.
+    pub replacing: Option<Position>,
+}
+
+/// What a member says of its own copy, once it refuses older epochs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    pub disk: DiskId,
+    pub log: LogShape,
+    pub committed: u64,
+    pub full: bool,
+    /// The disk is known to hold all that the boot in question synced.
+    pub unbroken: bool,
+}
+
+impl Testimony {
+    pub fn has_no_data(&self) -> bool {
+        self.log.last() == Position::default()
+    }
+}

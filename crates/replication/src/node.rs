@@ -1,0 +1,205 @@
+//! One member's part in all of its shards.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use ebb_protocol::control::{Holding, Order};
+use ebb_protocol::map::MapUpdate;
+use ebb_protocol::operation::{Operation, Outcome};
+use ebb_protocol::store::Store;
+use ebb_protocol::{BootId, MemberId, ShardId, Time};
+
+use crate::local::{CopyRequest, Local, Output, Term, Ticket};
+use crate::message::{Body, Message};
+use crate::requests::Request;
+use crate::routing::Routing;
+use crate::shard::Shard;
+use crate::timing;
+
+const NO_MAP: &str = "this member has not heard from the coordinators yet";
+
+/// Nothing leaves a node, and no sync starts, until [`Node::flush`].
+pub struct Node<S, O: Operation> {
+    local: Local<S, O::Reply>,
+    shards: Shards<O>,
+    /// Requests that came before the first map.
+    unrouted: VecDeque<Request<O>>,
+    requests: u64,
+    ticked: Time,
+}
+
+struct Shards<O: Operation> {
+    all: BTreeMap<ShardId, Box<Shard<O>>>,
+    touched: Vec<ShardId>,
+}
+
+impl<O: Operation> Shards<O> {
+    /// The shard, put on the list to flush.
+    fn touch(&mut self, id: ShardId) -> &mut Shard<O> {
+        let shard = self.all.entry(id).or_insert_with(|| Box::new(Shard::new(id)));
+        if !std::mem::replace(&mut shard.is_touched, true) {
+            self.touched.push(id);
+        }
+        shard
+    }
+
+    fn touch_each(&mut self, is_wanted: impl Fn(&Shard<O>) -> bool, mut visit: impl FnMut(&mut Shard<O>)) {
+        let wanted: Vec<ShardId> =
+            self.all.iter().filter(|(_, shard)| is_wanted(shard)).map(|(&id, _)| id).collect();
+        wanted.into_iter().for_each(|id| visit(self.touch(id)));
+    }
+}
+
+impl<S: Store, O: Operation> Node<S, O> {
+    pub fn new(me: MemberId, boot: BootId, store: S, now: Time) -> Self {
+        let shards = Shards { all: BTreeMap::new(), touched: Vec::new() };
+        Self {
+            local: Local::new(me, boot, store, now),
+            shards,
+            unrouted: VecDeque::new(),
+            requests: 0,
+            ticked: now,
+        }
+    }
+
+    pub fn store(&self) -> &S {
+        &self.local.store
+    }
+
+    /// For exports and imports. A replica's state is changed only by the node.
+    pub fn store_mut(&mut self) -> &mut S {
+        &mut self.local.store
+    }
+
+    pub fn routing(&self) -> &Routing {
+        &self.local.routing
+    }
+
+    pub fn is_serving(&self, shard: ShardId) -> bool {
+        self.shards.all.get(&shard).is_some_and(|shard| shard.is_serving())
+    }
+
+    /// Whether a request for the shard could run here, now or after a wait.
+    pub fn may_serve(&self, shard: ShardId) -> bool {
+        self.shards.all.get(&shard).is_some_and(|shard| shard.is_serving() || shard.will_lead(self.local.me))
+    }
+
+    /// Sets the time for the calls that follow.
+    pub fn set_time(&mut self, now: Time) {
+        self.local.now = now;
+    }
+
+    pub fn now(&self) -> Time {
+        self.local.now
+    }
+
+    /// Returns the bytes of values that it read at once, which stay in memory until it is answered.
+    pub fn request(&mut self, ticket: Ticket, operation: O) -> usize {
+        self.requests += 1;
+        self.local.value_bytes_read = 0;
+        self.route(Request { ticket, sequence: self.requests, arrived: self.local.now, operation });
+        self.local.value_bytes_read
+    }
+
+    fn route(&mut self, request: Request<O>) {
+        match self.local.routing.shard_of(request.operation.slot()) {
+            Some(shard) => self.shards.touch(shard).request(&mut self.local, request),
+            None => self.unrouted.push_back(request),
+        }
+    }
+
+    /// `boot` is the sender's.
+    pub fn receive(&mut self, from: MemberId, boot: BootId, Message { shard, epoch, body }: Message) {
+        let term = Term { shard, epoch };
+        match body {
+            Body::Ask(ask) => self.shards.touch(shard).asked(&mut self.local, from, term, ask),
+            Body::Answer(answer) => {
+                self.shards.touch(shard).answered(&mut self.local, (from, boot), term, answer)
+            }
+        }
+    }
+
+    /// What to register with a new session, on which all standing reports are made again.
+    pub fn open_session(&mut self) -> Vec<Holding> {
+        self.shards.touch_each(|shard| !shard.is_idle(), Shard::forget_reports);
+        let holding = |shard| Holding {
+            shard,
+            last: self.local.log(shard).last(),
+            full: self.local.is_full(shard),
+            bytes: self.local.store.usage(shard).bytes,
+        };
+        self.local.store.shards().into_iter().map(holding).collect()
+    }
+
+    /// Pacing is the business of whoever moves the bytes, and is ignored here.
+    pub fn order(&mut self, order: Order) {
+        match order {
+            Order::Map(update) => self.learn(update),
+            Order::Prove { nonce, shards } => {
+                for (shard, epoch) in shards {
+                    self.shards.touch(shard).prove(&mut self.local, epoch, nonce);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn learn(&mut self, update: MapUpdate) {
+        let local = &mut self.local;
+        let is_leaving =
+            |local: &Local<S, O::Reply>| local.routing.peer(local.me).is_some_and(|me| me.leaving);
+        let was_leaving = is_leaving(local);
+        if !local.routing.apply(&update) {
+            return;
+        }
+        for record in update.shards {
+            self.shards.touch(record.id).learn(local, record);
+        }
+        if was_leaving && !is_leaving(local) {
+            self.shards.touch_each(|_| true, |shard| shard.drop_if_unneeded(local));
+        }
+        self.shards.touch_each(Shard::watches_routing, |shard| shard.routing_changed(local));
+        std::mem::take(&mut self.unrouted).into_iter().for_each(|request| self.route(request));
+    }
+
+    /// `None` if the copy failed. The primary calls for it again.
+    pub fn copy_finished(&mut self, request: CopyRequest, copy: Option<S::Copy>) {
+        self.shards.touch(request.shard).copy_finished(&mut self.local, request, copy);
+    }
+
+    /// An idle node needs no ticks.
+    pub fn is_idle(&self) -> bool {
+        self.unrouted.is_empty() && self.shards.all.values().all(|shard| shard.is_idle())
+    }
+
+    /// Resends, reports and times out. Due every [`timing::TICK`].
+    pub fn tick(&mut self) {
+        let local = &mut self.local;
+        let was_held_up = local.since(std::mem::replace(&mut self.ticked, local.now)) > timing::SILENCE / 2;
+        self.shards.touch_each(|shard| !shard.is_idle(), |shard| shard.tick(local, was_held_up));
+        if self.unrouted.front().is_some_and(|request| local.since(request.arrived) > timing::HOLD) {
+            self.unrouted
+                .drain(..)
+                .for_each(|request| local.reply(request.ticket, Outcome::ClusterDown(NO_MAP)));
+        }
+    }
+
+    /// Ends a batch of calls. Also due whenever the store asks to be woken.
+    pub fn flush(&mut self) -> std::vec::Drain<'_, Output<O::Reply>> {
+        loop {
+            for shard in self.local.store.maintain() {
+                self.shards.touch(shard).damaged();
+            }
+            while let Some(durable) = self.local.take_synced() {
+                self.shards.touch(durable.term.shard).synced(durable);
+            }
+            if self.shards.touched.is_empty() {
+                return self.local.outputs.drain(..);
+            }
+            for id in self.shards.touched.drain(..) {
+                let shard = self.shards.all.get_mut(&id).expect("touched shards exist");
+                shard.is_touched = false;
+                shard.flush(&mut self.local);
+            }
+        }
+    }
+}

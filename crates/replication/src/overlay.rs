@@ -1,0 +1,92 @@
+//! A primary's uncommitted writes, layered over its tree so that a hot key still pipelines.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+
+use bytes::Bytes;
+use ebb_protocol::ShardId;
+use ebb_protocol::log::{Effect, Entry};
+use ebb_protocol::operation::Keys;
+use ebb_protocol::slots::rank_of;
+use ebb_protocol::store::{Damage, KeyPage, Store};
+
+#[derive(Default)]
+pub(crate) struct Overlay {
+    /// Each key's latest value, and the index of the entry that wrote it.
+    latest: HashMap<Bytes, (u64, Option<Bytes>)>,
+    written: VecDeque<(u64, Bytes)>,
+}
+
+impl Overlay {
+    pub fn add(&mut self, entry: &Entry) {
+        let index = entry.position.index;
+        for Effect { key, value } in &entry.effects {
+            self.latest.insert(key.clone(), (index, value.clone()));
+            self.written.push_back((index, key.clone()));
+        }
+    }
+
+    /// Forgets what the tree now holds.
+    pub fn release(&mut self, committed: u64) {
+        while let Some((index, key)) = self.written.pop_front_if(|(index, _)| *index <= committed) {
+            if self.latest.get(&key).is_some_and(|(latest, _)| *latest == index) {
+                self.latest.remove(&key);
+            }
+        }
+    }
+}
+
+/// One operation's view of a shard. It collects what the operation wrote and what it depends on.
+pub(crate) struct View<'a, S> {
+    shard: ShardId,
+    store: &'a mut S,
+    overlay: &'a Overlay,
+    writes: BTreeMap<Bytes, Option<Bytes>>,
+    observed: u64,
+    pub bytes_read: usize,
+}
+
+impl<'a, S: Store> View<'a, S> {
+    pub fn new(shard: ShardId, store: &'a mut S, overlay: &'a Overlay) -> Self {
+        Self { shard, store, overlay, writes: BTreeMap::new(), observed: 0, bytes_read: 0 }
+    }
+
+    /// The operation's effects, and the last uncommitted entry that it saw (0 for none).
+    pub fn finish(self) -> (Vec<Effect>, u64) {
+        (self.writes.into_iter().map(|(key, value)| Effect { key, value }).collect(), self.observed)
+    }
+}
+
+impl<S: Store> Keys for View<'_, S> {
+    fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+        if let Some(value) = self.writes.get(key) {
+            return Ok(value.clone());
+        }
+        let Some((index, value)) = self.overlay.latest.get(key) else {
+            let value = self.store.get(self.shard, key)?;
+            self.bytes_read += value.as_ref().map_or(0, Bytes::len);
+            return Ok(value);
+        };
+        self.observed = self.observed.max(*index);
+        Ok(value.clone())
+    }
+
+    fn set(&mut self, key: Bytes, value: Option<Bytes>) {
+        self.writes.insert(key, value);
+    }
+
+    fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
+        let KeyPage { mut keys, next_rank } = self.store.scan(self.shard, from_rank, limit)?;
+        let ranks = from_rank..next_rank.unwrap_or(u64::MAX);
+        let pending = self.overlay.written.iter().map(|(_, key)| key).chain(self.writes.keys());
+        let mut pending: Vec<Bytes> = pending.filter(|key| ranks.contains(&rank_of(key))).cloned().collect();
+        pending.sort();
+        pending.dedup();
+        keys.retain(|key| pending.binary_search(key).is_err());
+        for key in pending {
+            if self.get(&key)?.is_some() {
+                keys.push(key);
+            }
+        }
+        Ok(KeyPage { keys, next_rank })
+    }
+}

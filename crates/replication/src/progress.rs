@@ -1,0 +1,225 @@
+//! A primary's record of one other replica or learner, and the stream of entries to it.
+
+use std::collections::VecDeque;
+
+use ebb_protocol::log::{Entry, Position};
+use ebb_protocol::store::Store;
+use ebb_protocol::{BootId, MemberId, Time};
+
+use crate::local::{Local, Term};
+use crate::message::{Ack, Answer, Append, Ask, BATCH_BYTES, CopyCall, Testimony};
+use crate::timing;
+
+/// Unsynced bytes that may be in flight to a replica. A learner gets less, as no client waits for it.
+const REPLICA_WINDOW: usize = 16 << 20;
+const LEARNER_WINDOW: usize = 4 * BATCH_BYTES;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stream {
+    /// Waiting to hear what its log holds.
+    Probing,
+    /// Its log, which ends here, is of no use to this one.
+    Unconnected(Position),
+    Flowing {
+        sent: Position,
+        may_start_log: bool,
+    },
+}
+
+pub(crate) struct Progress {
+    pub member: MemberId,
+    pub boot: BootId,
+    /// A learner is outside the epoch, and nothing waits for it.
+    pub is_learner: bool,
+    pub ack: Ack,
+    /// Where it is to get files from, if it is to be made full.
+    pub copy_source: Option<MemberId>,
+    term: Term,
+    stream: Stream,
+    /// The last index and the size of each batch in flight.
+    in_flight: VecDeque<(u64, usize)>,
+    in_flight_bytes: usize,
+    sent_round: u64,
+    sent_committed: u64,
+    /// The log's end when the stream first reached it.
+    caught_up_at: Option<u64>,
+    copy_called: Option<Time>,
+    probed: Time,
+    heard: Time,
+    /// Since when it has owed an acknowledgement without making progress.
+    owing_since: Option<Time>,
+}
+
+impl Progress {
+    pub fn new(term: Term, member: MemberId, boot: BootId, is_learner: bool, now: Time) -> Self {
+        Self {
+            member,
+            boot,
+            is_learner,
+            ack: Ack::default(),
+            copy_source: None,
+            term,
+            stream: Stream::Probing,
+            in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
+            sent_round: 0,
+            sent_committed: 0,
+            caught_up_at: None,
+            copy_called: None,
+            probed: now,
+            heard: now,
+            owing_since: None,
+        }
+    }
+
+    pub fn is_unconnected(&self) -> bool {
+        matches!(self.stream, Stream::Unconnected(_))
+    }
+
+    /// Full, and keeping up with the log.
+    pub fn is_filled(&self) -> bool {
+        self.ack.full && self.caught_up_at.is_some_and(|index| self.ack.durable >= index)
+    }
+
+    pub fn is_idle(&self, committed: u64) -> bool {
+        self.owing_since.is_none() && self.copy_source.is_none() && self.sent_committed == committed
+    }
+
+    pub fn is_stalled(&self, now: Time) -> bool {
+        self.owing_since.is_some_and(|since| {
+            now.saturating_sub(since.max(self.heard)) > timing::SILENCE
+                || now.saturating_sub(since) > timing::HUNG_DISK
+        })
+    }
+
+    /// After this process was itself held up, the silence says nothing about the other.
+    pub fn forgive(&mut self, now: Time) {
+        self.owing_since = self.owing_since.map(|_| now);
+    }
+
+    pub fn probe<S: Store, R>(&mut self, local: &mut Local<S, R>) {
+        if !self.is_unconnected() {
+            self.stream = Stream::Probing;
+        }
+        self.probed = local.now;
+        local.ask(self.member, self.term, Ask::Seal { old_boot: None });
+    }
+
+    pub fn receive<S: Store, R>(&mut self, local: &mut Local<S, R>, answer: Answer) {
+        self.heard = local.now;
+        let flowing = matches!(self.stream, Stream::Flowing { .. });
+        match answer {
+            Answer::Sealed(testimony) if !flowing => self.connect(local, &testimony),
+            Answer::Gap if flowing => self.probe(local),
+            Answer::Ack(ack) => self.acknowledge(ack),
+            _ => {}
+        }
+    }
+
+    /// Decides where the stream starts.
+    pub fn connect<S: Store, R>(&mut self, local: &Local<S, R>, theirs: &Testimony) {
+        let mine = local.store.state(self.term.shard);
+        let start = if theirs.has_no_data() {
+            mine.log.position_at(mine.committed).filter(|_| !self.is_learner)
+        } else {
+            let usable = theirs.full || !self.is_learner;
+            mine.log.meeting_point(&theirs.log).filter(|meeting| usable && meeting.index >= theirs.committed)
+        };
+        self.stream = match start {
+            Some(sent) => Stream::Flowing { sent, may_start_log: theirs.has_no_data() },
+            None => Stream::Unconnected(theirs.log.last()),
+        };
+        self.in_flight.clear();
+        self.in_flight_bytes = 0;
+        self.sent_round = u64::MAX;
+        if start.is_none() {
+            self.caught_up_at = None;
+        }
+    }
+
+    fn acknowledge(&mut self, ack: Ack) {
+        if ack.durable > self.ack.durable || (ack.round > self.ack.round && self.in_flight.is_empty()) {
+            self.owing_since = None;
+        }
+        if ack.durable >= self.ack.durable {
+            self.ack.full = ack.full;
+        }
+        self.ack.durable = self.ack.durable.max(ack.durable);
+        self.ack.round = self.ack.round.max(ack.round);
+        while let Some((_, bytes)) = self.in_flight.pop_front_if(|(index, _)| *index <= ack.durable) {
+            self.in_flight_bytes -= bytes;
+        }
+    }
+
+    /// Sends what the window allows. `share_commit` sends the commit index even with nothing else to say.
+    pub fn flush<S: Store, R>(&mut self, local: &mut Local<S, R>, round: u64, share_commit: bool) {
+        let round = if self.is_learner { 0 } else { round };
+        let last = local.log(self.term.shard).last().index;
+        let window = if self.is_learner { LEARNER_WINDOW } else { REPLICA_WINDOW };
+        while let Stream::Flowing { sent, .. } = self.stream {
+            let has_entries = sent.index < last && self.in_flight_bytes < window;
+            let has_commit = share_commit && self.sent_committed != local.committed(self.term.shard);
+            if sent.index == last {
+                self.caught_up_at.get_or_insert(last);
+            }
+            if !has_entries && !has_commit && self.sent_round == round {
+                break;
+            }
+            if !local.log(self.term.shard).contains(sent) {
+                self.probe(local);
+                break;
+            }
+            let entries = match has_entries {
+                true => local.store.entries(self.term.shard, sent.index + 1, BATCH_BYTES),
+                false => Ok(Vec::new()),
+            };
+            // The store reports the damage, which ends this member's role.
+            let Ok(entries) = entries else { break };
+            self.send(local, entries, round);
+        }
+        let owes = self.ack.durable < last || self.ack.round < round;
+        self.owing_since = owes.then(|| self.owing_since.unwrap_or(local.now));
+    }
+
+    fn send<S: Store, R>(&mut self, local: &mut Local<S, R>, entries: Vec<Entry>, round: u64) {
+        let Stream::Flowing { sent: previous, may_start_log } = self.stream else { return };
+        let sent = entries.last().map_or(previous, |entry| entry.position);
+        if !entries.is_empty() {
+            let bytes = entries.iter().map(Entry::size).sum();
+            self.in_flight.push_back((sent.index, bytes));
+            self.in_flight_bytes += bytes;
+        }
+        // After a probe, its last acknowledgement may have been lost.
+        let wants_ack = self.sent_round == u64::MAX;
+        let committed = local.committed(self.term.shard);
+        (self.stream, self.sent_round) = (Stream::Flowing { sent, may_start_log: false }, round);
+        self.sent_committed = committed;
+        let append =
+            Append { boot: self.boot, previous, entries, committed, round, may_start_log, wants_ack };
+        local.ask(self.member, self.term, Ask::Append(append));
+    }
+
+    /// Tells it to fetch files, if it is to be filled and needs them. Returns whether it did.
+    pub fn call_for_copy<S: Store, R>(&mut self, local: &mut Local<S, R>) -> bool {
+        let replacing = match self.stream {
+            Stream::Unconnected(last) if self.is_learner => Some(last),
+            _ if !self.is_learner && !self.ack.full => None,
+            _ => return false,
+        };
+        let is_due = self.copy_called.is_none_or(|called| local.since(called) > timing::RESEND);
+        let Some(from) = self.copy_source.filter(|_| is_due) else { return false };
+        self.copy_called = Some(local.now);
+        let min_index = local.committed(self.term.shard);
+        local.ask(self.member, self.term, Ask::Copy(CopyCall { from, min_index, replacing }));
+        true
+    }
+
+    pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>) {
+        // A stand-in's news that it is full can get lost like any other acknowledgement.
+        let awaits_fill = self.copy_source.is_some() && !self.ack.full;
+        let waiting_since = self.owing_since.or(awaits_fill.then_some(self.heard));
+        if waiting_since.is_some_and(|since| local.since(since.max(self.probed)) > timing::RESEND) {
+            self.probe(local);
+        }
+    }
+}

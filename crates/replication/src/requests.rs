@@ -1,0 +1,126 @@
+//! Requests that have run on a primary, and whose answers wait on the other replicas.
+
+use std::collections::VecDeque;
+
+use ebb_protocol::map::ActiveEpoch;
+use ebb_protocol::operation::{Operation, Outcome};
+use ebb_protocol::store::Store;
+use ebb_protocol::{EpochNumber, Time};
+
+use crate::local::{Local, Ticket};
+use crate::timing;
+
+pub(crate) const NOT_CONFIRMED: &str = "the shard's replicas did not confirm the read in time";
+
+pub(crate) struct Request<O> {
+    pub ticket: Ticket,
+    /// Arrival order on this member.
+    pub sequence: u64,
+    pub arrived: Time,
+    pub operation: O,
+}
+
+pub(crate) struct Waiter<O: Operation> {
+    pub request: Request<O>,
+    pub reply: O::Reply,
+    /// The entry that it wrote, or the last that it saw.
+    pub index: u64,
+    /// The confirming round that a read needs. 0 for a write, whose own entry confirms the epoch.
+    pub round: u64,
+}
+
+impl<O: Operation> Waiter<O> {
+    fn finish<S: Store>(self, local: &mut Local<S, O::Reply>) {
+        local.reply(self.request.ticket, Outcome::Done(self.reply));
+    }
+}
+
+/// They outlive the primary's role: a deposed primary learns their fate from the next activation.
+pub(crate) struct Waiters<O: Operation> {
+    epoch: EpochNumber,
+    writes: VecDeque<Waiter<O>>,
+    reads: VecDeque<Waiter<O>>,
+}
+
+impl<O: Operation> Waiters<O> {
+    pub fn new() -> Self {
+        Self { epoch: 0, writes: VecDeque::new(), reads: VecDeque::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty() && self.reads.is_empty()
+    }
+
+    /// Whether requests from before `epoch` are still unanswered.
+    pub fn predate(&self, epoch: EpochNumber) -> bool {
+        !self.is_empty() && self.epoch < epoch
+    }
+
+    pub fn push(&mut self, epoch: EpochNumber, waiter: Waiter<O>) {
+        assert!(!self.predate(epoch), "an epoch serves only once the last one's requests are settled");
+        self.epoch = epoch;
+        if waiter.round == 0 { &mut self.writes } else { &mut self.reads }.push_back(waiter);
+    }
+
+    pub fn release<S: Store>(
+        &mut self,
+        local: &mut Local<S, O::Reply>,
+        committed: u64,
+        confirmed_round: u64,
+    ) {
+        while let Some(write) = self.writes.pop_front_if(|write| write.index <= committed) {
+            write.finish(local);
+        }
+        for _ in 0..self.reads.len() {
+            let read = self.reads.pop_front().expect("counted");
+            if read.index <= committed && read.round <= confirmed_round {
+                read.finish(local);
+            } else {
+                self.reads.push_back(read);
+            }
+        }
+    }
+
+    /// Answers the requests that a later epoch kept. Returns the others, which never took effect,
+    /// in arrival order.
+    pub fn settle<S: Store>(
+        &mut self,
+        local: &mut Local<S, O::Reply>,
+        active: &ActiveEpoch,
+    ) -> Vec<Request<O>> {
+        let Some(kept) = active.activation.inherited.filter(|inherited| inherited.epoch == self.epoch) else {
+            self.give_up(local);
+            return Vec::new();
+        };
+        let mut waiters: Vec<Waiter<O>> = self.writes.drain(..).chain(self.reads.drain(..)).collect();
+        waiters.sort_by_key(|waiter| waiter.request.sequence);
+        // A read that ran before a surviving write is confirmed by it. Run again, it would see that write.
+        let survivors = waiters.iter().rposition(|waiter| waiter.round == 0 && waiter.index <= kept.index);
+        let discarded = waiters.split_off(survivors.map_or(0, |last| last + 1));
+        for waiter in waiters {
+            if active.epoch.takes_writes() {
+                waiter.finish(local);
+            } else {
+                local.reply(waiter.request.ticket, Self::unanswerable(&waiter));
+            }
+        }
+        discarded.into_iter().map(|waiter| waiter.request).collect()
+    }
+
+    pub fn expire<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
+        let mut oldest = self.writes.front().into_iter().chain(self.reads.front());
+        if oldest.any(|waiter| local.since(waiter.request.arrived) > timing::FATE) {
+            self.give_up(local);
+        }
+    }
+
+    fn give_up<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
+        for waiter in self.writes.drain(..).chain(self.reads.drain(..)) {
+            local.reply(waiter.request.ticket, Self::unanswerable(&waiter));
+        }
+    }
+
+    fn unanswerable(waiter: &Waiter<O>) -> Outcome<O::Reply> {
+        if waiter.round == 0 { Outcome::Uncertain } else { Outcome::TryAgain(NOT_CONFIRMED) }
+    }
+}

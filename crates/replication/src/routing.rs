@@ -1,0 +1,71 @@
+//! A member's view of its peers, and of who leads each shard.
+
+use std::collections::BTreeMap;
+
+use ebb_protocol::map::{MapUpdate, Peer};
+use ebb_protocol::{MemberId, ShardId, slots};
+
+/// May lag behind the map. It directs clients and messages, and decides nothing.
+#[derive(Debug, Default)]
+pub struct Routing {
+    version: u64,
+    peers: BTreeMap<MemberId, Peer>,
+    primaries: Vec<Option<MemberId>>,
+    changes: u64,
+}
+
+impl Routing {
+    /// 0 until the first map with shards arrives.
+    pub fn shard_count(&self) -> usize {
+        self.primaries.len()
+    }
+
+    pub fn shard_of(&self, slot: u16) -> Option<ShardId> {
+        (self.shard_count() > 0).then(|| slots::shard_of(slot, self.shard_count()))
+    }
+
+    pub fn peer(&self, member: MemberId) -> Option<&Peer> {
+        self.peers.get(&member)
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.values()
+    }
+
+    pub fn primary(&self, shard: ShardId) -> Option<&Peer> {
+        self.peer((*self.primaries.get(usize::from(shard.0))?)?)
+    }
+
+    /// Rises whenever a peer or a primary changes.
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    /// Returns false for an update that is older than what is known.
+    pub(crate) fn apply(&mut self, update: &MapUpdate) -> bool {
+        if update.version < self.version {
+            return false;
+        }
+        self.version = update.version;
+        if update.complete {
+            self.peers.clear();
+        }
+        self.peers.extend(update.peers.iter().map(|peer| (peer.id, peer.clone())));
+        for member in &update.forgotten {
+            self.peers.remove(member);
+        }
+        let mut changed = !update.peers.is_empty() || !update.forgotten.is_empty();
+        self.primaries.resize(update.shard_count as usize, None);
+        let recorded = update
+            .shards
+            .iter()
+            .filter_map(|record| Some((record.id, record.active.as_ref()?.epoch.primary)));
+        for (shard, primary) in update.routes.iter().copied().chain(recorded) {
+            if let Some(known) = self.primaries.get_mut(usize::from(shard.0)) {
+                changed |= known.replace(primary) != Some(primary);
+            }
+        }
+        self.changes += u64::from(changed);
+        true
+    }
+}

@@ -1,0 +1,368 @@
+//! One member's part in one shard: its role, how the map and peers change it, and where requests go.
+
+use std::collections::VecDeque;
+
+use ebb_protocol::control::ShardNews;
+use ebb_protocol::guard::Guard;
+use ebb_protocol::log::Position;
+use ebb_protocol::map::ShardRecord;
+use ebb_protocol::operation::{Operation, Outcome};
+use ebb_protocol::store::Store;
+use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
+
+use crate::candidate::Candidate;
+use crate::copying::Copying;
+use crate::follower::Follower;
+use crate::leader::Leader;
+use crate::local::{CopyRequest, Durable, Local, Term};
+use crate::message::{Answer, Ask, BATCH_BYTES};
+use crate::requests::{Request, Waiters};
+use crate::timing;
+
+const TOO_FEW_ZONES: &str = "writes need replicas in 3 zones, and fewer are available";
+const NO_PRIMARY: &str = "the shard has no primary that can serve; `ebb status` says what it waits for";
+
+enum Role {
+    Bystander,
+    Candidate(Box<Candidate>),
+    Leader(Box<Leader>),
+    Follower(Follower),
+}
+
+pub(crate) struct Shard<O: Operation> {
+    id: ShardId,
+    record: ShardRecord,
+    /// Older epochs are refused.
+    promised: EpochNumber,
+    role: Role,
+    copying: Copying,
+    /// The primary that last called for a copy, which wants to hear when it is in.
+    copy_caller: Option<(MemberId, Term)>,
+    /// Requests that haven't run, in arrival order.
+    held: VecDeque<Request<O>>,
+    waiters: Waiters<O>,
+    reported: Vec<(Term, ShardNews)>,
+    reported_at: Time,
+    /// Whether the node has this shard on its list to flush.
+    pub is_touched: bool,
+}
+
+impl<O: Operation> Shard<O> {
+    pub fn new(id: ShardId) -> Self {
+        Self {
+            id,
+            record: ShardRecord { id, ..ShardRecord::default() },
+            promised: 0,
+            role: Role::Bystander,
+            copying: Copying::Idle,
+            copy_caller: None,
+            held: VecDeque::new(),
+            waiters: Waiters::new(),
+            reported: Vec::new(),
+            reported_at: Time::ZERO,
+            is_touched: false,
+        }
+    }
+
+    pub fn is_serving(&self) -> bool {
+        matches!(&self.role, Role::Leader(leader) if leader.serving_since.is_some())
+    }
+
+    pub fn will_lead(&self, me: MemberId) -> bool {
+        self.record.proposed.as_ref().is_some_and(|proposal| proposal.epoch.primary == me)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        let role_is_idle = match &self.role {
+            Role::Bystander | Role::Follower(_) => true,
+            Role::Candidate(_) => false,
+            Role::Leader(leader) => leader.is_idle(),
+        };
+        let is_installing = matches!(self.copying, Copying::Installing);
+        role_is_idle
+            && !is_installing
+            && self.held.is_empty()
+            && self.waiters.is_empty()
+            && self.reported.is_empty()
+    }
+
+    /// Whether a change of peers or routes can matter to it.
+    pub fn watches_routing(&self) -> bool {
+        !self.held.is_empty() || !self.record.copies.is_empty()
+    }
+
+    /// Accepts `epoch` unless a later one is known, and gives up any role in earlier ones.
+    fn promise<S: Store>(&mut self, local: &Local<S, O::Reply>, epoch: EpochNumber) -> bool {
+        if epoch < self.promised.max(local.log(self.id).last().epoch) {
+            return false;
+        }
+        if epoch > self.promised {
+            (self.promised, self.role) = (epoch, Role::Bystander);
+        }
+        true
+    }
+
+    pub fn learn<S: Store>(&mut self, local: &mut Local<S, O::Reply>, record: ShardRecord) {
+        local.store.hold_log(self.id, !record.is_settled() || !record.copies.is_empty());
+        if record.copies.iter().all(|order| order.to != local.me) {
+            self.copying.cancel(local);
+        }
+        if let Some(active) = &record.active {
+            self.promise(local, active.epoch.number);
+            if self.waiters.predate(active.epoch.number) {
+                let discarded = self.waiters.settle(local, active);
+                discarded.into_iter().rev().for_each(|request| self.held.push_front(request));
+            }
+            if let Role::Leader(leader) = &mut self.role
+                && leader.term.epoch == active.epoch.number
+            {
+                leader.activate(local);
+            }
+        }
+        if let Some(proposal) = &record.proposed {
+            let is_new = proposal.epoch.number > self.promised;
+            // A serving primary carries on until it is sealed. A superseded proposal has nothing to do.
+            let leads = proposal.epoch.primary == local.me && local.my_part(&proposal.epoch).is_some();
+            let was_proposed =
+                matches!(self.role, Role::Candidate(_) | Role::Leader(_)) && !self.is_serving();
+            if is_new && (leads || was_proposed) && self.promise(local, proposal.epoch.number) && leads {
+                self.role = Role::Candidate(Box::new(Candidate::start(local, &record, proposal)));
+            }
+        }
+        self.record = record;
+        self.drop_if_unneeded(local);
+        self.routing_changed(local);
+    }
+
+    /// Frees the copy once 3 others are full, unless a later epoch has asked for it meanwhile.
+    pub fn drop_if_unneeded<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
+        let Some(active) = &self.record.active else { return };
+        let is_staying = local.routing.peer(local.me).is_some_and(|me| !me.leaving);
+        let is_fenced = self.promised > active.epoch.number && Guard::FencedDrop.holds();
+        let has_data = local.log(self.id).last() != Position::default();
+        if self.record.is_settled() && !self.record.names(local.me) && is_staying && !is_fenced && has_data {
+            local.store.discard(self.id);
+            (self.role, self.copying) = (Role::Bystander, Copying::Idle);
+        }
+    }
+
+    pub fn routing_changed<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
+        if let Role::Leader(leader) = &mut self.role
+            && leader.serving_since.is_some()
+        {
+            leader.follow_copy_orders(local, &self.record.copies);
+        }
+    }
+
+    pub fn asked<S: Store>(&mut self, local: &mut Local<S, O::Reply>, from: MemberId, term: Term, ask: Ask) {
+        let is_for_another_boot = matches!(&ask, Ask::Append(append) if append.boot != local.boot);
+        if (is_for_another_boot && Guard::BootIds.holds()) || !self.promise(local, term.epoch) {
+            return;
+        }
+        match ask {
+            Ask::Seal { old_boot } => {
+                local.answer(from, term, Answer::Sealed(local.testimony(self.id, old_boot)))
+            }
+            Ask::Fetch { after } => {
+                if local.log(self.id).contains(after)
+                    && let Ok(entries) = local.store.entries(self.id, after.index + 1, 8 * BATCH_BYTES)
+                {
+                    local.answer(from, term, Answer::Fetched { previous: after, entries });
+                }
+            }
+            Ask::Append(append) => {
+                if matches!(self.role, Role::Bystander) {
+                    self.role = Role::Follower(Follower::new(term, from));
+                }
+                if let Role::Follower(follower) = &mut self.role {
+                    follower.append(local, append);
+                }
+            }
+            Ask::Copy(call) => {
+                self.copy_caller = Some((from, term));
+                self.copying.call(local, self.id, call);
+            }
+            Ask::Vouch { nonce, index } => {
+                if let Role::Follower(follower) = &self.role {
+                    follower.vouch(local, nonce, index);
+                }
+            }
+        }
+    }
+
+    pub fn answered<S: Store>(
+        &mut self,
+        local: &mut Local<S, O::Reply>,
+        (from, boot): (MemberId, BootId),
+        term: Term,
+        answer: Answer,
+    ) {
+        match &mut self.role {
+            Role::Candidate(candidate) if candidate.term == term => {
+                candidate.receive(local, from, boot, answer)
+            }
+            Role::Leader(leader) if leader.term == term => leader.receive(local, from, boot, answer),
+            _ => {}
+        }
+    }
+
+    pub fn synced(&mut self, durable: Durable) {
+        match &mut self.role {
+            Role::Leader(leader) if leader.term == durable.term => leader.synced(durable),
+            Role::Follower(follower) if follower.term == durable.term => follower.synced(durable),
+            _ => {}
+        }
+    }
+
+    pub fn prove<S: Store>(&mut self, local: &mut Local<S, O::Reply>, epoch: EpochNumber, nonce: u64) {
+        if let Role::Leader(leader) = &mut self.role
+            && leader.term.epoch == epoch
+        {
+            leader.prove(local, nonce);
+        }
+    }
+
+    pub fn copy_finished<S: Store>(
+        &mut self,
+        local: &mut Local<S, O::Reply>,
+        request: CopyRequest,
+        copy: Option<S::Copy>,
+    ) {
+        // A copy that replaces the log would pull it from under an epoch that this member is opening.
+        let is_leading = matches!(self.role, Role::Candidate(_) | Role::Leader(_));
+        self.copying.finish(local, request, copy.filter(|_| !is_leading));
+    }
+
+    pub fn damaged(&mut self) {
+        if matches!(self.role, Role::Leader(_)) {
+            self.role = Role::Bystander;
+        }
+        if matches!(self.copying, Copying::Installing) {
+            self.copying = Copying::Idle;
+        }
+    }
+
+    pub fn request<S: Store>(&mut self, local: &mut Local<S, O::Reply>, request: Request<O>) {
+        self.held.push_back(request);
+        self.dispatch(local);
+    }
+
+    /// Runs, redirects or refuses the held requests, in order, as far as that is possible.
+    fn dispatch<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
+        if let Role::Leader(leader) = &mut self.role
+            && let Some(since) = leader.serving_since
+        {
+            let is_refused =
+                |request: &Request<O>| !leader.epoch.takes_writes() && request.operation.may_write();
+            // While members return, an epoch short of replicas is soon replaced.
+            let may_pass = local.since(since) < timing::SILENCE;
+            let runnable = self.held.iter().position(|request| may_pass && is_refused(request));
+            for request in self.held.drain(..runnable.unwrap_or(self.held.len())) {
+                if !leader.epoch.takes_writes() && request.operation.may_write() {
+                    local.reply(request.ticket, Outcome::ClusterDown(TOO_FEW_ZONES));
+                } else {
+                    leader.run(local, &mut self.waiters, request);
+                }
+            }
+            return;
+        }
+        let will_lead = self.will_lead(local.me);
+        let primary = local.routing.primary(self.id).filter(|primary| primary.up && primary.id != local.me);
+        if let Some(to) =
+            primary.and_then(|primary| primary.address).filter(|_| !will_lead && self.waiters.is_empty())
+        {
+            for request in self.held.drain(..) {
+                local.reply(request.ticket, Outcome::Moved { slot: request.operation.slot(), to });
+            }
+        }
+    }
+
+    pub fn flush<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
+        if matches!(self.copying, Copying::Installing) && !local.store.state(self.id).log_only {
+            self.copying = Copying::Idle;
+            if let Some((primary, term)) = self.copy_caller.filter(|(_, term)| term.epoch == self.promised) {
+                local.answer(primary, term, Answer::Sealed(local.testimony(self.id, None)));
+            }
+        }
+        if let Role::Candidate(candidate) = &mut self.role
+            && candidate.advance(local)
+        {
+            self.role = Role::Leader(Box::new(Leader::open(local, candidate)));
+        }
+        if let Role::Leader(leader) = &mut self.role
+            && !Guard::ActivationBeforeServing.holds()
+            && leader.is_prepared()
+            && !self.waiters.predate(leader.term.epoch)
+        {
+            leader.activate(local);
+        }
+        if !self.held.is_empty() {
+            self.dispatch(local);
+        }
+        match &mut self.role {
+            Role::Leader(leader) => leader.flush(local, &mut self.waiters),
+            Role::Follower(follower) => follower.flush(local),
+            Role::Bystander | Role::Candidate(_) => {}
+        }
+        self.report(local);
+    }
+
+    pub fn tick<S: Store>(&mut self, local: &mut Local<S, O::Reply>, was_held_up: bool) {
+        match &mut self.role {
+            Role::Candidate(candidate) => candidate.tick(local),
+            Role::Leader(leader) => leader.tick(local, was_held_up),
+            Role::Bystander | Role::Follower(_) => {}
+        }
+        self.waiters.expire(local);
+        // All go together: a later request on a key must not overtake an earlier one that was refused.
+        if self.held.front().is_some_and(|request| local.since(request.arrived) > timing::HOLD) {
+            for request in self.held.drain(..) {
+                local.reply(request.ticket, Outcome::ClusterDown(NO_PRIMARY));
+            }
+        }
+        if local.since(self.reported_at) > timing::RESEND {
+            self.forget_reports();
+        }
+    }
+
+    /// Has everything that is still news reported again.
+    pub fn forget_reports(&mut self) {
+        self.reported.clear();
+    }
+
+    fn report<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
+        let news = self.news(local);
+        for (term, news) in news.iter().filter(|news| !self.reported.contains(news)) {
+            local.report(*term, news.clone());
+            self.reported_at = local.now;
+        }
+        self.reported = news;
+    }
+
+    fn news<S: Store>(&self, local: &Local<S, O::Reply>) -> Vec<(Term, ShardNews)> {
+        let mut of_role = Vec::new();
+        match &self.role {
+            Role::Candidate(candidate) => of_role.extend(candidate.trouble(local)),
+            Role::Leader(leader) => leader.news(local, &mut of_role),
+            Role::Bystander | Role::Follower(_) => {}
+        }
+        let term = |epoch| Term { shard: self.id, epoch };
+        let mut news: Vec<_> = of_role.into_iter().map(|news| (term(self.promised), news)).collect();
+        let proposed = self.record.proposed.as_ref().map(|proposal| &proposal.epoch);
+        let active = self.record.active.as_ref().map(|active| &active.epoch);
+        if let Some(active) = active
+            && !local.is_full(self.id)
+            && local.my_part(active).is_some_and(|me| me.full)
+        {
+            news.push((term(active.number), ShardNews::Damaged));
+        }
+        if let Some(latest) = proposed.or(active)
+            && matches!(self.role, Role::Bystander)
+            && (latest.primary, latest.number) == (local.me, self.promised)
+            && local.my_part(latest).is_some()
+        {
+            news.push((term(latest.number), ShardNews::Stalled(local.me)));
+        }
+        news
+    }
+}

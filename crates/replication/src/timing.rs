@@ -1,0 +1,18 @@
+//! How long to wait for things. Only liveness depends on any of these.
+
+use std::time::Duration;
+
+/// How often a node that isn't idle wants [`crate::Node::tick`].
+pub const TICK: Duration = Duration::from_millis(50);
+/// After this, a message is taken to be lost.
+pub const RESEND: Duration = Duration::from_millis(200);
+/// A replica that answers nothing for this long is reported.
+pub const SILENCE: Duration = Duration::from_millis(1000);
+/// A replica that answers, but syncs nothing for this long, is reported. Busy disks get the benefit of the doubt.
+pub const HUNG_DISK: Duration = Duration::from_secs(5);
+/// How long a request waits for its shard to have a primary.
+pub const HOLD: Duration = Duration::from_secs(3);
+/// How long a write waits to learn its fate.
+pub const FATE: Duration = Duration::from_secs(10);
+/// How long a primary works on one proof.
+pub const PROOF: Duration = Duration::from_secs(5);

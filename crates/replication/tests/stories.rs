@@ -1,0 +1,193 @@
+//! One story for each rule of the protocol. The simulator covers their combinations.
+
+mod support;
+
+use ebb_protocol::MemberId;
+use ebb_protocol::control::{Obstacle, ShardNews};
+use ebb_protocol::operation::Outcome::{ClusterDown, Done, Moved, TryAgain, Uncertain};
+use ebb_protocol::store::ReplicaState;
+use support::Op::{Increment, Read};
+use support::{Cluster, SHARD, address};
+
+fn is_filled(cluster: &Cluster, id: u32) -> bool {
+    cluster.news.iter().any(|news| matches!(news, ShardNews::Filled { member, .. } if member.0 == id))
+}
+
+#[test]
+fn a_write_and_a_read_that_saw_it_wait_for_all_three_disks() {
+    for slow in 1..=3 {
+        let mut cluster = Cluster::new();
+        cluster.hung_disks.insert(slow);
+        let (write, read) = (cluster.send(1, Increment), cluster.send(1, Read));
+        assert_eq!((cluster.reply(write), cluster.reply(read)), (None, None));
+        cluster.hung_disks.clear();
+        cluster.run();
+        assert_eq!((cluster.reply(write), cluster.reply(read)), (Some(Done(1)), Some(Done(1))));
+    }
+}
+
+#[test]
+fn a_deposed_primary_never_answers_a_stale_read() {
+    let mut cluster = Cluster::new();
+    cluster.cut_off.insert(1);
+    assert!(cluster.change_epoch(&[2, 3, 4]));
+    assert_eq!(cluster.ask(2, Increment), Some(Done(1)));
+    cluster.cut_off.clear();
+    let read = cluster.send(1, Read);
+    cluster.wait_seconds(11);
+    assert!(matches!(cluster.reply(read), Some(TryAgain(_))));
+}
+
+#[test]
+fn a_new_epoch_serves_only_once_it_is_activated() {
+    let mut cluster = Cluster::new();
+    cluster.propose(&[2, 1, 3]);
+    let (at_old, at_new) = (cluster.send(1, Increment), cluster.send(2, Increment));
+    assert_eq!((cluster.reply(at_old), cluster.reply(at_new)), (None, None));
+    assert!(cluster.activate());
+    assert_eq!(cluster.reply(at_old), Some(Moved { slot: 0, to: address(2) }));
+    assert_eq!(cluster.reply(at_new), Some(Done(1)));
+}
+
+#[test]
+fn an_old_primary_learns_which_writes_in_flight_survived() {
+    let mut cluster = Cluster::new();
+    cluster.hung_disks.insert(1);
+    let (read, kept) = (cluster.send(1, Read), cluster.send(1, Increment));
+    cluster.cut_off.insert(1);
+    let discarded = cluster.send(1, Increment);
+    assert!(cluster.change_epoch(&[2, 3, 4]));
+    cluster.reconnect_all();
+    assert_eq!((cluster.reply(read), cluster.reply(kept)), (Some(Done(0)), Some(Done(1))));
+    assert_eq!(cluster.reply(discarded), Some(Moved { slot: 0, to: address(2) }));
+    assert_eq!(cluster.ask(2, Read), Some(Done(1)));
+}
+
+#[test]
+fn with_two_zones_reads_go_on_and_no_write_is_acknowledged() {
+    let mut cluster = Cluster::new();
+    cluster.cut_off.insert(3);
+    let in_flight = cluster.send(1, Increment);
+    assert!(cluster.change_epoch(&[1, 2]));
+    assert_eq!(cluster.reply(in_flight), Some(Uncertain));
+    cluster.wait_seconds(2);
+    assert!(matches!(cluster.ask(1, Increment), Some(ClusterDown(_))));
+    assert_eq!(cluster.ask(1, Read), Some(Done(1)));
+}
+
+#[test]
+fn a_silent_replica_is_reported_and_a_stand_in_takes_its_place() {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    cluster.cut_off.insert(3);
+    let write = cluster.send(1, Increment);
+    cluster.wait_seconds(2);
+    assert!(cluster.news.contains(&ShardNews::Stalled(MemberId(3))));
+    assert!(cluster.change_epoch(&[1, 2, 4]));
+    assert_eq!(cluster.reply(write), Some(Done(2)));
+    assert!(cluster.state(4).log_only);
+
+    cluster.prove(7);
+    assert!(!cluster.news.contains(&ShardNews::Proved { nonce: 7 }), "a stand-in counts in no proof");
+    cluster.order_copy(4, 2);
+    assert!(is_filled(&cluster, 4));
+    cluster.prove(8);
+    assert!(cluster.news.contains(&ShardNews::Proved { nonce: 8 }));
+}
+
+#[test]
+fn a_returning_replica_takes_only_what_it_missed() {
+    let mut cluster = Cluster::new();
+    cluster.cut_off.insert(3);
+    assert!(cluster.change_epoch(&[1, 2, 4]));
+    cluster.ask(1, Increment);
+    cluster.restart(3);
+    cluster.reconnect_all();
+    cluster.order_copy(3, 2);
+    assert!(is_filled(&cluster, 3) && cluster.change_epoch(&[3, 1, 2]));
+    assert_eq!((cluster.ask(3, Read), cluster.copies_made), (Some(Done(1)), 0));
+    assert_eq!(cluster.state(4), ReplicaState::default(), "the stand-in drops its log");
+}
+
+#[test]
+fn a_learner_is_off_the_write_path_and_can_become_primary() {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    cluster.hung_disks.insert(4);
+    cluster.order_copy(4, 3);
+    assert_eq!(cluster.ask(1, Increment), Some(Done(2)));
+    assert!(!is_filled(&cluster, 4));
+    cluster.hung_disks.clear();
+    cluster.run();
+    assert!(is_filled(&cluster, 4) && cluster.change_epoch(&[4, 2, 3]));
+    assert_eq!((cluster.ask(4, Increment), cluster.copies_made), (Some(Done(3)), 1));
+}
+
+#[test]
+fn one_restarted_witness_is_not_trusted() {
+    let mut cluster = Cluster::new();
+    let old_disk = cluster.store(2).disk().clone();
+    cluster.ask(1, Increment);
+    cluster.restart_on(2, old_disk);
+    cluster.restart(3);
+    cluster.cut_off.extend([1, 3]);
+    assert!(!cluster.change_epoch(&[2, 4, 5]));
+    cluster.wait_seconds(2);
+    let silent = vec![MemberId(1), MemberId(3)];
+    assert!(cluster.news.contains(&ShardNews::Stuck(Obstacle::NoWitness { silent })));
+    cluster.cut_off.remove(&3);
+    cluster.wait_seconds(1);
+    assert!(cluster.activate());
+    assert_eq!(cluster.ask(2, Read), Some(Done(1)));
+}
+
+#[test]
+fn two_wiped_replicas_lose_nothing() {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    cluster.restart_empty(1);
+    cluster.restart_empty(2);
+    cluster.restart(3);
+    assert!(cluster.change_epoch(&[3, 1, 2]));
+    assert_eq!(cluster.ask(3, Increment), Some(Done(2)));
+}
+
+#[test]
+fn a_former_holder_is_rebuilt_from_a_stand_ins_log() {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    cluster.cut_off.insert(3);
+    assert!(cluster.change_epoch(&[1, 2, 4]));
+    cluster.ask(1, Increment);
+    cluster.restart_empty(1);
+    cluster.restart_empty(2);
+    cluster.reconnect_all();
+    assert!(cluster.change_epoch(&[3, 4, 5]));
+    assert_eq!(cluster.ask(3, Read), Some(Done(2)));
+}
+
+#[test]
+fn old_files_are_not_given_up_for_a_stand_ins_log() {
+    let mut cluster = Cluster::new();
+    cluster.cut_off.insert(3);
+    assert!(cluster.change_epoch(&[1, 2, 4]));
+    cluster.ask(1, Increment);
+    cluster.store(1).overflow_log(SHARD);
+    cluster.reconnect_all();
+    assert!(!cluster.change_epoch(&[1, 2, 3]));
+    assert!(cluster.news.contains(&ShardNews::Stuck(Obstacle::Unconnected(MemberId(3)))));
+    assert!(!cluster.state(3).log_only);
+}
+
+#[test]
+fn a_damaged_primary_refuses_and_reports() {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    cluster.store(1).flush(SHARD);
+    cluster.store(1).damage(SHARD);
+    assert!(matches!(cluster.ask(1, Read), Some(TryAgain(_))));
+    assert!(cluster.news.contains(&ShardNews::Damaged));
+    assert!(cluster.change_epoch(&[2, 1, 3]));
+    cluster.order_copy(1, 3);
+    assert!(is_filled(&cluster, 1));
+}

@@ -1,0 +1,232 @@
+//! One shard on a few members, with the test playing network, disks and coordinators.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use ebb_protocol::control::{Order, Report, ShardNews};
+use ebb_protocol::map::{ActiveEpoch, CopyOrder, Epoch, MapUpdate, Peer, Proposal, Replica, ShardRecord};
+use ebb_protocol::operation::{Keys, Operation, Outcome};
+use ebb_protocol::store::{Damage, ReplicaState, Store};
+use ebb_protocol::{BootId, DiskId, MemberId, ShardId, Time};
+use ebb_replication::{Node, Output, TICK, Ticket};
+use ebb_storage::{MemoryDisk, MemoryStore};
+
+pub const SHARD: ShardId = ShardId(0);
+
+/// On one counter. Both reply with its value afterwards.
+pub enum Op {
+    Read,
+    Increment,
+}
+
+impl Operation for Op {
+    type Reply = u8;
+
+    fn slot(&self) -> u16 {
+        0
+    }
+
+    fn may_write(&self) -> bool {
+        matches!(self, Op::Increment)
+    }
+
+    fn run(&self, keys: &mut dyn Keys) -> Result<u8, Damage> {
+        let value = keys.get(b"counter")?.map_or(0, |value| value[0]) + u8::from(self.may_write());
+        if self.may_write() {
+            keys.set(Bytes::from_static(b"counter"), Some(vec![value].into()));
+        }
+        Ok(value)
+    }
+}
+
+pub fn address(member: u32) -> SocketAddr {
+    SocketAddr::from(([127, 0, 0, 1], member as u16))
+}
+
+#[derive(Default)]
+pub struct Cluster {
+    nodes: BTreeMap<u32, (BootId, Node<MemoryStore, Op>)>,
+    record: ShardRecord,
+    counter: u64,
+    now: Time,
+    replies: BTreeMap<Ticket, Outcome<u8>>,
+    /// Members that hear nothing and aren't heard, by peers or coordinators.
+    pub cut_off: BTreeSet<u32>,
+    pub hung_disks: BTreeSet<u32>,
+    pub news: Vec<ShardNews>,
+    pub copies_made: usize,
+}
+
+impl Cluster {
+    /// Members 1 to 6, with the shard on 1 (the primary), 2 and 3.
+    pub fn new() -> Self {
+        let mut cluster = Self::default();
+        (1..=6).for_each(|member| cluster.restart_empty(member));
+        assert!(cluster.change_epoch(&[1, 2, 3]));
+        cluster
+    }
+
+    fn next(&mut self) -> u64 {
+        self.counter += 1;
+        self.counter
+    }
+
+    fn node(&mut self, member: u32) -> &mut Node<MemoryStore, Op> {
+        &mut self.nodes.get_mut(&member).unwrap().1
+    }
+
+    pub fn store(&mut self, member: u32) -> &mut MemoryStore {
+        self.node(member).store_mut()
+    }
+
+    pub fn state(&mut self, member: u32) -> ReplicaState {
+        self.store(member).state(SHARD).clone()
+    }
+
+    /// As after a power loss: no mark vouches for the disk.
+    pub fn restart_on(&mut self, member: u32, disk: MemoryDisk) {
+        let boot = BootId(self.next());
+        let node = Node::new(MemberId(member), boot, MemoryStore::open(disk, None, boot), self.now);
+        self.nodes.insert(member, (boot, node));
+    }
+
+    pub fn restart(&mut self, member: u32) {
+        let disk = self.store(member).disk().clone();
+        self.restart_on(member, disk);
+    }
+
+    pub fn restart_empty(&mut self, member: u32) {
+        let disk = MemoryDisk::empty(DiskId(self.next()));
+        self.restart_on(member, disk);
+    }
+
+    pub fn send(&mut self, member: u32, op: Op) -> Ticket {
+        let ticket = self.next();
+        self.node(member).request(ticket, op);
+        self.run();
+        ticket
+    }
+
+    pub fn reply(&self, ticket: Ticket) -> Option<Outcome<u8>> {
+        self.replies.get(&ticket).cloned()
+    }
+
+    pub fn ask(&mut self, member: u32, op: Op) -> Option<Outcome<u8>> {
+        let ticket = self.send(member, op);
+        self.reply(ticket)
+    }
+
+    /// The first member is the primary.
+    pub fn propose(&mut self, members: &[u32]) {
+        let replica = |member: &u32| {
+            let (boot, node) = &self.nodes[member];
+            Replica { member: MemberId(*member), boot: *boot, disk: node.store().disk_id(), full: false }
+        };
+        let replicas = members.iter().map(replica).collect();
+        let epoch = Epoch { number: self.next(), primary: MemberId(members[0]), replicas };
+        self.record.proposed = Some(Proposal { epoch, forced: false });
+        self.news.clear();
+        self.publish();
+    }
+
+    /// Returns false if the proposal isn't prepared.
+    pub fn activate(&mut self) -> bool {
+        let prepared = self.news.iter().find_map(|news| match news {
+            ShardNews::Prepared { activation, full } => Some((*activation, full.clone())),
+            _ => None,
+        });
+        let Some((activation, full)) = prepared else { return false };
+        let mut epoch = self.record.proposed.take().unwrap().epoch;
+        epoch.replicas.iter_mut().for_each(|replica| replica.full = full.contains(&replica.member));
+        let old = self.record.active.iter().flat_map(|old| &old.epoch.replicas);
+        self.record.former.extend(old.map(|replica| replica.member));
+        self.record.copies.clear();
+        self.record.active = Some(ActiveEpoch { epoch, activation });
+        self.publish();
+        true
+    }
+
+    pub fn change_epoch(&mut self, members: &[u32]) -> bool {
+        self.propose(members);
+        self.activate()
+    }
+
+    pub fn order_copy(&mut self, to: u32, from: u32) {
+        self.record.copies.push(CopyOrder { to: MemberId(to), from: MemberId(from) });
+        self.publish();
+    }
+
+    pub fn prove(&mut self, nonce: u64) {
+        let epoch = self.record.active.clone().unwrap().epoch;
+        self.node(epoch.primary.0).order(Order::Prove { nonce, shards: vec![(SHARD, epoch.number)] });
+        self.run();
+    }
+
+    fn publish(&mut self) {
+        let version = self.next();
+        let peers = self.nodes.iter().map(|(&id, (boot, _))| Peer {
+            id: MemberId(id),
+            address: Some(address(id)),
+            boot: Some(*boot),
+            up: true,
+            leaving: false,
+        });
+        let shards = vec![self.record.clone()];
+        let update =
+            MapUpdate { version, shard_count: 1, peers: peers.collect(), shards, ..MapUpdate::default() };
+        for (_, (_, node)) in self.nodes.iter_mut().filter(|(member, _)| !self.cut_off.contains(member)) {
+            node.order(Order::Map(update.clone()));
+        }
+        self.run();
+    }
+
+    pub fn reconnect_all(&mut self) {
+        self.cut_off.clear();
+        self.publish();
+    }
+
+    pub fn wait_seconds(&mut self, seconds: u64) {
+        let until = self.now + Time::from_secs(seconds);
+        while self.now < until {
+            self.now += TICK;
+            for (_, node) in self.nodes.values_mut() {
+                node.set_time(self.now);
+                node.tick();
+            }
+            self.run();
+        }
+    }
+
+    /// Until nothing more happens.
+    pub fn run(&mut self) {
+        let members: Vec<u32> = self.nodes.keys().copied().collect();
+        while members.iter().filter(|&&member| self.step(member)).count() > 0 {}
+    }
+
+    fn step(&mut self, member: u32) -> bool {
+        let outputs: Vec<_> = self.node(member).flush().collect();
+        let synced = !self.hung_disks.contains(&member) && self.store(member).finish_sync();
+        let was_busy = synced || !outputs.is_empty();
+        let boot = self.nodes[&member].0;
+        for output in outputs {
+            match output {
+                Output::Reply(ticket, outcome) => assert!(self.replies.insert(ticket, outcome).is_none()),
+                _ if self.cut_off.contains(&member) => {}
+                Output::Send(to, message) if !self.cut_off.contains(&to.0) => {
+                    self.node(to.0).receive(MemberId(member), boot, message);
+                }
+                Output::Report(Report::Shard { news, .. }) => self.news.push(news),
+                Output::StartCopy(request) => {
+                    // Like a real source, it first takes in what it has been sent.
+                    self.step(request.from.0);
+                    let copy = self.store(request.from.0).export(SHARD, request.min_index).ok();
+                    self.copies_made += usize::from(copy.is_some());
+                    self.node(member).copy_finished(request, copy);
+                }
+                _ => {}
+            }
+        }
+        was_busy
+    }
+}
