@@ -1,1 +1,15 @@
-//! The database process.
+//! The database process: sockets, clock and disk around a replication [`Node`](ebb_replication::Node).
+//!
+//! One thread runs every connection as a task. Tasks feed the node and wake the pump, which runs after
+//! them, so all that arrived together shares one log write and one packet to each peer.
+
+mod clients;
+mod connection;
+mod control;
+mod copies;
+mod member;
+mod peers;
+mod start;
+mod topology;
+
+pub use start::run;

@@ -125,7 +125,8 @@ impl<O: Operation> Shard<O> {
             let leads = proposal.epoch.primary == local.me && local.my_part(&proposal.epoch).is_some();
             let was_proposed =
                 matches!(self.role, Role::Candidate(_) | Role::Leader(_)) && !self.is_serving();
-            if is_new && (leads || was_proposed) && self.promise(local, proposal.epoch.number) && leads {
+            let steps_aside = is_new && (leads || was_proposed) && self.promise(local, proposal.epoch.number);
+            if steps_aside && leads {
                 self.role = Role::Candidate(Box::new(Candidate::start(local, &record, proposal)));
             }
         }

@@ -1,0 +1,176 @@
+//! Redis clients: their sockets, and their requests' way into the node and back.
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use ebb_protocol::Time;
+use ebb_protocol::operation::{Operation, Outcome};
+use ebb_replication::Ticket;
+use ebb_resp::{Protocol, Reply, Request, Session, Step};
+use slab::Slab;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::sync::Notify;
+
+use crate::connection::{Answer, Connection};
+use crate::member::Member;
+
+pub const TIME_TO_AUTHENTICATE: Duration = Duration::from_secs(60);
+/// Past this many bytes of unanswered requests in all, each client gets one request at a time.
+const BUSY_BYTES: usize = 64 << 20;
+const READ_BYTES: usize = 16 << 10;
+const KEPT_OUTPUT_BYTES: usize = 64 << 10;
+const OVERTAKES: &str = "an earlier request for this slot in the pipeline was refused";
+
+#[derive(Default)]
+struct Client {
+    connection: RefCell<Connection>,
+    changed: Notify,
+    has_room: Notify,
+    is_closing: Cell<bool>,
+}
+
+struct Pending {
+    client: Rc<Client>,
+    place: u64,
+    slot: u16,
+    protocol: Protocol,
+    arrived: Time,
+}
+
+#[derive(Default)]
+pub struct Clients {
+    pending: RefCell<Slab<Pending>>,
+    pending_bytes: Cell<usize>,
+    connections: Cell<u64>,
+    /// Requests answered, and the microseconds that they took.
+    pub answered: Cell<(u64, u64)>,
+}
+
+impl Clients {
+    pub fn reply(&self, ticket: Ticket, outcome: Outcome<Reply>, now: Time) {
+        let Pending { client, place, slot, protocol, arrived } =
+            self.pending.borrow_mut().remove(ticket as usize);
+        let mut connection = client.connection.borrow_mut();
+        match outcome {
+            Outcome::Done(_) => {
+                let micros = now.saturating_sub(arrived).as_micros() as u64;
+                self.answered.update(|(requests, total)| (requests + 1, total + micros));
+            }
+            Outcome::Uncertain => {}
+            _ => connection.note_refusal(slot, now),
+        }
+        let weight = connection.answer(place, Answer::Outcome(outcome, protocol));
+        self.pending_bytes.update(|bytes| bytes - weight);
+        client.changed.notify_one();
+    }
+
+    fn admits(&self, connection: &Connection) -> bool {
+        connection.has_room() && (self.pending_bytes.get() < BUSY_BYTES || connection.is_answered())
+    }
+}
+
+pub async fn serve(member: Rc<Member>, mut stream: TcpStream) {
+    let client = Rc::new(Client::default());
+    let _ = stream.set_nodelay(true);
+    let (source, sink) = stream.split();
+    let read = async {
+        read_requests(&member, &client, source).await?;
+        client.is_closing.set(true);
+        client.changed.notify_one();
+        Ok(())
+    };
+    // A client that hangs up is nobody's problem: its requests finish, and their replies are dropped.
+    let _ = tokio::try_join!(read, write_replies(&client, sink));
+}
+
+async fn read_requests(member: &Member, client: &Rc<Client>, mut source: ReadHalf<'_>) -> io::Result<()> {
+    let clients = &member.clients;
+    clients.connections.update(|count| count + 1);
+    let mut session = Session::new(clients.connections.get());
+    let mut input = BytesMut::new();
+    // A short read shows that the client had sent no more for now.
+    let mut was_drained = true;
+    loop {
+        while !clients.admits(&client.connection.borrow()) {
+            client.has_room.notified().await;
+        }
+        let answer_now = |reply| {
+            client.connection.borrow_mut().answer_next(Answer::Encoded(reply));
+            client.changed.notify_one();
+        };
+        match session.next(&mut input, member) {
+            Some(Step::Run(request)) => submit(member, client, request),
+            Some(Step::Reply(reply)) => answer_now(reply),
+            Some(Step::Close(reply)) => {
+                answer_now(reply);
+                return Ok(());
+            }
+            None => {
+                input.reserve(READ_BYTES);
+                let read = source.read_buf(&mut input);
+                let is_open = match session.is_authenticated() {
+                    true => read.await? > 0,
+                    false => tokio::time::timeout(TIME_TO_AUTHENTICATE, read).await?? > 0,
+                };
+                if !is_open {
+                    return Ok(());
+                }
+                if was_drained && client.connection.borrow().is_answered() {
+                    client.connection.borrow_mut().note_pause();
+                }
+                was_drained = input.len() < READ_BYTES / 2;
+            }
+        }
+    }
+}
+
+fn submit(member: &Member, client: &Rc<Client>, request: Request) {
+    let mut node = member.feed();
+    let mut connection = client.connection.borrow_mut();
+    let (slot, protocol, now) = (request.slot(), request.protocol(), node.now());
+    if connection.would_overtake(slot, now)
+        && node.routing().shard_of(slot).is_some_and(|shard| node.may_serve(shard))
+    {
+        connection.answer_next(Answer::Outcome(Outcome::TryAgain(OVERTAKES), protocol));
+        return client.changed.notify_one();
+    }
+    let pending =
+        Pending { client: client.clone(), place: connection.next_place(), slot, protocol, arrived: now };
+    let ticket = member.clients.pending.borrow_mut().insert(pending) as Ticket;
+    let weight = request.bytes() + node.request(ticket, request);
+    connection.reserve_place(weight);
+    member.clients.pending_bytes.update(|bytes| bytes + weight);
+}
+
+async fn write_replies(client: &Client, mut sink: WriteHalf<'_>) -> io::Result<()> {
+    let mut sending = BytesMut::new();
+    loop {
+        std::mem::swap(&mut sending, &mut client.connection.borrow_mut().output);
+        client.has_room.notify_one();
+        if sending.is_empty() {
+            if client.is_closing.get() && client.connection.borrow().is_answered() {
+                return Ok(());
+            }
+            client.changed.notified().await;
+            continue;
+        }
+        // Replies go on being made while a client that doesn't read holds this write up.
+        let mut write = std::pin::pin!(sink.write_all(&sending));
+        loop {
+            tokio::select! {
+                biased;
+                written = &mut write => break written?,
+                () = client.changed.notified() => client.has_room.notify_one(),
+            }
+        }
+        sending.clear();
+        if sending.capacity() > KEPT_OUTPUT_BYTES {
+            sending = BytesMut::new();
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! The member's side of its session with the coordinators: registration, heartbeats and orders.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use ebb_coordinator::LinkEvent;
+use ebb_protocol::ShardId;
+use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, ReplicaSize, Report};
+use ebb_protocol::store::Store;
+use tokio::sync::mpsc;
+use tokio::time::MissedTickBehavior;
+use tracing::{info, trace};
+
+use crate::member::Member;
+
+/// A size is reported again once it has changed by one part in this many.
+const SIZE_PRECISION: u64 = 64;
+
+pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<LinkEvent>) {
+    let mut reported_sizes = BTreeMap::new();
+    let mut heartbeats = tokio::time::interval(HEARTBEAT_INTERVAL);
+    heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        let event = tokio::select! {
+            event = events.recv() => Some(event.expect("the link to the coordinators runs as long as the process")),
+            _ = heartbeats.tick() => None,
+            () = member.copies.finished.notified() => None,
+        };
+        match event {
+            None => member.control.report(Report::Heartbeat(heartbeat(&member, &mut reported_sizes))),
+            Some(LinkEvent::SessionOpened) => {
+                info!("reached the coordinators");
+                reported_sizes.clear();
+                member.control.report(Report::Register(registration(&member)));
+                heartbeats.reset_immediately();
+            }
+            Some(LinkEvent::SessionLost) => info!("lost the coordinators"),
+            Some(LinkEvent::Order(order)) => obey(&member, order),
+        }
+    }
+}
+
+fn obey(member: &Member, order: Order) {
+    trace!(?order);
+    match &order {
+        Order::Pace { bytes_per_second } => member.copies.pace(*bytes_per_second),
+        Order::Map(update) => update.peers.iter().for_each(|peer| member.peers.notice(peer)),
+        _ => {}
+    }
+    member.feed().order(order);
+}
+
+fn registration(member: &Member) -> Registration {
+    let mut node = member.feed();
+    Registration {
+        member: member.launch.member,
+        boot: member.boot,
+        disk: node.store().disk_id(),
+        address: member.launch.address,
+        config: member.launch.config,
+        holdings: node.open_session(),
+    }
+}
+
+fn heartbeat(member: &Member, reported: &mut BTreeMap<ShardId, ReplicaSize>) -> Heartbeat {
+    let node = member.node.borrow();
+    let store = node.store();
+    let differs = |old: u64, new: u64| old.abs_diff(new) > old / SIZE_PRECISION;
+    let mut sizes = Vec::new();
+    for shard in store.shards() {
+        let usage = store.usage(shard);
+        let size = ReplicaSize { shard, bytes: usage.bytes, backlog_bytes: usage.backlog_bytes };
+        let is_news = |old: &ReplicaSize| {
+            differs(old.bytes, size.bytes) || differs(old.backlog_bytes, size.backlog_bytes)
+        };
+        if reported.get(&shard).is_none_or(is_news) {
+            reported.insert(shard, size);
+            sizes.push(size);
+        }
+    }
+    reported.retain(|&shard, _| store.state(shard).log.last().index > 0);
+    let (requests, request_micros) = member.clients.answered.get();
+    let copied_bytes = member.copies.received_bytes();
+    Heartbeat { sizes, disk_free_bytes: store.free_bytes(), copied_bytes, requests, request_micros }
+}

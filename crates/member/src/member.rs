@@ -1,0 +1,113 @@
+//! The state that a member's tasks share, and the pump that carries out what the node decides.
+
+use std::cell::{RefCell, RefMut};
+use std::convert::Infallible;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use ebb_coordinator::ControlPlane;
+use ebb_net::Endpoint;
+use ebb_protocol::launch::MemberLaunch;
+use ebb_protocol::{BootId, Time};
+use ebb_replication::{Output, TICK};
+use ebb_storage::DiskStore;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+use tracing::debug;
+
+use crate::clients::Clients;
+use crate::copies::Copies;
+use crate::peers::Peers;
+use crate::topology::TopologyCache;
+
+pub type Node = ebb_replication::Node<DiskStore, ebb_resp::Request>;
+
+pub struct Member {
+    pub launch: MemberLaunch,
+    pub boot: BootId,
+    pub endpoint: Endpoint,
+    pub control: ControlPlane,
+    pub node: RefCell<Node>,
+    pub clients: Clients,
+    pub peers: Peers,
+    pub copies: Copies,
+    pub topology: TopologyCache,
+    wake: Arc<Notify>,
+    started: Instant,
+}
+
+impl Member {
+    pub fn new(
+        launch: MemberLaunch,
+        boot: BootId,
+        store: DiskStore,
+        control: ControlPlane,
+        wake: Arc<Notify>,
+    ) -> Self {
+        Self {
+            boot,
+            endpoint: Endpoint::for_member(&launch, boot),
+            control,
+            node: RefCell::new(Node::new(launch.member, boot, store, Time::ZERO)),
+            clients: Clients::default(),
+            peers: Peers::default(),
+            copies: Copies::default(),
+            topology: TopologyCache::default(),
+            wake,
+            started: Instant::now(),
+            launch,
+        }
+    }
+
+    pub fn now(&self) -> Time {
+        self.started.elapsed()
+    }
+
+    /// The node, for a call whose results the pump is to carry out.
+    pub fn feed(&self) -> RefMut<'_, Node> {
+        self.wake.notify_one();
+        let mut node = self.node.borrow_mut();
+        node.set_time(self.now());
+        node
+    }
+
+    pub async fn pump(self: Rc<Self>) -> Infallible {
+        let mut outputs = Vec::new();
+        let mut tick = pin!(sleep(TICK));
+        let mut is_ticking = true;
+        loop {
+            let is_tick = tokio::select! {
+                biased;
+                () = &mut tick, if is_ticking => true,
+                () = self.wake.notified() => false,
+            };
+            let now = self.now();
+            let mut node = self.node.borrow_mut();
+            node.set_time(now);
+            if is_tick {
+                node.tick();
+            }
+            outputs.extend(node.flush());
+            if is_tick || !is_ticking {
+                is_ticking = !node.is_idle();
+                tick.as_mut().reset(self.started + now + TICK);
+            }
+            drop(node);
+            outputs.drain(..).for_each(|output| self.carry_out(output, now));
+        }
+    }
+
+    fn carry_out(self: &Rc<Self>, output: Output<ebb_resp::Reply>, now: Time) {
+        match output {
+            Output::Reply(ticket, outcome) => self.clients.reply(ticket, outcome, now),
+            Output::Send(to, message) => self.peers.send(self, to, &message),
+            Output::Report(report) => {
+                debug!(?report);
+                self.control.report(report);
+            }
+            Output::StartCopy(request) => self.copies.start(self, request),
+            Output::CancelCopy(id) => self.copies.cancel(id),
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Connections to other members, made when first needed. Replication resends what a broken one loses.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use ebb_net::{Channel, FrameReader, Handshake, NetError, frame};
+use ebb_protocol::map::Peer;
+use ebb_protocol::{BootId, MemberId};
+use ebb_replication::Message;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::sync::Notify;
+use tokio::task::spawn_local;
+use tracing::debug;
+
+use crate::member::Member;
+
+/// A connection that takes no bytes for this long is made anew, rather than left to TCP's back-off.
+const UNACKNOWLEDGED_MILLIS: u32 = 3_000;
+const REDIAL_DELAY: Duration = Duration::from_millis(50);
+/// More than this is queued only for a peer that is cut off, and then it is dropped.
+const MAX_QUEUED_BYTES: usize = 256 << 20;
+const KEPT_BUFFER_BYTES: usize = 64 << 10;
+
+#[derive(Default)]
+struct Link {
+    /// The process at the other end, or the one being dialled.
+    boot: Cell<Option<BootId>>,
+    queued: RefCell<Vec<u8>>,
+    has_queued: Notify,
+    close: Notify,
+}
+
+/// The link that each peer is sent to on.
+#[derive(Default)]
+pub struct Peers(RefCell<BTreeMap<MemberId, Rc<Link>>>);
+
+impl Peers {
+    pub fn send(&self, member: &Rc<Member>, to: MemberId, message: &Message) {
+        let mut links = self.0.borrow_mut();
+        let link = match links.get(&to) {
+            Some(link) => link,
+            None => {
+                let node = member.node.borrow();
+                let Some(&Peer { address: Some(address), boot, .. }) = node.routing().peer(to) else {
+                    return;
+                };
+                let link = Rc::new(Link { boot: Cell::new(boot), ..Link::default() });
+                spawn_local(dial(member.clone(), to, address, link.clone()));
+                links.entry(to).or_insert(link)
+            }
+        };
+        let mut queued = link.queued.borrow_mut();
+        if queued.is_empty() {
+            link.has_queued.notify_one();
+        }
+        if queued.len() < MAX_QUEUED_BYTES {
+            frame::encode(message, &mut queued).expect("requests are limited to far less than a frame");
+        }
+    }
+
+    /// Drops the link to a process that the map has replaced: its machine may never say goodbye.
+    pub fn notice(&self, peer: &Peer) {
+        let mut links = self.0.borrow_mut();
+        if links.get(&peer.id).is_some_and(|link| peer.up && link.boot.get() != peer.boot)
+            && let Some(link) = links.remove(&peer.id)
+        {
+            link.close.notify_one();
+        }
+    }
+
+    fn remove(&self, peer: MemberId, link: &Rc<Link>) {
+        let mut links = self.0.borrow_mut();
+        if links.get(&peer).is_some_and(|current| Rc::ptr_eq(current, link)) {
+            links.remove(&peer);
+        }
+    }
+}
+
+async fn dial(member: Rc<Member>, to: MemberId, address: SocketAddr, link: Rc<Link>) {
+    match member.endpoint.dial(to, address, Channel::Shard).await {
+        Ok((peer, stream)) => converse(&member, peer, stream, &link).await,
+        Err(error) => {
+            debug!("cannot reach member {to} at {address}: {error}");
+            tokio::time::sleep(REDIAL_DELAY).await;
+        }
+    }
+    member.peers.remove(to, &link);
+}
+
+/// Takes a connection that a peer made.
+pub async fn serve(member: Rc<Member>, peer: Handshake, stream: TcpStream) {
+    let link = Rc::new(Link::default());
+    let id = peer.member;
+    {
+        // When both dial at once, both settle on the lower id's, so that TCP's acknowledgements ride on replies.
+        let mut links = member.peers.0.borrow_mut();
+        let keeps_own = |own: &Rc<Link>| own.boot.get() == Some(peer.boot) && member.launch.member < id;
+        if !links.get(&id).is_some_and(keeps_own) {
+            links.insert(id, link.clone());
+        }
+    }
+    converse(&member, peer, stream, &link).await;
+    member.peers.remove(id, &link);
+}
+
+async fn converse(member: &Member, peer: Handshake, mut stream: TcpStream, link: &Link) {
+    link.boot.set(Some(peer.boot));
+    let _ = rustix::net::sockopt::set_tcp_user_timeout(&stream, UNACKNOWLEDGED_MILLIS);
+    let (source, sink) = stream.split();
+    let Err(error) = tokio::select! {
+        biased;
+        ended = write_messages(member, peer.member, sink, link) => ended,
+        ended = read_messages(member, &peer, source) => ended,
+        () = link.close.notified() => Err(NetError::Closed),
+    };
+    debug!("the connection with member {} ended: {error}", peer.member);
+}
+
+type Ended = Result<std::convert::Infallible, NetError>;
+
+async fn read_messages(member: &Member, peer: &Handshake, source: ReadHalf<'_>) -> Ended {
+    let mut frames = FrameReader::new(source);
+    loop {
+        let first = frames.next().await?;
+        let mut node = member.feed();
+        node.receive(peer.member, peer.boot, first);
+        while let Some(message) = frames.buffered()? {
+            node.receive(peer.member, peer.boot, message);
+        }
+    }
+}
+
+async fn write_messages(member: &Member, to: MemberId, mut sink: WriteHalf<'_>, link: &Link) -> Ended {
+    let gate = member.endpoint.gate(to);
+    let mut sending = Vec::new();
+    loop {
+        link.has_queued.notified().await;
+        gate.opened().await;
+        std::mem::swap(&mut sending, &mut link.queued.borrow_mut());
+        sink.write_all(&sending).await?;
+        sending.clear();
+        sending.shrink_to(KEPT_BUFFER_BYTES);
+    }
+}

@@ -1,0 +1,144 @@
+//! From a launch file to a running member.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::process::ExitCode;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use ebb_coordinator::ControlPlane;
+use ebb_net::{Channel, MAGIC};
+use ebb_protocol::launch::{BAD_CONFIG_EXIT_CODE, LAUNCH_FORMAT, MemberLaunch};
+use ebb_protocol::{BootId, LogLevel};
+use ebb_storage::{DiskStore, Options};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::LocalRuntime;
+use tokio::sync::Notify;
+use tokio::task::spawn_local;
+use tracing::{Level, debug, error, info, warn};
+
+use crate::member::Member;
+use crate::{clients, control, copies, peers};
+
+/// Runs until the process is killed, or fails.
+pub fn run(launch_file: &Path) -> ExitCode {
+    let launch = match read_launch(launch_file) {
+        Ok(launch) => launch,
+        Err(error) => {
+            eprintln!("cannot read {}: {error:#}", launch_file.display());
+            return ExitCode::FAILURE;
+        }
+    };
+    start_logging(launch.config.log_level);
+    let (cache, memory) = (launch.config.cache_size, host_memory());
+    if cache > memory {
+        error!("cacheSize is {cache} bytes, and this host has only {memory} bytes of memory");
+        return ExitCode::from(BAD_CONFIG_EXIT_CODE as u8);
+    }
+    let Err(error) = serve(launch);
+    error!("{error:#}");
+    ExitCode::FAILURE
+}
+
+fn read_launch(path: &Path) -> anyhow::Result<MemberLaunch> {
+    let launch: MemberLaunch = serde_json::from_slice(&std::fs::read(path)?)?;
+    ensure!(
+        launch.format == LAUNCH_FORMAT,
+        "it has format {}, and this build reads {LAUNCH_FORMAT}",
+        launch.format
+    );
+    Ok(launch)
+}
+
+fn start_logging(level: LogLevel) {
+    let level = match level {
+        LogLevel::Error => Level::ERROR,
+        LogLevel::Warn => Level::WARN,
+        LogLevel::Info => Level::INFO,
+        LogLevel::Debug => Level::DEBUG,
+        LogLevel::Trace => Level::TRACE,
+    };
+    let logger =
+        tracing_subscriber::fmt().with_max_level(level).with_ansi(false).with_writer(io::stderr).finish();
+    tracing::subscriber::set_global_default(logger).expect("nothing else sets a logger");
+    // A task that panics would otherwise leave a member that answers heartbeats and nothing else.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+fn host_memory() -> u64 {
+    let system = rustix::system::sysinfo();
+    system.totalram * u64::from(system.mem_unit)
+}
+
+fn serve(launch: MemberLaunch) -> anyhow::Result<std::convert::Infallible> {
+    let volume =
+        File::open(&launch.volume).with_context(|| format!("cannot open {}", launch.volume.display()))?;
+    volume.lock().context("cannot lock the volume")?;
+    let boot = BootId(rand::random());
+    let wake = Arc::new(Notify::new());
+    let store = open_store(&launch, boot, wake.clone()).context("cannot open the volume's data")?;
+    info!(member = %launch.member, %boot, address = %launch.address, "started");
+    LocalRuntime::new()?.block_on(async {
+        let listener = inherited_listener().context("standard input is not a listening socket")?;
+        let (control, events) = ControlPlane::start(&launch, boot);
+        let member = Rc::new(Member::new(launch, boot, store, control, wake));
+        spawn_local(control::converse(member.clone(), events));
+        spawn_local(listen(member.clone(), listener));
+        Ok(spawn_local(member.pump()).await?)
+    })
+}
+
+fn open_store(launch: &MemberLaunch, boot: BootId, wake: Arc<Notify>) -> io::Result<DiskStore> {
+    DiskStore::open(Options {
+        dir: launch.volume.join("data"),
+        marks_dir: launch.marks.clone(),
+        cluster: launch.cluster,
+        member: launch.member,
+        boot,
+        cache_bytes: launch.config.cache_size,
+        wake: Arc::new(move || wake.notify_one()),
+    })
+}
+
+fn inherited_listener() -> io::Result<TcpListener> {
+    let listener = std::net::TcpListener::from(io::stdin().as_fd().try_clone_to_owned()?);
+    listener.set_nonblocking(true)?;
+    TcpListener::from_std(listener)
+}
+
+async fn listen(member: Rc<Member>, listener: TcpListener) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => drop(spawn_local(greet(member.clone(), stream))),
+            Err(error) => {
+                warn!("cannot accept a connection: {error}; check the limit on open files (ulimit -n)");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+/// Clients and peers share the port. The first byte tells them apart.
+async fn greet(member: Rc<Member>, stream: TcpStream) {
+    let mut first = [0];
+    let Ok(Ok(1)) = tokio::time::timeout(clients::TIME_TO_AUTHENTICATE, stream.peek(&mut first)).await else {
+        return;
+    };
+    if first[0] != MAGIC {
+        return clients::serve(member, stream).await;
+    }
+    match member.endpoint.accept(stream).await {
+        Ok((peer, stream)) if peer.channel == Channel::Shard => peers::serve(member, peer, stream).await,
+        Ok((peer, stream)) if peer.channel == Channel::Copy => copies::serve(member, peer, stream).await,
+        Ok((peer, stream)) => member.control.accept(peer, stream),
+        Err(error) => debug!("refused a peer: {error}"),
+    }
+}
