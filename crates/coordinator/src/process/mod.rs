@@ -20,7 +20,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
 
-use service::Arrival;
+use service::ServiceThread;
 
 #[derive(Debug)]
 pub enum LinkEvent {
@@ -61,8 +61,7 @@ impl Shared {
 pub struct ControlPlane {
     shared: Arc<Shared>,
     reports: mpsc::UnboundedSender<Report>,
-    /// The way to the coordinator's thread, which may have ended.
-    service: Arc<Mutex<Option<mpsc::UnboundedSender<Arrival>>>>,
+    service: Arc<Mutex<Option<ServiceThread>>>,
 }
 
 impl ControlPlane {
@@ -70,7 +69,7 @@ impl ControlPlane {
     pub fn start(launch: &MemberLaunch, boot: BootId) -> (Self, mpsc::UnboundedReceiver<LinkEvent>) {
         let endpoint = Endpoint::for_member(launch, boot);
         let shared = Arc::new(Shared { launch: launch.clone(), endpoint, belief: watch::Sender::default() });
-        let service = disk::has_log(launch).then(|| service::spawn(shared.clone()));
+        let service = disk::has_log(launch).then(|| ServiceThread::spawn(shared.clone()));
         let (reports, outgoing) = mpsc::unbounded_channel();
         let (events, incoming) = mpsc::unbounded_channel();
         tokio::spawn(link::run(shared.clone(), outgoing, events));
@@ -115,10 +114,8 @@ impl ControlPlane {
     fn pass_to_service(&self, peer: Handshake, stream: TcpStream) {
         let Ok(stream) = stream.into_std() else { return };
         let mut service = self.service.lock().unwrap_or_else(PoisonError::into_inner);
-        service.take_if(|arrivals| arrivals.is_closed());
-        let arrivals = service.get_or_insert_with(|| service::spawn(self.shared.clone()));
-        // If the thread is just ending, the caller sees the connection close and dials again.
-        let _ = arrivals.send((peer, stream));
+        service.take_if(|thread| thread.has_ended());
+        service.get_or_insert_with(|| ServiceThread::spawn(self.shared.clone())).pass((peer, stream));
     }
 }
 

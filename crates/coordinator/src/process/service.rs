@@ -26,7 +26,7 @@ const UNNEEDED: Duration = Duration::from_secs(5);
 /// Bounds how long a stream of input can put off a poll.
 const GATHER_ROUNDS: usize = 64;
 
-pub(super) type Arrival = (Handshake, std::net::TcpStream);
+type Arrival = (Handshake, std::net::TcpStream);
 
 pub(super) enum Event {
     Input(Input),
@@ -46,11 +46,34 @@ impl Events {
     }
 }
 
-/// The returned sender closes only once the files are no longer in use.
-pub(super) fn spawn(shared: Arc<Shared>) -> mpsc::UnboundedSender<Arrival> {
-    let (sender, mut arrivals) = mpsc::unbounded_channel();
-    spawn_vital("coordinator", move || run(&shared, &mut arrivals));
-    sender
+/// Dropping it ends the thread, and waits until the files are no longer in use.
+pub(super) struct ServiceThread(Option<(mpsc::UnboundedSender<Arrival>, thread::JoinHandle<()>)>);
+
+impl ServiceThread {
+    pub fn spawn(shared: Arc<Shared>) -> Self {
+        let (sender, mut arrivals) = mpsc::unbounded_channel();
+        Self(Some((sender, spawn_vital("coordinator", move || run(&shared, &mut arrivals)))))
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.0.as_ref().is_none_or(|(arrivals, _)| arrivals.is_closed())
+    }
+
+    /// If the thread is just ending, the caller sees its connection close and dials again.
+    pub fn pass(&self, arrival: Arrival) {
+        if let Some((arrivals, _)) = &self.0 {
+            let _ = arrivals.send(arrival);
+        }
+    }
+}
+
+impl Drop for ServiceThread {
+    fn drop(&mut self) {
+        if let Some((arrivals, thread)) = self.0.take() {
+            drop(arrivals);
+            thread.join().expect("the thread stops the process rather than panic");
+        }
+    }
 }
 
 fn spawn_vital(name: &str, work: impl FnOnce() -> io::Result<()> + Send + 'static) -> thread::JoinHandle<()> {

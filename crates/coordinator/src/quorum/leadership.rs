@@ -89,6 +89,10 @@ impl Leadership {
         }
     }
 
+    pub fn is_settled(&self) -> bool {
+        self.was_changing == Some(false)
+    }
+
     pub fn deadline(&self) -> Time {
         self.director.deadline()
     }

@@ -352,6 +352,11 @@ impl Coordinator {
         members_of(self.node.membership().nodes())
     }
 
+    /// This member leads, and the voters are the ones that the map asks for.
+    pub fn is_settled(&self) -> bool {
+        self.leadership.as_ref().is_some_and(Leadership::is_settled)
+    }
+
     /// It waits for others to confirm that its disk isn't old.
     pub fn is_in_doubt(&self) -> bool {
         self.doubt.is_some()

@@ -1,0 +1,95 @@
+//! Reading a log that was cut, damaged or put back.
+
+use ebb_coordinator::quorum::{Coordinator, Input, Memory, Output, Recovered, Settings};
+use ebb_protocol::admin::MemberSpec;
+use ebb_protocol::{MemberId, Time};
+use proptest::prelude::*;
+
+const MEMBER: MemberId = MemberId(1);
+
+fn start(log: &[u8], mark: &[u8], seed: u64) -> Coordinator {
+    Coordinator::new(Time::ZERO, MEMBER, seed, Recovered::read(log, mark).unwrap(), Settings::default())
+        .unwrap()
+}
+
+/// The log of a sole voter that was restarted a few times, and its length and mark after each write.
+fn history() -> (Vec<u8>, Vec<(usize, Vec<u8>)>) {
+    let (mut log, mut steps) = (Vec::new(), Vec::<(usize, Vec<u8>)>::new());
+    for seed in 0..4 {
+        let mut core = start(&log, steps.last().map_or(&[], |(_, mark)| mark), seed);
+        let spec = MemberSpec { id: MEMBER, zone: "a".into(), host: "a-1".into(), capacity_bytes: 1 };
+        core.bootstrap(Time::ZERO, spec, 1);
+        let mut now = Time::ZERO;
+        while core.serving_term().is_none() {
+            for output in core.poll(now) {
+                let Output::Write(write) = output else { continue };
+                log.extend(write.bytes);
+                steps.push((log.len(), write.mark.unwrap()));
+                core.handle(now, Input::Written(write.id));
+            }
+            now += Time::from_millis(10);
+        }
+    }
+    (log, steps)
+}
+
+#[test]
+fn a_log_cut_at_any_byte_keeps_its_whole_records() {
+    let (log, steps) = history();
+    for length in 0..=log.len() {
+        let whole = steps.iter().rfind(|(end, _)| *end <= length);
+        let (end, mark) = whole.cloned().unwrap_or_default();
+        let found = Recovered::read(&log[..length], &mark).unwrap();
+        assert_eq!((found.intact_bytes, found.memory), (end, Memory::Whole));
+        assert_eq!(start(&log[..length], &mark, 9).survivor().is_some(), whole.is_some());
+    }
+}
+
+#[test]
+fn the_mark_tells_an_old_log_from_one_that_is_ahead() {
+    let (log, steps) = history();
+    let (first, last) = (&steps[0], &steps[steps.len() - 1]);
+    let memory = |log: &[u8], mark: &[u8]| Recovered::read(log, mark).unwrap().memory;
+    assert_eq!(memory(&log[..first.0], &last.1), Memory::Lost);
+    assert_eq!(memory(&log, &first.1), Memory::Whole);
+    assert_eq!(memory(&log, &[]), Memory::Unconfirmed);
+}
+
+#[test]
+fn a_flipped_bit_is_never_read_and_never_taken_for_a_torn_tail() {
+    let (log, steps) = history();
+    let start_of_last = steps[steps.len() - 2].0;
+    for at in steps[0].0..log.len() {
+        let mut damaged = log.clone();
+        damaged[at] ^= 1 << (at % 8);
+        let found = Recovered::read(&damaged, &[]).unwrap();
+        assert!(found.intact_bytes <= at);
+        assert_eq!(found.memory, if at < start_of_last { Memory::Lost } else { Memory::Unconfirmed });
+    }
+}
+
+#[test]
+fn another_members_log_is_refused() {
+    let found = Recovered::read(&history().0, &[]).unwrap();
+    let error = Coordinator::new(Time::ZERO, MemberId(2), 0, found, Settings::default()).err().unwrap();
+    assert!(error.to_string().contains("belongs to member 1"));
+}
+
+proptest! {
+    #[test]
+    fn rubbish_after_the_log_or_in_the_mark_changes_nothing(tail: Vec<u8>, mark: Vec<u8>) {
+        let (log, _) = history();
+        let found = Recovered::read(&[&log[..], b"EbbQ", &tail].concat(), &mark);
+        prop_assert_eq!(found, Recovered::read(&log, &[]));
+    }
+
+    #[test]
+    fn records_in_any_order_are_refused_or_start_cleanly(order in prop::collection::vec(any::<prop::sample::Index>(), 0..8)) {
+        let (log, steps) = history();
+        let record = |index: usize| &log[index.checked_sub(1).map_or(0, |before| steps[before].0)..steps[index].0];
+        let shuffled: Vec<u8> = order.iter().flat_map(|index| record(index.index(steps.len()))).copied().collect();
+        if Recovered::read(&shuffled, &[]).is_ok() {
+            prop_assert_eq!(start(&shuffled, &[], 9).survivor().is_some(), !order.is_empty());
+        }
+    }
+}
