@@ -37,12 +37,9 @@ fn main() -> ExitCode {
 /// Each role builds the runtime and the logging that it needs, so nothing is started before it.
 fn play(role: Role, path: &Path) -> ExitCode {
     match role {
-        Role::Orchestrator => ExitCode::FAILURE, // ebb_orchestrator::run(path),
-
-        Role::Operator => ExitCode::FAILURE, // ebb_operator::run(path),
-
-        Role::Member => ExitCode::FAILURE, // ebb_member::run(path),
-
+        Role::Orchestrator => ebb_orchestrator::run(path),
+        Role::Operator => ebb_operator::run(path),
+        Role::Member => ebb_member::run(path),
         Role::Agent => ebb_host::run_agent(path),
         Role::Endpoint => ebb_host::run_endpoint(path),
         Role::Guard => ebb_host::run_guard(path),
