@@ -32,12 +32,18 @@ pub struct Cli {
 
 #[derive(Subcommand)]
 pub enum Action {
+    /// Shrink a throwaway cluster under load, delete every pod midway, and check every promise
+    Demo(crate::demo::Options),
     #[command(flatten)]
     Install(Install),
     #[command(flatten)]
     Change(Change),
     #[command(flatten)]
     Read(Read),
+    /// Put load on a cluster, check every answer, and read back every acknowledged write
+    Bench(crate::bench::Options),
+    /// Run Ebb's benchmarks on this machine, and print each figure beside its target
+    Measure(crate::measure::Options),
     /// Print the JSON Schema of a spec, for editors
     Schema,
     /// Print the script that completes ebb's commands in a shell
@@ -262,8 +268,8 @@ pub fn value_size(text: &str) -> Result<usize, String> {
 }
 
 pub fn skew(text: &str) -> Result<f64, String> {
-    let exponent = text.parse().ok().filter(|exponent| (0.0..=10.0).contains(exponent));
-    exponent.ok_or_else(|| "write a number from 0 to 10, such as 0.99".into())
+    let exponent = text.parse().ok().filter(|exponent| (0.0..=2.0).contains(exponent));
+    exponent.ok_or_else(|| "write a number from 0 to 2, such as 0.99".into())
 }
 
 pub fn zone_counts(text: &str) -> Result<BTreeMap<String, u32>, String> {

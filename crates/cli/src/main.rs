@@ -1,8 +1,12 @@
 //! The `ebb` command. The same binary is every process of an installation.
 
 mod args;
+mod bench;
 mod change;
+mod demo;
 mod install;
+mod lab;
+mod measure;
 mod output;
 mod read;
 mod view;
@@ -28,6 +32,11 @@ fn main() -> ExitCode {
         Action::Read(action) => {
             home().and_then(|home| block_on(read::run(&Client::for_home(&home)?, action, format)))
         }
+        Action::Bench(options) => {
+            home().and_then(|home| block_on(bench::run(&Client::for_home(&home)?, options, format)))
+        }
+        Action::Demo(options) => block_on(demo::run(options, format)),
+        Action::Measure(options) => block_on(measure::run(options, format)),
         Action::Schema => Format::Json.print(&ebb_api::json_schema(), |_| String::new()),
         Action::Completions { shell } => completions(shell),
     };

@@ -3,6 +3,7 @@
 pub mod change;
 pub mod ledger;
 pub mod lists;
+pub mod load;
 pub mod status;
 pub mod units;
 

@@ -1,0 +1,268 @@
+//! What the demo does, step by step, and what it sees on the way.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use ebb_api::{Command, DrainRate, ErrorKind, PodRow, Record, Scale, ShardRow, Status, VolumeRow};
+use ebb_host::chaos::Fault;
+use jiff::Timestamp;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use super::{Options, Report};
+use crate::lab::load::Load;
+use crate::lab::{Lab, scale, timed};
+use crate::output::{Progress, note};
+use crate::view::units::{bytes, seconds};
+
+pub const NAME: &str = "demo";
+const WINDOW: Duration = Duration::from_secs(5);
+const AFTER: Duration = Duration::from_secs(1);
+
+/// Everything observed, from which the figures and the checks are worked out.
+pub struct Evidence {
+    pub create_seconds: f64,
+    pub preload_seconds: f64,
+    pub before: State,
+    pub after: State,
+    /// The reason given for refusing an impossible request, if it was refused and nothing changed.
+    pub refusal: Option<String>,
+    /// This and the other times below count from the start of the load.
+    pub requested_at: f64,
+    pub shrink_seconds: f64,
+    pub samples: Vec<Sample>,
+    pub deletion: Option<Deletion>,
+    pub zone_lost_at: Option<f64>,
+    pub ledger: Vec<Record>,
+    /// Folders of members that have left, which were still there when the cluster had converged.
+    pub folders_left: usize,
+    pub load: ebb_check::Report,
+}
+
+pub struct State {
+    pub status: Status,
+    pub pods: Vec<PodRow>,
+    pub volumes: Vec<VolumeRow>,
+    pub shards: Vec<ShardRow>,
+}
+
+/// One look at a database that is up.
+#[derive(Clone, Copy, Default)]
+pub struct Sample {
+    pub at: f64,
+    pub bytes_moved: u64,
+    pub bytes_left: u64,
+    pub coordinator_zones: usize,
+}
+
+pub struct Deletion {
+    pub at: f64,
+    /// The last look before it.
+    pub sample: Sample,
+    /// The ledger just after it.
+    pub ledger: Vec<Record>,
+    pub writable_seconds: f64,
+    pub last_pod_started_seconds: f64,
+}
+
+struct Story<'a> {
+    lab: &'a Lab,
+    options: &'a Options,
+    load: Load,
+    started: Instant,
+}
+
+pub async fn tell(lab: &Lab, options: &Options) -> Result<Report> {
+    note(&format!("Creating {} members in 5 zones, under {}", options.members, lab.home.root().display()));
+    let (_, create_seconds) = timed(lab.create(NAME, options.spec())).await?;
+
+    note(&format!("Writing {} of {} B values", bytes(options.data.0), options.value_size));
+    let load = lab.load(NAME, options.workload()).await?;
+    let ((), preload_seconds) = timed(load.preload(Some(Progress::new()))).await?;
+    let refusal = ask_the_impossible(lab, options.members).await?;
+
+    note(&format!("Starting {} writes and {} reads a second", options.rate, options.read_rate()));
+    load.start("before");
+    let story = Story { lab, options, load, started: Instant::now() };
+    sleep(options.before.0).await;
+    let before = State::of(lab).await?;
+
+    let requested_at = story.now();
+    let (samples, deletion, zone_lost_at) = story.shrink(&before).await?;
+    let shrink_seconds = story.now() - requested_at;
+    let folders = before.volumes.iter().filter(|volume| volume.path.exists());
+    let folders: Vec<_> = folders.map(|volume| &volume.name).collect();
+    story.load.mark("after");
+    note(&format!("Converged on {} members after {}", options.to(), seconds(shrink_seconds)));
+    sleep(AFTER).await;
+    let after = State::of(lab).await?;
+    let folders_left =
+        folders.iter().filter(|name| after.volumes.iter().all(|kept| kept.name != ***name)).count();
+
+    note("Reading back every acknowledged write");
+    let load = story.load.finish(Some(Progress::new())).await?;
+    let ledger = lab.client.ledger(NAME).await?;
+    let evidence = Evidence {
+        create_seconds,
+        preload_seconds,
+        before,
+        after,
+        refusal,
+        requested_at,
+        shrink_seconds,
+        samples,
+        deletion,
+        zone_lost_at,
+        ledger,
+        folders_left,
+        load,
+    };
+    Ok(Report::new(options, evidence))
+}
+
+/// Asks for 5 coordinators in distinct zones, with members in only 4.
+async fn ask_the_impossible(lab: &Lab, members: u32) -> Result<Option<String>> {
+    let zones = [("a", members - 3), ("b", 1), ("c", 1), ("d", 1), ("e", 0)];
+    let zones = Some(zones.into_iter().map(|(zone, count)| (zone.into(), count)).collect());
+    let scale = Scale { members, zones, coordinator_zones: Some(5) };
+    let before = lab.client.clusters().await?;
+    let answer = lab.request(Command::Scale { cluster: NAME.into(), scale }).await;
+    let unchanged = lab.client.clusters().await? == before;
+    Ok(answer.err().filter(|error| error.kind == ErrorKind::Refused && unchanged).map(|error| error.message))
+}
+
+impl State {
+    async fn of(lab: &Lab) -> Result<State> {
+        let client = &lab.client;
+        let (status, pods, volumes, shards) =
+            tokio::try_join!(client.status(NAME), client.pods(), client.volumes(), client.shards(NAME))?;
+        Ok(State { status, pods, volumes, shards })
+    }
+}
+
+impl Story<'_> {
+    fn now(&self) -> f64 {
+        self.started.elapsed().as_secs_f64()
+    }
+
+    async fn shrink(&self, before: &State) -> Result<(Vec<Sample>, Option<Deletion>, Option<f64>)> {
+        let (latest, progress) = watch::channel(Sample::default());
+        let follow = async move {
+            self.request_shrink(&before.status).await?;
+            let mut samples = Vec::new();
+            let observe = |status: &Status| {
+                if status.database_up {
+                    let sample = self.sample(status);
+                    latest.send_replace(sample);
+                    samples.push(sample);
+                }
+            };
+            let last = self.lab.converge(NAME, observe).await?;
+            samples.push(self.sample(&last));
+            Ok(samples)
+        };
+        let disturb = async {
+            let zone_lost_at = self.lose_zone(before, progress.clone()).await?;
+            Ok::<_, anyhow::Error>((self.delete_pods(before, progress).await?, zone_lost_at))
+        };
+        tokio::select! {
+            biased;
+            never = self.mark_windows() => match never {},
+            both = async { tokio::try_join!(follow, disturb) } => {
+                both.map(|(samples, (deletion, zone_lost_at))| (samples, deletion, zone_lost_at))
+            }
+        }
+    }
+
+    async fn mark_windows(&self) -> std::convert::Infallible {
+        loop {
+            self.load.mark("shrink");
+            sleep(WINDOW).await;
+        }
+    }
+
+    /// A shrink spares coordinators if it can, but takes its leavers from retiring hosts first. The pause
+    /// makes the two requests one operation.
+    async fn request_shrink(&self, status: &Status) -> Result<()> {
+        let leader = status
+            .members
+            .iter()
+            .find(|member| status.coordinator_health.leader.as_ref() == Some(&member.name));
+        let leader = leader.context("the coordinators have no leader")?;
+        note(&format!(
+            "Shrinking to {} members, and retiring host {}, where {} leads the coordinators",
+            self.options.to(),
+            leader.host,
+            leader.name
+        ));
+        if let DrainRate::PerSecond(cap) = self.options.drain_rate() {
+            note(&format!("Each member may copy {}/s (--drain-rate auto lifts the cap)", bytes(cap.0)));
+        }
+        let pause = |paused| Command::Pause { cluster: NAME.into(), paused };
+        let retire = Command::Retire { hosts: vec![leader.host.clone()], undo: false };
+        for command in [pause(true), retire, scale(NAME, self.options.to()), pause(false)] {
+            self.lab.request(command).await?;
+        }
+        Ok(())
+    }
+
+    fn sample(&self, status: &Status) -> Sample {
+        let voters = status.members.iter().filter(|member| status.coordinators.contains(&member.name));
+        let zones: std::collections::BTreeSet<_> = voters.map(|member| &member.zone).collect();
+        let (bytes_moved, bytes_left) = (status.drain.bytes_moved, status.drain.bytes_left);
+        Sample { at: self.now(), bytes_moved, bytes_left, coordinator_zones: zones.len() }
+    }
+
+    async fn lose_zone(&self, before: &State, progress: watch::Receiver<Sample>) -> Result<Option<f64>> {
+        let Some(zone) = &self.options.lose_zone else { return Ok(None) };
+        if reach(progress, 0.25).await.is_none() {
+            return Ok(None);
+        }
+        note(&format!("Losing zone {zone}"));
+        let at = self.now();
+        self.lab.inject(Fault::Down, &[zone]).await?;
+        self.lab.write_to_every_shard(NAME, &before.shards).await?;
+        note(&format!(
+            "Every shard takes writes without it after {}; bringing it back",
+            seconds(self.now() - at)
+        ));
+        self.lab.inject(Fault::Revive, &[zone]).await?;
+        Ok(Some(at))
+    }
+
+    async fn delete_pods(
+        &self,
+        before: &State,
+        progress: watch::Receiver<Sample>,
+    ) -> Result<Option<Deletion>> {
+        if self.options.no_deletion {
+            return Ok(None);
+        }
+        let Some(sample) = reach(progress, 0.5).await else { return Ok(None) };
+        let (moved, left) = (bytes(sample.bytes_moved), bytes(sample.bytes_left));
+        note(&format!("Deleting every pod and the operator, with {moved} moved and {left} to go"));
+        let (at, by_the_clock) = (self.now(), Timestamp::now());
+        self.lab.delete_every_pod(true).await?;
+        let ledger = self.lab.client.ledger(NAME).await?;
+        self.lab.write_to_every_shard(NAME, &before.shards).await?;
+        let writable_seconds = self.now() - at;
+        note(&format!(
+            "Every shard takes writes again after {}, on new addresses",
+            seconds(writable_seconds)
+        ));
+        let starts =
+            self.lab.client.objects().await?.pods.into_values().filter_map(|pod| pod.status.started_at);
+        let last_pod_started_seconds =
+            starts.max().map_or(0.0, |last| last.duration_since(by_the_clock).as_secs_f64());
+        Ok(Some(Deletion { at, sample, ledger, writable_seconds, last_pod_started_seconds }))
+    }
+}
+
+/// Waits until this share of the bytes has moved. `None` if the shrink ends without that being seen.
+async fn reach(mut progress: watch::Receiver<Sample>, share: f64) -> Option<Sample> {
+    let reached = |sample: &Sample| {
+        sample.bytes_left > 0
+            && sample.bytes_moved as f64 >= share * (sample.bytes_moved + sample.bytes_left) as f64
+    };
+    progress.wait_for(reached).await.ok().map(|sample| *sample)
+}

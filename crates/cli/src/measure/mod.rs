@@ -1,0 +1,175 @@
+//! `ebb measure`: every benchmark, each in a throwaway home, with its figures beside their targets.
+//!
+//! A missed target is reported. Only a wrong answer, or a run that can't finish, is a failure.
+
+mod disk;
+mod faults;
+mod figure;
+mod operations;
+mod scale;
+mod shrinks;
+mod traffic;
+
+use std::cell::OnceCell;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, ValueEnum};
+use serde::Serialize;
+
+use self::figure::Figure;
+use crate::lab::{Lab, until_interrupted};
+use crate::output::{Format, note};
+use crate::view::{indent, table};
+
+#[derive(Args)]
+pub struct Options {
+    /// Which to run [default: all but steady, thousand, control-plane and fleet, which take much longer]
+    #[arg(value_name = "NAME")]
+    names: Vec<Benchmark>,
+    /// Run every benchmark
+    #[arg(long, conflicts_with = "names")]
+    all: bool,
+    /// Use sizes that fit a small machine; the targets are for the full sizes, and aren't judged
+    #[arg(long)]
+    quick: bool,
+    /// Keep each shrink's full report and its plot in this folder
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// Where to make the throwaway homes [default: the temporary folder]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, PartialEq, PartialOrd, ValueEnum)]
+enum Benchmark {
+    /// The disk's synced write rate
+    Disk,
+    /// 90 to 54 members with 8 GB, under 150,000 writes/s and 30,000 reads/s
+    Main,
+    /// The same, with every pod deleted at half the bytes
+    MainDeletion,
+    /// 15 to 9 members with 1 GB of 1 KiB values, under 2,000 writes/s
+    SmallShrink,
+    /// Shrink time at three sizes, fitted as fixed seconds plus bytes over a rate
+    Sizes,
+    /// 15 members, 512 clients of one request each, then pipelined
+    Writes,
+    /// One client, and one hot key
+    Single,
+    /// From the death of all 15 members to the first acknowledged write
+    Restart,
+    /// Write stalls when a member or a zone crashes or freezes at full load
+    Failover,
+    /// Reads, and multi-key commands
+    Reads,
+    /// Values from 1 B to 8 MiB
+    Values,
+    /// `redis-benchmark --cluster`, which must be on PATH
+    RedisBenchmark,
+    /// Creation, status, a dry run, growth and a rolling config change
+    Operations,
+    /// Repair after the loss of a zone
+    Repair,
+    /// False failovers in 10 minutes of full load with drains
+    Steady,
+    /// 1,000 members shrunk to 600, with a zone lost and every pod deleted
+    Thousand,
+    /// What the control plane and an idle member use, at 90, 300 and 1,000 members
+    ControlPlane,
+    /// 40 clusters of 90 members, all shrinking at once
+    Fleet,
+}
+
+#[derive(Serialize)]
+struct Outcome {
+    name: String,
+    quick: bool,
+    figures: Vec<Figure>,
+    error: Option<String>,
+}
+
+/// What the benchmarks of one run share.
+struct Run {
+    quick: bool,
+    parent: PathBuf,
+    out: Option<PathBuf>,
+    disk_mb_per_second: OnceCell<f64>,
+}
+
+impl Run {
+    fn lab(&self) -> Result<Lab> {
+        Lab::start(&self.parent)
+    }
+
+    fn sized<T>(&self, full: T, quick: T) -> T {
+        if self.quick { quick } else { full }
+    }
+
+    fn seconds(&self, full: u64, quick: u64) -> Duration {
+        Duration::from_secs(self.sized(full, quick))
+    }
+
+    async fn benchmark(&self, benchmark: Benchmark, name: &str) -> Result<Vec<Figure>> {
+        match benchmark {
+            Benchmark::Disk => disk::figures(self).await,
+            Benchmark::Main => shrinks::main_job(self, name).await,
+            Benchmark::MainDeletion => shrinks::main_job_with_deletion(self, name).await,
+            Benchmark::SmallShrink => shrinks::small(self, name).await,
+            Benchmark::Sizes => shrinks::sizes(self, name).await,
+            Benchmark::Writes => traffic::writes(self).await,
+            Benchmark::Single => traffic::single(self).await,
+            Benchmark::Restart => faults::restart(self).await,
+            Benchmark::Failover => faults::failover(self).await,
+            Benchmark::Reads => traffic::reads(self).await,
+            Benchmark::Values => traffic::values(self).await,
+            Benchmark::RedisBenchmark => traffic::redis_benchmark(self).await,
+            Benchmark::Operations => operations::everyday(self).await,
+            Benchmark::Repair => faults::repair(self).await,
+            Benchmark::Steady => faults::steady(self).await,
+            Benchmark::Thousand => shrinks::thousand(self, name).await,
+            Benchmark::ControlPlane => scale::control_plane(self).await,
+            Benchmark::Fleet => scale::fleet(self).await,
+        }
+    }
+}
+
+pub async fn run(options: Options, format: Format) -> Result<()> {
+    let Options { mut names, all, quick, out, dir } = options;
+    if names.is_empty() {
+        names.extend(Benchmark::value_variants().iter().filter(|name| all || **name < Benchmark::Steady));
+    }
+    if let Some(out) = &out {
+        std::fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
+    }
+    let parent = dir.unwrap_or_else(std::env::temp_dir);
+    let run = Run { quick, parent, out, disk_mb_per_second: OnceCell::new() };
+    let mut outcomes = Vec::new();
+    for benchmark in names {
+        let name = benchmark.to_possible_value().expect("none is skipped").get_name().to_owned();
+        note(&format!("Measuring {name}"));
+        let result = until_interrupted(async { Ok(run.benchmark(benchmark, &name).await) }).await?;
+        let error = result.as_ref().err().map(|error| format!("{error:#}"));
+        let outcome = Outcome { name, quick, figures: result.unwrap_or_default(), error };
+        // A long run shows each result as it comes, so that an interruption loses none.
+        match format {
+            Format::Text => format.print(&outcome, text)?,
+            Format::Json => note(&text(&outcome)),
+        }
+        outcomes.push(outcome);
+    }
+    format.print(&outcomes, |_| String::new())?;
+    let failed: Vec<_> =
+        outcomes.iter().filter(|outcome| outcome.error.is_some()).map(|outcome| &*outcome.name).collect();
+    ensure!(failed.is_empty(), "these did not count: {}", failed.join(", "));
+    Ok(())
+}
+
+fn text(outcome: &Outcome) -> String {
+    let body = match &outcome.error {
+        Some(error) => format!("FAILED: {error}"),
+        None => table([""; 4], outcome.figures.iter().map(|figure| figure.cells(!outcome.quick))),
+    };
+    format!("{}{}\n{}\n", outcome.name, if outcome.quick { " (reduced size)" } else { "" }, indent(&body))
+}

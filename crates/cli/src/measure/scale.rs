@@ -1,0 +1,173 @@
+//! Many members, and many clusters.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use ebb_api::{ClusterSpec, PodRow, Status};
+use ebb_check::Workload;
+use ebb_host::chaos::Fault;
+use futures::future::try_join_all;
+use jiff::Timestamp;
+
+use super::operations::command_times;
+use super::shrinks::options;
+use super::{Figure, Run};
+use crate::demo::{NAME, left_on_proof};
+use crate::lab::usage::{self, Usage};
+use crate::lab::{Lab, PATIENCE, scale, timed};
+use crate::output::{Progress, note};
+
+pub async fn control_plane(run: &Run) -> Result<Vec<Figure>> {
+    let mut figures = Vec::new();
+    for members in run.sized([90, 300, 1000], [10, 20, 40]) {
+        let (lab, prefix) = (run.lab()?, format!("{members} members: "));
+        let (status, creation) = timed(lab.create(NAME, ClusterSpec::new(members))).await?;
+        figures.push(Figure::new(format!("{prefix}creation"), creation, "s").at_most(60.0));
+        figures.extend(idle(run, &lab, &[status], &prefix).await?);
+        figures.extend(command_times(&lab, members, &prefix).await?);
+    }
+    Ok(figures)
+}
+
+/// What each kind of process uses while nothing happens.
+async fn idle(run: &Run, lab: &Lab, clusters: &[Status], prefix: &str) -> Result<Vec<Figure>> {
+    let pods = lab.client.pods().await?;
+    let pids = |wanted: &dyn Fn(&PodRow) -> bool| {
+        pods.iter().filter(|pod| wanted(pod)).filter_map(|pod| pod.pid).collect()
+    };
+    let leads = |pod: &PodRow| {
+        clusters.iter().any(|status| status.coordinator_health.leader.as_ref() == Some(&pod.name))
+    };
+    let votes = |pod: &PodRow| clusters.iter().any(|status| status.coordinators.contains(&pod.name));
+    let kinds: [(&str, Vec<u32>); 5] = [
+        ("orchestrator", vec![lab.client.ping().await?]),
+        ("operator", pids(&|pod| pod.cluster.is_none())),
+        ("an agent", lab.client.hosts().await?.iter().map(|host| host.pid).collect()),
+        ("a coordinators' leader", pids(&leads)),
+        ("an idle member", pids(&|pod| pod.cluster.is_some() && !votes(pod))),
+    ];
+    tokio::time::sleep(run.seconds(3, 1)).await;
+    let all: Vec<_> = kinds.iter().flat_map(|(_, pids)| pids).copied().collect();
+    let survey = usage::survey(&all, run.seconds(15, 2)).await?;
+
+    let mut figures = Vec::new();
+    let mut rest = &survey.processes[..];
+    for (kind, pids) in kinds {
+        let Usage { cpu_percent, private_mib, threads } =
+            usage::mean(rest.split_off(..pids.len()).expect("one for each pid"));
+        let cpu = Figure::new(format!("{prefix}{kind}, CPU"), cpu_percent, "% of a core");
+        let memory = Figure::new(format!("{prefix}{kind}, private memory"), private_mib, "MiB");
+        if kind == "an idle member" {
+            let threads = Figure::new(format!("{prefix}{kind}, threads"), threads, "");
+            figures.extend([cpu.at_most(0.2), memory.at_most(16.0), threads.at_most(6.0)]);
+        } else {
+            figures.extend([cpu, memory]);
+        }
+    }
+    figures.push(Figure::new(
+        format!("{prefix}the machine's loopback traffic"),
+        survey.loopback_kb_per_second,
+        "kB/s",
+    ));
+    Ok(figures)
+}
+
+pub async fn fleet(run: &Run) -> Result<Vec<Figure>> {
+    let job = options(run.sized(
+        "--members 90 --to 54 --data 16MB --rate 50 --drain-rate 16KiB",
+        "--members 10 --to 6 --data 4MB --rate 50 --drain-rate 96KiB",
+    ));
+    let names: Vec<_> = (1..=run.sized(40, 3)).map(|number| format!("fleet{number}")).collect();
+    let lab = &run.lab()?;
+    let creation = async {
+        try_join_all(names.iter().map(|name| lab.apply(name, job.spec()))).await?;
+        await_fleet(lab, |fleet| fleet.iter().all(|status| status.converged)).await
+    };
+    let (created, creation) = timed(creation).await?;
+    let mut figures =
+        vec![Figure::new(format!("creation of {} clusters of {}", names.len(), job.members), creation, "s")];
+    figures.extend(idle(run, lab, &created, "").await?);
+
+    note("Writing data, and starting the load");
+    let loads = try_join_all(
+        names.iter().map(|name| lab.load(name, Workload { threads: Some(1), ..job.workload() })),
+    )
+    .await?;
+    for batch in loads.chunks(4) {
+        try_join_all(batch.iter().map(|load| load.preload(None))).await?;
+    }
+    let shards = try_join_all(names.iter().map(|name| lab.client.shards(name))).await?;
+    loads.iter().for_each(|load| load.start("load"));
+
+    note("Shrinking every cluster, with one of them frozen at first");
+    let started = Instant::now();
+    let slowest_start = request_shrinks(lab, &created, job.to()).await?;
+    await_fleet(lab, is_halfway).await?;
+
+    note("Deleting every pod");
+    let recovery = async {
+        lab.delete_every_pod(true).await?;
+        try_join_all(names.iter().zip(&shards).map(|(name, shards)| lab.write_to_every_shard(name, shards)))
+            .await
+    };
+    let (_, recovery) = timed(recovery).await?;
+    await_fleet(lab, |fleet| fleet.iter().all(|status| status.converged)).await?;
+    let shrink = started.elapsed().as_secs_f64();
+
+    note("Reading back every acknowledged write");
+    try_join_all(loads.iter().map(|load| load.passed())).await?;
+    for name in &names {
+        let ledger = lab.client.ledger(name).await?;
+        let whole = ledger.len() == 5 * (job.members - job.to()) as usize;
+        ensure!(
+            whole && ledger.iter().all(|record| left_on_proof(&record.member, &ledger)),
+            "{name}'s ledger is out of order"
+        );
+    }
+    figures.extend([
+        Figure::new("request until marked, slowest, with one cluster stuck", slowest_start, "s").at_most(2.0),
+        Figure::new("deletion until every shard of every cluster takes writes", recovery, "s"),
+        Figure::new("all shrunk, with the drains capped", shrink, "s"),
+    ]);
+    Ok(figures)
+}
+
+/// Returns the longest time that any cluster but the frozen one took to mark its leavers.
+async fn request_shrinks(lab: &Lab, clusters: &[Status], members: u32) -> Result<f64> {
+    let (stuck, others) = clusters.split_first().context("there are no clusters")?;
+    let frozen: Vec<_> = stuck.members.iter().map(|member| member.name.as_str()).collect();
+    lab.request(scale(&stuck.name, members)).await?;
+    lab.inject(Fault::Freeze, &frozen).await?;
+    let delays = try_join_all(others.iter().map(async |Status { name, .. }| {
+        let asked = Timestamp::now();
+        lab.request(scale(name, members)).await?;
+        lab.await_status(name, |status| status.members.iter().any(|member| member.stage.is_some())).await?;
+        let ledger = lab.client.ledger(name).await?;
+        Ok::<_, anyhow::Error>(
+            ledger.first().context("the ledger is empty")?.at.duration_since(asked).as_secs_f64(),
+        )
+    }));
+    let slowest = delays.await?.into_iter().fold(0.0, f64::max);
+    lab.inject(Fault::Thaw, &frozen).await?;
+    Ok(slowest)
+}
+
+fn is_halfway(fleet: &[Status]) -> bool {
+    let moved: u64 = fleet.iter().map(|status| status.drain.bytes_moved).sum();
+    moved > 0 && moved >= fleet.iter().map(|status| status.drain.bytes_left).sum()
+}
+
+async fn await_fleet(lab: &Lab, done: impl Fn(&[Status]) -> bool) -> Result<Vec<Status>> {
+    let (started, mut progress) = (Instant::now(), Progress::new());
+    loop {
+        let fleet = lab.client.fleet().await?;
+        if done(&fleet) {
+            return Ok(fleet);
+        }
+        let table = || crate::view::status::fleet(&fleet);
+        ensure!(started.elapsed() < PATIENCE, "the fleet is stuck:\n{}", table());
+        let converged = fleet.iter().filter(|status| status.converged).count();
+        progress.show(|| format!("{converged} of {} clusters have converged", fleet.len()), table);
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}
