@@ -192,6 +192,7 @@ impl Coordinator {
         for entry in self.node.store().unapplied().iter().filter(|entry| !entry.changes_membership) {
             store::apply_commands(&mut map, &entry.data, |_, _| {});
         }
+        map.leap();
         // The random half orders two lineages that were started at once.
         let lineage = ((self.node.lineage >> 32) + 1) << 32 | u64::from(self.random.random::<u32>());
         self.found_quorum(now, map, lineage);
