@@ -59,10 +59,15 @@ impl Coordinator {
         if !self.admit(now, &mut message) {
             return;
         }
-        let is_current = message.term >= self.node.term();
+        // A leader that has stepped down still talks, but only to ask for votes.
+        let acts_as_leader = message.term >= self.node.term()
+            && matches!(
+                message.msg_type,
+                MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgSnapshot
+            );
         // The library refuses only answers from nodes that have left, which nobody waits for.
         let _ = self.node.raw.step(message);
-        if is_current && self.node.leader() == Some(from) {
+        if acts_as_leader {
             self.election.heard_leader();
         }
         if let Some(leadership) = &mut self.leadership {

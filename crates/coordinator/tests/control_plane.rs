@@ -1,0 +1,253 @@
+//! Control planes on real sockets, threads and files. Each stands in a member that only keeps a session.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use ebb_coordinator::{ControlPlane, LinkEvent};
+use ebb_net::Endpoint;
+use ebb_net::admin::{AdminClient, AdminError};
+use ebb_net::cuts::{CUTS_FORMAT, Cut, Cuts};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change, MemberSpec, Observation};
+use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Registration, Report};
+use ebb_protocol::launch::{Directory, LAUNCH_FORMAT, MemberLaunch};
+use ebb_protocol::{BootId, ClusterId, DiskId, MemberConfig, MemberId};
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+
+const CLUSTER: ClusterId = ClusterId(7);
+const KEY: &str = "a key";
+const MEMBERS: u32 = 11;
+
+fn ids(members: impl IntoIterator<Item = u32>) -> BTreeSet<MemberId> {
+    members.into_iter().map(MemberId).collect()
+}
+
+fn spec(id: MemberId) -> MemberSpec {
+    MemberSpec { id, zone: format!("zone-{id}"), host: format!("host-{id}"), capacity_bytes: 1 << 30 }
+}
+
+async fn run_member(launch: MemberLaunch, listener: std::net::TcpListener, has_map: Arc<AtomicBool>) {
+    let (boot, listener) = (BootId(rand::random()), TcpListener::from_std(listener).unwrap());
+    let (control, mut events) = ControlPlane::start(&launch, boot);
+    let (endpoint, mut heartbeats) =
+        (Endpoint::for_member(&launch, boot), tokio::time::interval(HEARTBEAT_INTERVAL));
+    let MemberLaunch { member, address, config, .. } = launch;
+    let registration = Registration { member, boot, disk: DiskId(1), address, config, holdings: Vec::new() };
+    loop {
+        tokio::select! {
+            Ok((stream, _)) = listener.accept() => {
+                let (endpoint, control) = (endpoint.clone(), control.clone());
+                tokio::spawn(async move { endpoint.accept(stream).await.map(|(peer, stream)| control.accept(peer, stream)) });
+            }
+            Some(event) = events.recv() => match event {
+                LinkEvent::SessionOpened => control.report(Report::Register(registration.clone())),
+                LinkEvent::Order(_) => has_map.store(true, Ordering::SeqCst),
+                LinkEvent::SessionLost => has_map.store(false, Ordering::SeqCst),
+            },
+            _ = heartbeats.tick() => control.report(Report::Heartbeat(Heartbeat::default())),
+        }
+    }
+}
+
+struct Cluster {
+    running: BTreeMap<MemberId, (Runtime, Arc<AtomicBool>)>,
+    directory: Directory,
+    admin: AdminClient,
+    runtime: Runtime,
+    folder: tempfile::TempDir,
+}
+
+impl Cluster {
+    /// Members 1 to 5 are the coordinators. The directory keeps saying so, whatever happens later.
+    fn new() -> Self {
+        let directory =
+            Directory { format: 1, coordinators: (1..=5).map(MemberId).collect(), ..Directory::default() };
+        let mut cluster = Self {
+            running: BTreeMap::new(),
+            admin: AdminClient::new(CLUSTER, KEY, directory.clone()),
+            runtime: tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(),
+            folder: tempfile::tempdir().unwrap(),
+            directory,
+        };
+        cluster.admin.set_timeout(Duration::from_secs(30));
+        cluster.start(ids(1..=MEMBERS));
+        cluster.change(Change::Bootstrap { seed: spec(MemberId(1)) });
+        cluster.change(Change::Admit(ids(1..=MEMBERS).into_iter().map(spec).collect()));
+        cluster.wait_for_sessions();
+        cluster.move_voters(ids(1..=5));
+        cluster
+    }
+
+    /// Each start is on a new address.
+    fn start(&mut self, members: BTreeSet<MemberId>) {
+        for member in members {
+            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            listener.set_nonblocking(true).unwrap();
+            let launch = MemberLaunch {
+                format: LAUNCH_FORMAT,
+                cluster: CLUSTER,
+                member,
+                address: listener.local_addr().unwrap(),
+                volume: self.folder.path().join(format!("volume-{member}")),
+                marks: self.folder.path().join(format!("marks-{member}")),
+                directory: self.folder.path().join("directory.json"),
+                config: MemberConfig::default(),
+                password: String::new(),
+                peer_key: KEY.into(),
+            };
+            [&launch.volume, &launch.marks]
+                .iter()
+                .for_each(|folder| std::fs::create_dir_all(folder).unwrap());
+            self.directory.members.insert(member, launch.address);
+            self.publish(&launch.directory, serde_json::to_vec(&self.directory).unwrap());
+            let runtime =
+                tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+            let has_map = Arc::new(AtomicBool::new(false));
+            runtime.spawn(run_member(launch, listener, has_map.clone()));
+            self.running.insert(member, (runtime, has_map));
+        }
+        self.admin.set_directory(self.directory.clone());
+    }
+
+    fn publish(&self, path: &std::path::Path, json: Vec<u8>) {
+        std::fs::write(self.folder.path().join("draft"), json).unwrap();
+        std::fs::rename(self.folder.path().join("draft"), path).unwrap();
+    }
+
+    fn stop(&mut self, members: &BTreeSet<MemberId>) {
+        self.running.retain(|member, _| !members.contains(member));
+    }
+
+    fn remove(&self, kind: &str, members: &BTreeSet<MemberId>) {
+        for member in members {
+            std::fs::remove_dir_all(self.folder.path().join(format!("{kind}-{member}"))).unwrap();
+        }
+    }
+
+    fn request(&mut self, request: &AdminRequest) -> Result<AdminReply, AdminError> {
+        self.runtime.block_on(self.admin.request(request))
+    }
+
+    fn change(&mut self, change: Change) {
+        assert_eq!(self.request(&AdminRequest::Change { fence: 1, change }).unwrap(), AdminReply::Done);
+    }
+
+    fn wait_for(&mut self, goal: &str, is_met: impl Fn(&Self, &Observation) -> bool) -> Observation {
+        for _ in 0..3000 {
+            let Ok(AdminReply::Observation(seen)) = self.request(&AdminRequest::Observe) else {
+                panic!("no leader")
+            };
+            if is_met(self, &seen) {
+                return *seen;
+            }
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        panic!("gave up waiting until {goal}");
+    }
+
+    fn wait_for_sessions(&mut self) -> Observation {
+        self.wait_for("every running member has a session", |cluster, seen| {
+            let up = seen.members.iter().filter(|member| member.up).map(|member| &member.spec.id);
+            up.eq(cluster.running.keys())
+                && cluster.running.values().all(|(_, has_map)| has_map.load(Ordering::SeqCst))
+        })
+    }
+
+    fn move_voters(&mut self, voters: BTreeSet<MemberId>) {
+        self.change(Change::SetVoters { voters: voters.clone(), zones: 3 });
+        self.wait_for("the voters have moved", |_, Observation { quorum, .. }| {
+            quorum.voters == voters && quorum.learners.is_empty() && quorum.target.is_none()
+        });
+    }
+}
+
+#[test]
+fn sessions_follow_the_lead_from_a_stopped_coordinator() {
+    let mut cluster = Cluster::new();
+    let leader = cluster.wait_for_sessions().quorum.leader;
+    cluster.stop(&[leader].into());
+    assert_ne!(cluster.wait_for_sessions().quorum.leader, leader);
+}
+
+#[test]
+fn sessions_and_requests_leave_a_leader_that_has_gone_quiet() {
+    let mut cluster = Cluster::new();
+    let leader = cluster.wait_for_sessions().quorum.leader;
+    let cuts = Cuts { format: CUTS_FORMAT, cuts: vec![Cut { from: [leader].into(), to: ids(0..=MEMBERS) }] };
+    let path = Cuts::path_beside(&cluster.folder.path().join("directory.json"));
+    cluster.publish(&path, serde_json::to_vec(&cuts).unwrap());
+    cluster.wait_for("all others are with a new leader", |_, seen| {
+        seen.quorum.leader != leader
+            && seen.members.iter().all(|member| member.up == (member.spec.id != leader))
+    });
+    std::fs::remove_file(path).unwrap();
+    cluster.wait_for_sessions();
+}
+
+#[test]
+fn everyone_finds_the_quorum_again_on_new_addresses_with_or_without_marks() {
+    let (mut cluster, all) = (Cluster::new(), ids(1..=MEMBERS));
+    for marks_are_lost in [false, true] {
+        cluster.stop(&all);
+        if marks_are_lost {
+            cluster.remove("marks", &all);
+        }
+        cluster.start(all.clone());
+        assert_eq!(cluster.wait_for_sessions().quorum.voters, ids(1..=5));
+    }
+}
+
+#[test]
+fn a_member_that_slept_through_a_move_of_all_five_finds_the_new_set() {
+    let mut cluster = Cluster::new();
+    cluster.stop(&ids([MEMBERS]));
+    cluster.move_voters(ids(6..=10));
+    cluster.stop(&ids(1..=5));
+    cluster.start(ids([MEMBERS]));
+    assert!(ids(6..=10).contains(&cluster.wait_for_sessions().quorum.leader));
+}
+
+#[test]
+fn a_second_bootstrap_changes_nothing_even_on_an_empty_disk() {
+    let (mut cluster, seed) = (Cluster::new(), ids([1]));
+    cluster.change(Change::Bootstrap { seed: spec(MemberId(1)) });
+    cluster.stop(&seed);
+    cluster.remove("volume", &seed);
+    cluster.start(seed);
+    cluster.wait_for_sessions();
+    cluster.change(Change::Bootstrap { seed: spec(MemberId(1)) });
+    cluster.move_voters(ids(1..=5));
+    cluster.stop(&ids([2, 3]));
+    assert_eq!(cluster.wait_for_sessions().members.len(), MEMBERS as usize);
+}
+
+#[test]
+fn a_quorum_is_restarted_by_force_only_once_it_is_lost() {
+    let (mut cluster, lost) = (Cluster::new(), ids(1..=3));
+    let refusal = cluster.runtime.block_on(cluster.admin.force_quorum(MemberId(5))).unwrap();
+    assert!(matches!(refusal, AdminReply::Refused(_)));
+
+    cluster.stop(&ids(1..=MEMBERS));
+    cluster.remove("volume", &lost);
+    cluster.start(ids(1..=MEMBERS));
+    let survivors = cluster.runtime.block_on(cluster.admin.survivors());
+    assert_eq!(survivors.iter().map(|survivor| survivor.member).collect::<BTreeSet<_>>(), ids(4..=5));
+    let reply = cluster.runtime.block_on(cluster.admin.force_quorum(survivors[0].member));
+    assert_eq!(reply.unwrap(), AdminReply::Done);
+    cluster.move_voters(ids(1..=5));
+    cluster.wait_for_sessions();
+}
+
+#[test]
+fn a_wrong_key_or_cluster_finds_no_leader() {
+    let cluster = Cluster::new();
+    for (id, key) in [(CLUSTER, "another key"), (ClusterId(8), KEY)] {
+        let mut admin = AdminClient::new(id, key, cluster.directory.clone());
+        admin.set_timeout(Duration::from_millis(500));
+        let reply = cluster.runtime.block_on(admin.request(&AdminRequest::Observe));
+        assert!(matches!(reply, Err(AdminError::NoLeader(_))));
+        assert_eq!(cluster.runtime.block_on(admin.survivors()), []);
+    }
+}

@@ -1,0 +1,186 @@
+//! The quorum under faults, in simulated time. Every test also runs the world's standing checks: one
+//! leader a term, one history, and no read that misses an acknowledged write.
+
+mod random;
+mod world;
+
+use std::collections::BTreeSet;
+
+use ebb_protocol::MemberId;
+use ebb_protocol::guard::Guard;
+use world::{MEMBERS, World, ids, millis};
+
+fn five() -> BTreeSet<MemberId> {
+    ids(1..=5)
+}
+
+/// A world of five that has acknowledged a write, its leader, and the four followers.
+fn working_quorum() -> (World, MemberId, Vec<MemberId>) {
+    let mut world = World::new(1, 5);
+    world.write_and_read();
+    let leader = world.leader().unwrap();
+    (world, leader, five().into_iter().filter(|member| *member != leader).collect())
+}
+
+fn wait_for_successor(world: &mut World, leader: MemberId) -> std::time::Duration {
+    world.run_until("another leads", |world| world.leader().is_some_and(|other| other != leader))
+}
+
+#[test]
+fn a_crashed_leader_is_replaced_without_waiting_for_a_timeout() {
+    let (mut world, leader, _) = working_quorum();
+    world.kill(leader);
+    assert!(wait_for_successor(&mut world, leader) < millis(100));
+    world.write_and_read();
+}
+
+#[test]
+fn a_frozen_leader_is_replaced_and_answers_nothing_stale_when_it_wakes() {
+    let (mut world, leader, _) = working_quorum();
+    world.machine(leader).frozen_until = world.now + millis(2000);
+    world.isolate(&[leader].into());
+    assert!(wait_for_successor(&mut world, leader) < millis(1000));
+    for _ in 0..40 {
+        world.write_and_read();
+    }
+    assert_eq!(world.core(leader).serving_term(), None);
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_hands_over() {
+    let (mut world, leader, _) = working_quorum();
+    world.machine(leader).disk_hangs_until = world.now + millis(60_000);
+    world.write();
+    assert!(wait_for_successor(&mut world, leader) < millis(3000));
+    world.write_and_read();
+}
+
+#[test]
+fn stalls_and_flapping_followers_cause_no_election() {
+    let (mut world, _, followers) = working_quorum();
+    let terms = world.leaders.len();
+    for follower in followers.iter().cycle().take(12) {
+        let thaw = world.now + millis(2000);
+        world.machines.values_mut().for_each(|machine| machine.frozen_until = thaw);
+        world.run_for(millis(2500));
+        world.machines.values_mut().for_each(|machine| machine.disk_hangs_until = thaw + millis(2000));
+        world.write_and_read();
+        world.cut_power(*follower);
+        world.run_for(millis(300));
+        world.start(*follower);
+        world.settle_on(&five());
+    }
+    assert_eq!(world.leaders.len(), terms);
+}
+
+#[test]
+fn three_of_five_are_enough_after_every_process_is_killed() {
+    let (mut world, _, followers) = working_quorum();
+    five().into_iter().for_each(|member| world.kill(member));
+    followers[..3].iter().for_each(|member| world.start(*member));
+    assert!(world.run_until("one leads", |world| world.leader().is_some()) < millis(200));
+    world.write_and_read();
+}
+
+#[test]
+fn after_a_power_loss_three_of_five_wait_and_four_go_on() {
+    let (mut world, _, followers) = working_quorum();
+    five().into_iter().for_each(|member| world.cut_power(member));
+    followers[..3].iter().for_each(|member| world.start(*member));
+    world.run_for(millis(10_000));
+    assert_eq!(world.leader(), None);
+    world.start(followers[3]);
+    world.write_and_read();
+}
+
+#[test]
+fn two_wiped_coordinators_are_swapped_in_after_a_power_loss() {
+    let (mut world, leader, followers) = working_quorum();
+    five().into_iter().for_each(|member| world.cut_power(member));
+    world.wipe(leader);
+    world.wipe(followers[0]);
+    world.start_all();
+    world.settle_on(&five());
+    world.kill(followers[1]);
+    world.kill(followers[2]);
+    world.write_and_read();
+}
+
+/// A write reaches three of five. One of those returns on an older disk, beside the two that missed it.
+fn forget_a_write_beside_two_that_missed_it() -> World {
+    let (mut world, leader, followers) = working_quorum();
+    let old_log = world.machine(followers[1]).log.clone();
+    world.isolate(&[followers[2], followers[3]].into());
+    world.write_and_read();
+    world.cut_power(followers[1]);
+    world.machine(followers[1]).log = old_log;
+    world.cuts.clear();
+    world.isolate(&[leader, followers[0]].into());
+    world.start(followers[1]);
+    world.run_for(millis(10_000));
+    world.read();
+    world.run_for(millis(100));
+    world
+}
+
+#[test]
+fn an_old_disk_elects_no_one_who_lacks_what_it_forgot() {
+    let mut world = forget_a_write_beside_two_that_missed_it();
+    assert_eq!(world.leader(), None);
+    world.cuts.clear();
+    world.write_and_read();
+}
+
+#[test]
+#[should_panic(expected = "two histories")]
+fn without_the_restart_rule_an_old_disk_loses_a_write() {
+    Guard::switch_off(Some(Guard::CoordinatorRestartRule));
+    forget_a_write_beside_two_that_missed_it();
+}
+
+#[test]
+fn the_old_set_can_go_the_moment_the_move_shows_as_over() {
+    for seed in 0..20 {
+        let (mut world, new) = (World::new(seed, 5), ids(6..=MEMBERS));
+        world.write_and_read();
+        world.mishap = 0.1;
+        world.ask_for_voters(&new);
+        let sees_one_gone = |world: &World| {
+            let mut cores = world.machines.values().filter_map(|machine| machine.core.as_ref());
+            cores.any(|core| core.serving_term().is_some() && !core.coordinators().is_superset(&five()))
+        };
+        world.run_until("an old coordinator is out", sees_one_gone);
+        let leader = world.leader().unwrap();
+        five().into_iter().chain([leader]).for_each(|member| world.kill(member));
+        world.write_and_read();
+    }
+}
+
+#[test]
+fn a_move_waits_whole_for_a_newcomer_that_is_down() {
+    let (mut world, ..) = working_quorum();
+    let new = ids([1, 2, 3, 6, 7]);
+    world.kill(MemberId(7));
+    world.ask_for_voters(&new);
+    world.run_for(millis(5000));
+    assert_eq!(world.core(MemberId(1)).survivor().unwrap().voters, five());
+    world.start(MemberId(7));
+    world.settle_on(&new);
+}
+
+#[test]
+fn a_lost_quorum_waits_until_it_is_restarted_by_force() {
+    let (mut world, leader, followers) = working_quorum();
+    world.kill(followers[3]);
+    world.write_and_read();
+    [leader, followers[0], followers[1]].into_iter().for_each(|member| world.wipe(member));
+    world.start_all();
+    world.run_for(millis(10_000));
+    assert_eq!(world.leader(), None);
+
+    let best = five().into_iter().filter_map(|member| world.core(member).survivor()).max().unwrap();
+    let now = world.now;
+    world.core(best.member).force_quorum(now);
+    world.settle_on(&five());
+    world.write_and_read();
+}
