@@ -143,6 +143,8 @@ fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> S
     if !paused {
         mark_leavers(world, &plan, &mut draft);
         add_joiners(world, &plan, &mut draft);
+        let accounted_for = world.strays.iter().all(|stray| stray.standing == Standing::Retired);
+        draft.writes.extend((world.cluster.requests.adopted && accounted_for).then_some(Write::ConfirmAdoption));
     }
     advance_ledger(world, &removals, &mut draft);
     rollout::roll(world, &mut draft);
@@ -164,7 +166,10 @@ fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> S
 fn take_up_request(world: &World, draft: &mut Draft) {
     if world.has_new_request() {
         let asked = &world.cluster.requests.latest;
-        begin_operation(world, draft, &asked.what, &asked.by);
+        match asked.number {
+            0 => begin_operation(world, draft, "rebuild from the volumes", OPERATOR),
+            _ => begin_operation(world, draft, &asked.what, &asked.by),
+        }
     }
 }
 

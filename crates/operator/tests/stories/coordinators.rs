@@ -1,0 +1,66 @@
+//! When coordinators move, and when they don't.
+
+use ebb_api::Stage;
+
+use crate::model::*;
+
+#[test]
+fn all_five_move_before_any_of_their_volumes_goes() {
+    let mut model = Model::cluster("members: 10");
+    let old = model.voters();
+    model.ask(replace(old.clone()));
+    model.run_until_stage(Stage::Drained);
+    assert!(model.voters().is_disjoint(&old));
+    model.converge();
+    assert_eq!(model.reached(Stage::Destroyed), old);
+}
+
+#[test]
+fn one_that_stops_and_starts_causes_no_churn_and_one_that_stays_dead_is_replaced() {
+    let mut model = Model::cluster("members: 10");
+    let (voters, changes) = (model.voters(), model.database.voter_changes);
+    let flapping = *voters.first().unwrap();
+    for _ in 0..6 {
+        model.frozen.insert(flapping);
+        model.run_for(8);
+        model.frozen.clear();
+        model.run_for(1);
+    }
+    assert_eq!(model.database.voter_changes, changes);
+
+    model.frozen.insert(flapping);
+    model.run_for(17);
+    assert_eq!(&voters - &model.voters(), [flapping].into());
+}
+
+#[test]
+fn with_a_whole_zone_down_and_no_spare_the_set_stays_and_status_says_why() {
+    let mut model = Model::cluster("members: 10, replaceAfter: 20s");
+    let voters = model.voters();
+    model.dark.extend(["e-1", "e-2", "e-3"].map(String::from));
+    model.run_for(30);
+    assert_eq!((model.voters(), model.ledger().len()), (voters, 0));
+    model.assert_waits_on("no other member is up in zone e, and there is no spare zone");
+}
+
+#[test]
+fn a_leaver_gives_up_its_seat_while_another_zone_is_down() {
+    let mut model = Model::cluster("members: 10");
+    let (voters, leaver) = (model.voters(), *model.voters().first().unwrap());
+    model.dark.extend(["e-1", "e-2", "e-3"].map(String::from));
+    model.run_for(20);
+    model.ask(replace([leaver]));
+    model.run_until_stage(Stage::Destroyed);
+    assert_eq!(&voters - &model.voters(), [leaver].into());
+}
+
+#[test]
+fn their_number_and_spread_change_on_a_live_cluster() {
+    let mut model = Model::cluster("members: 15");
+    for keys in ["coordinators: 9, coordinatorZones: 5", "coordinators: 3", "coordinators: 7, coordinatorZones: 4"] {
+        let before = model.voters();
+        model.ask(apply(&format!("members: 15, {keys}")));
+        model.converge();
+        assert!(before.is_subset(&model.voters()) || before.is_superset(&model.voters()));
+    }
+}

@@ -1,0 +1,8 @@
+//! What the operator does over time, on a model that runs minutes in milliseconds.
+
+mod admission;
+mod config;
+mod coordinators;
+mod crashes;
+mod model;
+mod sizes;

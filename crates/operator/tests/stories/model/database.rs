@@ -1,0 +1,190 @@
+//! A toy database that keeps the coordinators' side of the admin protocol. Data is a count of replicas a member.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ebb_protocol::admin::*;
+use ebb_protocol::{COPIES, MemberConfig, MemberId};
+
+pub const REPLICA_BYTES: u64 = 1 << 20;
+const REPAIR_AFTER_MILLIS: u64 = 5000;
+
+#[derive(Default)]
+pub struct ToyDatabase {
+    pub seen: Observation,
+    pub bootstrapped: BTreeSet<MemberId>,
+    pub voter_changes: usize,
+    /// The processes that are running and can be heard.
+    running: BTreeMap<MemberId, MemberConfig>,
+    nonce: u64,
+}
+
+impl ToyDatabase {
+    pub fn member(&self, id: MemberId) -> Option<&MemberView> {
+        self.seen.members.iter().find(|view| view.spec.id == id)
+    }
+
+    pub fn observe(&self) -> Option<Observation> {
+        let voters = &self.seen.quorum.voters;
+        let up = voters.iter().filter(|id| self.running.contains_key(id)).count();
+        (2 * up > voters.len()).then(|| self.seen.clone())
+    }
+
+    pub fn answer(&mut self, request: AdminRequest) -> Option<AdminReply> {
+        let reply = match request {
+            AdminRequest::Change { change: Change::Bootstrap { seed }, .. } => {
+                self.running.get(&seed.id)?;
+                if self.bootstrapped.insert(seed.id) {
+                    self.seen.quorum.voters.insert(seed.id);
+                    self.admit(seed);
+                }
+                AdminReply::Done
+            }
+            AdminRequest::Change { fence, change } => {
+                self.observe()?;
+                self.change(fence, change).unwrap_or_else(AdminReply::Refused)
+            }
+            _ => AdminReply::Observation(Box::new(self.observe()?)),
+        };
+        self.summarise();
+        Some(reply)
+    }
+
+    fn change(&mut self, fence: u64, change: Change) -> Result<AdminReply, Refusal> {
+        if fence < self.seen.fence {
+            return Err(Refusal::Fenced { fence: self.seen.fence });
+        }
+        self.seen.fence = fence;
+        match change {
+            Change::Admit(specs) => specs.into_iter().for_each(|spec| self.admit(spec)),
+            Change::CreateShards { count } if self.seen.shards.total == 0 => {
+                self.seen.shards.total = count as usize;
+                (0..count as usize * COPIES).for_each(|_| self.emptiest().expect("a member is up").replicas += 1);
+            }
+            Change::Exclude { if_version, .. } if if_version != self.seen.exclusion_version => {
+                return Err(Refusal::Conflict);
+            }
+            Change::Exclude { members, .. } => {
+                self.seen.exclusion_version += 1;
+                for view in self.seen.members.iter_mut().filter(|view| view.standing != Standing::Retired) {
+                    view.standing = if members.contains(&view.spec.id) { Standing::Excluded } else { Standing::Active };
+                }
+            }
+            Change::SetVoters { voters, zones } => {
+                let spanned: BTreeSet<_> = voters.iter().map(|&id| &self.member(id).unwrap().spec.zone).collect();
+                assert!(spanned.len() >= zones, "{voters:?} span too few zones");
+                self.seen.quorum.target = (voters != self.seen.quorum.voters).then_some(voters);
+            }
+            Change::SetPolicy(policy) => self.seen.policy = policy,
+            Change::ProveAndRetire(members) => return self.prove(members).map(AdminReply::Proved),
+            Change::Forget(ids) => self.seen.members.retain(|view| !ids.contains(&view.spec.id)),
+            Change::CreateShards { .. } | Change::Bootstrap { .. } => {}
+        }
+        Ok(AdminReply::Done)
+    }
+
+    fn admit(&mut self, spec: MemberSpec) {
+        if let Some(known) = self.seen.members.iter_mut().find(|view| view.spec.id == spec.id) {
+            assert_eq!(known.spec.host, spec.host, "an id was used twice");
+            known.spec = spec;
+            return;
+        }
+        assert!(spec.id > self.seen.last_member, "id {} was used before", spec.id);
+        self.seen.last_member = spec.id;
+        self.seen.members.push(MemberView {
+            spec,
+            standing: Standing::Active,
+            address: None,
+            up: false,
+            steady_millis: 0,
+            config: None,
+            bytes: 0,
+            disk_free_bytes: u64::MAX,
+            replicas: 0,
+            primaries: 0,
+            drained: false,
+        });
+    }
+
+    fn prove(&mut self, members: BTreeSet<MemberId>) -> Result<Proof, Refusal> {
+        let whole = self.seen.shards.fully_replicated == self.seen.shards.total;
+        if !whole || members.iter().any(|&id| self.member(id).is_some_and(|view| !view.drained)) {
+            return Err(Refusal::Waiting("not yet".into()));
+        }
+        for view in self.seen.members.iter_mut().filter(|view| members.contains(&view.spec.id)) {
+            view.standing = Standing::Retired;
+        }
+        self.nonce += 1;
+        let holders = self.seen.members.iter().filter(|view| view.replicas > 0 && view.standing == Standing::Active);
+        let replicas: BTreeSet<_> = holders.map(|view| view.spec.id).collect();
+        let leavers = members.into_iter().map(|id| (id, self.seen.shards.total)).collect();
+        Ok(Proof { nonce: self.nonce, map_version: 0, leavers, replicas })
+    }
+
+    /// Each member that must give up its replicas hands over one.
+    pub fn tick(&mut self, millis: u64, running: BTreeMap<MemberId, MemberConfig>) {
+        self.running = running;
+        let resting = self.seen.policy.resting.clone();
+        for view in &mut self.seen.members {
+            view.config = self.running.get(&view.spec.id).copied();
+            view.steady_millis = if view.up == view.config.is_some() { view.steady_millis + millis } else { 0 };
+            view.up = view.config.is_some();
+            view.primaries = usize::from(!resting.contains(&view.spec.id));
+        }
+        if self.observe().is_some() {
+            self.change_voters();
+            let givers: Vec<_> = (0..self.seen.members.len()).filter(|&at| self.must_give(at)).collect();
+            givers.into_iter().for_each(|at| self.hand_over(at));
+        }
+        self.summarise();
+    }
+
+    fn change_voters(&mut self) {
+        let Quorum { voters, target, .. } = &mut self.seen.quorum;
+        if let Some(new) = target.take_if(|new| new.difference(voters).all(|id| self.running.contains_key(id))) {
+            *voters = new;
+            self.voter_changes += 1;
+        }
+    }
+
+    fn must_give(&self, at: usize) -> bool {
+        let (view, policy) = (&self.seen.members[at], &self.seen.policy);
+        let lost = !view.up && view.steady_millis > REPAIR_AFTER_MILLIS && !policy.resting.contains(&view.spec.id);
+        let free = !policy.paused && policy.awaited.is_empty();
+        view.replicas > 0 && (lost || (free && (view.standing != Standing::Active || self.is_overfull(view))))
+    }
+
+    fn is_overfull(&self, view: &MemberView) -> bool {
+        view.up && self.seen.members.iter().any(|other| takes_data(other) && other.replicas + 1 < view.replicas)
+    }
+
+    fn hand_over(&mut self, from: usize) {
+        let takers = self.seen.members.iter().filter(|view| takes_data(view));
+        if takers.map(|view| &view.spec.zone).collect::<BTreeSet<_>>().len() >= COPIES {
+            self.seen.members[from].replicas -= 1;
+            self.emptiest().expect("just counted").replicas += 1;
+            self.seen.copied_bytes += REPLICA_BYTES;
+        }
+    }
+
+    fn emptiest(&mut self) -> Option<&mut MemberView> {
+        self.seen.members.iter_mut().filter(|view| takes_data(view)).min_by_key(|view| view.replicas)
+    }
+
+    fn summarise(&mut self) {
+        self.seen.balanced = !self.seen.members.iter().any(|view| self.is_overfull(view));
+        let Observation { members, quorum, shards, .. } = &mut self.seen;
+        for view in members.iter_mut() {
+            let votes = quorum.voters.iter().chain(quorum.target.iter().flatten()).any(|&id| id == view.spec.id);
+            view.bytes = view.replicas as u64 * REPLICA_BYTES;
+            view.drained = view.standing != Standing::Active && view.replicas == 0 && !votes;
+        }
+        let missing: usize = members.iter().filter(|view| !view.up).map(|view| view.replicas).sum();
+        shards.writable = shards.total;
+        shards.fully_replicated = shards.total.saturating_sub(missing);
+        self.seen.bytes_left = members.iter().filter(|view| view.standing != Standing::Active).map(|view| view.bytes).sum();
+    }
+}
+
+fn takes_data(view: &MemberView) -> bool {
+    view.up && view.standing == Standing::Active
+}

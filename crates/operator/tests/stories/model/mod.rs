@@ -1,0 +1,306 @@
+//! The real operator, planner and orchestrator core, with toy agents and a toy database, on a clock of its own.
+
+mod database;
+mod links;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use database::ToyDatabase;
+use ebb_api::*;
+use ebb_orchestrator::{Core, Entry, Now, Observations, Settings};
+use ebb_protocol::admin::Standing;
+use ebb_protocol::launch::BAD_CONFIG_EXIT_CODE;
+use ebb_protocol::{MemberConfig, MemberId};
+use futures::executor::block_on;
+pub use links::Crash;
+use links::Link;
+
+pub const NAME: &str = "db";
+/// The toy hosts can't start a member with a larger cache.
+pub const HOST_MEMORY: u64 = 1 << 34;
+const TICK: Duration = Duration::from_millis(100);
+
+pub struct Model {
+    pub core: Core,
+    pub database: ToyDatabase,
+    /// Members whose processes can't be heard.
+    pub frozen: BTreeSet<MemberId>,
+    /// Hosts whose agents and pods are off.
+    pub dark: BTreeSet<String>,
+    /// What a member runs with instead of its pod's config, until the pod is replaced.
+    pub drifted: BTreeMap<Uid, MemberConfig>,
+    pub operator_runs: bool,
+    /// Everything that the orchestrator has stored, in order.
+    pub saved: Vec<Entry>,
+    /// Calls by the operator that could change something.
+    pub effects: usize,
+    pub crash: Option<Crash>,
+    /// `None` once the operator has died.
+    lease: Option<u64>,
+    hosts: BTreeMap<String, String>,
+    folders: BTreeMap<Uid, VolumeLabel>,
+    elapsed: Duration,
+}
+
+pub fn spec(keys: &str) -> ClusterSpec {
+    let text = format!("apiVersion: ebb/v1\nkind: Cluster\nmetadata: {{name: {NAME}}}\nspec: {{{keys}}}");
+    parse_manifests(text.as_bytes()).unwrap().remove(0).spec
+}
+
+pub fn apply(keys: &str) -> Command {
+    Command::Apply { manifests: vec![Manifest::new(NAME, spec(keys))], if_generation: None }
+}
+
+pub fn scale(members: u32) -> Command {
+    Command::Scale { cluster: NAME.into(), scale: Scale { members, ..Default::default() } }
+}
+
+pub fn cancel() -> Command {
+    Command::Cancel { cluster: NAME.into() }
+}
+
+pub fn pause(paused: bool) -> Command {
+    Command::Pause { cluster: NAME.into(), paused }
+}
+
+pub fn retire(hosts: &[String], undo: bool) -> Command {
+    Command::Retire { hosts: hosts.to_vec(), undo }
+}
+
+pub fn replace(members: impl IntoIterator<Item = MemberId>) -> Command {
+    Command::Replace { cluster: NAME.into(), members: members.into_iter().map(|id| member_name(NAME, id)).collect() }
+}
+
+pub fn delete_all_pods() -> Command {
+    Command::DeletePods { pods: PodSelection::All, new_addresses: false }
+}
+
+fn clock(elapsed: Duration) -> Now {
+    Now { wall: jiff::Timestamp::UNIX_EPOCH + elapsed, monotonic: elapsed }
+}
+
+impl Model {
+    /// Three hosts in each zone, and no cluster.
+    pub fn with_zones(zones: &str) -> Model {
+        let hosts = zones.chars().flat_map(|zone| (1..=3).map(move |n| (format!("{zone}-{n}"), zone.to_string())));
+        let mut model = Model {
+            core: Core::restore([], Settings::default(), 0, clock(Duration::ZERO)),
+            database: ToyDatabase::default(),
+            frozen: BTreeSet::new(),
+            dark: BTreeSet::new(),
+            drifted: BTreeMap::new(),
+            operator_runs: true,
+            saved: Vec::new(),
+            effects: 0,
+            crash: None,
+            lease: None,
+            hosts: hosts.collect(),
+            folders: BTreeMap::new(),
+            elapsed: Duration::ZERO,
+        };
+        model.restore_store(0);
+        model
+    }
+
+    /// A converged cluster on zones `a` to `e`.
+    pub fn cluster(keys: &str) -> Model {
+        let mut model = Model::with_zones("abcde");
+        model.ask(apply(keys));
+        model.converge();
+        model
+    }
+
+    /// Restarts the orchestrator on the first `length` entries of its store.
+    pub fn restore_store(&mut self, length: usize) {
+        let running: Vec<Pod> = self.core.objects().pods.values().cloned().collect();
+        self.saved.truncate(length);
+        let seed = self.elapsed.as_millis() as u64;
+        self.core = Core::restore(self.saved.clone(), Settings::default(), seed, clock(self.elapsed));
+        for (host, zone) in self.hosts.clone() {
+            let volumes = self.folders.values().filter(|label| label.volume.host == host).cloned().collect();
+            let pods = running.iter().filter(|pod| pod.host == host).cloned().collect();
+            let (ip, volume_root) = ([127, 0, 0, 1].into(), format!("/{host}").into());
+            self.handle(Request::Join(Join { host, zone, ip, pid: 1, volume_root, volumes, pods })).unwrap();
+        }
+    }
+
+    fn handle(&mut self, request: Request) -> Result<Reply> {
+        let observed: Observations = self.database.observe().map(|seen| (NAME.into(), seen)).into_iter().collect();
+        let (reply, entries) = self.core.handle(request, &observed, clock(self.elapsed))?;
+        self.saved.extend(entries);
+        Ok(reply)
+    }
+
+    pub fn command(&mut self, command: Command, dry_run: bool) -> Result<Outcome> {
+        match self.handle(Request::User { by: "ana".into(), dry_run, command })? {
+            Reply::Outcome(outcome) => Ok(outcome),
+            other => panic!("{other:?} is no outcome"),
+        }
+    }
+
+    #[track_caller]
+    pub fn ask(&mut self, command: Command) -> Outcome {
+        self.command(command, false).unwrap()
+    }
+
+    /// Returns the reason, having checked that nothing changed.
+    #[track_caller]
+    pub fn refused(&mut self, command: Command) -> String {
+        let before = self.core.objects().clone();
+        let error = self.command(command, false).unwrap_err();
+        assert_eq!((error.kind, self.core.objects()), (ErrorKind::Refused, &before));
+        error.message
+    }
+
+    /// One turn each for the agents, the database and the operator.
+    pub fn step(&mut self) {
+        self.elapsed += TICK;
+        self.saved.extend(self.core.tick(clock(self.elapsed)));
+        self.run_agents();
+        self.database.tick(TICK.as_millis() as u64, self.processes());
+        if !self.operator_runs {
+            return;
+        }
+        if self.lease.is_none() {
+            let Ok(Reply::Lease(lease)) = self.handle(Request::AcquireLease { pod: None, floor: 0 }) else { panic!() };
+            self.lease = Some(lease.number);
+        }
+        let model = RefCell::new(self);
+        let pods = block_on(ebb_operator::keep_pods(&mut Link(&model)));
+        let cluster = block_on(ebb_operator::reconcile(&mut Link(&model), &mut Link(&model)));
+        if [pods, cluster].iter().any(|outcome| outcome.as_ref().is_err_and(|failure| failure.is_fenced())) {
+            model.borrow_mut().lease = None;
+        }
+    }
+
+    pub fn kill_operator(&mut self) {
+        self.lease = None;
+    }
+
+    fn run_agents(&mut self) {
+        let objects = self.core.objects();
+        let mut reports: BTreeMap<&String, Report> = BTreeMap::new();
+        let lit = self.hosts.keys().filter(|host| !self.dark.contains(*host));
+        reports.extend(lit.map(|host| (host, Report { host: host.clone(), ..Default::default() })));
+        for volume in objects.volumes.values() {
+            let label = VolumeLabel::new(volume, &objects.clusters[NAME], &objects.secrets[NAME]);
+            self.folders.insert(volume.metadata.uid, label);
+        }
+        for (&uid, gone) in &objects.tombstones {
+            let retired = self.database.member(gone.member).is_none_or(|view| view.standing == Standing::Retired);
+            assert!(retired, "{} was destroyed without being retired", gone.metadata.name);
+            if let Some(report) = reports.get_mut(&gone.host) {
+                self.folders.remove(&uid);
+                report.removed.push(uid);
+            }
+        }
+        for pod in objects.pods.values().filter(|pod| pod.status == PodStatus::default()) {
+            let report = PodReport { name: pod.metadata.name.clone(), uid: pod.metadata.uid, status: start(pod) };
+            reports.get_mut(&pod.host).into_iter().for_each(|to| to.pods.push(report.clone()));
+        }
+        for report in reports.into_values().collect::<Vec<_>>() {
+            self.handle(Request::Report(report)).unwrap();
+        }
+    }
+
+    fn processes(&self) -> BTreeMap<MemberId, MemberConfig> {
+        let heard = |(id, pod): &(MemberId, &Pod)| {
+            pod.status.pid.is_some() && !self.frozen.contains(id) && !self.dark.contains(&pod.host)
+        };
+        let config = |pod: &Pod| self.drifted.get(&pod.metadata.uid).copied().unwrap_or(pod.config().unwrap().into());
+        self.core.objects().pods_of(NAME).filter(heard).map(|(id, pod)| (id, config(pod))).collect()
+    }
+
+    pub fn run_for(&mut self, seconds: u64) {
+        (0..seconds * 1000 / TICK.as_millis() as u64).for_each(|_| self.step());
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, what: &str, mut done: impl FnMut(&Model) -> bool) {
+        for _ in 0..3000 {
+            if done(self) {
+                return;
+            }
+            self.step();
+        }
+        panic!("gave up waiting for {what}: {:#?}", self.status().waiting_on);
+    }
+
+    #[track_caller]
+    pub fn run_until_stage(&mut self, stage: Stage) {
+        let start = self.ledger().len();
+        self.run_until("a stage", |model| model.ledger()[start..].iter().any(|record| record.stage == stage));
+    }
+
+    /// Runs until the status says so, checks that by other means, and checks that it lasts.
+    #[track_caller]
+    pub fn converge(&mut self) {
+        self.run_until("convergence", |model| model.status().converged);
+        let settled = (self.core.objects().version, self.effects);
+        self.run_for(1);
+        assert_eq!(settled, (self.core.objects().version, self.effects), "it did not stay converged");
+
+        let Snapshot { cluster, volumes, pods, hosts, removals, .. } = self.snapshot();
+        let mut zones = BTreeMap::new();
+        volumes.values().for_each(|volume| *zones.entry(volume.zone.clone()).or_default() += 1);
+        assert_eq!((zones, volumes.len() as u32), (cluster.layout.zones, cluster.spec.members));
+        assert!(volumes.values().all(|volume| !hosts[&volume.host].is_leaving()));
+        assert!(removals.values().all(|record| !record.stage.is_open()));
+        let active = self.database.seen.members.iter().filter(|view| view.standing == Standing::Active);
+        assert!(pods.keys().eq(volumes.keys()) && active.map(|view| &view.spec.id).eq(volumes.keys()));
+        assert!(self.processes().into_values().all(|config| config == cluster.spec.config.into()));
+        let voter_zones: BTreeSet<_> = self.voters().iter().map(|id| &volumes[id].zone).collect();
+        assert_eq!(self.voters().len() as u32, cluster.spec.coordinators);
+        assert!(voter_zones.len() as u32 >= cluster.spec.required_coordinator_zones());
+        assert_eq!(self.database.bootstrapped.len(), 1);
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        self.core.objects().snapshot(NAME).unwrap()
+    }
+
+    pub fn status(&self) -> Status {
+        ebb_plan::status(&self.snapshot(), self.database.observe().as_ref(), clock(self.elapsed).wall)
+    }
+
+    #[track_caller]
+    pub fn assert_waits_on(&self, words: &str) {
+        let waiting_on = self.status().waiting_on;
+        assert!(waiting_on.iter().any(|text| text.contains(words)), "{words:?} is not in {waiting_on:#?}");
+    }
+
+    pub fn ledger(&self) -> &[Record] {
+        self.core.objects().ledger(self.core.objects().clusters[NAME].id)
+    }
+
+    /// The members for which the ledger has ever recorded this stage.
+    pub fn reached(&self, stage: Stage) -> BTreeSet<MemberId> {
+        self.ledger().iter().filter(|record| record.stage == stage).map(|record| record.member_id).collect()
+    }
+
+    pub fn members(&self) -> BTreeSet<MemberId> {
+        self.members_where(|_| true)
+    }
+
+    pub fn members_where(&self, test: impl Fn(&Volume) -> bool) -> BTreeSet<MemberId> {
+        self.core.objects().volumes_of(NAME).filter(|(_, volume)| test(volume)).map(|(id, _)| id).collect()
+    }
+
+    pub fn voters(&self) -> BTreeSet<MemberId> {
+        self.database.seen.quorum.voters.clone()
+    }
+
+    pub fn host_of(&self, member: MemberId) -> String {
+        self.snapshot().volumes[&member].host.clone()
+    }
+}
+
+fn start(pod: &Pod) -> PodStatus {
+    if pod.config().is_some_and(|config| config.cache_size.0 > HOST_MEMORY) {
+        let exit = Exit { at: Default::default(), code: Some(BAD_CONFIG_EXIT_CODE), message: "too little memory".into() };
+        return PodStatus { last_exit: Some(exit), ..Default::default() };
+    }
+    PodStatus { pid: Some(1), address: Some(([127, 0, 0, 1], 1).into()), ..Default::default() }
+}
