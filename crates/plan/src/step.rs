@@ -144,7 +144,9 @@ fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> S
         mark_leavers(world, &plan, &mut draft);
         add_joiners(world, &plan, &mut draft);
         let accounted_for = world.strays.iter().all(|stray| stray.standing == Standing::Retired);
-        draft.writes.extend((world.cluster.requests.adopted && accounted_for).then_some(Write::ConfirmAdoption));
+        draft
+            .writes
+            .extend((world.cluster.requests.adopted && accounted_for).then_some(Write::ConfirmAdoption));
     }
     advance_ledger(world, &removals, &mut draft);
     rollout::roll(world, &mut draft);

@@ -211,10 +211,11 @@ fn config(world: &World) -> Vec<Wait> {
 /// Members that are down, grouped by what is known of the cause.
 fn down_members(world: &World) -> Vec<Wait> {
     let name = world.cluster.name();
-    let running =
-        |member: &Member| member.pod.is_some_and(|pod| pod.status.pid.is_some()) && member.host_is_ready();
-    let is_down =
-        |member: &&Member| if world.observation.is_some() { !member.is_up() } else { !running(member) };
+    // The orchestrator hears of a deleted pod before the coordinators miss it.
+    let running = |member: &Member| member.pod.is_some_and(|pod| pod.status.pid.is_some());
+    let heard =
+        |member: &Member| if world.observation.is_some() { member.is_up() } else { member.host_is_ready() };
+    let is_down = |member: &&Member| !running(member) || !heard(member);
     let mut groups: BTreeMap<(String, Option<String>), Vec<&Member>> = BTreeMap::new();
     for member in world.staying().filter(is_down) {
         let cause = match (member.pod, member.exit()) {

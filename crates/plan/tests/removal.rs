@@ -26,7 +26,9 @@ const WANTED_BACK: [(Stage, [Next; 5]); 6] = [
 
 fn cells() -> impl Iterator<Item = (Stage, Seen, bool, Next)> {
     let rows = LEAVING.map(|row| (row, false)).into_iter().chain(WANTED_BACK.map(|row| (row, true)));
-    rows.flat_map(|((stage, row), back)| COLUMNS.into_iter().zip(row).map(move |(seen, cell)| (stage, seen, back, cell)))
+    rows.flat_map(|((stage, row), back)| {
+        COLUMNS.into_iter().zip(row).map(move |(seen, cell)| (stage, seen, back, cell))
+    })
 }
 
 #[test]

@@ -7,7 +7,8 @@ use ebb_api::{Command, Scale, Stage, member_name};
 use crate::model::*;
 
 fn scale_to(members: u32, zones: &str, coordinator_zones: Option<u32>) -> Command {
-    let zone = |pair: &str| pair.split_once('=').map(|(zone, count)| (zone.into(), count.parse().unwrap())).unwrap();
+    let zone =
+        |pair: &str| pair.split_once('=').map(|(zone, count)| (zone.into(), count.parse().unwrap())).unwrap();
     let zones = Some(zones.split(',').map(zone).collect());
     Command::Scale { cluster: NAME.into(), scale: Scale { members, zones, coordinator_zones } }
 }
@@ -15,7 +16,9 @@ fn scale_to(members: u32, zones: &str, coordinator_zones: Option<u32>) -> Comman
 /// The `ebb scale` command that a refusal suggests.
 fn suggestion(reason: &str) -> Command {
     let words: Vec<&str> = reason.rsplit('`').nth(1).unwrap().split(' ').collect();
-    let ["ebb", "scale", NAME, "--members", members, "--zones", zones, "--coordinator-zones", spread] = words[..] else {
+    let ["ebb", "scale", NAME, "--members", members, "--zones", zones, "--coordinator-zones", spread] =
+        words[..]
+    else {
         panic!("no command in {reason:?}");
     };
     scale_to(members.parse().unwrap(), zones, spread.parse().ok())
@@ -26,7 +29,10 @@ fn each_refusal_gives_its_reason_and_a_request_that_works() {
     let cases = [
         (scale(0), "needs 3 members"),
         (scale(4), "5 coordinators need as many members"),
-        (scale_to(8, "a=2,b=2,c=2,d=2", None), "must span 5 zones, but the members would be in only 4: a, b, c, d"),
+        (
+            scale_to(8, "a=2,b=2,c=2,d=2", None),
+            "must span 5 zones, but the members would be in only 4: a, b, c, d",
+        ),
         (scale_to(10, "a=5,b=5", None), "3 copies need 3 zones"),
         (scale_to(10, "a=8,b=1,c=1", Some(3)), "one zone would hold a majority"),
         (scale_to(10, "a=2,b=2,c=2,d=2,x=2", None), "zone x"),
@@ -74,7 +80,10 @@ fn a_dry_run_names_the_leavers_and_coordinators_of_the_real_thing() {
     model.ask(request);
     model.converge();
     let destroyed = model.reached(Stage::Destroyed).into_iter().map(|id| member_name(NAME, id));
-    assert_eq!(preview.leaving.into_iter().map(|leaver| leaver.member).collect::<BTreeSet<_>>(), destroyed.collect());
+    assert_eq!(
+        preview.leaving.into_iter().map(|leaver| leaver.member).collect::<BTreeSet<_>>(),
+        destroyed.collect()
+    );
     assert_eq!(preview.coordinators_after, model.status().coordinators);
     assert_ne!(preview.coordinators_before, preview.coordinators_after);
     assert!(preview.bytes_to_move > 0 && preview.eta_seconds.is_some());

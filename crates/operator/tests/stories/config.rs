@@ -11,7 +11,9 @@ use crate::model::*;
 fn batches(model: &mut Model) -> Vec<BTreeSet<MemberId>> {
     let mut batches = Vec::new();
     model.run_until("convergence", |model| {
-        batches.extend(model.snapshot().cluster.state.restart.filter(|batch| batch.restarted).map(|batch| batch.members));
+        batches.extend(
+            model.snapshot().cluster.state.restart.filter(|batch| batch.restarted).map(|batch| batch.members),
+        );
         model.status().converged
     });
     model.converge();
@@ -76,7 +78,10 @@ fn a_config_that_cannot_start_halts_after_one_batch_and_rolls_back() {
         model.converge();
 
         let (cluster, rollback) = (model.snapshot().cluster, model.status().rollback.unwrap());
-        assert_eq!((cluster.metadata.generation, cluster.spec), (3, spec("members: 15, config: {logLevel: warn}")));
+        assert_eq!(
+            (cluster.metadata.generation, cluster.spec),
+            (3, spec("members: 15, config: {logLevel: warn}"))
+        );
         assert!(rollback.reason.contains("too little memory"), "{}", rollback.reason);
     }
 }

@@ -57,7 +57,9 @@ fn a_leaver_gives_up_its_seat_while_another_zone_is_down() {
 #[test]
 fn their_number_and_spread_change_on_a_live_cluster() {
     let mut model = Model::cluster("members: 15");
-    for keys in ["coordinators: 9, coordinatorZones: 5", "coordinators: 3", "coordinators: 7, coordinatorZones: 4"] {
+    for keys in
+        ["coordinators: 9, coordinatorZones: 5", "coordinators: 3", "coordinators: 7, coordinatorZones: 4"]
+    {
         let before = model.voters();
         model.ask(apply(&format!("members: 15, {keys}")));
         model.converge();

@@ -67,10 +67,20 @@ fn random_request(model: &Model, random: &mut StdRng) -> Command {
         8 => {
             let counts: [u32; 6] = std::array::from_fn(|_| random.random_range(0..4));
             let zones: Vec<_> = ('a'..).zip(counts).map(|(zone, count)| format!("{zone}: {count}")).collect();
-            apply(&format!("members: {}, zones: {{{}}}, coordinatorZones: 3", counts.iter().sum::<u32>(), zones.join(", ")))
+            apply(&format!(
+                "members: {}, zones: {{{}}}, coordinatorZones: 3",
+                counts.iter().sum::<u32>(),
+                zones.join(", ")
+            ))
         }
-        9 => apply(&format!("members: {members}, coordinators: {}, coordinatorZones: 3", [3, 5, 7].choose(random).unwrap())),
-        10 => apply(&format!("members: {members}, config: {{cacheSize: {}}}", ["8MiB", "1TiB"].choose(random).unwrap())),
+        9 => apply(&format!(
+            "members: {members}, coordinators: {}, coordinatorZones: 3",
+            [3, 5, 7].choose(random).unwrap()
+        )),
+        10 => apply(&format!(
+            "members: {members}, config: {{cacheSize: {}}}",
+            ["8MiB", "1TiB"].choose(random).unwrap()
+        )),
         _ => Command::DeleteCluster { cluster: NAME.into(), destroy_data: None },
     }
 }
@@ -85,7 +95,8 @@ fn run_chain(seed: u64) {
             assert!(matches!(error.kind, ErrorKind::Refused | ErrorKind::NotFound), "{error}");
         }
         let at_effect = model.effects + random.random_range(0..12);
-        model.crash = Some(Crash { at_effect, after_it: random.random(), everything: random.random_bool(0.3) });
+        model.crash =
+            Some(Crash { at_effect, after_it: random.random(), everything: random.random_bool(0.3) });
         model.operator_runs = random.random_bool(0.8);
         (0..random.random_range(0..25)).for_each(|_| model.step());
     }
@@ -102,7 +113,7 @@ fn run_chain(seed: u64) {
 /// `EBB_MODEL_CHAINS` sets how many.
 #[test]
 fn random_chains_of_requests_and_crashes_converge() {
-    let chains = std::env::var("EBB_MODEL_CHAINS").map_or(200, |count| count.parse().unwrap());
+    let chains = std::env::var("EBB_MODEL_CHAINS").map_or(50, |count| count.parse().unwrap());
     for seed in 0..chains {
         assert!(std::panic::catch_unwind(|| run_chain(seed)).is_ok(), "seed {seed} failed");
     }

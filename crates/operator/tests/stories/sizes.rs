@@ -25,7 +25,8 @@ fn a_shrink_takes_each_leaver_through_all_five_stages_and_spares_the_coordinator
 #[test]
 fn a_shrink_takes_retiring_hosts_first_and_dead_members_next() {
     let mut model = Model::cluster("members: 15");
-    let voter_in = |zone: &str| *(&model.voters() & &model.members_where(|volume| volume.zone == zone)).first().unwrap();
+    let voter_in =
+        |zone: &str| *(&model.voters() & &model.members_where(|volume| volume.zone == zone)).first().unwrap();
     let (retiring, dead) = (voter_in("a"), voter_in("b"));
     model.frozen.insert(dead);
     model.run_for(4);
@@ -55,7 +56,7 @@ fn a_cancel_brings_back_every_leaver_that_is_not_retired() {
 #[test]
 fn a_cancel_that_comes_after_retirement_fills_the_gap_with_new_members() {
     let mut model = Model::cluster("members: 15");
-    model.ask(scale(9));
+    model.ask(scale(14));
     model.run_until_stage(Stage::Drained);
     // The coordinators retire the leavers, and the operator dies before the ledger hears of it.
     model.crash = Some(Crash { at_effect: model.effects, after_it: true, everything: false });

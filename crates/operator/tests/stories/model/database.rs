@@ -58,7 +58,8 @@ impl ToyDatabase {
             Change::Admit(specs) => specs.into_iter().for_each(|spec| self.admit(spec)),
             Change::CreateShards { count } if self.seen.shards.total == 0 => {
                 self.seen.shards.total = count as usize;
-                (0..count as usize * COPIES).for_each(|_| self.emptiest().expect("a member is up").replicas += 1);
+                (0..count as usize * COPIES)
+                    .for_each(|_| self.emptiest().expect("a member is up").replicas += 1);
             }
             Change::Exclude { if_version, .. } if if_version != self.seen.exclusion_version => {
                 return Err(Refusal::Conflict);
@@ -66,11 +67,13 @@ impl ToyDatabase {
             Change::Exclude { members, .. } => {
                 self.seen.exclusion_version += 1;
                 for view in self.seen.members.iter_mut().filter(|view| view.standing != Standing::Retired) {
-                    view.standing = if members.contains(&view.spec.id) { Standing::Excluded } else { Standing::Active };
+                    view.standing =
+                        if members.contains(&view.spec.id) { Standing::Excluded } else { Standing::Active };
                 }
             }
             Change::SetVoters { voters, zones } => {
-                let spanned: BTreeSet<_> = voters.iter().map(|&id| &self.member(id).unwrap().spec.zone).collect();
+                let spanned: BTreeSet<_> =
+                    voters.iter().map(|&id| &self.member(id).unwrap().spec.zone).collect();
                 assert!(spanned.len() >= zones, "{voters:?} span too few zones");
                 self.seen.quorum.target = (voters != self.seen.quorum.voters).then_some(voters);
             }
@@ -114,7 +117,8 @@ impl ToyDatabase {
             view.standing = Standing::Retired;
         }
         self.nonce += 1;
-        let holders = self.seen.members.iter().filter(|view| view.replicas > 0 && view.standing == Standing::Active);
+        let holders =
+            self.seen.members.iter().filter(|view| view.replicas > 0 && view.standing == Standing::Active);
         let replicas: BTreeSet<_> = holders.map(|view| view.spec.id).collect();
         let leavers = members.into_iter().map(|id| (id, self.seen.shards.total)).collect();
         Ok(Proof { nonce: self.nonce, map_version: 0, leavers, replicas })
@@ -126,7 +130,8 @@ impl ToyDatabase {
         let resting = self.seen.policy.resting.clone();
         for view in &mut self.seen.members {
             view.config = self.running.get(&view.spec.id).copied();
-            view.steady_millis = if view.up == view.config.is_some() { view.steady_millis + millis } else { 0 };
+            view.steady_millis =
+                if view.up == view.config.is_some() { view.steady_millis + millis } else { 0 };
             view.up = view.config.is_some();
             view.primaries = usize::from(!resting.contains(&view.spec.id));
         }
@@ -140,7 +145,9 @@ impl ToyDatabase {
 
     fn change_voters(&mut self) {
         let Quorum { voters, target, .. } = &mut self.seen.quorum;
-        if let Some(new) = target.take_if(|new| new.difference(voters).all(|id| self.running.contains_key(id))) {
+        if let Some(new) =
+            target.take_if(|new| new.difference(voters).all(|id| self.running.contains_key(id)))
+        {
             *voters = new;
             self.voter_changes += 1;
         }
@@ -148,13 +155,15 @@ impl ToyDatabase {
 
     fn must_give(&self, at: usize) -> bool {
         let (view, policy) = (&self.seen.members[at], &self.seen.policy);
-        let lost = !view.up && view.steady_millis > REPAIR_AFTER_MILLIS && !policy.resting.contains(&view.spec.id);
+        let lost =
+            !view.up && view.steady_millis > REPAIR_AFTER_MILLIS && !policy.resting.contains(&view.spec.id);
         let free = !policy.paused && policy.awaited.is_empty();
         view.replicas > 0 && (lost || (free && (view.standing != Standing::Active || self.is_overfull(view))))
     }
 
     fn is_overfull(&self, view: &MemberView) -> bool {
-        view.up && self.seen.members.iter().any(|other| takes_data(other) && other.replicas + 1 < view.replicas)
+        view.up
+            && self.seen.members.iter().any(|other| takes_data(other) && other.replicas + 1 < view.replicas)
     }
 
     fn hand_over(&mut self, from: usize) {
@@ -174,14 +183,16 @@ impl ToyDatabase {
         self.seen.balanced = !self.seen.members.iter().any(|view| self.is_overfull(view));
         let Observation { members, quorum, shards, .. } = &mut self.seen;
         for view in members.iter_mut() {
-            let votes = quorum.voters.iter().chain(quorum.target.iter().flatten()).any(|&id| id == view.spec.id);
+            let votes =
+                quorum.voters.iter().chain(quorum.target.iter().flatten()).any(|&id| id == view.spec.id);
             view.bytes = view.replicas as u64 * REPLICA_BYTES;
             view.drained = view.standing != Standing::Active && view.replicas == 0 && !votes;
         }
         let missing: usize = members.iter().filter(|view| !view.up).map(|view| view.replicas).sum();
         shards.writable = shards.total;
         shards.fully_replicated = shards.total.saturating_sub(missing);
-        self.seen.bytes_left = members.iter().filter(|view| view.standing != Standing::Active).map(|view| view.bytes).sum();
+        self.seen.bytes_left =
+            members.iter().filter(|view| view.standing != Standing::Active).map(|view| view.bytes).sum();
     }
 }
 

@@ -26,7 +26,9 @@ impl Model {
         self.lease?;
         let effect = self.effects;
         self.effects += 1;
-        let Some(crash) = self.crash.take_if(|crash| crash.at_effect == effect) else { return Some(act(self)) };
+        let Some(crash) = self.crash.take_if(|crash| crash.at_effect == effect) else {
+            return Some(act(self));
+        };
         if crash.after_it {
             act(self);
         }

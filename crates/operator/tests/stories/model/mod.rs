@@ -70,7 +70,10 @@ pub fn retire(hosts: &[String], undo: bool) -> Command {
 }
 
 pub fn replace(members: impl IntoIterator<Item = MemberId>) -> Command {
-    Command::Replace { cluster: NAME.into(), members: members.into_iter().map(|id| member_name(NAME, id)).collect() }
+    Command::Replace {
+        cluster: NAME.into(),
+        members: members.into_iter().map(|id| member_name(NAME, id)).collect(),
+    }
 }
 
 pub fn delete_all_pods() -> Command {
@@ -84,7 +87,8 @@ fn clock(elapsed: Duration) -> Now {
 impl Model {
     /// Three hosts in each zone, and no cluster.
     pub fn with_zones(zones: &str) -> Model {
-        let hosts = zones.chars().flat_map(|zone| (1..=3).map(move |n| (format!("{zone}-{n}"), zone.to_string())));
+        let hosts =
+            zones.chars().flat_map(|zone| (1..=3).map(move |n| (format!("{zone}-{n}"), zone.to_string())));
         let mut model = Model {
             core: Core::restore([], Settings::default(), 0, clock(Duration::ZERO)),
             database: ToyDatabase::default(),
@@ -127,7 +131,8 @@ impl Model {
     }
 
     fn handle(&mut self, request: Request) -> Result<Reply> {
-        let observed: Observations = self.database.observe().map(|seen| (NAME.into(), seen)).into_iter().collect();
+        let observed: Observations =
+            self.database.observe().map(|seen| (NAME.into(), seen)).into_iter().collect();
         let (reply, entries) = self.core.handle(request, &observed, clock(self.elapsed))?;
         self.saved.extend(entries);
         Ok(reply)
@@ -164,7 +169,9 @@ impl Model {
             return;
         }
         if self.lease.is_none() {
-            let Ok(Reply::Lease(lease)) = self.handle(Request::AcquireLease { pod: None, floor: 0 }) else { panic!() };
+            let Ok(Reply::Lease(lease)) = self.handle(Request::AcquireLease { pod: None, floor: 0 }) else {
+                panic!()
+            };
             self.lease = Some(lease.number);
         }
         let model = RefCell::new(self);
@@ -189,7 +196,8 @@ impl Model {
             self.folders.insert(volume.metadata.uid, label);
         }
         for (&uid, gone) in &objects.tombstones {
-            let retired = self.database.member(gone.member).is_none_or(|view| view.standing == Standing::Retired);
+            let retired =
+                self.database.member(gone.member).is_none_or(|view| view.standing == Standing::Retired);
             assert!(retired, "{} was destroyed without being retired", gone.metadata.name);
             if let Some(report) = reports.get_mut(&gone.host) {
                 self.folders.remove(&uid);
@@ -197,7 +205,8 @@ impl Model {
             }
         }
         for pod in objects.pods.values().filter(|pod| pod.status == PodStatus::default()) {
-            let report = PodReport { name: pod.metadata.name.clone(), uid: pod.metadata.uid, status: start(pod) };
+            let report =
+                PodReport { name: pod.metadata.name.clone(), uid: pod.metadata.uid, status: start(pod) };
             reports.get_mut(&pod.host).into_iter().for_each(|to| to.pods.push(report.clone()));
         }
         for report in reports.into_values().collect::<Vec<_>>() {
@@ -209,7 +218,8 @@ impl Model {
         let heard = |(id, pod): &(MemberId, &Pod)| {
             pod.status.pid.is_some() && !self.frozen.contains(id) && !self.dark.contains(&pod.host)
         };
-        let config = |pod: &Pod| self.drifted.get(&pod.metadata.uid).copied().unwrap_or(pod.config().unwrap().into());
+        let config =
+            |pod: &Pod| self.drifted.get(&pod.metadata.uid).copied().unwrap_or(pod.config().unwrap().into());
         self.core.objects().pods_of(NAME).filter(heard).map(|(id, pod)| (id, config(pod))).collect()
     }
 
@@ -238,9 +248,12 @@ impl Model {
     #[track_caller]
     pub fn converge(&mut self) {
         self.run_until("convergence", |model| model.status().converged);
-        let settled = (self.core.objects().version, self.effects);
+        let settled = self.snapshot();
+        // An operator that has only just taken over still has its predecessor to fence.
+        self.step();
+        let effects = self.effects;
         self.run_for(1);
-        assert_eq!(settled, (self.core.objects().version, self.effects), "it did not stay converged");
+        assert!(self.snapshot() == settled && self.effects == effects, "it did not stay converged");
 
         let Snapshot { cluster, volumes, pods, hosts, removals, .. } = self.snapshot();
         let mut zones = BTreeMap::new();
@@ -299,7 +312,11 @@ impl Model {
 
 fn start(pod: &Pod) -> PodStatus {
     if pod.config().is_some_and(|config| config.cache_size.0 > HOST_MEMORY) {
-        let exit = Exit { at: Default::default(), code: Some(BAD_CONFIG_EXIT_CODE), message: "too little memory".into() };
+        let exit = Exit {
+            at: Default::default(),
+            code: Some(BAD_CONFIG_EXIT_CODE),
+            message: "too little memory".into(),
+        };
         return PodStatus { last_exit: Some(exit), ..Default::default() };
     }
     PodStatus { pid: Some(1), address: Some(([127, 0, 0, 1], 1).into()), ..Default::default() }
