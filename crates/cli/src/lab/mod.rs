@@ -3,6 +3,7 @@
 pub mod load;
 pub mod usage;
 
+use std::panic::resume_unwind;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -40,7 +41,9 @@ impl Lab {
         let installation = Installation::current(&home)?;
         let guard = installation.guard(true)?;
         let hosts = Some(HOSTS.parse().expect("the layout is valid"));
-        installation.up(&UpOptions { hosts, ..UpOptions::default() })?;
+        // `up` can't run on a runtime's thread. Nor is it awaited: an interruption must not clean up under it.
+        let up = || installation.up(&UpOptions { hosts, ..UpOptions::default() });
+        std::thread::scope(|scope| scope.spawn(up).join()).unwrap_or_else(|panic| resume_unwind(panic))?;
         Ok(Lab { client: Client::for_home(&home)?, home, installation, _guard: guard })
     }
 
