@@ -107,6 +107,8 @@ impl Transaction<'_> {
         }
         (cluster.spec, cluster.layout, cluster.requests.replace) = (spec, layout, replace);
         (cluster.requests.deleted, cluster.requests.adopted) = (false, false);
+        // Asking for the restored spec accepts the rollback, which `wait` would otherwise go on reporting.
+        cluster.state.rollback = None;
         let (name, generation) = (cluster.name().to_owned(), cluster.metadata.generation);
         if effect != Effect::Unchanged {
             let what = if what == "apply" { format!("apply generation {generation}") } else { what };

@@ -1,0 +1,79 @@
+use super::*;
+
+fn operator(story: &Story) -> Pod {
+    story.objects().pods[OPERATOR_POD].clone()
+}
+
+#[test]
+fn deleting_every_pod_fences_the_operator_and_recreates_only_its_pod() {
+    let mut story = Story::with_cluster();
+    let old = operator(&story).metadata.uid;
+    story.command(Command::DeletePods { pods: PodSelection::All, new_addresses: true }).unwrap();
+    assert_eq!(story.objects().pods.len(), 1);
+    assert_eq!(story.objects().volumes.values().filter(|volume| volume.new_address).count(), 10);
+    assert_fails(story.write([]), ErrorKind::Fenced, "lease");
+    assert_fails(
+        story.send(Request::AcquireLease { pod: Some(old), floor: 0 }),
+        ErrorKind::Fenced,
+        "deleted",
+    );
+    story.send(Request::AcquireLease { pod: Some(operator(&story).metadata.uid), floor: 70 }).unwrap();
+    assert_eq!(story.objects().lease.number, 71);
+}
+
+#[test]
+fn the_operator_leaves_a_silent_host() {
+    let mut story = Story::with_hosts();
+    let host = operator(&story).host;
+    story.pass(6, &[&host]);
+    assert!(!story.objects().hosts[&host].ready);
+    assert_ne!(operator(&story).host, host);
+    story.pass(1, &[]);
+    assert!(story.objects().hosts[&host].ready);
+}
+
+#[test]
+fn an_orchestrator_that_was_paused_blames_no_host() {
+    let mut story = Story::with_hosts();
+    story.advance(Duration::from_secs(60));
+    assert!(story.objects().hosts.values().all(|host| host.ready));
+}
+
+#[test]
+fn after_a_restart_everything_is_back_and_agents_must_join_again() {
+    let mut story = Story::with_cluster();
+    let before = story.objects().clone();
+    story.restart();
+    assert_eq!(story.objects(), &before);
+    assert_fails(
+        story.send(Request::Report(Report { host: "a-1".into(), ..Default::default() })),
+        ErrorKind::NotJoined,
+        "a-1",
+    );
+    story.join("a", Vec::new(), vec![before.pods["db-1"].clone()]);
+    assert_eq!(["db-1", "db-6"].map(|name| story.objects().pods[name].status.pid), [Some(101), None]);
+    assert_eq!(story.objects().volumes, before.volumes, "an empty list deletes nothing");
+}
+
+#[test]
+fn a_host_keeps_its_name_and_zone() {
+    let mut story = Story::with_cluster();
+    assert_fails(
+        story.send(Request::Join(Join { zone: "z".into(), ..join_of("a") })),
+        ErrorKind::Refused,
+        "zone a",
+    );
+    let twin = Join { volume_root: "/elsewhere".into(), ..join_of("a") };
+    assert_fails(story.send(Request::Join(twin)), ErrorKind::Refused, "already named");
+    assert_fails(story.send(Request::Join(join_of("../x"))), ErrorKind::Invalid, "host name");
+}
+
+#[test]
+fn only_a_silent_host_can_be_forgotten() {
+    let mut story = Story::with_hosts();
+    let forget = Command::Forget { host: "e-1".into() };
+    assert_fails(story.command(forget.clone()), ErrorKind::Refused, "ebb retire");
+    story.pass(6, &["e-1"]);
+    story.command(forget).unwrap();
+    assert!(!story.objects().hosts.contains_key("e-1"));
+}

@@ -1,0 +1,161 @@
+use ebb_protocol::admin::Proof;
+
+use super::*;
+
+pub const LEAVER: MemberId = MemberId(10);
+const UP_TO_VERIFIED: [Stage; 4] = [Stage::Marked, Stage::Excluded, Stage::Drained, Stage::Verified];
+
+/// The proof that verifies has nonce 1.
+pub fn proof(nonce: u64) -> Proof {
+    Proof { nonce, map_version: 1, leavers: vec![(LEAVER, 4)], replicas: [2, 3, 4].map(MemberId).into() }
+}
+
+fn record(stage: Stage) -> Write {
+    let proof = (stage == Stage::Verified).then(|| ProofSummary::of(&proof(1), LEAVER));
+    Write::Record { member: LEAVER, stage, operation: 2, by: "ana".into(), reason: String::new(), proof }
+}
+
+impl Story {
+    pub fn with_verified_leaver() -> Story {
+        let mut story = Story::with_cluster();
+        story.write(UP_TO_VERIFIED.map(record)).unwrap();
+        story
+    }
+
+    pub fn ticket(&mut self, member: MemberId) -> Ticket {
+        match self.send(Request::TakeTicket {
+            lease: self.lease,
+            cluster: "db".into(),
+            members: [member].into(),
+        }) {
+            Ok(Reply::Ticket(ticket)) => ticket,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn destroy(&mut self, ticket: Ticket, proof: Proof) -> Result<Reply> {
+        self.send(Request::Destroy { cluster: "db".into(), members: [LEAVER].into(), ticket, proof })
+    }
+}
+
+#[track_caller]
+fn assert_kept_after(meanwhile: impl FnOnce(&mut Story), kind: ErrorKind, words: &str) {
+    let mut story = Story::with_verified_leaver();
+    let ticket = story.ticket(LEAVER);
+    meanwhile(&mut story);
+    assert_fails(story.destroy(ticket, proof(2)), kind, words);
+}
+
+#[test]
+fn a_fresh_proof_destroys_the_volume_and_records_it_in_one_step() {
+    let mut story = Story::with_verified_leaver();
+    let ticket = story.ticket(LEAVER);
+    story.report_pid(5, None); // Not a replica in the proof.
+    story.pass(1, &[]);
+    story.destroy(ticket, proof(2)).unwrap();
+    story.restart();
+    let (objects, last) = (story.objects(), story.objects().ledger(story.cluster().id).last().unwrap());
+    assert_eq!((last.stage, last.proof.as_ref().unwrap().ticket_age_ms), (Stage::Destroyed, Some(1000)));
+    assert_eq!(serde_json::json!(last)["at"], "2030-01-01T00:00:01.000Z");
+    assert!(!objects.volumes.contains_key("db-10") && !objects.pods.contains_key("db-10"));
+    assert_eq!(objects.tombstones.len(), 1);
+}
+
+#[test]
+fn an_operator_paused_between_proof_and_delete_is_refused() {
+    assert_kept_after(|story| story.pass(3, &[]), ErrorKind::Refused, "3.0s old");
+}
+
+#[test]
+fn a_replica_that_fails_after_the_ticket_voids_it() {
+    assert_kept_after(|story| story.report_pid(3, None), ErrorKind::Refused, "db-3 has failed");
+    let delete = Command::DeletePods { pods: PodSelection::Named(vec!["db-4".into()]), new_addresses: false };
+    assert_kept_after(|story| drop(story.command(delete)), ErrorKind::Refused, "db-4 has failed");
+}
+
+#[test]
+fn a_replica_whose_host_falls_silent_voids_the_ticket() {
+    let mut story = Story::with_verified_leaver();
+    story.pass(5, &["b-1"]);
+    let ticket = story.ticket(LEAVER);
+    story.pass(1, &["b-1"]);
+    assert_fails(story.destroy(ticket, proof(2)), ErrorKind::Refused, "db-2 has failed");
+}
+
+#[test]
+fn a_ticket_outlives_neither_its_lease_nor_the_orchestrator_nor_a_pause() {
+    assert_kept_after(Story::take_lease, ErrorKind::Fenced, "lease");
+    assert_kept_after(Story::restart, ErrorKind::Refused, "restart");
+    let pause = Command::Pause { cluster: "db".into(), paused: true };
+    assert_kept_after(|story| drop(story.command(pause)), ErrorKind::Refused, "paused");
+}
+
+#[test]
+fn the_ticket_must_name_the_volume() {
+    let mut story = Story::with_verified_leaver();
+    let other = story.ticket(MemberId(9));
+    assert_fails(story.destroy(other.clone(), proof(2)), ErrorKind::Refused, "does not name it");
+    let edited = Ticket { volumes: [story.objects().volumes["db-10"].metadata.uid].into(), ..other };
+    assert_fails(story.destroy(edited, proof(2)), ErrorKind::Refused, "void");
+}
+
+#[test]
+fn the_proof_must_be_new_cover_the_member_and_span_three_zones() {
+    let mut story = Story::with_verified_leaver();
+    for (proof, words) in [
+        (proof(1), "not a new one"),
+        (Proof { leavers: vec![(MemberId(9), 4)], ..proof(2) }, "does not cover"),
+        (Proof { replicas: [2, 7, 3].map(MemberId).into(), ..proof(2) }, "3 zones"),
+        (Proof { replicas: [2, 3, 10].map(MemberId).into(), ..proof(2) }, "staying members"),
+    ] {
+        let ticket = story.ticket(LEAVER);
+        assert_fails(story.destroy(ticket, proof), ErrorKind::Refused, words);
+    }
+}
+
+#[test]
+fn no_stage_is_skipped_and_only_verified_members_are_destroyed() {
+    let mut story = Story::with_cluster();
+    for (index, stage) in UP_TO_VERIFIED.into_iter().enumerate() {
+        let ticket = story.ticket(LEAVER);
+        assert_fails(story.destroy(ticket, proof(2)), ErrorKind::Refused, "verified");
+        for &later in &UP_TO_VERIFIED[index + 1..] {
+            assert_fails(story.write([record(later)]), ErrorKind::Conflict, "cannot become");
+        }
+        assert_fails(story.write([record(stage), record(stage)]), ErrorKind::Conflict, "cannot become");
+        story.write([record(stage)]).unwrap();
+    }
+    assert_fails(story.write([record(Stage::Cancelled)]), ErrorKind::Conflict, "is verified");
+    assert_fails(story.write([record(Stage::Destroyed)]), ErrorKind::Refused, "on a proof");
+}
+
+#[test]
+fn writes_planned_before_a_request_are_not_stored() {
+    let mut story = Story::with_cluster();
+    let planned = story.batch([record(Stage::Marked)]);
+    story.apply("db", ClusterSpec::new(15)).unwrap();
+    assert_fails(story.send(Request::Operate(planned.clone())), ErrorKind::Conflict, "changed");
+    assert_fails(
+        story.send(Request::Operate(Batch { if_version: None, ..planned })),
+        ErrorKind::Invalid,
+        "version",
+    );
+}
+
+#[test]
+fn an_id_is_never_used_twice_and_a_cluster_is_initialised_once() {
+    let mut story = Story::with_verified_leaver();
+    let ticket = story.ticket(LEAVER);
+    story.destroy(ticket, proof(2)).unwrap();
+    for initialised in [true, false] {
+        story
+            .write([Write::SetState(Box::new(OperatorState { initialised, ..Default::default() }))])
+            .unwrap();
+    }
+    assert!(story.cluster().state.initialised);
+    assert_fails(
+        story.write([Write::CreateVolume { member: LEAVER, host: "a-1".into() }]),
+        ErrorKind::Conflict,
+        "already",
+    );
+}

@@ -1,0 +1,78 @@
+use super::{
+    ledger::{LEAVER, proof},
+    *,
+};
+
+/// Every agent joins with what it would have on disk and running if `disks` were the truth.
+fn rejoin(story: &mut Story, disks: &Objects) {
+    for zone in ZONES {
+        let label = |volume| VolumeLabel::new(volume, &disks.clusters["db"], &disks.secrets["db"]);
+        let volumes = disks.volumes.values().filter(|volume| volume.zone == zone).map(label).collect();
+        story.join(zone, volumes, disks.pods.values().filter(|pod| pod.zone == zone).cloned().collect());
+    }
+}
+
+fn member_pods(objects: &Objects) -> Vec<(Uid, Option<u32>)> {
+    objects.pods_of("db").map(|(_, pod)| (pod.metadata.uid, pod.status.pid)).collect()
+}
+
+#[test]
+fn a_lost_store_is_rebuilt_from_volumes_and_their_pods_keep_running() {
+    let before = Story::with_cluster().objects().clone();
+    let mut story = Story::empty();
+    rejoin(&mut story, &before);
+    let (cluster, old) = (story.cluster(), &before.clusters["db"]);
+    assert_eq!((cluster.id, cluster.revision()), (old.id, old.revision()));
+    assert!(cluster.requests.adopted && cluster.state.initialised);
+    assert_eq!(cluster.state.next_member, MemberId(11));
+    assert_eq!(
+        (&story.objects().secrets, member_pods(story.objects())),
+        (&before.secrets, member_pods(&before))
+    );
+}
+
+#[test]
+fn an_old_store_takes_the_newer_spec_and_members_from_the_disks() {
+    let mut story = Story::with_cluster();
+    let old_copy = story.disk.clone();
+    story.apply("db", ClusterSpec::new(11)).unwrap();
+    story.add_member(11);
+    let disks = story.objects().clone();
+    story.disk = old_copy;
+    story.restart();
+    rejoin(&mut story, &disks);
+    assert_eq!((story.cluster().spec.members, story.objects().volumes.len()), (11, 11));
+    assert!(story.cluster().requests.adopted);
+}
+
+#[test]
+fn a_current_store_adopts_nothing() {
+    let mut story = Story::with_cluster();
+    let disks = story.objects().clone();
+    story.restart();
+    rejoin(&mut story, &disks);
+    assert_eq!(story.objects().clusters, disks.clusters);
+}
+
+#[test]
+fn a_destroyed_volume_that_comes_back_is_not_a_member_again() {
+    let mut story = Story::with_verified_leaver();
+    let disks = story.objects().clone();
+    let ticket = story.ticket(LEAVER);
+    story.destroy(ticket, proof(2)).unwrap();
+    let removed = story.objects().tombstones.keys().copied().collect();
+    story.send(Request::Report(Report { host: "e-1".into(), removed, ..Default::default() })).unwrap();
+    assert!(story.objects().tombstones.is_empty());
+    rejoin(&mut story, &disks);
+    assert_eq!((story.objects().volumes.len(), story.objects().tombstones.len()), (9, 1));
+}
+
+#[test]
+fn a_new_cluster_leaves_the_volumes_of_an_unknown_namesake_alone() {
+    let disks = Story::with_cluster().objects().clone();
+    let mut story = Story::with_hosts();
+    story.restart();
+    story.apply("db", ClusterSpec::new(5)).unwrap();
+    rejoin(&mut story, &disks);
+    assert!(story.objects().volumes.is_empty() && story.objects().tombstones.is_empty());
+}

@@ -1,0 +1,176 @@
+//! The orchestrator's core, driven by hand as agents, an operator and people would.
+
+mod admission;
+mod hosts;
+mod ledger;
+mod lost_store;
+
+use std::{collections::BTreeMap, fmt::Debug, time::Duration};
+
+use ebb_api::*;
+use ebb_orchestrator::{Core, Entry, Now, Observations, Settings};
+use ebb_protocol::MemberId;
+
+const ZONES: [&str; 5] = ["a", "b", "c", "d", "e"];
+
+struct Story {
+    core: Core,
+    /// What the store would hold.
+    disk: BTreeMap<String, Entry>,
+    now: Now,
+    lease: u64,
+}
+
+impl Story {
+    fn empty() -> Story {
+        let now = Now { wall: "2030-01-01T00:00:00Z".parse().unwrap(), monotonic: Duration::ZERO };
+        Story { core: Core::restore([], Settings::default(), 1, now), disk: BTreeMap::new(), now, lease: 0 }
+    }
+
+    /// One host in each of five zones, and an operator.
+    fn with_hosts() -> Story {
+        let mut story = Story::empty();
+        ZONES.into_iter().for_each(|zone| story.join(zone, Vec::new(), Vec::new()));
+        story.take_lease();
+        story
+    }
+
+    /// The cluster `db`, settled, with members 1 to 10 running: 1 and 6 on `a-1`, 2 and 7 on `b-1`, and so on.
+    fn with_cluster() -> Story {
+        let mut story = Story::with_hosts();
+        story.apply("db", ClusterSpec::new(10)).unwrap();
+        (1..=10).for_each(|id| story.add_member(id));
+        story.write([Write::Finish]).unwrap();
+        story
+    }
+
+    fn add_member(&mut self, id: u32) {
+        let (member, host) = (MemberId(id), format!("{}-1", ZONES[(id as usize - 1) % 5]));
+        self.write([
+            Write::CreateVolume { member, host },
+            Write::CreatePod { member, config: Config::default() },
+        ])
+        .unwrap();
+        self.report_pid(id, Some(100 + id));
+    }
+
+    fn objects(&self) -> &Objects {
+        self.core.objects()
+    }
+
+    fn cluster(&self) -> &Cluster {
+        &self.objects().clusters["db"]
+    }
+
+    /// Also checks that a request that fails leaves no trace.
+    fn send(&mut self, request: Request) -> Result<Reply> {
+        let before = self.objects().clone();
+        let result = self.core.handle(request, &Observations::new(), self.now);
+        let (reply, entries) = result.inspect_err(|_| assert_eq!(self.objects(), &before))?;
+        self.persist(entries);
+        Ok(reply)
+    }
+
+    fn persist(&mut self, entries: Vec<Entry>) {
+        self.disk.extend(entries.into_iter().map(|entry| (entry.key(), entry)));
+        self.disk.retain(|_, entry| !entry.is_removal());
+    }
+
+    fn restart(&mut self) {
+        self.core = Core::restore(
+            self.disk.values().cloned(),
+            Settings::default(),
+            self.objects().version + 2,
+            self.now,
+        );
+    }
+
+    fn command(&mut self, command: Command) -> Result<Outcome> {
+        match self.send(Request::User { by: "ana".into(), dry_run: false, command })? {
+            Reply::Outcome(outcome) => Ok(outcome),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn apply(&mut self, name: &str, spec: ClusterSpec) -> Result<Preview> {
+        let command = Command::Apply { manifests: vec![Manifest::new(name, spec)], if_generation: None };
+        Ok(self.command(command)?.clusters.remove(0))
+    }
+
+    fn join(&mut self, zone: &str, volumes: Vec<VolumeLabel>, pods: Vec<Pod>) {
+        self.send(Request::Join(Join { volumes, pods, ..join_of(zone) })).unwrap();
+    }
+
+    fn take_lease(&mut self) {
+        self.send(Request::AcquireLease { pod: None, floor: 0 }).unwrap();
+        self.lease = self.objects().lease.number;
+    }
+
+    fn batch(&self, writes: impl IntoIterator<Item = Write>) -> Batch {
+        let (cluster_id, if_version) = (self.cluster().id, Some(self.cluster().metadata.resource_version));
+        Batch {
+            lease: self.lease,
+            cluster: "db".into(),
+            cluster_id,
+            if_version,
+            writes: Vec::from_iter(writes),
+        }
+    }
+
+    fn write(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<Reply> {
+        self.send(Request::Operate(self.batch(writes)))
+    }
+
+    fn report_pid(&mut self, member: u32, pid: Option<u32>) {
+        let Pod { metadata, host, .. } = self.objects().pods[&format!("db-{member}")].clone();
+        let status =
+            PodStatus { pid, address: Some(([127, 0, 0, 1], member as u16).into()), ..Default::default() };
+        let pods = vec![PodReport { name: metadata.name, uid: metadata.uid, status }];
+        self.send(Request::Report(Report { host, pods, ..Default::default() })).unwrap();
+    }
+
+    fn advance(&mut self, time: Duration) {
+        self.now = Now { wall: self.now.wall + time, monotonic: self.now.monotonic + time };
+        let entries = self.core.tick(self.now);
+        self.persist(entries);
+    }
+
+    /// Lets time pass, with heartbeats from every host but the silent ones.
+    fn pass(&mut self, seconds: u32, silent: &[&str]) {
+        for _ in 0..seconds {
+            let hosts: Vec<_> = self
+                .objects()
+                .hosts
+                .keys()
+                .filter(|host| !silent.contains(&host.as_str()))
+                .cloned()
+                .collect();
+            for host in hosts {
+                self.send(Request::Report(Report { host, ..Default::default() })).unwrap();
+            }
+            self.advance(Duration::from_secs(1));
+        }
+    }
+}
+
+fn join_of(zone: &str) -> Join {
+    let (host, ip) = (format!("{zone}-1"), [127, 0, 0, 1].into());
+    Join {
+        volume_root: format!("/{host}").into(),
+        host,
+        zone: zone.into(),
+        ip,
+        pid: 1,
+        volumes: vec![],
+        pods: vec![],
+    }
+}
+
+#[track_caller]
+fn assert_fails<T: Debug>(result: Result<T>, kind: ErrorKind, words: &str) {
+    let error = result.unwrap_err();
+    assert!(
+        error.kind == kind && error.message.contains(words),
+        "wanted {kind:?} with {words:?}, got {error:?}"
+    );
+}

@@ -1,0 +1,178 @@
+//! The orchestrator over real TLS, with the client that agents and people use.
+
+use std::{os::unix::fs::PermissionsExt, time::Duration};
+
+use ebb_api::*;
+use ebb_orchestrator::Settings;
+use ebb_protocol::MemberId;
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
+
+struct Running {
+    home: Home,
+    client: Client,
+    folder: TempDir,
+}
+
+impl Running {
+    async fn start() -> Running {
+        let folder = TempDir::new().unwrap();
+        let home = Home::new(folder.path()).unwrap();
+        tokio::spawn(ebb_orchestrator::start(&home, Settings::default()).await.unwrap());
+        Running { client: Client::for_home(&home).unwrap(), home, folder }
+    }
+
+    /// Hosts `a` to `e`, and the cluster `db` with a pod on `a` and one on `b`.
+    async fn with_pods() -> Running {
+        let running = Running::start().await;
+        let client = &running.client;
+        for name in ["a", "b", "c", "d", "e"] {
+            let (host, zone, ip) = (name.into(), name.into(), [127, 0, 0, 1].into());
+            client
+                .join(Join { host, zone, ip, pid: 1, volume_root: "/".into(), volumes: vec![], pods: vec![] })
+                .await
+                .unwrap();
+        }
+        let manifests = vec![Manifest::new("db", ClusterSpec::new(5))];
+        client.command(Command::Apply { manifests, if_generation: None }, false).await.unwrap();
+        let cluster = &client.objects().await.unwrap().clusters["db"];
+        let writes = [(MemberId(1), "a"), (MemberId(2), "b")].into_iter().flat_map(|(member, host)| {
+            [
+                Write::CreateVolume { member, host: host.into() },
+                Write::CreatePod { member, config: Config::default() },
+            ]
+        });
+        let lease = client.acquire_lease(None, 0).await.unwrap().number;
+        let (cluster_id, if_version) = (cluster.id, Some(cluster.metadata.resource_version));
+        client
+            .operate(Batch { lease, cluster: "db".into(), cluster_id, if_version, writes: writes.collect() })
+            .await
+            .unwrap();
+        running
+    }
+
+    /// The status code of a request without TLS.
+    async fn plain(&self, request: &str) -> String {
+        let mut stream =
+            TcpStream::connect(self.client.url().unwrap().trim_start_matches("https://")).await.unwrap();
+        stream
+            .write_all(format!("{request} HTTP/1.1\r\nConnection: close\r\n\r\n").as_bytes())
+            .await
+            .unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).await.unwrap();
+        response.split(' ').nth(1).unwrap().into()
+    }
+}
+
+#[tokio::test]
+async fn an_agent_sees_its_own_pods_and_the_addresses_of_all() {
+    let Running { client, folder: _folder, .. } = Running::with_pods().await;
+    assert_eq!(client.watch(Filter::Host("z".into())).next().await.unwrap_err().kind, ErrorKind::NotJoined);
+    let mut watch = client.watch(Filter::Host("b".into()));
+    watch.next().await.unwrap();
+    assert_eq!(Vec::from_iter(watch.objects().pods.keys()), ["db-2"]);
+
+    let uid = client.objects().await.unwrap().pods["db-1"].metadata.uid;
+    let status = PodStatus { address: Some(([127, 0, 0, 1], 7).into()), ..Default::default() };
+    let report = Report {
+        host: "a".into(),
+        pods: vec![PodReport { name: "db-1".into(), uid, status }],
+        ..Default::default()
+    };
+    let (touched, _) = tokio::try_join!(watch.next(), client.report(report)).unwrap();
+    assert!(touched.clusters.contains("db"));
+    assert_eq!(watch.objects().directory("db").members[&MemberId(1)].port(), 7);
+    assert!(!watch.objects().volumes.contains_key("db-1"));
+}
+
+#[tokio::test]
+async fn deleting_a_pod_returns_only_once_its_agent_has_killed_it() {
+    let Running { client, folder: _folder, .. } = Running::with_pods().await;
+    let mut watch = client.watch(Filter::Host("b".into()));
+    watch.next().await.unwrap();
+    let (asker, pods) = (client.clone(), PodSelection::Named(vec!["db-2".into()]));
+    let mut deletion = tokio::spawn(async move {
+        asker.command(Command::DeletePods { pods, new_addresses: false }, false).await
+    });
+    while watch.objects().pods.contains_key("db-2") {
+        watch.next().await.unwrap();
+    }
+    assert!(timeout(Duration::from_millis(100), &mut deletion).await.is_err());
+    client.report(Report { host: "b".into(), applied: watch.cursor(), ..Default::default() }).await.unwrap();
+    assert_eq!(deletion.await.unwrap().unwrap().warnings, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_log_comes_from_the_agent_of_its_host() {
+    let Running { client, folder, .. } = Running::with_pods().await;
+    let (agent, logs) = (client.clone(), folder.path().to_owned());
+    std::fs::write(logs.join("db-2"), "one\ntwo\nthree\n").unwrap();
+    tokio::spawn(async move { agent.serve_logs("b", |pod| logs.join(pod)).await });
+    let tail = client.log("db-2", LogPosition::LastLines(2)).await.unwrap();
+    assert_eq!(tail.text, "two\nthree\n");
+    assert_eq!(client.log("db-2", LogPosition::Offset(tail.next)).await.unwrap().text, "");
+    assert_eq!(client.log("../token", LogPosition::Offset(0)).await.unwrap_err().kind, ErrorKind::NotFound);
+}
+
+#[tokio::test]
+async fn status_answers_while_the_database_is_down() {
+    let Running { client, folder: _folder, .. } = Running::with_pods().await;
+    let status = client.status("db").await.unwrap();
+    assert!(!status.database_up && !status.converged && !status.waiting_on.is_empty());
+    assert!(client.status("dbb").await.unwrap_err().message.contains("did you mean db?"));
+}
+
+#[tokio::test]
+async fn only_the_token_opens_the_api() {
+    let (running, other) = (Running::start().await, Running::start().await);
+    let (url, forged) = (running.client.url().unwrap(), running.folder.path().join("forged"));
+    let viewer_key = std::fs::read_to_string(running.home.viewer_key_file()).unwrap();
+    for token in ["wrong", "", &viewer_key] {
+        Credentials { token: token.into(), ..Credentials::read(&running.home.token_file()).unwrap() }
+            .write(&forged)
+            .unwrap();
+        assert_eq!(
+            Client::for_url(&url, &forged).unwrap().hosts().await.unwrap_err().kind,
+            ErrorKind::Unauthorized
+        );
+    }
+    let stranger = Client::for_url(&url, &other.home.token_file()).unwrap();
+    assert_eq!(stranger.hosts().await.unwrap_err().kind, ErrorKind::Unauthorized);
+}
+
+#[tokio::test]
+async fn without_tls_there_is_only_the_page_and_only_with_its_key() {
+    let running = Running::start().await;
+    let key = std::fs::read_to_string(running.home.viewer_key_file()).unwrap();
+    for path in ["/", "/metrics", "/ui/v1/fleet"] {
+        assert_eq!(running.plain(&format!("GET {path}?key={key}")).await, "200");
+        assert_eq!(running.plain(&format!("GET {path}?key=wrong")).await, "401");
+        assert_eq!(running.plain(&format!("GET {path}")).await, "401");
+    }
+    assert_eq!(running.plain(&format!("POST {QUERY_PATH}?key={key}")).await, "404");
+    assert_eq!(running.plain(&format!("GET /api/v1/pods?key={key}")).await, "404");
+}
+
+#[tokio::test]
+async fn an_oversized_request_is_refused_and_the_next_is_served() {
+    let Running { client, folder: _folder, .. } = Running::start().await;
+    let error = client.status(&"x".repeat(17 << 20)).await.unwrap_err();
+    // The refusal may come as a closed connection, while the rest is still being sent.
+    assert!(matches!(error.kind, ErrorKind::Invalid | ErrorKind::Unreachable), "{error:?}");
+    client.ping().await.unwrap();
+}
+
+#[tokio::test]
+async fn secrets_are_for_their_owner_and_a_home_has_one_orchestrator() {
+    let Running { home, folder: _folder, .. } = Running::start().await;
+    for file in [home.token_file(), home.viewer_key_file(), home.tls_file(), home.store_file()] {
+        assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o600, "{file:?}");
+    }
+    let second = ebb_orchestrator::start(&home, Settings::default()).await;
+    assert!(second.err().unwrap().to_string().contains("already running"));
+}
