@@ -39,7 +39,7 @@ struct Waiting {
 pub(crate) struct CopyQueue {
     by_target: BTreeMap<MemberId, BTreeSet<Waiting>>,
     by_shard: BTreeMap<ShardId, (Waiting, Vec<MemberId>)>,
-    /// Orders, committed or proposed, that are moving files.
+    /// Orders, committed or proposed, that are at work.
     running: BTreeMap<ShardId, Vec<CopyOrder>>,
     /// When each target with a running copy last made progress.
     progress_at: BTreeMap<MemberId, Time>,
@@ -180,9 +180,8 @@ impl Situation<'_> {
         targets.iter().filter_map(order).collect()
     }
 
-    fn moves_files(&self, copy: &CopyOrder) -> bool {
-        let done = self.known.filled.contains(&copy.to) || self.is_returning(copy.to);
-        self.roster.is_up(copy.to) && !done
+    pub fn is_running(&self, copy: &CopyOrder) -> bool {
+        self.roster.is_up(copy.to) && !self.known.filled.contains(&copy.to)
     }
 }
 
@@ -192,13 +191,16 @@ impl Director {
         let situation = self.situation(map, shard);
         let copies = &situation.record.copies;
         if !situation.is_serving() || situation.record.proposed.is_some() {
+            if !situation.is_serving() {
+                self.copies.set_running(shard, Vec::new());
+            }
             self.copies.withdraw(shard);
             return None;
         }
         let mut targets = situation.copy_targets();
         let orders = situation.standing_orders(&targets);
         let unchanged = orders.len() == copies.len() && orders.iter().all(|order| copies.contains(order));
-        let running = orders.iter().copied().filter(|copy| situation.moves_files(copy)).collect();
+        let running = orders.iter().copied().filter(|copy| situation.is_running(copy)).collect();
         targets.retain(|target| unchanged && !situation.is_ordered(*target) && self.roster.is_up(*target));
         let (live_copies, bytes) = (situation.live_copies(), Reverse(situation.known.bytes));
         self.copies.set_running(shard, running);
@@ -213,8 +215,10 @@ impl Director {
         }
         let mut usage = Usage::default();
         for (shard, orders) in &self.copies.running {
-            let live = orders.iter().filter(|order| self.roster.is_up(order.to));
-            live.for_each(|order| self.count(&mut usage, *shard, order));
+            let situation = self.situation(map, *shard);
+            let moves_files =
+                |order: &&CopyOrder| situation.is_running(order) && !situation.is_returning(order.to);
+            orders.iter().filter(moves_files).for_each(|order| self.count(&mut usage, *shard, order));
         }
         // Whoever has most left to receive decides when the drain ends, so it goes first.
         let mut targets: Vec<_> = self.copies.by_target.iter().collect();

@@ -58,7 +58,7 @@ impl Situation<'_> {
                 || self.has(replica.member, Fault::Unconnected)
         };
         let must_replace =
-            self.is_overdue() || self.predates_leap(epoch) || (self.known.forced && !proposal.forced);
+            self.is_overdue() || self.is_void(epoch) || (self.known.forced && !proposal.forced);
         let unfit = self.has(epoch.primary, Fault::Unfit) || self.known.damaged.contains(&epoch.primary);
         if !(must_replace || unfit || epoch.replicas.iter().any(failed)) || self.awaits_anyone_in(epoch) {
             return None;
@@ -97,12 +97,12 @@ impl Situation<'_> {
             return None;
         }
         self.best_epoch()
-            .filter(|next| self.predates_leap(active) || !same_processes(next, active))
+            .filter(|next| self.is_void(active) || !same_processes(next, active))
             .map(|next| self.propose(next))
     }
 
-    fn predates_leap(&self, epoch: &Epoch) -> bool {
-        epoch.number < self.map.epoch_floor
+    fn is_void(&self, epoch: &Epoch) -> bool {
+        self.known.attempt.abandoned || epoch.number < self.map.epoch_floor
     }
 
     /// A stand-in for a member that is about to register would only have to be swapped out again.
@@ -189,10 +189,9 @@ impl Situation<'_> {
 
     /// One epoch change can take in several learners, and must not remove a running copy's source.
     fn waits_for_other_copies(&self) -> bool {
-        let running = |to: MemberId| self.roster.is_up(to) && !self.known.filled.contains(&to);
         self.is_fully_replicated()
             && self.replicas().iter().all(|replica| !self.has_stalled(replica.member))
-            && self.record.copies.iter().any(|copy| running(copy.to))
+            && self.record.copies.iter().any(|copy| self.is_running(copy))
     }
 
     pub fn best_primary(&self) -> Option<MemberId> {

@@ -41,12 +41,14 @@ pub(crate) struct Holder {
     pub backlog_bytes: u64,
 }
 
-/// How the proposed epoch is getting on.
+/// How the latest epoch, proposed or active, is getting on.
 #[derive(Debug, Default)]
 pub(crate) struct Attempt {
     pub since: Time,
     pub prepared: Option<(Activation, Vec<MemberId>)>,
     pub obstacle: Option<Obstacle>,
+    /// Its primary has given up, so a new epoch is needed even if it names the same processes.
+    pub abandoned: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

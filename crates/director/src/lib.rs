@@ -54,13 +54,13 @@ pub struct Settings {
     /// How long a member may be away before its replicas are rebuilt elsewhere. It gets a second more
     /// for each GiB that it holds, because waiting is cheaper than copying.
     pub repair_grace: Duration,
-    /// How many distinct followers placement gives a primary.
+    /// With how many others a member of a new cluster shares its shards.
     pub scatter_width: usize,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { silence: Duration::from_millis(1200), repair_grace: Duration::from_secs(15), scatter_width: 2 }
+        Self { silence: Duration::from_millis(1200), repair_grace: Duration::from_secs(15), scatter_width: 4 }
     }
 }
 

@@ -205,7 +205,8 @@ impl Director {
         }
         let primaries = home.first().into_iter().chain(situation.active().map(|epoch| &epoch.primary));
         let incumbents = primaries.filter_map(|member| candidates.index.get(member).copied()).collect();
-        Item { bytes: situation.known.bytes, slots, incumbents }
+        let needs_repair = record.active.is_some() && situation.live_copies() < COPIES;
+        Item { bytes: situation.known.bytes, slots, needs_repair, incumbents }
     }
 
     /// What placement would do if exactly these members were excluded, and those added.

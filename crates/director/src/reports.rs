@@ -246,6 +246,7 @@ impl Director {
                 known.attempt.obstacle = Some(obstacle);
             }
             ShardNews::Stalled(member) if latest.is_some_and(|epoch| epoch.replica(member).is_some()) => {
+                known.attempt.abandoned |= member == from;
                 self.on_stalled(shard, from, member);
             }
             ShardNews::Filled { member, boot } if active.is_some() => {

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use ebb_protocol::COPIES;
 
-use super::{Item, Layout};
+use super::{Item, Layout, SLACK_PERCENT};
 use crate::scramble;
 
 impl Layout<'_> {
@@ -12,34 +12,44 @@ impl Layout<'_> {
     /// for as long as they are under their quotas.
     pub(super) fn fill_vacancies(&mut self, scatter_width: usize) {
         let takers = self.sites.iter().filter(|site| site.takes).count().max(1);
-        let copysets_led = (scatter_width / (COPIES - 1)).max(1);
-        let longest_run = self.items.len().div_ceil(takers * copysets_led);
+        let copysets_per_site = (scatter_width / (COPIES - 1)).max(1);
+        let usual_run = (self.items.len() * COPIES) as f64 / (takers * copysets_per_site) as f64;
+        // Repairs are spread over all sites, to be over as soon as they can.
+        let repair_run = self.items.iter().filter(|item| item.needs_repair).count() as f64 / takers as f64;
         let order = self.vacant_items();
         let copysets: Vec<_> = self.items.iter().map(Item::copyset).collect();
-        let groups = order.chunk_by(|a, b| copysets[*a] == copysets[*b]);
-        for run in groups.flat_map(|group| group.chunks(longest_run)) {
-            let mut favourites = Vec::new();
-            for &item in run {
-                self.fill(item, &mut favourites);
+        for mut group in order.chunk_by(|a, b| copysets[*a] == copysets[*b]) {
+            let length = if self.items[group[0]].needs_repair { repair_run } else { usual_run };
+            let runs = (group.len() as f64 / length).round() as usize;
+            for runs_left in (1..=runs.clamp(1, group.len())).rev() {
+                let run;
+                (run, group) = group.split_at(group.len() / runs_left);
+                let mut favourites = Vec::new();
+                run.iter().for_each(|item| self.fill(*item, &mut favourites));
             }
         }
     }
 
-    /// Outsized shards first, then those with the least choice of zone.
+    /// Outsized shards first, then repairs, then those with the least choice of zone.
     fn vacant_items(&self) -> Vec<usize> {
         let mean = self.items.iter().map(Item::weight).sum::<i64>() / self.items.len().max(1) as i64;
         let mut order: Vec<usize> = (0..self.items.len()).collect();
         order.retain(|item| self.items[*item].vacancies() > 0);
         order.sort_by_cached_key(|item| {
             let item = &self.items[*item];
-            (Reverse(item.weight() / (2 * mean)), item.vacancies(), item.copyset(), item.incumbents.clone())
+            (
+                Reverse((item.weight() / (2 * mean), item.needs_repair)),
+                item.vacancies(),
+                item.copyset(),
+                item.incumbents.clone(),
+            )
         });
         order
     }
 
     fn fill(&mut self, item: usize, favourites: &mut Vec<usize>) {
         let weight = self.items[item].weight();
-        favourites.retain(|site| self.excess[*site] + weight / 2 <= 0);
+        favourites.retain(|site| self.excess[*site] + weight / 2 <= self.quota[*site] * SLACK_PERCENT / 100);
         while self.items[item].vacancies() > 0 {
             let favourite = favourites.iter().copied().find(|site| self.accepts(*site, item, None));
             let Some(site) = favourite.or_else(|| self.neediest(item)) else { return };

@@ -2,7 +2,7 @@
 //! it again moves nothing.
 
 use super::quota::sum_by_zone;
-use super::{Layout, Tie};
+use super::{Layout, SLACK_PERCENT, Tie};
 
 /// A site's load, in percent of its quota, outside which data is copied just to even things out.
 const TOLERATED_PERCENT: std::ops::RangeInclusive<i64> = 75..=115;
@@ -31,7 +31,7 @@ impl Layout<'_> {
             let (own, zone) = (percent(self.excess[site], self.quota[site]), self.sites[site].zone);
             let of_zone = 100 * own / percent(self.zone_excess[zone], zone_quota[zone]).max(1);
             match movable {
-                Tie::Planned => own.abs_diff(100) > 3,
+                Tie::Planned => (own - 100).abs() > 2 * SLACK_PERCENT,
                 _ => !TOLERATED_PERCENT.contains(&own) || of_zone > *TOLERATED_PERCENT.end(),
             }
         };

@@ -14,6 +14,9 @@ use ebb_protocol::COPIES;
 /// Added to each shard's size, so that empty shards are spread by count.
 const BASE_WEIGHT: u64 = 64 << 10;
 
+/// How far past its quota a site may be filled, to keep a run of shards together.
+const SLACK_PERCENT: i64 = 3;
+
 /// A member, to placement. Sites and zones are known by their index.
 #[derive(Clone, Debug)]
 pub(crate) struct Site {
@@ -30,6 +33,8 @@ pub(crate) struct Item {
     pub bytes: u64,
     /// The replicas that may stay, in distinct zones.
     pub slots: Vec<Slot>,
+    /// Whether it is short of live copies.
+    pub needs_repair: bool,
     /// The primaries that would cost no change, best first.
     pub incumbents: Vec<usize>,
 }
@@ -53,7 +58,7 @@ pub(crate) enum Tie {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Goals {
-    /// How many distinct followers a primary should have.
+    /// With how many others a site should share shards.
     pub scatter_width: usize,
     /// Whether replicas that are in place may move to even out bytes.
     pub rebalance: bool,

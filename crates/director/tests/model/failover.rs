@@ -1,0 +1,219 @@
+//! Members crash, freeze, get cut off and come back.
+
+use ebb_protocol::admin::{AdminReply, AdminRequest, Policy};
+use ebb_protocol::control::{Report, ShardNews};
+use ebb_protocol::{BootId, MemberId, ShardId};
+
+use crate::support::{Cluster, MIB, millis, seconds};
+
+const VICTIM: MemberId = MemberId(4);
+
+fn cluster() -> Cluster {
+    Cluster::new(&[3; 5], 128, 8 * MIB)
+}
+
+#[test]
+fn a_crashed_member_is_covered_at_once_and_returns_without_a_copy() {
+    let mut cluster = cluster();
+    let before: Vec<_> =
+        cluster.epochs().map(|epoch| (epoch.primary, epoch.replica(VICTIM).is_some())).collect();
+    cluster.kill(VICTIM);
+    assert!(cluster.run_until(Cluster::is_writable) <= millis(50));
+    cluster.run_for(seconds(10));
+    cluster.start(VICTIM);
+    assert!(cluster.settle() <= millis(200));
+    assert_eq!(cluster.totals.copied_bytes, 0);
+    assert!(cluster.epochs().map(|epoch| (epoch.primary, epoch.replica(VICTIM).is_some())).eq(before));
+}
+
+#[test]
+fn a_member_that_stays_away_is_rebuilt_once() {
+    let mut cluster = cluster();
+    let lost = cluster.bytes_on(&[VICTIM].into());
+    cluster.kill(VICTIM);
+    assert!((seconds(15)..seconds(17)).contains(&cluster.settle()));
+    assert_eq!(cluster.totals.copied_bytes, lost);
+
+    cluster.change_leader();
+    cluster.run_for(seconds(5));
+    assert!(cluster.observe().balanced, "a new leader doesn't plan for the lost member again");
+}
+
+#[test]
+fn a_frozen_zone_is_covered_within_two_seconds() {
+    let mut cluster = cluster();
+    cluster.in_zone('b').into_iter().for_each(|member| cluster.disturb(member, |it| it.frozen = true));
+    assert!(cluster.run_until(Cluster::is_writable) <= millis(1500));
+}
+
+#[test]
+fn a_paused_leader_blames_nobody() {
+    let mut cluster = cluster();
+    cluster.leader_paused = true;
+    cluster.members.values_mut().for_each(|member| member.frozen = member.spec.id.0 % 3 == 0);
+    cluster.run_for(seconds(5));
+    cluster.leader_paused = false;
+    cluster.run_for(millis(100));
+    cluster.members.values_mut().for_each(|member| member.frozen = false);
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.epoch_changes(), 0);
+}
+
+#[test]
+fn a_new_leader_changes_only_the_shards_of_the_old_one() {
+    let mut cluster = cluster();
+    let affected = cluster.epochs().filter(|epoch| epoch.replica(VICTIM).is_some()).count();
+    cluster.kill(VICTIM);
+    cluster.change_leader();
+    assert!(cluster.run_until(Cluster::is_writable) <= millis(300));
+    assert_eq!(cluster.epoch_changes(), affected as u64);
+}
+
+#[test]
+fn a_mass_restart_takes_one_epoch_for_each_shard_and_copies_nothing() {
+    let mut cluster = cluster();
+    cluster.restart_all(seconds(2));
+    assert!(cluster.run_until(Cluster::is_writable) <= millis(80));
+    cluster.settle();
+    assert_eq!((cluster.epoch_changes(), cluster.totals.copied_bytes), (128, 0));
+    let routes: Vec<MemberId> = cluster.epochs().map(|epoch| epoch.primary).collect();
+    cluster.run_for(millis(50));
+    assert!(cluster.ids().into_iter().all(|id| cluster.process(id).routes.values().eq(&routes)));
+}
+
+#[test]
+fn a_delayed_registration_of_an_old_boot_displaces_nobody() {
+    let mut cluster = cluster();
+    cluster.register(VICTIM, BootId(7));
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.epoch_changes(), 0);
+}
+
+#[test]
+fn a_restart_whose_old_session_never_closed_wins_once_that_is_quiet() {
+    let mut cluster = cluster();
+    cluster.member(VICTIM).process = None;
+    cluster.start(VICTIM);
+    assert!(cluster.run_until(Cluster::is_whole) <= millis(800));
+    assert_eq!(cluster.totals.copied_bytes, 0);
+}
+
+#[test]
+fn a_primary_that_blames_both_followers_is_the_one_replaced() {
+    let mut cluster = cluster();
+    cluster.disturb(VICTIM, |member| member.cut_off = true);
+    assert!(cluster.run_until(Cluster::is_writable) <= millis(1200));
+    assert!(cluster.epochs().all(|epoch| epoch.replica(VICTIM).is_none() && epoch.full_copies() >= 2));
+    cluster.settle();
+}
+
+#[test]
+fn two_zones_serve_reads_and_say_why_they_take_no_writes() {
+    let mut cluster = Cluster::new(&[2; 3], 32, MIB);
+    cluster.in_zone('c').into_iter().for_each(|member| cluster.kill(member));
+    assert!(cluster.run_until(Cluster::is_readable) <= millis(50));
+    cluster.run_for(seconds(30));
+    cluster.assert_blocked_by("writes need 3 live zones, and there are 2");
+    cluster.in_zone('c').into_iter().for_each(|member| cluster.start(member));
+    assert!(cluster.settle() <= millis(200));
+    assert_eq!(cluster.totals.copied_bytes, 0);
+}
+
+#[test]
+fn a_last_copy_is_not_left_to_wait_out_the_grace_period() {
+    let mut cluster = cluster();
+    cluster.pick(&[3, 3]).into_iter().for_each(|member| cluster.kill(member));
+    cluster.run_until(Cluster::is_writable);
+    assert!(cluster.observe().shards.by_copies[1] > 0);
+    assert!(
+        cluster.run_until(|cluster| cluster.epochs().all(|epoch| epoch.full_copies() >= 2)) <= seconds(4)
+    );
+}
+
+#[test]
+fn an_old_disk_in_the_only_member_of_a_zone_comes_back_through_a_copy() {
+    let mut cluster = Cluster::new(&[1; 3], 16, MIB);
+    cluster.kill(MemberId(3));
+    cluster.member(MemberId(3)).data.values_mut().for_each(|data| data.last = Default::default());
+    cluster.start(MemberId(3));
+    assert!(cluster.settle() <= seconds(1));
+    assert_eq!(cluster.totals.copied_bytes, cluster.sizes.iter().sum());
+}
+
+#[test]
+fn a_damaged_primary_hands_over_and_is_refilled() {
+    let mut cluster = cluster();
+    let (shard, primary) = (ShardId(0), cluster.epochs().next().unwrap().primary);
+    cluster.member(primary).data.get_mut(&shard).unwrap().full = false;
+    cluster.report(primary, Report::Shard { shard, epoch: 1, news: ShardNews::Damaged });
+    cluster.run_until(|cluster| cluster.epochs().next().unwrap().primary != primary);
+    cluster.settle();
+    assert_eq!(cluster.totals.copied_bytes, cluster.sizes[0]);
+}
+
+#[test]
+fn a_shard_is_rebuilt_from_a_former_holder_and_a_stand_in() {
+    let mut cluster = cluster();
+    let holders: Vec<MemberId> =
+        cluster.epochs().next().unwrap().replicas.iter().map(|it| it.member).collect();
+    cluster.kill(holders[0]);
+    cluster.run_until(Cluster::is_writable);
+    cluster.wipe(holders[1]);
+    cluster.wipe(holders[2]);
+    cluster.run_for(seconds(1));
+    cluster.assert_blocked_by("no full copy is on a member that is up");
+    cluster.start(holders[0]);
+    cluster.settle();
+}
+
+#[test]
+fn a_member_in_maintenance_leads_nothing_and_is_not_rebuilt() {
+    let mut cluster = cluster();
+    cluster.set_policy(Policy { resting: [VICTIM].into(), ..Policy::default() });
+    cluster.run_until(|cluster| cluster.epochs().all(|epoch| epoch.primary != VICTIM));
+    cluster.kill(VICTIM);
+    cluster.run_for(seconds(40));
+    cluster.start(VICTIM);
+    cluster.set_policy(Policy::default());
+    cluster.settle();
+    cluster.run_until(|cluster| cluster.epochs().any(|epoch| epoch.primary == VICTIM));
+    assert_eq!(cluster.totals.copied_bytes, 0);
+}
+
+#[test]
+fn without_witnesses_only_recover_goes_on() {
+    let mut cluster = Cluster::new(&[1; 3], 16, MIB);
+    cluster.ids().into_iter().for_each(|member| cluster.kill(member));
+    cluster.start(MemberId(1));
+    cluster.grow(&[0, 1, 1]);
+    cluster.run_for(seconds(30));
+    cluster.assert_blocked_by("too few replicas can vouch for the latest writes; waiting for {member:");
+
+    let AdminReply::AtRisk(at_risk) = cluster.request(AdminRequest::Recover { dry_run: true }) else {
+        panic!()
+    };
+    assert_eq!(at_risk.iter().filter(|shard| shard.best_copy == Some(MemberId(1))).count(), 16);
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.observe().shards.writable, 0);
+    cluster.request(AdminRequest::Recover { dry_run: false });
+    cluster.settle();
+}
+
+#[test]
+fn with_no_copy_left_recover_starts_a_shard_again() {
+    let mut cluster = Cluster::new(&[1; 3], 16, MIB);
+    cluster.ids().into_iter().for_each(|member| cluster.wipe(member));
+    cluster.ids().into_iter().for_each(|member| cluster.start(member));
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.observe().shards.writable, 0, "empty disks never pass for a new cluster");
+    cluster.request(AdminRequest::Recover { dry_run: false });
+    cluster.settle();
+}
+
+#[test]
+fn after_a_leap_every_shard_gets_a_later_epoch() {
+    let mut cluster = cluster();
+    cluster.map.leap();
+    cluster.change_leader();
+    cluster.run_until(|cluster| cluster.epochs().all(|epoch| epoch.number > 1 << 32));
+}

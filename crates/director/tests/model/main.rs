@@ -1,0 +1,8 @@
+//! The director's behaviour, against a seeded model of members. All times are simulated.
+
+mod failover;
+mod moves;
+mod random;
+mod removal;
+mod scale;
+mod support;

@@ -1,0 +1,197 @@
+//! Placement, drains and their pace.
+
+use ebb_director::Settings;
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change, MemberSpec, Policy};
+
+use crate::support::{Cluster, GIB, MIB, millis, seconds};
+
+#[track_caller]
+fn assert_even(cluster: &mut Cluster) {
+    let (bytes, primaries) = cluster.skew();
+    assert!(bytes <= 1.15 && primaries <= 1.3, "bytes {bytes}, primaries {primaries}");
+}
+
+#[test]
+fn a_new_cluster_is_even_and_as_narrow_as_asked() {
+    for (scatter_width, expected) in [(2, 2.0..3.0), (4, 3.0..5.0), (16, 10.0..18.0)] {
+        let settings = Settings { scatter_width, ..Settings::default() };
+        let mut cluster = Cluster::empty(0, settings).create(&[18; 5], 1024, MIB);
+        assert_even(&mut cluster);
+        assert!(expected.contains(&cluster.scatter()), "{}", cluster.scatter());
+    }
+}
+
+#[test]
+fn a_shrink_moves_only_the_leavers_bytes_and_keeps_every_survivor_busy() {
+    for (zones, leaving, shards) in [
+        ([3; 5], [1, 1, 1, 1, 2], 128),
+        ([18; 5], [7, 7, 7, 7, 8], 1024),
+        ([30, 20, 20, 10, 10], [12, 8, 8, 4, 4], 1024),
+        ([18; 5], [0, 0, 0, 18, 18], 1024),
+    ] {
+        let mut cluster = Cluster::new(&zones, shards, 32 * MIB);
+        let leavers = cluster.pick(&leaving);
+        let least = cluster.bytes_on(&leavers);
+        let preview = cluster.request(AdminRequest::Preview { exclude: leavers.clone(), add: Vec::new() });
+        assert!(matches!(preview, AdminReply::Preview(preview) if preview.bytes_to_move == least));
+
+        cluster.exclude(&leavers);
+        cluster.run_for(millis(100));
+        let is_led_by_leaver = |epoch: &&ebb_protocol::map::Epoch| leavers.contains(&epoch.primary);
+        assert!(
+            cluster
+                .epochs()
+                .filter(is_led_by_leaver)
+                .flat_map(|it| &it.replicas)
+                .all(|it| leavers.contains(&it.member))
+        );
+        let took = cluster.settle().as_secs_f64();
+        assert_eq!((cluster.totals.copied_bytes, cluster.bytes_on(&leavers)), (least, 0));
+        let ideal = least as f64 / (cluster.bandwidth * (cluster.ids().len() - leavers.len()) as u64) as f64;
+        assert!(took < 1.35 * ideal, "{zones:?} took {took} s, against {ideal} s");
+        assert_even(&mut cluster);
+        assert!(cluster.scatter() < 12.0, "{}", cluster.scatter());
+    }
+}
+
+#[test]
+fn killing_everything_midway_wastes_few_bytes() {
+    let mut cluster = Cluster::new(&[3; 5], 128, MIB);
+    let leavers = cluster.pick(&[1, 1, 1, 1, 2]);
+    let least = cluster.bytes_on(&leavers);
+    cluster.set_policy(Policy { drain_rate: Some(4 * MIB), ..Policy::default() });
+    cluster.exclude(&leavers);
+    cluster.run_until(|cluster| cluster.totals.copied_bytes > least / 2);
+    cluster.restart_all(millis(500));
+    assert!(cluster.settle() > seconds(1), "a new leader keeps to the cap");
+    assert!(cluster.totals.copied_bytes <= least * 115 / 100);
+    cluster.run_for(seconds(1));
+    assert!((least * 9 / 10..=cluster.totals.copied_bytes).contains(&cluster.observe().copied_bytes));
+    assert_even(&mut cluster);
+}
+
+#[test]
+fn growth_fills_the_newcomers_and_moves_nothing_else() {
+    for growth in [&[1][..], &[2, 2, 2, 2], &[0, 0, 0, 0, 3]] {
+        let mut cluster = Cluster::new(&[3; 4], 256, 4 * MIB);
+        let newcomers = cluster.grow(growth).into_iter().collect();
+        cluster.settle();
+        let share = 3 * cluster.sizes.iter().sum::<u64>() / cluster.ids().len() as u64;
+        assert!(cluster.bytes_on(&newcomers) >= share * growth.iter().sum::<usize>() as u64 * 9 / 10);
+        assert!(cluster.totals.copied_bytes <= cluster.bytes_on(&newcomers) * 105 / 100);
+        assert_even(&mut cluster);
+    }
+}
+
+#[test]
+fn planning_again_moves_nothing() {
+    let mut cluster = Cluster::new(&[9, 6, 6, 3, 3], 256, MIB);
+    cluster.exclude(&cluster.pick(&[4, 2, 2, 1, 1]));
+    cluster.settle();
+    cluster.run_for(millis(100));
+    let before = cluster.epoch_changes();
+    cluster.set_policy(Policy { paused: true, ..Policy::default() });
+    cluster.change_leader();
+    cluster.set_policy(Policy::default());
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.epoch_changes(), before);
+}
+
+#[test]
+fn a_pause_holds_the_drain_but_not_repairs() {
+    let mut cluster = Cluster::new(&[3; 5], 128, 8 * MIB);
+    let leavers = cluster.pick(&[1, 1]);
+    cluster.set_policy(Policy { paused: true, ..Policy::default() });
+    cluster.exclude(&leavers);
+    cluster.run_for(seconds(2));
+    assert_eq!(cluster.totals.copied_bytes, 0);
+    assert_eq!(cluster.observe().bytes_left, cluster.bytes_on(&leavers));
+    cluster.assert_blocked_by("paused");
+
+    let victim = cluster.in_zone('e')[0];
+    let lost = cluster.bytes_on(&[victim].into());
+    cluster.kill(victim);
+    cluster.settle();
+    assert_eq!(cluster.totals.copied_bytes, lost);
+}
+
+#[test]
+fn a_replacement_waits_for_its_newcomer_so_that_nothing_moves_twice() {
+    let mut cluster = Cluster::new(&[3; 5], 128, 8 * MIB);
+    let (leavers, newcomer) = (cluster.pick(&[1]), cluster.admit(&[1])[0]);
+    let least = cluster.bytes_on(&leavers);
+    cluster.set_policy(Policy { awaited: [newcomer].into(), ..Policy::default() });
+    cluster.exclude(&leavers);
+    cluster.run_for(seconds(2));
+    cluster.assert_blocked_by("to start");
+    cluster.start(newcomer);
+    cluster.run_for(millis(50));
+    cluster.settle();
+    assert_eq!((cluster.totals.copied_bytes, cluster.bytes_on(&leavers)), (least, 0));
+    assert_even(&mut cluster);
+}
+
+#[test]
+fn an_early_cancel_forgets_the_moves_that_have_not_begun() {
+    let mut cluster = Cluster::new(&[3; 5], 256, 64 * MIB);
+    let leavers = cluster.pick(&[1; 5]);
+    let least = cluster.bytes_on(&leavers);
+    cluster.exclude(&leavers);
+    cluster.run_for(millis(200));
+    cluster.exclude(&[].into());
+    cluster.settle();
+    assert!(cluster.totals.copied_bytes < least / 8);
+}
+
+#[test]
+fn a_drain_that_does_not_fit_waits_and_says_so() {
+    let mut cluster = Cluster::new(&[2; 3], 64, 32 * MIB);
+    let (leavers, survivor) = (cluster.pick(&[1]), cluster.in_zone('a')[0]);
+    let spec = cluster.members[&survivor].spec.clone();
+    cluster.change(Change::Admit(vec![MemberSpec { capacity_bytes: 1536 * MIB, ..spec.clone() }]));
+    cluster.exclude(&leavers);
+    cluster.run_for(seconds(10));
+    cluster.assert_blocked_by("the drain waits for space");
+    assert!(cluster.bytes_on(&[survivor].into()) <= 1536 * MIB && cluster.is_whole());
+
+    let copied = cluster.totals.copied_bytes;
+    cluster.member(survivor).disk_free_bytes = 100 * MIB;
+    cluster.run_for(seconds(1));
+    cluster.change(Change::Admit(vec![spec]));
+    cluster.run_for(seconds(10));
+    cluster.assert_blocked_by("space");
+    assert_eq!(cluster.totals.copied_bytes, copied, "the real disk is as full as before");
+
+    cluster.member(survivor).disk_free_bytes = 100 * GIB;
+    cluster.run_until(|cluster| cluster.bytes_on(&leavers) == 0);
+}
+
+#[test]
+fn a_repair_overtakes_a_drain() {
+    let mut cluster = Cluster::new(&[3; 5], 256, 32 * MIB);
+    let leavers = cluster.pick(&[1; 5]);
+    let least = cluster.bytes_on(&leavers);
+    cluster.kill(*leavers.first().unwrap());
+    cluster.exclude(&leavers);
+    cluster
+        .run_until(|cluster| cluster.epochs().all(|epoch| epoch.full_copies() == 3) && cluster.is_writable());
+    assert!(cluster.totals.copied_bytes < least / 2);
+}
+
+#[test]
+fn auto_pace_settles_where_latency_starts_to_suffer() {
+    for knee in [500 * MIB, 1000 * MIB] {
+        let mut cluster = Cluster::new(&[3; 5], 256, 64 * MIB);
+        cluster.latency = Some(match knee / MIB {
+            500 => |rate| if rate > 500 * MIB { 20_000 } else { 4_000 },
+            _ => |rate| if rate > 1000 * MIB { 20_000 } else { 4_000 },
+        });
+        cluster.run_for(seconds(2));
+        cluster.exclude(&cluster.pick(&[1; 5]));
+        cluster.run_for(seconds(3));
+        let before = cluster.totals.copied_bytes;
+        cluster.run_for(seconds(8));
+        let rate = (cluster.totals.copied_bytes - before) / 8;
+        assert!((knee * 7 / 10..knee * 11 / 10).contains(&rate), "{} MiB/s", rate / MIB);
+    }
+}

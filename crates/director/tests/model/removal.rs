@@ -1,0 +1,104 @@
+//! What the coordinators refuse, and the proof that lets a member go.
+
+use std::collections::BTreeSet;
+
+use ebb_protocol::MemberId;
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Refusal, Standing};
+
+use crate::support::{Cluster, MIB, millis, seconds};
+
+fn drained() -> (Cluster, BTreeSet<MemberId>) {
+    let mut cluster = Cluster::new(&[2; 4], 32, MIB);
+    let leavers = cluster.pick(&[1, 1]);
+    cluster.exclude(&leavers);
+    cluster.settle();
+    (cluster, leavers)
+}
+
+#[track_caller]
+fn assert_refused(cluster: &mut Cluster, change: Change, words: &str) {
+    let reply = cluster.try_change(change);
+    assert!(
+        matches!(&reply, AdminReply::Refused(refusal) if refusal.to_string().contains(words)),
+        "{reply:?}"
+    );
+}
+
+#[test]
+fn a_drained_member_is_proved_retired_and_forgotten_for_good() {
+    let (mut cluster, leavers) = drained();
+    let leaver = *leavers.first().unwrap();
+    assert_refused(&mut cluster, Change::Forget(leavers.clone()), "is not retired");
+    let AdminReply::Proved(proof) = cluster.try_change(Change::ProveAndRetire(leavers.clone())) else {
+        panic!()
+    };
+    assert!(proof.replicas.is_disjoint(&leavers) && proof.leavers.iter().all(|(_, shards)| *shards >= 12));
+
+    cluster.exclude(&[].into());
+    assert_eq!(cluster.map.standing(leaver), Some(Standing::Retired));
+    cluster.change(Change::Forget(leavers.clone()));
+    let spec = cluster.members[&leaver].spec.clone();
+    assert_refused(&mut cluster, Change::Admit(vec![spec]), "belonged to a removed member");
+    assert_eq!(cluster.observe().members.len(), 6);
+
+    let AdminReply::Proved(again) = cluster.try_change(Change::ProveAndRetire(leavers)) else { panic!() };
+    assert!(again.nonce != proof.nonce && again.leavers.iter().all(|(_, shards)| *shards == 32));
+}
+
+#[test]
+fn a_zone_that_froze_unnoticed_fails_the_proof() {
+    let (mut cluster, leavers) = drained();
+    cluster.in_zone('c').into_iter().for_each(|member| cluster.disturb(member, |it| it.frozen = true));
+    assert_refused(&mut cluster, Change::ProveAndRetire(leavers.clone()), "no answer to the proof");
+    assert_refused(&mut cluster, Change::ProveAndRetire(leavers.clone()), "fewer than 3 full, live replicas");
+    assert!(leavers.iter().all(|leaver| cluster.map.standing(*leaver) == Some(Standing::Excluded)));
+
+    cluster.members.values_mut().for_each(|member| member.frozen = false);
+    cluster.settle();
+    assert!(matches!(cluster.try_change(Change::ProveAndRetire(leavers)), AdminReply::Proved(_)));
+}
+
+#[test]
+fn only_an_excluded_member_with_no_shard_and_no_vote_can_retire() {
+    let (mut cluster, leavers) = drained();
+    let stayer = cluster.in_zone('d')[0];
+    assert_refused(&mut cluster, Change::ProveAndRetire([stayer].into()), "is not excluded");
+    assert_refused(&mut cluster, Change::ProveAndRetire([MemberId(99)].into()), "is unknown");
+    cluster.map.set_quorum([stayer].into(), leavers.clone());
+    assert_refused(&mut cluster, Change::ProveAndRetire(leavers), "is still a coordinator");
+
+    cluster.map.set_quorum([].into(), [].into());
+    cluster.bandwidth = MIB;
+    cluster.exclude(&[stayer].into());
+    assert_refused(&mut cluster, Change::ProveAndRetire([stayer].into()), "still holds shard");
+}
+
+#[test]
+fn a_leaver_stands_in_when_no_other_member_can_supply_a_third_zone() {
+    let mut cluster = Cluster::new(&[1; 4], 16, MIB);
+    let leavers = cluster.pick(&[0, 0, 0, 1]);
+    cluster.exclude(&leavers);
+    cluster.settle();
+    cluster.wipe(MemberId(4));
+    cluster.start(MemberId(4));
+    cluster.run_for(millis(100));
+    cluster.kill(MemberId(1));
+    assert!(cluster.run_until(Cluster::is_writable) < seconds(1));
+    assert_refused(&mut cluster, Change::ProveAndRetire(leavers), "still holds shard");
+}
+
+#[test]
+fn impossible_stale_and_fenced_changes_change_nothing() {
+    let mut cluster = Cluster::new(&[2; 4], 16, MIB);
+    let exclude = |if_version, members| Change::Exclude { if_version, members };
+    let (two_zones, one) = (cluster.pick(&[2, 2]), cluster.pick(&[1]));
+    assert_refused(&mut cluster, exclude(0, two_zones), "members would be left in: c, d");
+    assert_refused(&mut cluster, exclude(5, one.clone()), "changed meanwhile");
+    let voters = cluster.pick(&[2, 1, 1, 1]);
+    assert_refused(&mut cluster, Change::SetVoters { voters, zones: 5 }, "these are in: a, b, c, d");
+
+    cluster.request(AdminRequest::Change { fence: 2, change: Change::Admit(Vec::new()) });
+    assert_eq!(cluster.try_change(exclude(0, one)), AdminReply::Refused(Refusal::Fenced { fence: 2 }));
+    let observation = cluster.observe();
+    assert_eq!((observation.exclusion_version, observation.quorum.target), (0, None));
+}

@@ -1,0 +1,48 @@
+//! What the director costs as clusters grow. `SIZES=90,300,1000` with `--nocapture` prints a table.
+
+use ebb_protocol::admin::{AdminRequest, default_shard_count};
+
+use crate::support::{Cluster, MIB, Totals, millis, seconds};
+
+/// Runs one part of the story, and returns what it cost.
+fn measure(cluster: &mut Cluster, name: &str, part: impl FnOnce(&mut Cluster)) -> Totals {
+    let start = cluster.now;
+    part(cluster);
+    let (totals, took) = (std::mem::take(&mut cluster.totals), cluster.now - start);
+    println!("{:5} members, {name:12} {took:8.2?} {totals:?}", cluster.members.len());
+    totals
+}
+
+/// Orders for each shard, over a mass restart, a shrink by 40% and the loss of a zone.
+fn orders_per_shard(members: usize) -> u64 {
+    let (zones, shards) =
+        ([30, 25, 20, 15, 10].map(|percent| members * percent / 100), default_shard_count(members));
+    let mut cluster = Cluster::new(&zones, shards, 8 * MIB);
+    let leavers = cluster.pick(&zones.map(|count| count * 2 / 5));
+    let idle = measure(&mut cluster, "idle", |cluster| cluster.run_for(seconds(5)));
+    assert_eq!((idle.commands, idle.orders), (0, 0));
+    measure(&mut cluster, "observe", |cluster| drop(cluster.observe()));
+    let preview = AdminRequest::Preview { exclude: leavers.clone(), add: Vec::new() };
+    measure(&mut cluster, "preview", |cluster| drop(cluster.request(preview)));
+    let restart = measure(&mut cluster, "mass restart", |cluster| {
+        cluster.restart_all(millis(1000));
+        cluster.settle();
+    });
+    let shrink = measure(&mut cluster, "shrink", |cluster| {
+        cluster.exclude(&leavers);
+        cluster.settle();
+    });
+    println!("skew {:.2?}, scatter {:.1}", cluster.skew(), cluster.scatter());
+    let zone_loss = measure(&mut cluster, "zone loss", |cluster| {
+        cluster.in_zone('b').into_iter().for_each(|member| cluster.kill(member));
+        cluster.run_until(Cluster::is_writable);
+    });
+    (restart.orders + shrink.orders + zone_loss.orders) / u64::from(shards)
+}
+
+#[test]
+fn messages_grow_no_faster_than_the_cluster() {
+    let sizes = std::env::var("SIZES").unwrap_or("40,160".into());
+    let orders: Vec<u64> = sizes.split(',').map(|size| orders_per_shard(size.parse().unwrap())).collect();
+    assert!(orders.iter().all(|larger| *larger <= orders[0]), "{orders:?}");
+}
