@@ -21,8 +21,14 @@ pub fn audit_trail(records: &[Record]) -> String {
 fn operation(mut records: Vec<&Record>) -> String {
     let title = format!("Operation {}, asked for by {}", records[0].operation, records[0].by);
     records.sort_by_key(|record| record.member_id);
+    let mut said = None;
     let rows = records.iter().map(|record| {
-        let why = record.proof.as_ref().map_or_else(|| record.reason.clone(), proof);
+        let reason = (&record.member, &record.reason);
+        let why = match &record.proof {
+            Some(summary) => proof(summary),
+            None if said.replace(reason) == Some(reason) => String::new(),
+            None => record.reason.clone(),
+        };
         [record.member.clone(), record.stage.to_string(), time(record.at), why]
     });
     format!("{title}\n{}", indent(&table(["MEMBER", "STAGE", "AT", "WHY"], rows)))

@@ -10,7 +10,8 @@ const LINES_PER_LOG: usize = 15;
 
 pub fn print(ebb: &Ebb) {
     eprintln!("--- home: {}", ebb.home().display());
-    let clusters: Vec<Value> = serde_json::from_str(&ebb.run("get clusters -o json").stdout).unwrap_or_default();
+    let clusters: Vec<Value> =
+        serde_json::from_str(&ebb.run("get clusters -o json").stdout).unwrap_or_default();
     for name in clusters.iter().filter_map(|cluster| cluster["name"].as_str()) {
         for command in ["status", "ledger", "events"] {
             let outcome = ebb.run(&format!("{command} {name}"));

@@ -13,6 +13,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
+use ebb_check::{Bench, Pace, Report, Workload};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -23,6 +24,8 @@ pub const BINARY: &str = env!("CARGO_BIN_EXE_ebb");
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
 pub const STAGES: [&str; 5] = ["marked", "excluded", "drained", "verified", "destroyed"];
+
+const BREAKPOINTS: &str = "breakpoints";
 
 pub struct Ebb {
     home: TempDir,
@@ -67,6 +70,7 @@ impl Ebb {
     pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(BINARY);
         command.args(line.split_whitespace()).env("EBB_HOME", self.home()).stdin(Stdio::null());
+        command.env(ebb_breakpoint::FOLDER_VARIABLE, self.home().join(BREAKPOINTS));
         command
     }
 
@@ -152,6 +156,39 @@ impl Ebb {
         processes_under(self.home())
     }
 
+    /// Makes the first process that reaches this step stop there. Only a debug build has breakpoints.
+    pub fn break_at(&self, step: &str) {
+        let folder = self.home().join(BREAKPOINTS);
+        std::fs::create_dir_all(&folder)
+            .and_then(|()| std::fs::write(folder.join(step), ""))
+            .expect("arm a breakpoint");
+    }
+
+    /// Waits until every armed step has been reached, and returns the pid of a stopped process.
+    #[track_caller]
+    pub fn await_break(&self) -> i32 {
+        let is_stopped = |pid: &i32| {
+            let stat = procfs::process::Process::new(*pid).and_then(|process| process.stat());
+            stat.is_ok_and(|stat| stat.state == 'T')
+        };
+        eventually("a process to reach its breakpoint", || {
+            let armed = std::fs::read_dir(self.home().join(BREAKPOINTS)).expect("a step is armed").count();
+            self.processes().into_iter().find(is_stopped).filter(|_| armed == 0)
+        })
+    }
+
+    /// Writes `mebibytes` of values, then keeps up a light checked load until [`check`] ends it.
+    #[track_caller]
+    pub fn load(&self, name: &str, mebibytes: u64) -> Bench {
+        let workload =
+            Workload { pace: Pace::Open { rate: 300 }, give_up_after: PATIENCE, ..Workload::default() };
+        let load =
+            Bench::connect(&self.endpoint(name), workload.with_data(mebibytes << 20)).expect("connect");
+        load.preload().expect("write the data");
+        load.start("test");
+        load
+    }
+
     /// `kill -9` of the orchestrator, the agents and every pod. They are frozen first, so that all stop at
     /// the same step and none restarts another.
     pub fn kill_everything(&self) {
@@ -191,6 +228,14 @@ impl From<std::process::Output> for Outcome {
             stderr: String::from_utf8_lossy(&output.stderr).into_owned(),
         }
     }
+}
+
+/// Ends a load, and fails unless every answer was right and every acknowledged write reads back.
+#[track_caller]
+pub fn check(load: Bench) -> Report {
+    let report = load.finish().expect("read back");
+    assert!(report.passed(), "{:?}\n{:?}\n{:#?}", report.counts, report.read_back, report.violations);
+    report
 }
 
 fn new_home() -> TempDir {
