@@ -28,6 +28,8 @@ impl Coordinator {
             (Body::WhoAreYou, ..) => self.node.tell(from, Body::IAm(self.node.id())),
             (Body::IAm(node), _, Some(leadership)) if member_of(node) == from => leadership.announce(node),
             (Body::Ask(question), ..) => self.receive_question(from, question),
+            (Body::AnyNews { applied, membership }, ..) => self.give_news(from, applied, &membership),
+            (Body::News(checkpoint), ..) => self.take_news(now, checkpoint),
             (Body::Notes { nonce, notes }, Some(doubt), _) => doubt.hear(nonce, notes),
             (Body::Vouch { nonce, fresh }, Some(doubt), _) => doubt.vouched(nonce, fresh),
             _ => {}

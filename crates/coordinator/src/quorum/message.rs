@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::log::LogPosition;
+use super::log::{Checkpoint, LogPosition};
 use super::membership::{Membership, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +30,12 @@ pub(super) enum Body {
         nonce: u64,
         fresh: LogPosition,
     },
+    /// From a node without a leader. Answered only by one that has applied another membership since.
+    AnyNews {
+        applied: u64,
+        membership: Membership,
+    },
+    News(Checkpoint),
 }
 
 /// From a coordinator that may have forgotten votes and entries.

@@ -14,6 +14,7 @@ mod membership;
 mod message;
 mod node;
 mod store;
+mod straggler;
 mod voters;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -123,6 +124,7 @@ pub struct Coordinator {
     leadership: Option<Leadership>,
     /// Who waits for this node's notes, and their nonces.
     askers: BTreeMap<MemberId, u64>,
+    asked_for_news: Time,
     next_tick: Time,
 }
 
@@ -150,6 +152,7 @@ impl Coordinator {
             election: Election::at_start(now, &node),
             leadership: None,
             askers: BTreeMap::new(),
+            asked_for_news: now,
             next_tick: now,
             member,
             settings,
@@ -216,7 +219,7 @@ impl Coordinator {
     }
 
     fn start_over(&mut self, now: Time, state: Record) {
-        self.node.start_over(state);
+        self.node.start_over(state, true);
         self.election = Election::at_start(now, &self.node);
         self.doubt = None;
         self.notice_deposition();
@@ -257,6 +260,7 @@ impl Coordinator {
         }
         self.advance(now);
         self.pursue_doubt(now);
+        self.ask_for_news(now);
         self.election.poll(now, &mut self.node, self.doubt.is_none(), &mut self.random);
         loop {
             self.advance(now);

@@ -88,10 +88,15 @@ impl Node {
         })
     }
 
-    /// Becomes another node, whose state replaces the file.
-    pub fn start_over(&mut self, state: Record) {
+    /// Takes another state, which replaces the file.
+    pub fn start_over(&mut self, state: Record, keeps_mark: bool) {
         let fresh = Self::new(state, 0, self.compaction.least_bytes).expect("the state was just built");
-        *self = Self { outputs: std::mem::take(&mut self.outputs), last_write: self.last_write, ..fresh };
+        *self = Self {
+            outputs: std::mem::take(&mut self.outputs),
+            last_write: self.last_write,
+            keeps_mark,
+            ..fresh
+        };
         self.write(Vec::new());
     }
 
@@ -126,6 +131,17 @@ impl Node {
     pub fn last(&self) -> LogPosition {
         let log = &self.raw.raft.raft_log;
         LogPosition { term: log.last_term(), index: log.last_index() }
+    }
+
+    pub fn promises(&self) -> Promises {
+        let raft = &self.raw.raft;
+        Promises {
+            node: raft.id,
+            lineage: self.lineage,
+            term: raft.term,
+            vote: raft.vote,
+            last: self.store().last(),
+        }
     }
 
     /// Everything is durable, and everything known to be committed is applied.
@@ -215,11 +231,8 @@ impl Node {
 
     /// Records the present vote and commit index, with the entries just added to the store.
     pub fn write(&mut self, entries: Vec<StoredEntry>) {
-        let raft = &self.raw.raft;
-        let last = self.store().last();
-        let promises =
-            Promises { node: raft.id, lineage: self.lineage, term: raft.term, vote: raft.vote, last };
-        let mut record = Record { promises, commit: raft.raft_log.committed, checkpoint: None, entries };
+        let (promises, commit) = (self.promises(), self.raw.raft.raft_log.committed);
+        let mut record = Record { promises, commit, checkpoint: None, entries };
         let replaces_log = self.compaction.is_due();
         if replaces_log {
             self.compact_into(&mut record);

@@ -157,6 +157,17 @@ fn the_old_set_can_go_the_moment_the_move_shows_as_over() {
 }
 
 #[test]
+fn a_coordinator_that_slept_through_its_removal_learns_of_it() {
+    let (mut world, _, followers) = working_quorum();
+    let sleeper = followers[0];
+    world.kill(sleeper);
+    world.settle_on(&ids(6..=MEMBERS));
+    world.start(sleeper);
+    world.run_for(millis(3000));
+    assert!(!world.core(sleeper).coordinators().contains(&sleeper));
+}
+
+#[test]
 fn a_move_waits_whole_for_a_newcomer_that_is_down() {
     let (mut world, ..) = working_quorum();
     let new = ids([1, 2, 3, 6, 7]);

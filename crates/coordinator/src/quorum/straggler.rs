@@ -1,0 +1,58 @@
+//! Brings a coordinator that missed a change of membership up to date.
+//!
+//! No leader sends entries to a node that it has removed. Left alone, such a node would go on standing
+//! for election among the old set, where one old disk and one empty one could later complete a quorum.
+
+use std::time::Duration;
+
+use ebb_protocol::{MemberId, Time};
+
+use super::Coordinator;
+use super::election::Election;
+use super::log::{Checkpoint, Promises, Record};
+use super::membership::Membership;
+use super::message::Body;
+
+/// Longer than an election, so that an ordinary one moves no checkpoints.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+impl Coordinator {
+    pub(super) fn ask_for_news(&mut self, now: Time) {
+        let is_adrift =
+            self.leaderless_since().is_some_and(|since| now >= since.max(self.asked_for_news) + PATIENCE);
+        if is_adrift && self.node.membership().contains(self.node.id()) {
+            self.asked_for_news = now;
+            let question =
+                Body::AnyNews { applied: self.applied().index, membership: self.node.membership().clone() };
+            for member in self.coordinators().into_iter().filter(|member| *member != self.member) {
+                self.node.tell(member, question.clone());
+            }
+        }
+    }
+
+    pub(super) fn give_news(&mut self, to: MemberId, applied: u64, membership: &Membership) {
+        if self.applied().index > applied && self.node.membership() != membership {
+            self.node.tell(to, Body::News(self.node.store().checkpoint()));
+        }
+    }
+
+    /// A checkpoint is committed, whoever sends it.
+    pub(super) fn take_news(&mut self, now: Time, checkpoint: Checkpoint) {
+        let at = checkpoint.at;
+        if self.node.leader().is_some() {
+            return;
+        }
+        self.node.raise_term(at.term);
+        self.node.stand_back();
+        let raft = &mut self.node.raw.raft;
+        if raft.raft_log.match_term(at.index, at.term) {
+            raft.raft_log.commit_to(at.index);
+        } else if at > self.node.last() {
+            let promises = Promises { last: at, ..self.node.promises() };
+            let state =
+                Record { promises, commit: at.index, checkpoint: Some(checkpoint), entries: Vec::new() };
+            self.node.start_over(state, self.doubt.is_none());
+            self.election = Election::at_start(now, &self.node);
+        }
+    }
+}
