@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ebb_api::RestartPhase::{HandingOff, Lingering, Starting};
 use ebb_api::{ClusterSpec, Restart, Write};
 use ebb_protocol::{COPIES, MemberId};
 
@@ -12,7 +13,7 @@ use crate::step::Draft;
 use crate::world::{Member, World, ids};
 
 /// Lets clients follow the redirects to the new primaries before the old ones hang up.
-const LINGER: Duration = Duration::from_millis(300);
+const LINGER: Duration = Duration::from_millis(250);
 /// A primary with nowhere to go doesn't hold a restart for longer than this.
 const HANDOFF_LIMIT: Duration = Duration::from_secs(10);
 /// After this a batch is given up and chosen again, so that its members don't stay resting.
@@ -44,7 +45,7 @@ fn cannot_start(world: &World, member: &Member) -> bool {
         .state
         .restart
         .as_ref()
-        .is_some_and(|batch| batch.restarted && batch.members.contains(&member.id));
+        .is_some_and(|batch| batch.phase == Starting && batch.members.contains(&member.id));
     let keeps_failing = member.pod.is_some_and(|pod| pod.status.restarts >= FAILED_STARTS)
         && member.exit().is_some_and(|exit| exit.code.is_some_and(|code| code != 0));
     member.rejects_its_config() || (just_restarted && keeps_failing)
@@ -53,30 +54,27 @@ fn cannot_start(world: &World, member: &Member) -> bool {
 pub fn roll(world: &World, draft: &mut Draft) {
     settle(world, draft);
     let Some(batch) = &world.state.restart else {
-        let next = next_batch(world);
-        draft.state.restart = next.map(|members| Restart { members, restarted: false, since: world.now });
+        draft.state.restart = next_batch(world).map(|members| Restart { members, phase: HandingOff, since: world.now });
         return;
     };
     let members: Vec<&Member> = world.staying().filter(|member| batch.members.contains(&member.id)).collect();
-    let waited = world.since(batch.since);
-    let over = if batch.restarted {
-        members.iter().all(|member| member.reported() == Some(member.assigned))
-    } else {
-        world.cluster.requests.paused || !members.iter().any(|member| is_outdated(world, member))
+    let (ids, waited) = (ids(members.iter().copied()), world.since(batch.since));
+    let over = match batch.phase {
+        Starting => members.iter().all(|member| member.reported() == Some(member.assigned)),
+        _ => world.cluster.requests.paused || !members.iter().any(|member| is_outdated(world, member)),
     };
-    if over || waited > BATCH_LIMIT {
-        draft.state.restart = None;
-    } else if !batch.restarted && may_restart(world, &members, waited) {
-        for member in &members {
-            draft.restart_pod(member.id, world.cluster.spec.config);
+    let next_phase = match batch.phase {
+        _ if over || waited > BATCH_LIMIT => None,
+        HandingOff if have_handed_off(world, &members) || waited > HANDOFF_LIMIT => Some(Lingering),
+        // The fresh check before the batch goes down.
+        Lingering if waited > LINGER && world.is_whole() && quorum_survives(world, &ids) => {
+            ids.iter().for_each(|&member| draft.restart_pod(member, world.cluster.spec.config));
+            draft.event("Restarting", format!("restarting {} with the spec's config", world.list(ids.clone())));
+            Some(Starting)
         }
-        let members = ids(members);
-        draft.event(
-            "Restarting",
-            format!("restarting {} with the spec's config", world.list(members.clone())),
-        );
-        draft.state.restart = Some(Restart { members, restarted: true, since: world.now });
-    }
+        _ => return,
+    };
+    draft.state.restart = next_phase.map(|phase| Restart { members: ids, phase, since: world.now });
 }
 
 pub fn is_outdated(world: &World, member: &Member) -> bool {
@@ -130,13 +128,9 @@ fn next_batch(world: &World) -> Option<BTreeSet<MemberId>> {
     zones.values().map(batch_in).find(|batch| !batch.is_empty())
 }
 
-/// The fresh check before a batch goes down.
-fn may_restart(world: &World, members: &[&Member], waited: Duration) -> bool {
-    let batch = ids(members.iter().copied());
-    let resting = world.observation.is_some_and(|seen| seen.policy.resting.is_superset(&batch));
-    let handed_off = members.iter().all(|member| member.view.is_some_and(|view| view.primaries == 0));
-    let ready = resting && waited > if handed_off { LINGER } else { HANDOFF_LIMIT };
-    ready && world.is_whole() && quorum_survives(world, &batch)
+fn have_handed_off(world: &World, members: &[&Member]) -> bool {
+    let rests = |member: &Member| world.observation.is_some_and(|seen| seen.policy.resting.contains(&member.id));
+    members.iter().all(|member| rests(member) && member.view.is_some_and(|view| view.primaries == 0))
 }
 
 fn quorum_survives(world: &World, batch: &BTreeSet<MemberId>) -> bool {

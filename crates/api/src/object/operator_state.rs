@@ -53,10 +53,19 @@ impl Default for OperatorState {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Restart {
     pub members: BTreeSet<MemberId>,
-    /// Their pods have been replaced. Until then they are handing off their primaries.
-    pub restarted: bool,
-    /// When the present one of those two phases began.
+    pub phase: RestartPhase,
+    /// When the phase began.
     pub since: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum RestartPhase {
+    HandingOff,
+    /// They lead no shard, and clients are finding that out.
+    Lingering,
+    /// Their pods have been replaced.
+    Starting,
 }
 
 /// The work between a request and the next convergence.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ebb_api::Stage;
+use ebb_api::{RestartPhase, Stage};
 use ebb_protocol::{LogLevel, MemberConfig, MemberId};
 
 use crate::model::*;
@@ -12,7 +12,7 @@ fn batches(model: &mut Model) -> Vec<BTreeSet<MemberId>> {
     let mut batches = Vec::new();
     model.run_until("convergence", |model| {
         batches.extend(
-            model.snapshot().cluster.state.restart.filter(|batch| batch.restarted).map(|batch| batch.members),
+            model.snapshot().cluster.state.restart.filter(|batch| batch.phase == RestartPhase::Starting).map(|batch| batch.members),
         );
         model.status().converged
     });
