@@ -54,7 +54,8 @@ fn cannot_start(world: &World, member: &Member) -> bool {
 pub fn roll(world: &World, draft: &mut Draft) {
     settle(world, draft);
     let Some(batch) = &world.state.restart else {
-        draft.state.restart = next_batch(world).map(|members| Restart { members, phase: HandingOff, since: world.now });
+        draft.state.restart =
+            next_batch(world).map(|members| Restart { members, phase: HandingOff, since: world.now });
         return;
     };
     let members: Vec<&Member> = world.staying().filter(|member| batch.members.contains(&member.id)).collect();
@@ -69,7 +70,10 @@ pub fn roll(world: &World, draft: &mut Draft) {
         // The fresh check before the batch goes down.
         Lingering if waited > LINGER && world.is_whole() && quorum_survives(world, &ids) => {
             ids.iter().for_each(|&member| draft.restart_pod(member, world.cluster.spec.config));
-            draft.event("Restarting", format!("restarting {} with the spec's config", world.list(ids.clone())));
+            draft.event(
+                "Restarting",
+                format!("restarting {} with the spec's config", world.list(ids.clone())),
+            );
             Some(Starting)
         }
         _ => return,
@@ -129,7 +133,8 @@ fn next_batch(world: &World) -> Option<BTreeSet<MemberId>> {
 }
 
 fn have_handed_off(world: &World, members: &[&Member]) -> bool {
-    let rests = |member: &Member| world.observation.is_some_and(|seen| seen.policy.resting.contains(&member.id));
+    let rests =
+        |member: &Member| world.observation.is_some_and(|seen| seen.policy.resting.contains(&member.id));
     members.iter().all(|member| rests(member) && member.view.is_some_and(|view| view.primaries == 0))
 }
 

@@ -12,7 +12,13 @@ fn batches(model: &mut Model) -> Vec<BTreeSet<MemberId>> {
     let mut batches = Vec::new();
     model.run_until("convergence", |model| {
         batches.extend(
-            model.snapshot().cluster.state.restart.filter(|batch| batch.phase == RestartPhase::Starting).map(|batch| batch.members),
+            model
+                .snapshot()
+                .cluster
+                .state
+                .restart
+                .filter(|batch| batch.phase == RestartPhase::Starting)
+                .map(|batch| batch.members),
         );
         model.status().converged
     });
