@@ -1,0 +1,13 @@
+apiVersion: ebb/v1
+kind: Cluster
+metadata:
+  name: payments
+spec:
+  members: 15
+  zones: {a: 3, b: 3, c: 3, d: 3, e: 3}
+  coordinators: 5
+  volumeSize: 256GiB
+  drainRate: auto
+  config:
+    logLevel: info
+    cacheSize: 64MiB
