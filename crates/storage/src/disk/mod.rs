@@ -51,7 +51,7 @@ pub struct DiskStore {
     mark: Mark,
 
     synced: SyncId,
-    /// The cost of every entry logged so far.
+    /// The cost of every entry and manifest logged so far.
     clock: u64,
     oldest_pinned_segment: u64,
     /// Commit points ride on the next sync, and never cause one.
@@ -154,7 +154,7 @@ impl DiskStore {
     /// Logs a replica's state and tables as they are now.
     fn log_manifest(&mut self, shard: ShardId) {
         let replica = self.replicas.entry(shard).or_default();
-        self.log.push(&Record::Manifest(shard, Cow::Owned(replica.manifest())));
+        self.clock += self.log.push(&Record::Manifest(shard, Cow::Owned(replica.manifest())));
         let tables: Vec<_> = replica.tables().cloned().collect();
         tables.iter().for_each(|table| table.set_named_in_log(true));
         let numbers: BTreeSet<_> = tables.iter().map(|table| table.meta.number).collect();

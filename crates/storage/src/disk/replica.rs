@@ -15,7 +15,7 @@ use crate::rules;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Stamp {
     pub segment: u64,
-    /// The cost of all the entries logged before it.
+    /// The cost of all the entries and manifests logged before it.
     pub clock: u64,
 }
 

@@ -9,7 +9,7 @@ use super::log::record::Record;
 use super::replica::Replica;
 use super::table::BadTable;
 use super::tree::Tree;
-use super::upkeep::CATCH_UP_SLICE_BYTES;
+use super::upkeep::{Activity, CATCH_UP_SLICE_BYTES};
 use super::{DiskCopy, DiskStore, backlog};
 use crate::rules;
 
@@ -54,6 +54,7 @@ impl Store for DiskStore {
 
     fn append(&mut self, shard: ShardId, entries: &[Entry]) {
         let now = self.now();
+        self.upkeep.activity = Activity::Writing;
         let replica = self.replicas.entry(shard).or_default();
         for entry in entries {
             replica.append(entry, now);

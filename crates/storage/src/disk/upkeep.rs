@@ -23,15 +23,23 @@ const SCRUB_TICKS: u64 = 40_000;
 /// Syncs slow down from the first number of runs in one tree, and all but stop at the second.
 const CROWDED_RUNS: (u64, u64) = (28, 44);
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Activity {
+    #[default]
+    Writing,
+    NoneSinceTick,
+    /// Nothing was written between two ticks, so memory is being given back.
+    Quiet,
+}
+
 #[derive(Default)]
 pub struct Upkeep {
     /// Something other than an append has happened since the last look at the replicas.
     pub due: bool,
     clock_at_last_look: u64,
-    clock_at_last_tick: u64,
+
     next_tick: Option<Instant>,
-    /// Nothing was written between two ticks, so memory is being given back.
-    is_quiet: bool,
+    pub activity: Activity,
     waits_for_space: bool,
     pub delay: Duration,
     /// Tables are scrubbed in the order of their numbers.
@@ -107,7 +115,7 @@ impl DiskStore {
     fn start_flushes(&mut self) {
         while self.jobs.has_room(Lane::Flush) {
             let is_short = self.memory() >= self.limits.window_bytes;
-            let is_quiet = self.upkeep.is_quiet && self.clock == self.upkeep.clock_at_last_tick;
+            let is_quiet = self.upkeep.activity == Activity::Quiet;
             let due = self.replicas.iter().filter(|(shard, replica)| {
                 let can_free_memory = replica.unflushed_cost > 0
                     || replica.backlog.first_recent().is_some_and(|first| first <= replica.state.committed);
@@ -279,8 +287,8 @@ impl DiskStore {
             return self.log.set_alarm(wait);
         }
         self.upkeep.next_tick = None;
-        self.upkeep.is_quiet = self.clock == self.upkeep.clock_at_last_tick && self.has_memory_to_give_back();
-        self.upkeep.clock_at_last_tick = self.clock;
+        let is_quiet = self.upkeep.activity != Activity::Writing && self.has_memory_to_give_back();
+        self.upkeep.activity = if is_quiet { Activity::Quiet } else { Activity::NoneSinceTick };
         self.scrub_some();
     }
 

@@ -148,6 +148,19 @@ impl Running {
     }
 
     #[track_caller]
+    pub fn assert_logs(&mut self, shard: ShardId, indexes: std::ops::RangeInclusive<u64>) {
+        let mut next = *indexes.start();
+        while next <= *indexes.end() {
+            let entries = self.store.entries(shard, next, 4096).unwrap();
+            assert!(!entries.is_empty(), "entry {next} is missing");
+            for entry in entries {
+                assert_eq!(entry, numbered(next));
+                next += 1;
+            }
+        }
+    }
+
+    #[track_caller]
     pub fn assert_holds(&mut self, shard: ShardId, indexes: std::ops::RangeInclusive<u64>) {
         for Effect { key, value } in indexes.flat_map(|index| numbered(index).effects) {
             assert_eq!(self.store.get(shard, &key).unwrap(), value, "{key:?}");

@@ -58,7 +58,7 @@ pub struct Log {
     records: Vec<u8>,
     submitted: SyncId,
     pub segment: u64,
-    segment_bytes: u64,
+    segment_bytes: Option<u64>,
 }
 
 impl Log {
@@ -74,11 +74,21 @@ impl Log {
         shared.queue.lock().unwrap().current_file = Some(segments.sync()?.clone());
         let syncer = Syncer { shared: shared.clone(), segments, segment, wake };
         let thread = Some(spawn("ebb-log", move || syncer.run()));
-        Ok(Self { shared, thread, records: Vec::new(), submitted: 0, segment, segment_bytes })
+        Ok(Self {
+            shared,
+            thread,
+            records: Vec::new(),
+            submitted: 0,
+            segment,
+            segment_bytes: Some(segment_bytes),
+        })
     }
 
-    pub fn push(&mut self, record: &Record<&Entry>) {
+    /// Returns the record's size.
+    pub fn push(&mut self, record: &Record<&Entry>) -> u64 {
+        let before = self.records.len();
         record.encode(&mut self.records);
+        (self.records.len() - before) as u64
     }
 
     pub fn has_records(&self) -> bool {
@@ -93,19 +103,21 @@ impl Log {
         self.shared.synced.load(Ordering::Acquire)
     }
 
+    /// What the segment holds after its first batch, which may be large because of the checkpoint.
     pub fn segment_bytes(&self) -> u64 {
-        self.segment_bytes
+        self.segment_bytes.unwrap_or(0)
     }
 
     /// Sends the records that haven't been submitted, which end in a checkpoint, to a new segment.
     pub fn roll(&mut self) {
         self.segment += 1;
-        self.segment_bytes = 0;
+        self.segment_bytes = None;
     }
 
     pub fn submit(&mut self, orders: Orders) {
         self.submitted += 1;
-        self.segment_bytes += (frame::HEADER_BYTES + self.records.len()) as u64;
+        let bytes = (frame::HEADER_BYTES + self.records.len()) as u64;
+        self.segment_bytes = Some(self.segment_bytes.map_or(0, |earlier| earlier + bytes));
         let next_records = Vec::with_capacity(self.records.len().min(64 << 10));
         let records = std::mem::replace(&mut self.records, next_records);
         let batch = Batch { sync: self.submitted, segment: self.segment, records, orders };

@@ -69,3 +69,67 @@ pub fn decode(mut bytes: &[u8]) -> impl Iterator<Item = postcard::Result<Record<
         })
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use ebb_protocol::log::Effect;
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::disk::backlog::Arena;
+    use crate::disk::log::frame::{self, Salt};
+    use crate::mark::Reach;
+
+    fn entries() -> impl Strategy<Value = Vec<Entry>> {
+        let bytes = || vec(any::<u8>(), 0..40).prop_map(bytes::Bytes::from);
+        let effect = (bytes(), proptest::option::of(bytes())).prop_map(|(key, value)| Effect { key, value });
+        let entry = (any::<(u64, u64, Option<u64>)>(), vec(effect, 0..4));
+        let entry = entry.prop_map(|((epoch, index, proof_nonce), effects)| Entry {
+            position: Position { epoch, index },
+            effects,
+            proof_nonce,
+        });
+        vec(entry, 0..4)
+    }
+
+    fn encode(entries: &[Entry]) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        entries.iter().for_each(|entry| Record::Append(ShardId(1), entry).encode(&mut bytes));
+        bytes
+    }
+
+    proptest! {
+        #[test]
+        fn entries_are_read_as_they_were_written(entries in entries()) {
+            let bytes = encode(&entries);
+            let read = decode(&bytes).map(|record| match record {
+                Ok(Record::Append(ShardId(1), view)) => Arena::default().own(&view),
+                other => panic!("{other:?}"),
+            });
+            prop_assert_eq!(read.collect::<Vec<_>>(), entries);
+        }
+
+        #[test]
+        fn altered_records_end_in_an_error_and_never_in_a_panic(
+            entries in entries(),
+            junk in vec(any::<u8>(), 1..60),
+            changes in vec(any::<(usize, u8)>(), 0..4),
+        ) {
+            let mut bytes = [encode(&entries), junk].concat();
+            let length = bytes.len();
+            changes.into_iter().for_each(|(offset, byte)| bytes[offset % length] = byte);
+            let records: Vec<_> = decode(&bytes).collect();
+            prop_assert!(records.iter().rev().skip(1).all(Result::is_ok) && records.len() <= length);
+        }
+
+        #[test]
+        fn a_frame_counts_only_in_its_own_segment_at_its_own_offset(entries in entries(), shift in 1..100usize) {
+            let salt = |segment| Salt::new(DiskId(1), segment);
+            let bytes = frame::encode(salt(1), 0, Reach::default(), &encode(&entries));
+            prop_assert_eq!(frame::sound_frames(salt(1), &bytes).count(), 1);
+            prop_assert_eq!(frame::sound_frames(salt(2), &bytes).count(), 0);
+            prop_assert_eq!(frame::sound_frames(salt(1), &[vec![0; shift], bytes].concat()).count(), 0);
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! Measures the store without the rest of a cluster: `cargo run --release -p ebb-storage --example
+//! storage_bench -- --help`.
+
+mod deep;
+mod drain;
+mod measure;
+mod member;
+
+use std::path::PathBuf;
+
+use clap::{Parser, Subcommand};
+
+#[derive(Parser)]
+struct Arguments {
+    /// A folder on the disk to measure. The files go in a temporary folder inside it.
+    #[arg(long, default_value = "/tmp")]
+    dir: PathBuf,
+    #[command(subcommand)]
+    work: Work,
+}
+
+#[derive(Subcommand)]
+enum Work {
+    /// Many stores on one disk take writes, while some send all their shards to the others.
+    Drain(drain::Settings),
+    /// One store is filled, restarted, read, copied, and then overwritten as fast as it allows.
+    Deep(deep::Settings),
+}
+
+fn main() {
+    let arguments = Arguments::parse();
+    let folder = tempfile::tempdir_in(arguments.dir).expect("the folder takes files");
+    let marks = tempfile::tempdir_in("/dev/shm").expect("/dev/shm takes files");
+    let place = member::Place { volumes: folder.path(), marks: marks.path() };
+    match arguments.work {
+        Work::Drain(settings) => drain::run(place, &settings),
+        Work::Deep(settings) => deep::run(place, &settings),
+    }
+}

@@ -1,0 +1,207 @@
+//! Cut logs and flipped bits.
+
+use std::fs;
+use std::time::Duration;
+
+use ebb_protocol::DiskId;
+use ebb_protocol::store::Store;
+use ebb_storage::Limits;
+
+use crate::support::{Home, Image, Running, SHARD, TINY, at, flip_bit, numbered, transfer};
+
+/// One segment with an entry in each of its last five frames, and the offset at which each of those ends.
+fn short_log(home: &Home) -> (Image, DiskId, Vec<usize>) {
+    let mut running = home.open(Limits::default());
+    let ends = (1..=5).map(|index| {
+        running.write(SHARD, index..=index);
+        // A frame is followed by zeros, and one that ends in a commit has none at its own end.
+        let log = fs::read(&home.files("log")[0]).unwrap();
+        log.iter().rposition(|&byte| byte != 0).unwrap() + if index == 1 { 2 } else { 1 }
+    });
+    let ends = ends.collect();
+    (home.image(), running.store.disk_id(), ends)
+}
+
+fn entries_kept(running: &mut Running) -> usize {
+    let last = running.store.state(SHARD).log.last().index;
+    running.assert_logs(SHARD, 1..=last);
+    last as usize
+}
+
+#[test]
+fn a_log_cut_at_any_byte_keeps_its_whole_frames_and_goes_on() {
+    let home = Home::in_memory();
+    let (image, disk, ends) = short_log(&home);
+    for cut in 0..=ends[4] {
+        home.restore(&image);
+        home.lose_mark();
+        fs::File::options().write(true).open(&home.files("log")[0]).unwrap().set_len(cut as u64).unwrap();
+        let mut running = home.open(Limits::default());
+        let kept = entries_kept(&mut running);
+        assert_eq!(kept, ends.partition_point(|&end| end <= cut), "cut at {cut}");
+        assert_eq!(running.store.disk_id(), disk, "a torn tail is not damage");
+
+        running.write(SHARD, kept as u64 + 1..=7);
+        drop(running);
+        let mut running = home.open(Limits::default());
+        assert_eq!((entries_kept(&mut running), running.store.disk_id()), (7, disk));
+    }
+}
+
+#[test]
+fn a_flipped_bit_before_the_last_frame_is_damage_and_not_a_torn_tail() {
+    let home = Home::in_memory();
+    let (image, disk, ends) = short_log(&home);
+    for offset in 0..ends[4] {
+        home.restore(&image);
+        home.lose_mark();
+        flip_bit(&home.files("log")[0], offset, offset);
+        let mut running = home.open(Limits::default());
+        let found = (entries_kept(&mut running), running.store.disk_id());
+        assert_eq!(found.0, ends.partition_point(|&end| end <= offset), "flip at {offset}");
+        assert_eq!(found.1 != disk, offset < ends[3], "flip at {offset}");
+
+        drop(running);
+        let mut running = home.open(Limits::default());
+        assert_eq!((entries_kept(&mut running), running.store.disk_id()), found);
+    }
+}
+
+#[test]
+fn the_mark_exposes_damage_in_the_last_frame() {
+    let home = Home::new();
+    let (_, disk, ends) = short_log(&home);
+    flip_bit(&home.files("log")[0], ends[4] - 1, 0);
+    assert_ne!(home.open(Limits::default()).store.disk_id(), disk);
+}
+
+#[test]
+fn whatever_is_damaged_the_store_is_right_or_says_what_it_lost() {
+    const LAST: u64 = 600;
+    let home = Home::in_memory();
+    let limits = Limits { window_bytes: 256 << 10, ..TINY };
+    let mut running = home.open(limits);
+    running.write(SHARD, 1..=LAST);
+    running.sync();
+    let disk = running.store.disk_id();
+    drop(running);
+    let (image, mark_path) = (home.image(), home.options().marks_dir.join("storage"));
+    let mark = fs::read(&mark_path).unwrap();
+    let files: Vec<_> = [home.files("log"), home.files("table")].concat();
+    let mut losses = 0;
+    for (file, round) in files.iter().flat_map(|file| (0..12).map(move |round| (file, round))) {
+        home.restore(&image);
+        fs::write(&mark_path, &mark).unwrap();
+        match round {
+            0 => fs::remove_file(file).unwrap(),
+            1 => fs::write(file, []).unwrap(),
+            _ => flip_bit(file, (round - 2) * 397 % fs::read(file).unwrap().len(), round),
+        }
+        let mut running = home.open(limits);
+        let log = running.store.state(SHARD).log.clone();
+        assert!(log.last().index == LAST || running.store.disk_id() != disk, "{file:?} {round}");
+        running.store.commit(SHARD, LAST);
+        for index in 1..=log.last().index {
+            let entry = numbered(index);
+            match running.store.get(SHARD, &entry.effects[0].key) {
+                Ok(value) => assert_eq!(value, entry.effects[0].value),
+                Err(_) => assert!(running.store.state(SHARD).log_only),
+            }
+            if index > log.base.index
+                && let Ok(entries) = running.store.entries(SHARD, index, 1)
+            {
+                assert_eq!(entries, [entry]);
+            }
+        }
+        losses += usize::from(running.store.state(SHARD).log_only || log.last().index < LAST);
+    }
+    assert!(losses > files.len());
+}
+
+/// Leaves entries 1 to 60 in one table and nowhere else.
+fn flush_one_table(home: &Home, limits: Limits) -> Running {
+    let mut running = home.open(limits);
+    running.store.hold_log(SHARD, false);
+    running.store.append(SHARD, &(1..=60).map(numbered).collect::<Vec<_>>());
+    running.store.commit(SHARD, 60);
+    running.until(|store| store.state(SHARD).log.base.index == 60 && store.synced() == store.pending_sync());
+    running
+}
+
+#[test]
+fn a_flipped_bit_anywhere_in_a_table_is_never_served() {
+    let home = Home::in_memory();
+    drop(flush_one_table(&home, TINY));
+    let image = home.image();
+    let length = fs::read(&home.files("table")[0]).unwrap().len();
+    for offset in (0..length).filter(|offset| offset % 29 == 0 || offset + 1400 > length) {
+        home.restore(&image);
+        home.lose_mark();
+        flip_bit(&home.files("table")[0], offset, 7);
+        let mut running = home.open(TINY);
+        let mut effects = (1..=60).flat_map(|index| numbered(index).effects);
+        let read = effects
+            .try_for_each(|it| running.store.get(SHARD, &it.key).map(|value| assert_eq!(value, it.value)));
+        if read.is_ok() {
+            // No read needs this byte, but it is still not passed on.
+            let (sent, _) =
+                transfer(running.store.export(SHARD, 0).unwrap(), running.store.import(SHARD), |_| Ok(()));
+            assert!(sent.is_err(), "flip at {offset} of {length}");
+        }
+        assert_eq!(running.store.maintain(), [SHARD]);
+        assert!(running.store.state(SHARD).log_only);
+    }
+}
+
+#[test]
+fn the_scrub_finds_damage_that_nothing_reads_and_a_restart_remembers_it() {
+    let home = Home::new();
+    let mut running = flush_one_table(&home, Limits { tick: Duration::from_millis(5), ..TINY });
+    flip_bit(&home.files("table")[0], 100, 0);
+    running.until(|store| store.state(SHARD).log_only);
+    assert_eq!(running.damaged, [SHARD]);
+    running.write(SHARD, 61..=70);
+    drop(running);
+    let mut running = home.open(TINY);
+    assert!(running.store.state(SHARD).log_only);
+    running.assert_logs(SHARD, 61..=70);
+}
+
+#[test]
+fn a_damaged_table_is_not_copied_and_the_source_finds_out() {
+    let (home, target_home) = (Home::new(), Home::new());
+    let (mut source, mut target) = (flush_one_table(&home, TINY), target_home.open(TINY));
+    flip_bit(&home.files("table")[0], 100, 0);
+    let (sent, received) =
+        transfer(source.store.export(SHARD, 60).unwrap(), target.store.import(SHARD), |_| Ok(()));
+    assert!(sent.unwrap_err().to_string().contains("damaged at the source"));
+    assert!(received.err().unwrap().to_string().contains("fails its checksum"));
+    assert_eq!(source.store.maintain(), [SHARD]);
+    target.eventually(|| target_home.files("table").is_empty());
+}
+
+#[test]
+fn a_removed_table_fails_the_proof_though_it_is_still_open() {
+    let home = Home::new();
+    let mut running = flush_one_table(&home, TINY);
+    assert!(running.store.is_on_disk(SHARD));
+    fs::remove_file(&home.files("table")[0]).unwrap();
+    assert!(!running.store.is_on_disk(SHARD));
+    assert_eq!(running.store.maintain(), [SHARD]);
+}
+
+#[test]
+fn a_stand_in_gives_up_its_log_as_far_as_a_damaged_spill_file() {
+    let home = Home::new();
+    let mut running = home.open(TINY);
+    running.store.start_log(SHARD, at(0, 0));
+    running.write(SHARD, 1..=600);
+    drop(running);
+    home.files("table").iter().for_each(|file| flip_bit(file, 50, 0));
+    let mut running = home.open(TINY);
+    assert!(running.store.entries(SHARD, 1, 1).is_err());
+    assert_eq!(running.store.state(SHARD).log.base.index, 0, "a read never moves the base");
+    assert_eq!(running.store.maintain(), [SHARD]);
+    assert!(running.store.state(SHARD).log.base.index > 0);
+    running.assert_logs(SHARD, 600..=600);
+}

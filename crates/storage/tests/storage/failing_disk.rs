@@ -1,0 +1,124 @@
+//! Lost power, a full disk, a failed sync, and a folder taken away.
+
+use std::path::Path;
+use std::process::Command;
+use std::sync::atomic::Ordering::SeqCst;
+
+use ebb_protocol::ShardId;
+use ebb_protocol::store::Store;
+use ebb_storage::{DISK_FAILURE_EXIT_CODE, Limits};
+
+use crate::device::Device;
+use crate::support::{Home, Running, SHARD, TINY, at, copy, numbered, options};
+
+#[test]
+fn losing_power_at_any_sync_loses_nothing_that_was_acknowledged() {
+    const HELD: ShardId = ShardId(1);
+    const STAND_IN: ShardId = ShardId(2);
+    let (home, source_home) = (Home::in_memory(), Home::in_memory());
+    let device = Device::under(home.data());
+    let (mut running, mut source) = (home.open(TINY), source_home.open(TINY));
+    let disk = running.store.disk_id();
+    running.store.hold_log(SHARD, false);
+    running.store.start_log(STAND_IN, at(0, 0));
+    source.write(STAND_IN, 1..=150);
+    for last in (10..=400).step_by(10) {
+        for shard in [SHARD, HELD, STAND_IN] {
+            running.write(shard, last - 9..=last);
+        }
+        device.acknowledged.store(last, SeqCst);
+        if last == 250 {
+            let copy = copy(&mut source, &running, STAND_IN);
+            running.store.install(STAND_IN, copy);
+        }
+    }
+    drop(running);
+
+    let after = Home::in_memory();
+    let power_cuts = device.power_cuts();
+    assert!(power_cuts.len() > 300);
+    for (image, acknowledged) in power_cuts.into_iter().filter(|(_, acknowledged)| *acknowledged > 0) {
+        after.restore(&image);
+        let mut running = after.open(TINY);
+        assert_eq!(running.store.disk_id(), disk, "a loss of power is not damage");
+        for shard in [SHARD, HELD, STAND_IN] {
+            assert!(running.store.state(shard).log.last().index >= acknowledged);
+            running.store.commit(shard, acknowledged);
+            if shard != STAND_IN || acknowledged > 250 {
+                running.until(|store| !store.state(shard).log_only);
+                running.assert_holds(shard, 1..=acknowledged);
+            }
+        }
+        running.assert_logs(STAND_IN, 1..=acknowledged);
+        assert_eq!(running.damaged, []);
+        after.lose_mark();
+    }
+}
+
+#[test]
+fn a_full_disk_delays_writes_and_loses_none() {
+    let home = Home::in_memory();
+    let device = Device::under(home.data());
+    let limits = Limits { segment_bytes: 1 << 20, ..TINY };
+    let mut running = home.open(limits);
+    running.write(SHARD, 1..=100);
+
+    device.is_full.store(true, SeqCst);
+    running.store.append(SHARD, &(101..=2000).map(numbered).collect::<Vec<_>>());
+    running.store.commit(SHARD, 1000);
+    let sync = running.store.pending_sync();
+    running.eventually(|| device.refused_writes.load(SeqCst) >= 4);
+    assert!(running.store.synced() < sync);
+    running.assert_holds(SHARD, 1..=1000);
+
+    device.is_full.store(false, SeqCst);
+    running.store.hold_log(SHARD, false);
+    running
+        .until(|store| store.state(SHARD).log.base.index == 1000 && store.synced() == store.pending_sync());
+    drop(running);
+    let mut running = home.open(limits);
+    running.store.commit(SHARD, 2000);
+    running.assert_holds(SHARD, 1..=2000);
+}
+
+#[test]
+fn a_failed_sync_stops_the_process() {
+    assert_stops("a_failed_sync_stops_the_process", "Input/output error", |data| {
+        Device::under(data.into()).fails_syncs.store(true, SeqCst);
+    });
+}
+
+#[test]
+fn removing_the_folder_stops_the_process() {
+    assert_stops("removing_the_folder_stops_the_process", "removed or replaced", |data| {
+        std::fs::remove_dir_all(data).unwrap();
+    });
+}
+
+#[test]
+fn swapping_the_folder_for_a_copy_stops_the_process() {
+    assert_stops("swapping_the_folder_for_a_copy_stops_the_process", "removed or replaced", |data| {
+        let moved = data.with_extension("moved");
+        std::fs::rename(data, &moved).unwrap();
+        assert!(Command::new("cp").arg("-a").args([&moved, data]).status().unwrap().success());
+    });
+}
+
+/// Runs the named test again in a process of its own, which must stop before it acknowledges another write.
+fn assert_stops(test: &str, reason: &str, fault: impl Fn(&Path)) {
+    const HOME: &str = "EBB_STORAGE_TEST_HOME";
+    if let Some(home) = std::env::var_os(HOME) {
+        let options = options(home.as_ref());
+        let mut running = Running::open(options.clone(), Limits::default()).unwrap();
+        running.write(SHARD, 1..=10);
+        fault(&options.dir);
+        running.write(SHARD, 11..=11);
+        panic!("the write was acknowledged");
+    }
+    let home = tempfile::tempdir().unwrap();
+    let mut child = Command::new(std::env::current_exe().unwrap());
+    let output = child.args([test, "--nocapture"]).env(HOME, home.path()).output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(DISK_FAILURE_EXIT_CODE), "{stderr}");
+    assert!(stderr.contains(reason), "{stderr}");
+}

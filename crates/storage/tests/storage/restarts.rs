@@ -1,0 +1,92 @@
+//! What a start makes of the disk that it finds.
+
+use ebb_protocol::store::Store;
+use ebb_protocol::{ClusterId, MemberId};
+use ebb_storage::{DiskStore, Limits, Options};
+
+use crate::support::{Home, SHARD, TINY, flip_bit};
+
+#[test]
+fn another_members_volume_is_refused() {
+    let home = Home::new();
+    drop(home.open(TINY));
+    for options in [
+        Options { member: MemberId(3), ..home.options() },
+        Options { cluster: ClusterId(9), ..home.options() },
+    ] {
+        let error = DiskStore::open(options).err().unwrap().to_string();
+        assert!(error.contains("belongs to member 2 of cluster 00000000000001"), "{error}");
+    }
+}
+
+#[test]
+fn data_without_a_sound_identity_is_refused_and_left_alone() {
+    let home = Home::new();
+    home.open(TINY).write(SHARD, 1..=10);
+    let identity = home.data().join("identity");
+    flip_bit(&identity, 20, 0);
+    assert!(DiskStore::open(home.options()).err().unwrap().to_string().contains("fails its checksum"));
+    std::fs::remove_file(identity).unwrap();
+    assert!(DiskStore::open(home.options()).err().unwrap().to_string().contains("no identity file"));
+    assert_eq!(home.files("log").len(), 1);
+}
+
+#[test]
+fn the_mark_vouches_for_every_earlier_boot_until_it_is_lost() {
+    let home = Home::new();
+    let first = home.open(TINY).boot;
+    let second = home.open(TINY).boot;
+    let third = home.open(TINY);
+    assert!([first, second, third.boot].iter().all(|&boot| third.store.is_unbroken_since(boot)));
+
+    let (disk, third_boot) = (third.store.disk_id(), third.boot);
+    drop(third);
+    home.lose_mark();
+    let after_reboot = home.open(TINY);
+    assert!(!after_reboot.store.is_unbroken_since(third_boot));
+    assert!(after_reboot.store.is_unbroken_since(after_reboot.boot));
+    assert_eq!(after_reboot.store.disk_id(), disk);
+}
+
+#[test]
+fn an_old_copy_of_the_disk_takes_a_new_id_for_good() {
+    let home = Home::new();
+    let mut running = home.open(Limits::default());
+    running.write(SHARD, 1..=10);
+    let old = home.image();
+    running.write(SHARD, 11..=11);
+    let (disk, boot) = (running.store.disk_id(), running.boot);
+    drop(running);
+
+    home.restore(&old);
+    let running = home.open(Limits::default());
+    let new_disk = running.store.disk_id();
+    assert!(new_disk != disk && !running.store.is_unbroken_since(boot));
+    assert_eq!(running.store.state(SHARD).log.last().index, 10);
+    drop(running);
+    home.lose_mark();
+    assert_eq!(home.open(TINY).store.disk_id(), new_disk);
+}
+
+#[test]
+fn a_longer_history_that_was_abandoned_does_not_match_the_mark() {
+    let home = Home::new();
+    drop(home.open(Limits::default()));
+    let start = home.image();
+    home.open(Limits::default()).write(SHARD, 1..=100);
+    let abandoned = home.image();
+
+    home.restore(&start);
+    home.lose_mark();
+    let boot = home.open(Limits::default()).boot;
+    home.restore(&abandoned);
+    assert!(!home.open(Limits::default()).store.is_unbroken_since(boot));
+}
+
+#[test]
+fn an_emptied_volume_is_a_new_disk() {
+    let home = Home::new();
+    let disk = home.open(TINY).store.disk_id();
+    std::fs::remove_dir_all(home.data()).unwrap();
+    assert_ne!(home.open(TINY).store.disk_id(), disk);
+}

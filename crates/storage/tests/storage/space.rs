@@ -1,0 +1,87 @@
+//! The log, the tables and memory all stay bounded.
+
+use std::time::Duration;
+
+use ebb_protocol::ShardId;
+use ebb_protocol::store::Store;
+use ebb_storage::Limits;
+
+use crate::support::{Home, SHARD, TINY, at, numbered, put};
+
+fn bytes_in(home: &Home, extension: &str) -> u64 {
+    home.files(extension).iter().filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
+}
+
+#[test]
+fn an_empty_member_takes_little_disk() {
+    let home = Home::new();
+    home.open(Limits::default()).write(SHARD, 1..=10);
+    assert!(bytes_in(&home, "log") < 64 << 10 && home.files("table").is_empty());
+}
+
+#[test]
+fn no_shard_pins_old_segments() {
+    let (stalled, stand_in, held) = (ShardId(1), ShardId(2), ShardId(3));
+    let home = Home::in_memory();
+    let mut running = home.open(TINY);
+    running.store.append(stalled, &[numbered(1), numbered(2)]);
+    running.store.start_log(stand_in, at(0, 0));
+    running.write(stand_in, 1..=5);
+    running.write(held, 1..=5);
+    let first_segment = home.files("log")[0].clone();
+    running.write(SHARD, 1..=3000);
+    running.eventually(|| home.files("log").len() <= 8);
+    assert!(!first_segment.exists());
+
+    drop(running);
+    let mut running = home.open(TINY);
+    assert_eq!(running.store.state(stalled).committed, 0);
+    for (shard, last) in [(stalled, 2), (stand_in, 5), (held, 5), (SHARD, 3000)] {
+        running.assert_logs(shard, 1..=last);
+    }
+}
+
+#[test]
+fn a_held_log_is_capped_and_a_released_one_is_trimmed() {
+    let home = Home::in_memory();
+    let mut running = home.open(Limits { held_log_bytes: 32 << 10, ..TINY });
+    for index in 1..=3000 {
+        running.store.append(SHARD, &[put(at(1, index), "hot", Some(vec![0; 100].into()))]);
+        running.store.commit(SHARD, index);
+        running.sync();
+    }
+    running.until(|store| store.usage(SHARD).backlog_bytes < 64 << 10);
+    let base = running.store.state(SHARD).log.base.index;
+    assert!((1..2900).contains(&base), "{base}");
+    running.store.hold_log(SHARD, false);
+    running.until(|store| store.state(SHARD).log.base.index > 2900);
+}
+
+#[test]
+fn overwrites_and_deletions_give_their_space_back() {
+    const KEYS: u64 = 500;
+    let home = Home::in_memory();
+    let mut running = home.open(Limits { table_bytes: 32 << 10, tick: Duration::from_millis(20), ..TINY });
+    running.store.hold_log(SHARD, false);
+    for index in 0..KEYS * 11 {
+        let value = (index < KEYS * 10 || index % KEYS < 50).then(|| vec![0; 1000].into());
+        running.store.append(SHARD, &[put(at(1, index + 1), format!("key {}", index % KEYS), value)]);
+        running.store.commit(SHARD, index + 1);
+        running.sync();
+        if index == KEYS * 10 - 1 {
+            running.eventually(|| bytes_in(&home, "table") < 2 * KEYS * 1000);
+        }
+    }
+    running.eventually(|| bytes_in(&home, "table") < KEYS * 1000 / 2);
+    assert_eq!(running.store.scan(SHARD, 0, 1000).unwrap().keys.len(), 50);
+}
+
+#[test]
+fn a_store_that_has_gone_quiet_gives_its_memory_back() {
+    let home = Home::new();
+    let mut running = home.open(Limits { tick: Duration::from_millis(10), ..TINY });
+    running.store.hold_log(SHARD, false);
+    running.write(SHARD, 1..=10);
+    running.until(|store| store.usage(SHARD).backlog_bytes == 0);
+    running.assert_holds(SHARD, 1..=10);
+}
