@@ -21,7 +21,10 @@ const RETRY_PAUSE: Duration = Duration::from_millis(5);
 /// After any of these, a change may or may not have been made. All are safe to repeat.
 #[derive(Debug, thiserror::Error)]
 pub enum AdminError {
-    #[error("no leader of the coordinators answered within {0:?}; most of them must be running")]
+    #[error(
+        "no leader of the coordinators answered within {0:?}; a majority of them must be running, and one \
+         more if their machines have restarted"
+    )]
     NoLeader(Duration),
     #[error("member {0} has no known address; is its pod running?")]
     NoAddress(MemberId),

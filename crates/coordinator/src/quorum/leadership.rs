@@ -171,9 +171,13 @@ impl Leadership {
             _ if is_handing_over(node) => {}
             _ if disk_is_slow => hand_over(node, &keeping_up),
             _ if node.raw.raft.has_pending_conf() => {}
-            Some(Step::HandOver) => hand_over(node, &keeping_up),
+            Some(Step::HandOver) => {
+                ebb_breakpoint::reach("hand-over");
+                hand_over(node, &keeping_up);
+            }
             Some(Step::Change(change)) => {
                 tracing::info!(?change, "changing the coordinators");
+                ebb_breakpoint::reach(change.name());
                 let change = change.for_raft(node.membership());
                 node.raw
                     .propose_conf_change(Vec::new(), change)

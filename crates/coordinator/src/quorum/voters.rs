@@ -91,6 +91,15 @@ impl Situation<'_> {
 }
 
 impl MembershipChange {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::AddLearner(_) => "add-learner",
+            Self::RemoveLearner(_) => "remove-learner",
+            Self::EnterJoint(_) => "enter-joint",
+            Self::LeaveJoint => "leave-joint",
+        }
+    }
+
     pub fn for_raft(&self, membership: &Membership) -> ConfChangeV2 {
         let single = |change_type, node: &NodeId| ConfChangeSingle {
             change_type,
