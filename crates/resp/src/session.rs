@@ -163,7 +163,8 @@ impl Session {
     }
 
     fn log_in(&mut self, user: &[u8], password: &[u8], server: &dyn Server) -> Result<Reply, Reply> {
-        if user != b"default" || !bool::from(password.ct_eq(server.password().as_bytes())) {
+        // Given `redis://:PASSWORD@HOST`, redis-cli sends an empty user name.
+        if !matches!(user, b"default" | b"") || !bool::from(password.ct_eq(server.password().as_bytes())) {
             return Err(Reply::error("WRONGPASS invalid username-password pair or user is disabled."));
         }
         self.authenticated = true;

@@ -22,6 +22,7 @@ fn nothing_is_told_or_changed_without_the_password() {
         assert!(connection.say("GET k").starts_with("-NOAUTH"));
     }
     assert_eq!(connection.say("AUTH default secret; GET k"), "+OK $-1");
+    assert_eq!(Connection::default().say("AUTH '' secret; GET k"), "+OK $-1");
     assert!(connection.say("RESET; GET k").starts_with("+RESET -NOAUTH"));
 }
 
