@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ebb_api::{Batch, Reply, Request, Snapshot, Write};
+use ebb_breakpoint::reach;
 use ebb_plan::{Orders, Step};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Observation, Proof, Refusal};
@@ -146,26 +147,33 @@ struct Pass<'a, O, D> {
 
 impl<O: Orchestrator, D: Database> Pass<'_, O, D> {
     async fn write(&mut self, writes: Vec<Write>) -> Result<(), Failure> {
-        let notable: Vec<String> = writes.iter().filter_map(|write| self.describe(write)).collect();
-        self.orchestrator.request(Request::Operate(batch(self.snapshot, self.lease, writes))).await?;
-        notable.iter().for_each(|line| tracing::info!("{line}"));
+        self.orchestrator.request(Request::Operate(batch(self.snapshot, self.lease, writes.clone()))).await?;
+        writes.iter().for_each(|write| self.announce(write));
         Ok(())
     }
 
-    fn describe(&self, write: &Write) -> Option<String> {
+    fn announce(&self, write: &Write) {
         match write {
             Write::Record { member, stage, .. } => {
-                Some(format!("{} is {stage}", self.snapshot.member_name(*member)))
+                tracing::info!("{} is {stage}", self.snapshot.member_name(*member));
+                reach(stage);
             }
-            Write::RollBack { reason, .. } => Some(format!("rolling back: {reason}")),
-            Write::Event { message, .. } => Some(message.clone()),
-            _ => None,
+            Write::RollBack { reason, .. } => tracing::warn!("rolling back: {reason}"),
+            Write::Event { message, .. } => tracing::info!("{message}"),
+            _ => {}
         }
     }
 
     async fn change(&mut self, change: Change) -> Result<AdminReply, Failure> {
         tracing::debug!("asking for {change:?}");
-        ask(self.database, AdminRequest::Change { fence: self.lease, change }).await
+        let step = match &change {
+            Change::Exclude { members, .. } if !members.is_empty() => Some("exclusion-committed"),
+            Change::SetVoters { .. } => Some("voters-requested"),
+            _ => None,
+        };
+        let reply = ask(self.database, AdminRequest::Change { fence: self.lease, change }).await?;
+        step.into_iter().for_each(reach);
+        Ok(reply)
     }
 
     /// An order that must wait doesn't hold up those after it, which may be what it waits for.
@@ -199,6 +207,7 @@ impl<O: Orchestrator, D: Database> Pass<'_, O, D> {
 
     async fn verify(&mut self, members: BTreeSet<MemberId>) -> Result<(), Failure> {
         let proof = self.prove(&members).await?;
+        reach("retired");
         let writes = ebb_plan::record_verified(self.snapshot, &members, &proof);
         if writes.is_empty() { Ok(()) } else { self.write(writes).await }
     }
@@ -210,14 +219,18 @@ impl<O: Orchestrator, D: Database> Pass<'_, O, D> {
         let take =
             Request::TakeTicket { lease: self.lease, cluster: cluster.clone(), members: members.clone() };
         let Reply::Ticket(ticket) = self.orchestrator.request(take).await? else { return Err(wrong_reply()) };
+        reach("ticket-taken");
         let proof = if Guard::FreshProof.holds() {
             self.prove(&members).await?
         } else {
             unproved(self.snapshot, &members)
         };
         let count = members.len();
+        tracing::info!("proved that {count} volumes can be destroyed");
+        reach("proved-again");
         self.orchestrator.request(Request::Destroy { cluster, members, ticket, proof }).await?;
         tracing::info!("destroyed {count} volumes");
+        reach("destroyed");
         Ok(())
     }
 }
