@@ -9,6 +9,7 @@ mod feed;
 mod lookup;
 mod observer;
 mod process;
+mod recovery;
 mod relay;
 mod server;
 mod service;

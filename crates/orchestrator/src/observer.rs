@@ -7,7 +7,7 @@ use std::{
 };
 
 use ebb_api::{Error, Result};
-use ebb_net::admin::AdminClient;
+use ebb_net::admin::{AdminClient, AdminError};
 use ebb_protocol::{
     ClusterId,
     admin::{AdminReply, AdminRequest, Observation},
@@ -18,7 +18,6 @@ use crate::{feed::Feed, lookup};
 
 /// After this the database counts as down.
 const OBSERVE_TIMEOUT: Duration = Duration::from_millis(900);
-const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Observer {
     feed: Arc<Feed>,
@@ -41,6 +40,17 @@ struct Contact {
 impl Contact {
     fn client(&self) -> AdminClient {
         AdminClient::new(self.id, &self.peer_key, self.directory.clone())
+    }
+}
+
+/// Turns a refusal or silence into an error for people.
+pub fn answered(cluster: &str, reply: Result<AdminReply, AdminError>) -> Result<AdminReply> {
+    match reply {
+        Ok(AdminReply::Refused(refusal)) => {
+            Err(Error::refused(ebb_plan::name_members(cluster, &refusal.to_string())))
+        }
+        Ok(reply) => Ok(reply),
+        Err(error) => Err(Error::failed(format!("{cluster} is down: {error}; see `ebb status {cluster}`"))),
     }
 }
 
@@ -76,17 +86,13 @@ impl Observer {
         seen
     }
 
-    /// A request on a connection of its own, so that a slow one holds up no status.
+    /// A connection of its own, so that a slow request holds up no status.
+    pub fn client(&self, cluster: &str) -> Result<AdminClient> {
+        Ok(self.contact(cluster)?.client())
+    }
+
     pub async fn ask(&self, cluster: &str, request: &AdminRequest) -> Result<AdminReply> {
-        let mut client = self.contact(cluster)?.client();
-        client.set_timeout(ASK_TIMEOUT);
-        match client.request(request).await {
-            Ok(AdminReply::Refused(refusal)) => Err(Error::refused(refusal.to_string())),
-            Ok(reply) => Ok(reply),
-            Err(error) => {
-                Err(Error::failed(format!("{cluster} is down: {error}; see `ebb status {cluster}`")))
-            }
-        }
+        answered(cluster, self.client(cluster)?.request(request).await)
     }
 
     fn contact(&self, name: &str) -> Result<Contact> {

@@ -8,7 +8,7 @@ use std::{
 
 use ebb_api::{
     Change, Command, Cursor, Delta, Error, Event, Filter, LONG_POLL, LogChunk, LogPosition, Outcome, Preview,
-    Recovery, ReplicaRow, Reply, Request, Result, ShardAtRisk, ShardRow, Size, Status, member_name,
+    ReplicaRow, Reply, Request, Result, ShardRow, Size, Status, member_name,
 };
 use ebb_protocol::{
     ShardId,
@@ -35,7 +35,7 @@ const REFINE_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Service {
     pub feed: Arc<Feed>,
     pub relay: Relay,
-    observer: Observer,
+    pub observer: Observer,
     writer: Writer,
 }
 
@@ -195,41 +195,6 @@ impl Service {
         Ok(shards.iter().map(row).collect())
     }
 
-    pub async fn recover(&self, name: &str, dry_run: bool, by: &str) -> Result<Recovery> {
-        let shard_count = lookup::running_cluster(&self.feed.read().objects, name)?.layout.shards as usize;
-        let AdminReply::AtRisk(at_risk) = self.observer.ask(name, &AdminRequest::Recover { dry_run }).await?
-        else {
-            return Err(unexpected_reply());
-        };
-        let shards_at_risk: Vec<_> = at_risk
-            .into_iter()
-            .map(|risk| {
-                let source = risk
-                    .best_copy
-                    .map(|member| format!("goes on from the copy on {}", member_name(name, member)));
-                let detail = format!(
-                    "{}; {}",
-                    ebb_plan::name_members(name, &risk.reason),
-                    source.as_deref().unwrap_or("starts again empty")
-                );
-                ShardAtRisk { id: risk.shard.0.into(), slots: slot_range(risk.shard, shard_count), detail }
-            })
-            .collect();
-        let message = match (shards_at_risk.len(), dry_run) {
-            (0, _) => format!("no shard of {name} needs recovery"),
-            (count, true) => format!("{count} shards may lose acknowledged writes if {name} is recovered"),
-            (count, false) => {
-                format!("{count} shards go on from the best copies left, and may have lost writes")
-            }
-        };
-        if !dry_run && !shards_at_risk.is_empty() {
-            let command =
-                Command::Note { cluster: name.into(), reason: "Recovered".into(), message: message.clone() };
-            self.command(command, by.into(), false).await?;
-        }
-        Ok(Recovery { dry_run, shards_at_risk, messages: vec![message] })
-    }
-
     pub async fn endpoint(&self, name: &str) -> Result<String> {
         let known = self.feed.until(|view| match lookup::running_cluster(&view.objects, name) {
             Ok(cluster) => Some(Ok(format!(
@@ -270,10 +235,10 @@ impl Service {
     }
 }
 
-fn slot_range(shard: ShardId, shard_count: usize) -> [u16; 2] {
+pub fn slot_range(shard: ShardId, shard_count: usize) -> [u16; 2] {
     slots_of(shard, shard_count).into_inner().into()
 }
 
-fn unexpected_reply() -> Error {
+pub fn unexpected_reply() -> Error {
     Error::failed("the coordinators gave the wrong kind of reply; do they run the same version of ebb?")
 }

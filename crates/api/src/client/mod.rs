@@ -17,6 +17,9 @@ pub use watch::{Touched, Watch};
 
 use crate::*;
 
+const TIMEOUT: Duration = LONG_POLL.saturating_mul(2);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// Cheap to clone; clones share their connections.
 #[derive(Clone)]
 pub struct Client {
@@ -82,11 +85,12 @@ impl Client {
     }
 
     pub async fn request(&self, request: Request) -> Result<Reply> {
-        self.transport.post(REQUEST_PATH, &request).await
+        self.transport.post(REQUEST_PATH, &request, TIMEOUT).await
     }
 
     async fn query<T: DeserializeOwned>(&self, query: Query) -> Result<T> {
-        self.transport.post(QUERY_PATH, &query).await
+        let limit = if matches!(query, Query::Recover { .. }) { RECOVERY_TIMEOUT } else { TIMEOUT };
+        self.transport.post(QUERY_PATH, &query, limit).await
     }
 
     pub fn watch(&self, filter: Filter) -> Watch {

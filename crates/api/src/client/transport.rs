@@ -5,10 +5,9 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Credentials, Error, ErrorKind, LONG_POLL, Result, SERVER_NAME};
+use crate::{Credentials, Error, ErrorKind, Result, SERVER_NAME};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-const TIMEOUT: Duration = LONG_POLL.saturating_add(Duration::from_secs(10));
 
 /// Where the orchestrator listens.
 #[derive(Clone, Debug)]
@@ -59,7 +58,6 @@ impl Transport {
                 .dns_resolver(location.clone())
                 .no_proxy()
                 .connect_timeout(CONNECT_TIMEOUT)
-                .timeout(TIMEOUT)
                 .build()
         };
         let http = build().map_err(|error| {
@@ -70,10 +68,16 @@ impl Transport {
         Ok(Transport { http, location, credentials: Arc::new(credentials) })
     }
 
-    pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
+    pub async fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        limit: Duration,
+    ) -> Result<T> {
         let request =
             self.http.post(format!("https://{SERVER_NAME}{path}")).bearer_auth(&self.credentials.token);
-        let response = request.json(body).send().await.map_err(|error| self.unreachable(&error))?;
+        let response =
+            request.json(body).timeout(limit).send().await.map_err(|error| self.unreachable(&error))?;
         let status = response.status();
         let bytes = response.bytes().await.map_err(|error| self.unreachable(&error))?;
         let garbled = |error: serde_json::Error| {
