@@ -1,7 +1,7 @@
 # Sourced from the repository's root. Puts the stock tools that the tests drive on PATH, and installs those
 # that are missing under target/tools. Only Debian's packages, if any are needed, ask for root.
 tools="$PWD/target/tools"
-export PATH="$tools/python/bin:$tools/conda/bin:$PATH"
+export PATH="$tools/python/bin:$tools/conda/bin:$tools/debian/usr/bin:$PATH"
 export NODE_PATH="$tools/node/node_modules"
 
 # Usage: need PROGRAM CONDA_PACKAGE DEBIAN_PACKAGE. Takes the conda-forge build where micromamba is at hand.
@@ -30,8 +30,20 @@ debian() {
 
 need redis-server redis-server redis-server
 need kubectl kubernetes-client kubernetes-client
+need chromium - chromium
 need npm nodejs npm
 need python3 python python3-venv
+
+# Unpacked, not installed, because Debian 12's package would also start a Prometheus server.
+if ! command -v promtool >/dev/null; then
+  mkdir -p "$tools/debian"
+  (
+    cd "$tools/debian" || exit
+    fetch() { apt-get download -qq promtool 2>/dev/null || apt-get download -qq prometheus; }
+    fetch 2>/dev/null || { debian apt && fetch; }
+    dpkg --extract ./*.deb .
+  )
+fi
 
 if [ ! -e "$tools/python/installed" ]; then
   python3 -c 'import ensurepip' 2>/dev/null || debian python3-venv

@@ -1,0 +1,148 @@
+//! An unmodified `kubectl` against the orchestrator.
+
+mod support;
+
+use std::{
+    fs::{self, File},
+    process::{Child, Command},
+};
+
+use support::{Ebb, Outcome, document, eventually, number, text};
+
+struct Kubectl<'a>(&'a Ebb);
+
+impl<'a> Kubectl<'a> {
+    fn new(ebb: &'a Ebb) -> Self {
+        fs::write(ebb.home().join("kubeconfig"), ebb.ok("kubeconfig")).unwrap();
+        Kubectl(ebb)
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let (home, mut command) = (self.0.home(), Command::new("kubectl"));
+        command
+            .args(line.split_whitespace())
+            .env("KUBECONFIG", "kubeconfig")
+            .env("HOME", home)
+            .current_dir(home);
+        command
+    }
+
+    fn run(&self, line: &str) -> Outcome {
+        self.command(line).output().expect("run kubectl; scripts/test installs it").into()
+    }
+
+    #[track_caller]
+    fn ok(&self, line: &str) -> String {
+        self.run(line).exited(0, line).stdout
+    }
+
+    #[track_caller]
+    fn fails(&self, line: &str, words: &str) {
+        let said = self.run(line).exited(1, line).stderr;
+        assert!(said.contains(words), "`kubectl {line}` said: {said}");
+    }
+
+    fn write_spec(&self, spec: &str) {
+        fs::write(self.0.home().join("db.yaml"), document("db", spec)).unwrap();
+    }
+
+    fn follow(&self, line: &str) -> Following {
+        let output = tempfile::NamedTempFile::new().unwrap();
+        let child = self.command(line).stdout(File::create(&output).unwrap()).spawn().unwrap();
+        Following { child, output }
+    }
+}
+
+struct Following {
+    child: Child,
+    output: tempfile::NamedTempFile,
+}
+
+impl Following {
+    #[track_caller]
+    fn prints_line_with(&self, words: &[&str]) {
+        eventually(&format!("kubectl to print {words:?}"), || {
+            let printed = fs::read_to_string(&self.output).unwrap();
+            printed.lines().any(|line| words.iter().all(|word| line.contains(word))).then_some(())
+        });
+    }
+}
+
+impl Drop for Following {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+#[test]
+fn kubectl_creates_watches_shrinks_and_deletes_every_pod() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1,d=1,e=1");
+    let kubectl = Kubectl::new(&ebb);
+    kubectl.write_spec("members: 7, shards: 8");
+    assert!(kubectl.ok("apply -f db.yaml").contains("created"));
+    ebb.wait("db");
+    assert!(kubectl.ok("apply -f db.yaml").contains("unchanged"));
+
+    for (resource, rows) in
+        [("nodes", 5), ("pods", 8), ("pods -l ebb/cluster=db", 7), ("volumes", 7), ("clusters", 1)]
+    {
+        assert_eq!(
+            kubectl.ok(&format!("get {resource} -o wide --no-headers")).lines().count(),
+            rows,
+            "{resource}"
+        );
+    }
+    assert_eq!(kubectl.ok("get cluster db -o jsonpath={.spec.members}"), "7");
+    let log = kubectl.ok("logs ebb-operator");
+    assert!(!log.is_empty() && ebb.ok("logs ebb-operator").starts_with(&log));
+    kubectl.follow("logs -f ebb-operator").prints_line_with(&[log.lines().next().unwrap()]);
+
+    let watches = ["clusters", "volumes", "pods"]
+        .map(|kind| kubectl.follow(&format!("get {kind} -w --output-watch-events")));
+    watches.iter().for_each(|watch| watch.prints_line_with(&["ADDED", "db"]));
+    kubectl.ok("scale cluster db --replicas 5");
+    watches[0].prints_line_with(&["MODIFIED", "Changing"]);
+    kubectl.ok("wait cluster db --for condition=Settled --timeout 120s");
+    watches[1..].iter().for_each(|watch| watch.prints_line_with(&["DELETED", "db-"]));
+    assert_eq!(ebb.list("get volumes").len(), 5);
+
+    let pids: Vec<_> = ebb.list("get pods").iter().map(|pod| number(&pod["pid"]) as i32).collect();
+    kubectl.ok("delete pods --all");
+    assert!(!ebb.processes().iter().any(|pid| pids.contains(pid)), "a deleted pod's process is alive");
+    kubectl.write_spec("members: 5, shards: 8, config: {logLevel: warn}");
+    assert!(kubectl.ok("apply -f db.yaml").contains("configured"));
+    ebb.wait("db");
+    assert_eq!(ebb.status("db")["members"][0]["config"]["logLevel"], "warn");
+
+    kubectl.ok("delete cluster db");
+    assert_eq!((kubectl.ok("get clusters").as_str(), ebb.list("get volumes").len()), ("", 5));
+    kubectl.ok("apply -f db.yaml");
+    ebb.wait("db");
+}
+
+#[test]
+fn kubectl_meets_the_same_refusals_as_ebb() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1,d=1,e=1");
+    let kubectl = Kubectl::new(&ebb);
+    ebb.apply("db", "members: 5, shards: 8");
+    let volume = eventually("a volume", || ebb.list("get volumes").pop());
+    let before = ebb.json("get clusters");
+
+    let reason = ebb.fails(3, "scale db --members 2");
+    kubectl.fails("scale cluster db --replicas 2", &reason.trim()[reason.find("db: ").unwrap()..]);
+    kubectl.write_spec("members: 8, zones: {a: 2, b: 2, c: 2, d: 2}");
+    kubectl.fails("apply -f db.yaml", "zones");
+    kubectl.write_spec("members: 5, coordinaters: 3");
+    kubectl.fails("apply -f db.yaml", "coordinaters");
+    kubectl.fails(&format!("delete volume {}", text(&volume["name"])), "fresh proof");
+    kubectl.fails("delete volumes --all", "fresh proof");
+    kubectl.fails("delete node a-1", "ebb retire");
+    kubectl.fails("delete pods -l !ebb/cluster", "cannot select");
+    kubectl.fails("get pods --token wrong", "logged in");
+
+    kubectl.write_spec("members: 10");
+    kubectl.ok("apply -f db.yaml --dry-run=server");
+    kubectl.ok("delete cluster db --dry-run=server");
+    assert_eq!((ebb.json("get clusters"), ebb.list("get volumes").len()), (before, 5));
+}

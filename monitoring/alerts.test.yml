@@ -1,0 +1,47 @@
+# Run with: promtool test rules monitoring/alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a removal is stuck only when no bytes move and nobody paused it
+    interval: 1m
+    input_series:
+      - {series: 'ebb_removal_idle_seconds{cluster="stuck"}', values: 0+60x30}
+      - {series: 'ebb_drain_moved_bytes{cluster="stuck"}', values: 500+0x30}
+      - {series: 'ebb_removal_idle_seconds{cluster="draining"}', values: 0+60x30}
+      - {series: 'ebb_drain_moved_bytes{cluster="draining"}', values: 0+100x30}
+      - {series: 'ebb_removal_idle_seconds{cluster="paused"}', values: 0+60x30}
+      - {series: 'ebb_cluster_paused{cluster="paused"}', values: 1+0x30}
+    alert_rule_test:
+      - {alertname: EbbRemovalStuck, eval_time: 10m}
+      - alertname: EbbRemovalStuck
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {cluster: stuck, severity: ticket}
+            exp_annotations:
+              summary: "A removal in stuck has made no progress for 15 minutes. Run: ebb status stuck"
+
+  - name: shards that stay short of copies are reported, and a quick repair is not
+    interval: 1m
+    input_series:
+      - {series: 'ebb_shards{cluster="short"}', values: 64+0x30}
+      - {series: 'ebb_shards_fully_replicated{cluster="short"}', values: 60+0x30}
+      - {series: 'ebb_shards{cluster="repaired"}', values: 64+0x30}
+      - {series: 'ebb_shards_fully_replicated{cluster="repaired"}', values: 60+0x5 64+0x24}
+    alert_rule_test:
+      - alertname: EbbShardsShortOfCopies
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {cluster: short, severity: ticket}
+            exp_annotations: {summary: 4 shards of short have fewer than 3 full copies.}
+
+  - name: coordinators in too few zones are reported
+    interval: 1m
+    input_series:
+      - {series: 'ebb_coordinator_zones{cluster="db"}', values: 4+0x30}
+      - {series: 'ebb_coordinator_zones_required{cluster="db"}', values: 5+0x30}
+    alert_rule_test:
+      - {alertname: EbbCoordinatorSpread, eval_time: 5m}
+      - alertname: EbbCoordinatorSpread
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {cluster: db, severity: ticket}
+            exp_annotations: {summary: "The coordinators of db span too few zones, or some are down."}

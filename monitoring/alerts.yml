@@ -1,0 +1,69 @@
+# Example Prometheus alert rules for Ebb. docs/monitoring.md explains the metrics.
+groups:
+  - name: ebb
+    rules:
+      - alert: EbbClusterDown
+        expr: ebb_cluster_up == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The coordinators of {{ $labels.cluster }} do not answer. Run: ebb status {{ $labels.cluster }}"
+
+      - alert: EbbShardsNotWritable
+        expr: ebb_shards - ebb_shards_writable > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.cluster }} refuse writes."
+
+      - alert: EbbShardsShortOfCopies
+        expr: ebb_shards - ebb_shards_fully_replicated > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.cluster }} have fewer than 3 full copies."
+
+      - alert: EbbShardsOnLastCopy
+        expr: sum without (copies) (ebb_shards_by_copies{copies=~"0|1"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.cluster }} have at most one full copy."
+
+      # A long drain writes no ledger record for a while, so it counts as stuck only if no bytes move either.
+      - alert: EbbRemovalStuck
+        expr: >
+          ebb_removal_idle_seconds > 900
+          unless delta(ebb_drain_moved_bytes[15m]) > 0
+          unless ebb_cluster_paused == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "A removal in {{ $labels.cluster }} has made no progress for 15 minutes. Run: ebb status {{ $labels.cluster }}"
+
+      - alert: EbbCoordinatorSpread
+        expr: ebb_coordinator_zones < ebb_coordinator_zones_required or ebb_coordinators_up < ebb_coordinators_desired
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The coordinators of {{ $labels.cluster }} span too few zones, or some are down."
+
+      - alert: EbbVolumeNearlyFull
+        expr: ebb_member_free_bytes / (ebb_member_free_bytes + ebb_member_data_bytes) < 0.1 and ebb_member_up == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.member }} on {{ $labels.host }} has under 10% of its space left."
+
+      - alert: EbbOperatorDown
+        expr: ebb_operator_up == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The operator is not running. Run: ebb logs ebb-operator"
+
+      - alert: EbbOrchestratorDown
+        expr: absent(ebb_operator_up)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The orchestrator cannot be scraped, so no other Ebb alert can fire. Run: ebb up"
