@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::map::CopyOrder;
-use ebb_protocol::{MemberId, ShardId, Time};
+use ebb_protocol::{COPIES, MemberId, ShardId, Time};
 
 use crate::command::ShardStep;
 use crate::planning::usable_capacity;
@@ -30,7 +30,8 @@ const STUCK_AFTER: Duration = Duration::from_secs(30);
 /// A copy that waits to start. Those that sort first start first: repairs, then the largest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Waiting {
-    live_copies: usize,
+    /// The live copies that the shard will have without this one.
+    copies: usize,
     bytes: Reverse<u64>,
     shard: ShardId,
 }
@@ -38,7 +39,7 @@ struct Waiting {
 #[derive(Default)]
 pub(crate) struct CopyQueue {
     by_target: BTreeMap<MemberId, BTreeSet<Waiting>>,
-    by_shard: BTreeMap<ShardId, (Waiting, Vec<MemberId>)>,
+    by_shard: BTreeMap<ShardId, Vec<(MemberId, Waiting)>>,
     /// Orders, committed or proposed, that are at work.
     running: BTreeMap<ShardId, Vec<CopyOrder>>,
     /// When each target with a running copy last made progress.
@@ -93,25 +94,21 @@ impl CopyQueue {
         }
     }
 
-    fn set_waiting(&mut self, waiting: Waiting, targets: Vec<MemberId>) {
-        let entry = (!targets.is_empty()).then_some((waiting, targets));
-        if self.by_shard.get(&waiting.shard) == entry.as_ref() {
+    fn set_waiting(&mut self, shard: ShardId, copies: Vec<(MemberId, Waiting)>) {
+        if self.by_shard.get(&shard).map_or(&[][..], Vec::as_slice) == copies {
             return;
         }
-        self.withdraw(waiting.shard);
-        if let Some((waiting, targets)) = entry {
-            for target in &targets {
-                self.by_target.entry(*target).or_default().insert(waiting);
-            }
-            self.by_shard.insert(waiting.shard, (waiting, targets));
-            self.changed = true;
+        self.withdraw(shard);
+        for (target, waiting) in &copies {
+            self.by_target.entry(*target).or_default().insert(*waiting);
         }
+        self.by_shard.extend((!copies.is_empty()).then_some((shard, copies)));
+        self.changed = true;
     }
 
     /// Takes the shard's waiting copies off the queue, until it is next steered.
     pub fn withdraw(&mut self, shard: ShardId) {
-        let Some((waiting, targets)) = self.by_shard.remove(&shard) else { return };
-        for target in targets {
+        for (target, waiting) in self.by_shard.remove(&shard).unwrap_or_default() {
             let queue = self.by_target.entry(target).or_default();
             queue.remove(&waiting);
             if queue.is_empty() {
@@ -180,6 +177,18 @@ impl Situation<'_> {
         targets.iter().filter_map(order).collect()
     }
 
+    /// A copy counts as a repair only if it adds a zone that the shard still lacks.
+    fn rank(&self, targets: Vec<MemberId>, running: &[CopyOrder]) -> Vec<(MemberId, Waiting)> {
+        let zone = |member: MemberId| self.roster.members[&member].zone;
+        let covered = self.sources().chain(running.iter().map(|copy| copy.to));
+        let zones: BTreeSet<usize> = covered.map(zone).collect();
+        let rank = |target| {
+            let copies = if zones.contains(&zone(target)) { COPIES } else { COPIES.min(zones.len()) };
+            (target, Waiting { copies, bytes: Reverse(self.known.bytes), shard: self.record.id })
+        };
+        targets.into_iter().map(rank).collect()
+    }
+
     pub fn is_running(&self, copy: &CopyOrder) -> bool {
         self.roster.is_up(copy.to) && !self.known.filled.contains(&copy.to)
     }
@@ -200,11 +209,12 @@ impl Director {
         let mut targets = situation.copy_targets();
         let orders = situation.standing_orders(&targets);
         let unchanged = orders.len() == copies.len() && orders.iter().all(|order| copies.contains(order));
-        let running = orders.iter().copied().filter(|copy| situation.is_running(copy)).collect();
+        let running: Vec<CopyOrder> =
+            orders.iter().copied().filter(|copy| situation.is_running(copy)).collect();
         targets.retain(|target| unchanged && !situation.is_ordered(*target) && self.roster.is_up(*target));
-        let (live_copies, bytes) = (situation.live_copies(), Reverse(situation.known.bytes));
+        let waiting = situation.rank(targets, &running);
         self.copies.set_running(shard, running);
-        self.copies.set_waiting(Waiting { live_copies, bytes, shard }, targets);
+        self.copies.set_waiting(shard, waiting);
         (!unchanged).then_some(ShardStep::SetCopies(orders))
     }
 
@@ -222,13 +232,17 @@ impl Director {
         }
         // Whoever has most left to receive decides when the drain ends, so it goes first.
         let mut targets: Vec<_> = self.copies.by_target.iter().collect();
-        targets.sort_by_key(|(_, queue)| (queue.first().map(|next| next.live_copies), Reverse(queue.len())));
+        targets.sort_by_key(|(_, queue)| (queue.first().map(|next| next.copies), Reverse(queue.len())));
         let mut started: BTreeMap<ShardId, Vec<CopyOrder>> = BTreeMap::new();
         let mut short_of_space = BTreeSet::new();
         for (&to, queue) in targets {
-            for &Waiting { shard, .. } in queue {
+            for &Waiting { shard, copies, .. } in queue {
                 if !self.has_slot(&usage, to) {
                     break;
+                }
+                // One repair may be all that the shard needs. It is ranked again once that has started.
+                if copies < COPIES && started.contains_key(&shard) {
+                    continue;
                 }
                 let situation = self.situation(map, shard);
                 if !self.has_space(map, &usage, to, situation.known.bytes) {

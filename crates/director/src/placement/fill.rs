@@ -14,18 +14,17 @@ impl Layout<'_> {
         let takers = self.sites.iter().filter(|site| site.takes).count().max(1);
         let copysets_per_site = (scatter_width / (COPIES - 1)).max(1);
         let usual_run = (self.items.len() * COPIES) as f64 / (takers * copysets_per_site) as f64;
-        // Repairs are spread over all sites, to be over as soon as they can.
-        let repair_run = self.items.iter().filter(|item| item.needs_repair).count() as f64 / takers as f64;
+        let mut repairs = vec![0; self.sites.len()];
         let order = self.vacant_items();
         let copysets: Vec<_> = self.items.iter().map(Item::copyset).collect();
         for mut group in order.chunk_by(|a, b| copysets[*a] == copysets[*b]) {
-            let length = if self.items[group[0]].needs_repair { repair_run } else { usual_run };
+            let length = if self.items[group[0]].needs_repair { 1.0 } else { usual_run };
             let runs = (group.len() as f64 / length).round() as usize;
             for runs_left in (1..=runs.clamp(1, group.len())).rev() {
                 let run;
                 (run, group) = group.split_at(group.len() / runs_left);
                 let mut favourites = Vec::new();
-                run.iter().for_each(|item| self.fill(*item, &mut favourites));
+                run.iter().for_each(|item| self.fill(*item, &mut favourites, &mut repairs));
             }
         }
     }
@@ -47,26 +46,30 @@ impl Layout<'_> {
         order
     }
 
-    fn fill(&mut self, item: usize, favourites: &mut Vec<usize>) {
+    /// `repairs` counts those that each site has been given.
+    fn fill(&mut self, item: usize, favourites: &mut Vec<usize>, repairs: &mut [usize]) {
         let weight = self.items[item].weight();
         favourites.retain(|site| self.excess[*site] + weight / 2 <= self.quota[*site] * SLACK_PERCENT / 100);
         while self.items[item].vacancies() > 0 {
             let favourite = favourites.iter().copied().find(|site| self.accepts(*site, item, None));
-            let Some(site) = favourite.or_else(|| self.neediest(item)) else { return };
+            let Some(site) = favourite.or_else(|| self.neediest(item, repairs)) else { return };
             if favourite.is_none() {
                 favourites.push(site);
             }
+            repairs[site] += usize::from(self.items[item].needs_repair);
             self.add(site, item);
         }
     }
 
     /// The zone that lacks most goes first, or a large one would run out of shards that it can take.
-    fn neediest(&self, item: usize) -> Option<usize> {
+    /// Repairs go to as many sites as possible, to be over soon.
+    fn neediest(&self, item: usize, repairs: &[usize]) -> Option<usize> {
         let candidates = (0..self.sites.len()).filter(|site| self.accepts(*site, item, None));
         candidates.min_by_key(|&site| {
+            let queue = self.items[item].needs_repair.then(|| (self.excess[site] >= 0, repairs[site]));
             let (zone, item) = (self.sites[site].zone, item as u64);
             let tie_breaks = (scramble(item, zone as u64), scramble(item, site as u64));
-            (self.zone_excess[zone], tie_breaks.0, self.excess[site], tie_breaks.1)
+            (queue, self.zone_excess[zone], tie_breaks.0, self.excess[site], tie_breaks.1)
         })
     }
 }

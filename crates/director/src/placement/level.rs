@@ -75,8 +75,9 @@ impl Layout<'_> {
             let item = &self.items[index];
             let tie = item.slots.iter().find(|slot| slot.site == from)?.tie;
             let helps = tie <= movable && item.weight() <= heaviest;
-            (helps && self.accepts(to, index, Some(from))).then(|| (tie, item.copyset(), index))
+            (helps && self.accepts(to, index, Some(from)))
+                .then(|| (tie, item.needs_repair, item.copyset(), index))
         });
-        candidates.min().map(|(_, _, item)| item)
+        candidates.min().map(|(.., item)| item)
     }
 }

@@ -175,7 +175,7 @@ fn a_repair_overtakes_a_drain() {
     cluster.exclude(&leavers);
     cluster
         .run_until(|cluster| cluster.epochs().all(|epoch| epoch.full_copies() == 3) && cluster.is_writable());
-    assert!(cluster.totals.copied_bytes < least / 2);
+    assert!(cluster.totals.copied_bytes < least / 2, "{:?} of {least}", cluster.totals);
 }
 
 #[test]

@@ -35,10 +35,13 @@ fn run(seed: u64) {
         cluster.start(member);
     }
     cluster.set_policy(Policy::default());
+    // Reports of the last faults are still on their way.
+    cluster.run_for(millis(100));
     let leavers = with_standing(&cluster, Standing::Excluded);
     cluster.run_until(|cluster| cluster.is_whole() && cluster.bytes_on(&leavers) == 0);
     cluster.settle();
-    assert!(matches!(cluster.try_change(Change::ProveAndRetire(leavers)), AdminReply::Proved(_)));
+    let reply = cluster.try_change(Change::ProveAndRetire(leavers));
+    assert!(matches!(reply, AdminReply::Proved(_)), "{reply:?}, {:?}", cluster.observe().blocked);
     for (record, epoch) in cluster.map.records().zip(cluster.epochs()) {
         assert!(epoch.replicas.iter().all(|replica| cluster.members[&replica.member].is_full(record.id)));
     }
