@@ -151,7 +151,7 @@ impl Situation<'_> {
             || self.known.backlog_bytes() >= LARGE_BACKLOG_BYTES
     }
 
-    fn sources(&self) -> impl Iterator<Item = MemberId> {
+    pub fn sources(&self) -> impl Iterator<Item = MemberId> {
         let members = self.replicas().iter().filter(|replica| replica.full).map(|replica| replica.member);
         members.filter(|member| self.has_files(*member))
     }

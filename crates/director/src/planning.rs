@@ -206,7 +206,15 @@ impl Director {
         let primaries = home.first().into_iter().chain(situation.active().map(|epoch| &epoch.primary));
         let incumbents = primaries.filter_map(|member| candidates.index.get(member).copied()).collect();
         let needs_repair = record.active.is_some() && situation.live_copies() < COPIES;
-        Item { bytes: situation.known.bytes, slots, needs_repair, incumbents }
+        let live =
+            situation.sources().filter_map(|member| candidates.zones.get(&map.members[&member].spec.zone));
+        Item {
+            bytes: situation.known.bytes,
+            slots,
+            needs_repair,
+            live_zones: live.copied().collect(),
+            incumbents,
+        }
     }
 
     /// What placement would do if exactly these members were excluded, and those added.

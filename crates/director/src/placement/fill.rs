@@ -56,7 +56,11 @@ impl Layout<'_> {
             if favourite.is_none() {
                 favourites.push(site);
             }
-            repairs[site] += usize::from(self.items[item].needs_repair);
+            let (zone, repaired) = (self.sites[site].zone, &mut self.items[item]);
+            if repaired.lacks_a_zone() && !repaired.live_zones.contains(&zone) {
+                repaired.live_zones.push(zone);
+                repairs[site] += 1;
+            }
             self.add(site, item);
         }
     }
@@ -66,7 +70,9 @@ impl Layout<'_> {
     fn neediest(&self, item: usize, repairs: &[usize]) -> Option<usize> {
         let candidates = (0..self.sites.len()).filter(|site| self.accepts(*site, item, None));
         candidates.min_by_key(|&site| {
-            let queue = self.items[item].needs_repair.then(|| (self.excess[site] >= 0, repairs[site]));
+            let is_covered = self.items[item].live_zones.contains(&self.sites[site].zone);
+            let queue =
+                self.items[item].lacks_a_zone().then(|| (self.excess[site] >= 0, is_covered, repairs[site]));
             let (zone, item) = (self.sites[site].zone, item as u64);
             let tie_breaks = (scramble(item, zone as u64), scramble(item, site as u64));
             (queue, self.zone_excess[zone], tie_breaks.0, self.excess[site], tie_breaks.1)

@@ -35,6 +35,8 @@ pub(crate) struct Item {
     pub slots: Vec<Slot>,
     /// Whether it is short of live copies.
     pub needs_repair: bool,
+    /// The zones of its live copies, leavers' too. A repair adds one.
+    pub live_zones: Vec<usize>,
     /// The primaries that would cost no change, best first.
     pub incumbents: Vec<usize>,
 }
@@ -90,6 +92,10 @@ struct Layout<'a> {
 impl Item {
     fn weight(&self) -> i64 {
         (self.bytes + BASE_WEIGHT) as i64
+    }
+
+    fn lacks_a_zone(&self) -> bool {
+        self.needs_repair && self.live_zones.len() < COPIES
     }
 
     fn vacancies(&self) -> usize {
