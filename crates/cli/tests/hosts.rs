@@ -1,0 +1,151 @@
+//! Agents, the endpoint, `up` and `down`, on real processes.
+
+mod support;
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::path::Path;
+
+use rustix::process::Signal;
+use serde_json::Value;
+use support::{Ebb, eventually, number, signal, text};
+
+const HOSTS: &str = "a=1,b=1,c=1";
+const SPEC: &str = "members: 3, coordinators: 3, shards: 4";
+
+fn with_cluster() -> Ebb {
+    let ebb = Ebb::up_with(HOSTS);
+    ebb.create("db", SPEC);
+    ebb
+}
+
+fn members(ebb: &Ebb, field: &str) -> Vec<Value> {
+    let pods = ebb.list("get pods");
+    pods.iter().filter(|pod| pod["role"] == "member").map(|pod| pod[field].clone()).collect()
+}
+
+fn kill(pid: &Value) {
+    signal(number(pid) as i32, Signal::KILL);
+}
+
+/// One connection to the endpoint, which never reconnects.
+struct Connection(BufReader<TcpStream>);
+
+impl Connection {
+    fn open(endpoint: &str) -> Connection {
+        let (password, address) = endpoint.trim_start_matches("redis://:").split_once('@').unwrap();
+        let stream = eventually("the endpoint to listen", || TcpStream::connect(address).ok());
+        let mut connection = Connection(BufReader::new(stream));
+        assert_eq!(connection.call(&["AUTH", password]), "+OK");
+        connection
+    }
+
+    fn call(&mut self, words: &[&str]) -> String {
+        let arguments: String = words.iter().map(|word| format!("${}\r\n{word}\r\n", word.len())).collect();
+        self.0.get_mut().write_all(format!("*{}\r\n{arguments}", words.len()).as_bytes()).unwrap();
+        let mut reply = String::new();
+        self.0.read_line(&mut reply).unwrap();
+        reply.trim().into()
+    }
+}
+
+#[test]
+fn ups_at_the_same_time_start_one_of_everything_and_down_stops_even_frozen_processes() {
+    let ebb = Ebb::new();
+    std::thread::scope(|scope| {
+        for _ in 0..3 {
+            scope.spawn(|| ebb.ok(&format!("up --hosts {HOSTS}")));
+        }
+    });
+    assert_eq!(ebb.processes().len(), 6, "the orchestrator, the endpoint, three agents and the operator");
+
+    ebb.ok("chaos freeze all");
+    ebb.ok("down");
+    assert_eq!(ebb.processes().len(), 0);
+}
+
+#[test]
+fn a_new_agent_takes_over_running_members_and_restarts_them_without_the_orchestrator() {
+    let ebb = with_cluster();
+    let (pids, addresses) = (members(&ebb, "pid"), members(&ebb, "address"));
+    ebb.list("get hosts").iter().for_each(|host| kill(&host["pid"]));
+    ebb.ok("up");
+    assert_eq!(members(&ebb, "pid"), pids);
+
+    ebb.ok("chaos kill orchestrator");
+    let running = ebb.processes().len();
+    ebb.ok("chaos kill db-1");
+    eventually("the member to run again", || (ebb.processes().len() == running).then_some(()));
+    ebb.ok("up");
+    ebb.wait("db");
+    assert_eq!(members(&ebb, "address"), addresses);
+}
+
+#[test]
+fn the_endpoint_keeps_its_address_and_its_connections_whatever_happens_to_pods() {
+    let ebb = with_cluster();
+    let (endpoint, addresses) = (ebb.endpoint("db"), members(&ebb, "address"));
+    let mut connection = Connection::open(&endpoint);
+
+    ebb.ok("delete pods --all --new-addresses");
+    ebb.wait("db");
+    assert!(members(&ebb, "address").iter().zip(&addresses).all(|(new, old)| new != old));
+    assert_eq!(connection.call(&["PING"]), "+PONG");
+
+    ebb.ok("chaos kill orchestrator endpoint");
+    assert_eq!(Connection::open(&endpoint).call(&["PING"]), "+PONG");
+
+    ebb.ok("down");
+    ebb.ok("up");
+    assert_eq!(ebb.endpoint("db"), endpoint);
+}
+
+#[test]
+fn volumes_are_registered_again_when_the_orchestrators_store_is_lost() {
+    let ebb = with_cluster();
+    let (volumes, endpoint) = (ebb.list("get volumes"), ebb.endpoint("db"));
+    ebb.ok("down");
+    std::fs::remove_file(ebb.home().join("orchestrator/store.redb")).unwrap();
+
+    ebb.ok("up");
+    assert_eq!(ebb.list("get volumes"), volumes);
+    assert!(volumes.iter().all(|volume| Path::new(text(&volume["path"])).exists()));
+    assert_eq!(ebb.endpoint("db"), endpoint);
+}
+
+#[test]
+fn a_zone_that_is_held_down_stays_down_until_it_is_healed() {
+    let ebb = with_cluster();
+    ebb.ok("chaos down c");
+    ebb.ok("up");
+    assert!(support::processes_under(&ebb.home().join("hosts/c-1")).is_empty());
+
+    ebb.ok("chaos heal");
+    ebb.wait("db");
+    assert!(ebb.fails(1, "chaos kill ../elsewhere").contains("no member, host or zone"));
+}
+
+#[test]
+fn another_home_joins_as_a_host_but_only_with_the_right_token() {
+    let (ebb, other) = (Ebb::up_with("a=1,b=1"), Ebb::extra());
+    let address = std::fs::read_to_string(ebb.home().join("orchestrator/address")).unwrap();
+    let join = |token: &Path| {
+        format!(
+            "agent --join https://{} --token-file {} --zone c --name far",
+            address.trim(),
+            token.display()
+        )
+    };
+    let (token, wrong) = (ebb.home().join("token"), other.home().join("wrong"));
+    std::fs::write(&wrong, std::fs::read_to_string(&token).unwrap().replacen(' ', " x", 1)).unwrap();
+    assert!(other.fails(1, &join(&wrong)).contains("cannot join"));
+
+    let mut agent = other.command(&join(&token)).stderr(std::process::Stdio::null()).spawn().unwrap();
+    eventually("the host to join", || (ebb.list("get hosts").len() == 3).then_some(()));
+    ebb.create("db", SPEC);
+    assert!(members(&ebb, "host").contains(&"far".into()));
+
+    other.ok("down");
+    agent.wait().unwrap();
+    assert_eq!(other.processes().len(), 0);
+}
