@@ -20,6 +20,26 @@ pub enum Guard {
     CoordinatorRestartRule,
 }
 
+impl Guard {
+    pub const ALL: [Guard; 15] = [
+        Guard::TwoRestartedWitnesses,
+        Guard::BootIds,
+        Guard::ActivationBeforeServing,
+        Guard::ConfirmingRound,
+        Guard::FilesMeetLog,
+        Guard::FencedDrop,
+        Guard::CommittedTrees,
+        Guard::CommittedReplies,
+        Guard::WitnessReachesActivation,
+        Guard::AllThreeCopies,
+        Guard::SyncBeforeAck,
+        Guard::FreshProof,
+        Guard::RestartMarkedMembers,
+        Guard::Ticket,
+        Guard::CoordinatorRestartRule,
+    ];
+}
+
 #[cfg(not(feature = "weaken"))]
 impl Guard {
     pub const fn holds(self) -> bool {

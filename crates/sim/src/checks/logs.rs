@@ -1,0 +1,134 @@
+//! Promises 1 and 2, judged from what is really on the disks, whatever any process believes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ebb_protocol::log::{Entry, Position};
+use ebb_protocol::store::{ReplicaState, Store};
+use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId, Time};
+use ebb_replication::Ticket;
+use ebb_storage::{MemoryDisk, MemoryStore};
+
+use crate::clients::Version;
+use crate::environment::Zone;
+use crate::verdict::{Promise, fail, require};
+
+/// Far longer than a ticket lasts.
+const PROOFS_KEPT: Duration = Duration::from_secs(30);
+
+/// How much of one replica has been looked at.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    last: Position,
+    committed: u64,
+}
+
+/// An entry, and who has had it on disk.
+struct Tracked {
+    shard: ShardId,
+    position: Position,
+    written_at: Time,
+    holders: BTreeMap<MemberId, Zone>,
+}
+
+pub struct Logs {
+    /// For each shard, the epoch of each index that anyone has committed or acknowledged.
+    decided: Vec<BTreeMap<u64, EpochNumber>>,
+    /// The last entry seen of each epoch.
+    newest: BTreeMap<(ShardId, EpochNumber), u64>,
+    unanswered: BTreeMap<Ticket, Tracked>,
+    /// Only full replicas count as holders.
+    proofs: Vec<Tracked>,
+}
+
+impl Logs {
+    pub fn new(shards: usize) -> Logs {
+        let (newest, unanswered, proofs) = Default::default();
+        Logs { decided: vec![BTreeMap::new(); shards], newest, unanswered, proofs }
+    }
+
+    /// Takes in what a member has appended and committed since the last call.
+    pub fn watch(&mut self, member: MemberId, now: Time, store: &mut MemoryStore, progress: &mut [Progress]) {
+        for (shard, seen) in (0..).map(ShardId).zip(progress) {
+            let ReplicaState { log, committed, .. } = store.state(shard);
+            for index in (seen.committed + 1).max(log.base.index)..=*committed {
+                let position = log.position_at(index).expect("it is within the log");
+                self.decide(shard, position, format_args!("member {member} commits"));
+            }
+            let (base, last) = (log.base.index, log.last());
+            if std::mem::replace(seen, Progress { last, committed: *committed }).last != last {
+                let newest = self.newest.entry((shard, last.epoch)).or_default();
+                let from = std::mem::replace(newest, last.index.max(*newest)).max(base) + 1;
+                if from <= last.index {
+                    let entries = store.entries(shard, from, usize::MAX).expect("memory doesn't fail");
+                    let fresh = entries.iter().filter(|entry| entry.position.epoch == last.epoch);
+                    fresh.for_each(|entry| self.track(shard, entry, now));
+                }
+            }
+        }
+    }
+
+    fn track(&mut self, shard: ShardId, entry: &Entry, now: Time) {
+        let tracked =
+            || Tracked { shard, position: entry.position, written_at: now, holders: BTreeMap::new() };
+        for effect in &entry.effects {
+            self.unanswered.insert(Version::decode(effect.value.clone()).writer, tracked());
+        }
+        if entry.proof_nonce.is_some() {
+            self.proofs.retain(|proof| now < proof.written_at + PROOFS_KEPT);
+            self.proofs.push(tracked());
+        }
+    }
+
+    fn decide(&mut self, shard: ShardId, Position { epoch, index }: Position, who: std::fmt::Arguments) {
+        let decided = *self.decided[usize::from(shard.0)].entry(index).or_insert(epoch);
+        require!(
+            Saved,
+            decided == epoch,
+            "{who} entry {index} of shard {shard} from epoch {epoch}, in place of epoch {decided}'s"
+        );
+    }
+
+    pub fn note_durable(&mut self, member: MemberId, zone: Zone, disk: &MemoryDisk) {
+        let writes = self.unanswered.values_mut();
+        let proofs = self.proofs.iter_mut();
+        for tracked in writes.chain(proofs.filter(|proof| !disk.state(proof.shard).log_only)) {
+            let (state, Position { epoch, index }) = (disk.state(tracked.shard), tracked.position);
+            let holds = match index > state.log.base.index {
+                true => state.log.contains(tracked.position),
+                false => {
+                    !state.log_only && self.decided[usize::from(tracked.shard.0)].get(&index) == Some(&epoch)
+                }
+            };
+            if holds {
+                tracked.holders.insert(member, zone);
+            }
+        }
+    }
+
+    pub fn answered(&mut self, ticket: Ticket, is_acknowledged: bool) {
+        let write = self.unanswered.remove(&ticket);
+        if !is_acknowledged {
+            return;
+        }
+        let Some(Tracked { shard, position, holders, .. }) = write else {
+            fail(Promise::Saved, format!("write {ticket} is acknowledged, but in no log"))
+        };
+        let zones: BTreeSet<_> = holders.values().collect();
+        require!(
+            Saved,
+            zones.len() >= COPIES,
+            "write {ticket} is acknowledged, but durable only on {holders:?}"
+        );
+        self.decide(shard, position, format_args!("write {ticket} is acknowledged as"));
+    }
+
+    /// Whether full replicas in 3 zones, all of which `count`, synced a nonce that was written after `since`.
+    pub fn is_proved(&self, shard: ShardId, since: Time, counts: impl Fn(MemberId) -> bool) -> bool {
+        self.proofs.iter().any(|proof| {
+            let holders = proof.holders.iter().filter(|(member, _)| counts(**member));
+            let zones: BTreeSet<_> = holders.map(|(_, zone)| zone).collect();
+            proof.shard == shard && proof.written_at >= since && zones.len() >= COPIES
+        })
+    }
+}

@@ -1,0 +1,239 @@
+//! The promises, checked by an observer that sees everything and trusts no process.
+
+mod history;
+mod logs;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ebb_api::{Snapshot, Stage, Volume};
+use ebb_coordinator::quorum::Coordinator;
+use ebb_protocol::admin::Standing;
+use ebb_protocol::map::{Epoch, ShardRecord};
+use ebb_protocol::store::Store;
+use ebb_protocol::{COPIES, MemberConfig, MemberId, ShardId, Time};
+use tracing::info;
+
+use self::history::History;
+use self::logs::Logs;
+pub use self::logs::Progress;
+use crate::clients::Version;
+use crate::environment::Zone;
+use crate::faults::Moment;
+use crate::scenario::Scenario;
+use crate::verdict::require;
+use crate::world::World;
+
+pub struct Checks {
+    pub history: History,
+    pub logs: Logs,
+    /// As of the last entry that any coordinator has applied.
+    pub records: Vec<ShardRecord>,
+    pub voters: BTreeSet<MemberId>,
+    /// The fewest zones that any accepted spec has asked the coordinators to span.
+    pub coordinator_zones: u32,
+    /// The term and the map's version at each index of the coordinators' log.
+    applied: BTreeMap<u64, (u64, u64)>,
+    leaders: BTreeMap<u64, MemberId>,
+    excluded_at: BTreeMap<MemberId, Time>,
+    destroyed: BTreeSet<MemberId>,
+}
+
+impl Checks {
+    pub fn new(scenario: &Scenario) -> Checks {
+        let (history, records, voters, applied, leaders, excluded_at, destroyed) = Default::default();
+        let (logs, coordinator_zones) =
+            (Logs::new(scenario.shards()), scenario.spec.required_coordinator_zones());
+        Checks { history, logs, records, voters, coordinator_zones, applied, leaders, excluded_at, destroyed }
+    }
+
+    pub fn last_applied(&self) -> u64 {
+        self.applied.last_key_value().map_or(0, |(index, _)| *index)
+    }
+
+    /// Returns whether this coordinator is the first to have come this far.
+    fn agrees(&mut self, id: MemberId, core: &Coordinator) -> bool {
+        if let Some(term) = core.serving_term() {
+            let first = *self.leaders.entry(term).or_insert(id);
+            require!(Invariant, first == id, "members {first} and {id} both lead in term {term}");
+        }
+        let (at, is_first) = (core.applied(), core.applied().index > self.last_applied());
+        let found = (at.term, core.map().version());
+        let known = *self.applied.entry(at.index).or_insert(found);
+        require!(
+            Invariant,
+            known == found,
+            "at index {}, coordinators have {known:?} and {found:?}",
+            at.index
+        );
+        is_first
+    }
+
+    fn take_map(&mut self, core: &Coordinator, members: impl Iterator<Item = MemberId>, now: Time) {
+        for member in members {
+            match core.map().standing(member) {
+                Some(Standing::Active) => drop(self.excluded_at.remove(&member)),
+                Some(Standing::Excluded | Standing::Retired) => {
+                    self.excluded_at.entry(member).or_insert(now);
+                }
+                None => {}
+            }
+        }
+        self.records.resize(core.map().records().len(), ShardRecord::default());
+        for (known, record) in self.records.iter_mut().zip(core.map().records()) {
+            if known != record {
+                info!("{}", describe(record));
+                known.clone_from(record);
+            }
+        }
+        let voters = core.survivor().map(|survivor| survivor.voters).unwrap_or_default();
+        if voters != self.voters {
+            info!("the voters are {:?}", Vec::from_iter(voters.iter().map(|voter| voter.0)));
+            self.voters = voters;
+        }
+    }
+}
+
+fn describe(record: &ShardRecord) -> String {
+    let epoch = |epoch: &Epoch| {
+        let replicas = epoch.replicas.iter().map(|replica| {
+            let lead = if replica.member == epoch.primary { "*" } else { "" };
+            format!("{}{lead}{}", replica.member, if replica.full { "" } else { "(log)" })
+        });
+        format!("{} on {}", epoch.number, Vec::from_iter(replicas).join(" "))
+    };
+    let active = record
+        .active
+        .iter()
+        .map(|it| format!("epoch {} from {}", epoch(&it.epoch), it.activation.start.index));
+    let proposed = record.proposed.iter().map(|it| format!("proposed {}", epoch(&it.epoch)));
+    let copies = record.copies.iter().map(|copy| format!("copy {} to {}", copy.from, copy.to));
+    let former = record.former.iter().map(|member| format!("former {member}"));
+    format!(
+        "shard {}: {}",
+        record.id,
+        Vec::from_iter(active.chain(proposed).chain(copies).chain(former)).join(", ")
+    )
+}
+
+impl World {
+    fn zones_of(&self, members: impl IntoIterator<Item = MemberId>) -> BTreeSet<Zone> {
+        members.into_iter().map(|member| self.env.hosts[&member].zone).collect()
+    }
+
+    /// After each step of a coordinator.
+    pub fn check_coordinator(&mut self, id: MemberId) {
+        let seat = self.members[&id].process.as_ref().and_then(|process| process.seat.as_ref());
+        let core = &seat.expect("it was polled").core;
+        if !self.checks.agrees(id, core) {
+            return;
+        }
+        let (index, voters_before) = (core.applied().index, self.checks.voters.clone());
+        self.checks.take_map(core, self.env.hosts.keys().copied(), self.env.now);
+        let Checks { voters, records, coordinator_zones, destroyed, .. } = &self.checks;
+        let zones = self.zones_of(voters.iter().copied()).len() as u32;
+        require!(
+            ZoneSpread,
+            records.is_empty() || zones >= *coordinator_zones,
+            "{voters:?} span {zones} zones"
+        );
+        for &member in destroyed {
+            let is_needed = voters.contains(&member) || records.iter().any(|record| record.names(member));
+            require!(DestroyedOnlyOnProof, !is_needed, "member {member} is in use after it was destroyed");
+        }
+        let moment = if *voters == voters_before { Moment::MapChanged } else { Moment::VotersChanged };
+        self.note_effect(|| format!("the coordinators commit entry {index}"));
+        self.notice(moment, id);
+    }
+
+    /// When the orchestrator orders a volume removed.
+    pub fn check_destruction(&mut self, volume: &Volume, ticket_lifetime: Time) {
+        let (id, checks) = (volume.member, &self.checks);
+        if checks.destroyed.contains(&id) {
+            return;
+        }
+        let Some(&excluded_at) = checks.excluded_at.get(&id) else {
+            return require!(DestroyedOnlyOnProof, false, "member {id} is destroyed, but not excluded");
+        };
+        let is_needed = checks.voters.contains(&id) || checks.records.iter().any(|record| record.names(id));
+        require!(DestroyedOnlyOnProof, !is_needed, "member {id} is destroyed while in use");
+        let since = excluded_at.max(self.env.now.saturating_sub(ticket_lifetime));
+        let disk = self.members.get(&id).map(|member| member.durable().data);
+        for shard in checks.records.iter().map(|record| record.id) {
+            let has_data = disk.as_ref().is_some_and(|disk| disk.state(shard).log.last().index > 0);
+            let counts = |holder| holder != id && !checks.destroyed.contains(&holder);
+            require!(
+                DestroyedOnlyOnProof,
+                !has_data || checks.logs.is_proved(shard, since, counts),
+                "member {id} is destroyed, and no fresh proof covers its shard {shard}"
+            );
+        }
+        self.checks.destroyed.insert(id);
+    }
+
+    /// Whether `status` was right to say that the cluster has converged. Errs with what is not so.
+    pub fn check_converged(&self, snapshot: &Snapshot) -> Result<(), String> {
+        let ensure = |is_so: bool, what: &str| if is_so { Ok(()) } else { Err(what.to_owned()) };
+        let (spec, layout) = (&snapshot.cluster.spec, &snapshot.cluster.layout);
+        let present = self.members.iter().filter(|(_, member)| !self.hosts[&member.host].is_destroyed);
+        ensure(present.map(|(id, _)| id).eq(snapshot.volumes.keys()), "the folders are not the volumes")?;
+        let mut zones: BTreeMap<_, _> = layout.zones.keys().map(|zone| (zone.clone(), 0)).collect();
+        for member in snapshot.volumes.keys().map(|id| &self.members[id]) {
+            let config = member.process.as_ref().map(|process| process.config);
+            ensure(
+                config == Some(MemberConfig::from(spec.config)),
+                "a member doesn't run the spec's config",
+            )?;
+            ensure(!snapshot.hosts[&member.host.to_string()].is_leaving(), "a member is on a retiring host")?;
+            *zones.entry(member.host.zone.to_string()).or_default() += 1;
+        }
+        ensure(
+            zones == layout.zones && zones.values().sum::<u32>() == spec.members,
+            "the size is not the spec's",
+        )?;
+        let voters = &self.checks.voters;
+        let spread = self.zones_of(voters.iter().copied()).len() as u32;
+        ensure(voters.len() as u32 == spec.coordinators, "the coordinators are too many or too few")?;
+        ensure(spread >= spec.required_coordinator_zones(), "the coordinators span too few zones")?;
+        ensure(snapshot.removals.values().all(|record| !record.stage.is_open()), "a removal is open")?;
+        ensure(self.checks.records.iter().all(|record| self.is_whole(record)), "a shard is short of copies")
+    }
+
+    /// Settled, on running processes that really are full.
+    pub fn is_whole(&self, record: &ShardRecord) -> bool {
+        let replicas = record.active.iter().flat_map(|active| &active.epoch.replicas);
+        let sound = replicas.filter(|replica| {
+            let process = self.members.get(&replica.member).and_then(|member| member.process.as_ref());
+            process.is_some_and(|it| it.id.1 == replica.boot && !it.node.store().state(record.id).log_only)
+        });
+        record.is_settled() && self.zones_of(sound.map(|replica| replica.member)).len() >= COPIES
+    }
+
+    /// At the end, once clients have been quiet for a while.
+    pub fn check_final_state(&mut self) {
+        let unanswered = self.checks.history.unanswered();
+        require!(Convergence, unanswered.is_empty(), "requests were never answered: {unanswered:?}");
+        for (shard, key) in self.clients.keys.clone() {
+            for member in self.replicas_of(shard) {
+                let store = self.process(member).expect("it has converged").node.store_mut();
+                let (found, latest) =
+                    (store.get(shard, &key).map(Version::decode), self.checks.history.latest(&key));
+                require!(
+                    Saved,
+                    found == Ok(latest),
+                    "member {member} has {key:?} at {found:?}, not {latest:?}"
+                );
+            }
+        }
+        let mut stages = BTreeMap::<MemberId, Stage>::new();
+        for record in self.orchestrator.ledger() {
+            let last = stages.insert(record.member_id, record.stage);
+            let member = record.member_id;
+            require!(DestroyedOnlyOnProof, record.stage.may_follow(last), "member {member} skipped a stage");
+        }
+    }
+
+    pub fn replicas_of(&self, shard: ShardId) -> Vec<MemberId> {
+        let active = self.checks.records.get(usize::from(shard.0)).and_then(|record| record.active.as_ref());
+        active.iter().flat_map(|active| &active.epoch.replicas).map(|replica| replica.member).collect()
+    }
+}

@@ -1,0 +1,140 @@
+//! Clients. Each value names its writer and counts the writes before it, so any answer can be judged at once.
+
+use bytes::{Buf, Bytes};
+use ebb_protocol::operation::{Keys, Operation, Outcome};
+use ebb_protocol::store::Damage;
+use ebb_protocol::{MemberId, ShardId, slots};
+use ebb_replication::Ticket;
+use rand::Rng;
+use tracing::debug;
+
+use crate::faults::Moment;
+use crate::member::Input;
+use crate::world::{Event, World};
+
+const KEYS_PER_SHARD: usize = 2;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Version {
+    pub count: u64,
+    pub writer: Ticket,
+}
+
+impl Version {
+    pub fn decode(value: Option<Bytes>) -> Version {
+        value.map_or_else(Version::default, |mut value| Version {
+            count: value.get_u64(),
+            writer: value.get_u64(),
+        })
+    }
+
+    fn encode(self) -> Bytes {
+        [self.count.to_be_bytes(), self.writer.to_be_bytes()].concat().into()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Read,
+    Write,
+    /// A conditional write, which fails on an odd count.
+    WriteIfEven,
+}
+
+#[derive(Clone, Debug)]
+pub struct Access {
+    pub ticket: Ticket,
+    pub key: Bytes,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seen {
+    pub found: Version,
+    pub wrote: bool,
+}
+
+impl Operation for Access {
+    type Reply = Seen;
+
+    fn slot(&self) -> u16 {
+        slots::slot_of(&self.key)
+    }
+
+    fn may_write(&self) -> bool {
+        self.kind != Kind::Read
+    }
+
+    fn run(&self, keys: &mut dyn Keys) -> Result<Seen, Damage> {
+        let found = Version::decode(keys.get(&self.key)?);
+        let wrote = self.kind == Kind::Write || (self.kind == Kind::WriteIfEven && found.count % 2 == 0);
+        if wrote {
+            keys.set(
+                self.key.clone(),
+                Some(Version { count: found.count + 1, writer: self.ticket }.encode()),
+            );
+        }
+        Ok(Seen { found, wrote })
+    }
+}
+
+pub struct Clients {
+    pub keys: Vec<(ShardId, Bytes)>,
+}
+
+impl Clients {
+    pub fn new(shards: usize) -> Clients {
+        let keys_of = |shard| {
+            let names = (0..).map(|number| Bytes::from(format!("k{number}")));
+            let placed = names.map(move |key| (slots::shard_of(slots::slot_of(&key), shards), key));
+            placed.filter(move |(home, _)| *home == ShardId(shard)).take(KEYS_PER_SHARD)
+        };
+        Clients { keys: (0..shards as u16).flat_map(keys_of).collect() }
+    }
+}
+
+impl World {
+    /// Sends one request, or a pipeline of them, mostly to a member that believes it leads the shard.
+    pub fn send_requests(&mut self) {
+        let gap = self.env.up_to(self.env.conditions.client_gap);
+        self.env.after(gap, Event::Client);
+        if !self.story.has_clients() {
+            return;
+        }
+        let (shard, key) = self.env.pick(&self.clients.keys).expect("there are keys").clone();
+        let believer = self.env.pick(self.would_serve(shard)).filter(|_| self.env.chance(0.95));
+        let Some(member) = believer.or_else(|| self.env.pick(self.members.keys().copied())) else { return };
+        let count = if self.env.chance(0.2) { self.env.random.random_range(2..5) } else { 1 };
+        let mut previous = None;
+        for _ in 0..count {
+            let kind = self.env.pick([Kind::Read, Kind::Read, Kind::Write, Kind::Write, Kind::WriteIfEven]);
+            previous = Some(self.send_request(member, key.clone(), kind.expect("there are kinds"), previous));
+        }
+    }
+
+    /// `after` is the request before it in a pipeline.
+    pub fn send_request(
+        &mut self,
+        member: MemberId,
+        key: Bytes,
+        kind: Kind,
+        after: Option<Ticket>,
+    ) -> Ticket {
+        let access = Access { ticket: self.env.new_id(), key, kind };
+        let ticket = access.ticket;
+        debug!("{access:?} goes to member {member}");
+        self.checks.history.sent(&access, after);
+        self.env.after(Default::default(), Event::Member(member, None, Input::Client(access)));
+        ticket
+    }
+
+    pub fn take_reply(&mut self, ticket: Ticket, outcome: Outcome<Seen>) {
+        debug!("answers request {ticket}: {outcome:?}");
+        let is_acknowledged = matches!(outcome, Outcome::Done(Seen { wrote: true, .. }));
+        self.checks.logs.answered(ticket, is_acknowledged);
+        let member = self.checks.history.answered(ticket, &outcome);
+        if is_acknowledged {
+            self.notice(Moment::WriteAcknowledged, member);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Faults that destroy what was durable, within what the promises allow.
+//!
+//! The first may come at any time. Each later one waits until the cluster is whole again, so no shard and no
+//! quorum ever has two old disks at once. A loss at a time when the cluster wasn't whole may leave too little to
+//! prove the latest state. Ebb must then wait, so such a run need not converge.
+
+use std::time::Duration;
+
+use ebb_protocol::store::Store;
+use ebb_protocol::{MemberId, Time};
+use rand::Rng;
+use tracing::info;
+
+use super::Reach;
+use crate::environment::millis;
+use crate::member::{Disk, End, Marks};
+use crate::world::World;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskFault {
+    /// Put back to a backup, with or without a mark to give it away.
+    Old,
+    Empty,
+    TwoZonesEmpty,
+    DamagedTree,
+    DamagedLog,
+    HostDestroyed,
+    /// The orchestrator's.
+    OldStore,
+    LostStore,
+}
+
+#[derive(Default)]
+pub struct Losses {
+    last_at: Option<Time>,
+    /// A loss came while the cluster wasn't whole.
+    pub may_be_stuck: bool,
+    /// A tree is damaged, and the scrub may not have found it yet.
+    rotten: Option<MemberId>,
+    store_was_hit: bool,
+}
+
+impl World {
+    pub(super) fn take_backups(&mut self) {
+        for member in self.members.values_mut() {
+            if member.backup.is_none() || self.env.chance(0.3) {
+                member.backup = Some(member.durable());
+            }
+        }
+    }
+
+    /// Three full running replicas of each shard, and every voter running and caught up.
+    fn is_healthy(&mut self) -> bool {
+        let rotten = self.nemesis.losses.rotten;
+        rotten.and_then(|member| self.process(member)).into_iter().for_each(|it| it.node.store_mut().scrub());
+        let is_current = |voter: &MemberId| {
+            let process = self.members.get(voter).and_then(|member| member.process.as_ref());
+            let core = process.and_then(|process| process.seat.as_ref()).map(|seat| &seat.core);
+            core.is_some_and(|core| !core.is_in_doubt() && core.applied().index == self.checks.last_applied())
+        };
+        let since = self.nemesis.losses.last_at.map_or(Time::ZERO, |at| at + millis(1000));
+        self.checks.records.iter().all(|record| self.is_whole(record))
+            && self.checks.voters.iter().all(is_current)
+            && self.story.quorum_was_settled_after(since)
+    }
+
+    pub(super) fn strike_disk(&mut self, fault: DiskFault, member: MemberId, length: Duration) {
+        if self.checks.history.acknowledged == 0 {
+            return;
+        }
+        if matches!(fault, DiskFault::OldStore | DiskFault::LostStore) {
+            return self.replace_store(fault, length);
+        }
+        let is_healthy = self.is_healthy();
+        let losses = &mut self.nemesis.losses;
+        if !is_healthy && (losses.last_at.is_some() || fault == DiskFault::TwoZonesEmpty) {
+            return info!("held back: the cluster isn't whole");
+        }
+        losses.last_at = Some(self.env.now);
+        losses.may_be_stuck |= !is_healthy;
+        match fault {
+            DiskFault::TwoZonesEmpty => self.empty_two_zones(member, length),
+            DiskFault::HostDestroyed => self.destroy_host(member),
+            DiskFault::DamagedTree => {
+                losses.rotten = Some(member);
+                let Some(process) = self.members.get_mut(&member).and_then(|it| it.process.as_mut()) else {
+                    return;
+                };
+                let store = process.node.store_mut();
+                self.env.pick(store.shards()).into_iter().for_each(|shard| store.damage(shard));
+            }
+            _ => self.swap_disk(fault, member, length),
+        }
+        // Processes that stayed up would vouch for the latest state, and make the loss harmless.
+        if self.env.chance(0.5) {
+            let end = if self.env.chance(0.7) { End::PowerLost } else { End::Killed };
+            self.stop_everything(end, length.max(millis(3000)));
+            self.nemesis.repaired_at = self.nemesis.repaired_at.max(self.env.now + millis(3000));
+        }
+    }
+
+    fn swap_disk(&mut self, fault: DiskFault, id: MemberId, length: Duration) {
+        let restart_after = self.env.up_to(length.min(millis(500)));
+        self.crash_member(id, restart_after);
+        let (env, member) = (&mut self.env, self.members.get_mut(&id).expect("it exists"));
+        let backup = member.backup.clone().unwrap_or_else(|| member.disk.clone());
+        match fault {
+            DiskFault::Old => member.disk = backup,
+            DiskFault::DamagedLog => {
+                member.disk.data = backup.data;
+                member.disk.data.damage_log();
+                env.pick(&mut member.disk.quorum_log).into_iter().for_each(|byte| *byte ^= 1);
+            }
+            _ => member.disk = Disk::empty(env),
+        }
+        if env.chance(0.6) {
+            info!("member {id} loses its marks too");
+            member.marks = Marks::default();
+        }
+    }
+
+    /// Whether most voters are on none of these members.
+    fn quorum_survives(&self, lost: &[MemberId]) -> bool {
+        let voters = &self.checks.voters;
+        2 * voters.iter().filter(|voter| !lost.contains(voter)).count() > voters.len()
+    }
+
+    fn empty_two_zones(&mut self, member: MemberId, length: Duration) {
+        let other = self.env.pick(self.members.keys().copied()).unwrap_or(member);
+        let first = self.within(Reach::Zone, member);
+        let both = [first.clone(), self.within(Reach::Zone, other)].concat();
+        let lost = [both, first].into_iter().find(|lost| self.quorum_survives(lost));
+        info!("these lose their disks: {lost:?}");
+        lost.into_iter().flatten().for_each(|member| self.swap_disk(DiskFault::Empty, member, length));
+    }
+
+    /// Only one in a run, and only where the other host of its zone can take its members.
+    fn destroy_host(&mut self, member: MemberId) {
+        let host = self.env.hosts[&member];
+        let lost: Vec<_> = self.members.keys().copied().filter(|id| self.env.hosts[id] == host).collect();
+        let is_first = self.hosts.values().all(|host| !host.is_destroyed);
+        if is_first && self.quorum_survives(&lost) && !self.story.has_retired_in(host.zone) {
+            info!("host {host} is gone for good");
+            self.switch_off(host, End::PowerLost);
+            self.hosts.get_mut(&host).expect("hosts stay").is_destroyed = true;
+        }
+    }
+
+    fn replace_store(&mut self, fault: DiskFault, length: Duration) {
+        if !std::mem::replace(&mut self.nemesis.losses.store_was_hit, true) {
+            self.stop_orchestrator(length);
+            let store = &mut self.orchestrator.store;
+            let oldest = if self.env.chance(0.5) { store.len().saturating_sub(20) } else { 0 };
+            let kept = if fault == DiskFault::LostStore {
+                0
+            } else {
+                self.env.random.random_range(oldest..store.len())
+            };
+            info!("the store keeps {kept} of {} transactions", store.len());
+            store.truncate(kept);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! What people ask for in the middle of it all. Many of the requests are impossible, and must be refused.
+
+use ebb_api::{
+    ClusterSpec, Command, Manifest, OPERATOR_POD, PodSelection, Request, Scale, Size, member_name,
+};
+use ebb_protocol::MemberId;
+use rand::Rng;
+use tracing::info;
+
+use crate::agent::HOST_MEMORY;
+use crate::environment::{Zone, millis};
+use crate::scenario::CLUSTER;
+use crate::world::World;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UserRequest {
+    Scale,
+    Zones,
+    Coordinators,
+    Replace,
+    Retire,
+    Cancel,
+    Pause,
+    Maintenance,
+    /// One in three keeps members from starting.
+    Config,
+    DeletePods,
+}
+
+impl World {
+    /// Returns whether it was accepted.
+    pub fn command(&mut self, command: Command) -> bool {
+        info!("a person asks for {command:?}");
+        let reply = self.call_orchestrator(Request::User { by: "sim".into(), dry_run: false, command });
+        reply.inspect_err(|error| info!("refused: {error}")).is_ok()
+    }
+
+    pub fn apply(&mut self, spec: ClusterSpec) -> bool {
+        let manifest = Manifest::new(CLUSTER, spec);
+        manifest.validate().is_ok()
+            && self.command(Command::Apply { manifests: vec![manifest], if_generation: None })
+    }
+
+    pub fn scale(&mut self, members: u32) -> bool {
+        self.command(Command::Scale { cluster: CLUSTER.into(), scale: Scale { members, ..Scale::default() } })
+    }
+
+    pub(super) fn delete_operator_pod(&mut self) {
+        let pods = PodSelection::Named(vec![OPERATOR_POD.into()]);
+        self.command(Command::DeletePods { pods, new_addresses: false });
+    }
+
+    pub(super) fn make_request(&mut self, request: UserRequest, member: MemberId) {
+        let Some(snapshot) = self.orchestrator.snapshot() else { return };
+        let (cluster, name, host) =
+            (CLUSTER.to_owned(), member_name(CLUSTER, member), self.env.hosts[&member]);
+        let (mut spec, random) = (snapshot.cluster.spec, &mut self.env.random);
+        let command = match request {
+            UserRequest::Scale => {
+                let members = random.random_range(3..=spec.members.min(9) + 2);
+                Command::Scale { cluster, scale: Scale { members, ..Scale::default() } }
+            }
+            UserRequest::Zones => {
+                let counts =
+                    (0..self.scenario.zones).map(|zone| (Zone(zone).to_string(), random.random_range(0..4)));
+                let zones: std::collections::BTreeMap<_, _> = counts.collect();
+                let (members, coordinator_zones) =
+                    (zones.values().sum(), random.random_bool(0.5).then_some(3));
+                Command::Scale { cluster, scale: Scale { members, zones: Some(zones), coordinator_zones } }
+            }
+            UserRequest::Coordinators => {
+                spec.coordinators = 3 + 2 * random.random_range(0..3);
+                spec.coordinator_zones = Some(random.random_range(3..=spec.coordinators.min(5)));
+                self.apply(spec);
+                return;
+            }
+            UserRequest::Config => {
+                let is_bad = random.random_ratio(1, 3);
+                spec.config.cache_size =
+                    Size(if is_bad { 2 * HOST_MEMORY } else { random.random_range(32..36) << 20 });
+                self.apply(spec);
+                return;
+            }
+            UserRequest::Replace => Command::Replace { cluster, members: vec![name] },
+            UserRequest::Retire => {
+                if self.hosts.iter().any(|(id, other)| other.is_destroyed && id.zone == host.zone) {
+                    return;
+                }
+                self.story.retired_in.insert(host.zone);
+                let undo = snapshot.hosts.get(&host.to_string()).is_some_and(|host| host.retiring);
+                Command::Retire { hosts: vec![host.to_string()], undo }
+            }
+            UserRequest::Cancel => Command::Cancel { cluster },
+            UserRequest::Pause => Command::Pause { cluster, paused: !snapshot.cluster.requests.paused },
+            UserRequest::Maintenance => {
+                Command::Maintenance { hosts: vec![host.to_string()], duration: millis(5000) }
+            }
+            UserRequest::DeletePods => {
+                let pods =
+                    if random.random_bool(0.7) { PodSelection::All } else { PodSelection::Named(vec![name]) };
+                Command::DeletePods { pods, new_addresses: random.random_bool(0.5) }
+            }
+        };
+        self.command(command);
+    }
+
+    /// What the person on call does once the faults have stopped. Returns whether there was nothing to do.
+    pub fn attend(&mut self) -> bool {
+        let Some(snapshot) = self.orchestrator.snapshot() else { return false };
+        let (cluster, now) = (snapshot.cluster, self.orchestrator.now(&self.env).wall);
+        let resting = snapshot.hosts.iter().filter(|(_, host)| host.in_maintenance(now));
+        let resting: Vec<_> = resting.map(|(name, _)| name.clone()).collect();
+        if cluster.requests.adopted {
+            self.apply(cluster.spec);
+        } else if cluster.requests.paused {
+            self.command(Command::Pause { cluster: CLUSTER.into(), paused: false });
+        } else if !resting.is_empty() {
+            self.command(Command::Maintenance { hosts: resting, duration: millis(0) });
+        } else {
+            return true;
+        }
+        false
+    }
+}

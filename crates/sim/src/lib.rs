@@ -1,0 +1,28 @@
+//! A whole installation in one thread: members, coordinators, the orchestrator and operators, running the
+//! code that ships, on a simulated clock, network and disk. One seed decides everything that happens.
+//!
+//! A run creates a cluster under client load, then for a while injects faults and changes the spec. Then the
+//! faults stop, and the cluster must converge. `checks` watches the promises after every step.
+
+mod agent;
+mod checks;
+mod clients;
+mod environment;
+mod faults;
+mod member;
+mod operator;
+mod orchestrator;
+mod scenario;
+mod story;
+pub mod sweep;
+pub mod trace;
+mod verdict;
+mod world;
+
+pub use story::Summary;
+pub use verdict::{Broken, Promise};
+
+/// Runs one seed to its end, or to the first broken promise.
+pub fn run(seed: u64) -> Result<Summary, Broken> {
+    verdict::catch(|| world::World::new(scenario::Scenario::random(seed)).run())
+}

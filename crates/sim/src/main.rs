@@ -1,0 +1,122 @@
+//! The simulator's command.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::{Parser, Subcommand};
+use ebb_protocol::guard::Guard;
+use ebb_sim::sweep::{self, Crash, Victim};
+use ebb_sim::{Broken, Summary};
+use rayon::prelude::*;
+use tracing::Level;
+
+#[derive(Parser)]
+#[command(about)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Switch this guard off. Needs a build with `--features weaken`
+    #[arg(long, global = true, value_name = "GUARD", value_parser = parse_guard)]
+    without: Option<Guard>,
+    /// Threads to use [default: one for each core]
+    #[arg(long, global = true, default_value_t = 0, hide_default_value = true)]
+    jobs: usize,
+    /// Add reports and client requests to a trace; twice, every message
+    #[arg(short, long, global = true, action = clap::ArgAction::Count)]
+    verbose: u8,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run many seeds, and list those that break a promise
+    Run {
+        #[arg(long, default_value_t = 1000)]
+        seeds: u64,
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+    },
+    /// Run one seed, and print its trace
+    Replay { seed: u64 },
+    /// Crash the operator, and then everything, before and after each effect of a shrink
+    Sweep {
+        #[arg(default_value_t = 0)]
+        seed: u64,
+        /// Run only the crash before this step, and print its trace
+        #[arg(long, requires = "victim")]
+        before: Option<u64>,
+        #[arg(long, requires = "before")]
+        victim: Option<Victim>,
+    },
+}
+
+fn parse_guard(name: &str) -> Result<Guard, String> {
+    if !cfg!(feature = "weaken") {
+        return Err("guards are constants in this build; add --features weaken".into());
+    }
+    let found = Guard::ALL.into_iter().find(|guard| format!("{guard:?}").eq_ignore_ascii_case(name));
+    found.ok_or_else(|| format!("the guards are {:?}", Guard::ALL))
+}
+
+fn switch_off(_guard: Option<Guard>) {
+    #[cfg(feature = "weaken")]
+    Guard::switch_off(_guard);
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, without, jobs, verbose } = Arguments::parse();
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(jobs).start_handler(move |_| switch_off(without));
+    pool.build_global().expect("no pool exists yet");
+    switch_off(without);
+    let level = [Level::INFO, Level::DEBUG, Level::TRACE][usize::from(verbose.min(2))];
+    let held = match command {
+        Command::Run { seeds, first } => run(first..first.saturating_add(seeds)),
+        Command::Replay { seed } => replay(level, || ebb_sim::run(seed)),
+        Command::Sweep { seed, before: Some(before_step), victim: Some(victim) } => {
+            replay(level, || sweep::shrink(seed, Some(Crash { before_step, victim })))
+        }
+        Command::Sweep { seed, .. } => run_sweep(seed),
+    };
+    if held { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn replay(level: Level, run: impl FnOnce() -> Result<Summary, Broken>) -> bool {
+    ebb_sim::trace::print(level);
+    let outcome = run();
+    match &outcome {
+        Ok(summary) => println!("every promise held, in {} steps", summary.steps),
+        Err(broken) => println!("{broken}"),
+    }
+    outcome.is_ok()
+}
+
+fn run(seeds: std::ops::Range<u64>) -> bool {
+    let (began, count) = (Instant::now(), seeds.end - seeds.start);
+    let run_one = |seed| ebb_sim::run(seed).inspect_err(|broken| println!("seed {seed}: {broken}")).ok();
+    let passed: Vec<Summary> = seeds.par_bridge().filter_map(run_one).collect();
+    let total = |figure: fn(&Summary) -> u64| passed.iter().map(figure).sum::<u64>();
+    println!(
+        "{} of {count} seeds broke a promise, in {:.0?}. The others ran {} steps, {:.1} simulated hours, {} faults \
+         and requests, {} acknowledged writes and {} removals; {} ended waiting for lost disks.",
+        count - passed.len() as u64,
+        began.elapsed(),
+        total(|run| run.steps),
+        total(|run| run.length.as_secs()) as f64 / 3600.0,
+        total(|run| run.faults.into()),
+        total(|run| run.acknowledged_writes),
+        total(|run| run.ledger.values().filter(|stages| stages.contains(&ebb_api::Stage::Destroyed)).count()
+            as u64),
+        total(|run| u64::from(!run.converged)),
+    );
+    passed.len() as u64 == count
+}
+
+fn run_sweep(seed: u64) -> bool {
+    let Ok(sweep) = sweep::sweep(seed).inspect_err(|broken| println!("with no crash: {broken}")) else {
+        return false;
+    };
+    sweep.undisturbed.effects.iter().for_each(|effect| println!("step {:>6}: {}", effect.step, effect.what));
+    sweep.failures.iter().for_each(|(crash, broken)| println!("{crash:?}: {broken}"));
+    let (effects, failed) = (sweep.undisturbed.effects.len(), sweep.failures.len());
+    println!("{effects} effects; {failed} of {} runs broke a promise or ended differently", sweep.runs);
+    sweep.failures.is_empty()
+}

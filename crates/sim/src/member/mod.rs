@@ -1,0 +1,329 @@
+//! A member: the shipped replication node and coordinator, and stand-ins for the sockets, threads and
+//! disks that its real process gives them.
+
+mod copies;
+mod disk;
+mod link;
+mod seat;
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use ebb_coordinator::quorum;
+use ebb_protocol::admin::AdminRequest;
+use ebb_protocol::control::{Order, Report, ShardNews};
+use ebb_protocol::store::Store;
+use ebb_protocol::{BootId, MemberConfig, MemberId, ShardId, Time};
+use ebb_replication::{CopyRequest, Message, Node, Output, TICK};
+use ebb_storage::{MemoryCopy, MemoryStore};
+use rand::Rng;
+use tracing::{debug, info, trace};
+
+pub use self::disk::{Disk, Marks};
+use self::link::Link;
+pub use self::seat::Seat;
+use crate::checks::Progress;
+use crate::clients::Access;
+use crate::environment::{Clock, Environment, HostId, millis};
+use crate::faults::Moment;
+use crate::operator::Caller;
+use crate::world::World;
+
+#[derive(Debug)]
+pub enum Input {
+    Client(Access),
+    Shard(MemberId, BootId, Message),
+    /// On a session. `None` closes it.
+    Order(u64, Option<Order>),
+    Report(u64, Option<Report>),
+    Quorum(quorum::Input),
+    Admin(Caller, AdminRequest),
+    /// Who wants them, and how often they have been refused.
+    FilesWanted(MemberId, BootId, CopyRequest, u32),
+    Files(CopyRequest, Option<MemoryCopy>),
+    Tick,
+    Heartbeat,
+    SeekLeader(u32),
+    Synced,
+    LogWritten,
+    /// For the coordinator's deadline that was set at this time.
+    Deadline(Time),
+    EndOfBatch,
+}
+
+/// A volume, and the process that runs on it.
+pub struct Member {
+    pub label: ebb_api::VolumeLabel,
+    pub host: HostId,
+    /// Its `data` is out of date while the process runs.
+    pub disk: Disk,
+    pub marks: Marks,
+    pub backup: Option<Disk>,
+    pub disk_hangs_until: Time,
+    /// What its next process runs with, in place of its pod's config.
+    pub drift: Option<MemberConfig>,
+    pub process: Option<Box<Process>>,
+}
+
+pub struct Process {
+    pub id: (MemberId, BootId),
+    pub node: Node<MemoryStore, Access>,
+    pub seat: Option<Seat>,
+    pub config: MemberConfig,
+    pub clock: Clock,
+    /// While it is paused: since when, and what has come for it.
+    pub paused: Option<(Time, Vec<Input>)>,
+    address: SocketAddr,
+    link: Option<Link>,
+    copies: BTreeSet<u64>,
+    copied_bytes: u64,
+    progress: Vec<Progress>,
+    is_ticking: bool,
+    is_syncing: bool,
+    is_batching: bool,
+}
+
+/// How a process stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    /// Its connections close.
+    Killed,
+    /// Nobody is told.
+    PowerLost,
+}
+
+impl Member {
+    pub fn new(label: ebb_api::VolumeLabel, host: HostId, env: &mut Environment) -> Member {
+        let (marks, backup, disk_hangs_until, drift, process) = Default::default();
+        Member { label, host, disk: Disk::empty(env), marks, backup, disk_hangs_until, drift, process }
+    }
+
+    /// The process, if it is running and not paused.
+    pub fn awake(&self) -> Option<&Process> {
+        self.process.as_deref().filter(|process| process.paused.is_none())
+    }
+
+    /// What a power cut now would be sure to leave.
+    pub fn durable(&self) -> Disk {
+        let data = self.process.as_ref().map_or(&self.disk.data, |process| process.node.store().disk());
+        Disk { data: data.clone(), quorum_log: self.disk.quorum_log.clone() }
+    }
+
+    fn sync_time(&self, env: &mut Environment) -> Time {
+        self.disk_hangs_until.saturating_sub(env.now) + env.up_to(env.conditions.sync)
+    }
+}
+
+impl World {
+    pub fn process(&mut self, member: MemberId) -> Option<&mut Process> {
+        self.members.get_mut(&member)?.process.as_deref_mut()
+    }
+
+    /// For steps of a process that is known to run.
+    fn running(&mut self, member: MemberId) -> (&mut Process, &mut Environment) {
+        let process = self.members.get_mut(&member).and_then(|member| member.process.as_deref_mut());
+        (process.expect("only a running process takes steps"), &mut self.env)
+    }
+
+    pub fn start_member(&mut self, id: MemberId, config: MemberConfig, address: SocketAddr) {
+        let (env, member) = (&mut self.env, self.members.get_mut(&id).expect("a pod has its volume"));
+        let boot = BootId(env.random.random());
+        info!("starts member {id} as boot {boot}");
+        let store = MemoryStore::open(member.disk.data.clone(), member.marks.data.clone(), boot);
+        self.checks.logs.note_durable(id, member.host.zone, store.disk());
+        member.process = Some(Box::new(Process {
+            id: (id, boot),
+            node: Node::new(id, boot, store, Time::ZERO),
+            seat: None,
+            config,
+            clock: Clock::starting(env.now),
+            paused: None,
+            address,
+            link: None,
+            copies: BTreeSet::new(),
+            copied_bytes: 0,
+            progress: vec![Progress::default(); self.scenario.shards()],
+            is_ticking: false,
+            is_syncing: false,
+            is_batching: false,
+        }));
+        env.remind((id, boot), Time::ZERO, Input::SeekLeader(0));
+        env.remind((id, boot), millis(100), Input::Heartbeat);
+        if !member.disk.quorum_log.is_empty() {
+            self.take_seat(id);
+        }
+    }
+
+    /// Some of what wasn't synced survives, and the last write may be torn.
+    pub fn stop_member(&mut self, id: MemberId, end: End) {
+        let Some(member) = self.members.get_mut(&id) else { return };
+        let Some(mut process) = member.process.take() else { return };
+        let store = process.node.store();
+        let most = store.unsynced_changes();
+        let kept = if self.env.chance(0.5) { 0 } else { self.env.random.random_range(0..=most) };
+        let (data, mark) = store.clone().crash(kept);
+        (member.disk.data, member.marks.data) = (data, Some(mark));
+        if let Some(seat) = &mut process.seat {
+            member.disk.tear(&seat.unwritten, &mut self.env);
+        }
+        self.checks.history.forget_requests_to(id);
+        if end == End::Killed {
+            process.hang_up(&mut self.env);
+            if let Some(mut seat) = process.seat {
+                seat.close_all(id, &mut self.env);
+                self.tell_coordinators_of_loss(id);
+            }
+        }
+    }
+
+    pub fn resume_member(&mut self, id: MemberId, clock_stood_still: bool) {
+        let now = self.env.now;
+        let Some(process) = self.process(id) else { return };
+        let Some((since, waiting)) = process.paused.take() else { return };
+        if clock_stood_still {
+            process.clock.stood_still(now - since);
+        }
+        waiting.into_iter().for_each(|input| self.deliver(id, None, input));
+    }
+
+    pub fn deliver(&mut self, id: MemberId, boot: Option<BootId>, input: Input) {
+        let now = self.env.now;
+        let Some(process) = self.process(id).filter(|process| boot.is_none_or(|boot| boot == process.id.1))
+        else {
+            return self.refuse_connection(id, input);
+        };
+        if let Some((_, waiting)) = &mut process.paused {
+            return waiting.push(input);
+        }
+        process.node.set_time(process.clock.read(now));
+        let ends_batch = matches!(input, Input::EndOfBatch);
+        self.take_in(id, input);
+
+        let (process, env) = self.running(id);
+        if ends_batch || (!process.is_batching && env.chance(0.9)) {
+            process.is_batching = false;
+            self.flush(id);
+        } else if !std::mem::replace(&mut process.is_batching, true) {
+            let length = env.latency();
+            env.remind(process.id, length, Input::EndOfBatch);
+        }
+    }
+
+    fn refuse_connection(&mut self, id: MemberId, input: Input) {
+        match input {
+            Input::Client(access) => self.checks.history.forget(access.ticket),
+            Input::Admin(caller, _) => caller.answer(id, Err("connection refused".into()), &mut self.env),
+            Input::FilesWanted(to, boot, request, _) => {
+                self.env.remind((to, boot), millis(1), Input::Files(request, None));
+            }
+            _ => {}
+        }
+    }
+
+    fn take_in(&mut self, id: MemberId, input: Input) {
+        let (process, _) = self.running(id);
+        match input {
+            Input::Client(access) => {
+                let ticket = access.ticket;
+                process.node.request(ticket, access);
+                self.checks.history.arrived(ticket, id);
+            }
+            Input::Shard(from, boot, message) => {
+                trace!("from {from}: {message:?}");
+                process.node.receive(from, boot, message);
+            }
+            Input::Order(session, order) => self.take_order(id, session, order),
+            Input::Report(session, report) => self.take_report(id, session, report),
+            Input::Quorum(input) => self.take_quorum_input(id, input),
+            Input::Admin(caller, request) => self.take_admin_request(id, caller, request),
+            Input::FilesWanted(to, boot, request, tries) => self.export(id, (to, boot), request, tries),
+            Input::Files(request, files) => self.import(id, request, files),
+            Input::Tick => {
+                process.is_ticking = false;
+                process.node.tick();
+            }
+            Input::Heartbeat => {
+                self.heartbeat(id);
+                self.do_housekeeping(id);
+            }
+            Input::SeekLeader(tries) => self.seek_leader(id, tries),
+            Input::Synced => {
+                process.is_syncing = false;
+                process.node.store_mut().finish_sync();
+                let member = &self.members[&id];
+                let disk = member.process.as_ref().expect("it runs").node.store().disk();
+                self.checks.logs.note_durable(id, member.host.zone, disk);
+            }
+            Input::LogWritten => self.finish_log_writes(id),
+            Input::Deadline(at) => process.seat.iter_mut().for_each(|seat| seat.wake(at)),
+            Input::EndOfBatch => {}
+        }
+        self.watch_logs(id);
+    }
+
+    fn watch_logs(&mut self, id: MemberId) {
+        let process = self.members.get_mut(&id).and_then(|member| member.process.as_mut()).expect("it runs");
+        self.checks.logs.watch(id, self.env.now, process.node.store_mut(), &mut process.progress);
+    }
+
+    /// What a real store does in the background.
+    fn do_housekeeping(&mut self, id: MemberId) {
+        let (process, env) = self.running(id);
+        let store = process.node.store_mut();
+        for shard in store.shards() {
+            if env.chance(env.conditions.trim / 20.0) {
+                store.overflow_log(shard);
+            } else if env.chance(env.conditions.trim) {
+                store.flush(shard);
+            }
+        }
+        if env.chance(0.2) {
+            store.scrub();
+        }
+    }
+
+    fn flush(&mut self, id: MemberId) {
+        let outputs: Vec<_> = self.running(id).0.node.flush().collect();
+        self.watch_logs(id);
+        outputs.into_iter().for_each(|output| self.carry_out(id, output));
+        self.poll_seat(id);
+
+        let (env, member) = (&mut self.env, self.members.get_mut(&id).expect("it runs"));
+        let starts_sync = |process: &Process| process.node.store().is_syncing() && !process.is_syncing;
+        let sync_time = member.process.as_deref().is_some_and(starts_sync).then(|| member.sync_time(env));
+        let (process, env) = self.running(id);
+        if let Some(sync_time) = sync_time {
+            process.is_syncing = true;
+            env.remind(process.id, sync_time, Input::Synced);
+        }
+        if !process.is_ticking && !process.node.is_idle() {
+            process.is_ticking = true;
+            env.remind(process.id, TICK, Input::Tick);
+        }
+    }
+
+    fn carry_out(&mut self, id: MemberId, output: Output<crate::clients::Seen>) {
+        let (process, env) = self.running(id);
+        match output {
+            Output::Reply(ticket, outcome) => self.take_reply(ticket, outcome),
+            Output::Send(to, message) => env.send(id, to, || Input::Shard(id, process.id.1, message.clone())),
+            Output::Report(report) => {
+                debug!("{report:?}");
+                let is_prepared = matches!(report, Report::Shard { news: ShardNews::Prepared { .. }, .. });
+                process.report(report, env);
+                if is_prepared {
+                    self.notice(Moment::EpochPrepared, id);
+                }
+            }
+            Output::StartCopy(request) => process.start_copy(request, env),
+            Output::CancelCopy(copy) => drop(process.copies.remove(&copy)),
+        }
+    }
+
+    /// Members that would take a request for the shard, rightly or not.
+    pub fn would_serve(&self, shard: ShardId) -> Vec<MemberId> {
+        let would =
+            |member: &Member| member.process.as_ref().is_some_and(|process| process.node.may_serve(shard));
+        self.members.iter().filter(|(_, member)| would(member)).map(|(id, _)| *id).collect()
+    }
+}

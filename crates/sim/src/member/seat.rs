@@ -1,0 +1,228 @@
+//! The coordinator's thread of a member.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ebb_coordinator::quorum::{self, Coordinator, Output, Recovered, Settings, Write};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change};
+use ebb_protocol::control::{Order, Report};
+use ebb_protocol::{BootId, MemberId, Time};
+use rand::Rng;
+use tracing::{debug, trace};
+
+use super::Input;
+use crate::environment::{Environment, Site, millis};
+use crate::faults::Moment;
+use crate::operator::Caller;
+use crate::world::{Event, World};
+
+/// The thread of a member that isn't a coordinator ends after this long without a leader.
+const UNNEEDED: Duration = Duration::from_secs(5);
+
+pub struct Seat {
+    pub core: Coordinator,
+    pub(super) sessions: BTreeMap<u64, (MemberId, BootId)>,
+    pub(super) unwritten: Vec<Write>,
+    /// How many of `unwritten` the running sync covers.
+    writing: usize,
+    requests: BTreeMap<u64, Caller>,
+    founders: Vec<Caller>,
+    /// When the earliest reminder of its deadline comes.
+    wakes_at: Time,
+    needs_poll: bool,
+    called_at: Time,
+}
+
+impl Seat {
+    pub(super) fn wake(&mut self, at: Time) {
+        if at == self.wakes_at {
+            (self.wakes_at, self.needs_poll) = (Time::MAX, true);
+        }
+    }
+
+    fn handle(&mut self, now: Time, input: quorum::Input) {
+        self.core.handle(now, input);
+        self.needs_poll = true;
+    }
+
+    /// `None` closes the session.
+    fn send(&mut self, me: MemberId, session: u64, order: Option<Order>, env: &mut Environment) {
+        let Some(&(member, boot)) = self.sessions.get(&session) else { return };
+        if order.is_none() {
+            self.sessions.remove(&session);
+        }
+        let event = Event::Member(member, Some(boot), Input::Order(session, order));
+        env.send_in_order(Site::Member(me), Site::Member(member), (session, false), event);
+    }
+
+    pub(super) fn close_all(&mut self, me: MemberId, env: &mut Environment) {
+        while let Some((&session, _)) = self.sessions.first_key_value() {
+            self.send(me, session, None, env);
+        }
+        for caller in std::mem::take(&mut self.requests).into_values() {
+            caller.answer(me, Err("the leader hung up".into()), env);
+        }
+    }
+}
+
+impl World {
+    /// The seat, the time on its process's clock, and the environment.
+    fn seated(&mut self, id: MemberId) -> Option<(&mut Seat, Time, &mut Environment)> {
+        let (process, env) = self.running(id);
+        Some((process.seat.as_mut()?, process.clock.read(env.now), env))
+    }
+
+    pub(super) fn take_seat(&mut self, id: MemberId) -> (&mut Seat, Time, &mut Environment) {
+        if self.seated(id).is_none() {
+            let member = self.members.get_mut(&id).expect("it runs");
+            let found = Recovered::read(&member.disk.quorum_log, &member.marks.quorum).expect("its own log");
+            debug!("reads its coordinator's log: {:?}", found.memory);
+            member.disk.quorum_log.truncate(found.intact_bytes);
+            let (process, env) = self.running(id);
+            let settings =
+                Settings { compact_after_bytes: env.conditions.compact_after_bytes, ..Settings::default() };
+            let core =
+                Coordinator::new(process.clock.read(env.now), id, env.random.random(), found, settings);
+            let (sessions, unwritten, requests, founders) = Default::default();
+            process.seat = Some(Seat {
+                core: core.expect("its own log"),
+                sessions,
+                unwritten,
+                writing: 0,
+                requests,
+                founders,
+                wakes_at: Time::MAX,
+                needs_poll: true,
+                called_at: env.now,
+            });
+        }
+        self.seated(id).expect("it was just seated")
+    }
+
+    pub(super) fn leave_seat_if_unneeded(&mut self, id: MemberId, is_left_out: bool) {
+        let Some((seat, now, env)) = self.seated(id) else { return };
+        let is_lonely = seat.core.leaderless_since().is_some_and(|since| now > since + UNNEEDED);
+        if is_lonely
+            && env.now > seat.called_at + UNNEEDED
+            && seat.unwritten.is_empty()
+            && (is_left_out || !seat.core.coordinators().contains(&id))
+        {
+            self.running(id).0.seat = None;
+        }
+    }
+
+    pub(super) fn tell_coordinators_of_loss(&mut self, lost: MemberId) {
+        for (&id, member) in &self.members {
+            if member.process.as_ref().is_some_and(|process| process.seat.is_some()) {
+                self.env.send(lost, id, || Input::Quorum(quorum::Input::PeerLost(lost)));
+            }
+        }
+    }
+
+    pub(super) fn take_quorum_input(&mut self, id: MemberId, input: quorum::Input) {
+        let (seat, now, env) = self.take_seat(id);
+        seat.called_at = env.now;
+        seat.handle(now, input);
+    }
+
+    pub(super) fn take_report(&mut self, id: MemberId, session: u64, report: Option<Report>) {
+        let Some((seat, now, _)) = self.seated(id) else { return };
+        let Some(&(member, _)) = seat.sessions.get(&session) else { return };
+        match report {
+            Some(report) => seat.handle(now, quorum::Input::Report { session, member, report }),
+            None => {
+                seat.sessions.remove(&session);
+                seat.handle(now, quorum::Input::SessionClosed(session));
+            }
+        }
+    }
+
+    pub(super) fn take_admin_request(&mut self, id: MemberId, caller: Caller, request: AdminRequest) {
+        if self.is_lost_with_its_sender(caller) {
+            return;
+        }
+        if let AdminRequest::Change { fence, change: Change::Bootstrap { seed } } = request {
+            if self.running(id).0.link.is_some() {
+                return caller.answer(id, Ok(AdminReply::Done), &mut self.env);
+            }
+            let (seat, now, _) = self.take_seat(id);
+            seat.core.bootstrap(now, seed, fence);
+            seat.founders.push(caller);
+            seat.needs_poll = true;
+            return;
+        }
+        match self.seated(id).filter(|(seat, ..)| seat.core.serving_term().is_some()) {
+            Some((seat, now, env)) => {
+                let request_id = env.new_id();
+                seat.requests.insert(request_id, caller);
+                seat.handle(now, quorum::Input::Admin { id: request_id, request });
+            }
+            None => caller.answer(id, Err("it no longer leads".into()), &mut self.env),
+        }
+    }
+
+    pub(super) fn finish_log_writes(&mut self, id: MemberId) {
+        let (seat, now, _) = self.seated(id).expect("a seat stays while it writes");
+        let writes: Vec<Write> = seat.unwritten.drain(..std::mem::take(&mut seat.writing)).collect();
+        let last = writes.last().expect("a sync covers a write");
+        seat.handle(now, quorum::Input::Written(last.id));
+        let member = self.members.get_mut(&id).expect("it runs");
+        writes.iter().for_each(|write| member.disk.write(write));
+        member.marks.quorum = last.mark.clone().unwrap_or_default();
+    }
+
+    pub(super) fn poll_seat(&mut self, id: MemberId) {
+        let Some((seat, now, _)) = self.seated(id).filter(|(seat, ..)| seat.needs_poll) else { return };
+        seat.needs_poll = false;
+        for output in seat.core.poll(now) {
+            self.carry_out_for_seat(id, output);
+        }
+        self.check_coordinator(id);
+
+        let me = self.running(id).0.id;
+        let (seat, now, env) = self.seated(id).expect("it was polled");
+        if seat.core.leader().is_some() && seat.core.applied().index > 1 {
+            seat.founders.drain(..).for_each(|founder| founder.answer(id, Ok(AdminReply::Done), env));
+        }
+        let delay = seat.core.deadline().saturating_sub(now).max(millis(1));
+        if env.now + delay < seat.wakes_at {
+            seat.wakes_at = env.now + delay;
+            env.remind(me, delay, Input::Deadline(seat.wakes_at));
+        }
+        if seat.writing == 0 && !seat.unwritten.is_empty() {
+            seat.writing = seat.unwritten.len();
+            let sync_time = self.members[&id].sync_time(&mut self.env);
+            self.env.remind(me, sync_time, Input::LogWritten);
+            self.notice(Moment::CoordinatorWrites, id);
+        }
+    }
+
+    fn carry_out_for_seat(&mut self, id: MemberId, output: Output) {
+        let (seat, _, env) = self.seated(id).expect("it was polled");
+        match output {
+            Output::Send { to, message } => {
+                trace!("to coordinator {to}: {message:?}");
+                env.send(id, to, || {
+                    Input::Quorum(quorum::Input::Peer { from: id, message: message.clone() })
+                });
+            }
+            Output::Write(write) => seat.unwritten.push(write),
+            Output::Order { session, order } => seat.send(id, session, Some(order), env),
+            Output::Close { session, reason } => {
+                debug!(
+                    "closes the session of {:?}: {reason}",
+                    seat.sessions.get(&session).map(|peer| peer.0)
+                );
+                seat.send(id, session, None, env);
+            }
+            Output::Reply { id: request, reply } => {
+                let Some(caller) = seat.requests.remove(&request) else { return };
+                if let AdminReply::Observation(seen) = &reply {
+                    self.take_observation(seen);
+                }
+                caller.answer(id, Ok(reply), &mut self.env);
+            }
+            Output::Resigned => seat.close_all(id, env),
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! The shipped core of the orchestrator, on a store that can be lost or put back.
+
+use std::sync::Arc;
+
+use ebb_api::{Change, Error, ErrorKind, Objects, Record, Reply, Request, Snapshot};
+use ebb_orchestrator::{Core, Entry, Now, Observations, Settings};
+use jiff::SignedDuration;
+use rand::Rng;
+use tracing::info;
+
+use crate::environment::{Clock, Environment, Site, millis, wall_clock};
+use crate::faults::Moment;
+use crate::operator::{Answer, Caller, OperatorInput};
+use crate::scenario::CLUSTER;
+use crate::verdict::require;
+use crate::world::{Event, World};
+
+pub struct Orchestrator {
+    /// `None` while it is down.
+    pub core: Option<Core>,
+    /// Every transaction so far.
+    pub store: Vec<Vec<Entry>>,
+    pub clock: Clock,
+    pub clock_error: SignedDuration,
+}
+
+impl Orchestrator {
+    pub fn new(env: &mut Environment) -> Orchestrator {
+        let clock = Clock::starting(env.now);
+        let mut orchestrator =
+            Orchestrator { core: None, store: Vec::new(), clock, clock_error: SignedDuration::ZERO };
+        orchestrator.start(env);
+        orchestrator
+    }
+
+    pub fn start(&mut self, env: &mut Environment) {
+        if self.core.is_none() {
+            self.clock = Clock::starting(env.now);
+            let saved = self.store.iter().flatten().cloned();
+            self.core = Some(Core::restore(saved, Settings::default(), env.random.random(), self.now(env)));
+        }
+    }
+
+    pub fn now(&self, env: &Environment) -> Now {
+        Now { wall: wall_clock(env.now, self.clock_error), monotonic: self.clock.read(env.now) }
+    }
+
+    pub fn objects(&self) -> Option<&Objects> {
+        self.core.as_ref().map(Core::objects)
+    }
+
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        self.objects()?.snapshot(CLUSTER)
+    }
+
+    pub fn ledger(&self) -> impl Iterator<Item = &Record> {
+        self.objects().into_iter().flat_map(|objects| objects.ledgers.values().flatten())
+    }
+}
+
+impl World {
+    pub fn call_orchestrator(&mut self, request: Request) -> ebb_api::Result<Reply> {
+        let now = self.orchestrator.now(&self.env);
+        let is_users = matches!(request, Request::User { .. });
+        let observed = self.story.fresh_observation(self.env.now).filter(|_| is_users);
+        let observed: Observations =
+            observed.map(|seen| (CLUSTER.into(), seen.clone())).into_iter().collect();
+        let Some(core) = &mut self.orchestrator.core else {
+            return Err(Error::new(ErrorKind::Unreachable, "the orchestrator is down"));
+        };
+        let before = is_users.then(|| core.objects().clone());
+        let (reply, entries) = core.handle(request, &observed, now).inspect_err(|error| {
+            let is_unchanged = before.is_none_or(|before| before == *core.objects());
+            require!(ZoneSpread, is_unchanged, "a request was refused, but half applied: {error}");
+        })?;
+        self.commit(entries);
+        Ok(reply)
+    }
+
+    pub fn tick_orchestrator(&mut self) {
+        let now = self.orchestrator.now(&self.env);
+        let entries = self.orchestrator.core.as_mut().map(|core| core.tick(now));
+        self.commit(entries.unwrap_or_default());
+    }
+
+    fn commit(&mut self, entries: Vec<Entry>) {
+        if entries.is_empty() {
+            return;
+        }
+        for entry in &entries {
+            match entry {
+                Entry::Event(event) => info!("{}", event.message),
+                Entry::Change(change) => self.take_change(change),
+                _ => {}
+            }
+        }
+        self.orchestrator.store.push(entries);
+        self.wake_agents();
+        self.show_operators();
+    }
+
+    fn take_change(&mut self, change: &Change) {
+        match change {
+            Change::Tombstone(_, Some(volume)) => {
+                self.check_destruction(volume, Settings::default().ticket_lifetime)
+            }
+            Change::Record(_, _, record) => self.notice(Moment::StageRecorded, record.member_id),
+            Change::Cluster(_, Some(cluster)) => {
+                let zones = &mut self.checks.coordinator_zones;
+                *zones = cluster.spec.required_coordinator_zones().min(*zones);
+            }
+            _ => {}
+        }
+    }
+
+    /// Sends each operator's watch the present state.
+    pub fn show_operators(&mut self) {
+        if self.orchestrator.core.is_none() {
+            return;
+        }
+        let snapshot = self.orchestrator.snapshot().map(Arc::new);
+        for (&id, operator) in &self.operators {
+            let event = Event::Operator(id, OperatorInput::Snapshot(snapshot.clone()));
+            self.env.send_in_order(Site::Orchestrator, Site::Operator(operator.host), (id, false), event);
+        }
+    }
+
+    pub fn serve_operator(&mut self, caller: Caller, request: Request) {
+        if self.is_lost_with_its_sender(caller) {
+            return;
+        }
+        let name = match &request {
+            Request::TakeTicket { .. } => "takes a ticket",
+            Request::Destroy { .. } => "destroys volumes",
+            Request::Operate(_) => "writes",
+            _ => "takes the lease",
+        };
+        let reply = self.call_orchestrator(request);
+        match &reply {
+            Ok(_) => self.note_effect(|| format!("the operator {name}")),
+            Err(error) => info!("turns the operator down: {error}"),
+        }
+        // On the watch's own stream, so that the operator sees its write before it hears of it.
+        let event =
+            Event::Operator(caller.operator, OperatorInput::Answer(caller, Answer::Orchestrator(reply)));
+        self.env.send_in_order(
+            Site::Orchestrator,
+            Site::Operator(caller.host),
+            (caller.operator, false),
+            event,
+        );
+    }
+
+    /// A call that is held up for longer than a ticket lasts, as if its sender had been paused.
+    pub fn call_orchestrator_late(&mut self, caller: Caller, request: Request) {
+        let delay = Settings::default().ticket_lifetime + self.env.up_to(millis(1500));
+        self.env.after(delay, Event::Orchestrator(caller, Box::new(request)));
+    }
+}

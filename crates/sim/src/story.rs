@@ -1,0 +1,285 @@
+//! A run from beginning to end: creation, trouble, calm, and the check of promise 5.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use ebb_api::Stage;
+use ebb_protocol::admin::Observation;
+use ebb_protocol::{MemberId, ShardId, Time};
+use ebb_replication::Ticket;
+use tracing::info;
+
+use crate::clients::Kind;
+use crate::environment::{Zone, millis};
+use crate::member::End;
+use crate::operator::Caller;
+use crate::scenario::{Plot, Scenario};
+use crate::sweep::{Effect, Victim};
+use crate::verdict::{Promise, fail};
+use crate::world::{Event, World};
+
+/// How long a cluster gets to converge, on the simulated clock.
+const PATIENCE: Duration = Duration::from_secs(300);
+/// One that may have lost too much is given up on sooner.
+const SHORT_PATIENCE: Duration = Duration::from_secs(60);
+/// How long it must then stay converged.
+const STEADY: Duration = millis(1500);
+/// Stops a run that makes no headway on the clock.
+const MOST_STEPS: u64 = 20_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Act {
+    Creation,
+    Storm {
+        until: Time,
+    },
+    Calm,
+    /// Converged: every key is written once more, and then clients are quiet.
+    Epilogue,
+    Over {
+        converged: bool,
+    },
+}
+
+pub struct Story {
+    act: Act,
+    deadline: Time,
+    steps: u64,
+    observation: Option<(Time, Observation)>,
+    pub retired_in: BTreeSet<Zone>,
+    last_writes: BTreeMap<Bytes, Ticket>,
+    steady_since: Time,
+    /// `None` unless they are being counted.
+    effects: Option<Vec<Effect>>,
+    crash: Option<crate::sweep::Crash>,
+}
+
+/// A run that broke no promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Summary {
+    pub steps: u64,
+    pub length: Duration,
+    pub faults: u32,
+    pub acknowledged_writes: u64,
+    /// False only after a loss that can leave too little to prove the latest state.
+    pub converged: bool,
+    pub members: BTreeSet<MemberId>,
+    pub voters: BTreeSet<MemberId>,
+    /// Each member in the ledger, with its stages.
+    pub ledger: BTreeMap<MemberId, Vec<Stage>>,
+    pub effects: Vec<Effect>,
+}
+
+impl Story {
+    pub fn new(scenario: &Scenario) -> Story {
+        let crash = if let Plot::Shrink { crash, .. } = scenario.plot { crash } else { None };
+        let (observation, retired_in, last_writes, steady_since, effects) = Default::default();
+        let (act, deadline) = (Act::Creation, PATIENCE);
+        Story { act, deadline, steps: 0, observation, retired_in, last_writes, steady_since, effects, crash }
+    }
+
+    pub fn is_over(&self) -> bool {
+        matches!(self.act, Act::Over { .. })
+    }
+
+    pub fn is_stormy(&self) -> bool {
+        matches!(self.act, Act::Storm { .. })
+    }
+
+    pub fn has_clients(&self) -> bool {
+        self.act != Act::Epilogue
+    }
+
+    pub fn has_retired_in(&self, zone: Zone) -> bool {
+        self.retired_in.contains(&zone)
+    }
+
+    pub fn fresh_observation(&self, now: Time) -> Option<&Observation> {
+        self.observation.as_ref().filter(|(at, _)| now < *at + millis(1200)).map(|(_, seen)| seen)
+    }
+
+    pub fn quorum_was_settled_after(&self, since: Time) -> bool {
+        let is_settled = |seen: &Observation| seen.quorum.target.is_none() && seen.quorum.learners.is_empty();
+        self.observation.as_ref().is_some_and(|(at, seen)| *at > since && is_settled(seen))
+    }
+}
+
+impl World {
+    pub fn begin(&mut self) {
+        Vec::from_iter(self.hosts.keys().copied()).into_iter().for_each(|host| self.run_agent(host));
+        assert!(self.apply(self.scenario.spec.clone()), "every scenario's spec is possible");
+        if matches!(self.scenario.plot, Plot::Storm { during_creation: true, .. }) {
+            self.begin_trouble();
+        }
+    }
+
+    pub fn begin_step(&mut self) {
+        self.story.steps += 1;
+        if self.story.steps > MOST_STEPS {
+            fail(Promise::Convergence, "the run takes ever more steps".into());
+        }
+        let steps = self.story.steps;
+        match self.story.crash.filter(|crash| crash.before_step == steps).map(|crash| crash.victim) {
+            Some(Victim::Operator) => {
+                let hosts = Vec::from_iter(self.operators.values().map(|operator| operator.host));
+                hosts.into_iter().for_each(|host| self.crash_operator(host, "crashes"));
+            }
+            Some(Victim::Everything) => {
+                info!("everything loses power");
+                self.stop_everything(End::PowerLost, millis(300));
+            }
+            None => {}
+        }
+    }
+
+    /// In a sweep, a crash before an effect prevents it. Otherwise a call outlives its caller.
+    pub fn is_lost_with_its_sender(&self, caller: Caller) -> bool {
+        self.story.crash.is_some() && !self.operators.contains_key(&caller.operator)
+    }
+
+    pub fn note_effect(&mut self, what: impl FnOnce() -> String) {
+        let step = self.story.steps;
+        if let Some(effects) =
+            self.story.effects.as_mut().filter(|it| it.last().is_none_or(|last| last.step < step))
+        {
+            effects.push(Effect { step, what: what() });
+        }
+    }
+
+    pub fn take_observation(&mut self, seen: &Observation) {
+        self.story.observation = Some((self.env.now, seen.clone()));
+    }
+
+    fn enter(&mut self, act: Act) {
+        info!("== {act:?}");
+        self.story.act = act;
+    }
+
+    fn begin_trouble(&mut self) {
+        match self.scenario.plot {
+            Plot::Storm { length, .. } => {
+                self.enter(Act::Storm { until: self.env.now + length });
+                self.env.after(millis(1), Event::NextFault);
+                if self.env.chance(0.4) {
+                    self.scale(self.scenario.spec.members * 2 / 3);
+                }
+            }
+            Plot::Shrink { members, .. } => {
+                let coordinator = self.checks.voters.first().expect("there are coordinators");
+                let hosts = vec![self.env.hosts[coordinator].to_string()];
+                self.story.effects = Some(Vec::new());
+                let accepted =
+                    self.command(ebb_api::Command::Retire { hosts, undo: false }) && self.scale(members);
+                assert!(accepted, "the shrink is possible");
+                self.calm_down();
+            }
+        }
+    }
+
+    fn calm_down(&mut self) {
+        self.enter(Act::Calm);
+        self.env.conditions.mishap = 0.0;
+        self.env.conditions.client_gap = self.env.conditions.client_gap.max(millis(40));
+        let patience = if self.nemesis.losses.may_be_stuck { SHORT_PATIENCE } else { PATIENCE };
+        self.story.deadline = self.env.now.max(self.nemesis.repaired_at) + patience;
+    }
+
+    pub fn advance_story(&mut self) {
+        let now = self.env.now;
+        match self.story.act {
+            Act::Storm { until } if now >= until => self.calm_down(),
+            Act::Storm { .. } | Act::Over { .. } => {}
+            Act::Calm if now < self.nemesis.repaired_at => {}
+            act => match self.convergence() {
+                Ok(()) if act == Act::Creation => self.begin_trouble(),
+                Ok(()) => self.advance_epilogue(),
+                Err(_) if now < self.story.deadline => {
+                    self.story.last_writes.clear();
+                    self.story.act = if act == Act::Epilogue { Act::Calm } else { act };
+                }
+                Err(why) if self.nemesis.losses.may_be_stuck && self.waits_for_lost_data() => {
+                    info!("Ebb waits, as it should: {why}");
+                    self.enter(Act::Over { converged: false });
+                }
+                Err(why) => fail(Promise::Convergence, why),
+            },
+        }
+    }
+
+    /// The coordinators have no quorum, or a shard has no epoch that serves.
+    fn waits_for_lost_data(&self) -> bool {
+        let is_served = |shard: ShardId| {
+            self.members
+                .values()
+                .filter_map(|member| member.awake())
+                .any(|process| process.node.is_serving(shard))
+        };
+        self.story.fresh_observation(self.env.now).is_none()
+            || !self.checks.records.iter().all(|record| is_served(record.id))
+    }
+
+    /// Errs with what is missing. `status` must say that the cluster has converged, and be right.
+    fn convergence(&mut self) -> Result<(), String> {
+        if !self.attend() {
+            return Err("the cluster is missing, paused or adopted".into());
+        }
+        let snapshot = self.orchestrator.snapshot().expect("it was just attended to");
+        let seen = self.story.fresh_observation(self.env.now);
+        let status = ebb_plan::status(&snapshot, seen, self.orchestrator.now(&self.env).wall);
+        if !status.converged {
+            return Err(format!("status is waiting on: {}", status.waiting_on.join("; ")));
+        }
+        let is_running = snapshot.cluster.state.operation.as_ref().is_some_and(|it| it.finished_at.is_none());
+        if is_running || !seen.is_some_and(|seen| seen.balanced) {
+            return Err("shards are still being moved, or the operation is never finished".into());
+        }
+        self.check_converged(&snapshot).map_err(|what| format!("status says converged, but {what}"))
+    }
+
+    fn advance_epilogue(&mut self) {
+        let now = self.env.now;
+        if self.story.act != Act::Epilogue {
+            self.enter(Act::Epilogue);
+        }
+        for (shard, key) in self.clients.keys.clone() {
+            if !self
+                .story
+                .last_writes
+                .get(&key)
+                .is_some_and(|ticket| self.checks.history.is_finished(*ticket))
+            {
+                self.story.steady_since = now;
+                if let Some(primary) = self.env.pick(self.would_serve(shard)) {
+                    let ticket = self.send_request(primary, key.clone(), Kind::Write, None);
+                    self.story.last_writes.insert(key, ticket);
+                }
+            }
+        }
+        let is_quiet = self.checks.history.unanswered().is_empty();
+        if now >= self.story.steady_since + STEADY && (is_quiet || now > self.story.deadline) {
+            self.check_final_state();
+            self.enter(Act::Over { converged: true });
+        } else if now > self.story.deadline + 2 * STEADY {
+            fail(Promise::Convergence, "status says converged, but a shard takes no writes".into());
+        }
+    }
+
+    pub fn summary(self) -> Summary {
+        let mut ledger = BTreeMap::<_, Vec<_>>::new();
+        self.orchestrator
+            .ledger()
+            .for_each(|record| ledger.entry(record.member_id).or_default().push(record.stage));
+        Summary {
+            steps: self.story.steps,
+            length: self.env.now,
+            faults: self.nemesis.count,
+            acknowledged_writes: self.checks.history.acknowledged,
+            converged: self.story.act == Act::Over { converged: true },
+            members: self.members.into_keys().collect(),
+            voters: self.checks.voters,
+            effects: self.story.effects.unwrap_or_default(),
+            ledger,
+        }
+    }
+}
