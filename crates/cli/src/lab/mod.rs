@@ -73,13 +73,13 @@ impl Lab {
         wait::converge(&self.client, name, PATIENCE, show).await.or_else(|error| bail!("{error:#}"))
     }
 
-    pub async fn await_status(&self, name: &str, wanted: impl Fn(&Status) -> bool) -> Result<()> {
+    pub async fn await_status(&self, name: &str, wanted: impl Fn(&Status) -> bool) -> Result<Status> {
         let (started, mut status) = (Instant::now(), self.client.status(name).await?);
         while !wanted(&status) {
             ensure!(started.elapsed() < PATIENCE, "{name} is stuck:\n{}", view::status::progress(&status));
             status = self.client.next_status(&status, Duration::from_millis(100)).await?;
         }
-        Ok(())
+        Ok(status)
     }
 
     pub async fn load(&self, name: &str, workload: Workload) -> Result<Load> {
