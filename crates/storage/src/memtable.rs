@@ -1,11 +1,13 @@
-//! Keys and values in memory, in scan order.
+//! Keys and values in memory. Writes far outnumber scans, so rows are hashed, and sorted only when asked.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 use bytes::Bytes;
-use ebb_protocol::log::Entry;
+use ebb_protocol::log::Effect;
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::KeyPage;
+use hashbrown::HashTable;
 
 /// A key with its value, or with none if it was deleted.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,39 +17,72 @@ pub struct Row {
     pub value: Option<Bytes>,
 }
 
+impl Row {
+    fn bytes(&self) -> u64 {
+        (self.key.len() + self.value.as_ref().map_or(0, Bytes::len)) as u64
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Place {
+    /// The low bits of the rank, which are a hash of the key.
+    tag: u32,
+    row: u32,
+}
+
+impl Place {
+    fn hash(tag: u32) -> u64 {
+        u64::from(tag) << 32 | u64::from(tag)
+    }
+
+    fn is_for(self, rank: u64, key: &[u8], rows: &[Row]) -> bool {
+        self.tag == rank as u32 && rows[self.row as usize].key == key
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Memtable {
-    rows: BTreeMap<(u64, Bytes), Option<Bytes>>,
+    rows: Vec<Row>,
+    places: HashTable<Place>,
     /// Of the keys and values held now.
     pub bytes: u64,
     pub deletions: u64,
 }
 
 impl Memtable {
-    pub fn apply(&mut self, entry: &Entry) {
-        for effect in &entry.effects {
-            let size =
-                |value: &Option<Bytes>| (effect.key.len() + value.as_ref().map_or(0, Bytes::len)) as u64;
-            self.bytes += size(&effect.value);
-            self.deletions += u64::from(effect.value.is_none());
-            if let Some(old) =
-                self.rows.insert((rank_of(&effect.key), effect.key.clone()), effect.value.clone())
-            {
-                self.bytes -= size(&old);
-                self.deletions -= u64::from(old.is_none());
+    pub fn apply(&mut self, effects: Vec<Effect>) {
+        for Effect { key, value } in effects {
+            let row = Row { rank: rank_of(&key), key, value };
+            self.bytes += row.bytes();
+            self.deletions += u64::from(row.value.is_none());
+            if let Some(place) = self.find(row.rank, &row.key) {
+                let old = std::mem::replace(&mut self.rows[place], row);
+                self.bytes -= old.bytes();
+                self.deletions -= u64::from(old.value.is_none());
+            } else {
+                let place = Place { tag: row.rank as u32, row: self.rows.len() as u32 };
+                self.places.insert_unique(Place::hash(place.tag), place, |place| Place::hash(place.tag));
+                self.rows.push(row);
             }
         }
     }
 
-    /// `Some(None)` if the key was deleted.
-    pub fn get(&self, rank: u64, key: &[u8]) -> Option<Option<Bytes>> {
-        let mut same_rank = self.rows.range((rank, Bytes::new())..).take_while(|(row, _)| row.0 == rank);
-        same_rank.find(|(row, _)| row.1 == key).map(|(_, value)| value.clone())
+    fn find(&self, rank: u64, key: &[u8]) -> Option<usize> {
+        let place =
+            self.places.find(Place::hash(rank as u32), |place| place.is_for(rank, key, &self.rows))?;
+        Some(place.row as usize)
     }
 
+    /// `Some(None)` if the key was deleted.
+    pub fn get(&self, rank: u64, key: &[u8]) -> Option<Option<Bytes>> {
+        self.find(rank, key).map(|place| self.rows[place].value.clone())
+    }
+
+    /// In order. Only the rows that are taken get sorted.
     pub fn rows_from(&self, rank: u64) -> impl Iterator<Item = Row> {
-        let rows = self.rows.range((rank, Bytes::new())..);
-        rows.map(|((rank, key), value)| Row { rank: *rank, key: key.clone(), value: value.clone() })
+        let rows = self.rows.iter().enumerate().filter(|(_, row)| row.rank >= rank);
+        let mut rows: BinaryHeap<_> = rows.map(|(place, row)| Reverse((row.rank, &row.key, place))).collect();
+        std::iter::from_fn(move || rows.pop().map(|Reverse((.., place))| self.rows[place].clone()))
     }
 
     pub fn live_keys(&self) -> u64 {

@@ -5,16 +5,17 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
 use ebb_protocol::ShardId;
-use ebb_protocol::log::Entry;
 
 use super::backlog::spill_row;
+use super::entry::StoredEntry;
 use super::replica::Stamp;
 use super::table::{BadTable, Fault, Shelf, Table, TableWriter};
 use super::tree::{Run, memtable_rows, newest_rows};
 use super::volume::spawn;
 use crate::memtable::{Memtable, Row};
 
-/// Merges and scrubs give way to clients when cores are short. Flushes don't, because writes wait for them.
+/// Merges and scrubs give way to clients when cores are short. Flushes don't, because writes wait for
+/// them, and nor do merges that writes may soon wait for.
 const BACKGROUND_NICENESS: i32 = 10;
 
 /// Each lane runs a bounded number of jobs, so that a long merge holds up neither flushes nor short merges.
@@ -114,21 +115,24 @@ impl Jobs {
         &mut self,
         subject: Subject,
         plan: FlushPlan,
-        input: (Vec<Arc<Memtable>>, Vec<Entry>),
+        input: (Vec<Arc<Memtable>>, Vec<StoredEntry>),
         is_oldest: bool,
     ) {
         self.start(Lane::Flush, "ebb-flush", move |writer| {
             let (memtables, entries) = input;
             let flush = || {
                 let run = Run::new(writer.write(newest_rows(memtable_rows(&memtables, 0)), is_oldest)?);
-                Ok(Flushed { run, spills: writer.write(entries.iter().map(spill_row).map(Ok), false)? })
+                Ok(Flushed { run, spills: writer.write(entries.into_iter().map(spill_row).map(Ok), false)? })
             };
             Report::Flushed(subject, plan, flush())
         });
     }
 
-    pub fn merge(&mut self, lane: Lane, subject: Subject, runs: Vec<Run>, is_oldest: bool) {
+    pub fn merge(&mut self, lane: Lane, subject: Subject, runs: Vec<Run>, is_oldest: bool, is_urgent: bool) {
         self.start(lane, "ebb-merge", move |writer| {
+            if !is_urgent {
+                give_way();
+            }
             let merged = writer.write(newest_rows(runs.iter().map(Run::all_rows).collect()), is_oldest);
             Report::Merged(subject, runs.iter().map(Run::id).collect(), merged.map(Run::new))
         });
@@ -136,6 +140,7 @@ impl Jobs {
 
     pub fn scrub(&mut self, tables: Vec<Arc<Table>>) {
         self.start(Lane::Scrub, "ebb-scrub", move |_| {
+            give_way();
             Report::Scrubbed(tables.iter().filter_map(|table| table.verify().err()).collect())
         });
     }
@@ -145,13 +150,14 @@ impl Jobs {
         let writer = Writer { shelf: self.shelf.clone(), closing: self.closing.clone() };
         let reporter = self.reporter.clone();
         self.threads.push(spawn(name, move || {
-            if lane != Lane::Flush {
-                // On Linux this applies to the calling thread alone.
-                let _ = rustix::process::nice(BACKGROUND_NICENESS);
-            }
             reporter.report(Some(lane), job(&writer));
         }));
     }
+}
+
+fn give_way() {
+    // On Linux this applies to the calling thread alone.
+    let _ = rustix::process::nice(BACKGROUND_NICENESS);
 }
 
 impl Drop for Jobs {

@@ -6,6 +6,7 @@
 
 mod backlog;
 mod copy;
+mod entry;
 mod jobs;
 mod log;
 mod options;
@@ -18,12 +19,10 @@ mod tree;
 mod upkeep;
 mod volume;
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
-use ebb_protocol::log::Entry;
 use ebb_protocol::store::{Damage, Store, SyncId};
 use ebb_protocol::{DiskId, ShardId};
 
@@ -154,7 +153,7 @@ impl DiskStore {
     /// Logs a replica's state and tables as they are now.
     fn log_manifest(&mut self, shard: ShardId) {
         let replica = self.replicas.entry(shard).or_default();
-        self.clock += self.log.push(&Record::Manifest(shard, Cow::Owned(replica.manifest())));
+        self.clock += self.log.push(&Record::Manifest(shard, replica.manifest()));
         let tables: Vec<_> = replica.tables().cloned().collect();
         tables.iter().for_each(|table| table.set_named_in_log(true));
         let numbers: BTreeSet<_> = tables.iter().map(|table| table.meta.number).collect();
@@ -214,7 +213,7 @@ impl DiskStore {
     }
 }
 
-fn checkpoint(disk: DiskId, replicas: &BTreeMap<ShardId, Replica>) -> Record<'static, &'static Entry> {
+fn checkpoint(disk: DiskId, replicas: &BTreeMap<ShardId, Replica>) -> Record<'static> {
     let known = replicas.iter().filter(|(_, replica)| replica.state != rules::UNKNOWN);
     Record::Checkpoint(disk, known.map(|(&shard, replica)| (shard, replica.manifest())).collect())
 }

@@ -40,7 +40,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             segment_bytes: 8 << 20,
-            window_bytes: 96 << 20,
+            window_bytes: 80 << 20,
             table_bytes: 64 << 20,
             held_log_bytes: 64 << 20,
             tick: Duration::from_secs(15),

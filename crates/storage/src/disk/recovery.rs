@@ -7,12 +7,13 @@ use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::Arc;
 
-use ebb_protocol::log::{Entry, LogShape};
+use ebb_protocol::log::LogShape;
 use ebb_protocol::{DiskId, ShardId};
 
 use super::backlog;
+use super::entry::{Head, StoredEntry};
 use super::log::frame::{Salt, sound_frames};
-use super::log::record::{self, EntryView, Manifest, Record};
+use super::log::record::{self, Manifest, Record};
 use super::replica::{Replica, Stamp};
 use super::sealed::invalid;
 use super::table::Shelf;
@@ -62,7 +63,11 @@ pub fn recover(shelf: &Arc<Shelf>) -> io::Result<Recovered> {
         read_segment(volume, number, &mut buffer)?;
         for frame in sound_frames(Salt::new(volume.first_disk_id, number), &buffer) {
             for record in record::decode(frame.records) {
-                found.take(record.map_err(unreadable)?, number, &mut recovered.replicas);
+                if let Record::Append(shard, entry) | Record::Repeat(shard, entry) =
+                    record.map_err(unreadable)?
+                {
+                    found.take(shard, entry, number, &mut recovered.replicas).map_err(unreadable)?;
+                }
             }
         }
     }
@@ -116,7 +121,7 @@ fn replay(
                     recovered.disk = disk;
                     manifests = Some(BTreeMap::from_iter(all));
                 }
-                (record, Some(manifests)) => change(manifests, record),
+                (record, Some(manifests)) => change(manifests, record).map_err(unreadable)?,
                 (_, None) => {}
             }
         }
@@ -124,15 +129,16 @@ fn replay(
     Ok(manifests)
 }
 
-fn change(manifests: &mut BTreeMap<ShardId, Manifest>, record: Record<EntryView>) {
+fn change(manifests: &mut BTreeMap<ShardId, Manifest>, record: Record) -> postcard::Result<()> {
     match record {
         Record::Append(shard, entry) => {
-            rules::append(&mut manifests.entry(shard).or_default().state, entry.position)
+            rules::append(&mut manifests.entry(shard).or_default().state, Head::of(entry)?.position)
         }
         Record::Commit(shard, index) => rules::commit(&mut manifests.entry(shard).or_default().state, index),
-        Record::Manifest(shard, manifest) => drop(manifests.insert(shard, manifest.into_owned())),
+        Record::Manifest(shard, manifest) => drop(manifests.insert(shard, manifest)),
         Record::Repeat(..) | Record::Checkpoint(..) => {}
     }
+    Ok(())
 }
 
 /// The index of the last entry that the log doesn't have to supply.
@@ -144,27 +150,35 @@ fn last_not_recent(replica: &Replica) -> u64 {
 #[derive(Default)]
 struct Contents {
     /// For each shard, a place for each of its recent entries.
-    entries: BTreeMap<ShardId, Vec<Option<(Entry, Stamp)>>>,
+    entries: BTreeMap<ShardId, Vec<Option<(StoredEntry, Stamp)>>>,
     clock: u64,
 }
 
 impl Contents {
-    fn take(&mut self, record: Record<EntryView>, segment: u64, replicas: &mut BTreeMap<ShardId, Replica>) {
-        let (Record::Append(shard, view) | Record::Repeat(shard, view)) = &record else { return };
+    fn take(
+        &mut self,
+        shard: ShardId,
+        entry: &[u8],
+        segment: u64,
+        replicas: &mut BTreeMap<ShardId, Replica>,
+    ) -> postcard::Result<()> {
+        let Head { position, cost } = Head::of(entry)?;
         let stamp = Stamp { segment, clock: self.clock };
-        self.clock += backlog::view_cost(view);
-        let Some(replica) = replicas.get_mut(shard) else { return };
-        let Some(place) = view.position.index.checked_sub(last_not_recent(replica) + 1) else { return };
-        if replica.state.log.contains(view.position) {
-            let entries = self.entries.entry(*shard).or_default();
+        self.clock += cost;
+        if let Some(replica) = replicas.get_mut(&shard)
+            && let Some(place) = position.index.checked_sub(last_not_recent(replica) + 1)
+            && replica.state.log.contains(position)
+        {
+            let entries = self.entries.entry(shard).or_default();
             entries.resize(entries.len().max(place as usize + 1), None);
-            entries[place as usize] = Some((replica.backlog.arena.own(view), stamp));
+            entries[place as usize] = Some((replica.backlog.arena.copy(entry), stamp));
         }
+        Ok(())
     }
 }
 
 /// Gives a replica its recent entries. Returns false if its log had to be cut at one that is missing.
-fn fill(replica: &mut Replica, mut entries: Vec<Option<(Entry, Stamp)>>) -> bool {
+fn fill(replica: &mut Replica, mut entries: Vec<Option<(StoredEntry, Stamp)>>) -> bool {
     let mut last = last_not_recent(replica);
     let covered = replica.tree.flushed.saturating_sub(last) as usize;
     let mut whole = true;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ebb_protocol::log::{Entry, Position};
+use ebb_protocol::log::Position;
 use ebb_protocol::store::ReplicaState;
 
 use super::backlog::{self, Backlog};
@@ -73,20 +73,11 @@ impl Replica {
         self.backlog.memory().max(self.unflushed_cost)
     }
 
-    pub fn append(&mut self, entry: &Entry, now: Stamp) {
-        rules::append(&mut self.state, entry.position);
-        let entry = self.backlog.arena.copy(entry);
-        self.backlog.push(entry);
-        self.oldest.get_or_insert(now);
-    }
-
     pub fn commit(&mut self, index: u64) {
         rules::commit(&mut self.state, index);
         if !self.state.log_only {
-            let entries = self.backlog.recent_from(self.tree.applied + 1);
-            for entry in entries.take_while(|entry| entry.position.index <= self.state.committed) {
-                self.tree.apply(entry);
-                self.unflushed_cost += backlog::cost(entry);
+            for entry in self.backlog.recent(self.tree.applied, self.state.committed) {
+                self.unflushed_cost += self.tree.apply(entry);
             }
         }
     }
@@ -106,10 +97,9 @@ impl Replica {
         while self.tree.applied < self.state.committed && bytes < max_bytes {
             let entries = self.backlog.read(self.tree.applied + 1, (max_bytes - bytes).min(256 << 10))?;
             assert!(!entries.is_empty(), "a log holds its committed entries");
-            for entry in entries.iter().take_while(|entry| entry.position.index <= self.state.committed) {
-                self.tree.apply(entry);
-                self.unflushed_cost += backlog::cost(entry);
-                bytes += entry.size();
+            for entry in entries.iter().take((self.state.committed - self.tree.applied) as usize) {
+                self.unflushed_cost += self.tree.apply(entry);
+                bytes += entry.len();
             }
         }
         self.state.log_only = self.tree.applied < self.state.committed;

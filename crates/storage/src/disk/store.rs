@@ -5,12 +5,13 @@ use ebb_protocol::log::{Entry, Position};
 use ebb_protocol::store::{Damage, KeyPage, ReplicaState, ReplicaUsage, Store, SyncId};
 use ebb_protocol::{BootId, DiskId, ShardId};
 
+use super::entry::StoredEntry;
 use super::log::record::Record;
 use super::replica::Replica;
 use super::table::BadTable;
 use super::tree::Tree;
 use super::upkeep::{Activity, CATCH_UP_SLICE_BYTES};
-use super::{DiskCopy, DiskStore, backlog};
+use super::{DiskCopy, DiskStore};
 use crate::rules;
 
 impl DiskStore {
@@ -57,16 +58,19 @@ impl Store for DiskStore {
         self.upkeep.activity = Activity::Writing;
         let replica = self.replicas.entry(shard).or_default();
         for entry in entries {
-            replica.append(entry, now);
-            self.log.push(&Record::Append(shard, entry));
-            self.clock += backlog::cost(entry);
+            rules::append(&mut replica.state, entry.position);
+            let stored = replica.backlog.arena.encode(entry);
+            self.log.push(&Record::Append(shard, &stored.0));
+            self.clock += replica.backlog.push(stored);
+            replica.oldest.get_or_insert(now);
         }
     }
 
     fn entries(&mut self, shard: ShardId, from: u64, max_bytes: usize) -> Result<Vec<Entry>, Damage> {
         let replica = self.replica(shard);
         assert!(from > replica.state.log.base.index, "entries are read above the log's base");
-        replica.backlog.read(from, max_bytes).map_err(|bad| self.found_damage(shard, bad))
+        let stored = replica.backlog.read(from, max_bytes).map_err(|bad| self.found_damage(shard, bad))?;
+        Ok(stored.iter().map(StoredEntry::decode).collect())
     }
 
     fn commit(&mut self, shard: ShardId, index: u64) {

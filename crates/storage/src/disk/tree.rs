@@ -4,10 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ebb_protocol::log::Entry;
+
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::KeyPage;
 
+use super::entry::StoredEntry;
 use super::table::{BadTable, Table, TableKey, TableMeta};
 use crate::memtable::{self, Memtable, Row};
 
@@ -70,13 +71,16 @@ impl Tree {
         Self { memtables: Vec::new(), runs, flushed, applied: flushed }
     }
 
-    pub fn apply(&mut self, entry: &Entry) {
+    /// Returns the entry's cost.
+    pub fn apply(&mut self, stored: &StoredEntry) -> u64 {
+        let entry = stored.decode();
         assert_eq!(entry.position.index, self.applied + 1, "a tree takes each entry once, in order");
         self.applied += 1;
         if self.memtables.first().is_none_or(|newest| Arc::strong_count(newest) > 1) {
             self.memtables.insert(0, Arc::default());
         }
-        Arc::make_mut(&mut self.memtables[0]).apply(entry);
+        Arc::make_mut(&mut self.memtables[0]).apply(entry.effects);
+        stored.head().cost
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, BadTable> {

@@ -140,15 +140,11 @@ impl DiskStore {
         let started = self.now();
         let replica = self.replicas.get_mut(&shard).expect("the shard was just found");
         let committed = replica.state.committed;
-        for entry in replica.backlog.recent_from(committed + 1) {
-            self.log.push(&Record::Repeat(shard, entry));
+        for entry in replica.backlog.recent(committed, u64::MAX) {
+            self.log.push(&Record::Repeat(shard, &entry.0));
         }
-        let mut spilled = Vec::new();
-        if replica.keeps_flushed_entries() {
-            spilled.extend(
-                replica.backlog.recent_from(0).take_while(|it| it.position.index <= committed).cloned(),
-            );
-        }
+        let spilled_up_to = if replica.keeps_flushed_entries() { committed } else { 0 };
+        let spilled = replica.backlog.recent(0, spilled_up_to).cloned().collect();
         let memtables = replica.tree.memtables.clone();
         replica.tree.memtables.insert(0, Arc::default());
         replica.flushing = true;
@@ -181,9 +177,16 @@ impl DiskStore {
         let Some((lane, chosen)) = choice else { return };
         let replica = self.replicas.get_mut(&shard).expect("the shard was just found");
         let is_oldest = chosen.end == replica.tree.runs.len();
+        let is_urgent = replica.tree.runs.len() as u64 >= CROWDED_RUNS.0 / 2;
         let runs = &mut replica.tree.runs[chosen];
         runs.iter_mut().for_each(|run| run.merging = true);
-        self.jobs.merge(lane, Subject { shard, incarnation: replica.incarnation }, runs.to_vec(), is_oldest);
+        self.jobs.merge(
+            lane,
+            Subject { shard, incarnation: replica.incarnation },
+            runs.to_vec(),
+            is_oldest,
+            is_urgent,
+        );
     }
 
     fn take_report(&mut self, report: Report) {

@@ -120,7 +120,7 @@ fn whatever_is_damaged_the_store_is_right_or_says_what_it_lost() {
 
 /// Leaves entries 1 to 60 in one table and nowhere else.
 fn flush_one_table(home: &Home, limits: Limits) -> Running {
-    let mut running = home.open(limits);
+    let mut running = home.open(Limits { window_bytes: 24 << 10, ..limits });
     running.store.hold_log(SHARD, false);
     running.store.append(SHARD, &(1..=60).map(numbered).collect::<Vec<_>>());
     running.store.commit(SHARD, 60);

@@ -11,7 +11,6 @@ use std::sync::{Arc, Condvar, Mutex};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use ebb_protocol::log::Entry;
 use ebb_protocol::store::SyncId;
 
 use self::record::Record;
@@ -85,7 +84,7 @@ impl Log {
     }
 
     /// Returns the record's size.
-    pub fn push(&mut self, record: &Record<&Entry>) -> u64 {
+    pub fn push(&mut self, record: &Record) -> u64 {
         let before = self.records.len();
         record.encode(&mut self.records);
         (self.records.len() - before) as u64

@@ -1,8 +1,5 @@
 //! What frames hold.
 
-use std::borrow::Cow;
-
-use ebb_protocol::log::{Entry, Position};
 use ebb_protocol::store::ReplicaState;
 use ebb_protocol::{DiskId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -31,35 +28,30 @@ struct StoredState {
     log_only: bool,
 }
 
-/// Entries are written as [`Entry`] and read as [`EntryView`], which has the same encoding.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub enum Record<'a, E> {
-    Append(ShardId, E),
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Record<'a> {
+    /// With an encoded entry.
+    Append(ShardId, #[serde(serialize_with = "in_one_piece")] &'a [u8]),
     /// The contents of an entry again, so that an older segment can go.
-    Repeat(ShardId, E),
+    Repeat(ShardId, #[serde(serialize_with = "in_one_piece")] &'a [u8]),
     Commit(ShardId, u64),
-    Manifest(ShardId, Cow<'a, Manifest>),
+    Manifest(ShardId, Manifest),
     /// Ends the first frame of every segment, and stands for all the records before it.
     Checkpoint(DiskId, Vec<(ShardId, Manifest)>),
 }
 
-/// An entry that borrows its keys and values.
-#[derive(Debug, Deserialize)]
-pub struct EntryView<'a> {
-    pub position: Position,
-    #[serde(borrow)]
-    pub effects: Vec<(&'a [u8], Option<&'a [u8]>)>,
-    pub proof_nonce: Option<u64>,
+fn in_one_piece<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
-impl Record<'_, &Entry> {
+impl Record<'_> {
     pub fn encode(&self, buffer: &mut Vec<u8>) {
         postcard::to_io(self, buffer).expect("memory takes any record");
     }
 }
 
 /// Ends after the first error.
-pub fn decode(mut bytes: &[u8]) -> impl Iterator<Item = postcard::Result<Record<'static, EntryView<'_>>>> {
+pub fn decode(mut bytes: &[u8]) -> impl Iterator<Item = postcard::Result<Record<'_>>> {
     std::iter::from_fn(move || {
         let unread = std::mem::take(&mut bytes);
         (!unread.is_empty()).then(|| {
@@ -72,12 +64,12 @@ pub fn decode(mut bytes: &[u8]) -> impl Iterator<Item = postcard::Result<Record<
 
 #[cfg(test)]
 mod tests {
-    use ebb_protocol::log::Effect;
+    use ebb_protocol::log::{Effect, Entry, Position};
     use proptest::collection::vec;
     use proptest::prelude::*;
 
     use super::*;
-    use crate::disk::backlog::Arena;
+    use crate::disk::entry::Arena;
     use crate::disk::log::frame::{self, Salt};
     use crate::mark::Reach;
 
@@ -95,7 +87,9 @@ mod tests {
 
     fn encode(entries: &[Entry]) -> Vec<u8> {
         let mut bytes = Vec::new();
-        entries.iter().for_each(|entry| Record::Append(ShardId(1), entry).encode(&mut bytes));
+        entries.iter().for_each(|entry| {
+            Record::Append(ShardId(1), &Arena::default().encode(entry).0).encode(&mut bytes)
+        });
         bytes
     }
 
@@ -104,7 +98,7 @@ mod tests {
         fn entries_are_read_as_they_were_written(entries in entries()) {
             let bytes = encode(&entries);
             let read = decode(&bytes).map(|record| match record {
-                Ok(Record::Append(ShardId(1), view)) => Arena::default().own(&view),
+                Ok(Record::Append(ShardId(1), encoded)) => Arena::default().copy(encoded).decode(),
                 other => panic!("{other:?}"),
             });
             prop_assert_eq!(read.collect::<Vec<_>>(), entries);
