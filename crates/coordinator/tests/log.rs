@@ -8,29 +8,49 @@ use proptest::prelude::*;
 const MEMBER: MemberId = MemberId(1);
 
 fn start(log: &[u8], mark: &[u8], seed: u64) -> Coordinator {
-    Coordinator::new(Time::ZERO, MEMBER, seed, Recovered::read(log, mark).unwrap(), Settings::default())
-        .unwrap()
+    start_with(log, mark, seed, Settings::default())
 }
 
-/// The log of a sole voter that was restarted a few times, and its length and mark after each write.
-fn history() -> (Vec<u8>, Vec<(usize, Vec<u8>)>) {
-    let (mut log, mut steps) = (Vec::new(), Vec::<(usize, Vec<u8>)>::new());
-    for seed in 0..4 {
-        let mut core = start(&log, steps.last().map_or(&[], |(_, mark)| mark), seed);
+fn start_with(log: &[u8], mark: &[u8], seed: u64, settings: Settings) -> Coordinator {
+    Coordinator::new(Time::ZERO, MEMBER, seed, Recovered::read(log, mark).unwrap(), settings).unwrap()
+}
+
+/// The log and the mark after each write of a sole voter that is restarted a few times.
+fn states(settings: &Settings) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let (mut log, mut mark, mut states) = (Vec::new(), Vec::new(), Vec::new());
+    for seed in 0..6 {
+        let mut core = start_with(&log, &mark, seed, settings.clone());
         let spec = MemberSpec { id: MEMBER, zone: "a".into(), host: "a-1".into(), capacity_bytes: 1 };
         core.bootstrap(Time::ZERO, spec, 1);
         let mut now = Time::ZERO;
         while core.serving_term().is_none() {
             for output in core.poll(now) {
                 let Output::Write(write) = output else { continue };
-                log.extend(write.bytes);
-                steps.push((log.len(), write.mark.unwrap()));
+                log = if write.replaces_log { write.bytes } else { [log, write.bytes].concat() };
+                mark = write.mark.unwrap();
+                states.push((log.clone(), mark.clone()));
                 core.handle(now, Input::Written(write.id));
             }
             now += Time::from_millis(10);
         }
     }
-    (log, steps)
+    states
+}
+
+/// A log that was only appended to, and its length and mark after each write.
+fn history() -> (Vec<u8>, Vec<(usize, Vec<u8>)>) {
+    let states = states(&Settings::default());
+    (states[states.len() - 1].0.clone(), states.into_iter().map(|(log, mark)| (log.len(), mark)).collect())
+}
+
+#[test]
+fn a_kill_between_a_compaction_and_its_mark_raises_no_doubt() {
+    let states = states(&Settings { compact_after_bytes: 0, ..Settings::default() });
+    assert!(states.windows(2).any(|pair| !pair[1].0.starts_with(&pair[0].0)));
+    for pair in states.windows(2) {
+        let found = Recovered::read(&pair[1].0, &pair[0].1).unwrap();
+        assert_eq!((found.memory, found.is_synced), (Memory::Whole, false));
+    }
 }
 
 #[test]

@@ -47,20 +47,21 @@ impl Disk {
             tracing::warn!(?kept, "the coordinator's log is old or damaged; catching up from the others");
             fs::copy(&log_path, kept)?;
         }
-        let log = (found.intact_bytes > 0).then(|| LogFile::reopen(&log_path, &bytes, found.intact_bytes));
+        let log = (found.intact_bytes > 0).then(|| LogFile::reopen(&log_path, &bytes, &found));
         Ok((Self { log: log.transpose()?, log_path, mark_path }, found))
     }
 
     /// Runs until the sender is dropped.
     pub fn serve(mut self, writes: &Receiver<Write>, mut done: impl FnMut(WriteId)) -> io::Result<()> {
-        while let Ok(first) = writes.recv() {
-            let mut batch = first;
+        let mut held = None;
+        while let Some(mut batch) = held.take().or_else(|| writes.recv().ok()) {
             for mut next in writes.try_iter() {
-                if !next.replaces_log {
-                    batch.bytes.append(&mut next.bytes);
-                    (next.bytes, next.replaces_log) = (batch.bytes, batch.replaces_log);
+                if next.replaces_log {
+                    held = Some(next);
+                    break;
                 }
-                batch = next;
+                batch.bytes.append(&mut next.bytes);
+                (batch.id, batch.mark) = (next.id, next.mark);
             }
             match &mut self.log {
                 Some(log) if !batch.replaces_log => log.append(batch.bytes)?,
@@ -82,15 +83,17 @@ impl Disk {
 }
 
 impl LogFile {
-    fn reopen(path: &Path, bytes: &[u8], intact: usize) -> io::Result<Self> {
-        let file = open_private(path)?;
+    fn reopen(path: &Path, bytes: &[u8], found: &Recovered) -> io::Result<Self> {
+        let (file, intact) = (open_private(path)?, found.intact_bytes);
         let is_torn = bytes[intact..].iter().any(|byte| *byte != 0);
         if is_torn {
             file.set_len(intact as u64)?;
         }
         // The process before may have been killed between a write, or a rename, and its sync.
-        file.sync_data()?;
-        sync_folder_of(path)?;
+        if is_torn || !found.is_synced {
+            file.sync_data()?;
+            sync_folder_of(path)?;
+        }
         Ok(Self { used: intact as u64, allocated: file.metadata()?.len(), file })
     }
 

@@ -1,7 +1,8 @@
 //! The bytes of a coordinator's log and mark.
 //!
 //! Both are made of sealed blocks: a magic number, a `u32` length, an XXH3 checksum, then a version
-//! byte and a postcard value. A log is a run of [`Record`]s; a mark is one [`Promises`].
+//! byte and a postcard value. A log is a run of [`Record`]s. A mark is the checksum of the last
+//! record synced, and so stands for a vote and a log position.
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -12,6 +13,7 @@ use super::membership::{Membership, NodeId};
 
 const MAGIC: [u8; 4] = *b"EbbQ";
 const VERSION: u8 = 1;
+const CHECKSUM_AT: usize = 8;
 const HEADER_BYTES: usize = 16;
 
 /// Ordered as Raft orders logs.
@@ -49,6 +51,8 @@ pub(super) struct StoredEntry {
 /// One atomic step. Its entries replace any that the log has at or after their first index.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Record {
+    /// The checksum of the record before, which a checkpoint leaves in the file that it replaced.
+    pub follows: u64,
     pub promises: Promises,
     pub commit: u64,
     /// In a file's first record, and only there.
@@ -72,6 +76,10 @@ pub(super) fn seal(value: &impl Serialize) -> Vec<u8> {
     let body = postcard::to_extend(value, vec![VERSION]).expect("records always encode");
     let length = u32::try_from(body.len()).expect("a record is far below 4 GiB");
     [&MAGIC[..], &length.to_le_bytes(), &xxh3_64(&body).to_le_bytes(), &body].concat()
+}
+
+pub(super) fn checksum_of(block: &[u8]) -> u64 {
+    u64::from_le_bytes(block[CHECKSUM_AT..HEADER_BYTES].try_into().expect("a checksum has 8 bytes"))
 }
 
 /// The body of the block at the start of `bytes`, if it is whole.
@@ -106,20 +114,24 @@ pub enum Memory {
 pub struct Recovered {
     /// The whole log, folded into one record.
     pub(super) state: Option<Record>,
+    pub(super) last_checksum: u64,
     pub memory: Memory,
-    /// The host cuts the log to this length, and syncs it, before the first write.
+    /// The host cuts the log to this length before the first write.
     pub intact_bytes: usize,
+    /// Otherwise the host syncs the log before the coordinator starts.
+    pub is_synced: bool,
 }
 
 impl Recovered {
     /// Pass an empty slice for a file that is missing.
     pub fn read(log: &[u8], mark: &[u8]) -> Result<Self, LogError> {
-        let mark: Option<Promises> = intact_body(mark).and_then(|body| decode(body).ok());
-        let (mut state, mut intact_bytes, mut meets_mark) = (None, 0, false);
+        let mark: Option<u64> = intact_body(mark).and_then(|body| decode(body).ok());
+        let (mut state, mut intact_bytes, mut last_checksum, mut meets_mark) = (None, 0, 0, false);
         while let Some(body) = intact_body(&log[intact_bytes..]) {
             let record: Record = decode(body)?;
+            last_checksum = checksum_of(&log[intact_bytes..]);
             // The log may be ahead of the mark: nothing is answered between a sync and its mark.
-            meets_mark |= mark == Some(record.promises);
+            meets_mark |= mark == Some(last_checksum) || mark == Some(record.follows);
             state = Some(fold(state, record).ok_or(LogError::Senseless)?);
             intact_bytes += HEADER_BYTES + body.len();
         }
@@ -131,7 +143,7 @@ impl Recovered {
         } else {
             Memory::Unconfirmed
         };
-        Ok(Self { state, memory, intact_bytes })
+        Ok(Self { state, last_checksum, memory, intact_bytes, is_synced: mark == Some(last_checksum) })
     }
 }
 

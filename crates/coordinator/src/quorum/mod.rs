@@ -103,7 +103,7 @@ pub enum Output {
 }
 
 /// Writes are carried out in order: the log is synced, then the mark is set, then [`Input::Written`].
-/// Several may share one sync, and the last one's mark.
+/// Appends may share the sync of the write before them, under the last one's mark.
 #[derive(Clone, Debug)]
 pub struct Write {
     pub id: WriteId,
@@ -144,6 +144,7 @@ impl Coordinator {
             return Err(LogError::Foreign(member_of(state.promises.node)));
         }
         let mut node = Node::new(state, found.intact_bytes, settings.compact_after_bytes)?;
+        node.last_checksum = found.last_checksum;
         node.keeps_mark = found.memory == Memory::Whole || !Guard::CoordinatorRestartRule.holds();
         node.advance(|_, _| {});
         let doubt = (!node.keeps_mark)
@@ -210,7 +211,7 @@ impl Coordinator {
         let promises = Promises { node, lineage, term: at.term, vote: raft::INVALID_ID, last: at };
         self.start_over(
             now,
-            Record { promises, commit: at.index, checkpoint: Some(checkpoint), entries: Vec::new() },
+            Record { promises, commit: at.index, checkpoint: Some(checkpoint), ..Record::default() },
         );
     }
 

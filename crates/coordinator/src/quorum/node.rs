@@ -9,7 +9,7 @@ use protobuf::Message as _;
 use raft::eraftpb::{ConfChangeV2, Message, MessageType};
 use raft::{RawNode, ReadState, SnapshotStatus, StateRole};
 
-use super::log::{LogError, LogPosition, Promises, Record, StoredEntry, seal};
+use super::log::{LogError, LogPosition, Promises, Record, StoredEntry, checksum_of, seal};
 use super::membership::{Membership, NodeId, member_of};
 use super::message::{Body, PeerMessage};
 use super::store::{Store, apply_commands};
@@ -46,6 +46,7 @@ pub(super) struct Node {
     pub lineage: u64,
     /// Off while the node can't vouch for its own log.
     pub keeps_mark: bool,
+    pub last_checksum: u64,
     pub outputs: Vec<Output>,
     pub confirmed_reads: Vec<ReadState>,
     pending: VecDeque<PendingWrite>,
@@ -75,6 +76,7 @@ impl Node {
             raw: RawNode::new(&config, store, &quiet).map_err(|_| LogError::Senseless)?,
             lineage,
             keeps_mark: true,
+            last_checksum: 0,
             outputs: Vec::new(),
             confirmed_reads: Vec::new(),
             pending: VecDeque::new(),
@@ -91,12 +93,9 @@ impl Node {
     /// Takes another state, which replaces the file.
     pub fn start_over(&mut self, state: Record, keeps_mark: bool) {
         let fresh = Self::new(state, 0, self.compaction.least_bytes).expect("the state was just built");
-        *self = Self {
-            outputs: std::mem::take(&mut self.outputs),
-            last_write: self.last_write,
-            keeps_mark,
-            ..fresh
-        };
+        let (outputs, last_write, last_checksum) =
+            (std::mem::take(&mut self.outputs), self.last_write, self.last_checksum);
+        *self = Self { outputs, last_write, last_checksum, keeps_mark, ..fresh };
         self.write(Vec::new());
     }
 
@@ -195,11 +194,7 @@ impl Node {
                 None => self.raw.on_persist_ready(number),
             }
             prompt.into_iter().for_each(|message| self.send(message, false));
-            for message in after_sync {
-                // It promises no entry, and a slow disk shouldn't look like a lost follower.
-                let needs_sync = message.msg_type != MessageType::MsgHeartbeatResponse;
-                self.send(message, needs_sync);
-            }
+            after_sync.into_iter().for_each(|message| self.send(message, true));
             self.apply(committed.into_iter().map(StoredEntry::from), &mut observe);
         }
         let applied = self.store().applied.index.min(self.raw.raft.raft_log.persisted);
@@ -232,7 +227,7 @@ impl Node {
     /// Records the present vote and commit index, with the entries just added to the store.
     pub fn write(&mut self, entries: Vec<StoredEntry>) {
         let (promises, commit) = (self.promises(), self.raw.raft.raft_log.committed);
-        let mut record = Record { promises, commit, checkpoint: None, entries };
+        let mut record = Record { follows: self.last_checksum, promises, commit, checkpoint: None, entries };
         let replaces_log = self.compaction.is_due();
         if replaces_log {
             self.compact_into(&mut record);
@@ -242,7 +237,8 @@ impl Node {
         self.last_write += 1;
         let id = self.last_write;
         self.pending.push_back(PendingWrite { id, ready: 0, term: promises.term, messages: Vec::new() });
-        let mark = self.keeps_mark.then(|| seal(&promises));
+        self.last_checksum = checksum_of(&bytes);
+        let mark = self.keeps_mark.then(|| seal(&self.last_checksum));
         self.outputs.push(Output::Write(Write { id, replaces_log, bytes, mark }));
     }
 
@@ -257,13 +253,19 @@ impl Node {
         record.checkpoint = Some(checkpoint);
     }
 
-    fn send(&mut self, message: Message, needs_sync: bool) {
+    fn send(&mut self, message: Message, is_after_sync: bool) {
         if message.msg_type == MessageType::MsgSnapshot {
             // If it is lost, the follower rejects the next append and gets another.
             self.raw.report_snapshot(message.to, SnapshotStatus::Finish);
         }
-        // A sole voter leads at once, before its term is on disk.
-        let must_wait = needs_sync || self.durable_term < self.term();
+        let is_term_durable = self.durable_term == self.term();
+        let must_wait = match message.msg_type {
+            // Voters sync alongside the candidate, which sends nothing as leader until its term is durable.
+            MessageType::MsgRequestVote => false,
+            // It promises no entry, and a slow disk shouldn't look like a lost follower.
+            MessageType::MsgHeartbeatResponse => !is_term_durable,
+            _ => is_after_sync || !is_term_durable,
+        };
         match self.pending.back_mut() {
             Some(write) if must_wait => write.messages.push(message),
             _ => self.transmit(&message),

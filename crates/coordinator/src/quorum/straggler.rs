@@ -50,7 +50,7 @@ impl Coordinator {
         } else if at > self.node.last() {
             let promises = Promises { last: at, ..self.node.promises() };
             let state =
-                Record { promises, commit: at.index, checkpoint: Some(checkpoint), entries: Vec::new() };
+                Record { promises, commit: at.index, checkpoint: Some(checkpoint), ..Record::default() };
             self.node.start_over(state, self.doubt.is_none());
             self.election = Election::at_start(now, &self.node);
         }
