@@ -121,8 +121,9 @@ impl World {
             let member =
                 self.members.entry(volume.member).or_insert_with(|| Member::new(label(), id, &mut self.env));
             let is_same = member.label.volume.metadata.uid == volume.metadata.uid;
-            let first_host = *self.env.hosts.entry(volume.member).or_insert(id);
-            require!(Invariant, is_same && first_host == id, "member id {} is used twice", volume.member);
+
+            require!(Invariant, is_same, "member id {} is used twice", volume.member);
+            member.directory.clone_from(&cluster.state.coordinators);
             if member.label.generation != cluster.metadata.generation {
                 member.label = label();
             }

@@ -104,6 +104,10 @@ impl World {
             Change::Tombstone(_, Some(volume)) => {
                 self.check_destruction(volume, Settings::default().ticket_lifetime)
             }
+            Change::Volume(_, Some(volume)) => {
+                let host = self.hosts.keys().find(|host| host.to_string() == volume.host);
+                self.env.hosts.extend(host.map(|host| (volume.member, *host)));
+            }
             Change::Record(_, _, record) => self.notice(Moment::StageRecorded, record.member_id),
             Change::Cluster(_, Some(cluster)) => {
                 let zones = &mut self.checks.coordinator_zones;

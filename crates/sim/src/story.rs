@@ -181,7 +181,7 @@ impl World {
         self.enter(Act::Calm);
         self.env.conditions.mishap = 0.0;
         self.env.conditions.client_gap = self.env.conditions.client_gap.max(millis(40));
-        let patience = if self.nemesis.losses.may_be_stuck { SHORT_PATIENCE } else { PATIENCE };
+        let patience = if self.may_have_lost_too_much() { SHORT_PATIENCE } else { PATIENCE };
         self.story.deadline = self.env.now.max(self.nemesis.repaired_at) + patience;
     }
 
@@ -198,7 +198,7 @@ impl World {
                     self.story.last_writes.clear();
                     self.story.act = if act == Act::Epilogue { Act::Calm } else { act };
                 }
-                Err(why) if self.nemesis.losses.may_be_stuck && self.waits_for_lost_data() => {
+                Err(why) if self.waits_for_lost_data() => {
                     info!("Ebb waits, as it should: {why}");
                     self.enter(Act::Over { converged: false });
                 }
@@ -207,7 +207,15 @@ impl World {
         }
     }
 
-    /// The coordinators have no quorum, or a shard has no epoch that serves.
+    /// A voter that is gone for good counts too: of three, the other two can't then vouch for each other
+    /// after a power cut.
+    fn may_have_lost_too_much(&self) -> bool {
+        let voters = &self.checks.voters;
+        let gone = voters.iter().filter(|voter| self.hosts[&self.env.hosts[voter]].is_destroyed).count();
+        self.nemesis.losses.may_be_stuck || (gone > 0 && voters.len() - gone <= voters.len().div_ceil(2))
+    }
+
+    /// After such a loss, the coordinators have no quorum, or a shard has no epoch that serves.
     fn waits_for_lost_data(&self) -> bool {
         let is_served = |shard: ShardId| {
             self.members
@@ -215,8 +223,14 @@ impl World {
                 .filter_map(|member| member.awake())
                 .any(|process| process.node.is_serving(shard))
         };
-        self.story.fresh_observation(self.env.now).is_none()
-            || !self.checks.records.iter().all(|record| is_served(record.id))
+        let is_led = self
+            .members
+            .values()
+            .filter_map(|member| member.awake()?.seat.as_ref()?.core.serving_term())
+            .count()
+            > 0;
+        self.may_have_lost_too_much()
+            && !(is_led && self.checks.records.iter().all(|record| is_served(record.id)))
     }
 
     /// Errs with what is missing. `status` must say that the cluster has converged, and be right.

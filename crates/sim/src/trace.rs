@@ -35,5 +35,5 @@ pub fn print(level: Level) {
         )
     };
     let format = tracing_subscriber::fmt().with_timer(stamp).with_target(false).with_level(false);
-    format.with_ansi(false).with_max_level(level).init();
+    format.log_internal_errors(false).with_ansi(false).with_max_level(level).init();
 }

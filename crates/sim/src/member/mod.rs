@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use ebb_coordinator::quorum;
 use ebb_protocol::admin::AdminRequest;
 use ebb_protocol::control::{Order, Report, ShardNews};
-use ebb_protocol::store::Store;
+use ebb_protocol::store::{Store, SyncId};
 use ebb_protocol::{BootId, MemberConfig, MemberId, ShardId, Time};
 use ebb_replication::{CopyRequest, Message, Node, Output, TICK};
 use ebb_storage::{MemoryCopy, MemoryStore};
@@ -44,7 +44,8 @@ pub enum Input {
     Tick,
     Heartbeat,
     SeekLeader(u32),
-    Synced,
+    /// Every sync up to this one has finished.
+    Synced(SyncId),
     LogWritten,
     /// For the coordinator's deadline that was set at this time.
     Deadline(Time),
@@ -58,6 +59,8 @@ pub struct Member {
     /// Its `data` is out of date while the process runs.
     pub disk: Disk,
     pub marks: Marks,
+    /// The coordinators that its host last heard of.
+    pub directory: Vec<MemberId>,
     pub backup: Option<Disk>,
     pub disk_hangs_until: Time,
     /// What its next process runs with, in place of its pod's config.
@@ -94,8 +97,18 @@ pub enum End {
 
 impl Member {
     pub fn new(label: ebb_api::VolumeLabel, host: HostId, env: &mut Environment) -> Member {
-        let (marks, backup, disk_hangs_until, drift, process) = Default::default();
-        Member { label, host, disk: Disk::empty(env), marks, backup, disk_hangs_until, drift, process }
+        let (marks, directory, backup, disk_hangs_until, drift, process) = Default::default();
+        Member {
+            label,
+            host,
+            disk: Disk::empty(env),
+            marks,
+            directory,
+            backup,
+            disk_hangs_until,
+            drift,
+            process,
+        }
     }
 
     /// The process, if it is running and not paused.
@@ -247,9 +260,10 @@ impl World {
                 self.do_housekeeping(id);
             }
             Input::SeekLeader(tries) => self.seek_leader(id, tries),
-            Input::Synced => {
+            Input::Synced(sync) => {
                 process.is_syncing = false;
-                process.node.store_mut().finish_sync();
+                let store = process.node.store_mut();
+                while store.synced() < sync && store.finish_sync() {}
                 let member = &self.members[&id];
                 let disk = member.process.as_ref().expect("it runs").node.store().disk();
                 self.checks.logs.note_durable(id, member.host.zone, disk);
@@ -294,7 +308,7 @@ impl World {
         let (process, env) = self.running(id);
         if let Some(sync_time) = sync_time {
             process.is_syncing = true;
-            env.remind(process.id, sync_time, Input::Synced);
+            env.remind(process.id, sync_time, Input::Synced(process.node.store().pending_sync()));
         }
         if !process.is_ticking && !process.node.is_idle() {
             process.is_ticking = true;
