@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::map::CopyOrder;
-use ebb_protocol::{COPIES, MemberId, ShardId, Time};
+use ebb_protocol::{COPIES, MemberId, ShardId};
 
 use crate::command::ShardStep;
 use crate::planning::usable_capacity;
@@ -22,10 +22,6 @@ const COPIES_PER_TARGET: std::ops::RangeInclusive<usize> = 2..=8;
 const PIPELINE_DEPTH: Duration = Duration::from_millis(100);
 const COPIES_PER_SOURCE: usize = 8;
 const COPIES_PER_HOST: usize = 24;
-/// Left free on a file system, for logs and compaction.
-const DISK_RESERVE_BYTES: u64 = 64 << 20;
-/// A target that receives nothing for this long is passed over for as long again.
-const STUCK_AFTER: Duration = Duration::from_secs(30);
 
 /// A copy that waits to start. Those that sort first start first: repairs, then the largest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,8 +38,7 @@ pub(crate) struct CopyQueue {
     by_shard: BTreeMap<ShardId, Vec<(MemberId, Waiting)>>,
     /// Orders, committed or proposed, that are at work.
     running: BTreeMap<ShardId, Vec<CopyOrder>>,
-    /// When each target with a running copy last made progress.
-    progress_at: BTreeMap<MemberId, Time>,
+
     /// Targets whose next copy doesn't fit.
     pub short_of_space: BTreeSet<MemberId>,
     /// Whether anything happened that may let a copy start.
@@ -64,26 +59,9 @@ struct Inflow {
     bytes: u64,
 }
 
-/// The free space that a file system needs before it takes a copy.
-pub(crate) fn disk_needed(copy_bytes: u64) -> u64 {
-    copy_bytes.saturating_mul(2).saturating_add(DISK_RESERVE_BYTES)
-}
-
 impl CopyQueue {
     pub fn receivers(&self) -> BTreeSet<MemberId> {
         self.running.values().flatten().map(|copy| copy.to).collect()
-    }
-
-    pub fn note_progress(&mut self, now: Time, target: MemberId) {
-        self.progress_at.entry(target).and_modify(|at| *at = now);
-    }
-
-    /// Targets that have just been found to make no progress, and until when to pass them over.
-    pub fn newly_stuck(&mut self, now: Time) -> Vec<(MemberId, Time)> {
-        let since = |target| self.progress_at.get(&target).copied().unwrap_or(now);
-        self.progress_at = self.receivers().into_iter().map(|target| (target, since(target))).collect();
-        let stuck = self.progress_at.extract_if(.., |_, at| now >= *at + STUCK_AFTER);
-        stuck.map(|(target, _)| (target, now + STUCK_AFTER)).collect()
     }
 
     fn set_running(&mut self, shard: ShardId, orders: Vec<CopyOrder>) {
@@ -149,11 +127,6 @@ impl Situation<'_> {
         let mut absent = self.record.former.iter().filter(|member| !self.roster.is_up(**member));
         (self.live_copies() <= 1 && !absent.any(may_return))
             || self.known.backlog_bytes() >= LARGE_BACKLOG_BYTES
-    }
-
-    pub fn sources(&self) -> impl Iterator<Item = MemberId> {
-        let members = self.replicas().iter().filter(|replica| replica.full).map(|replica| replica.member);
-        members.filter(|member| self.has_files(*member))
     }
 
     /// Leavers and followers have the fewest clients to disturb.
@@ -288,9 +261,10 @@ impl Director {
     /// Members of one host are taken to share a file system.
     fn has_space(&self, map: &ClusterMap, usage: &Usage, target: MemberId, bytes: u64) -> bool {
         let (own, host) = self.inflows(usage, target);
-        let free = self.roster.members[&target].disk_free_bytes;
+        let presence = &self.roster.members[&target];
         let capacity = usable_capacity(&map.members[&target].spec);
-        free.is_some_and(|free| free >= disk_needed(host.bytes + bytes))
+        presence.disk_free_bytes.is_some()
+            && presence.has_disk_for(host.bytes + bytes)
             && self.bytes_on(map, target) + own.bytes + bytes <= capacity
     }
 }

@@ -9,6 +9,7 @@ use ebb_protocol::{MemberId, ShardId, Time};
 use crate::command::{Outcome, ShardStep, Step};
 use crate::copies::CopyQueue;
 use crate::knowledge::{Attempt, FINDING_LASTS, Fault, Knowledge};
+use crate::laggards::Laggards;
 use crate::pace::Pace;
 use crate::planning::Planning;
 use crate::proof::Proofs;
@@ -41,6 +42,7 @@ pub struct Director {
     pub(crate) unfinished: BTreeSet<ShardId>,
     pub(crate) planning: Planning,
     pub(crate) copies: CopyQueue,
+    pub(crate) laggards: Laggards,
     pub(crate) pace: Pace,
     pub(crate) proofs: Proofs,
     pub(crate) proposer: Proposer,
@@ -65,6 +67,7 @@ impl Director {
             unfinished: BTreeSet::new(),
             planning: Planning::default(),
             copies: CopyQueue::default(),
+            laggards: Laggards::default(),
             pace: Pace::new(now, map.calm_micros),
             proofs: Proofs::new(seed),
             proposer: Proposer::new(seed),
@@ -138,11 +141,9 @@ impl Director {
         if self.proposer.has_room() {
             self.give_up_on_absent_members(map);
         }
-        for (member, until) in self.copies.newly_stuck(self.now) {
-            tracing::warn!(%member, "copies to a member make no progress");
-            self.roster.members.entry(member).and_modify(|member| member.stuck_until = until);
-        }
-        self.pace.adjust(self.now, !self.copies.receivers().is_empty());
+        let receivers = self.copies.receivers();
+        self.laggards.review(self.now, &receivers, self.pace.expected_rate());
+        self.pace.adjust(self.now, !receivers.is_empty());
         self.send_pace(map);
         self.copies.changed = true;
         self.dirty.extend(&self.unfinished);

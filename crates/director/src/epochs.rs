@@ -235,6 +235,7 @@ impl Situation<'_> {
                 && !member.resting
                 && self.now >= member.suspect_until
                 && member.is_heard(self.now)
+                && member.has_disk_for(0)
                 && !self.known.holders.contains_key(&id);
             let able = member.standing != Standing::Retired
                 && !self.has_stalled(id)

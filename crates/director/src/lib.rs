@@ -19,6 +19,7 @@ mod copies;
 mod director;
 mod epochs;
 mod knowledge;
+mod laggards;
 mod map;
 mod observe;
 mod pace;

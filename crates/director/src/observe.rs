@@ -178,6 +178,11 @@ impl Director {
         let mut short = Vec::from_iter(self.copies.short_of_space.iter().copied());
         short.retain(|member| self.roster.is(*member, |member| member.disk_free_bytes.is_some()));
         let space = (!short.is_empty()).then(|| format!("copies wait for space on {}", list_members(&short)));
-        drain.into_iter().chain(space)
+        let lagging =
+            Some(self.laggards.members()).filter(|it| !it.is_empty() && !self.unfinished.is_empty());
+        let lag = lagging.map(|it| {
+            format!("copies to {} are slow or stuck; check the disk and network", list_members(&it))
+        });
+        drain.into_iter().chain(space).chain(lag)
     }
 }

@@ -8,16 +8,16 @@ use ebb_protocol::control::{HEARTBEAT_INTERVAL, Order};
 use crate::{Action, ClusterMap, Director};
 
 const MIB: f64 = (1 << 20) as f64;
-/// For each receiver. A drain starts at this rate, but at no more than `FIRST_TOTAL` in all: members
-/// may share a disk.
-const FIRST_RATE: f64 = 256.0 * MIB;
+/// What one receiver is taken to manage when nothing caps it.
+const USUAL_RATE: f64 = 256.0 * MIB;
+/// A drain starts at this rate for the whole cluster, because its members may share a disk.
 const FIRST_TOTAL: f64 = 1200.0 * MIB;
 /// Latency that copies didn't cause must not stop them.
 const LEAST_TOTAL: f64 = 200.0 * MIB;
 const LEAST_RATE: f64 = MIB;
-/// Mean latency may rise by this factor, or by this many microseconds if that is more.
+/// Mean latency may rise by this factor, or to this many microseconds if that is more.
 const TOLERATED_FACTOR: f64 = 1.5;
-const TOLERATED_MICROS: f64 = 2000.0;
+const TOLERATED_MICROS: f64 = 5000.0;
 const SPEED_UP: f64 = 1.15;
 const SLOW_DOWN: f64 = 0.8;
 /// Fewer requests in a window say nothing about latency.
@@ -81,7 +81,7 @@ impl Pace {
             self.budget = Some(FIRST_TOTAL);
             return;
         }
-        let tolerated = (self.calm_micros * TOLERATED_FACTOR).max(self.calm_micros + TOLERATED_MICROS);
+        let tolerated = (self.calm_micros * TOLERATED_FACTOR).max(TOLERATED_MICROS);
         // A budget far above the real rate would take many windows to bite.
         let ceiling = (2.0 * self.copy_bytes_per_second).max(FIRST_TOTAL);
         let factor = if latency > tolerated { SLOW_DOWN } else { SPEED_UP };
@@ -94,7 +94,7 @@ impl Pace {
 
     /// A guess at what one receiver takes in a second.
     pub fn expected_rate(&self) -> u64 {
-        self.cap.unwrap_or(u64::MAX).min(FIRST_RATE as u64)
+        self.cap.unwrap_or(u64::MAX).min(USUAL_RATE as u64)
     }
 
     fn share_out(&mut self, fixed: Option<u64>, receivers: usize) -> Option<u64> {

@@ -7,8 +7,10 @@ use ebb_protocol::admin::{MemberSpec, Preview, Standing};
 use ebb_protocol::{COPIES, MemberId, Time};
 
 use crate::command::Step;
-use crate::copies::disk_needed;
+
+use crate::laggards::Lag;
 use crate::placement::{Goals, Item, Site, Slot, Tie, place};
+use crate::roster::Presence;
 use crate::situation::Situation;
 use crate::{ClusterMap, Director, scramble};
 
@@ -144,8 +146,9 @@ impl Director {
 
     /// A replica that has nowhere to go stays where it is, or was.
     fn keep_unplaced(&self, situation: Situation, home: &mut Vec<MemberId>) {
-        let full = situation.replicas().iter().filter(|replica| replica.full).map(|replica| replica.member);
-        for member in full.chain(situation.record.former.iter().rev().copied()) {
+        let mut former = situation.record.former.clone();
+        former.sort_by_key(|member| !situation.home.contains(member));
+        for member in situation.full_replicas().chain(former) {
             let zone = |member: MemberId| self.roster.get(member).map(|member| member.zone);
             if home.len() < COPIES && home.iter().all(|other| zone(*other) != zone(member)) {
                 home.push(member);
@@ -163,12 +166,26 @@ impl Director {
             if must_empty(id) || member.standing == Standing::Retired || (member.lost && !presence.resting) {
                 continue;
             }
-            let has_disk = presence.disk_free_bytes.is_none_or(|free| free >= disk_needed(typical_bytes));
-            let works = member.start.is_some() && !member.lost && self.now >= presence.stuck_until;
+            let has_disk = presence.has_disk_for(typical_bytes);
+            let works = member.start.is_some() && !member.lost && !self.is_passed_over(id);
             candidates
                 .add(&member.spec, member.standing == Standing::Active && (creating || (works && has_disk)));
         }
         candidates
+    }
+
+    /// A slow member is still better than none, so it is passed over only for another of its zone.
+    fn is_passed_over(&self, id: MemberId) -> bool {
+        let is_alternative = |(other, presence): (&MemberId, &Presence)| {
+            presence.zone == self.roster.members[&id].zone
+                && presence.is_up()
+                && !presence.is_leaving()
+                && self.laggards.lag(*other).is_none()
+        };
+        match self.laggards.lag(id) {
+            Some(Lag::Slow) => self.roster.members.iter().any(is_alternative),
+            lag => lag.is_some(),
+        }
     }
 
     fn run_placement(&self, map: &ClusterMap, candidates: &Candidates, rebalance: bool) -> Vec<Vec<usize>> {
@@ -182,17 +199,17 @@ impl Director {
         let Situation { map, record, home, .. } = situation;
         let at_home =
             |test: &dyn Fn(MemberId) -> bool| home.iter().copied().filter(|it| test(*it)).collect::<Vec<_>>();
-        let works = |member| self.roster.is(member, |member| self.now >= member.stuck_until);
+        let works = |member| self.laggards.lag(member) != Some(Lag::Stuck);
         let under_way = |member| record.names(member) || record.former.contains(&member);
         let goes_on =
             |member| !map.policy.paused || !situation.is_fully_replicated() || situation.has_files(member);
         let returning = record.former.iter().copied().filter(|it| situation.is_returning(*it) && works(*it));
-        let full = situation.replicas().iter().filter(|replica| replica.full).map(|replica| replica.member);
+
         let claims = [
             (Tie::Held, at_home(&|member| situation.is_full_replica(member))),
             (Tie::Pinned, returning.filter(|_| situation.live_copies() < COPIES).collect()),
             (Tie::Pinned, at_home(&|member| under_way(member) && works(member) && goes_on(member))),
-            (Tie::Held, full.collect()),
+            (Tie::Held, situation.full_replicas().collect()),
         ];
         let mut slots: Vec<Slot> = Vec::new();
         for (tie, members) in claims {

@@ -126,6 +126,9 @@ impl Director {
         }
         self.sessions.insert(id, member);
         self.roster.note_registration(self.now, restarted);
+        if restarted {
+            self.laggards.pardon(member);
+        }
         if committed.start == Some(start) && !committed.lost {
             return self.come_up(member);
         }
@@ -192,7 +195,7 @@ impl Director {
         }
         if copied > 0 {
             self.proposer.note_copied(member, session.start.boot, heartbeat.copied_bytes);
-            self.copies.note_progress(self.now, member);
+            self.laggards.note_progress(self.now, member, copied);
         }
         for size in heartbeat.sizes.iter().filter(|size| usize::from(size.shard.0) < map.shards.len()) {
             if self.known(size.shard).watchers.contains(&member) {
@@ -252,11 +255,12 @@ impl Director {
             ShardNews::Filled { member, boot } if active.is_some() => {
                 let is_that_process = self.roster.session(member).is_some_and(|it| it.start.boot == boot);
                 if is_that_process && record.copies.iter().any(|copy| copy.to == member) {
-                    known.filled.insert(member);
+                    if known.filled.insert(member) {
+                        self.laggards.note_progress(now, member, 0);
+                    }
                     known.damaged.remove(&member);
                     known.holders.entry(member).or_default().full = true;
                     known.unmark(|marked, fault| marked == member && !matches!(fault, Fault::Stalled { .. }));
-                    self.copies.note_progress(now, member);
                 }
             }
             ShardNews::Damaged => {

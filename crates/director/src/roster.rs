@@ -22,6 +22,9 @@ const WAIT_FOR_MOST: Duration = Duration::from_secs(3);
 /// However members trickle in, nobody is waited for longer than this.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
+/// Left free on a file system, for logs.
+const DISK_RESERVE_BYTES: u64 = 64 << 20;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Liveness {
     /// Not heard from in this term, and not judged yet.
@@ -62,8 +65,6 @@ pub(crate) struct Presence {
     /// Until when, and for how long, it is avoided for having stalled a primary.
     pub suspect_until: Time,
     pub suspect_for: Duration,
-    /// Its copies made no progress, so placement gives it none until then.
-    pub stuck_until: Time,
 }
 
 pub(crate) struct Roster {
@@ -89,6 +90,11 @@ impl Presence {
 
     pub fn live_session(&self) -> Option<&Session> {
         self.session.as_ref().filter(|_| self.is_up())
+    }
+
+    /// Whether its file system could take copies of this size and still compact. True until it has said.
+    pub fn has_disk_for(&self, bytes: u64) -> bool {
+        self.disk_free_bytes.is_none_or(|free| free / 2 >= bytes.saturating_add(DISK_RESERVE_BYTES / 2))
     }
 
     fn silent_for(&self, now: Time) -> Option<Duration> {
@@ -137,7 +143,6 @@ impl Roster {
             leads: 0,
             suspect_until: Time::ZERO,
             suspect_for: Duration::ZERO,
-            stuck_until: Time::ZERO,
         });
         presence.standing = member.standing;
         presence.resting = map.policy.resting.contains(&id);

@@ -87,8 +87,17 @@ impl<'a> Situation<'a> {
         self.replicas().len() >= COPIES && self.is_serving()
     }
 
+    pub fn full_replicas(&self) -> impl Iterator<Item = MemberId> {
+        self.replicas().iter().filter(|replica| replica.full).map(|replica| replica.member)
+    }
+
+    /// Full replicas that can be copied from now.
+    pub fn sources(&self) -> impl Iterator<Item = MemberId> {
+        self.full_replicas().filter(|member| self.has_files(*member))
+    }
+
     pub fn live_copies(&self) -> usize {
-        self.replicas().iter().filter(|replica| replica.full && self.has_files(replica.member)).count()
+        self.sources().count()
     }
 
     pub fn is_fully_replicated(&self) -> bool {

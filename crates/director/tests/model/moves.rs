@@ -179,6 +179,18 @@ fn a_repair_overtakes_a_drain() {
 }
 
 #[test]
+fn one_slow_disk_does_not_hold_the_drain_up() {
+    let mut cluster = Cluster::new(&[6; 5], 512, 128 * MIB);
+    let (leavers, slow) = (cluster.pick(&[2; 5]), cluster.in_zone('a')[0]);
+    let least = cluster.bytes_on(&leavers);
+    cluster.member(slow).slow_disk = Some(15 * MIB);
+    cluster.exclude(&leavers);
+    let took = cluster.run_until(|cluster| cluster.bytes_on(&leavers) == 0).as_secs_f64();
+    assert!(took < 1.3 * least as f64 / (20 * cluster.bandwidth) as f64, "{took} s");
+    assert_eq!(cluster.totals.copied_bytes, least);
+}
+
+#[test]
 fn auto_pace_settles_where_latency_starts_to_suffer() {
     for knee in [500 * MIB, 1000 * MIB] {
         let mut cluster = Cluster::new(&[3; 5], 256, 64 * MIB);

@@ -28,6 +28,8 @@ pub struct Member {
     pub data: BTreeMap<ShardId, Data>,
     pub process: Option<Process>,
     pub frozen: bool,
+    /// Bytes a second, if its disk is slower than the others.
+    pub slow_disk: Option<u64>,
     /// It reaches the coordinators, and no other member.
     pub cut_off: bool,
 }

@@ -114,7 +114,10 @@ impl Cluster {
         let running: Vec<MemberId> = running.map(|(id, _)| *id).collect();
         let mut copied = 0;
         for &id in &running {
-            let rate = self.process(id).pace.unwrap_or(u64::MAX).min(self.bandwidth);
+            let rate = [self.process(id).pace, self.members[&id].slow_disk]
+                .into_iter()
+                .flatten()
+                .fold(self.bandwidth, u64::min);
             copied += self.receive(id, rate / steps_per_second());
         }
         self.totals.copied_bytes += copied;

@@ -62,6 +62,7 @@ impl Cluster {
                     data,
                     process: None,
                     frozen: false,
+                    slow_disk: None,
                     cut_off: false,
                 };
                 self.members.insert(id, member);
