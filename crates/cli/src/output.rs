@@ -3,12 +3,13 @@
 
 use std::fmt;
 use std::io::{self, IsTerminal, Write};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use console::Style;
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 use serde::Serialize;
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -54,9 +55,13 @@ pub fn write(text: &str) -> Result<()> {
     }
 }
 
+/// Whatever is being redrawn on standard error, which must make way for a note.
+static REDRAWN: LazyLock<MultiProgress> = LazyLock::new(MultiProgress::new);
+
 /// A line on standard error, if anyone is there to read it.
 pub fn note(line: &str) {
-    let _ = writeln!(io::stderr(), "{}", highlight(&printable(line), Style::new().for_stderr()));
+    let line = highlight(&printable(line), Style::new().for_stderr());
+    let _ = REDRAWN.suspend(|| writeln!(io::stderr(), "{line}"));
 }
 
 /// Names, reasons and logs come from elsewhere, and must not be able to drive the terminal.
@@ -104,7 +109,8 @@ impl Progress {
 
     pub fn new() -> Self {
         let style = ProgressStyle::with_template("{msg}").expect("the template is valid");
-        let block = io::stderr().is_terminal().then(|| ProgressBar::no_length().with_style(style));
+        let block =
+            io::stderr().is_terminal().then(|| REDRAWN.add(ProgressBar::no_length().with_style(style)));
         Progress { block, last_line: String::new(), last_printed: Instant::now() }
     }
 
@@ -125,6 +131,7 @@ impl Drop for Progress {
     fn drop(&mut self) {
         if let Some(bar) = &self.block {
             bar.finish_and_clear();
+            REDRAWN.remove(bar);
         }
     }
 }

@@ -13,6 +13,7 @@ const WRITES: RGBColor = RGBColor(213, 94, 0);
 const READS: RGBColor = RGBColor(0, 158, 115);
 
 type Area<'a> = DrawingArea<SVGBackend<'a>, Shift>;
+type Pick = fn(&Interval) -> &Latency;
 
 pub fn svg(report: &Report) -> Result<String> {
     let mut picture = String::new();
@@ -64,18 +65,21 @@ fn bytes_left(report: &Report, area: &Area, end: f64) -> Result<()> {
 }
 
 fn latency(report: &Report, area: &Area, end: f64) -> Result<()> {
-    let series = |pick: fn(&Interval) -> &Latency| -> Vec<_> {
-        let busy = report.timeline.latency.iter().filter(|interval| pick(interval).count > 0);
-        busy.map(|interval| (interval.at_seconds, pick(interval).p99_ms.max(0.1))).collect()
-    };
-    let lines = [("writes", WRITES, series(|all| &all.writes)), ("reads", READS, series(|all| &all.reads))];
-    let top = lines.iter().flat_map(|line| &line.2).map(|point| point.1).fold(10.0, f64::max) * 2.0;
+    let timeline = &report.timeline.latency;
+    let top = timeline.iter().map(|all| all.writes.p99_ms.max(all.reads.p99_ms)).fold(10.0, f64::max) * 2.0;
     let mut chart = panel(area).build_cartesian_2d(0.0..end, (0.1..top).log_scale())?;
     let mut mesh = chart.configure_mesh();
     mesh.max_light_lines(0).label_style(FONT).x_desc("seconds").y_desc("p99 in each 250 ms, ms").draw()?;
-    for (name, colour, points) in lines {
+    let kinds: [(_, _, Pick); 2] =
+        [("writes", WRITES, |all| &all.writes), ("reads", READS, |all| &all.reads)];
+    for (name, colour, pick) in kinds {
         let style = colour.stroke_width(2);
-        let line = chart.draw_series(LineSeries::new(points, style))?;
+        let point = |interval: &Interval| (interval.at_seconds, pick(interval).p99_ms.max(0.1));
+        // The line breaks where nothing was answered.
+        let stretches = timeline.split(|interval| pick(interval).count == 0);
+        let line = chart.draw_series(
+            stretches.map(|stretch| PathElement::new(Vec::from_iter(stretch.iter().map(point)), style)),
+        )?;
         line.label(name).legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], style));
     }
     let mut legend = chart.configure_series_labels();

@@ -2,7 +2,7 @@
 
 use ebb_api::{Effect, Outcome, Preview, Recovery};
 
-use super::units::{bytes, count, seconds, some_of};
+use super::units::{bytes, count, estimate, some_of};
 use super::{Facts, indent, table};
 
 const DRY_RUN: &str = "This was a dry run: nothing changed.\n";
@@ -46,7 +46,7 @@ fn summary(preview: &Preview) -> Facts {
         facts.add("Restarts", format!("{}, a zone at a time", count(preview.restarts, "member")));
     }
     if preview.bytes_to_move > 0 || !leaving.is_empty() {
-        let eta = preview.eta_seconds.map_or(String::new(), |eta| format!(", about {}", seconds(eta)));
+        let eta = preview.eta_seconds.map_or(String::new(), |eta| format!(", {}", estimate(eta)));
         facts.add("To move", format!("{}{eta}", bytes(preview.bytes_to_move)));
     }
     let (before, after) = (&preview.coordinators_before, &preview.coordinators_after);

@@ -3,7 +3,7 @@
 
 use ebb_api::{Blocker, Drain, MemberStatus, Stage, Status};
 
-use super::units::{bar, bytes, count, or_dash, seconds, some_of, time, yes_no};
+use super::units::{bar, bytes, count, estimate, or_dash, seconds, some_of, time, yes_no};
 use super::{Facts, indent, table};
 
 /// A larger cluster lists only the members that are down or leaving, and no more than this many.
@@ -111,10 +111,11 @@ fn three_answers(status: &Status) -> Facts {
         let bar = bar(drain.bytes_moved, drain.bytes_moved + drain.bytes_left);
         facts.add("Moving", format!("{bar}  {} moved, {}", bytes(drain.bytes_moved), amount_left(drain)));
     }
-    facts.add_all("Waiting on", status.waiting_on.iter().cloned());
     for blocker in &status.blockers {
         facts.add_all("BLOCKED", blocked(blocker));
     }
+    let is_new = |wait: &&String| status.blockers.iter().all(|blocker| blocker.cause != **wait);
+    facts.add_all("Waiting on", status.waiting_on.iter().filter(is_new).cloned());
     facts.add_all("Warning", status.warnings.iter().cloned());
     facts
 }
@@ -149,7 +150,8 @@ fn data(status: &Status) -> Vec<String> {
 
 fn blocked(blocker: &Blocker) -> Vec<String> {
     let mut lines = vec![blocker.cause.clone()];
-    lines.extend((!blocker.members.is_empty()).then(|| format!("members: {}", some_of(&blocker.members))));
+    let unnamed = blocker.members.first().is_some_and(|member| !blocker.cause.contains(member));
+    lines.extend(unnamed.then(|| format!("members: {}", some_of(&blocker.members))));
     lines.extend((!blocker.shards.is_empty()).then(|| format!("shards: {}", some_of(&blocker.shards))));
     lines.extend(blocker.help.iter().map(|help| format!("try: {help}")));
     lines
@@ -158,12 +160,12 @@ fn blocked(blocker: &Blocker) -> Vec<String> {
 fn amount_left(drain: &Drain) -> String {
     let mut text = format!("{} left", bytes(drain.bytes_left));
     text.extend((drain.bytes_per_second > 0).then(|| format!(" at {}/s", bytes(drain.bytes_per_second))));
-    text.extend(eta(drain).map(|eta| format!(", about {eta}")));
+    text.extend(eta(drain).map(|eta| format!(", {eta}")));
     text
 }
 
 fn eta(drain: &Drain) -> Option<String> {
-    drain.eta_seconds.filter(|_| drain.bytes_left > 0).map(seconds)
+    drain.eta_seconds.filter(|_| drain.bytes_left > 0).map(estimate)
 }
 
 fn members_up(status: &Status) -> usize {

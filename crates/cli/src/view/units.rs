@@ -24,6 +24,10 @@ pub fn seconds(seconds: f64) -> String {
     }
 }
 
+pub fn estimate(time: f64) -> String {
+    if time < 1.0 { "under a second".into() } else { format!("about {}", seconds(time)) }
+}
+
 pub fn time(at: Timestamp) -> String {
     format!("{at:.3}")
 }
