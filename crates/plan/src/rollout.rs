@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_api::RestartPhase::{HandingOff, Lingering, Starting};
-use ebb_api::{ClusterSpec, Restart, Write};
+use ebb_api::{ClusterSpec, Pod, Restart, Write};
 use ebb_protocol::{COPIES, MemberId};
 
 use crate::step::Draft;
@@ -20,6 +20,7 @@ const HANDOFF_LIMIT: Duration = Duration::from_secs(10);
 const BATCH_LIMIT: Duration = Duration::from_secs(30);
 /// This many failed starts in a row on a new config count against it, whatever the exit code.
 const FAILED_STARTS: u32 = 3;
+const RETRY_FAILED_POD: Duration = Duration::from_secs(15);
 
 /// Needs nothing from the database, which a bad config may have taken down.
 pub fn undo_failures(world: &World, draft: &mut Draft) {
@@ -35,7 +36,9 @@ pub fn undo_failures(world: &World, draft: &mut Draft) {
         draft.writes.push(Write::RollBack { spec, layout, reason });
         return;
     }
-    for member in failed.iter().filter(|member| member.assigned != spec.config) {
+    // A pod that was given the right config may have been tampered with, so it too is replaced now and then.
+    let old = |pod: &Pod| world.since(pod.metadata.creation_timestamp) > RETRY_FAILED_POD;
+    for member in failed.iter().filter(|member| member.assigned != spec.config || member.pod.is_some_and(old)) {
         draft.restart_pod(member.id, spec.config);
     }
 }

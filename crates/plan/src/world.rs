@@ -6,7 +6,7 @@ use std::time::Duration;
 use ebb_api::{Cluster, Config, Exit, Host, Operation, OperatorState, Pod, Snapshot, Stage, Volume};
 use ebb_protocol::admin::{MemberSpec, MemberView, Observation, Standing};
 use ebb_protocol::launch::BAD_CONFIG_EXIT_CODE;
-use ebb_protocol::{COPIES, MemberId};
+use ebb_protocol::MemberId;
 use jiff::Timestamp;
 
 use crate::words;
@@ -93,9 +93,12 @@ impl<'a> World<'a> {
         self.observation.map_or_else(recorded, |seen| seen.quorum.voters.clone())
     }
 
-    /// The size of one copy of all the data.
+    /// The size of one copy of all the data. It goes by the copies that are live, so an outage doesn't shrink it.
     pub fn data_bytes(&self) -> Option<u64> {
-        Some(self.observation?.members.iter().map(|view| view.bytes).sum::<u64>() / COPIES as u64)
+        let seen = self.observation?;
+        let held: u128 = seen.members.iter().filter(|view| view.up).map(|view| u128::from(view.bytes)).sum();
+        let copies: u128 = (0..).zip(seen.shards.by_copies).map(|(copies, shards)| copies * shards as u128).sum();
+        Some((held * seen.shards.total as u128 / copies.max(1)) as u64)
     }
 
     /// Every shard has 3 full live replicas.

@@ -23,6 +23,10 @@ fn a_change_overlaps_a_shrink_and_drift_is_corrected() {
     db.ok(&format!("chaos drift {member}"));
     db.await_waiting_on(&format!("{member} to run the spec's config"));
     db.ok("resume db");
+    db.wait("db");
+
+    db.ok(&format!("chaos drift {member} --cache-size 900TiB"));
+    db.await_waiting_on("can't start with its config");
     db.finish();
 }
 

@@ -88,3 +88,11 @@ fn a_dry_run_names_the_leavers_and_coordinators_of_the_real_thing() {
     assert_ne!(preview.coordinators_before, preview.coordinators_after);
     assert!(preview.bytes_to_move > 0 && preview.eta_seconds.is_some());
 }
+
+#[test]
+fn an_outage_does_not_make_the_data_look_smaller() {
+    let mut model = Model::cluster("members: 15, shards: 64, volumeSize: 30MiB");
+    model.frozen = model.members_where(|volume| volume.zone == "a");
+    model.step();
+    assert!(model.refused(scale(7)).contains("3 copies of 64.0 MiB"));
+}

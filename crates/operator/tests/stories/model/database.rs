@@ -191,6 +191,7 @@ impl ToyDatabase {
         let missing: usize = members.iter().filter(|view| !view.up).map(|view| view.replicas).sum();
         shards.writable = shards.total;
         shards.fully_replicated = shards.total.saturating_sub(missing);
+        shards.by_copies = [0, 0, shards.total - shards.fully_replicated, shards.fully_replicated];
         self.seen.bytes_left =
             members.iter().filter(|view| view.standing != Standing::Active).map(|view| view.bytes).sum();
     }
