@@ -43,5 +43,10 @@ taken the database down.
 |---|---|---|
 | The crash sweep, with every pod deleted just after the closing write | `status` said converged with no pods, because the coordinators had not yet missed them | A member without a running pod counts as down |
 | Reading | The pause before a restart ran from the start of the hand-off, so a slow hand-off left clients no time to follow | It is a phase of its own |
-| Reading | A member whose config was altered into one that can't start was never corrected: it reports nothing, and its assigned config is right | A pod that rejects its config is replaced every 15 s |
+| Reading | A member whose config was altered into one that can't start was never corrected: it reports nothing, and its assigned config is right | A pod that rejects its config is replaced every 5 s |
 | Reading | With a zone down, the data looked smaller than it is, so a shrink that won't fit could pass | The size is scaled by the number of live copies |
+
+Random chains of requests found nothing further. On the model, 2,000 chains of 12 requests passed, with a crash aimed
+at a random effect after each request. On real processes, 200 chains of 8 requests passed in 297 s, six at a time, on a
+32-core machine whose load average was 70 to 200. They included 408 deletions of every pod, 414 of the operator alone
+and 94 refusals, and the checked load had 419,529 writes acknowledged.

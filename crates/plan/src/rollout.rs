@@ -20,7 +20,7 @@ const HANDOFF_LIMIT: Duration = Duration::from_secs(10);
 const BATCH_LIMIT: Duration = Duration::from_secs(30);
 /// This many failed starts in a row on a new config count against it, whatever the exit code.
 const FAILED_STARTS: u32 = 3;
-const RETRY_FAILED_POD: Duration = Duration::from_secs(15);
+const RETRY_FAILED_POD: Duration = Duration::from_secs(5);
 
 /// Needs nothing from the database, which a bad config may have taken down.
 pub fn undo_failures(world: &World, draft: &mut Draft) {
@@ -38,7 +38,8 @@ pub fn undo_failures(world: &World, draft: &mut Draft) {
     }
     // A pod that was given the right config may have been tampered with, so it too is replaced now and then.
     let old = |pod: &Pod| world.since(pod.metadata.creation_timestamp) > RETRY_FAILED_POD;
-    for member in failed.iter().filter(|member| member.assigned != spec.config || member.pod.is_some_and(old)) {
+    for member in failed.iter().filter(|member| member.assigned != spec.config || member.pod.is_some_and(old))
+    {
         draft.restart_pod(member.id, spec.config);
     }
 }

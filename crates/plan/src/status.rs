@@ -185,13 +185,14 @@ fn warnings(world: &World, converged: bool) -> Vec<String> {
         .collect();
     warnings.extend(resting.into_iter().map(|host| format!("host {host} is in maintenance")));
     let voters = world.voters();
-    let resting_voters = world.members().filter(|member| member.in_maintenance && voters.contains(&member.id));
+    let resting_voters =
+        world.members().filter(|member| member.in_maintenance && voters.contains(&member.id));
     if 2 * resting_voters.count() > voters.len() {
-        warnings.push("most coordinators are in maintenance; stopping them all at once stops the cluster".into());
+        warnings
+            .push("most coordinators are in maintenance; stopping them all at once stops the cluster".into());
     }
     if world.cluster.requests.adopted {
-        warnings
-            .push("the cluster is being rebuilt from its volumes, after a loss of the store".into());
+        warnings.push("the cluster is being rebuilt from its volumes, after a loss of the store".into());
     }
     warnings
 }

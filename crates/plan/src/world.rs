@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_api::{Cluster, Config, Exit, Host, Operation, OperatorState, Pod, Snapshot, Stage, Volume};
+use ebb_protocol::MemberId;
 use ebb_protocol::admin::{MemberSpec, MemberView, Observation, Standing};
 use ebb_protocol::launch::BAD_CONFIG_EXIT_CODE;
-use ebb_protocol::MemberId;
 use jiff::Timestamp;
 
 use crate::words;
@@ -97,7 +97,8 @@ impl<'a> World<'a> {
     pub fn data_bytes(&self) -> Option<u64> {
         let seen = self.observation?;
         let held: u128 = seen.members.iter().filter(|view| view.up).map(|view| u128::from(view.bytes)).sum();
-        let copies: u128 = (0..).zip(seen.shards.by_copies).map(|(copies, shards)| copies * shards as u128).sum();
+        let copies: u128 =
+            (0..).zip(seen.shards.by_copies).map(|(copies, shards)| copies * shards as u128).sum();
         Some((held * seen.shards.total as u128 / copies.max(1)) as u64)
     }
 

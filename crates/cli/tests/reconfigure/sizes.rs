@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use serde_json::Value;
+
 use crate::loaded::{FIVE_ZONES, Loaded, SLOW, names, words};
 use crate::support::{eventually, items, number, text};
 
@@ -124,7 +126,7 @@ fn no_volume_goes_while_a_zone_is_frozen_just_as_the_leavers_are_drained() {
     // Holding the operator keeps the moment open; the coordinators drain without it.
     db.ok("chaos freeze operator");
     let leavers = db.reached("excluded");
-    let holds_a_replica = |shard: &serde_json::Value| {
+    let holds_a_replica = |shard: &Value| {
         items(&shard["replicas"]).iter().any(|replica| leavers.contains(text(&replica["member"])))
     };
     eventually("the drain", || (!db.list("shards db").iter().any(holds_a_replica)).then_some(()));
@@ -141,5 +143,38 @@ fn no_volume_goes_while_a_zone_is_frozen_just_as_the_leavers_are_drained() {
     db.ok("chaos thaw c");
     db.wait("db");
     assert_eq!(db.reached("destroyed"), leavers);
+    db.finish();
+}
+
+/// With five zones the shards are rebuilt around the frozen one, and only then may the volumes go.
+#[cfg(debug_assertions)]
+#[test]
+fn a_removal_that_meets_a_frozen_zone_finishes_once_its_shards_are_whole_elsewhere() {
+    use std::collections::BTreeSet;
+
+    let db = Loaded::start(FIVE_ZONES, "members: 10");
+    let shards_on = |members: &BTreeSet<String>| -> BTreeSet<u64> {
+        let is_on = |replica: &Value| members.contains(text(&replica["member"]));
+        let shards =
+            db.list("shards db").into_iter().filter(|shard| items(&shard["replicas"]).iter().any(is_on));
+        shards.map(|shard| number(&shard["id"])).collect()
+    };
+    let (frozen, held) = (db.members_with("zone", "c"), shards_on(&["db-10".to_owned()].into()));
+    db.break_at("drained");
+    db.ok("replace db db-10");
+    let operator = db.await_break();
+    assert!(!held.is_disjoint(&shards_on(&frozen)), "the frozen zone must matter to the leaver");
+    db.ok(&format!("chaos freeze {}", words(&frozen)));
+    crate::support::signal(operator, rustix::process::Signal::CONT);
+
+    db.await_stage("verified", 1);
+    for shard in db.list("shards db").iter().filter(|shard| held.contains(&number(&shard["id"]))) {
+        let live = items(&shard["replicas"])
+            .iter()
+            .filter(|replica| replica["full"] == true && replica["zone"] != "c");
+        assert_eq!(live.count(), 3, "{shard}");
+    }
+    db.await_stage("destroyed", 1);
+    db.ok("chaos heal");
     db.finish();
 }
