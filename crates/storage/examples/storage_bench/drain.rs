@@ -9,7 +9,7 @@ use ebb_protocol::ShardId;
 use ebb_protocol::store::Store;
 use rand::Rng;
 
-use crate::measure::{Phase, device_bytes, percentiles};
+use crate::measure::{Phase, device_counters, percentiles};
 use crate::member::{Member, Place, transfer};
 
 #[derive(clap::Args)]
@@ -82,10 +82,13 @@ fn measure_under_load(place: Place, members: &[Mutex<Member>], settings: &Settin
     };
     thread::sleep(Duration::from_secs(3));
     latencies();
-    let (phase, written) = (Phase::start(), device_bytes(place.volumes));
+    let (phase, earlier) = (Phase::start(), device_counters(place.volumes));
     thread::sleep(Duration::from_secs(settings.seconds));
-    let device_rate = (device_bytes(place.volumes) - written) as f64 / 1e6 / phase.seconds();
-    println!("before: {}, device {device_rate:.0} MB/s, {}", phase.summary(), latencies());
+    let now = device_counters(place.volumes);
+    let [megabytes, writes, flushes] =
+        [0, 1, 2].map(|counter| (now[counter] - earlier[counter]) / phase.seconds());
+    println!("device: {megabytes:.0} MB/s in {writes:.0} writes/s, {flushes:.0} flushes/s");
+    println!("before: {},  {}", phase.summary(), latencies());
 
     let share = settings.leavers / settings.streams.len();
     for (round, &streams) in settings.streams.iter().enumerate() {

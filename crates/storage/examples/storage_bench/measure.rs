@@ -47,10 +47,11 @@ pub fn percentiles(mut times: Vec<Duration>) -> String {
     format!("p50 {:.2?} p99 {:.2?} max {:.2?}", at(0.5), at(0.99), at(1.0))
 }
 
-/// Bytes written to the device that holds `path`, by anyone, if the kernel tells.
-pub fn device_bytes(path: &std::path::Path) -> u64 {
+/// Megabytes, write requests and cache flushes so far, by anyone, on the device that holds `path`.
+pub fn device_counters(path: &std::path::Path) -> [f64; 3] {
     let device = rustix::fs::stat(path).unwrap().st_dev;
     let stat = format!("/sys/dev/block/{}:{}/stat", rustix::fs::major(device), rustix::fs::minor(device));
     let stat = std::fs::read_to_string(stat).unwrap_or_default();
-    stat.split_whitespace().nth(6).map_or(0, |sectors| sectors.parse::<u64>().unwrap() * 512)
+    let field = |place| stat.split_whitespace().nth(place).map_or(0.0, |field: &str| field.parse().unwrap());
+    [field(6) * 512.0 / 1e6, field(4), field(15)]
 }
