@@ -91,10 +91,20 @@ fn a_bad_value_is_reported_at_its_line() {
         ("volumeSize: 99999999999PiB", "not a size"),
         ("drainRate: 0", "never finish"),
         ("config: {logLevel: loud}", "not a log level"),
+        ("shards: \"15\"", "whole number"),
+        ("shards: 1.5", "whole number"),
+        ("config: 3", "`key: value`"),
         ("members: 10", "members"),
     ] {
         assert_rejected(document("db", &format!("  members: 9\n  {line}")), &["line 7", words]);
     }
+}
+
+#[test]
+fn a_key_left_empty_takes_its_default_or_asks_for_a_value() {
+    assert_eq!(spec("  members: 9\n  zones:\n  config:"), ClusterSpec::new(9));
+    assert_rejected(document("", "  members: 9"), &["line 4", "needs a value"]);
+    assert_rejected(document("db", "  shards: 9"), &["add `members:`"]);
 }
 
 #[test]

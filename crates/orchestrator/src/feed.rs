@@ -13,7 +13,7 @@ use crate::Entry;
 /// A watch that falls further behind starts again from a full copy.
 const CHANGES_KEPT: usize = 30_000;
 /// A cluster is large, so only this many of its versions are kept for watches.
-const CLUSTER_VERSIONS_KEPT: usize = 2_000;
+const CLUSTER_VERSIONS_KEPT: usize = 500;
 
 pub struct Feed {
     view: RwLock<View>,

@@ -8,7 +8,7 @@ use ebb_protocol::admin::{self, AdminReply, AdminRequest, Refusal};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    lookup,
+    count, lookup,
     observer::answered,
     service::{Service, slot_range, unexpected_reply},
 };
@@ -35,9 +35,11 @@ impl Service {
         let AdminReply::AtRisk(at_risk) = answered(name, reply)? else { return Err(unexpected_reply()) };
         let message = match (at_risk.len(), dry_run) {
             (0, _) => format!("no shard of {name} needs recovery"),
-            (count, true) => format!("{count} shards may lose acknowledged writes if {name} is recovered"),
-            (count, false) => {
-                format!("{count} shards go on from the best copies left, and may have lost writes")
+            (number, true) => {
+                format!("{} may lose acknowledged writes if {name} is recovered", count(number, "shard"))
+            }
+            (number, false) => {
+                format!("recovered {} from the best copies left; writes may be lost", count(number, "shard"))
             }
         };
         if !dry_run && !at_risk.is_empty() {
@@ -76,7 +78,8 @@ async fn restart_quorum(client: &AdminClient, name: &str, dry_run: bool) -> Resu
         ))
     })?;
     let (source, logs) = (member_name(name, best.member), survivors.len());
-    let found = format!("the coordinators have no quorum, and {source} has the best of the {logs} logs left");
+    let found =
+        format!("the coordinators have no quorum, and {source} has the best log of those left ({logs})");
     if dry_run {
         return Ok(format!(
             "{found}; they would start again from it, and only then are the shards at risk known"

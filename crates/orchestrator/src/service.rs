@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use crate::{
     Observations, clusters_to_observe,
     core::not_joined,
-    feed::{Feed, View, host_of},
+    feed::{Feed, host_of},
     lookup,
     observer::Observer,
     relay::Relay,
@@ -30,6 +30,7 @@ use crate::{
 
 /// How long a reply waits for something that an agent or the front process does within milliseconds.
 const PATIENCE: Duration = Duration::from_secs(10);
+const SILENCE_PATIENCE: Duration = Duration::from_secs(6);
 const REFINE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Service {
@@ -63,6 +64,10 @@ impl Service {
 
     pub async fn command(&self, command: Command, by: String, dry_run: bool) -> Result<Outcome> {
         let kills = !dry_run && matches!(command, Command::DeletePods { .. } | Command::DeleteCluster { .. });
+        if let Command::Forget { host } = &command {
+            // A host that died a moment ago still counts as ready, and would be refused.
+            let _ = timeout(SILENCE_PATIENCE, self.until_unready(host)).await;
+        }
         let clusters = clusters_to_observe(&self.feed.read().objects, &command);
         let volume_sizes = match &command {
             Command::Apply { manifests, .. } => manifests
@@ -114,17 +119,21 @@ impl Service {
             removed.filter_map(host_of).map(Into::into).collect()
         };
         let confirm = async |host: String| {
-            let is_unready =
-                |view: &View| view.objects.hosts.get(&host).is_none_or(|host| !host.ready).then_some(());
             tokio::select! {
                 biased;
                 () = self.relay.until_applied(&host, version) => None,
-                _ = timeout(PATIENCE, self.feed.until(is_unready)) => {
+                _ = timeout(PATIENCE, self.until_unready(&host)) => {
                     Some(format!("the agent of {host} is not answering; it will kill its processes when it is back"))
                 }
             }
         };
         join_all(hosts.into_iter().map(confirm)).await.into_iter().flatten().collect()
+    }
+
+    async fn until_unready(&self, host: &str) {
+        self.feed
+            .until(|view| view.objects.hosts.get(host).is_none_or(|host| !host.ready).then_some(()))
+            .await;
     }
 
     pub async fn changes(&self, filter: &Filter, mut after: Cursor, wait: bool) -> Result<Delta> {

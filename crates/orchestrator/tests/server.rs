@@ -176,3 +176,14 @@ async fn secrets_are_for_their_owner_and_a_home_has_one_orchestrator() {
     let second = ebb_orchestrator::start(&home, Settings::default()).await;
     assert!(second.err().unwrap().to_string().contains("already running"));
 }
+
+#[tokio::test]
+async fn a_damaged_store_stops_the_start_and_is_left_as_it_is() {
+    let folder = TempDir::new().unwrap();
+    let (home, garbage) = (Home::new(folder.path()).unwrap(), "not a store".repeat(1000));
+    home.create().unwrap();
+    std::fs::write(home.store_file(), &garbage).unwrap();
+    let error = ebb_orchestrator::start(&home, Settings::default()).await.err().unwrap();
+    assert!(error.to_string().contains("move it aside"), "{error}");
+    assert_eq!(std::fs::read_to_string(home.store_file()).unwrap(), garbage);
+}

@@ -73,11 +73,15 @@ function fleetView({ clusters, hosts }) {
   const hostTile = (host) =>
     span(`member ${host.retiring ? "excluded" : "staying"} ${host.ready ? "" : "down"}`, host.name);
   const zones = [...Map.groupBy(hosts, (host) => host.zone)].map(([zone, inZone]) =>
-    div("", element("b", {}, `Zone ${zone}`), div("members", inZone.map(hostTile))));
+    zoneBox(zone, `${inZone.filter((host) => host.ready).length} of ${inZone.length} ready`, inZone.map(hostTile)));
   return [
     section("Clusters", rows.length ? table(heads, rows) : "None yet. Create one with ebb apply -f FILE."),
     section("Hosts", div("row", zones), legend([["staying", "ready"], ["excluded", "retiring"], ["down", "not reporting"]])),
   ];
+}
+
+function zoneBox(name, note, tiles) {
+  return div("zone", element("b", {}, `Zone ${name}`), div("quiet", note), div("members", tiles));
 }
 
 function legend(entries) {
@@ -94,7 +98,7 @@ function memberTile(member, databaseUp) {
 function zoneView(zone, { members, databaseUp }) {
   const tiles = members.filter((member) => member.zone === zone.name).map((member) => memberTile(member, databaseUp));
   const size = zone.members === zone.desired ? `${zone.members}` : `${zone.members} to ${zone.desired}`;
-  return div("", element("b", {}, `Zone ${zone.name}`), span("quiet", ` ${size} members, ${bytes(zone.bytes)}`), div("members", tiles));
+  return zoneBox(zone.name, `${size} members, ${bytes(zone.bytes)}`, tiles);
 }
 
 /** A sample whose value is unknown leaves a gap. */

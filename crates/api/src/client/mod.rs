@@ -41,6 +41,10 @@ macro_rules! expect {
 impl Client {
     /// A client of this home's orchestrator. It connects on first use.
     pub fn for_home(home: &Home) -> Result<Client> {
+        if !home.token_file().try_exists().unwrap_or(true) {
+            let message = format!("nothing is set up in {}; run `ebb up`", home.root().display());
+            return Err(Error::new(ErrorKind::Unreachable, message));
+        }
         let credentials = Credentials::read(&home.token_file())?;
         Ok(Client { transport: Transport::new(Location::File(home.address_file()), credentials)? })
     }
@@ -260,7 +264,6 @@ impl Client {
 }
 
 fn who_am_i() -> String {
-    let user = ["USER", "LOGNAME"].into_iter().find_map(|name| std::env::var(name).ok());
-    let user = user.unwrap_or_else(|| format!("uid {}", rustix::process::getuid().as_raw()));
-    format!("{user}@{}", rustix::system::uname().nodename().to_string_lossy())
+    let user = std::env::var("USER").or_else(|_| whoami::fallible::username());
+    format!("{}@{}", user.as_deref().unwrap_or("unknown"), whoami::fallible::hostname().unwrap_or_default())
 }

@@ -74,7 +74,7 @@ pub struct ClusterSpec {
     #[serde(default = "default_replace_after")]
     pub replace_after: Period,
     /// What every member must be running with.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "default_if_empty")]
     pub config: Config,
 }
 
@@ -87,6 +87,10 @@ pub struct Config {
     pub log_level: LogLevel,
     /// Memory for cached table blocks.
     pub cache_size: Size,
+}
+
+fn default_if_empty<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Config, D::Error> {
+    Option::deserialize(deserializer).map(Option::unwrap_or_default)
 }
 
 fn default_coordinators() -> u32 {

@@ -34,13 +34,29 @@ pub fn parse_manifests(file: &[u8]) -> Result<Vec<Manifest>> {
 
 fn explain(error: &serde_saphyr::Error) -> Error {
     let mut message = error.render_with_formatter(&serde_saphyr::UserMessageFormatter);
-    if let serde_saphyr::Error::SerdeUnknownField { field, expected, .. } = error.original_error()
-        && let Some(meant) = closest(field, expected.iter().copied())
-    {
-        message = format!("{}\ndid you mean `{meant}`?", message.trim_end());
+    if let Some(fix) = likely_fix(error.original_error()) {
+        message = format!("{}\n{fix}", message.trim_end());
     }
     let printable = message.trim_start_matches("error: ").chars().filter(|c| *c == '\n' || !c.is_control());
     Error::invalid(printable.collect::<String>())
+}
+
+fn likely_fix(error: &serde_saphyr::Error) -> Option<String> {
+    use serde_saphyr::Error::*;
+    Some(match error {
+        SerdeUnknownField { field, expected, .. } => {
+            format!("did you mean `{}`?", closest(field, expected.iter().copied())?)
+        }
+        SerdeMissingField { field, .. } => format!("add `{field}:`, and check the indentation"),
+        InvalidScalar { .. } => {
+            "write a whole number that is not negative, without quotes, such as 15".into()
+        }
+        NullIntoString { .. } => "this key needs a value".into(),
+        Unexpected { .. } => {
+            "check that the lines here are `key: value`, indented with plain spaces under their parent".into()
+        }
+        _ => return None,
+    })
 }
 
 /// Prefixes a problem with the line of its key in the `document`th spec of the file.

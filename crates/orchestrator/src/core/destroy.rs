@@ -6,7 +6,7 @@ use ebb_api::{Change, Cluster, Error, ProofSummary, Record, Result, Stage, Ticke
 use ebb_protocol::{COPIES, MemberId, Time, admin::Proof, guard::Guard};
 
 use super::{Entry, Grave, Transaction};
-use crate::lookup;
+use crate::{count, lookup};
 
 pub(super) struct IssuedTicket {
     ticket: Ticket,
@@ -82,7 +82,7 @@ impl Transaction<'_> {
             cluster.requests.replace.remove(&member);
             cluster.state.configs.remove(&member);
         }
-        let message = format!("destroyed {} volumes on proof {:016x}", members.len(), proof.nonce);
+        let message = format!("destroyed {} on proof {:016x}", count(members.len(), "volume"), proof.nonce);
         self.notice(Some(name), "VolumesDestroyed", message);
         self.put_cluster(cluster);
         self.drop_emptied_hosts();
@@ -159,7 +159,7 @@ impl Transaction<'_> {
         }
         let warrants: Vec<_> =
             self.objects().volumes_of(name).map(|(_, volume)| Warrant(volume.clone())).collect();
-        let count = warrants.len();
+        let destroyed = warrants.len();
         warrants.into_iter().for_each(|warrant| self.delete_volume(warrant));
         self.save(Entry::Grave(Grave {
             id: cluster.id,
@@ -169,7 +169,7 @@ impl Transaction<'_> {
         self.change(Change::Cluster(name.into(), None));
         self.change(Change::Secret(name.into(), None));
         self.drop_emptied_hosts();
-        Ok(count)
+        Ok(destroyed)
     }
 
     fn delete_volume(&mut self, Warrant(volume): Warrant) {

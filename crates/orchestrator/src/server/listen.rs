@@ -32,8 +32,8 @@ const LARGEST_HEAD: usize = 64 << 10;
 pub fn bind_remembered(file: &Path) -> Result<TcpListener> {
     let remembered = std::fs::read_to_string(file).ok().and_then(|text| text.trim().parse().ok());
     let wanted: SocketAddr = remembered.unwrap_or((Ipv4Addr::LOCALHOST, 0).into());
-    // Other machines know the port, but clients on this one read the file.
-    let may_move = wanted.port() == 0 || wanted.ip().is_loopback();
+    // A port that we chose ourselves may move, because its clients are on this machine and read the file.
+    let may_move = wanted.port() == 0 || (wanted.ip().is_loopback() && PORTS.contains(&wanted.port()));
     let spares = std::iter::repeat_with(|| rand::random_range(PORTS)).take(if may_move { 200 } else { 0 });
     let mut attempts = [wanted.port()]
         .into_iter()

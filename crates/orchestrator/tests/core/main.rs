@@ -4,6 +4,7 @@ mod admission;
 mod hosts;
 mod ledger;
 mod lost_store;
+mod random;
 
 use std::{collections::BTreeMap, fmt::Debug, time::Duration};
 

@@ -161,7 +161,14 @@ fn pod(pod: &Pod) -> Rendered {
         Some(_) => ("Running", "CrashLoopBackOff"),
         None => ("Pending", "Pending"),
     };
-    let container = json!({"name": role, "image": "ebb", "imageID": "", "ready": running, "restartCount": status.restarts});
+    let state = if running {
+        json!({"running": {"startedAt": status.started_at}})
+    } else {
+        json!({"waiting": {"reason": shown}})
+    };
+    let container = json!({
+        "name": role, "state": state, "image": "ebb", "imageID": "", "ready": running, "restartCount": status.restarts,
+    });
     let ready = format!("{}/1", u8::from(running));
     Kind::Pod.render(
         metadata,
