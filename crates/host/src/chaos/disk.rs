@@ -95,11 +95,13 @@ fn files_under(folder: &Path) -> Vec<PathBuf> {
 
 pub(super) fn flip_bit(member: &Member, kind: FileKind) -> Result<String> {
     let (name, volume) = (member.pod.name(), &member.launch.volume);
-    let is_in = |path: &Path, folder| path.parent().is_some_and(|parent| parent.ends_with(folder));
+    let is_data = |path: &Path, extension| {
+        path.starts_with(volume.join("data")) && path.extension().is_some_and(|found| found == extension)
+    };
     let mut candidates = files_under(volume);
     candidates.retain(|path| match kind {
-        FileKind::Table => is_in(path, "tables"),
-        FileKind::Log => is_in(path, "data/log"),
+        FileKind::Table => is_data(path, "table"),
+        FileKind::Log => is_data(path, "log"),
         FileKind::Coordinator => path.starts_with(volume.join("coordinator")),
     });
     let written = |path: &PathBuf| written_length(path).unwrap_or(0);
