@@ -1,0 +1,159 @@
+//! Sends the same generated commands to Ebb and to a real Redis server, and compares the replies byte for byte.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::{Child, Command, Stdio};
+
+use ebb_check::Endpoint;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+
+use crate::support::{PATIENCE, eventually, items, number, text};
+
+const COMMANDS_IN_A_SEQUENCE: usize = 200;
+const END: &str = "end-of-the-sequence";
+
+/// `K` is a key, `V` a value, and `O` an option of `SET`.
+const SHAPES: &str = "GET K; get K; SET K V; SET K V; SET K V O; SET K V O O; SET K V O O O; SETNX K V; GETDEL K; DEL K; \
+    DEL K K K; EXISTS K; EXISTS K K K; STRLEN K; INCR K; DECR K; INCRBY K V; DECRBY K V; MGET K; MGET K K K; MSET K V; \
+    MSET K V K V; MSETNX K V; MSETNX K V K V; MULTI; EXEC; EXEC; PING; ECHO V";
+const RARE_SHAPES: &str = "GET; GET K K; SET K; SETNX K; INCRBY K; MSET K V K; MSETNX K V K; MGET; DEL; DISCARD; \
+    PING V; PING V V; ECHO; SELECT 0; SELECT 1; MGET K elsewhere; DEL elsewhere K; MSET K V elsewhere V; MULTI V";
+const VALUES: &str = "0 1 7 -3 10 007 +1 -0 1.5 1e3 word '' '1 ' \"\\x00\\xff\\r\\n\" 9223372036854775807 \
+    -9223372036854775808 9223372036854775808";
+
+struct Redis {
+    process: Child,
+    address: String,
+    _folder: TempDir,
+}
+
+struct Peer(BufReader<TcpStream>);
+
+#[test]
+fn generated_commands_get_the_replies_that_redis_gives() {
+    let (ebb, url) = crate::small_cluster();
+    let redis = Redis::start();
+    let mut options = vec!["NX", "XX", "GET", "nx", "KEEPTTL", "BOGUS"];
+    if Peer::connect(&redis.address).exchange(&["SET probe 1 IFEQ 1".into()]) == ["$-1\r\n"] {
+        options.extend(["IFEQ 1", "IFEQ 7", "IFEQ word"]);
+    } else {
+        eprintln!(
+            "this redis-server has no IFEQ (Redis 8.4 or Valkey 8.1 does), so that option is not compared"
+        );
+    }
+    let password = Endpoint::parse(&url).unwrap().password;
+    let (shards, pods) = (ebb.list("shards db"), ebb.list("get pods"));
+
+    for seed in 0..std::env::var("EBB_SEEDS").map_or(100, |seeds| seeds.parse().unwrap()) {
+        let slot = u64::from(ebb_protocol::slots::slot_of(seed.to_string().as_bytes()));
+        let shard = shards.iter().find(|shard| slot <= number(&items(&shard["slots"])[1])).unwrap();
+        let primary = pods.iter().find(|pod| pod["name"] == shard["primary"]).unwrap();
+        let (mut ours, mut theirs) =
+            (Peer::connect(text(&primary["address"])), Peer::connect(&redis.address));
+        let hello = format!("HELLO {}", 2 + seed % 2);
+        ours.exchange(&[format!("AUTH {password}"), hello.clone()]);
+        theirs.exchange(&[hello]);
+
+        let commands = generate(seed, &options);
+        let (got, expected) = (ours.exchange(&commands), theirs.exchange(&commands));
+        for (place, (got, expected)) in got.iter().zip(&expected).enumerate() {
+            assert_eq!(
+                got,
+                expected,
+                "seed {seed}, after {:#?}",
+                &commands[place.saturating_sub(12)..=place]
+            );
+        }
+        assert_eq!((got.len(), expected.len()), (commands.len(), commands.len()));
+    }
+}
+
+/// Inline commands on a few keys in one slot.
+fn generate(seed: u64, options: &[&str]) -> Vec<String> {
+    let random = &mut SmallRng::seed_from_u64(seed);
+    let values: Vec<_> =
+        VALUES.replace("1 '", "1_'").split(' ').map(|value| value.replace('_', " ")).collect();
+    let mut commands = Vec::new();
+    for _ in 0..COMMANDS_IN_A_SEQUENCE {
+        let shapes: Vec<_> =
+            if random.random_ratio(1, 10) { RARE_SHAPES } else { SHAPES }.split("; ").collect();
+        let words = shapes.choose(random).unwrap().split(' ').map(|word| match word {
+            "K" => format!("{{{seed}}}{}", random.random_range(0..4)),
+            "V" => values.choose(random).unwrap().clone(),
+            "O" => options.choose(random).unwrap().to_string(),
+            word => word.into(),
+        });
+        let command = words.collect::<Vec<_>>().join(" ");
+        // Redis lets a second condition follow IFEQ. Valkey, like Ebb, calls that a syntax error.
+        let after_ifeq = command.split_once("IFEQ").map_or("", |(_, after)| after).to_uppercase();
+        if !["IFEQ", "NX", "XX"].iter().any(|condition| after_ifeq.contains(condition)) {
+            commands.push(command);
+        }
+    }
+    commands.extend(["EXEC".into(), format!("MGET {{{seed}}}0 {{{seed}}}1 {{{seed}}}2 {{{seed}}}3")]);
+    commands
+}
+
+impl Redis {
+    /// A cluster of one, so that it has the rules about slots.
+    fn start() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let [port, bus_port] = listeners.map(|listener| listener.local_addr().unwrap().port().to_string());
+        let process = Command::new("redis-server")
+            .args(["--bind", "127.0.0.1", "--port", &port, "--cluster-port", &bus_port])
+            .args(["--cluster-enabled", "yes", "--save", ""])
+            .current_dir(folder.path())
+            .stdout(Stdio::null())
+            .spawn()
+            .expect("redis-server is on PATH; scripts/test installs it");
+        let redis = Self { process, address: format!("127.0.0.1:{port}"), _folder: folder };
+        let mut peer = Peer::connect(&redis.address);
+        peer.exchange(&["CLUSTER ADDSLOTSRANGE 0 16383".into()]);
+        eventually("Redis to serve", || (peer.exchange(&["GET probe".into()]) == ["$-1\r\n"]).then_some(()));
+        redis
+    }
+}
+
+impl Drop for Redis {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+impl Peer {
+    fn connect(address: &str) -> Self {
+        let stream = eventually("a server to listen", || TcpStream::connect(address).ok());
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        Self(BufReader::new(stream))
+    }
+
+    /// Sends the commands in one pipeline, and returns the text of every reply that they got.
+    fn exchange(&mut self, commands: &[String]) -> Vec<String> {
+        self.0
+            .get_mut()
+            .write_all(format!("{}\r\nECHO {END}\r\n", commands.join("\r\n")).as_bytes())
+            .unwrap();
+        std::iter::repeat_with(|| self.reply()).take_while(|reply| !reply.contains(END)).collect()
+    }
+
+    fn reply(&mut self) -> String {
+        let mut reply = String::new();
+        assert!(self.0.read_line(&mut reply).unwrap() > 0, "the connection closed");
+        match (reply.as_bytes()[0], reply[1..].trim().parse::<usize>()) {
+            (b'$', Ok(length)) => {
+                let mut bytes = vec![0; length + 2];
+                self.0.read_exact(&mut bytes).unwrap();
+                reply.extend(bytes.into_iter().map(char::from));
+            }
+            (b'*', Ok(length)) => reply.extend((0..length).map(|_| self.reply())),
+            (b'%', Ok(length)) => reply.extend((0..2 * length).map(|_| self.reply())),
+            _ => {}
+        }
+        reply
+    }
+}

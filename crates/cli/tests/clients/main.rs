@@ -1,0 +1,15 @@
+//! Stock Redis clients and a real Redis server, against a cluster of real processes.
+
+mod bad_input;
+mod comparison;
+mod stock;
+#[path = "../support/mod.rs"]
+mod support;
+
+/// The smallest cluster, for tests of the protocol alone.
+fn small_cluster() -> (support::Ebb, String) {
+    let ebb = support::Ebb::up_with("a=1,b=1,c=1");
+    ebb.create("db", "members: 3, coordinators: 3, shards: 6");
+    let url = ebb.endpoint("db");
+    (ebb, url)
+}

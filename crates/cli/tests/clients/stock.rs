@@ -1,0 +1,240 @@
+//! Unmodified clients keep working while a cluster shrinks and all its pods are deleted.
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use ebb_check::{Client, Endpoint};
+use redis::RedisResult;
+use redis::cluster::ClusterClient;
+
+use crate::support::{Ebb, Outcome, eventually};
+
+/// Sets a key to its own name and reads it back. Returns `ok`, `wrong: ...` or `failed: ...`.
+type Round = Box<dyn FnMut(&str) -> String + Send>;
+
+/// A client that runs round after round, each on a new key.
+struct User {
+    name: &'static str,
+    results: Arc<Mutex<Vec<(String, String)>>>,
+    stopping: Arc<AtomicBool>,
+    thread: Option<JoinHandle<()>>,
+}
+
+/// A client in another language, which runs a round for each line.
+struct Script(Child);
+
+#[test]
+fn stock_clients_see_no_error_during_a_shrink_and_go_on_after_every_pod_is_deleted() {
+    let ebb = Ebb::up_with("a=2,b=2,c=2,d=2,e=2");
+    ebb.create("db", "members: 10, shards: 40");
+    let url = ebb.endpoint("db");
+    let users = [
+        User::start("redis-cli", redis_cli(&url)),
+        User::start("redis-py-2", redis_py(&url, "2")),
+        User::start("redis-py-3", redis_py(&url, "3")),
+        User::start("redis-rs", redis_rs(&url)),
+        User::start("ioredis", ioredis(&url, "default")),
+    ];
+    users.iter().for_each(User::await_success);
+    benchmark(&url);
+
+    // redis-benchmark ends when any of its connections closes, so the leavers stay until it is done.
+    ebb.break_at("drained");
+    ebb.ok("scale db --members 7");
+    benchmark(&url);
+    ebb.await_break();
+    ebb.ok("chaos thaw operator");
+    ebb.wait("db");
+    users.iter().for_each(User::await_success);
+    users.iter().for_each(|user| assert_eq!(user.results_like("failed"), [], "{}", user.name));
+
+    ebb.ok("scale db --members 5");
+    ebb.ok("delete pods --all");
+    ebb.wait("db");
+    users.iter().for_each(User::await_success);
+    benchmark(&url);
+
+    let written: Vec<_> = users.into_iter().flat_map(|user| user.check(&url)).collect();
+    let by_redis_py = written.iter().filter(|key| key.starts_with("redis-py")).count();
+    let scanned: usize = redis_py(&url, "2")("scan").parse().unwrap();
+    assert!(scanned >= by_redis_py, "SCAN found {scanned} of {by_redis_py} keys");
+}
+
+#[test]
+fn clients_with_the_documented_settings_find_members_at_new_addresses() {
+    let (ebb, url) = crate::small_cluster();
+    let users = [
+        User::start("redis-cli", redis_cli(&url)),
+        User::start("redis-py", redis_py(&url, "safe")),
+        User::start("redis-rs", redis_rs_without_retries(&url)),
+        User::start("ioredis", ioredis(&url, "safe")),
+    ];
+    users.iter().for_each(User::await_success);
+    ebb.ok("delete pods --all --new-addresses");
+    ebb.wait("db");
+    users.iter().for_each(User::await_success);
+    users.into_iter().for_each(|user| drop(user.check(&url)));
+}
+
+impl User {
+    fn start(name: &'static str, mut round: Round) -> Self {
+        let (results, stopping) = (Arc::new(Mutex::new(Vec::new())), Arc::new(AtomicBool::new(false)));
+        let (kept, stop) = (results.clone(), stopping.clone());
+        let thread = thread::spawn(move || {
+            for key in
+                (0..).map(|number| format!("{name}:{number}")).take_while(|_| !stop.load(Ordering::Relaxed))
+            {
+                let result = round(&key);
+                kept.lock().unwrap().push((key, result));
+                thread::sleep(Duration::from_millis(5));
+            }
+        });
+        Self { name, results, stopping, thread: Some(thread) }
+    }
+
+    /// Waits for 30 good rounds in a row, which reach most members.
+    fn await_success(&self) {
+        let from = self.results.lock().unwrap().len();
+        eventually(&format!("{} to work", self.name), || {
+            let results = self.results.lock().unwrap();
+            (results[from..].iter().rev().take_while(|(_, result)| result == "ok").count() >= 30)
+                .then_some(())
+        });
+    }
+
+    fn results_like(&self, start: &str) -> Vec<(String, String)> {
+        self.results.lock().unwrap().iter().filter(|(_, result)| result.starts_with(start)).cloned().collect()
+    }
+
+    /// Returns the keys that it wrote, all of which are still there.
+    fn check(mut self, url: &str) -> Vec<String> {
+        self.stopping.store(true, Ordering::Relaxed);
+        self.thread.take().unwrap().join().unwrap();
+        assert_eq!(self.results_like("wrong"), [], "{}", self.name);
+        let mut client = Client::connect(url).unwrap();
+        let keys: Vec<_> = self.results_like("ok").into_iter().map(|(key, _)| key).collect();
+        keys.iter()
+            .for_each(|key| assert_eq!(client.call(&["GET", key]).unwrap().text(), Some(key.as_str())));
+        keys
+    }
+}
+
+impl Drop for User {
+    fn drop(&mut self) {
+        self.stopping.store(true, Ordering::Relaxed);
+        if thread::panicking() {
+            eprintln!(
+                "--- {} last saw {:?}",
+                self.name,
+                self.results.lock().map(|results| results.last().cloned())
+            );
+        }
+    }
+}
+
+impl Script {
+    fn start(program: &str, file: &str, url: &str, settings: &str) -> Round {
+        let mut command = Command::new(program);
+        command.arg(format!("{}/tests/clients/{file}", env!("CARGO_MANIFEST_DIR"))).arg(settings);
+        command.env("EBB_URL", url).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut script = Self(command.spawn().expect("scripts/test installs the clients"));
+        let mut lines = BufReader::new(script.0.stdout.take().unwrap()).lines();
+        Box::new(move |key| {
+            let sent = writeln!(script.0.stdin.as_mut().unwrap(), "{key}");
+            sent.ok().and_then(|()| lines.next()?.ok()).unwrap_or("failed: the script has ended".into())
+        })
+    }
+}
+
+impl Drop for Script {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+fn redis_py(url: &str, settings: &str) -> Round {
+    Script::start("python3", "with_redis_py.py", url, settings)
+}
+
+fn ioredis(url: &str, settings: &str) -> Round {
+    Script::start("node", "with_ioredis.js", url, settings)
+}
+
+fn redis_cli(url: &str) -> Round {
+    let url = url.to_owned();
+    Box::new(move |key| {
+        let run = |words: &[&str]| -> Outcome {
+            let mut command = Command::new("redis-cli");
+            command.args(["-c", "-e", "--no-auth-warning", "-u", &url]).args(words).output().unwrap().into()
+        };
+        for (words, expected) in [(["SET", key, key].as_slice(), "OK"), (&["GET", key], key)] {
+            match run(words) {
+                outcome if outcome.stdout.trim() == expected => {}
+                outcome if outcome.code == Some(0) && outcome.stderr.is_empty() => {
+                    return format!("wrong: {outcome:?}");
+                }
+                outcome => return format!("failed: {outcome:?}"),
+            }
+        }
+        "ok".into()
+    })
+}
+
+fn redis_rs(url: &str) -> Round {
+    use redis::AsyncTypedCommands;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let mut connection = runtime.block_on(ClusterClient::new([url]).unwrap().get_async_connection()).unwrap();
+    Box::new(move |key| {
+        let round = async {
+            connection.set(key, key).await?;
+            connection.get(key).await
+        };
+        judge(key, runtime.block_on(round))
+    })
+}
+
+/// The settings in docs/clients.md: no retries, and a new connection after any error.
+fn redis_rs_without_retries(url: &str) -> Round {
+    use redis::TypedCommands;
+    let client = ClusterClient::builder([url]).retries(0).build().unwrap();
+    let mut kept = None;
+    Box::new(move |key| {
+        let read = kept.take().map_or_else(|| client.get_connection(), Ok).and_then(|mut connection| {
+            connection.set(key, key)?;
+            let value = connection.get(key)?;
+            kept = Some(connection);
+            Ok(value)
+        });
+        judge(key, read)
+    })
+}
+
+fn judge(key: &str, read: RedisResult<Option<String>>) -> String {
+    match read {
+        Ok(Some(value)) if value == key => "ok".into(),
+        Ok(value) => format!("wrong: {value:?}"),
+        Err(error) => format!("failed: {error}"),
+    }
+}
+
+fn benchmark(url: &str) {
+    let Endpoint { address, password } = Endpoint::parse(url).unwrap();
+    let mut command = Command::new("redis-benchmark");
+    command.args([
+        "--cluster",
+        "-h",
+        &address.ip().to_string(),
+        "-p",
+        &address.port().to_string(),
+        "-a",
+        &password,
+    ]);
+    command.args(["-t", "set,get,incr,mset", "-n", "2000", "-c", "20", "-r", "1000", "--csv"]);
+    let outcome = Outcome::from(command.output().unwrap());
+    assert!(outcome.code == Some(0) && outcome.stdout.contains("\"MSET"), "{outcome:#?}");
+}

@@ -1,0 +1,27 @@
+// Sets each key that arrives on standard input, reads it back, and prints `ok` or what went wrong.
+const readline = require("node:readline");
+const { Cluster } = require("ioredis");
+
+const url = new URL(process.env.EBB_URL);
+const options = { redisOptions: { password: url.password } };
+if (process.argv[2] === "safe") {
+  // The settings in docs/clients.md.
+  options.retryDelayOnFailover = 0;
+  options.slotsRefreshInterval = 1000;
+  options.redisOptions.autoResendUnfulfilledCommands = false;
+}
+const client = new Cluster([{ host: url.hostname, port: Number(url.port) }], options);
+client.on("error", () => {});
+
+(async () => {
+  for await (const key of readline.createInterface({ input: process.stdin })) {
+    try {
+      await client.set(key, key);
+      const value = await client.get(key);
+      console.log(value === key ? "ok" : `wrong: ${value}`);
+    } catch (error) {
+      console.log(`failed: ${error.message}`);
+    }
+  }
+  client.disconnect();
+})();

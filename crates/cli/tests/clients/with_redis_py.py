@@ -1,0 +1,28 @@
+"""Sets each key that arrives on standard input, reads it back, and prints `ok` or what went wrong."""
+
+import os
+import sys
+
+from redis.backoff import NoBackoff
+from redis.cluster import RedisCluster
+from redis.retry import Retry
+
+url = os.environ["EBB_URL"]
+if sys.argv[1] == "safe":
+    # The settings in docs/clients.md.
+    client = RedisCluster.from_url(url, retry=Retry(NoBackoff(), 0), dynamic_startup_nodes=False, socket_timeout=15)
+else:
+    client = RedisCluster.from_url(url, protocol=int(sys.argv[1]))
+
+for line in sys.stdin:
+    key = line.strip()
+    try:
+        if key == "scan":
+            print(len(set(client.scan_iter(match="redis-py*", count=100))), flush=True)
+            continue
+        client.set(key, key)
+        with client.pipeline(transaction=True) as transaction:
+            replies = transaction.set(f"n{{{key}}}", 1).incr(f"n{{{key}}}").get(key).execute()
+        print("ok" if replies[1:] == [2, key.encode()] else f"wrong: {replies}", flush=True)
+    except Exception as error:
+        print(f"failed: {error!r}", flush=True)

@@ -1,0 +1,37 @@
+/* Preloaded into an installation's processes, for the faults that no signal or file can cause from outside.
+ * A test turns each on with a file in the folder $EBB_TEST_FAULTS:
+ *
+ *   PID.full    that process's writes to its volume fail with ENOSPC
+ *   PID.sync    that process's syncs fail with EIO
+ */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+#define REAL(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
+
+static int fails(int fd, const char *fault, int error) {
+    char path[4096], target[4096] = "";
+    snprintf(path, sizeof path, "%s/%d.%s", getenv("EBB_TEST_FAULTS"), getpid(), fault);
+    if (access(path, F_OK) != 0) return 0;
+    snprintf(path, sizeof path, "/proc/self/fd/%d", fd);
+    if (readlink(path, target, sizeof target - 1) < 0 || !strstr(target, "/volumes/")) return 0;
+    errno = error;
+    return 1;
+}
+
+ssize_t write(int fd, const void *bytes, size_t length) {
+    return fails(fd, "full", ENOSPC) ? -1 : REAL(write)(fd, bytes, length);
+}
+
+ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
+    return fails(fd, "full", ENOSPC) ? -1 : REAL(pwrite64)(fd, bytes, length, offset);
+}
+
+int fsync(int fd) { return fails(fd, "sync", EIO) ? -1 : REAL(fsync)(fd); }
+
+int fdatasync(int fd) { return fails(fd, "sync", EIO) ? -1 : REAL(fdatasync)(fd); }

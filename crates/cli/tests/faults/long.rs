@@ -1,0 +1,310 @@
+//! The fault scenarios that `scripts/test` leaves out. Run them with `scripts/test --test long_faults`.
+
+#[path = "../support/mod.rs"]
+mod support;
+mod trial;
+
+use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
+
+use ebb_check::{Bench, Client, Value, Workload};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use support::{Ebb, PATIENCE, eventually, items, number, text};
+use trial::{HOSTS, TEN_MEMBERS, TEN_SLOW_MEMBERS, Trial};
+
+#[test]
+fn an_operator_cut_off_from_the_database_destroys_nothing() {
+    let trial = Trial::start(TEN_MEMBERS);
+    trial.ebb.break_at("verified");
+    trial.ebb.ok("scale db --members 5");
+    trial.ebb.await_break();
+    let volumes = trial.volumes_on_disk();
+    trial.chaos("partition operator");
+    // A partition takes up to a second to begin.
+    sleep(Duration::from_secs(2));
+    trial.chaos("thaw operator");
+    sleep(Duration::from_secs(10));
+    trial.serves();
+    assert_eq!(trial.volumes_on_disk(), volumes);
+    trial.chaos("heal");
+    trial.finish(5);
+}
+
+#[test]
+fn two_zones_are_wiped_while_everything_restarts() {
+    let trial = Trial::start(TEN_MEMBERS);
+    trial.chaos("kill all");
+    trial.chaos("wipe a b");
+    trial.ebb.ok("up");
+    trial.finish(10);
+}
+
+#[test]
+fn two_zones_are_wiped_while_every_machine_reboots() {
+    let trial = Trial::start(TEN_MEMBERS);
+    for fault in ["kill all", "drop-marks a b c d e", "wipe a b"] {
+        trial.chaos(fault);
+    }
+    trial.ebb.ok("up");
+    trial.finish(10);
+}
+
+#[test]
+fn every_pod_is_deleted_while_two_zones_are_down() {
+    let trial = Trial::start(TEN_SLOW_MEMBERS);
+    trial.begin_shrink(7);
+    trial.chaos("down a d");
+    trial.ebb.ok("delete pods --all --new-addresses");
+    trial.serves();
+    trial.chaos("heal");
+    trial.finish(7);
+}
+
+#[test]
+fn a_whole_zone_returns_on_old_disks_while_everything_restarts() {
+    let trial = Trial::start(TEN_MEMBERS);
+    trial.chaos("snapshot b");
+    trial.serves();
+    for fault in ["kill all", "restore b", "drop-marks a b c d e"] {
+        trial.chaos(fault);
+    }
+    trial.ebb.ok("up");
+    trial.finish(10);
+}
+
+#[test]
+fn members_return_on_disks_from_before_a_shrink() {
+    let trial = Trial::start(TEN_MEMBERS);
+    trial.chaos("snapshot a b");
+    trial.ebb.ok("scale db --members 5");
+    trial.ebb.wait("db");
+    trial.chaos("restore a b");
+    trial.finish(5);
+}
+
+#[test]
+fn each_coordinator_in_turn_returns_on_an_empty_disk() {
+    let trial = Trial::start(TEN_MEMBERS);
+    for coordinator in trial.members(|member| member["coordinator"] == true) {
+        trial.chaos(&format!("wipe {coordinator}"));
+        trial.serves();
+        trial.ebb.wait("db");
+    }
+    trial.finish(10);
+}
+
+#[test]
+fn a_survivors_folder_is_removed_under_its_running_process_in_mid_shrink() {
+    let trial = Trial::start(TEN_SLOW_MEMBERS);
+    trial.begin_shrink(7);
+    let survivor = trial.a_primary();
+    let folder = trial.volume(&survivor);
+    eventually("the folder to go", || fs::remove_dir_all(&folder).ok());
+    trial.ebb.wait("db");
+    // Open files would hide the loss until a restart.
+    trial.ebb.ok("delete pods --all");
+    trial.finish(7);
+}
+
+#[test]
+fn everything_is_killed_again_and_again_while_it_recovers() {
+    let trial = Trial::start(TEN_SLOW_MEMBERS);
+    trial.begin_shrink(6);
+    for milliseconds in [0, 100, 200, 400, 800, 1600] {
+        trial.ebb.kill_everything();
+        trial.ebb.ok("up");
+        sleep(Duration::from_millis(milliseconds));
+        trial.ebb.ok("delete pods --all --new-addresses");
+        sleep(Duration::from_millis(milliseconds));
+    }
+    trial.finish(6);
+}
+
+#[test]
+fn the_orchestrators_store_is_lost_in_mid_shrink() {
+    let trial = Trial::start(TEN_SLOW_MEMBERS);
+    trial.begin_shrink(7);
+    trial.chaos("kill orchestrator");
+    fs::remove_file(trial.ebb.home().join("orchestrator/store.redb")).unwrap();
+    trial.serves();
+    trial.ebb.ok("up");
+    trial.ebb.apply("db", "members: 7, shards: 20");
+    trial.finish(7);
+}
+
+#[test]
+fn the_orchestrators_store_goes_back_to_before_a_shrink() {
+    let trial = Trial::start(TEN_MEMBERS);
+    let [store, copy] = ["orchestrator/store.redb", "old-store"].map(|name| trial.ebb.home().join(name));
+    trial.chaos("kill orchestrator");
+    fs::copy(&store, &copy).unwrap();
+    trial.ebb.ok("up");
+    trial.ebb.ok("scale db --members 7");
+    trial.ebb.wait("db");
+
+    trial.chaos("kill orchestrator");
+    fs::copy(&copy, &store).unwrap();
+    trial.ebb.ok("up");
+    // The spec that it remembers asks for ten, but the coordinators know of the shrink.
+    trial.finish(7);
+}
+
+#[test]
+fn a_full_disk_stalls_no_shard_for_good() {
+    let trial = Trial::start_interposed(TEN_MEMBERS);
+    for member in [trial.a_primary(), trial.leader()] {
+        let switch = trial.switch(&format!("{}.full", trial.pid(&member).unwrap()));
+        fs::write(&switch, "").unwrap();
+        trial.serves();
+        trial.await_log(&member, "space");
+        fs::remove_file(switch).unwrap();
+        trial.ebb.wait("db");
+    }
+    trial.finish(10);
+}
+
+#[test]
+fn a_failed_sync_stops_the_process() {
+    let trial = Trial::start_interposed(TEN_MEMBERS);
+    let member = trial.a_primary();
+    let pid = trial.pid(&member).unwrap();
+    fs::write(trial.switch(&format!("{pid}.sync")), "").unwrap();
+    eventually("a new process", || trial.pid(&member).filter(|&new| new != pid));
+    trial.finish(10);
+}
+
+#[test]
+fn a_flipped_bit_in_a_log_is_found_at_the_next_start() {
+    let trial = Trial::start(TEN_MEMBERS);
+    let member = trial.a_primary();
+    trial.chaos(&format!("flip-bit {member} --in log"));
+    trial.ebb.ok("delete pods --all");
+    trial.serves();
+    trial.await_log(&member, "damaged");
+    trial.finish(10);
+}
+
+#[test]
+fn a_flipped_bit_in_a_coordinators_files_is_survived() {
+    let trial = Trial::start(TEN_MEMBERS);
+    trial.chaos(&format!("flip-bit {} --in coordinator", trial.leader()));
+    trial.ebb.ok("delete pods --all");
+    trial.finish(10);
+}
+
+#[test]
+fn a_flipped_bit_in_a_table_is_never_served_or_copied() {
+    let trial = Trial::start(TEN_MEMBERS);
+    let cold = cold_data(&trial.url, 192 << 20);
+    // One zone has one copy of a shard at most.
+    for _ in 0..5 {
+        eventually("tables to damage", || (trial.ebb.run("chaos flip-bit a --in table").code == Some(0)).then_some(()));
+    }
+    trial.ebb.ok("scale db --members 5");
+    trial.ebb.wait("db");
+    assert!(cold.finish().unwrap().passed());
+    trial.finish(5);
+}
+
+#[test]
+fn the_scrub_finds_a_flipped_bit_in_data_that_nobody_reads() {
+    let ebb = Ebb::up_with(HOSTS);
+    ebb.create("db", "members: 5, shards: 5");
+    let cold = cold_data(&ebb.endpoint("db"), 24 << 20);
+    eventually("a table to damage", || {
+        (ebb.run("chaos flip-bit db-1 --in table").code == Some(0)).then_some(())
+    });
+    eventually("the scrub", || ebb.ok("logs db-1").contains("found damage").then_some(()));
+    ebb.wait("db");
+
+    // Only the repaired copy is left to answer.
+    let damaged = ebb.ok("logs db-1");
+    let shard = damaged.lines().find(|line| line.contains("found damage")).and_then(|line| line.split_once("shard="));
+    let shard = &ebb.list("shards db")[shard.unwrap().1.trim().parse::<usize>().unwrap()];
+    let holders = items(&shard["replicas"]).iter().map(|replica| text(&replica["member"]));
+    let others: Vec<_> = holders.filter(|&member| member != "db-1").take(2).collect();
+    ebb.ok(&format!("chaos wipe {}", others.join(" ")));
+    ebb.wait("db");
+    assert!(cold.finish().unwrap().passed());
+}
+
+#[test]
+fn with_too_few_disks_ebb_waits_until_a_person_accepts_the_loss() {
+    let ebb = Ebb::up_with(HOSTS);
+    ebb.create("db", TEN_MEMBERS);
+    let url = ebb.endpoint("db");
+    let mut client = Client::connect(&url).unwrap();
+    let keys: Vec<_> = (0..200).map(|number| format!("key{number}")).collect();
+    keys.iter().for_each(|key| drop(client.call(&["SET", key, key]).unwrap()));
+    let shards = ebb.list("shards db");
+    let lost_members: Vec<_> =
+        items(&shards[0]["replicas"]).iter().map(|replica| text(&replica["member"])).collect();
+    let is_lost = |key: &str| {
+        let slot = u64::from(ebb_protocol::slots::slot_of(key.as_bytes()));
+        let shard = shards.iter().find(|shard| slot <= number(&shard["slots"][1])).unwrap();
+        items(&shard["replicas"]).iter().all(|replica| lost_members.contains(&text(&replica["member"])))
+    };
+
+    ebb.ok(&format!("chaos wipe {}", lost_members.join(" ")));
+    let mut impatient = client.with_patience(Duration::from_secs(10));
+    let lost_key = keys.iter().find(|key| is_lost(key)).unwrap();
+    assert!(impatient.call(&["GET", lost_key]).is_err(), "an empty disk answered");
+    assert!(ebb.ok("status db").contains("ebb recover"));
+    ebb.ok("recover db --dry-run");
+    assert!(impatient.call(&["GET", lost_key]).is_err(), "a dry run changed something");
+
+    ebb.ok("recover db --accept-data-loss db");
+    ebb.wait("db");
+    let mut client = impatient.with_patience(PATIENCE);
+    for key in &keys {
+        let expected = if is_lost(key) { Value::Null } else { Value::Bulk(key.clone().into()) };
+        assert_eq!(client.call(&["GET", key]), Ok(expected));
+    }
+}
+
+/// `EBB_SEEDS=20` runs more, and `EBB_FIRST_SEED` picks which.
+#[test]
+fn random_faults_during_changes_of_size() {
+    let setting = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    for seed in (setting("EBB_FIRST_SEED", 0)..).take(setting("EBB_SEEDS", 2) as usize) {
+        eprintln!("seed {seed}");
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let trial = Trial::start(TEN_MEMBERS);
+        let mut size = 10;
+        for round in 0..12 {
+            if round % 4 == 0 {
+                trial.ebb.wait("db");
+                size = random.random_range(5..=12);
+                trial.ebb.ok(&format!("scale db --members {size}"));
+            }
+            for _ in 0..random.random_range(1..=3) {
+                let fault =
+                    ["kill", "freeze", "down", "partition", "partition --one-way"].choose(random).unwrap();
+                let target =
+                    ["a", "b", "c", "d", "e", "a-1", "b-2", "c-1", "d-2", "e-1"].choose(random).unwrap();
+                // A host may hold no member to cut off.
+                let outcome = trial.ebb.run(&format!("chaos {fault} {target}"));
+                eprintln!("{} chaos {fault} {target}: exit {:?}", jiff::Timestamp::now(), outcome.code);
+                sleep(Duration::from_millis(random.random_range(0..2000)));
+            }
+            if random.random_ratio(1, 4) {
+                trial.ebb.ok("delete pods --all --new-addresses");
+            }
+            trial.chaos("heal");
+            trial.ebb.ok("up");
+            trial.serves();
+        }
+        trial.finish(size);
+    }
+}
+
+/// Written once, and read only by `finish`.
+fn cold_data(url: &str, bytes: u64) -> Bench {
+    let bench =
+        Bench::connect(url, Workload { value_bytes: 4096, ..Workload::default() }.with_data(bytes)).unwrap();
+    bench.preload().unwrap();
+    bench
+}
