@@ -72,7 +72,7 @@ impl Workload {
         ensure!(self.counters <= 1_000_000, "there can be 1,000,000 counters at most");
         ensure!(self.counters > 0 || self.mix.increments == 0, "increments need at least one counter");
         ensure!((1..=MAX_VALUE_BYTES).contains(&self.value_bytes), "values must have from 1 B to 8 MiB");
-        ensure!((0.0..=2.0).contains(&self.zipf), "the Zipf skew must be from 0 to 2");
+        ensure!((0.0..=10.0).contains(&self.zipf), "the Zipf skew must be from 0 to 10");
         ensure!(self.mix.weights().iter().any(|&weight| weight > 0), "the mix needs a weight above 0");
         ensure!(self.threads != Some(0), "at least one thread is needed");
         match self.pace {

@@ -201,7 +201,9 @@ fn a_flipped_bit_in_a_table_is_never_served_or_copied() {
     let cold = cold_data(&trial.url, 192 << 20);
     // One zone has one copy of a shard at most.
     for _ in 0..5 {
-        eventually("tables to damage", || (trial.ebb.run("chaos flip-bit a --in table").code == Some(0)).then_some(()));
+        eventually("tables to damage", || {
+            (trial.ebb.run("chaos flip-bit a --in table").code == Some(0)).then_some(())
+        });
     }
     trial.ebb.ok("scale db --members 5");
     trial.ebb.wait("db");
@@ -222,7 +224,8 @@ fn the_scrub_finds_a_flipped_bit_in_data_that_nobody_reads() {
 
     // Only the repaired copy is left to answer.
     let damaged = ebb.ok("logs db-1");
-    let shard = damaged.lines().find(|line| line.contains("found damage")).and_then(|line| line.split_once("shard="));
+    let shard =
+        damaged.lines().find(|line| line.contains("found damage")).and_then(|line| line.split_once("shard="));
     let shard = &ebb.list("shards db")[shard.unwrap().1.trim().parse::<usize>().unwrap()];
     let holders = items(&shard["replicas"]).iter().map(|replica| text(&replica["member"]));
     let others: Vec<_> = holders.filter(|&member| member != "db-1").take(2).collect();

@@ -68,9 +68,7 @@ fn a_primary_that_was_frozen_or_cut_off_answers_nothing_stale() {
         let primary = trial.a_primary();
         trial.chaos(&format!("{fault} {primary}"));
         trial.await_status("a failover", |status| {
-            items(&status["members"])
-                .iter()
-                .any(|member| member["name"] == *primary && member["up"] == false)
+            items(&status["members"]).iter().any(|member| member["name"] == *primary && member["up"] == false)
         });
         trial.serves();
         trial.chaos("heal");
