@@ -87,6 +87,8 @@ impl ClusterMap {
             let home = &mut self.shard_mut(id).home;
             home.remove(index);
             home.push(stand_in);
+            // Stand-ins aren't chosen for balance, so the plan needs another look.
+            self.plan_basis = 0;
         }
     }
 

@@ -128,6 +128,12 @@ fn a_last_copy_is_not_left_to_wait_out_the_grace_period() {
     assert!(
         cluster.run_until(|cluster| cluster.epochs().all(|epoch| epoch.full_copies() >= 2)) <= seconds(4)
     );
+
+    cluster.ids().into_iter().for_each(|member| cluster.start(member));
+    cluster.run_for(seconds(3));
+    cluster.settle();
+    let fullest = cluster.observe().members.iter().map(|member| member.bytes).max().unwrap();
+    assert!(fullest <= cluster.sizes.iter().sum::<u64>() / 5 * 115 / 100, "filled stand-ins are evened out");
 }
 
 #[test]
