@@ -24,6 +24,8 @@ use crate::output::Format;
 /// A drain of less than this is over too soon to be caught halfway, unless it is slowed down.
 const BRIEF_DRAIN_BYTES: u64 = 1 << 30;
 const SLOWED_DRAIN_SECONDS: u64 = 6;
+/// Roughly what a key takes on disk, however small its value.
+const LEAST_ROW_BYTES: u64 = 32;
 
 #[derive(Clone, Parser)]
 pub struct Options {
@@ -92,8 +94,11 @@ impl Options {
 
     pub fn drain_rate(&self) -> DrainRate {
         let (from, to) = (u64::from(self.members), u64::from(self.to()));
-        let to_move = (self.data.0 / from).saturating_mul(3 * (from - to));
-        let kibibytes = (to_move / to / SLOWED_DRAIN_SECONDS).div_ceil(1024).max(1);
+        let stored = self.workload().keys.saturating_mul(LEAST_ROW_BYTES.max(self.value_size as u64));
+        let to_move = (stored / from).saturating_mul(3 * (from - to));
+        // A few leavers' shards go to few of the survivors.
+        let receivers = to.min(2 * (from - to));
+        let kibibytes = (to_move / receivers / SLOWED_DRAIN_SECONDS).div_ceil(1024).max(1);
         let slowed = (!self.no_deletion && to_move < BRIEF_DRAIN_BYTES).then_some(Size(kibibytes << 10));
         self.drain_rate.or(slowed.map(DrainRate::PerSecond)).unwrap_or_default()
     }

@@ -51,8 +51,8 @@ pub async fn restart(run: &Run) -> Result<Vec<Figure>> {
 
 pub async fn failover(run: &Run) -> Result<Vec<Figure>> {
     let mut figures = Vec::new();
-    let (crash, freeze): (fn(Targets) -> Fault, fn(Targets) -> Fault) = (Fault::Down, Fault::Freeze);
-    for (verb, fault, target_seconds) in [("crashes", crash, 0.5), ("freezes", freeze, 2.0)] {
+    let crash: fn(Targets) -> Fault = Fault::Down;
+    for (verb, fault, target_seconds) in [("crashes", crash, 0.5), ("freezes", Fault::Freeze, 2.0)] {
         for victim in ["a member", "a zone", "the coordinators' leader"] {
             let (lab, load, status) = loaded_cluster(run).await?;
             let leader = status

@@ -67,7 +67,8 @@ enum Benchmark {
     /// Values from 1 B to 8 MiB
     Values,
     /// `redis-benchmark --cluster`, which must be on PATH
-    RedisBenchmark,
+    #[value(name = "redis-benchmark")]
+    StockClient,
     /// Creation, status, a dry run, growth and a rolling config change
     Operations,
     /// Repair after the loss of a zone
@@ -124,7 +125,7 @@ impl Run {
             Benchmark::Failover => faults::failover(self).await,
             Benchmark::Reads => traffic::reads(self).await,
             Benchmark::Values => traffic::values(self).await,
-            Benchmark::RedisBenchmark => traffic::redis_benchmark(self).await,
+            Benchmark::StockClient => traffic::redis_benchmark(self).await,
             Benchmark::Operations => operations::everyday(self).await,
             Benchmark::Repair => faults::repair(self).await,
             Benchmark::Steady => faults::steady(self).await,
