@@ -27,6 +27,10 @@ as retired goes on to `destroyed`, and a new one fills its place.
 closed the operation, the next request joins the old one, and `cancel` goes back two specs. So `converged` also waits
 for the closing write, which costs one transaction.
 
+At first every operation also waited for the shards to be balanced. A shrink cancelled at 80%, under a `drainRate` of
+200 KiB, then outlasted a 40 s `wait`, though the cluster was back at its spec and safe. Now only an operation that adds
+members waits, since filling them is what was asked for.
+
 ## Rollback
 
 A config is settled once every member runs it. If a member rejects a newer one, the operator writes the settled config

@@ -9,6 +9,7 @@ use ebb_protocol::MemberId;
 use ebb_protocol::admin::{Observation, default_shard_count};
 use jiff::Timestamp;
 
+use crate::membership::keepers_by_zone;
 use crate::preview::preview;
 use crate::target::{Target, usable_zones};
 use crate::world::World;
@@ -36,7 +37,7 @@ pub fn apply(
         None if old.zones.is_none() && layout.zones.values().sum::<u32>() == spec.members => {
             layout.zones.clone()
         }
-        None => zones::even(spec.members, usable_zones(&world), &layout.zones),
+        None => zones::even(spec.members, usable_zones(&world), &keepers_by_zone(&world)),
     };
     admit(&world, spec.clone(), zones, world.cluster.requests.replace.clone(), Wording::SpecKeys)
 }
@@ -98,11 +99,13 @@ fn scaled_zones(world: &World, spec: &ClusterSpec) -> ZoneCounts {
     let (present, members) = (&cluster.layout.zones, cluster.spec.members);
     let origin = cluster.requests.origin.as_ref().map(|origin| &origin.layout.zones);
     // Scaling from where the operation began keeps rounding errors from adding up.
-    let base = origin.filter(|origin| zones::proportional(members, origin) == *present).unwrap_or(present);
+    let base =
+        origin.filter(|origin| zones::proportional(members, origin, present) == *present).unwrap_or(present);
+    let keepers = keepers_by_zone(world);
     let wished = match cluster.spec.zones {
-        Some(_) => zones::proportional(spec.members, base),
-        None if present.len() == members as usize => zones::even(spec.members, usable_zones(world), base),
-        None => zones::even(spec.members, present.keys().map(String::as_str), base),
+        Some(_) => zones::proportional(spec.members, base, &keepers),
+        None if present.len() == members as usize => zones::even(spec.members, usable_zones(world), &keepers),
+        None => zones::even(spec.members, present.keys().map(String::as_str), &keepers),
     };
     let works = |zones: &ZoneCounts| Target::new(spec, zones.clone()).problem(world).is_none();
     std::iter::successors(Some(wished.clone()), zones::flatten).find(works).unwrap_or(wished)

@@ -10,7 +10,7 @@ use ebb_protocol::admin::Standing;
 
 use crate::target::Target;
 use crate::world::{Member, World};
-use crate::zones::tally;
+use crate::zones::{ZoneCounts, tally};
 
 /// Each replacement of a dead member copies a member's worth of data, so only a few run at once.
 const MOST_DEAD_REPLACEMENTS: usize = 3;
@@ -170,6 +170,12 @@ impl<'a> Membership<'a> {
     }
 }
 
+/// The members that cost nothing to keep. A zone with fewer of them is the one to round down.
+pub fn keepers_by_zone(world: &World) -> ZoneCounts {
+    let keepers = world.staying().filter(|member| displacement(world, member).is_none() && !is_out(member));
+    tally(keepers.filter(|member| !world.is_newcomer(member)).map(Member::zone))
+}
+
 fn already_leaving(world: &World) -> BTreeMap<MemberId, Cause> {
     let excluded =
         |member: &Member| world.cluster.requests.adopted && member.standing == Some(Standing::Excluded);
@@ -205,7 +211,7 @@ fn may_return(world: &World, member: &Member) -> bool {
 /// Of a zone's members, those worth the least leave first and come back last.
 fn worth(world: &World, member: &Member, voters: &BTreeSet<MemberId>) -> impl Ord + use<> {
     let undone = member.stage.is_some() && world.state.displaced.contains(&member.id);
-    let newcomer = world.running_operation().is_some_and(|operation| member.id >= operation.first_member);
+    let newcomer = world.is_newcomer(member);
     let included = member.standing != Some(Standing::Excluded);
     (
         undone,

@@ -79,9 +79,10 @@ fn open_operation(world: &World) -> Option<Wait> {
     let open = world.running_operation().is_some() || world.cluster.requests.origin.is_some();
     match world.observation {
         _ if world.has_new_request() => Some(Wait::on("the operator to take up the newest request")),
-        Some(seen) if open && !seen.balanced => {
-            Some(Wait::on(format!("the shards to be rebalanced ({} left)", bytes(seen.bytes_left))))
-        }
+        Some(seen) if world.is_filling_newcomers() => Some(Wait::on(format!(
+            "the new members to get their share of the data ({} left)",
+            bytes(seen.bytes_left)
+        ))),
         _ => open.then(|| Wait::on("the operator to close the operation")),
     }
 }

@@ -108,7 +108,11 @@ fn create(world: &World, mut draft: Draft) -> Step {
     take_up_request(world, &mut draft);
     add_joiners(world, &plan, &mut draft);
     let seed = world.state.seed.and_then(|seed| world.members.get(&seed));
-    let seed = seed.filter(|seed| seed.host.is_some_and(|host| !host.forgotten));
+    // One that has never listened can't have been bootstrapped, so another may take over if its host is out.
+    let seed = seed.filter(|seed| match seed.volume.address {
+        Some(_) => seed.host.is_some_and(|host| !host.forgotten),
+        None => seed.host_is_ready(),
+    });
     if seed.is_none() {
         let present = world.members().filter(|member| member.host_is_ready()).map(|member| member.id);
         let joining =
@@ -154,7 +158,7 @@ fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> S
     let orders = orders(world, seen, lease, &plan, &removals);
     let met = waits::unmet(world, &plan).is_empty();
     let quiet = draft.writes.is_empty() && draft.state == *world.state && orders == Orders::default();
-    if met && quiet && (seen.balanced || paused) {
+    if met && quiet && !world.is_filling_newcomers() {
         finish_operation(world, &mut draft);
     }
     match draft.finish(world) {

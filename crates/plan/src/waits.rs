@@ -59,10 +59,12 @@ pub fn unmet(world: &World, plan: &Membership) -> Vec<Wait> {
             waits.extend(config(world));
         }
         None if world.state.initialised => {
-            let voters = world.list(world.voters());
+            let (voters, majority) = (world.list(world.voters()), world.voters().len() / 2 + 1);
             waits.push(
-                Wait::on(format!("the database is down: its coordinators ({voters}) are not answering"))
-                    .stuck(None),
+                Wait::on(format!(
+                    "the database is down: it needs {majority} of its coordinators ({voters}) to answer"
+                ))
+                .stuck(None),
             );
         }
         None => waits.push(Wait::on(plan.obstacle.as_deref().unwrap_or("the first members to start"))),

@@ -112,6 +112,16 @@ impl<'a> World<'a> {
         self.state.operation.as_ref().filter(|operation| operation.finished_at.is_none())
     }
 
+    pub fn is_newcomer(&self, member: &Member) -> bool {
+        self.running_operation().is_some_and(|operation| member.id >= operation.first_member)
+    }
+
+    /// A growth isn't over until the new members have their share. Any other rebalancing goes on after convergence.
+    pub fn is_filling_newcomers(&self) -> bool {
+        let moving = self.observation.is_some_and(|seen| !seen.balanced) && !self.cluster.requests.paused;
+        moving && self.staying().any(|member| self.is_newcomer(member))
+    }
+
     /// A request has been accepted that the operator has not yet taken up.
     pub fn has_new_request(&self) -> bool {
         self.state

@@ -23,24 +23,23 @@ pub fn even<'a>(members: u32, zones: impl IntoIterator<Item = &'a str>, present:
     tally(zones.into_iter().cycle().take(members as usize))
 }
 
-/// Keeps the proportions of `present`, but gives every zone a member before any gets a second.
-pub fn proportional(members: u32, present: &ZoneCounts) -> ZoneCounts {
-    let total: i64 = present.values().map(|&count| i64::from(count)).sum();
-    let mut shares: Vec<(&str, i64, i64)> = present
-        .iter()
-        .map(|(zone, &count)| (zone.as_str(), i64::from(count) * i64::from(members), 0))
-        .collect();
+/// Keeps the proportions of `base`, but gives every zone a member before any gets a second. Shares are rounded up
+/// first where `present` has the member for it.
+pub fn proportional(members: u32, base: &ZoneCounts, present: &ZoneCounts) -> ZoneCounts {
+    let total: i64 = base.values().map(|&count| i64::from(count)).sum();
+    let mut shares: Vec<(&String, u32)> = base.keys().map(|zone| (zone, 0)).collect();
     for _ in 0..members {
-        let neediest = shares.iter_mut().min_by_key(|(_, owed, given)| (*given > 0, given * total - owed));
-        if let Some((_, _, given)) = neediest {
+        let neediest = shares.iter_mut().min_by_key(|(zone, given)| {
+            // In units of one `total`th of a member.
+            let owed = i64::from(base[*zone]) * i64::from(members) - i64::from(*given) * total;
+            let must_create = present.get(*zone).is_none_or(|count| count <= given);
+            (*given > 0, owed < total, owed <= 0, must_create, Reverse(owed))
+        });
+        if let Some((_, given)) = neediest {
             *given += 1;
         }
     }
-    shares
-        .into_iter()
-        .filter(|share| share.2 > 0)
-        .map(|(zone, _, given)| (zone.into(), given as u32))
-        .collect()
+    shares.into_iter().filter(|(_, given)| *given > 0).map(|(zone, given)| (zone.clone(), given)).collect()
 }
 
 /// Moves one member from the largest zone to the smallest, or gives `None` if the zones are even.
@@ -73,6 +72,10 @@ pub fn show(counts: &ZoneCounts) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn proportional(members: u32, present: &ZoneCounts) -> ZoneCounts {
+        super::proportional(members, present, present)
+    }
 
     fn counts(sizes: &[u32]) -> ZoneCounts {
         ('a'..).map(String::from).zip(sizes.iter().copied()).collect()

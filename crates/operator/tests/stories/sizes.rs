@@ -236,3 +236,24 @@ fn a_deleted_cluster_comes_back_on_its_volumes_and_finishes_its_shrink() {
     model.converge();
     assert_eq!(model.ledger().len(), 30);
 }
+
+#[test]
+fn a_cluster_is_created_though_its_seeds_host_dies_first() {
+    let mut model = Model::with_zones("abcde");
+    model.dark.insert("a-1".into());
+    model.ask(apply("members: 10, replaceAfter: 20s"));
+    model.converge();
+    assert_eq!(model.reached(Stage::Destroyed), [MemberId(1)].into());
+}
+
+#[test]
+fn a_shrink_rounds_down_the_zone_of_a_retiring_host() {
+    for keys in ["members: 9", "members: 9, zones: {a: 2, b: 2, c: 2, d: 2, e: 1}"] {
+        let mut model = Model::cluster(keys);
+        let retiring = model.members_where(|volume| volume.host == "c-1");
+        model.ask(retire(&["c-1".into()], false));
+        model.ask(scale(8));
+        model.converge();
+        assert_eq!(model.reached(Stage::Destroyed), retiring);
+    }
+}
