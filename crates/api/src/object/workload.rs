@@ -114,6 +114,7 @@ pub struct VolumeLabel {
     pub layout: Layout,
     pub endpoint: Option<SocketAddr>,
     pub deleted: bool,
+    pub initialised: bool,
 }
 
 impl VolumeLabel {
@@ -126,6 +127,7 @@ impl VolumeLabel {
             layout: cluster.layout.clone(),
             endpoint: cluster.endpoint,
             deleted: cluster.requests.deleted,
+            initialised: cluster.state.initialised,
         }
     }
 }

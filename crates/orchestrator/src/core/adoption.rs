@@ -3,7 +3,10 @@
 
 use std::collections::BTreeSet;
 
-use ebb_api::{Change, Cluster, Host, Metadata, Pod, Stage, Volume, VolumeLabel, member_name, validate_name};
+use ebb_api::{
+    Change, Cluster, Error, Host, Metadata, Pod, Result, Stage, Volume, VolumeLabel, member_name,
+    validate_name,
+};
 use ebb_protocol::MemberId;
 
 use super::Transaction;
@@ -28,6 +31,18 @@ impl Transaction<'_> {
             let message =
                 format!("the store was lost or old; rebuilt from the volumes on {}", host.metadata.name);
             self.warn(Some(&cluster), "Adopted", message);
+        }
+    }
+
+    /// After a start the store may be an old copy, which only the agents can reveal. So nothing is decided from it
+    /// until each has joined or has been given up on.
+    pub(super) fn check_all_rejoined(&self) -> Result<()> {
+        let mut hosts = self.objects().hosts.iter();
+        match hosts.find(|(name, host)| host.ready && !self.core.heard.contains_key(*name)) {
+            Some((name, _)) => {
+                Err(Error::conflict(format!("host {name} has yet to rejoin after the restart")))
+            }
+            None => Ok(()),
         }
     }
 
@@ -59,7 +74,11 @@ impl Transaction<'_> {
         let name = volume.metadata.name.clone();
         let known = self.objects().clusters.get(&volume.cluster);
         let volume_known = self.objects().volumes.contains_key(&name);
-        if volume_known && known.is_some_and(|cluster| cluster.metadata.generation >= label.generation) {
+        let is_current = |cluster: &Cluster| {
+            cluster.metadata.generation >= label.generation
+                && (cluster.state.initialised || !label.initialised)
+        };
+        if volume_known && known.is_some_and(is_current) {
             return false;
         }
         let mut cluster = known.cloned().unwrap_or_else(|| self.lost_cluster(label));
@@ -70,6 +89,8 @@ impl Transaction<'_> {
             cluster.requests.origin = None;
         }
         cluster.requests.adopted = true;
+        // A label can lag, so a volume that the store never knew may hold data whatever its label says.
+        cluster.state.initialised |= label.initialised || !volume_known;
         cluster.endpoint = cluster.endpoint.or(label.endpoint);
         cluster.state.next_member =
             cluster.state.next_member.max(MemberId(volume.member.0.saturating_add(1)));
@@ -91,10 +112,7 @@ impl Transaction<'_> {
             creation_timestamp: label.volume.metadata.creation_timestamp,
             ..self.new_metadata(name)
         };
-        let mut cluster = Cluster::draft(metadata, label.volume.cluster_id, label.spec.clone());
-        // Nothing here can show that it never held data, so it must not be initialised again.
-        cluster.state.initialised = true;
         self.change(Change::Secret(name.clone(), Some(label.secret.clone())));
-        cluster
+        Cluster::draft(metadata, label.volume.cluster_id, label.spec.clone())
     }
 }

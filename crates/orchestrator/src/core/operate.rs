@@ -58,6 +58,9 @@ impl Transaction<'_> {
         if decides && batch.if_version.is_none() {
             return Err(Error::invalid("only pod and event writes can go without the cluster's version"));
         }
+        if decides {
+            self.check_all_rejoined()?;
+        }
         let stale = batch.if_version.is_some_and(|version| version != cluster.metadata.resource_version);
         if stale || cluster.id != batch.cluster_id {
             return Err(Error::conflict(format!(

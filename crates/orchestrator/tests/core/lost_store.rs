@@ -46,6 +46,41 @@ fn an_old_store_takes_the_newer_spec_and_members_from_the_disks() {
 }
 
 #[test]
+fn a_store_from_before_the_first_volume_does_not_create_the_cluster_twice() {
+    let mut story = Story::with_hosts();
+    story.apply("db", ClusterSpec::new(5)).unwrap();
+    let old_copy = story.disk.clone();
+    (1..=5).for_each(|id| story.add_member(id));
+    let disks = story.objects().clone();
+    story.disk = old_copy;
+    story.restart();
+    let first_volume = Write::CreateVolume { member: MemberId(1), host: "a-1".into() };
+    assert_fails(story.write([first_volume.clone()]), ErrorKind::Conflict, "yet to rejoin");
+    rejoin(&mut story, &disks);
+    assert_fails(story.write([first_volume]), ErrorKind::Conflict, "already");
+    assert!(story.cluster().state.initialised);
+}
+
+#[test]
+fn a_store_from_before_initialisation_learns_of_it_from_the_labels() {
+    let mut story = Story::with_cluster();
+    let mut disks = story.objects().clone();
+    disks.clusters.get_mut("db").unwrap().state.initialised = true;
+    story.restart();
+    rejoin(&mut story, &disks);
+    assert!(story.cluster().state.initialised);
+}
+
+#[test]
+fn hosts_that_never_rejoin_hold_the_operator_only_until_they_count_as_silent() {
+    let mut story = Story::with_cluster();
+    story.restart();
+    story.write([Write::DeletePod { member: MemberId(1) }]).unwrap();
+    (0..6).for_each(|_| story.advance(Duration::from_secs(1)));
+    story.write([Write::Finish]).unwrap();
+}
+
+#[test]
 fn a_current_store_adopts_nothing() {
     let mut story = Story::with_cluster();
     let disks = story.objects().clone();
