@@ -97,10 +97,15 @@ impl Peers {
         let _ = outbound.queue.try_send(message);
     }
 
-    fn dial(&mut self, member: MemberId, map: &ClusterMap) {
+    pub fn directory(&mut self) -> &Directory {
         if let Some(directory) = self.file.read_if_changed() {
             self.directory = directory;
         }
+        &self.directory
+    }
+
+    fn dial(&mut self, member: MemberId, map: &ClusterMap) {
+        self.directory();
         let (queue, messages) = mpsc::channel(QUEUED_MESSAGES);
         let task = Task::spawn(transmit(self.shared.clone(), member, self.addresses(member, map), messages));
         self.outbound.insert(member, Outbound { queue, unanswered_since: None, _task: task });

@@ -1,5 +1,6 @@
 //! The coordinator's thread: it carries inputs to the [`Coordinator`] and its outputs away.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -241,6 +242,15 @@ impl Service {
     }
 
     fn poll(&mut self) {
+        if self.core.is_in_doubt() {
+            let directory = self.peers.directory();
+            let members: BTreeSet<_> =
+                directory.members.keys().chain(&directory.coordinators).copied().collect();
+            // One that doesn't list this member yet says nothing about the others.
+            if members.contains(&self.shared.launch.member) {
+                self.core.handle(self.started.elapsed(), Input::Members(members));
+            }
+        }
         for output in self.core.poll(self.started.elapsed()) {
             match output {
                 Output::Send { to, message } => self.peers.send(to, message, self.core.map()),

@@ -9,6 +9,9 @@
 //!    majority in the term before its own, so no forgotten vote is more than one term higher.
 //! 2. It moves enough others two terms up, which voids those votes and any acknowledgement still in
 //!    flight. The best log among them is the floor.
+//!
+//! A disk that shows a sole voter may date from the cluster's first moments. It names no one to ask, so
+//! every member must answer, and the floor is the latest entry that any of them knows to be committed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -30,6 +33,8 @@ pub(super) struct Doubt {
     membership_as_of: u64,
     /// Coordinators that the membership may not name yet.
     callers: BTreeSet<MemberId>,
+    /// All of the cluster's members, once the host has said who they are.
+    members: Option<BTreeSet<MemberId>>,
     replies: BTreeMap<MemberId, Notes>,
     highest_term: u64,
     /// Set once the first round is over.
@@ -42,12 +47,13 @@ pub(super) struct Doubt {
 
 impl Doubt {
     pub fn new(now: Time, nonce: u64, own: Notes) -> Self {
-        let mut doubt = Self {
+        Self {
             node: own.node,
             nonce,
             membership: own.membership,
-            membership_as_of: own.applied,
+            membership_as_of: own.applied.index,
             callers: BTreeSet::new(),
+            members: None,
             replies: BTreeMap::new(),
             highest_term: own.term,
             new_term: None,
@@ -55,9 +61,7 @@ impl Doubt {
             since: now,
             ask_at: now,
             forgetful: own.forgetful,
-        };
-        doubt.conclude();
-        doubt
+        }
     }
 
     pub fn floor(&self) -> Option<LogPosition> {
@@ -77,6 +81,23 @@ impl Doubt {
         self.callers.insert(member);
     }
 
+    pub fn set_members(&mut self, members: BTreeSet<MemberId>) {
+        self.members = Some(members);
+        self.conclude();
+    }
+
+    fn is_sole_voter(&self) -> bool {
+        self.membership.all_voters().eq([&self.node])
+    }
+
+    /// Whose notes it needs.
+    pub fn audience(&self) -> BTreeSet<MemberId> {
+        let mut audience = members_of(self.membership.all_voters());
+        audience.extend(self.members.iter().flatten().filter(|_| self.is_sole_voter()));
+        audience.remove(&member_of(self.node));
+        audience
+    }
+
     /// Asking goes on after there is a floor, as a later reply can lower it: the best log at first
     /// may end in an entry that was never committed, on a coordinator that has died since.
     pub fn questions(&mut self, now: Time) -> Vec<(MemberId, Question)> {
@@ -86,9 +107,8 @@ impl Doubt {
         self.ask_at = now + ((now - self.since) / 8).clamp(QUICKEST_REPEAT, SLOWEST_REPEAT);
         let least_term = self.new_term.unwrap_or(0);
         let question = Question { nonce: self.nonce, least_term, wants_vouch: self.floor.is_none() };
-        let mut asked = members_of(self.membership.all_voters());
+        let mut asked = self.audience();
         asked.append(&mut self.callers);
-        asked.remove(&member_of(self.node));
         asked.into_iter().map(|member| (member, question)).collect()
     }
 
@@ -104,7 +124,7 @@ impl Doubt {
         if nonce != self.nonce || was_vouched_for {
             return;
         }
-        if notes.applied > self.membership_as_of {
+        if notes.applied.index > self.membership_as_of {
             if notes.membership != self.membership {
                 if self.floor.is_some() {
                     return;
@@ -113,13 +133,10 @@ impl Doubt {
                 self.new_term = None;
                 self.ask_at = self.since;
             }
-            self.membership_as_of = notes.applied;
+            self.membership_as_of = notes.applied.index;
         }
         self.highest_term = self.highest_term.max(notes.term);
-        let member = member_of(notes.node);
-        if self.replies.get(&member).is_none_or(|earlier| earlier.term <= notes.term) {
-            self.replies.insert(member, notes);
-        }
+        self.replies.insert(member_of(notes.node), notes);
         self.conclude();
     }
 
@@ -129,19 +146,27 @@ impl Doubt {
             self.ask_at = self.since;
         }
         let Some(new_term) = self.new_term else { return };
-        let positions = self.replies.values().map(|notes| notes.last).chain([LogPosition::default()]);
-        let floors = positions
-            .filter(|floor| self.meet_every_majority(|notes| notes.term >= new_term && notes.last <= *floor));
+        let is_alone = self.is_sole_voter();
+        let vouches_for = |notes: &Notes| if is_alone { notes.applied } else { notes.last };
+        let positions = self.replies.values().map(vouches_for).chain([LogPosition::default()]);
+        let floors = positions.filter(|floor| {
+            self.meet_every_majority(|notes| notes.term >= new_term && vouches_for(notes) <= *floor)
+        });
         self.floor = floors.chain(self.floor).min();
     }
 
     fn meet_every_majority(&self, counts: impl Fn(&Notes) -> bool) -> bool {
+        if self.is_sole_voter() {
+            let has_answered =
+                |member| self.replies.get(member).is_some_and(|notes| notes.is_empty() || counts(notes));
+            return self.members.is_some() && self.audience().iter().all(has_answered);
+        }
         let meets = |voters: &BTreeSet<NodeId>| {
             let (mut silent, mut witnesses) = (0, 0);
             for &voter in voters.iter().filter(|voter| **voter != self.node) {
                 match self.replies.get(&member_of(voter)) {
                     _ if member_of(voter) == member_of(self.node) => {}
-                    Some(notes) if notes.node != voter => {}
+                    Some(notes) if notes.node != voter || notes.is_empty() => {}
                     Some(notes) if counts(notes) => witnesses += usize::from(!notes.forgetful),
                     _ => silent += 1,
                 }

@@ -28,12 +28,16 @@ impl Coordinator {
             (Body::WhoAreYou, ..) => self.node.tell(from, Body::IAm(self.node.id())),
             (Body::IAm(node), _, Some(leadership)) if member_of(node) == from => leadership.announce(node),
             (Body::Ask(question), ..) => self.receive_question(from, question),
-            (Body::AnyNews { applied, membership }, ..) => self.give_news(from, applied, &membership),
+            (Body::AnyNews(theirs), ..) => self.give_news(from, &theirs),
             (Body::News(checkpoint), ..) => self.take_news(now, checkpoint),
             (Body::Notes { nonce, notes }, Some(doubt), _) => doubt.hear(nonce, notes),
             (Body::Vouch { nonce, fresh }, Some(doubt), _) => doubt.vouched(nonce, fresh),
             _ => {}
         }
+        self.enter_least_term();
+    }
+
+    pub(super) fn enter_least_term(&mut self) {
         if let Some(doubt) = &self.doubt {
             self.node.raise_term(doubt.least_term());
         }
@@ -41,7 +45,7 @@ impl Coordinator {
 
     fn receive_question(&mut self, from: MemberId, question: Question) {
         // A working leader vouches instead, which spares everyone an election.
-        if self.node.leader().is_none() {
+        if self.node.leader().is_none() && self.survivor().is_some() {
             self.node.raise_term(question.least_term);
         }
         if let Some(leadership) = self.leadership.as_mut().filter(|_| question.wants_vouch) {

@@ -30,11 +30,9 @@ pub(super) enum Body {
         nonce: u64,
         fresh: LogPosition,
     },
-    /// From a node without a leader. Answered only by one that has applied another membership since.
-    AnyNews {
-        applied: u64,
-        membership: Membership,
-    },
+    /// From a node without a leader. Answered by one that has applied entries that it lacks, or another
+    /// membership.
+    AnyNews(Notes),
     News(Checkpoint),
 }
 
@@ -53,8 +51,14 @@ pub(super) struct Notes {
     pub node: NodeId,
     pub term: u64,
     pub last: LogPosition,
-    pub applied: u64,
+    pub applied: LogPosition,
     pub membership: Membership,
     /// It knows that its disk lost something.
     pub forgetful: bool,
+}
+
+impl Notes {
+    pub fn is_empty(&self) -> bool {
+        self.last.index == 0
+    }
 }

@@ -65,6 +65,9 @@ pub enum Input {
     },
     /// Its connection closed. Only a hint, which speeds up an election.
     PeerLost(MemberId),
+    /// Everyone in the host's directory. Needed only while [`Coordinator::is_in_doubt`], and again when
+    /// it changes.
+    Members(BTreeSet<MemberId>),
     /// This write and all before it are durable, and its mark is in place.
     Written(WriteId),
     Report {
@@ -234,6 +237,12 @@ impl Coordinator {
                     self.node.stand_back();
                 }
             }
+            (Input::Members(members), _) => {
+                if let Some(doubt) = &mut self.doubt {
+                    doubt.set_members(members);
+                }
+                self.enter_least_term();
+            }
             (Input::Written(id), _) => self.node.written(id),
             (Input::Report { session, member, report }, Some(leadership)) => {
                 leadership.inform(now, self.node.map(), Event::Report { session, member, report });
@@ -324,16 +333,19 @@ impl Coordinator {
             return;
         }
         tracing::info!("this coordinator's log is confirmed, so it takes part again");
-        self.node.raise_term(doubt.least_term());
         self.doubt = None;
         self.node.keeps_mark = true;
         self.node.write(Vec::new());
         self.election = Election::at_start(now, &self.node);
     }
 
+    fn notes(&self) -> Notes {
+        notes(&self.node, self.doubt.as_ref().is_some_and(|doubt| doubt.forgetful))
+    }
+
     fn answer_askers(&mut self) {
         if !self.askers.is_empty() && self.node.is_at_rest() {
-            let notes = notes(&self.node, self.doubt.as_ref().is_some_and(|doubt| doubt.forgetful));
+            let notes = self.notes();
             for (asker, nonce) in std::mem::take(&mut self.askers) {
                 self.node.tell(asker, Body::Notes { nonce, notes: notes.clone() });
             }
@@ -384,7 +396,7 @@ fn notes(node: &Node, forgetful: bool) -> Notes {
         node: node.id(),
         term: node.term(),
         last: node.last(),
-        applied: node.store().applied.index,
+        applied: node.store().applied,
         membership: node.membership().clone(),
         forgetful,
     }

@@ -8,10 +8,10 @@ use std::time::Duration;
 use ebb_protocol::{MemberId, Time};
 
 use super::Coordinator;
+use super::doubt::Doubt;
 use super::election::Election;
 use super::log::{Checkpoint, Promises, Record};
-use super::membership::Membership;
-use super::message::Body;
+use super::message::{Body, Notes};
 
 /// Longer than an election, so that an ordinary one moves no checkpoints.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -22,16 +22,18 @@ impl Coordinator {
             self.leaderless_since().is_some_and(|since| now >= since.max(self.asked_for_news) + PATIENCE);
         if is_adrift && self.node.membership().contains(self.node.id()) {
             self.asked_for_news = now;
-            let question =
-                Body::AnyNews { applied: self.applied().index, membership: self.node.membership().clone() };
-            for member in self.coordinators().into_iter().filter(|member| *member != self.member) {
+            let question = Body::AnyNews(self.notes());
+            let mut asked = self.coordinators();
+            asked.extend(self.doubt.iter().flat_map(Doubt::audience));
+            for member in asked.into_iter().filter(|member| *member != self.member) {
                 self.node.tell(member, question.clone());
             }
         }
     }
 
-    pub(super) fn give_news(&mut self, to: MemberId, applied: u64, membership: &Membership) {
-        if self.applied().index > applied && self.node.membership() != membership {
+    pub(super) fn give_news(&mut self, to: MemberId, theirs: &Notes) {
+        let has_moved_on = self.applied() > theirs.applied && *self.node.membership() != theirs.membership;
+        if has_moved_on || self.applied() > theirs.last {
             self.node.tell(to, Body::News(self.node.store().checkpoint()));
         }
     }

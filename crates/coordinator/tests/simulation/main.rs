@@ -16,7 +16,7 @@ fn five() -> BTreeSet<MemberId> {
 
 /// A world of five that has acknowledged a write, its leader, and the four followers.
 fn working_quorum() -> (World, MemberId, Vec<MemberId>) {
-    let mut world = World::new(1, 5);
+    let mut world = World::new(1);
     world.write_and_read();
     let leader = world.leader().unwrap();
     (world, leader, five().into_iter().filter(|member| *member != leader).collect())
@@ -139,9 +139,38 @@ fn without_the_restart_rule_an_old_disk_loses_a_write() {
 }
 
 #[test]
+fn the_seed_back_on_its_very_first_disk_starts_no_second_quorum() {
+    let (mut world, seed) = (World::seeded(1), MemberId(1));
+    let first_log = world.machine(seed).log.clone();
+    world.settle_on(&five());
+    world.write_and_read();
+    world.cut_power(seed);
+    world.machine(seed).log = first_log;
+    world.isolate(&ids([1, 6, 7, 8, 9, 10]));
+    world.start(seed);
+    world.run_for(millis(10_000));
+    assert_eq!(world.core(seed).serving_term(), None);
+    world.cuts.clear();
+    world.settle_on(&five());
+    world.write_and_read();
+}
+
+#[test]
+fn a_power_loss_at_any_moment_of_the_first_voter_change_is_survived() {
+    for moment in 0..60 {
+        let mut world = World::seeded(moment);
+        world.ask_for_voters(&five());
+        world.run_for(millis(moment));
+        ids(1..=MEMBERS).into_iter().for_each(|member| world.cut_power(member));
+        world.start_all();
+        world.settle_on(&five());
+    }
+}
+
+#[test]
 fn the_old_set_can_go_the_moment_the_move_shows_as_over() {
     for seed in 0..20 {
-        let (mut world, new) = (World::new(seed, 5), ids(6..=MEMBERS));
+        let (mut world, new) = (World::new(seed), ids(6..=MEMBERS));
         world.write_and_read();
         world.mishap = 0.1;
         world.ask_for_voters(&new);

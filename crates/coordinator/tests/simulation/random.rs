@@ -24,8 +24,10 @@ struct Storm {
 
 impl Storm {
     fn run(seed: u64) -> World {
-        let (world, voters) = (World::new(seed, 5), ids(1..=5));
-        let mut storm = Self { world, voters, backups: BTreeMap::new(), restorable: None, wipeable: None };
+        let (mut world, voters) = (World::seeded(seed), ids(1..=5));
+        let backups = [(MemberId(1), vec![world.machine(MemberId(1)).log.clone()])].into();
+        world.settle_on(&voters);
+        let mut storm = Self { world, voters, backups, restorable: None, wipeable: None };
         (0..ROUNDS).for_each(|_| storm.round());
         storm.world
     }

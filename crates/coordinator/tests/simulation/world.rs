@@ -73,8 +73,8 @@ pub struct World {
 }
 
 impl World {
-    /// Members `1..=voters` are the coordinators.
-    pub fn new(seed: u64, voters: u32) -> Self {
+    /// Member 1 is the sole voter.
+    pub fn seeded(seed: u64) -> Self {
         let mut world = Self {
             now: Time::ZERO,
             random: StdRng::seed_from_u64(seed),
@@ -94,7 +94,13 @@ impl World {
         world.run_until("the seed leads", |world| world.leader().is_some());
         world.change(Change::Admit(ids(1..=MEMBERS).into_iter().map(spec).collect()), Pending::Other);
         world.run_for(millis(50));
-        world.settle_on(&ids(1..=voters));
+        world
+    }
+
+    /// Members 1 to 5 are the coordinators.
+    pub fn new(seed: u64) -> Self {
+        let mut world = Self::seeded(seed);
+        world.settle_on(&ids(1..=5));
         world
     }
 
@@ -113,7 +119,8 @@ impl World {
             let found = Recovered::read(&machine.log, &machine.mark).unwrap();
             machine.log.truncate(found.intact_bytes);
             let settings = Settings { compact_after_bytes: 2000, ..Settings::default() };
-            machine.core = Some(Coordinator::new(now, member, seed, found, settings).unwrap());
+            let core = machine.core.insert(Coordinator::new(now, member, seed, found, settings).unwrap());
+            core.handle(now, Input::Members(ids(1..=MEMBERS)));
         }
     }
 

@@ -172,6 +172,11 @@ impl World {
     }
 
     pub(super) fn poll_seat(&mut self, id: MemberId) {
+        if self.seated(id).is_some_and(|(seat, ..)| seat.needs_poll && seat.core.is_in_doubt()) {
+            let members = self.members.keys().copied().collect();
+            let (seat, now, _) = self.take_seat(id);
+            seat.handle(now, quorum::Input::Members(members));
+        }
         let Some((seat, now, _)) = self.seated(id).filter(|(seat, ..)| seat.needs_poll) else { return };
         seat.needs_poll = false;
         for output in seat.core.poll(now) {
