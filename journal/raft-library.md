@@ -1,0 +1,63 @@
+# The Raft library
+
+## Problem
+
+The coordinators need consensus with learners, joint changes and confirmed reads. A simulator must run
+the shipped code from a seed, and 3,600 members on one machine must each cost almost nothing, although
+only a few of them are coordinators.
+
+## Options
+
+Only the first was built into Ebb. The second was judged by its design, not by a trial here.
+
+| | `raft` 0.7 | `openraft` 0.10 |
+| --- | --- | --- |
+| Shape | A state machine: messages in, batches of work out | Async tasks that call storage and network traits |
+| In a simulator | Runs as it is, once its timer is bypassed | Needs a simulated async runtime under all of Ebb |
+| Rules for old disks | A filter in front of `step`, and public progress fields | Would sit in the network layer, around tasks that keep running |
+| Upkeep | Last released in 2023 | Active |
+| Dependencies | `protobuf` 2.28, built by a bundled `protoc` | Pure Rust |
+
+We chose `raft` for the first three rows. The cost is its age. `protobuf` 2.28 has an advisory for deeply
+nested input (RUSTSEC-2024-0437); it parses only what an authenticated peer sent. We'd switch if it
+stopped building.
+
+## What we had to add
+
+| The library | Ebb |
+| --- | --- |
+| Draws election timeouts from a global random source | Followers never tick it. Our timer calls `campaign`, seeded, and also acts on a closed connection. |
+| Confirms a read by its context alone | A context is the term and a counter, so none is used twice. |
+| Panics when a heartbeat's commit index is past a follower's log | The index is clamped, and ignored unless the log ends in the leader's term. |
+| Never resends below what a follower once acknowledged | A rejection below that point resets the follower's progress. |
+| Counts a late pre-vote for an earlier attempt | It is dropped. |
+| Lets a leader lead on after losing its vote | It hands over during the joint change, or steps down. |
+| Sends a sole voter's entries before its term is on disk | They wait. |
+| Holds heartbeat replies behind the follower's sync | They go at once, so a slow disk doesn't depose a leader. |
+
+## The log
+
+A key-value store would have worked, but the simulator then couldn't tear its writes. The core emits
+plain bytes, and the format with its recovery is about 150 lines. One record holds the vote, the commit
+index and a batch of entries, so a commit costs one sync, and the leader's runs alongside its followers'.
+
+## Time to a leader
+
+Measured from the members' logs with 30 real members, on a 32-core machine that was busy with other
+work. The load differed between the runs, so they don't show how much the change itself gained.
+
+| | Five syncs in a row, load 115 to 245, 5 runs | Two syncs, load 80 to 100, 7 runs |
+| --- | --- | --- |
+| Leader killed, to the last session | 85 to 189 ms | 36 to 68 ms |
+| Leader frozen, to the last session | 693 to 855 ms | 614 to 714 ms |
+| Every pod deleted: last start to last session | 125 to 1,325 ms | 48 to 92 ms |
+
+The first version synced the log and its folder at start, then the candidate's vote, the voters' votes
+and the leader's first entry, one after another. Now a log that ends at its mark is known to be synced,
+and voters sync alongside the candidate. No run in either column had a second election.
+
+## Bugs
+
+- **A deposed leader blocked every election** (seeds 2, 5, 9, 15, 18 and 19 of the first 24). Our timer
+  took any message from the leader as a sign of life. After it stepped down, its own requests for
+  pre-votes kept the followers loyal, so they refused every candidate, including it.
