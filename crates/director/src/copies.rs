@@ -64,6 +64,10 @@ impl CopyQueue {
         self.running.values().flatten().map(|copy| copy.to).collect()
     }
 
+    pub fn is_queued(&self, shard: ShardId) -> bool {
+        self.by_shard.contains_key(&shard)
+    }
+
     fn set_running(&mut self, shard: ShardId, orders: Vec<CopyOrder>) {
         if self.running.get(&shard).map_or(&[][..], Vec::as_slice) != orders {
             self.changed = true;

@@ -22,6 +22,8 @@ use crate::{Action, ClusterMap, Event, RequestId, SessionId, Settings};
 
 /// How often timeouts are checked. Nothing that an event can start waits for this.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(125);
+/// Most shards of a drain only wait their turn to be copied, and are swept once in this many times.
+const SWEEPS_WHILE_QUEUED: u16 = 16;
 /// A leader that goes this long without running was paused or starved.
 const OWN_PAUSE: Duration = Duration::from_millis(300);
 const LONGEST_EXTRA_GRACE: Duration = Duration::from_secs(300);
@@ -31,6 +33,7 @@ pub struct Director {
     pub(crate) leader: MemberId,
     pub(crate) now: Time,
     next_sweep: Time,
+    sweeps: u16,
     pub(crate) quorum_changing: bool,
     pub(crate) roster: Roster,
     pub(crate) sessions: BTreeMap<SessionId, MemberId>,
@@ -58,6 +61,7 @@ impl Director {
             leader,
             now,
             next_sweep: now,
+            sweeps: 0,
             quorum_changing: false,
             roster: Roster::new(now, map),
             sessions: BTreeMap::new(),
@@ -146,7 +150,12 @@ impl Director {
         self.pace.adjust(self.now, !receivers.is_empty());
         self.send_pace(map);
         self.copies.changed = true;
-        self.dirty.extend(&self.unfinished);
+        self.sweeps = self.sweeps.wrapping_add(1);
+        let is_due = |shard: &&ShardId| {
+            shard.0.wrapping_add(self.sweeps).is_multiple_of(SWEEPS_WHILE_QUEUED)
+                || !self.copies.is_queued(**shard)
+        };
+        self.dirty.extend(self.unfinished.iter().filter(is_due));
     }
 
     fn give_up_on_absent_members(&mut self, map: &ClusterMap) {

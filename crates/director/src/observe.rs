@@ -71,9 +71,10 @@ impl Director {
         let mut shards = ShardCounts { total: map.shards.len(), ..ShardCounts::default() };
         let (mut bytes_left, mut moving) = (0, self.planning.is_outdated());
         for situation in map.records().map(|record| self.situation(map, record.id)) {
-            shards.writable += usize::from(situation.is_writable());
-            shards.fully_replicated += usize::from(situation.is_fully_replicated());
-            shards.by_copies[situation.live_copies()] += 1;
+            let (writable, copies) = (situation.is_writable(), situation.live_copies());
+            shards.writable += usize::from(writable);
+            shards.fully_replicated += usize::from(writable && copies == COPIES);
+            shards.by_copies[copies] += 1;
             bytes_left += situation.copies_left() as u64 * situation.known.bytes;
             moving |= !situation.record.is_settled()
                 || !situation.record.copies.is_empty()
