@@ -268,8 +268,8 @@ pub fn value_size(text: &str) -> Result<usize, String> {
 }
 
 pub fn skew(text: &str) -> Result<f64, String> {
-    let exponent = text.parse().ok().filter(|exponent| (0.0..=2.0).contains(exponent));
-    exponent.ok_or_else(|| "write a number from 0 to 2, such as 0.99".into())
+    let exponent = text.parse().ok().filter(|exponent| (0.0..=10.0).contains(exponent));
+    exponent.ok_or_else(|| "write a number from 0 to 10, such as 0.99".into())
 }
 
 pub fn zone_counts(text: &str) -> Result<BTreeMap<String, u32>, String> {

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use ebb_api::{Client, Period, Size};
+use ebb_api::{Client, Error, Period, Size};
 use ebb_check::{Mix, Pace, Workload};
 
 use crate::args::{skew, value_size};
@@ -64,7 +64,9 @@ impl Options {
 }
 
 pub async fn run(client: &Client, options: Options, format: Format) -> Result<()> {
-    let load = Load::connect(client.endpoint(&options.name).await?, options.workload()).await?;
+    let workload = options.workload();
+    workload.validate().map_err(|error| Error::invalid(error.to_string()))?;
+    let load = Load::connect(client.endpoint(&options.name).await?, workload).await?;
     if options.data.is_some() {
         until_interrupted(load.preload(Some(Progress::new()))).await?;
     }
@@ -74,6 +76,12 @@ pub async fn run(client: &Client, options: Options, format: Format) -> Result<()
     let report = until_interrupted(load.finish(Some(Progress::new()))).await?;
     let printed = format.print(&report, view::load::report);
     ensure!(report.passed(), "the check failed: an answer was wrong, or a write could not be read back");
+    let answered = report.counts.reads + report.counts.writes;
+    ensure!(
+        answered > 0,
+        "no request was answered, so nothing was checked; see `ebb status {}`",
+        options.name
+    );
     printed
 }
 

@@ -43,7 +43,7 @@ pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
         Read::Endpoint { name } => print_url(&client.endpoint(&name).await?, format),
         Read::Kubeconfig => {
             let kubeconfig = client.kubeconfig()?;
-            format.print(&json!({ "kubeconfig": kubeconfig }), |_| kubeconfig.clone())
+            format.print(&serde_saphyr::from_str::<serde_json::Value>(&kubeconfig)?, |_| kubeconfig.clone())
         }
         Read::Ui { no_open } => {
             let link = client.ui_link().await?;

@@ -6,6 +6,7 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use ebb_check::Value as Reply;
 use serde_json::{Value, json};
 use support::{BINARY, Ebb, Outcome, document, items, number, text};
 
@@ -71,6 +72,7 @@ fn every_command_that_reads_prints_its_shape() {
         "events payments": [{"at": "text", "reason": "text", "message": "text"}],
         "logs ebb-operator": ["text"],
         "endpoint payments": {"url": "text"},
+        "kubeconfig": {"clusters": [{"cluster": {"server": "text"}}]},
         "wait payments": {"converged": "bool"},
         "scale payments --members 6 --dry-run": {"dryRun": "bool", "clusters": [{"joining": "list"}]},
         "bench payments --duration 300ms --rate 100": {"counts": {"wrong": "number"}, "readBack": "object"},
@@ -201,6 +203,25 @@ fn following_commands_print_what_happens_later_and_end_quietly_when_their_reader
     for (mut child, ..) in followers {
         assert!(support::eventually("a follower to end", || child.try_wait().unwrap()).success());
     }
+}
+
+#[test]
+fn bench_fails_when_an_acknowledged_write_is_taken_away_behind_its_back() {
+    let ebb = Ebb::up_with(HOSTS);
+    ebb.create("payments", "members: 5, shards: 1");
+    let mut bench = ebb.command("bench payments --data 1MiB --mix get=1 --rate 50 --duration 10m");
+    let mut bench = bench.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(bench.stderr.take().unwrap()).lines();
+    assert!(progress.any(|line| line.unwrap().contains("reads, 0 wrong")), "the load never started");
+    let mut vandal = ebb_check::Client::connect(&ebb.endpoint("payments")).unwrap();
+    let Ok(Reply::Array(page)) = vandal.call(&["SCAN", "0"]) else { panic!("SCAN failed") };
+    let Reply::Array(keys) = &page[1] else { panic!("{page:?} is no page of keys") };
+    assert_eq!(vandal.call(&["DEL", keys[0].text().unwrap()]), Ok(Reply::Integer(1)));
+
+    support::signal(bench.id() as i32, rustix::process::Signal::INT);
+    let outcome = Outcome::from(bench.wait_with_output().unwrap()).exited(1, "bench");
+    assert!(outcome.stdout.contains("keys: 1 wrong"), "{outcome:?}");
+    assert!(progress.any(|line| line.unwrap().contains("the check failed")));
 }
 
 #[test]
