@@ -54,3 +54,4 @@ Random chains of requests found nothing further. On the model, 2,000 chains of 1
 at a random effect after each request. On real processes, 200 chains of 8 requests passed in 297 s, six at a time, on a
 32-core machine whose load average was 70 to 200. They included 408 deletions of every pod, 414 of the operator alone
 and 94 refusals, and the checked load had 419,529 writes acknowledged.
+After the last changes to the planner, 100 chains with new seeds (200 to 299) passed too.
