@@ -35,6 +35,7 @@ use crate::Endpoint;
 
 const REQUESTS_A_SECOND_FOR_A_THREAD: u64 = 50_000;
 const OPEN_REQUESTS_FOR_A_THREAD: usize = 64;
+const SKEW_OF_A_FEW_KEYS: f64 = 2.0;
 const KEYS_FOR_A_THREAD: u64 = 4_000_000;
 
 /// One checked run against one cluster. Any thread may call any method.
@@ -226,5 +227,6 @@ fn thread_count(workload: &Workload, keyspace: &Keyspace) -> u32 {
     // Every thread needs something to send.
     let only_increments = workload.mix.weights().iter().sum::<u64>() == u64::from(workload.mix.increments);
     let shares = if only_increments { keyspace.counters } else { keyspace.groups };
+    let shares = if workload.zipf > SKEW_OF_A_FEW_KEYS { 1 } else { shares };
     wanted.min(clients).min(shares as usize) as u32
 }

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod comparison;
+mod pipelining;
 mod stock;
 #[path = "../support/mod.rs"]
 mod support;

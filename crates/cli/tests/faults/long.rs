@@ -15,6 +15,8 @@ use rand::{Rng, SeedableRng};
 use support::{Ebb, PATIENCE, eventually, items, number, text};
 use trial::{HOSTS, TEN_MEMBERS, TEN_SLOW_MEMBERS, Trial};
 
+const ZONES: [&str; 5] = ["a", "b", "c", "d", "e"];
+
 #[test]
 fn an_operator_cut_off_from_the_database_destroys_nothing() {
     let trial = Trial::start(TEN_MEMBERS);
@@ -268,39 +270,49 @@ fn with_too_few_disks_ebb_waits_until_a_person_accepts_the_loss() {
     }
 }
 
-/// `EBB_SEEDS=20` runs more, and `EBB_FIRST_SEED` picks which.
+/// `EBB_SEEDS=20` runs more, and `EBB_FIRST_SEED` picks which. A seed fixes the faults, not their timing.
 #[test]
 fn random_faults_during_changes_of_size() {
     let setting = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     for seed in (setting("EBB_FIRST_SEED", 0)..).take(setting("EBB_SEEDS", 2) as usize) {
         eprintln!("seed {seed}");
         let random = &mut SmallRng::seed_from_u64(seed);
-        let trial = Trial::start(TEN_MEMBERS);
-        let mut size = 10;
-        for round in 0..12 {
-            if round % 4 == 0 {
-                trial.ebb.wait("db");
-                size = random.random_range(5..=12);
-                trial.ebb.ok(&format!("scale db --members {size}"));
+        let trial = Trial::start([TEN_MEMBERS, TEN_SLOW_MEMBERS][seed as usize % 2]);
+        let sizes = [(); 3].map(|()| random.random_range(5..=12));
+        for size in sizes {
+            // The promises allow old or empty disks in one zone, until the cluster is whole again.
+            trial.ebb.wait("db");
+            let bad_zone = ZONES.choose(random).unwrap();
+            trial.chaos(&format!("snapshot {bad_zone}"));
+            trial.ebb.ok(&format!("scale db --members {size}"));
+            for _ in 0..3 {
+                for _ in 0..random.random_range(1..=4) {
+                    let line = random_fault(random, bad_zone);
+                    // It fails if its target holds no member, or one that has no snapshot.
+                    eprintln!("{} {line}: exit {:?}", jiff::Timestamp::now(), trial.ebb.run(&line).code);
+                    sleep(Duration::from_millis(random.random_range(0..40u64).pow(2)));
+                }
+                trial.chaos("heal");
+                trial.serves();
             }
-            for _ in 0..random.random_range(1..=3) {
-                let fault =
-                    ["kill", "freeze", "down", "partition", "partition --one-way"].choose(random).unwrap();
-                let target =
-                    ["a", "b", "c", "d", "e", "a-1", "b-2", "c-1", "d-2", "e-1"].choose(random).unwrap();
-                // A host may hold no member to cut off.
-                let outcome = trial.ebb.run(&format!("chaos {fault} {target}"));
-                eprintln!("{} chaos {fault} {target}: exit {:?}", jiff::Timestamp::now(), outcome.code);
-                sleep(Duration::from_millis(random.random_range(0..2000)));
-            }
-            if random.random_ratio(1, 4) {
-                trial.ebb.ok("delete pods --all --new-addresses");
-            }
-            trial.chaos("heal");
-            trial.ebb.ok("up");
-            trial.serves();
         }
-        trial.finish(size);
+        trial.finish(sizes[2]);
+    }
+}
+
+fn random_fault(random: &mut SmallRng, bad_zone: &str) -> String {
+    let zone = ZONES.choose(random).unwrap();
+    let target = format!("{zone}{}", ["", "-1", "-2"].choose(random).unwrap());
+    match random.random_range(0..10) {
+        0 => "delete pods --all --new-addresses".into(),
+        1 => format!("chaos wipe {bad_zone}"),
+        2 => format!("chaos restore {bad_zone}"),
+        3 => format!("chaos drop-marks {target}"),
+        4 => format!("chaos partition {target} --from {}", ZONES.choose(random).unwrap()),
+        5 => format!("chaos partition {target} --one-way"),
+        6 => format!("chaos partition {target}"),
+        7 => format!("chaos freeze {target}"),
+        _ => format!("chaos down {target}"),
     }
 }
 
