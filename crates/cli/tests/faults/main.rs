@@ -6,7 +6,7 @@
 mod support;
 mod trial;
 
-use support::{Ebb, items, number, text};
+use support::{Ebb, eventually, items, number, text};
 use trial::{TEN_MEMBERS, TEN_SLOW_MEMBERS, Trial};
 
 #[test]
@@ -24,8 +24,11 @@ fn an_operator_paused_between_proof_and_delete_destroys_nothing_after_a_zone_dro
         status["databaseUp"] == true && number(&status["shards"]["fullyReplicated"]) == 0
     });
     trial.chaos("thaw operator");
-    trial.await_log(text(&operator["name"]), "ticket");
-    assert_eq!(trial.volumes_on_disk(), 6);
+    eventually("the deletion to be refused", || {
+        let refused = trial.ebb.ok(&format!("logs {}", text(&operator["name"]))).contains("ticket");
+        assert_eq!(trial.volumes_on_disk(), 6);
+        refused.then_some(())
+    });
 
     trial.chaos("heal");
     trial.finish(3);
