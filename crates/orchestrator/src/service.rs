@@ -54,7 +54,14 @@ impl Service {
             Request::Report(ref report) => Some((report.host.clone(), report.applied)),
             _ => None,
         };
-        let (reply, _) = self.writer.submit(request, Observations::new()).await?;
+        let mut observed = Observations::new();
+        if let Request::Destroy { cluster, .. } = &request {
+            let silent =
+                || Error::refused(format!("the ticket is void: the coordinators of {cluster} do not answer"));
+            let observation = self.observer.observe(cluster).await.ok_or_else(silent)?;
+            observed.insert(cluster.clone(), Arc::unwrap_or_clone(observation));
+        }
+        let (reply, _) = self.writer.submit(request, observed).await?;
         if let Some((host, applied)) = progress {
             let this_boot = applied.boot == self.feed.read().cursor().boot;
             self.relay.note_applied(host, if this_boot { applied.version } else { 0 });

@@ -124,7 +124,9 @@ impl World {
 
             require!(Invariant, is_same, "member id {} is used twice", volume.member);
             member.directory.clone_from(&cluster.state.coordinators);
-            if member.label.generation != cluster.metadata.generation {
+            if (member.label.generation, member.label.initialised)
+                != (cluster.metadata.generation, cluster.state.initialised)
+            {
                 member.label = label();
             }
         }

@@ -3,7 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_api::{Change, Cluster, Error, ProofSummary, Record, Result, Stage, Ticket, Volume, member_name};
-use ebb_protocol::{COPIES, MemberId, Time, admin::Proof, guard::Guard};
+use ebb_protocol::{
+    COPIES, MemberId, Time,
+    admin::{Observation, Proof},
+    guard::Guard,
+};
 
 use super::{Entry, Grave, Transaction};
 use crate::{count, lookup};
@@ -52,13 +56,15 @@ impl Transaction<'_> {
         members: &BTreeSet<MemberId>,
         ticket: &Ticket,
         proof: &Proof,
+        seen: Option<&Observation>,
     ) -> Result<()> {
         self.check_lease(ticket.lease)?;
         let mut cluster = lookup::cluster(self.objects(), name)?.clone();
         if cluster.requests.paused || cluster.requests.deleted {
             return Err(Error::refused(format!("{name} is paused or stopped, so no volume goes")));
         }
-        let ticket_age = if Guard::Ticket.holds() { self.check_ticket(ticket, proof)? } else { Time::ZERO };
+        let ticket_age =
+            if Guard::Ticket.holds() { self.check_ticket(ticket, proof, seen)? } else { Time::ZERO };
         self.check_witnesses(name, proof)?;
         let ledger = self.objects().ledger(cluster.id).iter();
         let leaving = ledger.filter(|record| members.contains(&record.member_id));
@@ -91,7 +97,7 @@ impl Transaction<'_> {
     }
 
     /// Returns the ticket's age.
-    fn check_ticket(&self, ticket: &Ticket, proof: &Proof) -> Result<Time> {
+    fn check_ticket(&self, ticket: &Ticket, proof: &Proof, seen: Option<&Observation>) -> Result<Time> {
         let lapsed = |why: String| Err(Error::refused(format!("the ticket is void: {why}")));
         let Some(issued) = self.core.tickets.get(&ticket.id).filter(|issued| issued.ticket == *ticket) else {
             return lapsed("it was spent, has expired, or is from before a restart".into());
@@ -101,8 +107,12 @@ impl Transaction<'_> {
         if age >= lifetime {
             return lapsed(format!("it is {age:.1?} old, and lasts {lifetime:?}"));
         }
-        match issued.failed.intersection(&proof.replicas).next() {
-            Some(&failed) => {
+        // The coordinators notice a lost zone seconds before its hosts count as silent here.
+        let views = seen.iter().flat_map(|seen| &seen.members);
+        let unsteady = views.filter(|view| !view.up || u128::from(view.steady_millis) < age.as_millis());
+        let mut failed = issued.failed.iter().copied().chain(unsteady.map(|view| view.spec.id));
+        match failed.find(|member| proof.replicas.contains(member)) {
+            Some(failed) => {
                 lapsed(format!("{} has failed since the proof", member_name(&issued.cluster, failed)))
             }
             None => Ok(age),

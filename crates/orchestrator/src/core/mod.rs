@@ -21,7 +21,7 @@ use rand::{SeedableRng, rngs::StdRng};
 pub use saved::{Entry, Grave};
 use transaction::Transaction;
 
-/// Fresh observations of the clusters that a command concerns, by name. One that is down is absent.
+/// Fresh observations of the clusters that a command or a deletion concerns, by name. One that is down is absent.
 pub type Observations = BTreeMap<String, Observation>;
 
 #[derive(Clone, Copy, Debug)]
@@ -141,9 +141,9 @@ impl Transaction<'_> {
                 self.set_endpoint(&cluster, address).map(|()| None)?
             }
             Request::Operate(batch) => self.operate(batch).map(|()| None)?,
-            Request::Destroy { cluster, members, ticket, proof } => {
-                self.destroy_proved(&cluster, &members, &ticket, &proof).map(|()| None)?
-            }
+            Request::Destroy { cluster, members, ticket, proof } => self
+                .destroy_proved(&cluster, &members, &ticket, &proof, observed.get(&cluster))
+                .map(|()| None)?,
         })
     }
 }

@@ -1,4 +1,4 @@
-use ebb_protocol::admin::Proof;
+use ebb_protocol::admin::{MemberSpec, MemberView, Observation, Proof, Standing};
 
 use super::*;
 
@@ -71,6 +71,31 @@ fn a_replica_that_fails_after_the_ticket_voids_it() {
     assert_kept_after(|story| story.report_pid(3, None), ErrorKind::Refused, "db-3 has failed");
     let delete = Command::DeletePods { pods: PodSelection::Named(vec!["db-4".into()]), new_addresses: false };
     assert_kept_after(|story| drop(story.command(delete)), ErrorKind::Refused, "db-4 has failed");
+}
+
+#[test]
+fn a_replica_that_the_coordinators_have_seen_down_voids_the_ticket() {
+    for (up, steady_millis) in [(false, 5_000), (true, 400)] {
+        let spec = MemberSpec { id: MemberId(3), zone: "c".into(), host: "c-1".into(), capacity_bytes: 1 };
+        let view = MemberView {
+            spec,
+            standing: Standing::Active,
+            address: None,
+            up,
+            steady_millis,
+            config: None,
+            bytes: 0,
+            disk_free_bytes: 0,
+            replicas: 1,
+            primaries: 0,
+            drained: false,
+        };
+        let meanwhile = |story: &mut Story| {
+            story.pass(1, &[]);
+            story.observed.insert("db".into(), Observation { members: vec![view], ..Default::default() });
+        };
+        assert_kept_after(meanwhile, ErrorKind::Refused, "db-3 has failed");
+    }
 }
 
 #[test]

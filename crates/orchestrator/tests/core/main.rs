@@ -20,12 +20,19 @@ struct Story {
     disk: BTreeMap<String, Entry>,
     now: Now,
     lease: u64,
+    observed: Observations,
 }
 
 impl Story {
     fn empty() -> Story {
         let now = Now { wall: "2030-01-01T00:00:00Z".parse().unwrap(), monotonic: Duration::ZERO };
-        Story { core: Core::restore([], Settings::default(), 1, now), disk: BTreeMap::new(), now, lease: 0 }
+        Story {
+            core: Core::restore([], Settings::default(), 1, now),
+            disk: BTreeMap::new(),
+            now,
+            lease: 0,
+            observed: Observations::new(),
+        }
     }
 
     /// One host in each of five zones, and an operator.
@@ -66,7 +73,7 @@ impl Story {
     /// Also checks that a request that fails leaves no trace.
     fn send(&mut self, request: Request) -> Result<Reply> {
         let before = self.objects().clone();
-        let result = self.core.handle(request, &Observations::new(), self.now);
+        let result = self.core.handle(request, &self.observed, self.now);
         let (reply, entries) = result.inspect_err(|_| assert_eq!(self.objects(), &before))?;
         self.persist(entries);
         Ok(reply)
