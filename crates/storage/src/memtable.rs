@@ -18,7 +18,7 @@ pub struct Row {
 }
 
 impl Row {
-    fn bytes(&self) -> u64 {
+    pub fn bytes(&self) -> u64 {
         (self.key.len() + self.value.as_ref().map_or(0, Bytes::len)) as u64
     }
 }
@@ -83,6 +83,11 @@ impl Memtable {
         let rows = self.rows.iter().enumerate().filter(|(_, row)| row.rank >= rank);
         let mut rows: BinaryHeap<_> = rows.map(|(place, row)| Reverse((row.rank, &row.key, place))).collect();
         std::iter::from_fn(move || rows.pop().map(|Reverse((.., place))| self.rows[place].clone()))
+    }
+
+    /// In the order of their first writes.
+    pub fn rows(&self) -> &[Row] {
+        &self.rows
     }
 
     pub fn live_keys(&self) -> u64 {

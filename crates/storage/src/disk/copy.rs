@@ -14,12 +14,13 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use super::jobs::{Report, Reporter};
 use super::sealed::{self, invalid, read_array};
-use super::table::{BadTable, Shelf, Table, TableMeta, TableWriter};
-use super::tree::{Run, memtable_rows, newest_rows};
+use super::table::{BadTable, Shelf, Table, TableWriter};
+use super::tree::{Run, RunMeta, Shadow, memtable_rows, newest_rows};
 use super::volume::{WRITE_BEHIND_BYTES, write_behind};
 use crate::memtable::{Memtable, Row};
 use crate::rules::take_bytes;
 
+const FILES_IN_A_SYNC: usize = 8;
 const CHUNK_BYTES: usize = 256 << 10;
 /// The receiver's answer to each table.
 const SOUND: u8 = 1;
@@ -30,7 +31,9 @@ struct Header {
     shard: ShardId,
     position: Position,
     bytes: u64,
-    runs: Vec<Vec<TableMeta>>,
+    /// Of the memtables.
+    shadow: Shadow,
+    runs: Vec<RunMeta>,
 }
 
 /// An empty one ends the rows.
@@ -59,8 +62,9 @@ impl Export {
     /// Blocks until the receiver has checked everything. It reads from `stream` as well as writing to it.
     pub fn send(mut self, stream: &mut TcpStream) -> io::Result<()> {
         stream.set_nodelay(true)?;
-        let runs = self.runs.iter().map(Run::metas).collect();
-        let header = Header { shard: self.shard, position: self.position, bytes: self.bytes, runs };
+        let runs = self.runs.iter().map(Run::meta).collect();
+        let shadow = Shadow::cast_by(&self.memtables, &self.runs).map_err(|bad| self.damaged(bad))?;
+        let header = Header { shard: self.shard, position: self.position, bytes: self.bytes, shadow, runs };
         stream.write_all(&sealed::encode(&header))?;
         send_rows(&std::mem::take(&mut self.memtables), stream)?;
         for table in self.runs.iter().flat_map(|run| &run.tables) {
@@ -147,20 +151,21 @@ impl Import {
         self.check(&header)?;
         let newest = self.receive_rows(stream, &mut on_bytes)?;
         let mut runs = Vec::new();
-        let mut last_file = None::<File>;
-        for metas in header.runs {
+        let mut unsynced = Vec::new();
+        for run in header.runs {
             let mut tables = Vec::new();
-            for meta in metas {
+            for meta in run.tables {
+                if unsynced.len() == FILES_IN_A_SYNC {
+                    sync_together(std::mem::take(&mut unsynced))?;
+                }
                 let table = Table::new(&self.shelf, meta);
-                let file = receive_table(&table, stream, &mut on_bytes)?;
-                // The previous file has had time to reach the device, so this sync is short.
-                last_file.replace(file).map_or(Ok(()), |previous| previous.sync_all())?;
+                unsynced.push(receive_table(&table, stream, &mut on_bytes)?);
                 tables.push(Arc::new(table));
             }
-            runs.extend(Run::new(tables));
+            runs.extend(Run::new(tables, run.shadow));
         }
-        last_file.map_or(Ok(()), |file| file.sync_all())?;
-        match Run::new(newest.finish()?) {
+        sync_together(unsynced)?;
+        match Run::new(newest.finish()?, header.shadow) {
             Some(newest) => runs.insert(0, newest),
             None if runs.is_empty() => {}
             None => self.shelf.volume.sync_folder()?,
@@ -178,7 +183,12 @@ impl Import {
                 self.shard, header.shard
             )));
         }
-        if header.runs.iter().flatten().any(|meta| meta.rows == 0 || meta.deletions > meta.rows) {
+        if header
+            .runs
+            .iter()
+            .flat_map(|run| &run.tables)
+            .any(|meta| meta.rows == 0 || meta.deletions > meta.rows)
+        {
             return Err(invalid("a table's counts of rows are impossible"));
         }
         if header.bytes > 0 && !self.shelf.volume.has_room_for(header.bytes) {
@@ -213,6 +223,17 @@ impl Import {
             }
         }
     }
+}
+
+/// Syncs that wait together share the device's flushes, which are most of their time.
+fn sync_together(files: Vec<File>) -> io::Result<()> {
+    let Some((first, others)) = files.split_first() else { return Ok(()) };
+    std::thread::scope(|scope| {
+        let start = |file| std::thread::Builder::new().spawn_scoped(scope, move || File::sync_all(file));
+        let others = others.iter().map(start).collect::<io::Result<Vec<_>>>()?;
+        first.sync_all()?;
+        others.into_iter().try_for_each(|sync| sync.join().expect("a sync doesn't panic"))
+    })
 }
 
 /// Returns the file, which is on its way to the device but not synced.

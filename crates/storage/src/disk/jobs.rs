@@ -10,7 +10,7 @@ use super::backlog::spill_row;
 use super::entry::StoredEntry;
 use super::replica::Stamp;
 use super::table::{BadTable, Fault, Shelf, Table, TableWriter};
-use super::tree::{Run, memtable_rows, newest_rows};
+use super::tree::{Run, Shadow, memtable_rows, newest_rows};
 use super::volume::spawn;
 use crate::memtable::{Memtable, Row};
 
@@ -43,6 +43,12 @@ pub struct FlushPlan {
     pub committed: u64,
     /// Every entry after `committed` is in the log at or after this point.
     pub started: Stamp,
+}
+
+pub struct FlushInput {
+    pub memtables: Vec<Arc<Memtable>>,
+    pub older_runs: Vec<Run>,
+    pub spilled: Vec<StoredEntry>,
 }
 
 pub struct Flushed {
@@ -110,31 +116,35 @@ impl Jobs {
         Some(report)
     }
 
-    /// `is_oldest` says that no older run exists, so that deletions needn't be written.
-    pub fn flush(
-        &mut self,
-        subject: Subject,
-        plan: FlushPlan,
-        input: (Vec<Arc<Memtable>>, Vec<StoredEntry>),
-        is_oldest: bool,
-    ) {
+    pub fn flush(&mut self, subject: Subject, plan: FlushPlan, input: FlushInput) {
         self.start(Lane::Flush, "ebb-flush", move |writer| {
-            let (memtables, entries) = input;
+            let FlushInput { memtables, older_runs, spilled } = input;
             let flush = || {
-                let run = Run::new(writer.write(newest_rows(memtable_rows(&memtables, 0)), is_oldest)?);
-                Ok(Flushed { run, spills: writer.write(entries.into_iter().map(spill_row).map(Ok), false)? })
+                let shadow = Shadow::cast_by(&memtables, &older_runs).map_err(Fault::Input)?;
+                let tables =
+                    writer.write(newest_rows(memtable_rows(&memtables, 0)), older_runs.is_empty())?;
+                let spills = writer.write(spilled.into_iter().map(spill_row).map(Ok), false)?;
+                Ok(Flushed { run: Run::new(tables, shadow), spills })
             };
             Report::Flushed(subject, plan, flush())
         });
     }
 
+    /// `is_oldest` says that no older run exists, so that deletions needn't be kept.
     pub fn merge(&mut self, lane: Lane, subject: Subject, runs: Vec<Run>, is_oldest: bool, is_urgent: bool) {
         self.start(lane, "ebb-merge", move |writer| {
             if !is_urgent {
                 give_way();
             }
             let merged = writer.write(newest_rows(runs.iter().map(Run::all_rows).collect()), is_oldest);
-            Report::Merged(subject, runs.iter().map(Run::id).collect(), merged.map(Run::new))
+            let output = merged.map(|tables| {
+                let mut run = Run::new(tables, Shadow::default())?;
+                if !is_oldest {
+                    run.shadow = Shadow::after_merge(&runs, &run);
+                }
+                Some(run)
+            });
+            Report::Merged(subject, runs.iter().map(Run::id).collect(), output)
         });
     }
 

@@ -44,7 +44,8 @@ impl Replica {
     pub fn from_manifest(shelf: &Arc<Shelf>, manifest: Manifest) -> Self {
         let tables =
             |metas: Vec<TableMeta>| metas.into_iter().map(|meta| Table::in_log(shelf, meta)).collect();
-        let runs = manifest.runs.into_iter().filter_map(|run| Run::new(tables(run))).collect();
+        let runs =
+            manifest.runs.into_iter().filter_map(|run| Run::new(tables(run.tables), run.shadow)).collect();
         let mut replica = Self {
             treeless: manifest.state.log_only,
             state: manifest.state,
@@ -60,7 +61,7 @@ impl Replica {
         Manifest {
             state: ReplicaState { log_only: self.treeless, ..self.state.clone() },
             flushed: self.tree.flushed,
-            runs: self.tree.runs.iter().map(Run::metas).collect(),
+            runs: self.tree.runs.iter().map(Run::meta).collect(),
             spills: self.backlog.spills.iter().map(|spill| spill.meta).collect(),
         }
     }

@@ -7,42 +7,97 @@ use bytes::Bytes;
 
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::KeyPage;
+use serde::{Deserialize, Serialize};
 
 use super::entry::StoredEntry;
 use super::table::{BadTable, Table, TableKey, TableMeta};
 use crate::memtable::{self, Memtable, Row};
 
-/// How many runs of about one size are merged into one.
-const FAN_IN: usize = 5;
+/// About how many of a new run's keys are looked up in the older ones.
+const SAMPLES: u64 = 64;
+/// What a table adds to each key and value.
+const ROW_OVERHEAD_BYTES: u64 = 16;
 /// Runs this small all count as one size.
 const SMALL_RUN_BYTES: u64 = 256 << 10;
 
 pub type Rows<'a> = Box<dyn Iterator<Item = Result<Row, BadTable>> + 'a>;
 
+/// An estimate of the values in older runs that a run replaces or deletes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shadow {
+    rows: u64,
+    bytes: u64,
+}
+
+impl Shadow {
+    /// Looks up a sample of the memtables' keys, each in everything older than its own memtable.
+    pub fn cast_by(memtables: &[Arc<Memtable>], runs: &[Run]) -> Result<Self, BadTable> {
+        let mut shadow = Self::default();
+        for (age, memtable) in memtables.iter().enumerate() {
+            let is_in_older =
+                |row: &Row| memtables[age + 1..].iter().any(|it| it.get(row.rank, &row.key).is_some());
+            for (row, weight) in sample(memtable).filter(|(row, _)| !is_in_older(row)) {
+                if let Some(value) = get_from_runs(runs, row.rank, &row.key)? {
+                    shadow.rows += weight;
+                    shadow.bytes += weight * (ROW_OVERHEAD_BYTES + (row.key.len() + value.len()) as u64);
+                }
+            }
+        }
+        Ok(shadow)
+    }
+
+    /// What is left for a merge's output: its inputs' shadows, less the part that fell on each other.
+    pub fn after_merge(inputs: &[Run], output: &Run) -> Self {
+        let sum = |field: fn(&Run) -> u64| inputs.iter().map(field).fold(0, u64::saturating_add);
+        let left = |shadow, size: fn(&Run) -> u64| {
+            sum(shadow).saturating_sub(sum(size).saturating_sub(size(output)))
+        };
+        Self {
+            rows: left(|run| run.shadow.rows, |run| run.values),
+            bytes: left(|run| run.shadow.bytes, |run| run.bytes),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunMeta {
+    pub tables: Vec<TableMeta>,
+    pub shadow: Shadow,
+}
+
 /// One or more tables whose ranks don't overlap, in order.
 #[derive(Clone)]
 pub struct Run {
     pub tables: Vec<Arc<Table>>,
+    pub shadow: Shadow,
     pub bytes: u64,
-    rows: u64,
+    values: u64,
     deletions: u64,
     pub merging: bool,
 }
 
 impl Run {
-    pub fn new(tables: Vec<Arc<Table>>) -> Option<Self> {
+    pub fn new(tables: Vec<Arc<Table>>, shadow: Shadow) -> Option<Self> {
         let sum = |field: fn(&TableMeta) -> u64| tables.iter().map(|table| field(&table.meta)).sum();
-        let (bytes, rows, deletions) =
-            (sum(|meta| meta.bytes), sum(|meta| meta.rows), sum(|meta| meta.deletions));
-        (!tables.is_empty()).then_some(Self { tables, bytes, rows, deletions, merging: false })
+        let (bytes, deletions) = (sum(|meta| meta.bytes), sum(|meta| meta.deletions));
+        let values = sum(|meta| meta.rows - meta.deletions);
+        (!tables.is_empty()).then_some(Self { tables, shadow, bytes, values, deletions, merging: false })
     }
 
     pub fn id(&self) -> u64 {
         self.tables[0].meta.number
     }
 
-    pub fn metas(&self) -> Vec<TableMeta> {
-        self.tables.iter().map(|table| table.meta).collect()
+    pub fn meta(&self) -> RunMeta {
+        RunMeta { tables: self.tables.iter().map(|table| table.meta).collect(), shadow: self.shadow }
+    }
+
+    /// About how much a merge of this run with all older ones would free.
+    fn garbage(&self) -> u64 {
+        let share_of_deletions = self.deletions as f64 / (self.values + self.deletions) as f64;
+        let deletion_bytes =
+            (self.deletions * 4 * ROW_OVERHEAD_BYTES).min((self.bytes as f64 * share_of_deletions) as u64);
+        self.shadow.bytes + deletion_bytes
     }
 
     pub fn all_rows(&self) -> Rows<'_> {
@@ -88,13 +143,7 @@ impl Tree {
         if let Some(value) = self.memtables.iter().find_map(|memtable| memtable.get(rank, key)) {
             return Ok(value);
         }
-        let key = TableKey::new(rank, key);
-        for run in &self.runs {
-            if let Some(value) = run.tables_from(rank)[0].get(&key)? {
-                return Ok(value);
-            }
-        }
-        Ok(None)
+        get_from_runs(&self.runs, rank, key)
     }
 
     pub fn scan(&self, rank: u64, limit: usize) -> Result<KeyPage, BadTable> {
@@ -114,29 +163,53 @@ impl Tree {
         in_memory + self.runs.iter().map(|run| run.bytes).sum::<u64>()
     }
 
-    /// Counts a key once for each run or memtable that has a value for it.
+    /// A key that is both in a memtable and in a run counts twice.
     pub fn estimated_keys(&self) -> u64 {
-        let in_memory = self.memtables.iter().map(|memtable| (memtable.live_keys(), memtable.deletions));
-        let in_runs = self.runs.iter().map(|run| (run.rows - run.deletions, run.deletions));
-        in_memory.chain(in_runs).rev().fold(0, |older, (live, deleted)| older.saturating_sub(deleted) + live)
+        let in_runs = self
+            .runs
+            .iter()
+            .rev()
+            .fold(0u64, |older, run| (older + run.values).saturating_sub(run.shadow.rows));
+        let memtables = self.memtables.iter().rev();
+        memtables
+            .fold(in_runs, |older, memtable| older.saturating_sub(memtable.deletions) + memtable.live_keys())
     }
 
-    /// The runs that are worth merging now. All are, once the newer ones could have made `garbage_percent`
-    /// of the oldest obsolete: that bounds the space used. Otherwise runs of about one size are.
-    pub fn runs_to_merge(&self, garbage_percent: u64) -> [Option<Range<usize>>; 2] {
+    /// The runs that are worth merging now. All are, once garbage has reached `garbage_percent` of the live
+    /// data: that bounds the space used. Otherwise `fan_in` runs of about one size are: that bounds reads.
+    pub fn runs_to_merge(&self, garbage_percent: u64, fan_in: usize) -> [Option<Range<usize>>; 2] {
         let free = self.runs.iter().take_while(|run| !run.merging).count();
-        let all = self.runs.split_last().filter(|(oldest, newer)| {
-            let row_bytes = oldest.bytes / oldest.rows;
-            let garbage: u64 = newer.iter().map(|run| run.bytes + run.deletions * row_bytes).sum();
-            free == self.runs.len() && garbage * 100 >= oldest.bytes * garbage_percent
-        });
+        let garbage: u64 = self.runs.iter().map(Run::garbage).sum();
+        let live = self.runs.iter().map(|run| run.bytes).sum::<u64>().saturating_sub(garbage);
+        let all = free == self.runs.len() && garbage * 100 >= live * garbage_percent;
         let alike = (0..free).find_map(|first| {
             let largest = 3 * self.runs[first].bytes.max(SMALL_RUN_BYTES);
             let count = self.runs[first..free].iter().take_while(|run| run.bytes <= largest).count();
-            (count >= FAN_IN).then_some(first..first + count)
+            (count >= fan_in).then_some(first..first + count)
         });
-        [all.map(|_| 0..free), alike]
+        [all.then_some(0..free), alike]
     }
+}
+
+/// Rows, each with how many it stands for. A large row stands for fewer, since one miss would matter more.
+fn sample(memtable: &Memtable) -> impl Iterator<Item = (&Row, u64)> {
+    let most = (memtable.rows().len() as u64).div_ceil(SAMPLES);
+    let weighed = memtable
+        .rows()
+        .iter()
+        .map(move |row| (row, (memtable.bytes / SAMPLES / row.bytes().max(1)).clamp(1, most)));
+    // Ranks end in a hash, so the sample follows no pattern in the writes.
+    weighed.filter(|(row, weight)| row.rank % weight == 0)
+}
+
+fn get_from_runs(runs: &[Run], rank: u64, key: &[u8]) -> Result<Option<Bytes>, BadTable> {
+    let key = TableKey::new(rank, key);
+    for run in runs {
+        if let Some(value) = run.tables_from(rank)[0].get(&key)? {
+            return Ok(value);
+        }
+    }
+    Ok(None)
 }
 
 pub fn memtable_rows(memtables: &[Arc<Memtable>], rank: u64) -> Vec<Rows<'_>> {

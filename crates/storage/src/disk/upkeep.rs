@@ -7,7 +7,7 @@ use ebb_protocol::ShardId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::DiskStore;
-use super::jobs::{FlushPlan, Flushed, Lane, Report, Subject};
+use super::jobs::{FlushInput, FlushPlan, Flushed, Lane, Report, Subject};
 use super::log::record::Record;
 use super::replica::Replica;
 use super::table::{Fault, Table};
@@ -21,7 +21,7 @@ const FULL_DISK_RETRY: Duration = Duration::from_secs(1);
 const MIN_SCRUB_BYTES: u64 = 4 << 20;
 const SCRUB_TICKS: u64 = 40_000;
 /// Syncs slow down from the first number of runs in one tree, and all but stop at the second.
-const CROWDED_RUNS: (u64, u64) = (28, 44);
+const CROWDED_RUNS: (u64, u64) = (40, 56);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Activity {
@@ -151,7 +151,8 @@ impl DiskStore {
         let (applied, cost) = (replica.tree.applied, replica.unflushed_cost);
         let plan = FlushPlan { memtables: memtables.len(), cost, applied, committed, started };
         let subject = Subject { shard, incarnation: replica.incarnation };
-        self.jobs.flush(subject, plan, (memtables, spilled), replica.tree.runs.is_empty());
+        let older_runs = if replica.treeless { Vec::new() } else { replica.tree.runs.clone() };
+        self.jobs.flush(subject, plan, FlushInput { memtables, older_runs, spilled });
     }
 
     fn start_merges(&mut self) {
@@ -168,8 +169,9 @@ impl DiskStore {
 
     fn start_merge(&mut self, shard: ShardId) {
         let tree = &self.replicas[&shard].tree;
-        let garbage_percent = 50 + self.jitter(shard, tree.runs.last().map_or(0, Run::id)) * 3 / 10;
-        let choice = tree.runs_to_merge(garbage_percent).into_iter().flatten().find_map(|runs| {
+        let jitter = self.jitter(shard, tree.runs.last().map_or(0, Run::id));
+        let (garbage_percent, fan_in) = (50 + jitter * 3 / 10, 6 + jitter as usize % 3);
+        let choice = tree.runs_to_merge(garbage_percent, fan_in).into_iter().flatten().find_map(|runs| {
             let bytes = tree.runs[runs.clone()].iter().map(|run| run.bytes).sum();
             let lane = if bytes <= 2 * self.limits.table_bytes { Lane::SmallMerge } else { Lane::LargeMerge };
             (self.jobs.has_room(lane) && self.shelf.volume.has_room_for(bytes)).then_some((lane, runs))

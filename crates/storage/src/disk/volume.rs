@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 use ebb_protocol::{ClusterId, DiskId, MemberId};
 use serde::{Deserialize, Serialize};
@@ -151,7 +153,7 @@ impl Volume {
             *self.remover.lock().unwrap() = Some(spawn("ebb-remove", move || {
                 while let Some(path) = next_to_remove(&trash) {
                     // What stays is removed at the next start.
-                    let _ = fs::remove_file(path);
+                    let _ = remove_gently(&path);
                 }
             }));
         }
@@ -163,6 +165,24 @@ impl Drop for Volume {
     fn drop(&mut self) {
         let _ = self.remover.get_mut().unwrap().take().map(JoinHandle::join);
     }
+}
+
+/// On a file system that discards freed blocks, the device does little else meanwhile. So a large file is
+/// cut down in steps, and each step is followed by a pause as long as it took.
+fn remove_gently(path: &Path) -> io::Result<()> {
+    const STEP_BYTES: u64 = 4 << 20;
+    let file = File::options().write(true).open(path)?;
+    fs::remove_file(path)?;
+    let found = file.metadata()?;
+    // Another name for the file, such as a backup's, keeps it whole.
+    let mut length = if found.nlink() == 0 { found.len() } else { 0 };
+    while length > 0 {
+        let start = Instant::now();
+        length = length.saturating_sub(STEP_BYTES);
+        file.set_len(length)?;
+        std::thread::sleep(start.elapsed());
+    }
+    Ok(())
 }
 
 fn next_to_remove(trash: &Mutex<Option<Vec<PathBuf>>>) -> Option<PathBuf> {

@@ -85,3 +85,21 @@ fn a_store_that_has_gone_quiet_gives_its_memory_back() {
     running.until(|store| store.usage(SHARD).backlog_bytes == 0);
     running.assert_holds(SHARD, 1..=10);
 }
+
+#[test]
+fn the_count_of_keys_allows_for_overwrites() {
+    const KEYS: u64 = 3000;
+    let home = Home::in_memory();
+    let mut running = home.open(Limits { tick: Duration::from_millis(20), table_bytes: 1 << 20, ..TINY });
+    running.store.hold_log(SHARD, false);
+    for index in 1..=KEYS * 7 / 5 {
+        running
+            .store
+            .append(SHARD, &[put(at(1, index), format!("key {}", index % KEYS), Some("value".into()))]);
+        running.store.commit(SHARD, index);
+        running.sync();
+    }
+    running.until(|store| store.usage(SHARD).backlog_bytes < 500);
+    let keys = running.store.usage(SHARD).keys;
+    assert!(keys.abs_diff(KEYS) < KEYS / 10, "{keys}");
+}

@@ -5,6 +5,7 @@ use ebb_protocol::{DiskId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::table::TableMeta;
+use crate::disk::tree::RunMeta;
 
 /// All that is known about a replica, apart from the contents of its recent entries.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,7 +16,7 @@ pub struct Manifest {
     /// The last entry that `runs` cover.
     pub flushed: u64,
     /// Newest first.
-    pub runs: Vec<Vec<TableMeta>>,
+    pub runs: Vec<RunMeta>,
     /// Committed entries that have left the log, oldest first.
     pub spills: Vec<TableMeta>,
 }
