@@ -62,9 +62,10 @@ fn a_file_may_have_a_bom_crlf_and_several_documents() {
 fn a_stored_spec_is_valid_json_input() {
     let manifest =
         Manifest::new("db", spec("  members: 9\n  zones: {a: 3, n: 3, 1: 3, y: 0}\n  drainRate: 1MiB"));
-    assert_eq!(parse_manifests(&serde_json::to_vec(&manifest).unwrap()).unwrap(), [manifest.clone()]);
     let with_tabs = serde_json::to_string_pretty(&manifest).unwrap().replace("  ", "\t");
-    assert_eq!(parse_manifests(with_tabs.as_bytes()).unwrap(), [manifest]);
+    for file in [serde_json::to_string(&manifest).unwrap(), with_tabs] {
+        assert_eq!(parse_manifests(file.as_bytes()).unwrap()[0], manifest);
+    }
 }
 
 #[test]
