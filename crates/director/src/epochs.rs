@@ -96,8 +96,9 @@ impl Situation<'_> {
         if self.awaits_anyone_in(active) {
             return None;
         }
+        let must_replace = self.is_void(active) || self.known.forced;
         self.best_epoch()
-            .filter(|next| self.is_void(active) || !same_processes(next, active))
+            .filter(|next| must_replace || !same_processes(next, active))
             .map(|next| self.propose(next))
     }
 

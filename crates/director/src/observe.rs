@@ -145,7 +145,9 @@ impl Director {
             return vec!["the coordinators have a new leader, and members are still registering".into()];
         }
         let mut by_reason: BTreeMap<String, Vec<ShardId>> = BTreeMap::new();
-        for &shard in self.unfinished.iter().filter(|_| !self.planning.is_outdated()) {
+        let may_be_blocked =
+            |shard: &&ShardId| !self.planning.is_outdated() && !self.copies.is_queued(**shard);
+        for &shard in self.unfinished.iter().filter(may_be_blocked) {
             if let Some(reason) = self.situation(map, shard).blocker() {
                 by_reason.entry(reason).or_default().push(shard);
             }
