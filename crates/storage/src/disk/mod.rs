@@ -69,6 +69,7 @@ impl DiskStore {
     }
 
     pub fn open_with(options: Options, limits: Limits) -> io::Result<Self> {
+        let start = std::time::Instant::now();
         let mut store = Self::recover(&options, limits).map_err(in_context(&options.dir))?;
         store.check_tables().map_err(in_context(&options.dir))?;
         let mut budget = 2 * limits.window_bytes;
@@ -76,6 +77,7 @@ impl DiskStore {
             store.catch_up(shard, budget as usize);
             budget = budget.saturating_sub(store.replicas[&shard].unflushed_cost);
         }
+        tracing::info!("opened {} shards in {:.0?}", store.replicas.len(), start.elapsed());
         store.look_again_soon();
         Ok(store)
     }
