@@ -93,7 +93,7 @@ impl Scenario {
     }
 
     pub fn shrink(seed: u64, crash: Option<Crash>) -> Scenario {
-        let plot = Plot::Shrink { members: 6, crash };
+        let plot = Plot::Shrink { members: 5, crash };
         Scenario { seed, zones: 5, spec: spec(10, 5, 5, 6), conditions: Conditions::GOOD, plot }
     }
 

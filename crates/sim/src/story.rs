@@ -26,7 +26,7 @@ const SHORT_PATIENCE: Duration = Duration::from_secs(60);
 /// How long it must then stay converged.
 const STEADY: Duration = millis(1500);
 /// Stops a run that makes no headway on the clock.
-const MOST_STEPS: u64 = 20_000_000;
+const MOST_STEPS: u64 = 3_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Act {
@@ -238,6 +238,7 @@ impl World {
         if !self.attend() {
             return Err("the cluster is missing, paused or adopted".into());
         }
+        self.scrub();
         let snapshot = self.orchestrator.snapshot().expect("it was just attended to");
         let seen = self.story.fresh_observation(self.env.now);
         let status = ebb_plan::status(&snapshot, seen, self.orchestrator.now(&self.env).wall);

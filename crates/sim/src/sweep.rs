@@ -1,4 +1,4 @@
-//! A crash before and after every effect of one shrink, from 10 members to 6, that moves a coordinator.
+//! A crash before and after every effect of one shrink, from 10 members to 5, that moves a coordinator.
 //!
 //! An undisturbed run lists the steps that had an effect. Runs are deterministic, so each later one follows
 //! it exactly up to its own crash.

@@ -35,9 +35,7 @@ pub struct Losses {
     last_at: Option<Time>,
     /// A loss came while the cluster wasn't whole.
     pub may_be_stuck: bool,
-    /// A tree is damaged, and the scrub may not have found it yet.
-    rotten: Option<MemberId>,
-    store_was_hit: bool,
+    pub store_was_hit: bool,
 }
 
 impl World {
@@ -49,10 +47,15 @@ impl World {
         }
     }
 
+    /// Brings damage to light that the slow scrub hasn't come to yet.
+    pub fn scrub(&mut self) {
+        let processes = self.members.values_mut().filter_map(|member| member.process.as_mut());
+        processes.for_each(|process| process.node.store_mut().scrub());
+    }
+
     /// Three full running replicas of each shard, and every voter running and caught up.
     fn is_healthy(&mut self) -> bool {
-        let rotten = self.nemesis.losses.rotten;
-        rotten.and_then(|member| self.process(member)).into_iter().for_each(|it| it.node.store_mut().scrub());
+        self.scrub();
         let is_current = |voter: &MemberId| {
             let process = self.members.get(voter).and_then(|member| member.process.as_ref());
             let core = process.and_then(|process| process.seat.as_ref()).map(|seat| &seat.core);
@@ -82,7 +85,6 @@ impl World {
             DiskFault::TwoZonesEmpty => self.empty_two_zones(member, length),
             DiskFault::HostDestroyed => self.destroy_host(member),
             DiskFault::DamagedTree => {
-                losses.rotten = Some(member);
                 let Some(process) = self.members.get_mut(&member).and_then(|it| it.process.as_mut()) else {
                     return;
                 };

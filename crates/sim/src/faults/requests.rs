@@ -110,6 +110,19 @@ impl World {
         let (cluster, now) = (snapshot.cluster, self.orchestrator.now(&self.env).wall);
         let resting = snapshot.hosts.iter().filter(|(_, host)| host.in_maintenance(now));
         let resting: Vec<_> = resting.map(|(name, _)| name.clone()).collect();
+        let is_gone = |name: &&String| {
+            self.hosts.iter().any(|(id, host)| host.is_destroyed && id.to_string() == **name)
+        };
+        let gone = snapshot
+            .hosts
+            .iter()
+            .filter(|(_, host)| !host.ready && !host.forgotten)
+            .map(|(name, _)| name)
+            .find(is_gone);
+        // Otherwise the operator is left to replace the members of a lost host by itself.
+        if let Some(host) = gone.filter(|_| self.nemesis.losses.store_was_hit) {
+            self.command(Command::Forget { host: host.clone() });
+        }
         if cluster.requests.adopted {
             self.apply(cluster.spec);
         } else if cluster.requests.paused {
