@@ -65,9 +65,21 @@ pub enum Side {
     Only(Site),
     Host(HostId),
     Zone(Zone),
+    /// One bit for each member id.
+    Members(u128),
     /// Every member.
     Database,
     Everyone,
+}
+
+impl Side {
+    pub fn of(members: &[MemberId]) -> Side {
+        Side::Members(members.iter().fold(0, |bits, member| bits | bit(*member)))
+    }
+}
+
+fn bit(member: MemberId) -> u128 {
+    1u128.checked_shl(member.0).unwrap_or(0)
 }
 
 /// Nothing passes from one side to the other, unless both sides hold both ends.
@@ -176,6 +188,12 @@ impl Environment {
         self.carry(Parcel { from, to, stream: Some(stream), event });
     }
 
+    /// Nothing more arrives on the stream for a while.
+    pub fn congest(&mut self, stream: Stream, length: Duration) {
+        let last = self.last_arrivals.entry(stream).or_default();
+        *last = (self.now + length).max(*last);
+    }
+
     fn carry(&mut self, parcel: Parcel) {
         if let Some(cut) = self.cut_between(parcel.from, parcel.to) {
             self.held.extend((cut.holds || parcel.stream.is_some()).then_some(parcel));
@@ -201,6 +219,7 @@ impl Environment {
             Side::Only(only) => site == only,
             Side::Host(wanted) => host() == Some(wanted),
             Side::Zone(zone) => host().is_some_and(|host| host.zone == zone),
+            Side::Members(bits) => matches!(site, Site::Member(member) if bits & bit(member) != 0),
             Side::Database => matches!(site, Site::Member(_)),
             Side::Everyone => true,
         }

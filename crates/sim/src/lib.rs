@@ -9,6 +9,7 @@ mod checks;
 mod clients;
 mod environment;
 mod faults;
+pub mod guards;
 mod member;
 mod operator;
 mod orchestrator;

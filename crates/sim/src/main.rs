@@ -34,9 +34,17 @@ enum Command {
         seeds: u64,
         #[arg(long, default_value_t = 0)]
         first: u64,
+        /// Draw only the faults under which this guard matters
+        #[arg(long, value_name = "GUARD", value_parser = parse_guard)]
+        stress: Option<Guard>,
     },
     /// Run one seed, and print its trace
-    Replay { seed: u64 },
+    Replay {
+        seed: u64,
+        /// As for `run`
+        #[arg(long, value_name = "GUARD", value_parser = parse_guard)]
+        stress: Option<Guard>,
+    },
     /// Crash the operator, and then everything, before and after each effect of a shrink
     Sweep {
         #[arg(default_value_t = 0)]
@@ -69,8 +77,8 @@ fn main() -> ExitCode {
     switch_off(without);
     let level = [Level::INFO, Level::DEBUG, Level::TRACE][usize::from(verbose.min(2))];
     let held = match command {
-        Command::Run { seeds, first } => run(first..first.saturating_add(seeds)),
-        Command::Replay { seed } => replay(level, || ebb_sim::run(seed)),
+        Command::Run { seeds, first, stress } => run(first..first.saturating_add(seeds), stress),
+        Command::Replay { seed, stress } => replay(level, || run_seed(seed, stress)),
         Command::Sweep { seed, before: Some(before_step), victim: Some(victim) } => {
             replay(level, || sweep::shrink(seed, Some(Crash { before_step, victim })))
         }
@@ -89,9 +97,13 @@ fn replay(level: Level, run: impl FnOnce() -> Result<Summary, Broken>) -> bool {
     outcome.is_ok()
 }
 
-fn run(seeds: std::ops::Range<u64>) -> bool {
+fn run_seed(seed: u64, stress: Option<Guard>) -> Result<Summary, Broken> {
+    stress.map_or_else(|| ebb_sim::run(seed), |guard| ebb_sim::guards::stress(guard, seed))
+}
+
+fn run(seeds: std::ops::Range<u64>, stress: Option<Guard>) -> bool {
     let (began, count) = (Instant::now(), seeds.end - seeds.start);
-    let run_one = |seed| ebb_sim::run(seed).inspect_err(|broken| println!("seed {seed}: {broken}")).ok();
+    let run_one = |seed| run_seed(seed, stress).inspect_err(|broken| println!("seed {seed}: {broken}")).ok();
     let passed: Vec<Summary> = seeds.par_bridge().filter_map(run_one).collect();
     let total = |figure: fn(&Summary) -> u64| passed.iter().map(figure).sum::<u64>();
     println!(

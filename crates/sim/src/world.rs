@@ -9,7 +9,7 @@ use crate::agent::Host;
 use crate::checks::Checks;
 use crate::clients::Clients;
 use crate::environment::{Environment, HostId, Site, Zone, millis};
-use crate::faults::{Fault, Nemesis, Repair};
+use crate::faults::{Fault, Nemesis, Repair, Sequel};
 use crate::member::{Input, Member};
 use crate::operator::{Caller, Operator, OperatorInput};
 use crate::orchestrator::Orchestrator;
@@ -30,6 +30,7 @@ pub enum Event {
     Client,
     NextFault,
     Strike(Fault, MemberId),
+    Sequel(Sequel),
     Repair(Repair),
 }
 
@@ -108,6 +109,7 @@ impl World {
             Event::Client => self.send_requests(),
             Event::NextFault => self.next_fault(),
             Event::Strike(fault, member) => self.strike(fault, member),
+            Event::Sequel(sequel) => self.finish_scheme(sequel),
             Event::Repair(repair) => self.repair(repair),
         }
     }

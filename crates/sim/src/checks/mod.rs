@@ -19,6 +19,7 @@ pub use self::logs::Progress;
 use crate::clients::Version;
 use crate::environment::Zone;
 use crate::faults::Moment;
+use crate::member::Process;
 use crate::scenario::Scenario;
 use crate::verdict::require;
 use crate::world::World;
@@ -48,6 +49,21 @@ impl Checks {
 
     pub fn last_applied(&self) -> u64 {
         self.applied.last_key_value().map_or(0, |(index, _)| *index)
+    }
+
+    /// A process never gives up a log that an active epoch counts on it for.
+    pub fn check_replicas_of(&self, process: &Process) {
+        let (member, boot) = process.id;
+        for (shard, active) in
+            self.records.iter().filter_map(|record| Some((record.id, record.active.as_ref()?)))
+        {
+            let is_replica = active.epoch.replica(member).is_some_and(|replica| replica.boot == boot);
+            require!(
+                Saved,
+                !is_replica || process.node.store().state(shard).log.last() >= active.activation.start,
+                "member {member} has dropped shard {shard}, of which it is a replica"
+            );
+        }
     }
 
     /// Returns whether this coordinator is the first to have come this far.

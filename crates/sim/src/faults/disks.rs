@@ -67,20 +67,26 @@ impl World {
             && self.story.quorum_was_settled_after(since)
     }
 
-    pub(super) fn strike_disk(&mut self, fault: DiskFault, member: MemberId, length: Duration) {
-        if self.checks.history.acknowledged == 0 {
-            return;
-        }
-        if matches!(fault, DiskFault::OldStore | DiskFault::LostStore) {
-            return self.replace_store(fault, length);
-        }
+    /// Asks leave for a loss, and counts it. A `large` one always waits until the cluster is whole.
+    pub(super) fn may_lose_disks(&mut self, large: bool) -> bool {
         let is_healthy = self.is_healthy();
         let losses = &mut self.nemesis.losses;
-        if !is_healthy && (losses.last_at.is_some() || fault == DiskFault::TwoZonesEmpty) {
-            return info!("held back: the cluster isn't whole");
+        if self.checks.history.acknowledged == 0 || (!is_healthy && (large || losses.last_at.is_some())) {
+            info!("held back: the cluster isn't whole");
+            return false;
         }
         losses.last_at = Some(self.env.now);
         losses.may_be_stuck |= !is_healthy;
+        true
+    }
+
+    pub(super) fn strike_disk(&mut self, fault: DiskFault, member: MemberId, length: Duration) {
+        if matches!(fault, DiskFault::OldStore | DiskFault::LostStore) {
+            return self.replace_store(fault, length);
+        }
+        if !self.may_lose_disks(fault == DiskFault::TwoZonesEmpty) {
+            return;
+        }
         match fault {
             DiskFault::TwoZonesEmpty => self.empty_two_zones(member, length),
             DiskFault::HostDestroyed => self.destroy_host(member),
@@ -97,11 +103,11 @@ impl World {
         if self.env.chance(0.5) {
             let end = if self.env.chance(0.7) { End::PowerLost } else { End::Killed };
             self.stop_everything(end, length.max(millis(3000)));
-            self.nemesis.repaired_at = self.nemesis.repaired_at.max(self.env.now + millis(3000));
+            self.expect_repair_within(millis(3000));
         }
     }
 
-    fn swap_disk(&mut self, fault: DiskFault, id: MemberId, length: Duration) {
+    pub(super) fn swap_disk(&mut self, fault: DiskFault, id: MemberId, length: Duration) {
         let restart_after = self.env.up_to(length.min(millis(500)));
         self.crash_member(id, restart_after);
         let (env, member) = (&mut self.env, self.members.get_mut(&id).expect("it exists"));
@@ -122,7 +128,7 @@ impl World {
     }
 
     /// Whether most voters are on none of these members.
-    fn quorum_survives(&self, lost: &[MemberId]) -> bool {
+    pub(super) fn quorum_survives(&self, lost: &[MemberId]) -> bool {
         let voters = &self.checks.voters;
         2 * voters.iter().filter(|voter| !lost.contains(voter)).count() > voters.len()
     }
@@ -149,7 +155,8 @@ impl World {
     }
 
     fn replace_store(&mut self, fault: DiskFault, length: Duration) {
-        if !std::mem::replace(&mut self.nemesis.losses.store_was_hit, true) {
+        let has_data = self.checks.history.acknowledged > 0;
+        if has_data && !std::mem::replace(&mut self.nemesis.losses.store_was_hit, true) {
             self.stop_orchestrator(length);
             let store = &mut self.orchestrator.store;
             let oldest = if self.env.chance(0.5) { store.len().saturating_sub(20) } else { 0 };

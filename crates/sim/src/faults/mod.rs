@@ -2,6 +2,7 @@
 
 mod disks;
 mod requests;
+mod schemes;
 
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use tracing::info;
 
 pub use self::disks::DiskFault;
 pub use self::requests::UserRequest;
+pub use self::schemes::{Scheme, Sequel};
 use crate::environment::{Cut, HostId, Random, Side, Site, millis};
 use crate::member::End;
 use crate::scenario::Plot;
@@ -27,6 +29,7 @@ pub enum Fault {
     Partition(Reach),
     HangDisk,
     BreakSession,
+    LateOrders(Reach),
     ClockJump,
     ConfigDrift,
     CrashOperator,
@@ -38,6 +41,7 @@ pub enum Fault {
     LateDestruction,
     CrashOrchestrator,
     Disk(DiskFault),
+    Scheme(Scheme),
     Request(UserRequest),
 }
 
@@ -68,6 +72,8 @@ impl Fault {
         (Fault::Partition(Reach::Zone), 2),
         (Fault::HangDisk, 2),
         (Fault::BreakSession, 2),
+        (Fault::LateOrders(Reach::Member), 2),
+        (Fault::LateOrders(Reach::Shard), 1),
         (Fault::ClockJump, 2),
         (Fault::ConfigDrift, 1),
         (Fault::CrashOperator, 2),
@@ -84,6 +90,10 @@ impl Fault {
         (Fault::Disk(DiskFault::HostDestroyed), 1),
         (Fault::Disk(DiskFault::OldStore), 1),
         (Fault::Disk(DiskFault::LostStore), 1),
+        (Fault::Scheme(Scheme::OldWitness), 1),
+        (Fault::Scheme(Scheme::OldAndEmptyWitnesses), 1),
+        (Fault::Scheme(Scheme::DeposedPrimary), 1),
+        (Fault::Scheme(Scheme::LateMap), 1),(Fault::Scheme(Scheme::ForgetfulVoter), 1),(Fault::Scheme(Scheme::BadRollout), 1),
         (Fault::Request(UserRequest::Scale), 6),
         (Fault::Request(UserRequest::Zones), 1),
         (Fault::Request(UserRequest::Coordinators), 1),
@@ -197,7 +207,7 @@ impl World {
         let length = if self.env.chance(0.03) { length + millis(20_000) } else { length };
         info!("FAULT {fault:?} near member {member}, for {length:.3?}");
         self.nemesis.count += 1;
-        self.nemesis.repaired_at = self.nemesis.repaired_at.max(self.env.now + length);
+        self.expect_repair_within(length);
         match fault {
             Fault::Crash(Reach::Everything) => self.stop_everything(End::Killed, length),
             Fault::PowerLoss(Reach::Everything) => self.stop_everything(End::PowerLost, length),
@@ -221,6 +231,10 @@ impl World {
                 self.members.get_mut(&member).expect("it exists").disk_hangs_until = self.env.now + length
             }
             Fault::BreakSession => self.break_session(member),
+            Fault::LateOrders(reach) => {
+                self.within(reach, member).into_iter().for_each(|it| self.hold_orders(it, length))
+            }
+            Fault::Scheme(scheme) => self.begin_scheme(scheme),
             Fault::ClockJump => self.jump_a_clock(member),
             Fault::ConfigDrift => {
                 let config = ebb_protocol::MemberConfig { cache_size: 12_345_678, ..Default::default() };
@@ -235,6 +249,10 @@ impl World {
             Fault::Disk(fault) => self.strike_disk(fault, member, length),
             Fault::Request(request) => self.make_request(request, member),
         }
+    }
+
+    fn expect_repair_within(&mut self, length: Duration) {
+        self.nemesis.repaired_at = self.nemesis.repaired_at.max(self.env.now + length);
     }
 
     fn within(&mut self, reach: Reach, member: MemberId) -> Vec<MemberId> {

@@ -45,6 +45,17 @@ impl World {
         self.command(Command::Scale { cluster: CLUSTER.into(), scale: Scale { members, ..Scale::default() } })
     }
 
+    pub(super) fn replace(&mut self, member: MemberId) {
+        self.command(Command::Replace {
+            cluster: CLUSTER.into(),
+            members: vec![member_name(CLUSTER, member)],
+        });
+    }
+
+    pub(super) fn cancel(&mut self) {
+        self.command(Command::Cancel { cluster: CLUSTER.into() });
+    }
+
     pub(super) fn delete_operator_pod(&mut self) {
         let pods = PodSelection::Named(vec![OPERATOR_POD.into()]);
         self.command(Command::DeletePods { pods, new_addresses: false });
@@ -81,7 +92,7 @@ impl World {
                 self.apply(spec);
                 return;
             }
-            UserRequest::Replace => Command::Replace { cluster, members: vec![name] },
+            UserRequest::Replace => return self.replace(member),
             UserRequest::Retire => {
                 if self.hosts.iter().any(|(id, other)| other.is_destroyed && id.zone == host.zone) {
                     return;
@@ -90,7 +101,7 @@ impl World {
                 let undo = snapshot.hosts.get(&host.to_string()).is_some_and(|host| host.retiring);
                 Command::Retire { hosts: vec![host.to_string()], undo }
             }
-            UserRequest::Cancel => Command::Cancel { cluster },
+            UserRequest::Cancel => return self.cancel(),
             UserRequest::Pause => Command::Pause { cluster, paused: !snapshot.cluster.requests.paused },
             UserRequest::Maintenance => {
                 Command::Maintenance { hosts: vec![host.to_string()], duration: millis(5000) }

@@ -114,6 +114,13 @@ impl World {
         }
     }
 
+    /// The member's orders come late, while its reports flow.
+    pub fn hold_orders(&mut self, id: MemberId, length: Duration) {
+        if let Some(link) = self.process(id).and_then(|process| process.link) {
+            self.env.congest((link.session, false), length);
+        }
+    }
+
     pub(super) fn take_order(&mut self, id: MemberId, session: u64, order: Option<Order>) {
         let (process, env) = self.running(id);
         let Some(link) = process.link.as_mut().filter(|link| link.session == session) else { return };

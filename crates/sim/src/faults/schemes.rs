@@ -1,0 +1,123 @@
+//! Faults of several steps, each aimed at a rule that chance alone would seldom test.
+
+use std::time::Duration;
+
+use ebb_api::{Command, PodSelection};
+use ebb_protocol::{MemberId, ShardId};
+use tracing::info;
+
+use super::{DiskFault, Repair};
+use crate::environment::{Cut, Side, Site, millis};
+use crate::world::{Event, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scheme {
+    /// A replica returns on a slightly old disk while the other two are away.
+    OldWitness,
+    /// One replica returns on an old disk and one on an empty disk, while the third is away.
+    OldAndEmptyWitnesses,
+    /// A primary and a follower are cut off. Later the other follower joins them, having forgotten the
+    /// epochs that followed.
+    DeposedPrimary,
+    /// A replica hears late that its shard has moved away, and by then the shard has come back to it.
+    LateMap,
+    /// A bare majority of the coordinators commits. One of them returns on an old disk while the rest are away.
+    ForgetfulVoter,
+    /// Every pod is deleted early in a deep shrink.
+    BadRollout,
+}
+
+/// The second step of a scheme.
+#[derive(Clone, Debug)]
+pub struct Sequel {
+    scheme: Scheme,
+    shard: ShardId,
+    /// The shard's replicas or the coordinators' majority, with the leader first.
+    cast: Vec<MemberId>,
+}
+
+impl World {
+    pub(super) fn begin_scheme(&mut self, scheme: Scheme) {
+        let Some(record) = self.env.pick(&self.checks.records) else { return };
+        let (shard, primary) = (record.id, record.active.as_ref().map(|active| active.epoch.primary));
+        let (mut cast, leader) = match scheme {
+            Scheme::ForgetfulVoter => {
+                let leader = self.find_leader(Site::Orchestrator, 0).map(|((leader, _), _)| leader);
+                (Vec::from_iter(self.checks.voters.iter().copied()), leader)
+            }
+            _ => (self.replicas_of(shard), primary),
+        };
+        if cast.len() < 3 {
+            return;
+        }
+        cast.sort_by_key(|member| Some(*member) != leader);
+        let pause = match scheme {
+            Scheme::OldWitness | Scheme::OldAndEmptyWitnesses => self.env.up_to(millis(800)),
+            Scheme::DeposedPrimary => {
+                self.isolate(&cast[..2], millis(3000));
+                millis(2999)
+            }
+            Scheme::LateMap => {
+                self.hold_orders(cast[2], millis(4000));
+                self.replace(cast[2]);
+                self.env.up_to(millis(1500))
+            }
+            Scheme::ForgetfulVoter => {
+                let minority = cast.split_off(cast.len() / 2 + 1);
+                self.isolate(&minority, millis(2000));
+                millis(1999)
+            }
+            Scheme::BadRollout => {
+                self.scale(self.scenario.spec.coordinators);
+                self.env.between(millis(10), millis(1000))
+            }
+        };
+        self.members.entry(cast[cast.len() - 1]).and_modify(|member| member.backup = Some(member.durable()));
+        self.env.after(pause, Event::Sequel(Sequel { scheme, shard, cast }));
+        self.expect_repair_within(millis(10_000));
+    }
+
+    pub fn finish_scheme(&mut self, sequel: Sequel) {
+        if !self.story.is_stormy() || !sequel.cast.iter().all(|member| self.members.contains_key(member)) {
+            return;
+        }
+        info!("FAULT {sequel:?}");
+        let Sequel { scheme, shard, cast } = sequel;
+        let (&last, others) = cast.split_last().expect("a cast has two members or more");
+        let (soon, away) = (millis(100), millis(2000) + self.env.up_to(millis(3000)));
+        match scheme {
+            Scheme::OldWitness | Scheme::ForgetfulVoter if self.may_lose_disks(false) => {
+                self.swap_disk(DiskFault::Old, last, soon);
+                others.iter().for_each(|member| self.crash_member(*member, away));
+            }
+            Scheme::OldAndEmptyWitnesses if self.quorum_survives(&cast[1..]) && self.may_lose_disks(true) => {
+                self.swap_disk(DiskFault::Old, last, soon);
+                self.swap_disk(DiskFault::Empty, cast[1], soon);
+                self.crash_member(cast[0], away);
+            }
+            Scheme::DeposedPrimary if self.may_lose_disks(false) => {
+                let fault = if self.env.chance(0.5) { DiskFault::Old } else { DiskFault::Empty };
+                self.swap_disk(fault, last, soon);
+                self.isolate(&cast, away);
+            }
+            Scheme::LateMap => {
+                self.cancel();
+                let successor = self.env.pick(self.replicas_of(shard).into_iter().filter(|it| !cast.contains(it)));
+                self.crash_member(successor.unwrap_or(cast[1]), away);
+            }
+            Scheme::BadRollout => {
+                self.command(Command::DeletePods { pods: PodSelection::All, new_addresses: true });
+            }
+            _ => {}
+        }
+    }
+
+    fn isolate(&mut self, members: &[MemberId], length: Duration) {
+        let side = Side::of(members);
+        for (from, to) in [(side, Side::Everyone), (Side::Everyone, side)] {
+            let cut = Cut { from, to, holds: false };
+            self.env.cut(cut);
+            self.env.after(length, Event::Repair(Repair::Heal(cut)));
+        }
+    }
+}

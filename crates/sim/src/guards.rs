@@ -1,0 +1,37 @@
+//! The faults under which each guard matters, so that a test needs few seeds to miss it.
+
+use ebb_protocol::guard::Guard;
+
+use crate::environment::millis;
+use crate::faults::{DiskFault, Fault, Reach, Scheme, UserRequest};
+use crate::scenario::{Plot, Scenario};
+use crate::world::World;
+use crate::{Broken, Summary, verdict};
+
+/// An ordinary seed, but with only those faults. The caller switches the guard off, or leaves it on.
+pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
+    let faults = faults_for(guard);
+    let plot = Plot::Storm { faults, length: millis(8000), mean_gap: millis(1000), during_creation: false };
+    let mut scenario = Scenario { plot, ..Scenario::random(seed) };
+    scenario.conditions.client_gap = millis(30);
+    verdict::catch(|| World::new(scenario).run())
+}
+
+fn faults_for(guard: Guard) -> Vec<Fault> {
+    match guard {
+        Guard::TwoRestartedWitnesses => vec![Fault::Scheme(Scheme::OldWitness)],
+        Guard::WitnessReachesActivation => vec![Fault::Scheme(Scheme::OldAndEmptyWitnesses)],
+        Guard::BootIds | Guard::ConfirmingRound => vec![Fault::Scheme(Scheme::DeposedPrimary)],
+        Guard::FencedDrop => vec![Fault::Scheme(Scheme::LateMap)],
+        Guard::CommittedTrees => vec![Fault::Partition(Reach::Member)],
+Guard::CommittedReplies => vec![Fault::HangDisk, Fault::PowerLoss(Reach::Everything)],
+        Guard::ActivationBeforeServing
+        | Guard::FilesMeetLog
+        | Guard::AllThreeCopies
+        | Guard::SyncBeforeAck => {
+            vec![Fault::Crash(Reach::Member), Fault::Partition(Reach::Member)]
+        }
+Guard::FreshProof | Guard::Ticket => vec![Fault::Request(UserRequest::Replace), Fault::LateDestruction],
+Guard::RestartMarkedMembers => vec![Fault::Scheme(Scheme::BadRollout)],
+Guard::CoordinatorRestartRule => vec![Fault::Scheme(Scheme::ForgetfulVoter)],
+}}

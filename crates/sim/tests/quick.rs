@@ -1,0 +1,28 @@
+//! The fixed set that runs with every other test. `docs/simulator.md` has the commands for longer runs.
+
+use ebb_api::Stage;
+use ebb_sim::sweep;
+use rayon::prelude::*;
+
+#[test]
+fn every_promise_holds_under_faults() {
+    let broken = |seed| ebb_sim::run(seed).err().map(|broken| format!("seed {seed}: {broken}"));
+    let failures: Vec<String> = (0..150).into_par_iter().filter_map(broken).collect();
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..5 {
+        assert_eq!(ebb_sim::run(seed), ebb_sim::run(seed));
+    }
+}
+
+#[test]
+fn a_shrink_ends_the_same_after_a_crash_before_or_after_any_effect() {
+    let sweep = sweep::sweep(0).unwrap();
+    assert_eq!(sweep.failures, []);
+
+    let stages = [Stage::Marked, Stage::Excluded, Stage::Drained, Stage::Verified, Stage::Destroyed];
+    assert_eq!(Vec::from_iter(sweep.undisturbed.ledger.into_values()), [stages; 5]);
+}
