@@ -123,7 +123,8 @@ impl World {
             let is_same = member.label.volume.metadata.uid == volume.metadata.uid;
 
             require!(Invariant, is_same, "member id {} is used twice", volume.member);
-            member.directory.clone_from(&cluster.state.coordinators);
+            let addressed = objects.addresses.get(CLUSTER).into_iter().flat_map(|addresses| addresses.keys());
+            member.directory = addressed.chain(&cluster.state.coordinators).copied().collect();
             if (member.label.generation, member.label.initialised)
                 != (cluster.metadata.generation, cluster.state.initialised)
             {

@@ -3,7 +3,7 @@
 use ebb_protocol::guard::Guard;
 
 use crate::environment::millis;
-use crate::faults::{DiskFault, Fault, Reach, Scheme, UserRequest};
+use crate::faults::{Fault, Reach, Scheme, UserRequest};
 use crate::scenario::{Plot, Scenario};
 use crate::world::World;
 use crate::{Broken, Summary, verdict};
@@ -24,14 +24,17 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::BootIds | Guard::ConfirmingRound => vec![Fault::Scheme(Scheme::DeposedPrimary)],
         Guard::FencedDrop => vec![Fault::Scheme(Scheme::LateMap)],
         Guard::CommittedTrees => vec![Fault::Partition(Reach::Member)],
-Guard::CommittedReplies => vec![Fault::HangDisk, Fault::PowerLoss(Reach::Everything)],
+        Guard::CommittedReplies => vec![Fault::HangDisk, Fault::PowerLoss(Reach::Everything)],
         Guard::ActivationBeforeServing
         | Guard::FilesMeetLog
         | Guard::AllThreeCopies
         | Guard::SyncBeforeAck => {
             vec![Fault::Crash(Reach::Member), Fault::Partition(Reach::Member)]
         }
-Guard::FreshProof | Guard::Ticket => vec![Fault::Request(UserRequest::Replace), Fault::LateDestruction],
-Guard::RestartMarkedMembers => vec![Fault::Scheme(Scheme::BadRollout)],
-Guard::CoordinatorRestartRule => vec![Fault::Scheme(Scheme::ForgetfulVoter)],
-}}
+        Guard::FreshProof | Guard::Ticket => {
+            vec![Fault::Request(UserRequest::Replace), Fault::LateDestruction]
+        }
+        Guard::RestartMarkedMembers => vec![Fault::Scheme(Scheme::BadRollout)],
+        Guard::CoordinatorRestartRule => vec![Fault::Scheme(Scheme::ForgetfulVoter)],
+    }
+}

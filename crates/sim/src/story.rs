@@ -180,8 +180,8 @@ impl World {
     fn calm_down(&mut self) {
         self.enter(Act::Calm);
         self.env.conditions.mishap = 0.0;
-self.orchestrator.clock_error = Default::default();
-self.operators.values_mut().for_each(|operator| operator.clock_error = Default::default());
+        self.orchestrator.clock_error = Default::default();
+        self.operators.values_mut().for_each(|operator| operator.clock_error = Default::default());
         self.env.conditions.client_gap = self.env.conditions.client_gap.max(millis(40));
         let patience = if self.may_have_lost_too_much() { SHORT_PATIENCE } else { PATIENCE };
         self.story.deadline = self.env.now.max(self.nemesis.repaired_at) + patience;

@@ -102,7 +102,8 @@ impl World {
             }
             Scheme::LateMap => {
                 self.cancel();
-                let successor = self.env.pick(self.replicas_of(shard).into_iter().filter(|it| !cast.contains(it)));
+                let successor =
+                    self.env.pick(self.replicas_of(shard).into_iter().filter(|it| !cast.contains(it)));
                 self.crash_member(successor.unwrap_or(cast[1]), away);
             }
             Scheme::BadRollout => {

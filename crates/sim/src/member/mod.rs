@@ -59,8 +59,8 @@ pub struct Member {
     /// Its `data` is out of date while the process runs.
     pub disk: Disk,
     pub marks: Marks,
-    /// The coordinators that its host last heard of.
-    pub directory: Vec<MemberId>,
+    /// The cluster's members, as its host last heard.
+    pub directory: BTreeSet<MemberId>,
     pub backup: Option<Disk>,
     pub disk_hangs_until: Time,
     /// What its next process runs with, in place of its pod's config.

@@ -172,8 +172,10 @@ impl World {
     }
 
     pub(super) fn poll_seat(&mut self, id: MemberId) {
-        if self.seated(id).is_some_and(|(seat, ..)| seat.needs_poll && seat.core.is_in_doubt()) {
-            let members = self.members.keys().copied().collect();
+        let is_in_doubt =
+            self.seated(id).is_some_and(|(seat, ..)| seat.needs_poll && seat.core.is_in_doubt());
+        if is_in_doubt && self.members[&id].directory.contains(&id) {
+            let members = self.members[&id].directory.clone();
             let (seat, now, _) = self.take_seat(id);
             seat.handle(now, quorum::Input::Members(members));
         }

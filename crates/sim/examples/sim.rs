@@ -1,4 +1,5 @@
-//! The simulator's command.
+//! The simulator's command. It is an example, so that it is built as tests are, with guards that can be
+//! switched off, and is never installed.
 
 use std::process::ExitCode;
 use std::time::Instant;
@@ -15,7 +16,7 @@ use tracing::Level;
 struct Arguments {
     #[command(subcommand)]
     command: Command,
-    /// Switch this guard off. Needs a build with `--features weaken`
+    /// Switch this guard off
     #[arg(long, global = true, value_name = "GUARD", value_parser = parse_guard)]
     without: Option<Guard>,
     /// Threads to use [default: one for each core]
@@ -58,23 +59,16 @@ enum Command {
 }
 
 fn parse_guard(name: &str) -> Result<Guard, String> {
-    if !cfg!(feature = "weaken") {
-        return Err("guards are constants in this build; add --features weaken".into());
-    }
     let found = Guard::ALL.into_iter().find(|guard| format!("{guard:?}").eq_ignore_ascii_case(name));
     found.ok_or_else(|| format!("the guards are {:?}", Guard::ALL))
 }
 
-fn switch_off(_guard: Option<Guard>) {
-    #[cfg(feature = "weaken")]
-    Guard::switch_off(_guard);
-}
-
 fn main() -> ExitCode {
     let Arguments { command, without, jobs, verbose } = Arguments::parse();
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(jobs).start_handler(move |_| switch_off(without));
+    let pool =
+        rayon::ThreadPoolBuilder::new().num_threads(jobs).start_handler(move |_| Guard::switch_off(without));
     pool.build_global().expect("no pool exists yet");
-    switch_off(without);
+    Guard::switch_off(without);
     let level = [Level::INFO, Level::DEBUG, Level::TRACE][usize::from(verbose.min(2))];
     let held = match command {
         Command::Run { seeds, first, stress } => run(first..first.saturating_add(seeds), stress),
