@@ -72,3 +72,6 @@ that other work kept at a load average near 100, so these are upper bounds:
 | 1,000, 15 | 480 ms | 369 ms | 164 ms | 8 ms |
 | 40 x 90, 15 | 714 ms | 274 ms | 391 ms | 11 ms |
 | 40 x 90, 90 | 1.2 s | 486 ms | 717 ms | 17 ms |
+
+With 1,000 real idle members (development build, load average 150), the orchestrator used about 1% of a core and peaked at
+56 MB. `ebb status` took 53 to 83 ms, a dry run of a shrink to 600 took 162 to 310 ms, and `ebb delete pods --all` 0.9 s.
