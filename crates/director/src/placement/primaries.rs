@@ -1,6 +1,7 @@
 //! Chooses each shard's primary among its replicas.
 
 use super::{Item, Site};
+use crate::scramble;
 
 /// Each shard's sites, the primary first.
 pub(super) fn choose(sites: &[Site], items: &[Item]) -> Vec<Vec<usize>> {
@@ -9,7 +10,8 @@ pub(super) fn choose(sites: &[Site], items: &[Item]) -> Vec<Vec<usize>> {
     let mean = items.len() as f64 / sites.iter().filter(|site| site.takes).count().max(1) as f64;
     let mut led = vec![0; sites.len()];
     let mut order: Vec<usize> = (0..items.len()).filter(|item| !homes[*item].is_empty()).collect();
-    order.sort_by_cached_key(|item| items[*item].copyset());
+    // Shards with the same members take turns with the others, so that no member fills up early.
+    order.sort_by_key(|item| scramble(0, *item as u64));
 
     let mut leaderless = Vec::new();
     for &item in &order {
@@ -18,13 +20,9 @@ pub(super) fn choose(sites: &[Site], items: &[Item]) -> Vec<Vec<usize>> {
             None => leaderless.push(item),
         }
     }
-    // One member leads a whole run, so that it has few followers.
-    let mut previous = None;
     for item in leaderless {
-        let same = previous.filter(|site| homes[item].contains(site) && (led[*site] as f64) < mean);
-        let site = same.or_else(|| least_busy(&homes[item], sites, &led)).unwrap_or(homes[item][0]);
+        let site = least_busy(&homes[item], sites, &led).unwrap_or(homes[item][0]);
         promote(&mut homes[item], site, &mut led);
-        previous = Some(site);
     }
 
     let tolerated = (mean * 0.85).floor() as usize..=(mean * 1.1).ceil() as usize;
