@@ -130,6 +130,11 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
         self.buffer.len() - self.written
     }
 
+    /// Frees the room that earlier, larger messages needed.
+    pub fn shrink(&mut self) {
+        self.buffer.shrink_to(SMALLEST_READ);
+    }
+
     /// Writes what is queued, waiting while the way to the peer is cut. Cancelling loses nothing.
     pub async fn flush(&mut self) -> Result<(), NetError> {
         while self.queued_bytes() > 0 {

@@ -8,11 +8,14 @@ use serde::Serialize;
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 use super::Task;
 use super::service::{Event, Events};
 use crate::quorum::Input;
+
+/// Pulses go out in this many groups, so that the leader wakes for a group and not for each.
+const PULSE_GROUPS: u32 = 5;
 
 /// Names a connection, and the session on it.
 pub(super) type CallerId = u64;
@@ -27,30 +30,40 @@ pub(super) struct Callers {
     events: Events,
     open: BTreeMap<CallerId, Caller>,
     last_id: CallerId,
+    first_pulse: Instant,
     /// Requests get ids of their own, which are never used twice.
     requests: BTreeMap<u64, CallerId>,
 }
 
 impl Callers {
     pub fn new(endpoint: Endpoint, events: Events) -> Self {
-        Self { endpoint, events, open: BTreeMap::new(), last_id: 0, requests: BTreeMap::new() }
+        Self {
+            endpoint,
+            events,
+            open: BTreeMap::new(),
+            last_id: 0,
+            first_pulse: Instant::now(),
+            requests: BTreeMap::new(),
+        }
     }
 
     pub fn accept(&mut self, peer: Handshake, stream: TcpStream, greeting: &Greeting) {
         self.last_id += 1;
         let (id, events) = (self.last_id, self.events.clone());
         let inward = self.endpoint.gate(peer.member).reversed();
-        let (reader, writer) = self.endpoint.framed(peer.member, stream);
+        let (reader, mut writer) = self.endpoint.framed(peer.member, stream);
+        writer.push(greeting).expect("a greeting is small");
+        let group = peer.member.0 % PULSE_GROUPS;
+        let pulses = interval_at(self.first_pulse + PULSE_INTERVAL * group / PULSE_GROUPS, PULSE_INTERVAL);
         let (frames, outgoing) = mpsc::unbounded_channel();
         let task = Task::spawn(async move {
             tokio::select! {
                 _ = receive(id, peer, reader, inward, &events) => {}
-                _ = transmit(outgoing, writer) => {}
+                _ = transmit(outgoing, pulses, writer) => {}
             }
             events.send(Event::HungUp(id, peer.channel));
         });
         self.open.insert(id, Caller { frames, _task: task });
-        self.send_frame(id, greeting);
     }
 
     pub fn is_open(&self, id: CallerId) -> bool {
@@ -121,15 +134,22 @@ async fn receive(
 
 async fn transmit(
     mut frames: mpsc::UnboundedReceiver<Vec<u8>>,
+    mut pulses: Interval,
     mut writer: FrameWriter<OwnedWriteHalf>,
 ) -> Result<(), NetError> {
+    pulses.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let mut batch = Vec::new();
     loop {
-        match timeout(PULSE_INTERVAL, frames.recv_many(&mut batch, usize::MAX)).await {
-            Ok(0) => return Ok(()),
-            Ok(_) => batch.drain(..).for_each(|frame| writer.push_encoded(&frame)),
-            Err(_) => writer.push(&FromLeader::<()>::Pulse)?,
-        }
         writer.flush().await?;
+        tokio::select! {
+            1.. = frames.recv_many(&mut batch, usize::MAX) => {
+                batch.drain(..).for_each(|frame| writer.push_encoded(&frame));
+            }
+            _ = pulses.tick() => {
+                // A thousand sessions would each keep room for the whole map.
+                writer.shrink();
+                writer.push(&FromLeader::<()>::Pulse)?;
+            }
+        }
     }
 }

@@ -12,6 +12,7 @@ use ebb_net::search::Whereabouts;
 use ebb_net::{Channel, Handshake, NetError};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::{AdminRequest, Refusal};
+use ebb_protocol::control::Report;
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
@@ -24,8 +25,8 @@ use crate::quorum::{Coordinator, Input, Output, Settings, Write};
 
 /// The thread of a member that isn't a coordinator ends after this long without a leader.
 const UNNEEDED: Duration = Duration::from_secs(5);
-/// Bounds how long a stream of input can put off a poll.
-const GATHER_ROUNDS: usize = 64;
+/// Bounds how long a stream of input can put off a poll, and with it the leader's heartbeats.
+const LONGEST_GATHERING: Duration = Duration::from_millis(5);
 
 type Arrival = (Handshake, std::net::TcpStream);
 
@@ -108,6 +109,7 @@ fn run(shared: &Arc<Shared>, arrivals: &mut mpsc::UnboundedReceiver<Arrival>) ->
         peers: Peers::new(shared.clone(), events.clone()),
         callers: Callers::new(shared.endpoint.clone(), events.clone()),
         known: Whereabouts::default(),
+        has_news: true,
         founders: Vec::new(),
         core,
         events,
@@ -130,6 +132,8 @@ struct Service {
     peers: Peers,
     callers: Callers,
     known: Whereabouts,
+    /// Something happened that calls for a poll. A member's heartbeat can wait for the next tick.
+    has_news: bool,
     /// Who asked for a new quorum. They are answered once it has a leader, and so is durable.
     founders: Vec<oneshot::Sender<DirectReply>>,
 }
@@ -142,7 +146,9 @@ impl Service {
     ) {
         let mut last_arrival = Instant::now();
         while last_arrival.elapsed() < UNNEEDED || self.is_needed() {
-            self.poll();
+            if std::mem::take(&mut self.has_news) || self.started.elapsed() >= self.core.deadline() {
+                self.poll();
+            }
             tokio::select! {
                 arrival = arrivals.recv() => {
                     let Some(arrival) = arrival else { break };
@@ -150,10 +156,11 @@ impl Service {
                     last_arrival = Instant::now();
                 }
                 Some(event) = inbox.recv() => self.handle(event),
-                () = sleep_until(self.started + self.core.deadline()) => {}
+                () = sleep_until(self.started + self.core.deadline()) => self.has_news = true,
             }
-            // After a stall, heartbeats that are waiting must be seen before anyone is judged silent.
-            for _ in 0..GATHER_ROUNDS {
+            // Whatever else is waiting shares the poll, and so a commit.
+            let stop_at = Instant::now() + LONGEST_GATHERING;
+            while self.has_news && Instant::now() < stop_at {
                 tokio::task::yield_now().await;
                 if inbox.is_empty() && arrivals.is_empty() {
                     break;
@@ -190,6 +197,7 @@ impl Service {
     }
 
     fn handle(&mut self, event: Event) {
+        self.has_news |= !matches!(event, Event::Input(Input::Report { report: Report::Heartbeat(_), .. }));
         let input = match event {
             Event::Input(Input::Report { session, .. }) if !self.callers.is_open(session) => return,
             Event::Input(input) => input,

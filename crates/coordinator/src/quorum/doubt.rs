@@ -24,6 +24,7 @@ use super::message::{Notes, Question};
 
 const QUICKEST_REPEAT: Duration = Duration::from_millis(20);
 const SLOWEST_REPEAT: Duration = Duration::from_millis(200);
+const FIRST_WARNING: Duration = Duration::from_secs(3);
 
 pub(super) struct Doubt {
     node: NodeId,
@@ -42,6 +43,7 @@ pub(super) struct Doubt {
     floor: Option<LogPosition>,
     since: Time,
     ask_at: Time,
+    warn_after: Duration,
     pub forgetful: bool,
 }
 
@@ -60,6 +62,7 @@ impl Doubt {
             floor: None,
             since: now,
             ask_at: now,
+            warn_after: FIRST_WARNING,
             forgetful: own.forgetful,
         }
     }
@@ -105,11 +108,25 @@ impl Doubt {
             return Vec::new();
         }
         self.ask_at = now + ((now - self.since) / 8).clamp(QUICKEST_REPEAT, SLOWEST_REPEAT);
+        self.warn_if_stuck(now);
         let least_term = self.new_term.unwrap_or(0);
         let question = Question { nonce: self.nonce, least_term, wants_vouch: self.floor.is_none() };
         let mut asked = self.audience();
         asked.append(&mut self.callers);
         asked.into_iter().map(|member| (member, question)).collect()
+    }
+
+    fn warn_if_stuck(&mut self, now: Time) {
+        if self.floor.is_none() && now - self.since >= self.warn_after {
+            self.warn_after *= 4;
+            let silent = self.audience().into_iter().filter(|member| !self.replies.contains_key(member));
+            let silent: Vec<u32> = silent.map(|member| member.0).collect();
+            tracing::warn!(
+                ?silent,
+                "this coordinator can't vote until more members confirm its log; start them, or if they are \
+                 gone for good, see `ebb recover`"
+            );
+        }
     }
 
     pub fn vouched(&mut self, nonce: u64, fresh: LogPosition) {

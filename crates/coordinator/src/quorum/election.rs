@@ -11,6 +11,10 @@ use super::node::Node;
 
 /// Ticks aren't made up for after a pause, so a stalled follower doesn't blame its leader.
 const SILENT_TICKS: u32 = 7;
+/// A new leader sends every member the whole map. Meanwhile it may be silent for one more tick for each
+/// so many shards.
+const SHARDS_PER_EXTRA_TICK: usize = 1024;
+const NEW_LEADER_TICKS: u32 = 50;
 /// Voters stand in turn, so that they rarely split the vote.
 const TURN: Duration = Duration::from_millis(10);
 const QUICKEST_RETRY: Duration = Duration::from_millis(20);
@@ -22,6 +26,7 @@ const MOST_DOUBLINGS: u32 = 5;
 #[derive(Default)]
 pub(super) struct Election {
     silent_ticks: u32,
+    ticks_under_leader: u32,
     vacancy: Option<Vacancy>,
 }
 
@@ -35,7 +40,10 @@ struct Vacancy {
 impl Election {
     /// A vote found on disk is long over.
     pub fn at_start(now: Time, node: &Node) -> Self {
-        Self { silent_ticks: 0, vacancy: Some(Vacancy { voted_in: node.term(), ..Vacancy::new(now, node) }) }
+        Self {
+            vacancy: Some(Vacancy { voted_in: node.term(), ..Vacancy::new(now, node) }),
+            ..Self::default()
+        }
     }
 
     pub fn heard_leader(&mut self) {
@@ -47,7 +55,10 @@ impl Election {
             node.raw.tick();
         } else if node.leader().is_some() {
             self.silent_ticks += 1;
-            if self.silent_ticks >= SILENT_TICKS {
+            self.ticks_under_leader = self.ticks_under_leader.saturating_add(1);
+            let is_new = self.ticks_under_leader <= NEW_LEADER_TICKS;
+            let extra_ticks = if is_new { node.map().records().len() / SHARDS_PER_EXTRA_TICK } else { 0 };
+            if self.silent_ticks >= SILENT_TICKS + extra_ticks as u32 {
                 // Harmless if wrong: voters that still hear the leader ignore a request for their vote.
                 node.stand_back();
             }
@@ -66,6 +77,7 @@ impl Election {
             self.vacancy = None;
             return;
         }
+        self.ticks_under_leader = 0;
         let vacancy = self.vacancy.get_or_insert_with(|| Vacancy::new(now, node));
         let mut jittered = |wait: Duration| now + random.random_range(wait..2 * wait);
         if node.raw.raft.vote != raft::INVALID_ID && node.term() > vacancy.voted_in {
