@@ -17,8 +17,9 @@ client.on("error", () => {});
   for await (const key of readline.createInterface({ input: process.stdin })) {
     try {
       await client.set(key, key);
+      const [, [, count]] = await client.multi().set(`count:${key}`, 1).incr(`count:${key}`).exec();
       const value = await client.get(key);
-      console.log(value === key ? "ok" : `wrong: ${value}`);
+      console.log(value === key && count === 2 ? "ok" : `wrong: ${value} ${count}`);
     } catch (error) {
       console.log(`failed: ${error.message}`);
     }

@@ -22,7 +22,8 @@ for line in sys.stdin:
             continue
         client.set(key, key)
         with client.pipeline(transaction=True) as transaction:
-            replies = transaction.set(f"n{{{key}}}", 1).incr(f"n{{{key}}}").get(key).execute()
-        print("ok" if replies[1:] == [2, key.encode()] else f"wrong: {replies}", flush=True)
+            _, count = transaction.set(f"count:{key}", 1).incr(f"count:{key}").execute()
+        replies = [client.get(key), count]
+        print("ok" if replies == [key.encode(), 2] else f"wrong: {replies}", flush=True)
     except Exception as error:
         print(f"failed: {error!r}", flush=True)
