@@ -147,7 +147,7 @@ async fn refuse(mut client: TcpStream) -> io::Result<()> {
     timeout(STALE, tokio::io::copy(&mut client, &mut tokio::io::sink())).await?.map(drop)
 }
 
-/// Tries members in random order until one answers. A frozen process still accepts connections, so only
+/// Tries members until one answers. A frozen process still accepts connections, so only
 /// an answer counts.
 async fn dial(targets: &watch::Receiver<Targets>, setup: &[Vec<u8>]) -> Member {
     let mut attempts = FuturesUnordered::new();
@@ -155,7 +155,9 @@ async fn dial(targets: &watch::Receiver<Targets>, setup: &[Vec<u8>]) -> Member {
     loop {
         if untried.is_empty() {
             let Targets { mut staying, mut others } = targets.borrow().clone();
-            staying.shuffle(&mut rand::rng());
+            staying.sort_unstable();
+            // The first choice is always the same, since some clients take the endpoint for one member.
+            staying.split_last_mut().into_iter().for_each(|(_, rest)| rest.shuffle(&mut rand::rng()));
             others.shuffle(&mut rand::rng());
             untried = [others, staying].concat();
         }
