@@ -48,7 +48,10 @@ uncertain writes late. They fail one with stale reads, lost or doubled writes, d
 - One thread fetches the map for all, 25 times a second at most.
 - A connection that has been silent for 250 ms gets no more requests. Held back, they can go to the next primary, and don't end uncertain.
 
-## What the tests with real clients found
+At 180,000 requests a second over 31 million keys and 90 members, the generator took 1.6 cores (42% of it in the kernel) and 179 MiB, in
+the first 4 s of a run without a preload, on a 32-core machine that was busy with other work. The profile was flat, with no function above 9%.
+
+## What the tests found
 
 | Finding | Outcome |
 |---|---|
@@ -56,3 +59,7 @@ uncertain writes late. They fail one with stale reads, lost or doubled writes, d
 | Redis 8.8 accepts `SET k v IFEQ x XX`, but not `SET k v XX IFEQ x`. Valkey 9.1 refuses both | Ebb refuses both, and the comparison leaves them out |
 | `redis-benchmark` exits when any of its connections closes | No server can prevent that. It is tested while shards move, and started again after members stop |
 | The blocking redis-rs connection never reloads the map after "connection refused" | The docs say to open a new one after an error |
+| With the operator paused between proof and delete, a zone went down and `status` showed it, yet a ticket 273 ms old still destroyed 3 volumes. The orchestrator heard of failures only from agents, and the zone's agents had died too | It now asks the coordinators again before it deletes |
+
+The parser gave the same replies to 500,000 mangled streams whether they came whole or in pieces, and never panicked. That pass is random, not
+guided by coverage. 3,000 generated sequences of about 200 commands got the same bytes from Ebb as from Redis 8.8, half of them in RESP3.
