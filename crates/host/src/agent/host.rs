@@ -60,9 +60,8 @@ pub(super) struct Host {
 impl Host {
     /// Takes over the pods that an earlier agent of this host left, running or not.
     pub fn resume(agent: Arc<Agent>) -> Result<Host> {
-        for folder in [agent.dir.volumes(), agent.dir.clusters()] {
-            files::create_private_dir(&folder)?;
-        }
+        volume::create_root(&agent.dir)?;
+        files::create_private_dir(&agent.dir.clusters())?;
         let is_pod = |role| matches!(role, process::Role::Member | process::Role::Operator);
         let found = process::find(|role, path| is_pod(role) && path.starts_with(&agent.dir.0))?;
         let mut found: BTreeMap<_, _> = found.into_iter().map(|one| (one.path, one.process)).collect();

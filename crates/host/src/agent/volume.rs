@@ -78,9 +78,18 @@ fn write_label(folder: &Path, label: VolumeLabel) -> Result<()> {
 pub(super) fn create(folder: &Path) -> Result<()> {
     if !folder.join(LABEL).exists() {
         files::create_private_dir(folder)?;
-        for parent in folder.ancestors().skip(1).take(4) {
-            sync(parent)?;
-        }
+        sync(folder.parent().context("a volume has a parent")?)?;
+    }
+    Ok(())
+}
+
+/// Makes the folder of volumes, and the path to it from the home's parent, durable.
+pub(super) fn create_root(host: &HostDir) -> Result<()> {
+    if children(&host.volumes()).next().is_none() {
+        files::create_private_dir(&host.volumes())?;
+        host.0.ancestors().take(3).try_for_each(sync)?;
+        // The user may not be allowed to read this one.
+        let _ = host.0.ancestors().nth(3).map(sync);
     }
     Ok(())
 }
