@@ -1,6 +1,6 @@
 //! Clients. Each value names its writer and counts the writes before it, so any answer can be judged at once.
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use ebb_protocol::operation::{Keys, Operation, Outcome};
 use ebb_protocol::store::Damage;
 use ebb_protocol::{MemberId, ShardId, slots};
@@ -28,8 +28,10 @@ impl Version {
         })
     }
 
-    fn encode(self) -> Bytes {
-        [self.count.to_be_bytes(), self.writer.to_be_bytes()].concat().into()
+    fn encode(self, bytes: usize) -> Bytes {
+        let mut value = vec![0; bytes];
+        (&mut value[..]).put_u128(u128::from(self.count) << 64 | u128::from(self.writer));
+        value.into()
     }
 }
 
@@ -46,6 +48,7 @@ pub struct Access {
     pub ticket: Ticket,
     pub key: Bytes,
     pub kind: Kind,
+    value_bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,11 +70,12 @@ impl Operation for Access {
 
     fn run(&self, keys: &mut dyn Keys) -> Result<Seen, Damage> {
         let found = Version::decode(keys.get(&self.key)?);
-        let wrote = self.kind == Kind::Write || (self.kind == Kind::WriteIfEven && found.count % 2 == 0);
+        let wrote =
+            self.kind == Kind::Write || (self.kind == Kind::WriteIfEven && found.count.is_multiple_of(2));
         if wrote {
             keys.set(
                 self.key.clone(),
-                Some(Version { count: found.count + 1, writer: self.ticket }.encode()),
+                Some(Version { count: found.count + 1, writer: self.ticket }.encode(self.value_bytes)),
             );
         }
         Ok(Seen { found, wrote })
@@ -120,7 +124,8 @@ impl World {
         kind: Kind,
         after: Option<Ticket>,
     ) -> Ticket {
-        let access = Access { ticket: self.env.new_id(), key, kind };
+        let access =
+            Access { ticket: self.env.new_id(), key, kind, value_bytes: self.env.conditions.value_bytes };
         let ticket = access.ticket;
         debug!("{access:?} goes to member {member}");
         self.checks.history.sent(&access, after);

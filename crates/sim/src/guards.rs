@@ -14,6 +14,7 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
     let plot = Plot::Storm { faults, length: millis(8000), mean_gap: millis(1000), during_creation: false };
     let mut scenario = Scenario { plot, ..Scenario::random(seed) };
     scenario.conditions.client_gap = millis(30);
+    scenario.conditions.loses_disks_freely = false;
     verdict::catch(|| World::new(scenario).run())
 }
 

@@ -42,6 +42,10 @@ pub struct Conditions {
     /// Of a log being trimmed at a heartbeat.
     pub trim: f64,
     pub compact_after_bytes: usize,
+    /// Large values fill batches and windows.
+    pub value_bytes: usize,
+    /// Disks may be emptied or damaged at any time and in any number, but none is put back.
+    pub loses_disks_freely: bool,
 }
 
 impl Conditions {
@@ -53,6 +57,8 @@ impl Conditions {
         mishap: 0.0,
         trim: 0.3,
         compact_after_bytes: 4000,
+        value_bytes: 16,
+        loses_disks_freely: false,
     };
 }
 
@@ -81,6 +87,8 @@ impl Scenario {
             mishap: pick(random, &[0.0, 0.0, 0.005, 0.05]),
             trim: pick(random, &[0.0, 0.2, 1.0]),
             compact_after_bytes: pick(random, &[200, 4000, 1 << 20]),
+            value_bytes: pick(random, &[16, 16, 16, 100_000]),
+            loses_disks_freely: random.random_bool(0.15),
         };
         let kinds = random.random_range(2..=10);
         let plot = Plot::Storm {

@@ -183,7 +183,7 @@ impl World {
         self.orchestrator.clock_error = Default::default();
         self.operators.values_mut().for_each(|operator| operator.clock_error = Default::default());
         self.env.conditions.client_gap = self.env.conditions.client_gap.max(millis(40));
-        let patience = if self.may_have_lost_too_much() { SHORT_PATIENCE } else { PATIENCE };
+        let patience = if self.nemesis.losses.may_be_stuck { SHORT_PATIENCE } else { PATIENCE };
         self.story.deadline = self.env.now.max(self.nemesis.repaired_at) + patience;
     }
 
@@ -209,12 +209,13 @@ impl World {
         }
     }
 
-    /// A voter that is gone for good counts too: of three, the other two can't then vouch for each other
-    /// after a power cut.
+    /// A voter that is gone for good counts too, where three or fewer are left: after a power cut they may be too
+    /// few to vouch for each other. A sole voter needs to hear from every member.
     fn may_have_lost_too_much(&self) -> bool {
         let voters = &self.checks.voters;
         let gone = voters.iter().filter(|voter| self.hosts[&self.env.hosts[voter]].is_destroyed).count();
-        self.nemesis.losses.may_be_stuck || (gone > 0 && voters.len() - gone <= voters.len().div_ceil(2))
+        let is_alone = voters.len() == 1 && self.members.values().any(|member| member.process.is_none());
+        self.nemesis.losses.may_be_stuck || is_alone || (gone > 0 && voters.len() - gone <= 3)
     }
 
     /// After such a loss, the coordinators have no quorum, or a shard has no epoch that serves.
@@ -225,14 +226,13 @@ impl World {
                 .filter_map(|member| member.awake())
                 .any(|process| process.node.is_serving(shard))
         };
-        let is_led = self
-            .members
-            .values()
-            .filter_map(|member| member.awake()?.seat.as_ref()?.core.serving_term())
-            .count()
-            > 0;
-        self.may_have_lost_too_much()
-            && !(is_led && self.checks.records.iter().all(|record| is_served(record.id)))
+        let seats = || self.members.values().filter_map(|member| member.awake()?.seat.as_ref());
+        let is_led = seats().any(|seat| seat.core.serving_term().is_some());
+        let is_in_doubt = seats().any(|seat| seat.core.is_in_doubt());
+        match self.nemesis.losses.may_be_stuck {
+            true => !is_led || !self.checks.records.iter().all(|record| is_served(record.id)),
+            false => !is_led && is_in_doubt && self.may_have_lost_too_much(),
+        }
     }
 
     /// Errs with what is missing. `status` must say that the cluster has converged, and be right.

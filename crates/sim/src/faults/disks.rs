@@ -2,7 +2,8 @@
 //!
 //! The first may come at any time. Each later one waits until the cluster is whole again, so no shard and no
 //! quorum ever has two old disks at once. A loss at a time when the cluster wasn't whole may leave too little to
-//! prove the latest state. Ebb must then wait, so such a run need not converge.
+//! prove the latest state. Ebb must then wait, so such a run need not converge. Some runs empty
+//! disks at any time instead, and never put an old one back.
 
 use std::time::Duration;
 
@@ -71,7 +72,8 @@ impl World {
     pub(super) fn may_lose_disks(&mut self, large: bool) -> bool {
         let is_healthy = self.is_healthy();
         let losses = &mut self.nemesis.losses;
-        if self.checks.history.acknowledged == 0 || (!is_healthy && (large || losses.last_at.is_some())) {
+        let must_wait = (large || losses.last_at.is_some()) && !self.env.conditions.loses_disks_freely;
+        if self.checks.history.acknowledged == 0 || (must_wait && !is_healthy) {
             info!("held back: the cluster isn't whole");
             return false;
         }
@@ -113,8 +115,8 @@ impl World {
         let (env, member) = (&mut self.env, self.members.get_mut(&id).expect("it exists"));
         let backup = member.backup.clone().unwrap_or_else(|| member.disk.clone());
         match fault {
-            DiskFault::Old => member.disk = backup,
-            DiskFault::DamagedLog => {
+            DiskFault::Old if !env.conditions.loses_disks_freely => member.disk = backup,
+            DiskFault::DamagedLog if !env.conditions.loses_disks_freely => {
                 member.disk.data = backup.data;
                 member.disk.data.damage_log();
                 env.pick(&mut member.disk.quorum_log).into_iter().for_each(|byte| *byte ^= 1);
