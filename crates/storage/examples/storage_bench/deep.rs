@@ -22,6 +22,8 @@ pub struct Settings {
     /// How long to overwrite and delete random keys.
     #[arg(long, default_value_t = 60)]
     seconds: u64,
+    #[arg(long, hide = true)]
+    only_fill: Option<std::path::PathBuf>,
 }
 
 impl Settings {
@@ -38,7 +40,8 @@ impl Settings {
     }
 }
 
-pub fn run(place: Place, settings: &Settings) {
+/// The part that runs in a process of its own, so that the restart is a real one.
+fn fill(place: Place, settings: &Settings) {
     let (mut member, wakes) = Member::open(place, 0);
     println!("empty: {} KiB private", proc_field("status", "RssAnon:"));
     let phase = Phase::start();
@@ -49,8 +52,15 @@ pub fn run(place: Place, settings: &Settings) {
     }
     let rate = settings.keys() as f64 / phase.seconds();
     println!("fill: {rate:.0} writes/s, {}, {:.0} MB on disk", phase.summary(), disk_bytes(place) / 1e6);
+}
 
-    drop(member);
+pub fn run(place: Place, settings: &Settings) {
+    if let Some(volumes) = &settings.only_fill {
+        return fill(Place { volumes, ..place }, settings);
+    }
+    let mut filler = std::process::Command::new(std::env::current_exe().unwrap());
+    filler.args(std::env::args_os().skip(1)).arg("--only-fill").arg(place.volumes);
+    assert!(filler.status().unwrap().success());
     forget_cached_pages(place);
     let phase = Phase::start();
     let (mut member, wakes) = Member::open(place, 0);

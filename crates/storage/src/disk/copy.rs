@@ -14,8 +14,9 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use super::jobs::{Report, Reporter};
 use super::sealed::{self, invalid, read_array};
+use super::shadow::Shadow;
 use super::table::{BadTable, Shelf, Table, TableWriter};
-use super::tree::{Run, RunMeta, Shadow, memtable_rows, newest_rows};
+use super::tree::{Run, RunMeta, memtable_rows, newest_rows};
 use super::volume::{WRITE_BEHIND_BYTES, write_behind};
 use crate::memtable::{Memtable, Row};
 use crate::rules::take_bytes;

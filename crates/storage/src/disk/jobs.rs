@@ -9,8 +9,9 @@ use ebb_protocol::ShardId;
 use super::backlog::spill_row;
 use super::entry::StoredEntry;
 use super::replica::Stamp;
+use super::shadow::Shadow;
 use super::table::{BadTable, Fault, Shelf, Table, TableWriter};
-use super::tree::{Run, Shadow, memtable_rows, newest_rows};
+use super::tree::{Run, memtable_rows, newest_rows};
 use super::volume::spawn;
 use crate::memtable::{Memtable, Row};
 

@@ -13,6 +13,7 @@ mod options;
 mod recovery;
 mod replica;
 mod sealed;
+mod shadow;
 mod store;
 mod table;
 mod tree;

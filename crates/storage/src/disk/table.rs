@@ -53,6 +53,7 @@ pub enum Fault {
 pub struct Shelf {
     pub volume: Arc<Volume>,
     blocks: Arc<lsm_tree::Cache>,
+    no_blocks: Arc<lsm_tree::Cache>,
     open: quick_cache::sync::Cache<u64, lsm_tree::Table>,
     table_bytes: u64,
 }
@@ -62,7 +63,14 @@ impl Shelf {
         let file_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
         let open_tables = file_limit.map_or(MAX_OPEN_TABLES, |limit| (limit / 4).clamp(8, MAX_OPEN_TABLES));
         let blocks = Arc::new(lsm_tree::Cache::with_capacity_bytes(cache_bytes));
-        Self { volume, blocks, open: quick_cache::sync::Cache::new(open_tables as usize), table_bytes }
+        let no_blocks = Arc::new(lsm_tree::Cache::with_capacity_bytes(0));
+        Self {
+            volume,
+            blocks,
+            no_blocks,
+            open: quick_cache::sync::Cache::new(open_tables as usize),
+            table_bytes,
+        }
     }
 }
 
@@ -104,9 +112,19 @@ impl Table {
         self.shelf.volume.path(Kind::Table, self.meta.number)
     }
 
+    /// `Some(None)` if the key was deleted.
     pub fn get(&self, key: &TableKey) -> Result<Option<Option<Bytes>>, BadTable> {
-        let found =
-            self.open()?.get(&key.bytes, SeqNo::MAX, key.hash).map_err(|error| self.bad(to_io(error)))?;
+        self.get_from(&self.open()?, key)
+    }
+
+    /// Looks keys up as `get` does, without taking room in the cache from those that clients read.
+    pub fn prober(&self) -> Result<impl Fn(&TableKey) -> Result<Option<Option<Bytes>>, BadTable>, BadTable> {
+        let table = self.open_with(self.shelf.no_blocks.clone())?;
+        Ok(move |key: &TableKey| self.get_from(&table, key))
+    }
+
+    fn get_from(&self, table: &lsm_tree::Table, key: &TableKey) -> Result<Option<Option<Bytes>>, BadTable> {
+        let found = table.get(&key.bytes, SeqNo::MAX, key.hash).map_err(|error| self.bad(to_io(error)))?;
         Ok(found.map(|item| to_row(item).value))
     }
 
@@ -133,15 +151,17 @@ impl Table {
     }
 
     pub fn open(&self) -> Result<lsm_tree::Table, BadTable> {
-        self.shelf.open.get_or_insert_with(&self.meta.number, || {
-            let tail = File::open(self.path()).and_then(|file| tail_checksum(&file, self.meta.bytes));
-            if tail.map_err(|error| self.bad(error))? != self.meta.tail_checksum {
-                return Err(self.bad(io::Error::other("its end fails its checksum")));
-            }
-            let (checksum, blocks) = (Checksum::from_raw(self.meta.checksum), self.shelf.blocks.clone());
-            lsm_tree::Table::recover(self.path(), checksum, 0, self.meta.number, blocks, None, false, false)
-                .map_err(|error| self.bad(to_io(error)))
-        })
+        self.shelf.open.get_or_insert_with(&self.meta.number, || self.open_with(self.shelf.blocks.clone()))
+    }
+
+    fn open_with(&self, blocks: Arc<lsm_tree::Cache>) -> Result<lsm_tree::Table, BadTable> {
+        let tail = File::open(self.path()).and_then(|file| tail_checksum(&file, self.meta.bytes));
+        if tail.map_err(|error| self.bad(error))? != self.meta.tail_checksum {
+            return Err(self.bad(io::Error::other("its end fails its checksum")));
+        }
+        let checksum = Checksum::from_raw(self.meta.checksum);
+        lsm_tree::Table::recover(self.path(), checksum, 0, self.meta.number, blocks, None, false, false)
+            .map_err(|error| self.bad(to_io(error)))
     }
 
     pub fn check_presence(&self) -> Result<(), BadTable> {

@@ -10,54 +10,14 @@ use ebb_protocol::store::KeyPage;
 use serde::{Deserialize, Serialize};
 
 use super::entry::StoredEntry;
+use super::shadow::{ROW_OVERHEAD_BYTES, Shadow};
 use super::table::{BadTable, Table, TableKey, TableMeta};
 use crate::memtable::{self, Memtable, Row};
 
-/// About how many of a new run's keys are looked up in the older ones.
-const SAMPLES: u64 = 64;
-/// What a table adds to each key and value.
-const ROW_OVERHEAD_BYTES: u64 = 16;
 /// Runs this small all count as one size.
 const SMALL_RUN_BYTES: u64 = 256 << 10;
 
 pub type Rows<'a> = Box<dyn Iterator<Item = Result<Row, BadTable>> + 'a>;
-
-/// An estimate of the values in older runs that a run replaces or deletes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shadow {
-    rows: u64,
-    bytes: u64,
-}
-
-impl Shadow {
-    /// Looks up a sample of the memtables' keys, each in everything older than its own memtable.
-    pub fn cast_by(memtables: &[Arc<Memtable>], runs: &[Run]) -> Result<Self, BadTable> {
-        let mut shadow = Self::default();
-        for (age, memtable) in memtables.iter().enumerate() {
-            let is_in_older =
-                |row: &Row| memtables[age + 1..].iter().any(|it| it.get(row.rank, &row.key).is_some());
-            for (row, weight) in sample(memtable).filter(|(row, _)| !is_in_older(row)) {
-                if let Some(value) = get_from_runs(runs, row.rank, &row.key)? {
-                    shadow.rows += weight;
-                    shadow.bytes += weight * (ROW_OVERHEAD_BYTES + (row.key.len() + value.len()) as u64);
-                }
-            }
-        }
-        Ok(shadow)
-    }
-
-    /// What is left for a merge's output: its inputs' shadows, less the part that fell on each other.
-    pub fn after_merge(inputs: &[Run], output: &Run) -> Self {
-        let sum = |field: fn(&Run) -> u64| inputs.iter().map(field).fold(0, u64::saturating_add);
-        let left = |shadow, size: fn(&Run) -> u64| {
-            sum(shadow).saturating_sub(sum(size).saturating_sub(size(output)))
-        };
-        Self {
-            rows: left(|run| run.shadow.rows, |run| run.values),
-            bytes: left(|run| run.shadow.bytes, |run| run.bytes),
-        }
-    }
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunMeta {
@@ -71,7 +31,7 @@ pub struct Run {
     pub tables: Vec<Arc<Table>>,
     pub shadow: Shadow,
     pub bytes: u64,
-    values: u64,
+    pub values: u64,
     deletions: u64,
     pub merging: bool,
 }
@@ -104,7 +64,8 @@ impl Run {
         Box::new(self.tables.iter().flat_map(|table| table.all_rows()))
     }
 
-    fn tables_from(&self, rank: u64) -> &[Arc<Table>] {
+    /// The first is the one that could hold `rank`.
+    pub fn tables_from(&self, rank: u64) -> &[Arc<Table>] {
         &self.tables[self.tables.partition_point(|table| table.meta.first_rank <= rank).saturating_sub(1)..]
     }
 }
@@ -143,7 +104,13 @@ impl Tree {
         if let Some(value) = self.memtables.iter().find_map(|memtable| memtable.get(rank, key)) {
             return Ok(value);
         }
-        get_from_runs(&self.runs, rank, key)
+        let key = TableKey::new(rank, key);
+        for run in &self.runs {
+            if let Some(value) = run.tables_from(rank)[0].get(&key)? {
+                return Ok(value);
+            }
+        }
+        Ok(None)
     }
 
     pub fn scan(&self, rank: u64, limit: usize) -> Result<KeyPage, BadTable> {
@@ -189,27 +156,6 @@ impl Tree {
         });
         [all.then_some(0..free), alike]
     }
-}
-
-/// Rows, each with how many it stands for. A large row stands for fewer, since one miss would matter more.
-fn sample(memtable: &Memtable) -> impl Iterator<Item = (&Row, u64)> {
-    let most = (memtable.rows().len() as u64).div_ceil(SAMPLES);
-    let weighed = memtable
-        .rows()
-        .iter()
-        .map(move |row| (row, (memtable.bytes / SAMPLES / row.bytes().max(1)).clamp(1, most)));
-    // Ranks end in a hash, so the sample follows no pattern in the writes.
-    weighed.filter(|(row, weight)| row.rank % weight == 0)
-}
-
-fn get_from_runs(runs: &[Run], rank: u64, key: &[u8]) -> Result<Option<Bytes>, BadTable> {
-    let key = TableKey::new(rank, key);
-    for run in runs {
-        if let Some(value) = run.tables_from(rank)[0].get(&key)? {
-            return Ok(value);
-        }
-    }
-    Ok(None)
 }
 
 pub fn memtable_rows(memtables: &[Arc<Memtable>], rank: u64) -> Vec<Rows<'_>> {
