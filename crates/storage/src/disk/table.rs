@@ -42,6 +42,9 @@ pub struct BadTable {
     pub cause: String,
 }
 
+/// `Some(None)` if the key was deleted.
+type Lookup = Result<Option<Option<Bytes>>, BadTable>;
+
 /// Why tables couldn't be written.
 #[derive(Debug)]
 pub enum Fault {
@@ -112,18 +115,17 @@ impl Table {
         self.shelf.volume.path(Kind::Table, self.meta.number)
     }
 
-    /// `Some(None)` if the key was deleted.
-    pub fn get(&self, key: &TableKey) -> Result<Option<Option<Bytes>>, BadTable> {
+    pub fn get(&self, key: &TableKey) -> Lookup {
         self.get_from(&self.open()?, key)
     }
 
     /// Looks keys up as `get` does, without taking room in the cache from those that clients read.
-    pub fn prober(&self) -> Result<impl Fn(&TableKey) -> Result<Option<Option<Bytes>>, BadTable>, BadTable> {
+    pub fn prober(&self) -> Result<impl Fn(&TableKey) -> Lookup, BadTable> {
         let table = self.open_with(self.shelf.no_blocks.clone())?;
         Ok(move |key: &TableKey| self.get_from(&table, key))
     }
 
-    fn get_from(&self, table: &lsm_tree::Table, key: &TableKey) -> Result<Option<Option<Bytes>>, BadTable> {
+    fn get_from(&self, table: &lsm_tree::Table, key: &TableKey) -> Lookup {
         let found = table.get(&key.bytes, SeqNo::MAX, key.hash).map_err(|error| self.bad(to_io(error)))?;
         Ok(found.map(|item| to_row(item).value))
     }
