@@ -61,3 +61,13 @@ and voters sync alongside the candidate. No run in either column had a second el
 - **A deposed leader blocked every election** (seeds 2, 5, 9, 15, 18 and 19 of the first 24). Our timer
   took any message from the leader as a sign of life. After it stepped down, its own requests for
   pre-votes kept the followers loyal, so they refused every candidate, including it.
+- **A false election at 1,000 members** (1 of 6 changes of leader, load average about 160). The new leader
+  gathered input for up to 64 rounds before each poll, and a thousand members registering kept it from its
+  heartbeats, as far as its log shows. Gathering now stops after 5 ms, and followers give a new leader of a
+  large cluster longer. The next 12 changes had no second election.
+
+## The idle leader
+
+With 1,000 sessions the leader used 25 to 29% of a core, two thirds of it in the kernel: it reads 4,000
+heartbeats and writes 4,000 pulses a second. Sending pulses in five groups and skipping the poll after a
+heartbeat gave 24%, which is within the noise of that machine. Fewer messages would be the next step.
