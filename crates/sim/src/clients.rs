@@ -136,7 +136,7 @@ impl World {
     pub fn take_reply(&mut self, ticket: Ticket, outcome: Outcome<Seen>) {
         debug!("answers request {ticket}: {outcome:?}");
         let is_acknowledged = matches!(outcome, Outcome::Done(Seen { wrote: true, .. }));
-        self.checks.logs.answered(ticket, is_acknowledged);
+        self.checks.logs.answered(ticket, is_acknowledged && !self.checks.are_waived);
         let member = self.checks.history.answered(ticket, &outcome);
         if is_acknowledged {
             self.notice(Moment::WriteAcknowledged, member);

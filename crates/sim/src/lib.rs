@@ -13,6 +13,7 @@ pub mod guards;
 mod member;
 mod operator;
 mod orchestrator;
+mod recovery;
 mod scenario;
 mod story;
 pub mod sweep;

@@ -15,7 +15,7 @@ use ebb_protocol::{MemberId, Time};
 use jiff::{SignedDuration, Timestamp};
 use tracing::{debug, info};
 
-use crate::environment::{Environment, HostId, Site, millis, wall_clock};
+use crate::environment::{Environment, HostId, Site, Zone, millis, wall_clock};
 use crate::member::Input;
 use crate::world::{Event, World};
 
@@ -31,6 +31,10 @@ pub struct Caller {
 }
 
 impl Caller {
+    /// For a request whose answer is not needed.
+    pub const NOBODY: Caller =
+        Caller { operator: 0, host: HostId { zone: Zone(0), number: 1 }, task: 0, call: 0 };
+
     pub fn answer(self, from: MemberId, reply: Result<AdminReply, String>, env: &mut Environment) {
         let event = Event::Operator(self.operator, OperatorInput::Answer(self, Answer::Database(reply)));
         env.send_in_order(Site::Member(from), Site::Operator(self.host), (self.call, false), event);

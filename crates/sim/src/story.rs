@@ -35,6 +35,10 @@ enum Act {
         until: Time,
     },
     Calm,
+    /// Too much was lost. The quorum has been restarted if need be, and the shards are next.
+    Recovery {
+        shards_at: Time,
+    },
     /// Converged: every key is written once more, and then clients are quiet.
     Epilogue,
     Over {
@@ -62,7 +66,9 @@ pub struct Summary {
     pub length: Duration,
     pub faults: u32,
     pub acknowledged_writes: u64,
-    /// False only after a loss that can leave too little to prove the latest state.
+    /// So much was lost that Ebb waited for `ebb recover`.
+    pub needed_recovery: bool,
+    /// False only if every coordinator's disk was lost.
     pub converged: bool,
     pub members: BTreeSet<MemberId>,
     pub voters: BTreeSet<MemberId>,
@@ -88,7 +94,7 @@ impl Story {
     }
 
     pub fn has_clients(&self) -> bool {
-        self.act != Act::Epilogue
+        !matches!(self.act, Act::Epilogue | Act::Recovery { .. })
     }
 
     pub fn has_retired_in(&self, zone: Zone) -> bool {
@@ -193,6 +199,13 @@ impl World {
             Act::Storm { until } if now >= until => self.calm_down(),
             Act::Storm { .. } | Act::Over { .. } => {}
             Act::Calm if now < self.nemesis.repaired_at => {}
+            Act::Recovery { shards_at } if now < shards_at => {}
+            Act::Recovery { .. } => {
+                self.recover_shards();
+                self.checks.history.start_over();
+                self.story.deadline = now + PATIENCE;
+                self.enter(Act::Calm);
+            }
             act => match self.convergence() {
                 Ok(()) if act == Act::Creation => self.begin_trouble(),
                 Ok(()) => self.advance_epilogue(),
@@ -200,9 +213,11 @@ impl World {
                     self.story.last_writes.clear();
                     self.story.act = if act == Act::Epilogue { Act::Calm } else { act };
                 }
-                Err(why) if self.waits_for_lost_data() => {
+                Err(why) if self.waits_for_lost_data() && !self.checks.are_waived => {
                     info!("Ebb waits, as it should: {why}");
-                    self.enter(Act::Over { converged: false });
+                    let recovery = Act::Recovery { shards_at: now + millis(10_000) };
+                    let act = if self.recover_quorum() { recovery } else { Act::Over { converged: false } };
+                    self.enter(act);
                 }
                 Err(why) => fail(Promise::Convergence, why),
             },
@@ -292,6 +307,7 @@ impl World {
             length: self.env.now,
             faults: self.nemesis.count,
             acknowledged_writes: self.checks.history.acknowledged,
+            needed_recovery: self.checks.are_waived,
             converged: self.story.act == Act::Over { converged: true },
             members: self.members.into_keys().collect(),
             voters: self.checks.voters,

@@ -39,6 +39,13 @@ impl History {
         last.map_or_else(Version::default, |(&count, &writer)| Version { count, writer })
     }
 
+    /// Forgets every answer so far.
+    pub fn start_over(&mut self) {
+        let mut open = std::mem::take(&mut self.open);
+        open.values_mut().for_each(|open| open.floor = 0);
+        *self = History { open, acknowledged: self.acknowledged, ..History::default() };
+    }
+
     pub fn sent(&mut self, access: &Access, after: Option<Ticket>) {
         let (key, floor) = (access.key.clone(), self.latest(&access.key).count);
         self.next.extend(after.map(|earlier| (earlier, access.ticket)));

@@ -37,6 +37,10 @@ pub struct Checks {
     leaders: BTreeMap<u64, MemberId>,
     excluded_at: BTreeMap<MemberId, Time>,
     destroyed: BTreeSet<MemberId>,
+    /// A person has accepted the loss of data, so what came before binds nobody.
+    pub are_waived: bool,
+    /// Of the coordinators that count.
+    lineage: u64,
 }
 
 impl Checks {
@@ -44,7 +48,29 @@ impl Checks {
         let (history, records, voters, applied, leaders, excluded_at, destroyed) = Default::default();
         let (logs, coordinator_zones) =
             (Logs::new(scenario.shards()), scenario.spec.required_coordinator_zones());
-        Checks { history, logs, records, voters, coordinator_zones, applied, leaders, excluded_at, destroyed }
+        Checks {
+            history,
+            logs,
+            records,
+            voters,
+            coordinator_zones,
+            applied,
+            leaders,
+            excluded_at,
+            destroyed,
+            are_waived: false,
+            lineage: 0,
+        }
+    }
+
+    pub fn waive(&mut self) {
+        self.are_waived = true;
+    }
+
+    pub fn follow_lineage(&mut self, lineage: u64) {
+        self.lineage = lineage;
+        self.applied.clear();
+        self.leaders.clear();
     }
 
     pub fn last_applied(&self) -> u64 {
@@ -68,6 +94,9 @@ impl Checks {
 
     /// Returns whether this coordinator is the first to have come this far.
     fn agrees(&mut self, id: MemberId, core: &Coordinator) -> bool {
+        if self.lineage > 0 && core.survivor().is_none_or(|survivor| survivor.lineage != self.lineage) {
+            return false;
+        }
         if let Some(term) = core.serving_term() {
             let first = *self.leaders.entry(term).or_insert(id);
             require!(Invariant, first == id, "members {first} and {id} both lead in term {term}");
@@ -145,6 +174,9 @@ impl World {
         }
         let (index, voters_before) = (core.applied().index, self.checks.voters.clone());
         self.checks.take_map(core, self.env.hosts.keys().copied(), self.env.now);
+        if self.checks.are_waived {
+            return;
+        }
         let Checks { voters, records, coordinator_zones, destroyed, .. } = &self.checks;
         let zones = self.zones_of(voters.iter().copied()).len() as u32;
         require!(
@@ -164,7 +196,7 @@ impl World {
     /// When the orchestrator orders a volume removed.
     pub fn check_destruction(&mut self, volume: &Volume, ticket_lifetime: Time) {
         let (id, checks) = (volume.member, &self.checks);
-        if checks.destroyed.contains(&id) {
+        if checks.destroyed.contains(&id) || checks.are_waived {
             return;
         }
         let Some(&excluded_at) = checks.excluded_at.get(&id) else {

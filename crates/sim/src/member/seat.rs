@@ -72,7 +72,7 @@ impl World {
         Some((process.seat.as_mut()?, process.clock.read(env.now), env))
     }
 
-    pub(super) fn take_seat(&mut self, id: MemberId) -> (&mut Seat, Time, &mut Environment) {
+    pub fn take_seat(&mut self, id: MemberId) -> (&mut Seat, Time, &mut Environment) {
         if self.seated(id).is_none() {
             let member = self.members.get_mut(&id).expect("it runs");
             let found = Recovered::read(&member.disk.quorum_log, &member.marks.quorum).expect("its own log");
