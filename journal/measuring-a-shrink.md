@@ -30,5 +30,5 @@ minutes. With both corrected, those shrinks took 14 s and 5.5 s.
   can't raise it.
 - Latency windows start at the request. Windows counted from the start of the load would dilute the first with calm seconds.
 - "Every shard takes writes" is one acknowledged write to each shard, sent after the deletion. It is not read from `status`.
-- Growth is timed until the operation ends. Timing it until `converged` gave 0.14 s, which is only when the new members run,
-  before they have their share of the data.
+- Growth first measured 0.14 s, because a cluster was called converged as soon as its new members ran. It now counts as
+  converged only once they have their share of the data.

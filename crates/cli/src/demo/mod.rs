@@ -76,6 +76,9 @@ pub struct Options {
     /// Where to make the throwaway home [default: the temporary folder]
     #[arg(long)]
     pub dir: Option<PathBuf>,
+    /// Stop the home's processes at the end, but keep its logs and volumes
+    #[arg(long)]
+    pub keep: bool,
 }
 
 impl Options {
@@ -134,7 +137,8 @@ impl Options {
 pub async fn run(options: Options, format: Format) -> Result<()> {
     options.validate()?;
     let parent = options.dir.clone().unwrap_or_else(std::env::temp_dir);
-    let report = until_interrupted(async { tell(&Lab::start(&parent)?, &options).await }).await?;
+    let report =
+        until_interrupted(async { tell(&Lab::start(&parent, options.keep)?, &options).await }).await?;
     let printed = format.print(&report, report::text);
     if let Some(file) = &options.plot {
         std::fs::write(file, plot::svg(&report)?)

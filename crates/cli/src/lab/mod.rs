@@ -33,13 +33,13 @@ pub struct Lab {
 
 impl Lab {
     /// Starts three hosts in each of five zones, in a new folder under `parent`.
-    pub fn start(parent: &Path) -> Result<Lab> {
+    pub fn start(parent: &Path, keep_files: bool) -> Result<Lab> {
         let folder = tempfile::Builder::new().prefix("ebb-demo-").tempdir_in(parent);
         let folder =
             folder.with_context(|| format!("cannot make a home in {}; try --dir", parent.display()))?;
         let home = Home::new(folder.keep())?;
         let installation = Installation::current(&home)?;
-        let guard = installation.guard(true)?;
+        let guard = installation.guard(!keep_files)?;
         let hosts = Some(HOSTS.parse().expect("the layout is valid"));
         // `up` can't run on a runtime's thread. Nor is it awaited: an interruption must not clean up under it.
         let up = || installation.up(&UpOptions { hosts, ..UpOptions::default() });
@@ -73,13 +73,13 @@ impl Lab {
         wait::converge(&self.client, name, PATIENCE, show).await.or_else(|error| bail!("{error:#}"))
     }
 
-    pub async fn await_status(&self, name: &str, wanted: impl Fn(&Status) -> bool) -> Result<Status> {
+    pub async fn await_status(&self, name: &str, wanted: impl Fn(&Status) -> bool) -> Result<()> {
         let (started, mut status) = (Instant::now(), self.client.status(name).await?);
         while !wanted(&status) {
             ensure!(started.elapsed() < PATIENCE, "{name} is stuck:\n{}", view::status::progress(&status));
             status = self.client.next_status(&status, Duration::from_millis(100)).await?;
         }
-        Ok(status)
+        Ok(())
     }
 
     pub async fn load(&self, name: &str, workload: Workload) -> Result<Load> {

@@ -101,7 +101,7 @@ struct Run {
 
 impl Run {
     fn lab(&self) -> Result<Lab> {
-        Lab::start(&self.parent)
+        Lab::start(&self.parent, false)
     }
 
     fn sized<T>(&self, full: T, quick: T) -> T {

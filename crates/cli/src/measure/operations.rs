@@ -4,7 +4,7 @@ use std::process::Stdio;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use ebb_api::{ClusterSpec, Size, Status};
+use ebb_api::{ClusterSpec, Size};
 use tokio::process::Command;
 
 use super::faults::loaded_cluster;
@@ -31,10 +31,7 @@ pub async fn everyday(run: &Run) -> Result<Vec<Figure>> {
     let larger = members * 5 / 3;
     let growth = async {
         lab.request(scale(NAME, larger)).await?;
-        // A cluster has converged once the new members run, but the operation lasts until they have their share.
-        let balanced =
-            |status: &Status| status.operation.as_ref().is_some_and(|last| last.finished_at.is_some());
-        lab.await_status(NAME, |status| status.converged && balanced(status)).await
+        lab.converge(NAME, |_| ()).await
     };
     let (grown, growth) = timed(growth).await?;
 
