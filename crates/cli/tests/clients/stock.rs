@@ -40,7 +40,7 @@ fn stock_clients_see_no_error_during_a_shrink_and_go_on_after_every_pod_is_delet
         User::start("ioredis", ioredis(&url, "default")),
     ];
     users.iter().for_each(User::await_success);
-    benchmark(&url);
+    assert_eq!(benchmark(&url), "", "nothing has moved yet");
 
     // redis-benchmark ends when any of its connections closes, so the leavers stay until it is done.
     ebb.break_at("drained");
@@ -222,7 +222,8 @@ fn judge(key: &str, read: RedisResult<Option<String>>) -> String {
     }
 }
 
-fn benchmark(url: &str) {
+/// Returns its warnings, among them one for each time that it met `MOVED`.
+fn benchmark(url: &str) -> String {
     let Endpoint { address, password } = Endpoint::parse(url).unwrap();
     let mut command = Command::new("redis-benchmark");
     command.args([
@@ -237,4 +238,5 @@ fn benchmark(url: &str) {
     command.args(["-t", "set,get,incr,mset", "-n", "2000", "-c", "20", "-r", "1000", "--csv"]);
     let outcome = Outcome::from(command.output().unwrap());
     assert!(outcome.code == Some(0) && outcome.stdout.contains("\"MSET"), "{outcome:#?}");
+    outcome.stderr
 }

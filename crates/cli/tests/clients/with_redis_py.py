@@ -5,6 +5,7 @@ import sys
 
 from redis.backoff import NoBackoff
 from redis.cluster import RedisCluster
+from redis.exceptions import RedisClusterException, RedisError
 from redis.retry import Retry
 
 url = os.environ["EBB_URL"]
@@ -25,5 +26,5 @@ for line in sys.stdin:
             _, count = transaction.set(f"count:{key}", 1).incr(f"count:{key}").execute()
         replies = [client.get(key), count]
         print("ok" if replies == [key.encode(), 2] else f"wrong: {replies}", flush=True)
-    except Exception as error:
+    except (RedisError, RedisClusterException) as error:
         print(f"failed: {error!r}", flush=True)
