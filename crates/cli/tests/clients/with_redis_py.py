@@ -11,7 +11,9 @@ from redis.retry import Retry
 url = os.environ["EBB_URL"]
 if sys.argv[1] == "safe":
     # The settings in docs/clients.md.
-    client = RedisCluster.from_url(url, retry=Retry(NoBackoff(), 0), dynamic_startup_nodes=False, socket_timeout=15)
+    client = RedisCluster.from_url(
+        url, retry=Retry(NoBackoff(), 0), dynamic_startup_nodes=False, socket_timeout=15
+    )
 else:
     client = RedisCluster.from_url(url, protocol=int(sys.argv[1]))
 
