@@ -29,5 +29,9 @@ have no breakpoints.
 process alone, and in a second shrink every process. All 30 shrinks ended as an undisturbed one does, on their first
 run; the file took 22 s on a busy 32-core machine. It found no bug.
 
+The first breakpoint was not exact. It used `kill(getpid())`, which Linux may hand to another thread while the caller
+runs on. On 2 cores the operator got as far as sending the deletion, 4 ms past `proved-again`. It now uses `raise`, which
+signals the calling thread.
+
 The other processes run on for the few milliseconds between the stop and the kill, so only the stopped process is caught at
 an exact step. A killed process also loses no unsynced write. The simulator covers both.

@@ -6,7 +6,7 @@ use std::fmt::Display;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 
-use rustix::process::{Signal, getpid, kill_process};
+use signal_hook::consts::SIGSTOP;
 
 /// Names a folder. A file in it arms the step of that name, for the first process that reaches it.
 pub const FOLDER_VARIABLE: &str = "EBB_BREAKPOINTS";
@@ -18,6 +18,7 @@ pub fn reach(step: impl Display) {
         && let Some(folder) = &*FOLDER
         && std::fs::remove_file(folder.join(step.to_string())).is_ok()
     {
-        kill_process(getpid(), Signal::STOP).expect("a process may signal itself");
+        // Aimed at this thread. A signal to the process would let it run on until another thread takes it.
+        signal_hook::low_level::raise(SIGSTOP).expect("a thread may signal itself");
     }
 }
