@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use ebb_protocol::control::ShardNews;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
-use ebb_protocol::map::ShardRecord;
+use ebb_protocol::map::{Epoch, ShardRecord};
 use ebb_protocol::operation::{Operation, Outcome};
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
@@ -127,6 +127,11 @@ impl<O: Operation> Shard<O> {
                 matches!(self.role, Role::Candidate(_) | Role::Leader(_)) && !self.is_serving();
             let steps_aside = is_new && (leads || was_proposed) && self.promise(local, proposal.epoch.number);
             if steps_aside && leads {
+                // With no full copy left, `ebb recover` starts the shard again from nothing.
+                let has_no_files = local.my_part(&proposal.epoch).is_some_and(|me| !me.full);
+                if proposal.forced && has_no_files && !local.is_full(self.id) {
+                    local.store.discard(self.id);
+                }
                 self.role = Role::Candidate(Box::new(Candidate::start(local, &record, proposal)));
             }
         }
@@ -351,11 +356,11 @@ impl<O: Operation> Shard<O> {
         let mut news: Vec<_> = of_role.into_iter().map(|news| (term(self.promised), news)).collect();
         let proposed = self.record.proposed.as_ref().map(|proposal| &proposal.epoch);
         let active = self.record.active.as_ref().map(|active| &active.epoch);
-        if let Some(active) = active
-            && !local.is_full(self.id)
-            && local.my_part(active).is_some_and(|me| me.full)
+        let counts_me_full = |epoch: &&Epoch| local.my_part(epoch).is_some_and(|me| me.full);
+        if !local.is_full(self.id)
+            && let Some(epoch) = active.into_iter().chain(proposed).find(counts_me_full)
         {
-            news.push((term(active.number), ShardNews::Damaged));
+            news.push((term(epoch.number), ShardNews::Damaged));
         }
         if let Some(latest) = proposed.or(active)
             && matches!(self.role, Role::Bystander)
