@@ -5,8 +5,10 @@ mod disk;
 mod mark;
 mod memory;
 mod memtable;
+mod removal;
 mod rules;
 
 pub use disk::{DISK_FAILURE_EXIT_CODE, DiskCopy, DiskStore, Export, Import, Limits, Options};
 pub use mark::Mark;
 pub use memory::{MemoryCopy, MemoryDisk, MemoryStore};
+pub use removal::remove_gently;

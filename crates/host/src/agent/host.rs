@@ -75,8 +75,6 @@ impl Host {
         for unrecorded in found.values() {
             unrecorded.signal(Signal::KILL)?;
         }
-        let trash = volume::abandoned_trash(&agent.dir);
-        tokio::task::spawn_blocking(move || trash.iter().try_for_each(|folder| files::remove_dir(folder)));
         Ok(host)
     }
 

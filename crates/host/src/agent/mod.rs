@@ -6,6 +6,7 @@
 mod host;
 mod pod;
 mod reporter;
+mod trash;
 mod volume;
 
 use std::net::IpAddr;
@@ -21,6 +22,7 @@ use tracing::{info, warn};
 
 use self::host::Host;
 use self::reporter::Reporter;
+use self::trash::Trash;
 use crate::host_dir::HostDir;
 use crate::memory::Memory;
 use crate::ports::{PortRange, Ports};
@@ -51,6 +53,7 @@ struct Agent {
     ports: Ports,
     client: Client,
     reporter: Reporter,
+    trash: Trash,
 }
 
 pub(crate) async fn run(settings_file: &Path) -> Result<()> {
@@ -71,6 +74,7 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
         ports: Ports { ip: settings.ip, range: settings.ports, memory: Memory::of_this_user() },
         executable: installation.executable().into(),
         reporter: Reporter::default(),
+        trash: Trash::start(dir.trash())?,
         settings,
         dir,
         client,

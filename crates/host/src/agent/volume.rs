@@ -109,11 +109,6 @@ pub(super) fn labels(host: &HostDir) -> Vec<VolumeLabel> {
     children(&host.volumes()).filter_map(read).collect()
 }
 
-/// What an earlier agent was removing when it stopped.
-pub(super) fn abandoned_trash(host: &HostDir) -> Vec<PathBuf> {
-    children(&host.trash()).collect()
-}
-
 /// Removes a tombstone's folder once its `users` have ended.
 pub(super) async fn destroy(agent: Arc<Agent>, volume: Volume, users: Vec<Ended>, name_is_free: bool) {
     futures::future::join_all(users.into_iter().map(Ended::wait)).await;
@@ -131,16 +126,14 @@ pub(super) async fn destroy(agent: Arc<Agent>, volume: Volume, users: Vec<Ended>
 
 /// The folder is moved first, so that a half-removed volume is never taken for a whole one.
 fn remove(agent: &Agent, volume: &Volume, name_is_free: bool) -> Result<()> {
-    let Agent { dir, ports, .. } = agent;
-    let (folder, trash) = (dir.volumes().join(volume.folder_name()), dir.trash().join(volume.folder_name()));
-    files::create_private_dir(&dir.trash())?;
-    files::remove_dir(&trash)?;
-    match fs::rename(&folder, &trash) {
+    let Agent { dir, ports, trash, .. } = agent;
+    let folder = dir.volumes().join(volume.folder_name());
+    match fs::rename(&folder, trash.place_for(&volume.folder_name())?) {
         Ok(()) => sync(&dir.volumes())?,
         Err(error) if error.kind() == ErrorKind::NotFound => {}
         Err(error) => return Err(error).context(format!("cannot remove {}", folder.display())),
     }
-    files::remove_dir(&trash)?;
+    trash.empty_soon();
     files::remove_dir(&ports.memory.marks(&dir.0, volume.cluster_id, volume.member)?)?;
 
     let pod = dir.pod(&volume.metadata.name);

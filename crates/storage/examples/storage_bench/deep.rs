@@ -97,6 +97,7 @@ fn write_steadily(member: &mut Member, wakes: &mpsc::Receiver<()>, settings: &Se
         member.write(settings.shard(key), key, settings.value_bytes, due);
         member.acknowledge();
     }
+    member.write_all(wakes, std::iter::empty());
     println!("5,000 writes/s: {}", percentiles(std::mem::take(&mut member.latencies)));
 }
 

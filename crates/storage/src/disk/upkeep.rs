@@ -16,6 +16,7 @@ use super::volume::{is_full, stop};
 
 /// How much of a backlog one call applies.
 pub const CATCH_UP_SLICE_BYTES: usize = 512 << 10;
+const WARNING_GAP: Duration = Duration::from_secs(2);
 const FULL_DISK_RETRY: Duration = Duration::from_secs(1);
 /// Each tick scrubs at least this much, and enough to get through everything in `SCRUB_TICKS`: a week.
 const MIN_SCRUB_BYTES: u64 = 4 << 20;
@@ -42,6 +43,7 @@ pub struct Upkeep {
     pub activity: Activity,
     waits_for_space: bool,
     pub delay: Duration,
+    last_warning: Option<Instant>,
     /// Tables are scrubbed in the order of their numbers.
     pub last_scrubbed: u64,
     scrub_debt: u64,
@@ -78,7 +80,7 @@ impl DiskStore {
             self.start_flushes();
             self.start_merges();
         }
-        self.upkeep.delay = self.back_pressure();
+        self.set_delay(self.back_pressure());
         let pins = self.replicas.values().filter_map(|replica| replica.oldest);
         self.oldest_pinned_segment = pins.map(|stamp| stamp.segment).min().unwrap_or(self.log.segment);
         self.schedule_tick();
@@ -170,7 +172,7 @@ impl DiskStore {
     fn start_merge(&mut self, shard: ShardId) {
         let tree = &self.replicas[&shard].tree;
         let jitter = self.jitter(shard, tree.runs.last().map_or(0, Run::id));
-        let (garbage_percent, fan_in) = (50 + jitter * 3 / 10, 6 + jitter as usize % 3);
+        let (garbage_percent, fan_in) = (40 + jitter * 3 / 10, 6 + jitter as usize % 3);
         let choice = tree.runs_to_merge(garbage_percent, fan_in).into_iter().flatten().find_map(|runs| {
             let bytes = tree.runs[runs.clone()].iter().map(|run| run.bytes).sum();
             let lane = if bytes <= 2 * self.limits.table_bytes { Lane::SmallMerge } else { Lane::LargeMerge };
@@ -256,6 +258,23 @@ impl DiskStore {
             }
             Fault::Output(error) => stop("a table can't be written", error),
         }
+    }
+
+    fn set_delay(&mut self, delay: Duration) {
+        let worth_a_warning = self.limits.longest_delay / 20;
+        if delay >= worth_a_warning
+            && self.upkeep.last_warning.is_none_or(|time| time.elapsed() > WARNING_GAP)
+        {
+            self.upkeep.last_warning = Some(Instant::now());
+            let runs = self.replicas.values().map(|replica| replica.tree.runs.len()).max().unwrap_or(0);
+            let unflushed_mib = self.memory() >> 20;
+            tracing::warn!(
+                unflushed_mib,
+                runs,
+                "flushes or merges are behind, so each sync waits {delay:.0?}"
+            );
+        }
+        self.upkeep.delay = delay;
     }
 
     /// Every write waits for a sync, so slower syncs hold writers to the pace of flushes and merges.

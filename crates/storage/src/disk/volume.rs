@@ -4,22 +4,24 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
+
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
-use std::time::Instant;
 
 use ebb_protocol::{ClusterId, DiskId, MemberId};
 use serde::{Deserialize, Serialize};
 
 use super::{Options, sealed};
+use crate::removal::{free_bytes, remove_gently};
 
 /// A process exits with this code when it can no longer vouch for its disk.
 pub const DISK_FAILURE_EXIT_CODE: i32 = 74;
 
 /// Copies and merges leave this much free, for the log and for flushes.
 const RESERVE_BYTES: u64 = 32 << 20;
+/// Low enough for removal to keep ahead of merges.
+const REMOVAL_PATIENCE: u32 = 2;
 
 /// After a failed sync nothing is known about what the disk holds. Only a new process, which reads it
 /// again, may answer for it.
@@ -138,7 +140,7 @@ impl Volume {
     }
 
     pub fn free_bytes(&self) -> u64 {
-        rustix::fs::fstatvfs(&self.folder).map_or(0, |space| space.f_bavail * space.f_frsize)
+        free_bytes(&self.folder)
     }
 
     pub fn has_room_for(&self, bytes: u64) -> bool {
@@ -153,7 +155,7 @@ impl Volume {
             *self.remover.lock().unwrap() = Some(spawn("ebb-remove", move || {
                 while let Some(path) = next_to_remove(&trash) {
                     // What stays is removed at the next start.
-                    let _ = remove_gently(&path);
+                    let _ = remove_gently(&path, REMOVAL_PATIENCE);
                 }
             }));
         }
@@ -165,24 +167,6 @@ impl Drop for Volume {
     fn drop(&mut self) {
         let _ = self.remover.get_mut().unwrap().take().map(JoinHandle::join);
     }
-}
-
-/// On a file system that discards freed blocks, the device does little else meanwhile. So a large file is
-/// cut down in steps, and each step is followed by a pause as long as it took.
-fn remove_gently(path: &Path) -> io::Result<()> {
-    const STEP_BYTES: u64 = 4 << 20;
-    let file = File::options().write(true).open(path)?;
-    fs::remove_file(path)?;
-    let found = file.metadata()?;
-    // Another name for the file, such as a backup's, keeps it whole.
-    let mut length = if found.nlink() == 0 { found.len() } else { 0 };
-    while length > 0 {
-        let start = Instant::now();
-        length = length.saturating_sub(STEP_BYTES);
-        file.set_len(length)?;
-        std::thread::sleep(start.elapsed());
-    }
-    Ok(())
 }
 
 fn next_to_remove(trash: &Mutex<Option<Vec<PathBuf>>>) -> Option<PathBuf> {
