@@ -58,8 +58,12 @@ the first 4 s of a run without a preload, on a 32-core machine that was busy wit
 | `redis-cli -u redis://:PASSWORD@...` sends `AUTH "" PASSWORD`, so it couldn't use the URL that `ebb endpoint` prints | An empty user name now means the default user |
 | Redis 8.8 accepts `SET k v IFEQ x XX`, but not `SET k v XX IFEQ x`. Valkey 9.1 refuses both | Ebb refuses both, and the comparison leaves them out |
 | `redis-benchmark` exits when any of its connections closes | No server can prevent that. It is tested while shards move, and started again after members stop |
+| `redis-benchmark` takes the endpoint's port for the member that `CLUSTER NODES` calls `myself`. Led to random members, it reloaded the map 133 to 178 times in 10,000 requests | The endpoint's first choice of member is now always the same |
 | The blocking redis-rs connection never reloads the map after "connection refused" | The docs say to open a new one after an error |
 | With the operator paused between proof and delete, a zone went down and `status` showed it, yet a ticket 273 ms old still destroyed 3 volumes. The orchestrator heard of failures only from agents, and the zone's agents had died too | It now asks the coordinators again before it deletes |
 
 The parser gave the same replies to 500,000 mangled streams whether they came whole or in pieces, and never panicked. That pass is random, not
 guided by coverage. 3,000 generated sequences of about 200 commands got the same bytes from Ebb as from Redis 8.8, half of them in RESP3.
+
+Seeds 0 to 70 of the random faults all passed. One of our own expectations was wrong: after the orchestrator's store was put back
+to before a shrink, we expected the cluster to grow to the size in the old spec. It keeps the smaller size, which is the last one requested.
