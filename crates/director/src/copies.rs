@@ -118,7 +118,7 @@ impl Situation<'_> {
         targets
     }
 
-    fn is_ordered(&self, member: MemberId) -> bool {
+    pub fn is_ordered(&self, member: MemberId) -> bool {
         self.record.copies.iter().any(|copy| copy.to == member)
     }
 

@@ -37,7 +37,8 @@ impl Situation<'_> {
             let has_data = self.is_full_replica(member) || self.record.former.contains(&member);
             has_data && !self.is_leaving(member)
         };
-        let done = self.home.iter().filter(|member| in_place(**member) || self.known.filled.contains(member));
+        let copied = |member: MemberId| self.is_ordered(member) && self.has_files(member);
+        let done = self.home.iter().filter(|member| in_place(**member) || copied(**member));
         COPIES - done.count()
     }
 
@@ -80,12 +81,12 @@ impl Director {
                 || !situation.record.copies.is_empty()
                 || situation.owed().next().is_some();
         }
-        let last_member = map.members.keys().next_back().max(map.forgotten.last());
+
         Observation {
             version: map.version(),
             fence: map.fence,
             exclusion_version: map.exclusion_version,
-            last_member: last_member.copied().unwrap_or_default(),
+            last_member: map.last_member(),
             policy: map.policy.clone(),
             quorum: self.quorum(map),
             members: map.members.values().map(|member| self.member_view(map, member)).collect(),

@@ -138,7 +138,8 @@ impl ClusterMap {
     /// Excluded or retired, named by no shard, and not a coordinator.
     pub(crate) fn check_drained(&self, id: MemberId) -> Result<(), Refusal> {
         let waiting = |why: &str| Err(Refusal::Waiting(format!("{} {why}", named(id))));
-        if self.forgotten.contains(&id) {
+        // An id that was passed over can't be told from a forgotten one by those who ask.
+        if !self.members.contains_key(&id) && id <= self.last_member() {
             return Ok(());
         }
         let Some(member) = self.members.get(&id) else { return waiting("is unknown to the coordinators") };
@@ -179,6 +180,7 @@ impl ClusterMap {
                 return Err(Refusal::Waiting(format!("shard {shard} lost a full replica during the proof")));
             }
         }
+        self.forgotten.extend(leavers.iter().filter(|leaver| !self.members.contains_key(leaver)));
         for member in self.members.values_mut().filter(|member| leavers.contains(&member.spec.id)) {
             member.standing = Standing::Retired;
             outcome.members.insert(member.spec.id);

@@ -117,6 +117,11 @@ impl ClusterMap {
         &self.shards[usize::from(shard.0)]
     }
 
+    /// The highest id ever admitted.
+    pub(crate) fn last_member(&self) -> MemberId {
+        self.members.keys().next_back().max(self.forgotten.last()).copied().unwrap_or_default()
+    }
+
     pub(crate) fn is_coordinator(&self, member: MemberId) -> bool {
         self.voters.contains(&member)
             || self.learners.contains(&member)

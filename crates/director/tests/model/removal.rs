@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ebb_protocol::MemberId;
-use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Refusal, Standing};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change, MemberSpec, Refusal, Standing};
 
 use crate::support::{Cluster, MIB, millis, seconds};
 
@@ -43,6 +43,17 @@ fn a_drained_member_is_proved_retired_and_forgotten_for_good() {
 
     let AdminReply::Proved(again) = cluster.try_change(Change::ProveAndRetire(leavers)) else { panic!() };
     assert!(again.nonce != proof.nonce && again.leavers.iter().all(|(_, shards)| *shards == 32));
+}
+
+#[test]
+fn an_id_that_was_passed_over_is_proved_like_a_forgotten_one_and_never_admitted() {
+    let mut cluster = Cluster::new(&[1; 3], 16, MIB);
+    let spec = cluster.members[&MemberId(1)].spec.clone();
+    let admit = |id| Change::Admit(vec![MemberSpec { id: MemberId(id), ..spec.clone() }]);
+    cluster.change(admit(5));
+    let reply = cluster.try_change(Change::ProveAndRetire([MemberId(4)].into()));
+    assert!(matches!(reply, AdminReply::Proved(proof) if proof.leavers == [(MemberId(4), 16)]));
+    assert_refused(&mut cluster, admit(4), "belonged to a removed member");
 }
 
 #[test]
