@@ -139,7 +139,8 @@ impl<'a> Membership<'a> {
         self.recalled.extend(kept.iter().filter(|member| member.stage.is_some()).map(|member| member.id));
 
         let in_zone = world.strays.iter().filter(|stray| stray.spec.zone == zone);
-        let strays = in_zone.filter(|stray| stray.standing == Standing::Active).count();
+        let strays =
+            in_zone.filter(|stray| stray.standing == Standing::Active && !world.is_lost(stray)).count();
         self.add_joiners(world, zone, wanted.saturating_sub(kept.len() + strays));
     }
 

@@ -13,7 +13,7 @@ use jiff::Timestamp;
 
 use crate::membership::{Cause, Membership};
 use crate::removal::{self, Next, Seen};
-use crate::world::{Member, World, down_for, ids};
+use crate::world::{Member, World, ids};
 use crate::{quorum, rollout, waits};
 
 /// How long placement waits for a new member to start before it goes on without it.
@@ -356,13 +356,11 @@ fn exclusion(world: &World, seen: &Observation, removals: &BTreeMap<MemberId, Ne
         _ => excluded.contains(&member.id),
     };
     let mut members = ids(world.members().filter(leaves));
-    let lost = |stray: &MemberView| {
-        stray.standing == Standing::Active && down_for(stray) > world.cluster.spec.replace_after.0
-    };
+
     let strays = world
         .strays
         .iter()
-        .filter(|stray| excluded.contains(&stray.spec.id) || (lost(stray) && !requests.paused));
+        .filter(|stray| excluded.contains(&stray.spec.id) || (world.is_lost(stray) && !requests.paused));
     members.extend(strays.map(|stray| stray.spec.id));
     (members != excluded).then_some(Change::Exclude { if_version: seen.exclusion_version, members })
 }

@@ -108,6 +108,11 @@ impl<'a> World<'a> {
             .is_some_and(|seen| seen.shards.total > 0 && seen.shards.fully_replicated == seen.shards.total)
     }
 
+    /// A stray that has been away for so long that it is given up on, like any dead member.
+    pub fn is_lost(&self, stray: &MemberView) -> bool {
+        stray.standing == Standing::Active && down_for(stray) > self.cluster.spec.replace_after.0
+    }
+
     pub fn running_operation(&self) -> Option<&'a Operation> {
         self.state.operation.as_ref().filter(|operation| operation.finished_at.is_none())
     }

@@ -128,6 +128,10 @@ impl Transaction<'_> {
         if member < working.first_unused_member || self.objects().volumes.contains_key(&name) {
             return Err(Error::conflict(format!("there has already been a member {name}")));
         }
+        // A store that was put back to before the first volumes looks like that of a new cluster.
+        if !cluster.state.initialised && !self.core.heard.contains_key(host) {
+            return Err(Error::conflict(format!("host {host} has yet to report its volumes")));
+        }
         let host = lookup::host(self.objects(), host)?.clone();
         let volume = Volume::new(cluster, member, &host, self.new_uid(), self.now.wall);
         self.put_volume(volume);
