@@ -1,7 +1,7 @@
 //! What people ask for in the middle of it all. Many of the requests are impossible, and must be refused.
 
 use ebb_api::{
-    ClusterSpec, Command, Manifest, OPERATOR_POD, PodSelection, Request, Scale, Size, member_name,
+    ClusterSpec, Command, Manifest, OPERATOR_POD, PodSelection, Request, Scale, Size, Snapshot, member_name,
 };
 use ebb_protocol::MemberId;
 use rand::Rng;
@@ -118,23 +118,15 @@ impl World {
     /// What the person on call does once the faults have stopped. Returns whether there was nothing to do.
     pub fn attend(&mut self) -> bool {
         let Some(snapshot) = self.orchestrator.snapshot() else { return false };
-        let (cluster, now) = (snapshot.cluster, self.orchestrator.now(&self.env).wall);
+        if self.nemesis.losses.store_was_hit {
+            self.correct_hosts(&snapshot);
+        }
+        let (mut cluster, now) = (snapshot.cluster, self.orchestrator.now(&self.env).wall);
         let resting = snapshot.hosts.iter().filter(|(_, host)| host.in_maintenance(now));
         let resting: Vec<_> = resting.map(|(name, _)| name.clone()).collect();
-        let is_gone = |name: &&String| {
-            self.hosts.iter().any(|(id, host)| host.is_destroyed && id.to_string() == **name)
-        };
-        let gone = snapshot
-            .hosts
-            .iter()
-            .filter(|(_, host)| !host.ready && !host.forgotten)
-            .map(|(name, _)| name)
-            .find(is_gone);
-        // Otherwise the operator is left to replace the members of a lost host by itself.
-        if let Some(host) = gone.filter(|_| self.nemesis.losses.store_was_hit) {
-            self.command(Command::Forget { host: host.clone() });
-        }
         if cluster.requests.adopted {
+            // The last config that worked went with the store, so nothing can be rolled back to.
+            cluster.spec.config = Default::default();
             self.apply(cluster.spec);
         } else if cluster.requests.paused {
             self.command(Command::Pause { cluster: CLUSTER.into(), paused: false });
@@ -144,5 +136,17 @@ impl World {
             return true;
         }
         false
+    }
+
+    /// A store that didn't know the cluster may have let too many hosts retire.
+    fn correct_hosts(&mut self, snapshot: &Snapshot) {
+        for (name, host) in &snapshot.hosts {
+            let is_gone = self.hosts.iter().any(|(id, real)| real.is_destroyed && id.to_string() == *name);
+            if is_gone && !host.ready && !host.forgotten {
+                self.command(Command::Forget { host: name.clone() });
+            } else if host.retiring && !host.forgotten {
+                self.command(Command::Retire { hosts: vec![name.clone()], undo: true });
+            }
+        }
     }
 }
