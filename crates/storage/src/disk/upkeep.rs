@@ -212,7 +212,11 @@ impl DiskStore {
         replica.flushing = false;
         let Flushed { run, spills } = match flushed {
             Ok(flushed) => flushed,
-            Err(fault) => return self.take_fault(fault),
+            Err(fault) => {
+                // Or each attempt on a full disk would leave one more.
+                replica.tree.memtables.retain(|memtable| !memtable.rows().is_empty());
+                return self.take_fault(fault);
+            }
         };
         let tree = &mut replica.tree;
         tree.memtables.truncate(tree.memtables.len() - plan.memtables);
