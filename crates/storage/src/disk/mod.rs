@@ -54,6 +54,9 @@ pub struct DiskStore {
     /// The cost of every entry and manifest logged so far.
     clock: u64,
     oldest_pinned_segment: u64,
+    /// The newest segment that is known to have been made, and the sync that makes the one being filled.
+    synced_segment: u64,
+    last_roll: SyncId,
     /// Commit points ride on the next sync, and never cause one.
     unlogged_commits: BTreeSet<ShardId>,
     /// Tables that can go once a sync has finished.
@@ -108,6 +111,8 @@ impl DiskStore {
             synced: 0,
             clock: found.clock,
             oldest_pinned_segment: 0,
+            synced_segment: found.highest_segment,
+            last_roll: 0,
             unlogged_commits: BTreeSet::new(),
             replaced_tables: VecDeque::new(),
             bad_tables: Vec::new(),
@@ -172,6 +177,7 @@ impl DiskStore {
         if self.log.segment_bytes() >= self.limits.segment_bytes {
             self.log.push(&checkpoint(self.mark.disk, &self.replicas));
             self.log.roll();
+            self.last_roll = self.log.pending();
             self.upkeep.due = true;
         }
         // The segment before this one stands in if this one's checkpoint is damaged.

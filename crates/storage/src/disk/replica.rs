@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ebb_protocol::log::Position;
-use ebb_protocol::store::ReplicaState;
+use ebb_protocol::store::{ReplicaState, SyncId};
 
 use super::backlog::{self, Backlog};
 use super::log::record::Manifest;
@@ -33,6 +33,10 @@ pub struct Replica {
     pub unflushed_cost: u64,
     pub released: bool,
     pub flushing: bool,
+    /// A segment that may have held recent entries has gone from the folder.
+    pub must_flush: bool,
+    /// The sync that makes good such a loss.
+    pub repair: SyncId,
     /// Changes with the tree or the log as a whole, so that work on the old ones is thrown away.
     pub incarnation: u64,
     /// The tables in the last manifest that was logged.

@@ -11,10 +11,25 @@ use super::replica::Replica;
 use super::table::BadTable;
 use super::tree::Tree;
 use super::upkeep::{Activity, CATCH_UP_SLICE_BYTES};
+use super::volume::Kind;
 use super::{DiskCopy, DiskStore};
 use crate::rules;
 
 impl DiskStore {
+    /// Whether the segments with a shard's recent entries are all there. If not, the entries are still in
+    /// memory, and a flush puts them back on the disk.
+    fn check_segments(&mut self, shard: ShardId) -> bool {
+        let Replica { oldest, repair, .. } = *self.replica(shard);
+        let first = oldest.map_or(u64::MAX, |oldest| oldest.segment);
+        let is_there = |segment| self.shelf.volume.path(Kind::Segment, segment).exists();
+        let all_there = (first..=self.synced_segment).all(is_there);
+        if !all_there {
+            self.replica(shard).must_flush = true;
+            self.look_again_soon();
+        }
+        all_there && self.synced >= repair
+    }
+
     fn read<T>(
         &mut self,
         shard: ShardId,
@@ -123,7 +138,7 @@ impl Store for DiskStore {
 
     fn is_on_disk(&mut self, shard: ShardId) -> bool {
         let presence = self.read(shard, |tree| tree.tables().try_for_each(|table| table.check_presence()));
-        presence.is_ok() && self.log.is_on_disk()
+        presence.is_ok() && self.log.is_on_disk() && self.check_segments(shard)
     }
 
     fn is_unbroken_since(&self, boot: BootId) -> bool {
@@ -144,6 +159,9 @@ impl Store for DiskStore {
 
     fn maintain(&mut self) -> Vec<ShardId> {
         self.synced = self.log.synced();
+        if self.synced >= self.last_roll {
+            self.synced_segment = self.log.segment;
+        }
         while let Some((_, table)) = self.replaced_tables.pop_front_if(|(sync, _)| *sync <= self.synced) {
             table.set_named_in_log(false);
         }

@@ -121,7 +121,8 @@ impl DiskStore {
             let due = self.replicas.iter().filter(|(shard, replica)| {
                 let can_free_memory = replica.unflushed_cost > 0
                     || replica.backlog.first_recent().is_some_and(|first| first <= replica.state.committed);
-                let is_due = self.is_old(**shard, replica)
+                let is_due = replica.must_flush
+                    || self.is_old(**shard, replica)
                     || can_free_memory
                         && (is_short || is_quiet || replica.memory() >= self.limits.window_bytes / 3);
                 is_due && !replica.flushing
@@ -150,6 +151,7 @@ impl DiskStore {
         let memtables = replica.tree.memtables.clone();
         replica.tree.memtables.insert(0, Arc::default());
         replica.flushing = true;
+
         let (applied, cost) = (replica.tree.applied, replica.unflushed_cost);
         let plan = FlushPlan { memtables: memtables.len(), cost, applied, committed, started };
         let subject = Subject { shard, incarnation: replica.incarnation };
@@ -231,7 +233,11 @@ impl DiskStore {
             Some(first) if first > plan.committed => replica.oldest = replica.oldest.max(Some(plan.started)),
             Some(_) => {}
         }
+        let is_repair = std::mem::take(&mut replica.must_flush);
         self.log_manifest(subject.shard);
+        if is_repair {
+            self.replica(subject.shard).repair = self.log.pending();
+        }
     }
 
     fn finish_merge(&mut self, subject: Subject, inputs: &[u64], merged: Result<Option<Run>, Fault>) {

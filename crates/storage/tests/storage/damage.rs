@@ -205,3 +205,21 @@ fn a_stand_in_gives_up_its_log_as_far_as_a_damaged_spill_file() {
     assert!(running.store.state(SHARD).log.base.index > 0);
     running.assert_logs(SHARD, 600..=600);
 }
+
+#[test]
+fn a_removed_segment_fails_the_proof_until_its_entries_are_written_again() {
+    let home = Home::new();
+    let limits = Limits { window_bytes: 1 << 20, ..TINY };
+    let mut running = home.open(limits);
+    running.write(SHARD, 1..=200);
+    assert!(running.store.is_on_disk(SHARD));
+    fs::remove_file(&home.files("log")[0]).unwrap();
+    assert!(!running.store.is_on_disk(SHARD));
+
+    while !running.store.is_on_disk(SHARD) {
+        let synced = running.store.synced();
+        running.until(|store| store.synced() > synced);
+    }
+    drop(running);
+    home.open(limits).assert_holds(SHARD, 1..=200);
+}
