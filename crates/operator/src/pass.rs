@@ -104,6 +104,8 @@ pub async fn reconcile(
     match step {
         Step::Write(writes) => pass.write(writes).await?,
         Step::Bootstrap { seed, then } => {
+            // Refused while the store may be an old copy, of a cluster that has been initialised since.
+            pass.write(Vec::new()).await?;
             pass.change(Change::Bootstrap { seed }).await?;
             pass.write(then).await?;
         }

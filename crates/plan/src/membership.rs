@@ -108,8 +108,9 @@ impl<'a> Membership<'a> {
     }
 
     fn replace_the_dead(&mut self, world: &World) {
-        let under_way =
-            world.members().filter(|member| member.stage.is_some() && is_dead(world, member)).count();
+        // A verified leaver's pod is stopped, and it may be waiting for these very replacements.
+        let is_draining = |member: &&Member| member.stage.is_some_and(|stage| stage < Stage::Verified);
+        let under_way = world.members().filter(is_draining).filter(|member| is_dead(world, member)).count();
         // With its whole zone out there is nowhere to put a replacement.
         let replaceable = |member: &&Member| {
             let has_a_home = hosts_in(world, member.zone()).any(|host| host.ready);

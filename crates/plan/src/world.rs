@@ -47,8 +47,9 @@ impl<'a> World<'a> {
         let members = snapshot.volumes.iter().map(|(&id, volume)| {
             let (host, pod, view) =
                 (snapshot.hosts.get(&volume.host), snapshot.pods.get(&id), views.remove(&id));
-            // The coordinators forget only retired members, so this volume comes from an old store.
-            let forgotten = observation.is_some_and(|seen| id <= seen.last_member);
+            // The coordinators forget only retired members, so this volume comes from an old store. But a new
+            // cluster's seed is admitted first, whatever its id.
+            let forgotten = observation.is_some_and(|seen| id <= seen.last_member && seen.shards.total > 0);
             let member = Member {
                 id,
                 volume,

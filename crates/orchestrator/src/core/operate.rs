@@ -58,7 +58,8 @@ impl Transaction<'_> {
         if decides && batch.if_version.is_none() {
             return Err(Error::invalid("only pod and event writes can go without the cluster's version"));
         }
-        if decides {
+        // An empty batch asks whether the store can be relied on.
+        if decides || batch.writes.is_empty() {
             self.check_all_rejoined()?;
         }
         let stale = batch.if_version.is_some_and(|version| version != cluster.metadata.resource_version);

@@ -15,6 +15,7 @@ pub struct ToyDatabase {
     pub voter_changes: usize,
     /// The processes that are running and can be heard.
     running: BTreeMap<MemberId, MemberConfig>,
+    admitted: BTreeSet<MemberId>,
     nonce: u64,
 }
 
@@ -91,8 +92,8 @@ impl ToyDatabase {
             known.spec = spec;
             return;
         }
-        assert!(spec.id > self.seen.last_member, "id {} was used before", spec.id);
-        self.seen.last_member = spec.id;
+        assert!(self.admitted.insert(spec.id), "id {} was used before", spec.id);
+        self.seen.last_member = self.seen.last_member.max(spec.id);
         self.seen.members.push(MemberView {
             spec,
             standing: Standing::Active,
