@@ -65,6 +65,7 @@ impl Checks {
 
     pub fn waive(&mut self) {
         self.are_waived = true;
+        self.history.start_over();
     }
 
     pub fn follow_lineage(&mut self, lineage: u64) {
