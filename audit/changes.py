@@ -1,0 +1,154 @@
+"""The requests that an on-call engineer might make, and the wait for their outcome."""
+
+import json
+import random
+from typing import Any
+
+from home import ZONES, Home
+from record import CLUSTER, Event
+
+SMALLEST, LARGEST = 6, 10
+FIRST_SPEC = {"members": LARGEST, "shards": 32, "drainRate": "4MiB"}
+
+
+def document(spec: Event) -> str:
+    return json.dumps(
+        {
+            "apiVersion": "ebb/v1",
+            "kind": "Cluster",
+            "metadata": {"name": CLUSTER},
+            "spec": spec,
+        }
+    )
+
+
+class Changes:
+    def __init__(self, home: Home, rng: random.Random) -> None:
+        self.home, self.rng = home, rng
+        self.retired: str | None = None
+
+    def spec(self) -> Event:
+        return dict(self.home.view("get clusters")[0]["spec"])
+
+    def ask(
+        self,
+        line: str,
+        wanted: Event | None = None,
+        stdin: str = "",
+        expect: tuple[int, ...] = (0,),
+    ) -> None:
+        before = self.home.view("get clusters")
+        result = self.home.run(line, stdin, expect)
+        after, status = self.home.view("get clusters"), self.home.view("status")
+        self.home.record.add(
+            "request",
+            line=line,
+            code=result["code"],
+            err=result["err"],
+            wanted=wanted or {},
+            before=before,
+            after=after,
+            status=status,
+        )
+
+    def apply(
+        self, flags: str = "", expect: tuple[int, ...] = (0,), **keys: Any
+    ) -> None:
+        spec = {k: v for k, v in (self.spec() | keys).items() if v is not None}
+        self.ask(f"apply -f - {flags}", keys, document(spec), expect)
+
+    def scale(self, members: int) -> None:
+        counts = dict.fromkeys(ZONES, 1)
+        for _ in range(members - len(ZONES)):
+            counts[self.rng.choice([z for z in ZONES if counts[z] < 3])] += 1
+        zones = ",".join(f"{zone}={count}" for zone, count in counts.items())
+        if self.rng.random() < 0.5:
+            self.ask(f"scale {CLUSTER} --members {members}", {"members": members})
+        else:
+            self.ask(
+                f"scale {CLUSTER} --members {members} --zones {zones}",
+                {"members": members, "zones": counts},
+            )
+
+    def resize(self) -> None:
+        size = self.spec()["members"]
+        self.scale(
+            self.rng.choice(
+                [n for n in range(SMALLEST, LARGEST + 1) if abs(n - size) >= 2]
+            )
+        )
+
+    def cancel(self) -> None:
+        self.ask(f"cancel {CLUSTER}")
+
+    def configure(self) -> None:
+        level, cache = self.rng.choice(["warn", "info"]), self.rng.randint(8, 64)
+        self.apply(
+            config={"logLevel": level, "cacheSize": f"{cache}MiB"},
+            drainRate=self.rng.choice(["4MiB", "8MiB", "auto"]),
+        )
+
+    def reseat(self) -> None:
+        self.apply(coordinators=8 - self.spec()["coordinators"], coordinatorZones=None)
+
+    def staying_coordinators(self) -> list[Event]:
+        status = self.home.view("status")
+        return [
+            m
+            for m in status["members"]
+            if m["name"] in status["coordinators"] and not m["stage"]
+        ]
+
+    def replace_coordinators(self) -> None:
+        names = [member["name"] for member in self.staying_coordinators()]
+        if chosen := self.rng.sample(names, min(len(names), self.rng.randint(1, 3))):
+            self.ask(f"replace {CLUSTER} {' '.join(chosen)}", expect=(0, 3))
+
+    def retire_host(self) -> None:
+        if self.retired:
+            self.ask(f"retire {self.retired} --undo")
+            self.retired = None
+        elif members := self.staying_coordinators():
+            self.retired = self.rng.choice(members)["host"]
+            self.ask(f"retire {self.retired}")
+
+    def ask_the_impossible(self) -> None:
+        line = self.rng.choice(
+            [
+                f"scale {CLUSTER} --members 6 --zones a=3,b=3",
+                f"scale {CLUSTER} --members 6 --zones a=2,b=1,c=1,d=1,nowhere=1",
+                "retire c-1 c-2",
+            ]
+        )
+        self.ask(line, expect=(3,))
+
+    def settle(self, expect: tuple[int, ...] = (0,)) -> bool:
+        """Waits for convergence, and records everything that it should mean."""
+        waited = self.home.run(f"wait {CLUSTER} --timeout 90s", expect=expect)
+        seen = {
+            what.removeprefix("get "): self.home.view(what)
+            for what in [
+                "status",
+                "shards",
+                "ledger",
+                "endpoint",
+                "get clusters",
+                "get pods",
+                "get hosts",
+                "get volumes",
+            ]
+        }
+        alive = [
+            p["name"]
+            for p in seen["pods"] or []
+            if p["pid"] and self.home.owns(p["pid"])
+        ]
+        self.home.record.add(
+            "settled",
+            code=waited["code"],
+            said=(waited["out"] + waited["err"])[-600:],
+            alive=alive,
+            start=waited["start"],
+            **seen,
+        )
+        return bool(waited["code"] in expect)

@@ -1,0 +1,154 @@
+"""Faults within the model that Ebb documents. `heal` ends whichever are still in force."""
+
+import random
+import time
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+from home import ZONES, Home, is_stopped
+from record import Event, now
+
+
+class Faults:
+    def __init__(self, home: Home, rng: random.Random) -> None:
+        self.home, self.rng = home, rng
+        self.frozen: list[tuple[Event, float]] = []
+        self.snapshot: str | None = None
+
+    def linger(self, longest: float = 3.0) -> None:
+        time.sleep(self.rng.uniform(0.1, longest))
+
+    def members_in(self, zones: list[str]) -> list[Event]:
+        return [pod for pod in self.home.pods("member") if pod["zone"] in zones]
+
+    def some_zones(self, count: int) -> list[str]:
+        return self.rng.sample(ZONES, count)
+
+    def victims(self) -> list[Event]:
+        """A member, a coordinator, one zone or two."""
+        pods, kind = self.home.pods("member"), self.rng.randrange(4)
+        if kind >= 2:
+            return self.members_in(self.some_zones(kind - 1))
+        voters = (self.home.view("status") or {}).get("coordinators", [])
+        pods = [pod for pod in pods if kind == 0 or pod["name"] in voters]
+        return self.rng.sample(pods, min(1, len(pods)))
+
+    def freeze(self, pods: list[Event]) -> None:
+        self.home.signal([pod["pid"] for pod in pods], SIGSTOP)
+        time.sleep(0.1)
+        self.frozen += [(pod, now()) for pod in pods if is_stopped(pod["pid"])]
+
+    def thaw(self) -> None:
+        for pod, since in self.frozen:
+            if is_stopped(pod["pid"]):
+                self.home.record.add("frozen", member=pod["name"], start=since)
+        self.home.signal([pod["pid"] for pod, _ in self.frozen], SIGCONT)
+        self.frozen = []
+
+    def heal(self) -> None:
+        self.thaw()
+        self.home.run("chaos heal")
+        self.home.run("up")
+
+    def agents(self) -> list[int]:
+        return [
+            host["pid"] for host in self.home.view("get hosts") or [] if host["pid"]
+        ]
+
+    def operator(self) -> list[int]:
+        return [pod["pid"] for pod in self.home.pods("operator")]
+
+    def kill_members(self) -> None:
+        for _ in range(self.rng.randint(1, 3)):
+            self.home.signal([pod["pid"] for pod in self.victims()], SIGKILL)
+            self.linger(0.6)
+
+    def freeze_members(self) -> None:
+        self.freeze(self.victims())
+        self.linger(4)
+        if self.rng.random() < 0.5:
+            self.thaw()
+
+    def kill_zone(self) -> None:
+        zone = self.rng.choice(ZONES)
+        hosts = [
+            h
+            for h in self.home.view("get hosts") or []
+            if h["zone"] == zone and h["pid"]
+        ]
+        self.home.signal([p["pid"] for p in hosts + self.members_in([zone])], SIGKILL)
+
+    def kill_control(self) -> None:
+        pids = self.rng.choice(
+            [self.operator(), self.agents(), [self.home.orchestrator()]]
+        )
+        self.home.signal(pids, SIGKILL)
+        self.linger()
+        self.home.run("up")
+
+    def freeze_control(self) -> None:
+        pids = self.rng.choice(
+            [self.operator(), self.agents(), [self.home.orchestrator()]]
+        )
+        self.home.signal(pids, SIGSTOP)
+        self.linger(6)
+        self.home.signal(pids, SIGCONT)
+
+    def delete_pods(self) -> None:
+        for _ in range(self.rng.randint(1, 2)):
+            self.home.run(
+                "delete pods --all" + self.rng.choice(["", " --new-addresses"])
+            )
+            self.linger(0.5)
+
+    def kill_everything(self) -> None:
+        self.home.signal(self.home.processes(), SIGKILL)
+        self.linger(1)
+        self.home.run("up")
+
+    def chaos(self, line: str) -> None:
+        # A target may have left the cluster since it was chosen.
+        self.home.run(f"chaos {line}", expect=(0, 1, 2, 3))
+
+    def partition(self) -> None:
+        names = " ".join(pod["name"] for pod in self.victims())
+        one, other = self.some_zones(2)
+        self.chaos(
+            "partition "
+            + self.rng.choice(
+                [
+                    names,
+                    names,
+                    f"{names} --one-way",
+                    f"{one} --from {other}",
+                    "operator",
+                ]
+            )
+        )
+        self.linger(4)
+
+    def drift(self) -> None:
+        for pod in self.victims()[:1]:
+            self.chaos(f"drift {pod['name']}")
+
+    def take_snapshot(self) -> None:
+        names = [pod["name"] for pod in self.home.pods("member")]
+        if self.snapshot not in names:
+            self.snapshot = self.rng.choice(names)
+            self.chaos(f"snapshot {self.snapshot}")
+
+    def old_disk(self) -> None:
+        """One old disk that no mark gives away, as every other member restarts too."""
+        for verb in ["down", "restore", "drop-marks"]:
+            self.chaos(f"{verb} {self.snapshot}")
+        if self.rng.random() < 0.5:
+            self.chaos("drop-marks " + " ".join(ZONES))
+        self.chaos(f"revive {self.snapshot}")
+        self.snapshot = None
+
+    def wipe(self, zones: int) -> None:
+        names = " ".join(self.some_zones(zones))
+        for verb in ["down", "wipe", "revive"]:
+            self.chaos(f"{verb} {names}")
+
+    def empty_disks(self) -> None:
+        self.wipe(1)

@@ -1,0 +1,323 @@
+"""The promises about requests, coordinators, convergence and the command line."""
+
+import re
+from collections import Counter
+from collections.abc import Iterator
+from itertools import pairwise
+from typing import Any
+
+from judge_removal import whole
+from record import Cases, Event, Record, unless
+
+TEXT, NUMBER, NULL = str, (int, float), type(None)
+PLACED = {"name": TEXT, "host": TEXT, "zone": TEXT}
+STAGE = re.compile("marked|excluded|drained|verified|destroyed|cancelled")
+SHAPES: dict[str, Any] = {
+    "get hosts": [
+        {
+            "name": TEXT,
+            "zone": TEXT,
+            "pid": (int, NULL),
+            "ready": bool,
+            "retiring": bool,
+        }
+    ],
+    "get pods": [
+        {
+            "name": TEXT,
+            "cluster": (TEXT, NULL),
+            "role": re.compile("member|operator"),
+            "host": TEXT,
+            "zone": TEXT,
+            "pid": (int, NULL),
+            "address": (TEXT, NULL),
+            "volume": (TEXT, NULL),
+        }
+    ],
+    "get volumes": [
+        PLACED | {"cluster": TEXT, "member": TEXT, "path": re.compile("/.+")}
+    ],
+    "get clusters": [{"name": TEXT, "generation": int, "spec": {"members": int}}],
+    "status": {
+        "name": TEXT,
+        "converged": bool,
+        "waitingOn": [TEXT],
+        "coordinators": [TEXT],
+        "members": [
+            PLACED
+            | {
+                "up": bool,
+                "bytes": int,
+                "stage": (STAGE, NULL),
+                "config": ({"logLevel": TEXT, "cacheSize": TEXT}, NULL),
+            }
+        ],
+        "shards": {"total": int, "writable": int, "fullyReplicated": int},
+        "drain": {"bytesMoved": int, "bytesLeft": int, "etaSeconds": (NUMBER, NULL)},
+    },
+    "shards": [
+        {
+            "id": int,
+            "slots": [int],
+            "epoch": int,
+            "primary": (TEXT, NULL),
+            "replicas": [{"member": TEXT, "zone": TEXT, "full": bool}],
+        }
+    ],
+    "ledger": [
+        {
+            "operation": (int, TEXT),
+            "member": TEXT,
+            "stage": STAGE,
+            "at": re.compile(r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{3}(Z|[+-]\d\d:\d\d)"),
+        }
+    ],
+    "endpoint": {"url": re.compile(r"redis://:[^@]+@[^:]+:\d+")},
+}
+
+
+def fits(value: Any, shape: Any) -> bool:
+    if isinstance(shape, tuple):
+        return any(fits(value, option) for option in shape)
+    if isinstance(shape, list):
+        return isinstance(value, list) and all(fits(item, shape[0]) for item in value)
+    if isinstance(shape, dict):
+        return isinstance(value, dict) and all(
+            key in value and fits(value[key], inner) for key, inner in shape.items()
+        )
+    if isinstance(shape, re.Pattern):
+        return isinstance(value, str) and bool(shape.fullmatch(value))
+    return type(value) is shape
+
+
+def json_shapes(record: Record) -> Cases:
+    for what, shape in SHAPES.items():
+        for view in record.views(what):
+            yield (
+                None
+                if fits(view["out"], shape)
+                else f"`{what}` at {view['end']} gave {view['out']}"
+            )
+
+
+def exit_codes(record: Record) -> Cases:
+    for c in record.of("command"):
+        explained = c["code"] == 0 or (c["err"] + c["out"]).strip()
+        yield unless(
+            c["code"] in c["expect"] and explained,
+            f"`{c['line']}` at {c['end']} exited {c['code']}, not {c['expect']}: {c['err'][-400:]}",
+        )
+    for view in record.of("view"):
+        excused = view["code"] == 1 and (
+            view["what"] == "shards" or "orchestrator" in view["err"]
+        )
+        yield unless(
+            view["code"] == 0 or excused,
+            f"`{view['what']}` at {view['end']} exited {view['code']}: {view['err']}",
+        )
+
+
+def specs(record: Record) -> dict[int, Event]:
+    return {
+        c["generation"]: c["spec"]
+        for view in record.views("get clusters")
+        for c in view["out"]
+    }
+
+
+def zones_required(spec: Event) -> int:
+    return int(spec.get("coordinatorZones") or spec["coordinators"])
+
+
+def zone_spread(record: Record) -> Cases:
+    """Until a change has converged, the spread of any spec since the last convergence will do."""
+    by_generation, settled = specs(record), 1
+    zones = {
+        v["member"]: v["zone"]
+        for view in record.views("get volumes")
+        for v in view["out"]
+    }
+    for view in sorted(
+        record.views("status"), key=lambda view: view["out"]["generation"]
+    ):
+        status = view["out"]
+        settled = status["generation"] if status["converged"] else settled
+        needed = [
+            zones_required(spec)
+            for g, spec in by_generation.items()
+            if settled <= g <= status["generation"]
+        ]
+        if status["databaseUp"] and needed:
+            spanned = {zones.get(name, name) for name in status["coordinators"]}
+            yield unless(
+                len(spanned) >= min(needed),
+                f"at {view['end']}, {status['coordinators']} span {sorted(spanned)}, not {min(needed)} zones",
+            )
+
+
+def refused_whole(record: Record) -> Cases:
+    for r in record.of("request"):
+        if r["code"] in (2, 3) or "--dry-run" in r["line"]:
+            yield unless(
+                r["before"] == r["after"] and (r["code"] == 0 or r["err"]),
+                f"`{r['line']}` exited {r['code']}, and {r['before']} became {r['after']}",
+            )
+
+
+def requests_are_kept(record: Record) -> Cases:
+    requests = record.of("request")
+    for r in requests:
+        if r["code"] != 0 or not r["after"]:
+            continue
+        old, new = r["before"][0], r["after"][0]
+        if r["wanted"] and new["generation"] <= old["generation"] + 1:
+            kept = all(
+                v is None or new["spec"].get(k) == v for k, v in r["wanted"].items()
+            )
+            yield unless(
+                kept
+                and (
+                    new["generation"] > old["generation"] or new["spec"] == old["spec"]
+                ),
+                f"asked for {r['wanted']}, and got {new}",
+            )
+        elif r["line"].startswith("cancel"):
+            starts = [
+                s["clusters"][0]["generation"]
+                for s in record.of("settled")
+                if s["end"] < r["end"]
+            ]
+            earlier = [
+                spec
+                for g, spec in specs(record).items()
+                if max(starts, default=1) <= g <= old["generation"]
+            ]
+            yield unless(new["spec"] in earlier, f"a cancel at {r['end']} led to {new}")
+    for one, later in pairwise(record.views("get clusters")):
+        if one["end"] < later["start"]:
+            a, b = one["out"][0], later["out"][0]
+            yield unless(
+                a["generation"] < b["generation"]
+                or (a["generation"], a["spec"]) == (b["generation"], b["spec"]),
+                f"{a} was followed by {b}",
+            )
+
+
+def unmet(status: Event, spec: Event) -> Iterator[str]:
+    """What a status itself shows to be short of the spec."""
+    members, shards = status["members"], status["shards"]
+    zones = Counter(member["zone"] for member in members)
+    voters = [m for m in members if m["name"] in status["coordinators"]]
+    facts = {
+        "size": len(members) == spec["members"],
+        "zones": "zones" not in spec or zones == +Counter(spec["zones"]),
+        "liveness": all(member["up"] for member in members),
+        "config": all(member["config"] == spec["config"] for member in members),
+        "open removals": not any(member["stage"] for member in members),
+        "coordinators": len(voters)
+        == len(status["coordinators"])
+        == spec["coordinators"],
+        "spread": len({voter["zone"] for voter in voters}) >= zones_required(spec),
+        "copies": shards["total"] == shards["fullyReplicated"] == spec["shards"],
+    }
+    return (name for name, met in facts.items() if not met)
+
+
+def converged_is_true(record: Record) -> Cases:
+    by_generation = specs(record)
+    for view in record.views("status"):
+        status = view["out"]
+        if status["converged"] and status["generation"] in by_generation:
+            short = list(unmet(status, by_generation[status["generation"]]))
+            yield unless(not short, f"converged at {view['end']}, but not in {short}")
+    for r in record.of("request"):
+        if r["status"] and r["after"] and r["status"]["converged"]:
+            yield unless(
+                r["status"]["generation"] >= r["after"][0]["generation"],
+                f"after `{r['line']}`, status spoke of an older spec",
+            )
+
+
+def converges(record: Record) -> Cases:
+    for s in record.of("settled"):
+        if s["code"] != 0:
+            yield f"`wait` exited {s['code']} at {s['end']}: {s['said']}"
+            continue
+        names = {member["name"] for member in s["status"]["members"]}
+        retiring = {host["name"] for host in s["hosts"] if host["retiring"]}
+        facts = {
+            "processes": names
+            == set(s["alive"])
+            & {p["name"] for p in s["pods"] if p["role"] == "member"},
+            "pods": names == {p["name"] for p in s["pods"] if p["role"] == "member"},
+            "volumes": names == {volume["member"] for volume in s["volumes"]},
+            "hosts": not any(
+                pod["host"] in retiring for pod in s["pods"] if pod["role"] == "member"
+            ),
+            "shards": s["shards"] and all(whole(shard, set()) for shard in s["shards"]),
+        }
+        short = [
+            *unmet(s["status"], s["clusters"][0]["spec"]),
+            *(n for n, met in facts.items() if not met),
+        ]
+        yield unless(
+            not short, f"`wait` exited 0 before {s['end']}, but short in {short}"
+        )
+
+
+def rolls_back(record: Record) -> Cases:
+    for r in record.of("rollback"):
+        old, new = r["before"][0], r["after"][0]
+        yield unless(
+            r["code"] == 1
+            and new["spec"] == old["spec"]
+            and new["generation"] == old["generation"] + 2,
+            f"`wait` exited {r['code']}, and {old} became {new}",
+        )
+
+
+def map_is_sound(record: Record) -> Cases:
+    """Every slot has one shard, no shard has two replicas in a zone, and epochs never go back."""
+    views = [view for view in record.views("shards") if view["out"]]
+    for one, later in pairwise(views):
+        edges = sorted(shard["slots"] for shard in later["out"])
+        covered = [first for first, _ in edges] + [16384] == [0] + [
+            last + 1 for _, last in edges
+        ]
+        spread = all(
+            len({r["zone"] for r in s["replicas"]}) == len(s["replicas"])
+            for s in later["out"]
+        )
+        onward = one["end"] >= later["start"] or all(
+            a["epoch"] <= b["epoch"] for a, b in zip(one["out"], later["out"])
+        )
+        yield unless(
+            covered and spread and onward,
+            f"the map at {later['end']}: {covered=}, {spread=}, {onward=}",
+        )
+
+
+def progress_survives(record: Record) -> Cases:
+    statuses = [
+        v
+        for v in record.views("status")
+        if v["out"]["operation"] and not v["out"]["operation"]["finishedAt"]
+    ]
+    for one, later in pairwise(statuses):
+        a, b = one["out"], later["out"]
+        if one["end"] < later["start"] and a["operation"]["id"] == b["operation"]["id"]:
+            moved = a["drain"]["bytesMoved"], b["drain"]["bytesMoved"]
+            yield unless(
+                moved[0] <= moved[1],
+                f"bytesMoved went {moved} at {later['end']}; databaseUp is {b['databaseUp']}",
+            )
+
+
+def endpoint_is_stable(record: Record) -> Cases:
+    for one, later in pairwise(record.views("endpoint")):
+        yield unless(one["out"] == later["out"], f"it changed at {later['end']}")
+
+
+def down_stops_everything(record: Record) -> Cases:
+    for down in record.of("down"):
+        yield unless(not down["left"], f"the processes {down['left']} were left")

@@ -1,0 +1,270 @@
+#!/usr/bin/env python3
+"""Plants faults in a kept record, one at a time, and shows that the right promise breaks."""
+
+import argparse
+import pickle
+import sys
+from collections.abc import Callable, Iterator
+from itertools import pairwise
+from pathlib import Path
+
+from judge_data import histories, values_written
+from judge_removal import destructions, final_ledger
+from linear import writes
+from promises import PROMISES
+from record import Event, Record
+
+Plant = Callable[[Record], None]
+PLANTS: list[tuple[str, Plant]] = []
+
+
+def breaks(promise: str) -> Callable[[Plant], None]:
+    return lambda plant: PLANTS.append((promise, plant))
+
+
+def answered(record: Record, phase: str) -> Iterator[Event]:
+    return (o for o in record.of("op") if o["phase"] == phase and o["outcome"] == "ok")
+
+
+def certain(record: Record) -> Iterator[list[Event]]:
+    """The answered operations of each group in which no write's fate is unknown."""
+    for history in histories(record).values():
+        if not any(op["outcome"] == "unknown" and writes(op) for op in history):
+            yield [op for op in history if op["outcome"] == "ok"]
+
+
+def sets_a(op: Event) -> bool:
+    return len(op["step"]) == 1 and op["step"][0][:-1] == ["SET", "a"]
+
+
+def converged(record: Record) -> Event:
+    return dict([v for v in record.views("status") if v["out"]["converged"]][-1]["out"])
+
+
+@breaks("saved")
+def a_write_is_lost(record: Record) -> None:
+    group = next(answered(record, "healed"))["group"]
+    read = next(op for op in answered(record, "final") if op["group"] == group)
+    read["replies"] = [[None, None, None]]
+
+
+@breaks("saved")
+def a_large_value_comes_back_altered(record: Record) -> None:
+    values = (op["replies"][0] for op in answered(record, "final"))
+    next(v for v in values if (v[0] or "").startswith("#"))[0] += "0"
+
+
+@breaks("linearizable")
+def a_read_is_stale(record: Record) -> None:
+    for ops in certain(record):
+        sets = [op for op in ops if sets_a(op)]
+        for old, new in pairwise(sets):
+            for read in ops:
+                if (
+                    read["step"] == [["GET", "a"]]
+                    and old["end"] < new["start"]
+                    and new["end"] < read["start"]
+                ):
+                    read["replies"] = values_written(old)
+                    return
+
+
+@breaks("linearizable")
+def a_counter_rises_more_than_asked(record: Record) -> None:
+    ops = next(
+        ops
+        for ops in certain(record)
+        if any(op["step"] == [["INCR", "n"]] for op in ops)
+    )
+    next(op for op in ops if op["step"] == [["INCR", "n"]])["step"] = [
+        ["INCRBY", "n", "0"]
+    ]
+
+
+@breaks("linearizable")
+def half_an_mset_is_applied(record: Record) -> None:
+    for ops in certain(record):
+        pairs = [
+            values_written(op)
+            for op in ops
+            if op["step"][0][0] == "MSET" and len(op["step"]) == 1
+        ]
+        for read in ops:
+            if read["step"][0][0] == "MGET" and read["replies"][0][:2] in pairs:
+                ops_of_pair = [
+                    op for op in ops if values_written(op) == read["replies"][0][:2]
+                ]
+                ops_of_pair[0]["step"][0][4] = "never seen"
+                return
+
+
+@breaks("pipeline-order")
+def a_pipeline_is_reordered(record: Record) -> None:
+    for ops in certain(record):
+        for one, later in pairwise(ops):
+            if (
+                one["pipeline"] == later["pipeline"]
+                and sets_a(one)
+                and later["replies"] == values_written(one)
+            ):
+                for key in ("step", "replies"):
+                    one[key], later[key] = later[key], one[key]
+                return
+
+
+@breaks("no-effect")
+def a_write_that_was_told_to_try_again_is_applied(record: Record) -> None:
+    op = next(answered(record, "healed"))
+    op |= {"outcome": "refused", "error": "TRYAGAIN"}
+
+
+@breaks("three-zones")
+def two_zones_acknowledge(record: Record) -> None:
+    next(op for op in record.of("op") if op["phase"] == "two-zones")["outcome"] = "ok"
+
+
+@breaks("errors")
+def an_undocumented_error(record: Record) -> None:
+    next(op for op in record.of("op") if "error" in op)["error"] = "ERR internal"
+
+
+@breaks("serves")
+def a_shard_never_answers(record: Record) -> None:
+    record.of("sweep")[-1]["unanswered"] = ["g1"]
+
+
+@breaks("limits")
+def an_oversized_key_is_taken(record: Record) -> None:
+    next(p for p in record.of("probe") if p["wanted"] == "ERR")["got"] = "OK"
+
+
+@breaks("proof")
+def volumes_go_while_copies_are_not_full(record: Record) -> None:
+    at = max(destructions(record).values())
+    for view in record.views("shards"):
+        for shard in view["out"] if abs(view["end"] - at) < 60 else []:
+            for replica in shard["replicas"][:1]:
+                replica["full"] = False
+
+
+@breaks("proof")
+def volumes_go_while_a_survivor_is_frozen(record: Record) -> None:
+    for member in record.of("settled")[-1]["status"]["members"]:
+        record.add("frozen", member=member["name"], start=0)
+
+
+@breaks("volumes")
+def a_folder_goes_before_its_record(record: Record) -> None:
+    [e for e in record.of("folder") if not e["exists"]][-1]["end"] = 0
+
+
+@breaks("append-only")
+def the_ledger_forgets(record: Record) -> None:
+    del final_ledger(record)[0]
+
+
+@breaks("stages")
+def a_stage_is_skipped(record: Record) -> None:
+    ledger = final_ledger(record)
+    ledger.remove(next(entry for entry in ledger if entry["stage"] == "verified"))
+
+
+@breaks("identity")
+def a_name_is_used_twice(record: Record) -> None:
+    record.views("get volumes")[-1]["out"][0]["member"] = min(destructions(record))
+
+
+@breaks("pause")
+def a_volume_goes_during_a_pause(record: Record) -> None:
+    record.of("paused")[0]["end"] = float("inf")
+
+
+@breaks("zone-spread")
+def the_coordinators_lose_a_zone(record: Record) -> None:
+    converged(record)["coordinators"].pop()
+
+
+@breaks("refused-whole")
+def a_refusal_changes_the_spec(record: Record) -> None:
+    next(r for r in record.of("request") if r["code"] == 3)["after"][0]["spec"][
+        "members"
+    ] = 8_000
+
+
+@breaks("requests")
+def an_accepted_spec_is_forgotten(record: Record) -> None:
+    record.views("get clusters")[-1]["out"][0]["generation"] = 0
+
+
+@breaks("converges")
+def a_volume_is_leaked(record: Record) -> None:
+    record.of("settled")[-1]["volumes"].append({"member": "leaked"})
+
+
+@breaks("converged-flag")
+def converged_with_the_old_config(record: Record) -> None:
+    converged(record)["members"][0]["config"]["logLevel"] = "trace"
+
+
+@breaks("rollback")
+def a_bad_config_stays(record: Record) -> None:
+    record.of("rollback")[0]["after"][0]["spec"]["config"]["cacheSize"] = "900TiB"
+
+
+@breaks("map")
+def an_epoch_goes_back(record: Record) -> None:
+    record.views("shards")[-1]["out"][0]["epoch"] = 0
+
+
+@breaks("progress")
+def bytes_moved_start_again(record: Record) -> None:
+    for index, view in enumerate(record.views("status")):
+        view["out"]["drain"]["bytesMoved"] *= index % 2
+
+
+@breaks("endpoint")
+def the_endpoint_moves(record: Record) -> None:
+    record.views("endpoint")[-1]["out"]["url"] += "0"
+
+
+@breaks("exit-codes")
+def a_refusal_exits_1(record: Record) -> None:
+    next(c for c in record.of("command") if c["expect"] == [3])["code"] = 1
+
+
+@breaks("json")
+def a_field_is_missing(record: Record) -> None:
+    del record.views("get pods")[-1]["out"][0]["pid"]
+
+
+@breaks("down")
+def a_process_outlives_down(record: Record) -> None:
+    record.of("down")[0]["left"] = [1]
+
+
+def count_broken(promise: str, record: Record) -> int:
+    return sum(case is not None for case in PROMISES[promise](record))
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record", type=Path, help="a record from `run.py --keep`")
+    original = Record.load(parser.parse_args().record)
+    already = {promise: count_broken(promise, original) for promise in PROMISES}
+    assert {promise for promise, _ in PLANTS} == set(PROMISES)
+    frozen, caught = pickle.dumps(original), 0
+    for promise, plant in PLANTS:
+        record = pickle.loads(frozen)
+        plant(record)
+        found = count_broken(promise, record) > already[promise]
+        caught += found
+        print(
+            f"{'caught' if found else 'MISSED':8}{promise:16}{plant.__name__}",
+            flush=True,
+        )
+    print(f"{caught} of {len(PLANTS)} planted faults were caught")
+    return 0 if caught == len(PLANTS) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

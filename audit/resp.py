@@ -1,0 +1,120 @@
+"""A Redis Cluster client that never resends, so that each attempt is one operation."""
+
+import binascii
+import socket
+from dataclasses import dataclass
+from typing import Any
+from urllib.parse import urlparse
+
+SLOTS = 16384
+Address = tuple[str, int]
+Command = list[bytes]
+
+
+@dataclass
+class Error:
+    text: str
+
+    @property
+    def code(self) -> str:
+        return self.text.split(" ")[0]
+
+
+def slot_of(tag: str) -> int:
+    return binascii.crc_hqx(tag.encode(), 0) % SLOTS
+
+
+class Connection:
+    def __init__(self, address: Address, password: str | None, timeout: float) -> None:
+        self.socket = socket.create_connection(address, timeout)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.reader = self.socket.makefile("rb")
+        if password is not None and self.call([b"AUTH", password.encode()]) != b"OK":
+            raise ConnectionError("the password was refused")
+
+    def send(self, commands: list[Command]) -> None:
+        parts = []
+        for command in commands:
+            parts.append(b"*%d\r\n" % len(command))
+            parts += [b"$%d\r\n%b\r\n" % (len(word), word) for word in command]
+        self.socket.sendall(b"".join(parts))
+
+    def read(self) -> Any:
+        line = self.reader.readline()
+        if not line.endswith(b"\r\n"):
+            raise ConnectionError("closed")
+        kind, rest = line[:1], line[1:-2]
+        if kind == b"+":
+            return rest
+        if kind == b"-":
+            return Error(rest.decode(errors="replace"))
+        if kind == b":":
+            return int(rest)
+        if kind not in (b"$", b"*"):
+            return Error(f"MALFORMED {line[:80]!r}")
+        size = int(rest)
+        if size < 0:
+            return None
+        if kind == b"*":
+            return [self.read() for _ in range(size)]
+        body = self.reader.read(size + 2)
+        if len(body) < size + 2:
+            raise ConnectionError("closed")
+        return body[:-2]
+
+    def call(self, command: Command) -> Any:
+        self.send([command])
+        return self.read()
+
+    def close(self) -> None:
+        self.reader.close()
+        self.socket.close()
+
+
+class Router:
+    """One client's own map. It stays stale until that client is told otherwise."""
+
+    def __init__(self, url: str, timeout: float) -> None:
+        parts = urlparse(url)
+        self.endpoint = (parts.hostname or "", parts.port or 0)
+        self.password = parts.password
+        self.timeout = timeout
+        self.ranges: list[tuple[int, int, Address]] = []
+        self.connections: dict[Address, Connection] = {}
+
+    def connection(self, slot: int) -> tuple[Address, Connection]:
+        if not self.ranges:
+            self.discover()
+        for first, last, address in self.ranges:
+            if first <= slot <= last:
+                if address not in self.connections:
+                    self.connections[address] = self.open(address)
+                return address, self.connections[address]
+        raise ConnectionError(f"nobody serves slot {slot}")
+
+    def open(self, address: Address) -> Connection:
+        if address[0] != self.endpoint[0]:
+            raise ConnectionError(f"{address} is not on this machine")
+        return Connection(address, self.password, self.timeout)
+
+    def discover(self) -> None:
+        front = Connection(self.endpoint, self.password, 1.0)
+        try:
+            rows = front.call([b"CLUSTER", b"SLOTS"])
+        finally:
+            front.close()
+        if isinstance(rows, list):
+            self.ranges = [(r[0], r[1], (r[2][0].decode(), r[2][1])) for r in rows]
+
+    def follow(self, moved: Error) -> None:
+        _, slot, target = moved.text.split(" ")
+        host, port = target.rsplit(":", 1)
+        self.ranges = [
+            (first, last, (host, int(port)) if first <= int(slot) <= last else address)
+            for first, last, address in self.ranges
+        ]
+
+    def reset(self) -> None:
+        for connection in self.connections.values():
+            connection.close()
+        self.connections, self.ranges = {}, []

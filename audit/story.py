@@ -1,0 +1,247 @@
+"""What happens in a run: rounds of requests and faults, each ending in a wait for convergence."""
+
+import random
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from signal import SIGCONT, SIGKILL, SIGSTOP
+from typing import TypeVar
+
+import probes
+from changes import FIRST_SPEC, LARGEST, SMALLEST, Changes, document
+from faults import Faults
+from home import HOSTS, Home, Watcher
+from load import Client, Load
+from record import CLUSTER, now
+
+T = TypeVar("T")
+Action = Callable[[], None]
+
+
+def deck(rng: random.Random, cards: list[T]) -> Iterator[T]:
+    """Deals every card once before any comes again."""
+    while True:
+        yield from rng.sample(cards, len(cards))
+
+
+class Story:
+    def __init__(self, home: Home, load: Load, seed: int) -> None:
+        self.home, self.load, self.record = home, load, home.record
+        self.rng = rng = random.Random(seed)
+        self.changes = c = Changes(home, random.Random(f"{seed}/changes"))
+        self.faults = f = Faults(home, random.Random(f"{seed}/faults"))
+        first: list[Action] = [
+            c.resize,
+            c.resize,
+            c.resize,
+            c.configure,
+            c.reseat,
+            c.replace_coordinators,
+            c.retire_host,
+        ]
+        self.first = deck(rng, first)
+        self.second = deck(
+            rng,
+            [c.cancel, c.cancel, c.resize, c.configure, c.reseat, c.ask_the_impossible],
+        )
+        harms: list[Action] = [
+            f.kill_members,
+            f.freeze_members,
+            f.kill_zone,
+            f.kill_control,
+            f.freeze_control,
+            f.delete_pods,
+            f.kill_everything,
+            f.partition,
+            f.partition,
+            f.drift,
+        ]
+        self.harms = deck(rng, harms)
+        self.disks = deck(rng, [f.old_disk, f.empty_disks, None])
+        self.scenes = deck(
+            rng,
+            [
+                self.ambush_the_proof,
+                self.leave_two_zones,
+                self.wipe_two_zones,
+                self.lose_the_control_plane,
+                self.pause_a_shrink,
+                self.roll_out_a_bad_config,
+            ],
+        )
+
+    def do(self, action: Action) -> None:
+        print(f"  {action.__name__}", flush=True)
+        self.record.add("action", name=action.__name__)
+        action()
+
+    def play(self, seconds: float) -> None:
+        deadline = now() + seconds
+        while now() < deadline:
+            for scene in [self.mixed_round, self.mixed_round, next(self.scenes)]:
+                print(f"{deadline - now():.0f} s left", flush=True)
+                self.do(scene)
+                self.faults.heal()
+                if not self.changes.settle():
+                    return
+                self.write_everywhere("healed")
+
+    def write_everywhere(self, phase: str) -> None:
+        self.load.each(
+            self.load.write_to_each(self.home.view("shards") or []), phase, 20
+        )
+
+    def mixed_round(self) -> None:
+        self.faults.take_snapshot()
+        self.do(next(self.first))
+        # One fault of disks a round, so that the last has been repaired.
+        actions = [
+            next(self.harms),
+            next(self.harms),
+            next(self.second),
+            next(self.disks),
+        ]
+        for action in self.rng.sample(actions, len(actions)):
+            self.faults.linger(0.7)
+            if action:
+                self.do(action)
+        self.faults.linger(1.5)
+
+    def full_size(self) -> None:
+        self.changes.apply(
+            members=LARGEST,
+            zones=None,
+            coordinators=5,
+            coordinatorZones=None,
+            drainRate="4MiB",
+        )
+        self.changes.settle()
+
+    def until(self, condition: Callable[[], object], seconds: float) -> None:
+        deadline = now() + seconds
+        while now() < deadline and not condition():
+            time.sleep(0.02)
+
+    def leavers(self) -> list[str]:
+        return [
+            m["name"]
+            for m in self.home.view("status")["members"]
+            if m["stage"] == "excluded"
+        ]
+
+    def ambush_the_proof(self) -> None:
+        """The operator sleeps through the end of a drain, and wakes to find survivors frozen."""
+        self.full_size()
+        self.changes.scale(SMALLEST + 1)
+        self.until(self.leavers, 5)
+        operator, leavers = self.faults.operator(), self.leavers()
+        self.home.signal(operator, SIGSTOP)
+        self.until(
+            lambda: (
+                not any(
+                    r["member"] in leavers
+                    for s in self.home.view("shards") or []
+                    for r in s["replicas"]
+                )
+            ),
+            8,
+        )
+        self.faults.freeze(
+            self.faults.members_in(self.faults.some_zones(self.rng.randint(1, 2)))
+        )
+        time.sleep(3.5)
+        self.home.signal(operator, SIGCONT)
+        time.sleep(3)
+
+    def leave_two_zones(self) -> None:
+        """Every shard gets a write while three zones are frozen. None may be acknowledged."""
+        writes = self.load.write_to_each(self.home.view("shards"))
+        clients = [
+            Client(f"two-zones-{g}", self.load.url, self.record, 3) for g, _ in writes
+        ]
+        for client in clients:
+            client.router.discover()
+        pods, zones = self.home.pods("member"), self.faults.some_zones(3)
+        self.faults.freeze([pod for pod in pods if pod["zone"] in zones])
+        start = now()
+        with ThreadPoolExecutor(len(writes)) as pool:
+            list(
+                pool.map(
+                    lambda c, w: c.attempt(w[0], [w[1]], "two-zones"), clients, writes
+                )
+            )
+        self.record.add(
+            "two-zones", start=start, members={p["name"]: p["zone"] for p in pods}
+        )
+        for client in clients:
+            client.router.reset()
+
+    def wipe_two_zones(self) -> None:
+        self.full_size()
+        self.changes.scale(SMALLEST)
+        self.faults.linger(1)
+        self.faults.wipe(2)
+        if self.rng.random() < 0.5:
+            self.do(self.faults.kill_everything)
+
+    def lose_the_control_plane(self) -> None:
+        """Failover must work with no orchestrator, agent or operator."""
+        writes = self.load.write_to_each(self.home.view("shards"))
+        pids = [
+            self.home.orchestrator(),
+            *self.faults.agents(),
+            *self.faults.operator(),
+        ]
+        pids.append(self.rng.choice(self.home.pods("member"))["pid"])
+        self.home.signal(pids, SIGKILL)
+        self.load.each(writes, "headless", 20)
+
+    def pause_a_shrink(self) -> None:
+        self.full_size()
+        self.changes.scale(SMALLEST)
+        self.home.run(f"pause {CLUSTER}")
+        start = now()
+        self.do(self.faults.delete_pods)
+        self.write_everywhere("paused")
+        self.faults.linger()
+        self.record.add("paused", start=start)
+        self.home.run(f"resume {CLUSTER}")
+
+    def roll_out_a_bad_config(self) -> None:
+        self.changes.apply(config={"logLevel": "info", "cacheSize": "900TiB"})
+        self.faults.linger(0.5)
+        self.do(self.faults.delete_pods)
+        waited = self.home.run(f"wait {CLUSTER} --timeout 90s", expect=(1,))
+        request = self.record.of("request")[-1]
+        self.record.add(
+            "rollback",
+            code=waited["code"],
+            before=request["before"],
+            after=self.home.view("get clusters"),
+        )
+        # `wait` reports the rollback until there is a newer request.
+        self.changes.configure()
+
+
+def tell(home: Home, seed: int, seconds: float) -> None:
+    """One whole run. The caller stops the home, however this ends."""
+    home.run(f"up --hosts {HOSTS}")
+    home.run("apply -f -", document(FIRST_SPEC))
+    home.run(f"wait {CLUSTER} --timeout 90s")
+    load, watcher = Load(home.view("endpoint")["url"], home.record, seed), Watcher(home)
+    story = Story(home, load, seed)
+    try:
+        watcher.start()
+        load.fill(groups=600, size=20_000)
+        probes.protocol(load.url, home.record)
+        load.start()
+        probes.commands(story.changes)
+        story.play(seconds)
+        load.stop()
+        watcher.stop()
+        probes.delete_and_bring_back(story.changes)
+        load.read_back()
+        watcher.folders()
+    finally:
+        load.stop()
+        watcher.stop()
