@@ -298,19 +298,31 @@ def map_is_sound(record: Record) -> Cases:
 
 
 def progress_survives(record: Record) -> Cases:
-    statuses = [
-        v
-        for v in record.views("status")
-        if v["out"]["operation"] and not v["out"]["operation"]["finishedAt"]
+    """The count is unknown only to an orchestrator that hasn't heard the database since it started."""
+    ups = [
+        c
+        for c in record.of("command")
+        if "orchestrator" in c["out"] and c["line"] == "up"
     ]
-    for one, later in pairwise(statuses):
-        a, b = one["out"], later["out"]
-        if one["end"] < later["start"] and a["operation"]["id"] == b["operation"]["id"]:
-            moved = a["drain"]["bytesMoved"], b["drain"]["bytesMoved"]
-            yield unless(
-                moved[0] <= moved[1],
-                f"bytesMoved went {moved} at {later['end']}; databaseUp is {b['databaseUp']}",
+    views = [v for v in record.views("status") if v["out"]["operation"]]
+    known = None
+    for view in views:
+        status, running = view["out"], not view["out"]["operation"]["finishedAt"]
+        if (
+            known
+            and running
+            and known["end"] < view["start"]
+            and known["out"]["operation"]["id"] == status["operation"]["id"]
+        ):
+            restarted = any(
+                known["start"] < up["end"] and up["start"] < view["end"] for up in ups
             )
+            moved = known["out"]["drain"]["bytesMoved"], status["drain"]["bytesMoved"]
+            if status["databaseUp"] or not restarted:
+                yield unless(
+                    moved[0] <= moved[1], f"bytesMoved went {moved} at {view['end']}"
+                )
+        known = view if status["databaseUp"] else known
 
 
 def endpoint_is_stable(record: Record) -> Cases:

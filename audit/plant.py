@@ -2,7 +2,8 @@
 """Plants faults in a kept record, one at a time, and shows that the right promise breaks."""
 
 import argparse
-import pickle
+import gc
+import os
 import sys
 from collections.abc import Callable, Iterator
 from itertools import pairwise
@@ -14,6 +15,8 @@ from linear import writes
 from promises import PROMISES
 from record import Event, Record
 
+# An exit code that no crash gives.
+CAUGHT = 42
 Plant = Callable[[Record], None]
 PLANTS: list[tuple[str, Plant]] = []
 
@@ -246,17 +249,24 @@ def count_broken(promise: str, record: Record) -> int:
     return sum(case is not None for case in PROMISES[promise](record))
 
 
+def is_caught(promise: str, plant: Plant, record: Record) -> bool:
+    """Plants in a child process, so that the record is clean again for the next."""
+    if (child := os.fork()) == 0:
+        already = count_broken(promise, record)
+        plant(record)
+        os._exit(CAUGHT if count_broken(promise, record) > already else 0)
+    return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) == CAUGHT
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("record", type=Path, help="a record from `run.py --keep`")
-    original = Record.load(parser.parse_args().record)
-    already = {promise: count_broken(promise, original) for promise in PROMISES}
+    record = Record.load(parser.parse_args().record)
+    gc.freeze()
     assert {promise for promise, _ in PLANTS} == set(PROMISES)
-    frozen, caught = pickle.dumps(original), 0
+    caught = 0
     for promise, plant in PLANTS:
-        record = pickle.loads(frozen)
-        plant(record)
-        found = count_broken(promise, record) > already[promise]
+        found = is_caught(promise, plant, record)
         caught += found
         print(
             f"{'caught' if found else 'MISSED':8}{promise:16}{plant.__name__}",
