@@ -248,12 +248,14 @@ impl Model {
     #[track_caller]
     pub fn converge(&mut self) {
         self.run_until("convergence", |model| model.status().converged);
-        let settled = self.snapshot();
-        // An operator that has only just taken over still has its predecessor to fence.
+        let orders = |model: &Model| (model.database.seen.fence, model.database.seen.policy.clone());
+        let (settled, effects, standing_orders) = (self.snapshot(), self.effects, orders(self));
+        // Convergence doesn't wait for one `SetPolicy`, which fences a predecessor or ends a pause or a rest.
         self.step();
-        let effects = self.effects;
+        let allowed = usize::from(orders(self) != standing_orders);
         self.run_for(1);
-        assert!(self.snapshot() == settled && self.effects == effects, "it did not stay converged");
+        assert!(self.snapshot() == settled, "it did not stay converged");
+        assert_eq!(self.effects - effects, allowed, "the operator acted on a converged cluster");
 
         let Snapshot { cluster, volumes, pods, hosts, removals, .. } = self.snapshot();
         let mut zones = BTreeMap::new();
