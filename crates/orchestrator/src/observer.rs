@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
 
@@ -22,6 +22,8 @@ const OBSERVE_TIMEOUT: Duration = Duration::from_millis(900);
 pub struct Observer {
     feed: Arc<Feed>,
     lines: Mutex<BTreeMap<ClusterId, Arc<tokio::sync::Mutex<Line>>>>,
+    /// What each cluster said when it last answered.
+    last_words: Mutex<BTreeMap<ClusterId, Arc<Observation>>>,
 }
 
 struct Line {
@@ -56,7 +58,7 @@ pub fn answered(cluster: &str, reply: Result<AdminReply, AdminError>) -> Result<
 
 impl Observer {
     pub fn new(feed: Arc<Feed>) -> Self {
-        Observer { feed, lines: Mutex::default() }
+        Observer { feed, lines: Mutex::default(), last_words: Mutex::default() }
     }
 
     /// An observation asked for after this call began, or `None` if the database is down. Callers that wait
@@ -83,7 +85,17 @@ impl Observer {
             () = tokio::time::sleep(OBSERVE_TIMEOUT) => None,
         };
         line.last = Some((asked, seen.clone()));
+        self.last_words().extend(seen.clone().map(|seen| (contact.id, seen)));
         seen
+    }
+
+    /// The newest observation, however old. It is for showing, never for deciding.
+    pub fn last_seen(&self, cluster: ClusterId) -> Option<Arc<Observation>> {
+        self.last_words().get(&cluster).cloned()
+    }
+
+    fn last_words(&self) -> MutexGuard<'_, BTreeMap<ClusterId, Arc<Observation>>> {
+        self.last_words.lock().expect("a panic ends the process")
     }
 
     /// A connection of its own, so that a slow request holds up no status.
@@ -110,6 +122,7 @@ impl Observer {
         if !lines.contains_key(&contact.id) {
             let clusters = &self.feed.read().objects.clusters;
             lines.retain(|id, _| clusters.values().any(|cluster| cluster.id == *id));
+            self.last_words().retain(|id, _| lines.contains_key(id));
         }
         let connect = || Arc::new(Line { client: contact.client(), last: None }.into());
         lines.entry(contact.id).or_insert_with(connect).clone()

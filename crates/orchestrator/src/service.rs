@@ -164,7 +164,12 @@ impl Service {
             let objects = &self.feed.read().objects;
             (objects.snapshot_with(lookup::cluster(objects, name)?.clone()), objects.version)
         };
-        Ok(Status { version, ..ebb_plan::status(&snapshot, observed.as_deref(), jiff::Timestamp::now()) })
+        let now = jiff::Timestamp::now();
+        let mut status = Status { version, ..ebb_plan::status(&snapshot, observed.as_deref(), now) };
+        if let Some(last) = self.observer.last_seen(snapshot.cluster.id).filter(|_| observed.is_none()) {
+            status.drain = ebb_plan::halted_drain(&snapshot, &last, now);
+        }
+        Ok(status)
     }
 
     pub async fn next_status(&self, name: &str, mut after: u64, patience: Duration) -> Result<Status> {

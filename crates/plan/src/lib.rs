@@ -27,6 +27,6 @@ mod zones;
 pub use admission::{apply, cancel, check_hosts, replace, scale};
 pub use pods::{directory, missing_pods};
 pub use preview::{placement_question, refine_preview};
-pub use status::status;
+pub use status::{halted_drain, status};
 pub use step::{Orders, Step, next_step, record_verified};
 pub use words::name_members;

@@ -143,6 +143,12 @@ fn coordinator_health(world: &World) -> CoordinatorHealth {
     }
 }
 
+/// Where the drain stood when the coordinators last answered. Zeros would say that it had finished, or begun again.
+pub fn halted_drain(snapshot: &Snapshot, last_seen: &Observation, now: Timestamp) -> Drain {
+    let world = World::new(snapshot, Some(last_seen), now);
+    Drain { bytes_per_second: 0, eta_seconds: None, ..drain(&world, last_seen) }
+}
+
 fn drain(world: &World, seen: &Observation) -> Drain {
     let not_begun = world.has_new_request() && world.running_operation().is_none();
     let operation = world.state.operation.as_ref().filter(|_| !not_begun);
