@@ -112,6 +112,10 @@ class Changes:
             self.retired = self.rng.choice(members)["host"]
             self.ask(f"retire {self.retired}")
 
+    def maintain_host(self) -> None:
+        host = self.rng.choice(self.home.view("get hosts"))["name"]
+        self.ask(f"maintenance {host} --for 3s")
+
     def ask_the_impossible(self) -> None:
         line = self.rng.choice(
             [

@@ -42,7 +42,15 @@ class Story:
         self.first = deck(rng, first)
         self.second = deck(
             rng,
-            [c.cancel, c.cancel, c.resize, c.configure, c.reseat, c.ask_the_impossible],
+            [
+                c.cancel,
+                c.cancel,
+                c.resize,
+                c.configure,
+                c.reseat,
+                c.maintain_host,
+                c.ask_the_impossible,
+            ],
         )
         harms: list[Action] = [
             f.kill_members,
