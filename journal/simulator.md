@@ -1,0 +1,65 @@
+# The simulator
+
+**Problem.** The promises depend on rare orders of events: an old disk during an epoch change, a map that comes
+late, an operator paused between two calls. Real processes take seconds for each try, can't lose unsynced writes,
+and don't repeat a failure.
+
+**Options.** `turmoil` would run the process wiring too, but only for code written against its socket and file
+types, and the members use threads and blocking files. A model of the protocol had been done for the design, and
+tests the model. So the deciding code takes time, randomness and I/O as arguments, and the simulator is a plain
+event loop around it. The operator's passes are futures that the loop polls by hand, so a crash between any two
+calls is dropping a future. A seed takes about 45 ms of one core.
+
+**Answers are judged as they come.** Each value carries its writer and a count, which fixes the order of a key's
+writes. No search is needed, no verdict is unknown, and a run stops at the first wrong answer. The other checks
+read the disks, so an acknowledgement on two copies fails at once, without waiting for those two to be lost.
+
+## Random faults were not enough
+
+With guards switched off one at a time, 600 seeds of independent random faults missed four of the fifteen. Each
+needs three or four things to coincide. Schemes, which script just those steps and leave the rest to chance,
+found them, and are now among the faults of every run.
+
+| Guard | Caught by random faults, of 600 | By its scheme, of 300 |
+|---|---|---|
+| `TwoRestartedWitnesses` | 0 | 110 |
+| `WitnessReachesActivation` | 0 | 196 |
+| `BootIds` | 0 | 130 |
+| `FencedDrop` | 0 | 65 |
+| `CoordinatorRestartRule` | 2 | 184 |
+| `RestartMarkedMembers` | 5 | 50 |
+
+`FencedDrop` also needed a new check, that a replica of an active epoch keeps its log: the lost copy does harm
+only after two more faults. The weakest now are `CommittedReplies` and `ConfirmingRound`, at 5 and 7 of 300.
+
+## Bugs found
+
+A seed means the same only on the same code, so these numbers replay on the commit before each fix at best.
+
+| Seed | What happened | Cause | Fix |
+|---|---|---|---|
+| 1058, 596 | Two quorums, one with an empty map | The seed came back on a disk from when it was the sole voter. It had nobody to compare notes with, so it trusted itself | A sole voter in doubt hears from every member |
+| 323, 1269 | Member ids were used twice, and the real volumes set aside | The operator planned from an old store before the agents had rejoined | Nothing is decided until every ready host has |
+| 217021 | The same, with most hosts down | Hosts that were given up on still got a new cluster's volumes | Those go only on hosts that have reported |
+| 10697, 417540 | A live cluster was bootstrapped again | An old store said that it wasn't initialised, and the bootstrap went out before any write could be refused | Labels record initialisation, and an empty conditional write comes first |
+| 305370 | A shard stayed read-only for ever after a host died late in a shrink | Verified leavers, whose pods are stopped, counted as dead members being replaced, and used up the allowance of 3 | They don't count |
+| 3697 | A removal never ended | A member that was never admitted looked forgotten to the operator and unknown to the coordinators | Both take it for forgotten |
+| 310857 | Healthy new members were marked for removal | The seed is admitted first, so if its id wasn't the lowest, the lower ones looked forgotten | Nobody is forgotten before there are shards |
+| 4956, 218278 | A zone stayed empty | A member that only the coordinators knew of counted toward its zone for ever | Not after `replaceAfter` |
+| 118145 | `ebb recover` never finished | Every holder had only a log, and such a primary is unfit | A forced primary without files starts empty |
+| 108160 | The same | Damage was reported only against the active epoch, so a restarted primary stayed full in the leader's eyes | It is reported against a proposal too |
+
+The first four are splits or reuse of identity; all need a disk or a store from the first second of a cluster's
+life. None of the ten is in the ordinary path of shard replication, where we had expected most.
+
+Two findings were left as they are. A sole voter that lost its mark waits for every member, so a power cut during
+creation with one member dead needs `ebb forget` or `ebb recover`. And a quorum restarted from an old log goes on
+from the replicas that that log names, even where a member it doesn't name holds a newer copy (seed 403785).
+
+## Mistakes in the simulator itself
+
+- It finished one sync at a time while the store began one for each batch. With slow disks the queue grew without
+  bound and proofs timed out, which looked like a stuck removal. A real disk's sync covers all that came before.
+- The first sweep shrank 10 members to 6, and two of 292 runs ended with another voter: a zone had two candidates,
+  and the usual one was down at the moment of choice. That is allowed. The sweep now shrinks to 5, where the
+  choice is forced, and still demands the very same end.
