@@ -100,6 +100,17 @@ class Client:
         return False
 
 
+def at_once(clients: list[Client], work: list[tuple[str, Step]], phase: str) -> None:
+    """Each client makes one attempt at its own step, and hangs up."""
+
+    def once(client: Client, job: tuple[str, Step]) -> None:
+        client.attempt(job[0], [job[1]], phase)
+        client.router.reset()
+
+    with ThreadPoolExecutor(len(clients)) as pool:
+        list(pool.map(once, clients, work))
+
+
 class Load:
     def __init__(self, url: str, record: Record, seed: int) -> None:
         self.url, self.record, self.seed = url, record, seed

@@ -3,7 +3,6 @@
 import random
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from typing import TypeVar
 
@@ -11,7 +10,7 @@ import probes
 from changes import FIRST_SPEC, LARGEST, SMALLEST, Changes, document
 from faults import Faults
 from home import HOSTS, Home, Watcher
-from load import Client, Load
+from load import READ_ALL, Client, Load, at_once
 from record import CLUSTER, now
 
 T = TypeVar("T")
@@ -71,6 +70,7 @@ class Story:
             [
                 self.ambush_the_proof,
                 self.leave_two_zones,
+                self.ask_a_deposed_primary,
                 self.wipe_two_zones,
                 self.lose_the_control_plane,
                 self.pause_a_shrink,
@@ -172,17 +172,30 @@ class Story:
         pods, zones = self.home.pods("member"), self.faults.some_zones(3)
         self.faults.freeze([pod for pod in pods if pod["zone"] in zones])
         start = now()
-        with ThreadPoolExecutor(len(writes)) as pool:
-            list(
-                pool.map(
-                    lambda c, w: c.attempt(w[0], [w[1]], "two-zones"), clients, writes
-                )
-            )
+        at_once(clients, writes, "two-zones")
         self.record.add(
             "two-zones", start=start, members={p["name"]: p["zone"] for p in pods}
         )
-        for client in clients:
-            client.router.reset()
+
+    def ask_a_deposed_primary(self) -> None:
+        """Its successors take a write, and then clients that knew no better read from it."""
+        shards = self.home.view("shards")
+        old = self.rng.choice(shards)["primary"]
+        writes = self.load.write_to_each([s for s in shards if s["primary"] == old])
+        clients = [
+            Client(f"stale-{g}", self.load.url, self.record, 2) for g, _ in writes
+        ]
+        for client, (group, _) in zip(clients, writes):
+            client.insist(group, [READ_ALL], "deposed", now() + 5)
+        self.faults.chaos(f"partition {old}")
+        self.until(
+            lambda: all(
+                s["primary"] != old for s in self.home.view("shards") or shards
+            ),
+            10,
+        )
+        self.load.each(writes, "deposed", 20)
+        at_once(clients, [(group, [READ_ALL]) for group, _ in writes], "deposed")
 
     def wipe_two_zones(self) -> None:
         self.full_size()
