@@ -1,29 +1,40 @@
-//! A shard's primary: it brings the replicas to its log, and once the epoch is active, runs requests.
+//! A shard's primary: it brings the replicas to its log, and runs requests.
+//!
+//! An epoch serves once it is active, or sooner if it is *escorted*: every replica of the old epoch
+//! also takes part in each commit and each confirming round. Then whichever of the two epochs a later
+//! primary seals, it stops this one and finds all its writes. So a planned move needn't stall clients.
 
 use ebb_protocol::control::{Obstacle, ShardNews};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::{Effect, Entry, Position};
-use ebb_protocol::map::{Activation, CopyOrder, Epoch};
+use ebb_protocol::map::{Activation, CopyOrder, Epoch, Proposal, Replica};
 use ebb_protocol::operation::{Operation, Outcome};
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, MemberId, Time};
 
 use crate::candidate::Candidate;
 use crate::local::{Durable, Local, Term};
-use crate::message::Answer;
+use crate::message::{Answer, Ask};
 use crate::overlay::{Overlay, View};
-use crate::progress::Progress;
+use crate::progress::{Part, Progress};
 use crate::proof::Proof;
 use crate::requests::{Request, Waiter, Waiters};
 use crate::timing;
 
 const DAMAGED: &str = "this copy of the shard is damaged, and another is taking over";
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Proposed,
+    Escorted { old_primary: MemberId },
+    Active,
+}
+
 pub(crate) struct Leader {
     pub term: Term,
     pub epoch: Epoch,
-    /// Set once the coordinators have activated the epoch.
     pub serving_since: Option<Time>,
+    stage: Stage,
     activation: Activation,
     others: Vec<Progress>,
     overlay: Overlay,
@@ -51,6 +62,7 @@ impl Leader {
             term,
             epoch,
             serving_since: None,
+            stage: Stage::Proposed,
             activation: Activation { start, inherited },
             others: Vec::new(),
             overlay: Overlay::default(),
@@ -63,18 +75,78 @@ impl Leader {
             wants_commit_shared: false,
         };
         leader.append(local, Vec::new(), None);
-        for replica in leader.epoch.replicas.iter().filter(|replica| replica.member != local.me) {
-            let mut progress = Progress::new(term, replica.member, replica.boot, false, local.now);
-            progress.connect(local, &candidate.testimonies[&replica.member]);
+        let mut parts: Vec<_> =
+            leader.epoch.replicas.iter().map(|replica| (*replica, Part::Replica)).collect();
+        if let Some(old) =
+            candidate.old.as_ref().filter(|old| can_escort(local, &old.epoch, &candidate.proposal))
+        {
+            leader.stage = Stage::Escorted { old_primary: old.epoch.primary };
+            let leavers = old.epoch.replicas.iter().filter(|old| leader.epoch.replica(old.member).is_none());
+            parts.extend(leavers.map(|replica| (*replica, Part::Escort)));
+        }
+        for (replica, part) in parts.into_iter().filter(|(replica, _)| replica.member != local.me) {
+            let mut progress = Progress::new(term, replica.member, replica.boot, part, local.now);
+            if let Some(testimony) = candidate.testimonies.get(&replica.member) {
+                progress.connect(local, testimony);
+            }
             leader.others.push(progress);
         }
         leader
     }
 
+    /// Goes straight on into a proposed epoch that only swaps learners in, if it is one. The active
+    /// primary has the best log already, and its appends seal the others.
+    pub fn succeed_itself<S: Store, R>(&mut self, local: &mut Local<S, R>, proposal: &Proposal) -> bool {
+        let is_streamed_to = |replica: &Replica| {
+            let is_it = |other: &Progress| (other.member, other.boot) == (replica.member, replica.boot);
+            replica.member == local.me || self.others.iter().any(|other| is_it(other) && other.is_flowing())
+        };
+        let is_swap = proposal.epoch.replicas.iter().all(is_streamed_to);
+        if self.stage != Stage::Active || !is_swap || !can_escort(local, &self.epoch, proposal) {
+            return false;
+        }
+        let last = local.log(self.term.shard).last();
+        self.term.epoch = proposal.epoch.number;
+        self.epoch = proposal.epoch.clone();
+        self.stage = Stage::Escorted { old_primary: local.me };
+        self.proofs.clear();
+        let start = Position { epoch: self.term.epoch, index: self.append(local, Vec::new(), None) };
+        self.activation = Activation { start, inherited: Some(last) };
+        for other in &mut self.others {
+            let part = match self.epoch.replica(other.member) {
+                Some(_) => Part::Replica,
+                None if other.is_learner() => Part::Learner,
+                None => Part::Escort,
+            };
+            other.carry_over(self.term, part);
+        }
+        true
+    }
+
     pub fn activate<S: Store, R>(&mut self, local: &mut Local<S, R>) {
+        self.stage = Stage::Active;
+        self.others.retain(|other| other.part != Part::Escort);
+        self.serve(local);
+    }
+
+    /// Starts serving ahead of the activation, once old and new replicas all hold the epoch's first entry.
+    pub fn serve_if_escorted<S: Store, R>(&mut self, local: &mut Local<S, R>) {
+        if let Stage::Escorted { old_primary } = self.stage
+            && self.serving_since.is_none()
+            && self.durable_at(self.voices()) >= self.activation.start.index
+        {
+            self.serve(local);
+            if old_primary != local.me {
+                local.ask(old_primary, self.term, Ask::HandOver(self.activation));
+            }
+        }
+    }
+
+    pub fn serve<S: Store, R>(&mut self, local: &mut Local<S, R>) {
         if self.serving_since.is_none() {
             self.serving_since = Some(local.now);
             local.store.commit(self.term.shard, self.activation.start.index);
+            local.routing.redirect(self.term.shard, local.me);
         }
     }
 
@@ -83,13 +155,13 @@ impl Leader {
         let source_for = |member| orders.iter().find(|order| order.to == member).map(|order| order.from);
         let live_boot = |local: &Local<S, R>, member| local.routing.peer(member).filter(|peer| peer.up)?.boot;
         self.others.retain(|other| {
-            !other.is_learner
+            !other.is_learner()
                 || (source_for(other.member).is_some() && live_boot(local, other.member) == Some(other.boot))
         });
         for order in orders {
             let is_known = order.to == local.me || self.others.iter().any(|other| other.member == order.to);
             if let Some(boot) = live_boot(local, order.to).filter(|_| !is_known) {
-                let mut learner = Progress::new(self.term, order.to, boot, true, local.now);
+                let mut learner = Progress::new(self.term, order.to, boot, Part::Learner, local.now);
                 learner.probe(local);
                 self.others.push(learner);
             }
@@ -119,7 +191,7 @@ impl Leader {
     }
 
     pub fn prove<S: Store, R>(&mut self, local: &mut Local<S, R>, nonce: u64) {
-        let can_prove = self.serving_since.is_some() && self.epoch.takes_writes();
+        let can_prove = self.stage == Stage::Active && self.epoch.takes_writes();
         if can_prove && self.proofs.iter().all(|proof| proof.nonce != nonce) {
             let index = self.append(local, Vec::new(), Some(nonce));
             let replicas = self.epoch.replicas.iter().map(|replica| replica.member).collect();
@@ -186,28 +258,34 @@ impl Leader {
     }
 
     fn commit<S: Store, O: Operation>(&mut self, local: &mut Local<S, O::Reply>, waiters: &mut Waiters<O>) {
-        let durable = self.durable_everywhere();
+        let durable = self.durable_at(self.voices());
         if durable > local.committed(self.term.shard) {
             local.store.commit(self.term.shard, durable);
             self.overlay.release(durable);
         }
         let confirmed =
-            self.replicas().filter(|_| Guard::ConfirmingRound.holds()).map(|other| other.ack.round).min();
+            self.voices().filter(|_| Guard::ConfirmingRound.holds()).map(|other| other.ack.round).min();
         waiters.release(local, durable, confirmed.unwrap_or(self.round));
     }
 
-    fn durable_everywhere(&self) -> u64 {
-        let theirs = self.replicas().map(|other| other.ack.durable);
+    /// How far the log is synced here and at all of `others`.
+    fn durable_at<'a>(&self, others: impl Iterator<Item = &'a Progress>) -> u64 {
+        let theirs = others.map(|other| other.ack.durable);
         let theirs = if Guard::AllThreeCopies.holds() { theirs.min() } else { theirs.max() };
         theirs.map_or(self.durable, |theirs| theirs.min(self.durable))
     }
 
     pub fn is_prepared(&self) -> bool {
-        self.durable_everywhere() >= self.activation.start.index
+        self.durable_at(self.replicas()) >= self.activation.start.index
     }
 
     fn replicas(&self) -> impl Iterator<Item = &Progress> {
-        self.others.iter().filter(|other| !other.is_learner)
+        self.others.iter().filter(|other| other.part == Part::Replica)
+    }
+
+    /// Those whom a commit or a confirming round waits for.
+    fn voices(&self) -> impl Iterator<Item = &Progress> {
+        self.others.iter().filter(|other| !other.is_learner())
     }
 
     pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>, was_held_up: bool) {
@@ -222,7 +300,7 @@ impl Leader {
 
     pub fn is_idle(&self) -> bool {
         let others_are_idle = self.others.iter().all(|other| other.is_idle(self.syncing));
-        self.serving_since.is_some()
+        self.stage == Stage::Active
             && self.proofs.is_empty()
             && self.unsynced_since.is_none()
             && others_are_idle
@@ -230,7 +308,7 @@ impl Leader {
 
     /// What the coordinators need to hear, as long as it is true.
     pub fn news<S: Store, R>(&self, local: &Local<S, R>, news: &mut Vec<ShardNews>) {
-        if self.serving_since.is_none() && self.is_prepared() {
+        if self.stage != Stage::Active && self.is_prepared() {
             let full = self.replicas().filter(|other| other.ack.full).map(|other| other.member);
             news.push(ShardNews::Prepared {
                 activation: self.activation,
@@ -244,11 +322,24 @@ impl Leader {
             if other.copy_source.is_some() && other.is_filled() {
                 news.push(ShardNews::Filled { member: other.member, boot: other.boot });
             }
-            if !other.is_learner && other.is_unconnected() && self.serving_since.is_none() {
+            if other.part == Part::Replica && other.is_unconnected() && self.stage != Stage::Active {
                 news.push(ShardNews::Stuck(Obstacle::Unconnected(other.member)));
-            } else if !other.is_learner && other.is_stalled(local.now) {
+            } else if other.part == Part::Replica && other.is_stalled(local.now) {
                 news.push(ShardNews::Stalled(other.member));
             }
         }
     }
+}
+
+/// Whether the old epoch's replicas are all still the processes that it names, in the new one too.
+fn can_escort<S: Store, R>(local: &Local<S, R>, old: &Epoch, proposal: &Proposal) -> bool {
+    let has_stayed = |replica: &Replica| {
+        let is_up =
+            local.routing.peer(replica.member).is_some_and(|peer| peer.up && peer.boot == Some(replica.boot));
+        is_up && proposal.epoch.replica(replica.member).is_none_or(|new| new.boot == replica.boot)
+    };
+    !proposal.forced
+        && old.takes_writes()
+        && proposal.epoch.takes_writes()
+        && old.replicas.iter().all(has_stayed)
 }

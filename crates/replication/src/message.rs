@@ -1,6 +1,7 @@
 //! What the holders of a shard say to each other.
 
 use ebb_protocol::log::{Entry, LogShape, Position};
+use ebb_protocol::map::Activation;
 use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,8 @@ pub(crate) enum Ask {
     },
     Append(Append),
     Copy(CopyCall),
+    /// To the old primary: this epoch serves already, escorted, and here is what it kept.
+    HandOver(Activation),
     Vouch {
         nonce: u64,
         index: u64,

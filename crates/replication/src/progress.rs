@@ -26,11 +26,19 @@ enum Stream {
     },
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Part {
+    Replica,
+    /// A replica of the epoch being replaced. Commits wait for it until the new epoch is active.
+    Escort,
+    /// Outside the epoch. Nothing waits for it.
+    Learner,
+}
+
 pub(crate) struct Progress {
     pub member: MemberId,
     pub boot: BootId,
-    /// A learner is outside the epoch, and nothing waits for it.
-    pub is_learner: bool,
+    pub part: Part,
     pub ack: Ack,
     /// Where it is to get files from, if it is to be made full.
     pub copy_source: Option<MemberId>,
@@ -51,11 +59,11 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
-    pub fn new(term: Term, member: MemberId, boot: BootId, is_learner: bool, now: Time) -> Self {
+    pub fn new(term: Term, member: MemberId, boot: BootId, part: Part, now: Time) -> Self {
         Self {
             member,
             boot,
-            is_learner,
+            part,
             ack: Ack::default(),
             copy_source: None,
             term,
@@ -70,6 +78,19 @@ impl Progress {
             heard: now,
             owing_since: None,
         }
+    }
+
+    /// Keeps the stream going into the next epoch of the same primary.
+    pub fn carry_over(&mut self, term: Term, part: Part) {
+        (self.term, self.part) = (term, part);
+    }
+
+    pub fn is_learner(&self) -> bool {
+        self.part == Part::Learner
+    }
+
+    pub fn is_flowing(&self) -> bool {
+        matches!(self.stream, Stream::Flowing { .. })
     }
 
     pub fn is_unconnected(&self) -> bool {
@@ -107,7 +128,7 @@ impl Progress {
 
     pub fn receive<S: Store, R>(&mut self, local: &mut Local<S, R>, answer: Answer) {
         self.heard = local.now;
-        let flowing = matches!(self.stream, Stream::Flowing { .. });
+        let flowing = self.is_flowing();
         match answer {
             Answer::Sealed(testimony) if !flowing => self.connect(local, &testimony),
             Answer::Gap if flowing => self.probe(local),
@@ -120,9 +141,9 @@ impl Progress {
     pub fn connect<S: Store, R>(&mut self, local: &Local<S, R>, theirs: &Testimony) {
         let mine = local.store.state(self.term.shard);
         let start = if theirs.has_no_data() {
-            mine.log.position_at(mine.committed).filter(|_| !self.is_learner)
+            mine.log.position_at(mine.committed).filter(|_| self.part == Part::Replica)
         } else {
-            let usable = theirs.full || !self.is_learner;
+            let usable = theirs.full || !self.is_learner();
             mine.log.meeting_point(&theirs.log).filter(|meeting| usable && meeting.index >= theirs.committed)
         };
         self.stream = match start {
@@ -153,9 +174,9 @@ impl Progress {
 
     /// Sends what the window allows. `share_commit` sends the commit index even with nothing else to say.
     pub fn flush<S: Store, R>(&mut self, local: &mut Local<S, R>, round: u64, share_commit: bool) {
-        let round = if self.is_learner { 0 } else { round };
+        let round = if self.is_learner() { 0 } else { round };
         let last = local.log(self.term.shard).last().index;
-        let window = if self.is_learner { LEARNER_WINDOW } else { REPLICA_WINDOW };
+        let window = if self.is_learner() { LEARNER_WINDOW } else { REPLICA_WINDOW };
         while let Stream::Flowing { sent, .. } = self.stream {
             let has_entries = sent.index < last && self.in_flight_bytes < window;
             let has_commit = share_commit && self.sent_committed != local.committed(self.term.shard);
@@ -202,8 +223,8 @@ impl Progress {
     /// Tells it to fetch files, if it is to be filled and needs them. Returns whether it did.
     pub fn call_for_copy<S: Store, R>(&mut self, local: &mut Local<S, R>) -> bool {
         let replacing = match self.stream {
-            Stream::Unconnected(last) if self.is_learner => Some(last),
-            _ if !self.is_learner && !self.ack.full => None,
+            Stream::Unconnected(last) if self.is_learner() => Some(last),
+            _ if self.part == Part::Replica && !self.ack.full => None,
             _ => return false,
         };
         let is_due = self.copy_called.is_none_or(|called| local.since(called) > timing::RESEND);

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use ebb_protocol::map::ActiveEpoch;
+use ebb_protocol::map::Activation;
 use ebb_protocol::operation::{Operation, Outcome};
 use ebb_protocol::store::Store;
 use ebb_protocol::{EpochNumber, Time};
@@ -56,6 +56,11 @@ impl<O: Operation> Waiters<O> {
         !self.is_empty() && self.epoch < epoch
     }
 
+    /// For a primary that goes on into the next epoch with its whole log.
+    pub fn carry_over(&mut self, epoch: EpochNumber) {
+        self.epoch = epoch;
+    }
+
     pub fn push(&mut self, epoch: EpochNumber, waiter: Waiter<O>) {
         assert!(!self.predate(epoch), "an epoch serves only once the last one's requests are settled");
         self.epoch = epoch;
@@ -86,9 +91,10 @@ impl<O: Operation> Waiters<O> {
     pub fn settle<S: Store>(
         &mut self,
         local: &mut Local<S, O::Reply>,
-        active: &ActiveEpoch,
+        activation: Activation,
+        has_all_copies: bool,
     ) -> Vec<Request<O>> {
-        let Some(kept) = active.activation.inherited.filter(|inherited| inherited.epoch == self.epoch) else {
+        let Some(kept) = activation.inherited.filter(|inherited| inherited.epoch == self.epoch) else {
             self.give_up(local);
             return Vec::new();
         };
@@ -98,7 +104,7 @@ impl<O: Operation> Waiters<O> {
         let survivors = waiters.iter().rposition(|waiter| waiter.round == 0 && waiter.index <= kept.index);
         let discarded = waiters.split_off(survivors.map_or(0, |last| last + 1));
         for waiter in waiters {
-            if active.epoch.takes_writes() {
+            if has_all_copies {
                 waiter.finish(local);
             } else {
                 local.reply(waiter.request.ticket, Self::unanswerable(&waiter));

@@ -41,6 +41,13 @@ impl Routing {
         self.changes
     }
 
+    /// Notes a new primary before the map tells of it.
+    pub(crate) fn redirect(&mut self, shard: ShardId, primary: MemberId) {
+        if let Some(known) = self.primaries.get_mut(usize::from(shard.0)) {
+            self.changes += u64::from(known.replace(primary) != Some(primary));
+        }
+    }
+
     /// Returns false for an update that is older than what is known.
     pub(crate) fn apply(&mut self, update: &MapUpdate) -> bool {
         if update.version < self.version {
@@ -54,16 +61,14 @@ impl Routing {
         for member in &update.forgotten {
             self.peers.remove(member);
         }
-        let mut changed = !update.peers.is_empty() || !update.forgotten.is_empty();
+        let changed = !update.peers.is_empty() || !update.forgotten.is_empty();
         self.primaries.resize(update.shard_count as usize, None);
         let recorded = update
             .shards
             .iter()
             .filter_map(|record| Some((record.id, record.active.as_ref()?.epoch.primary)));
         for (shard, primary) in update.routes.iter().copied().chain(recorded) {
-            if let Some(known) = self.primaries.get_mut(usize::from(shard.0)) {
-                changed |= known.replace(primary) != Some(primary);
-            }
+            self.redirect(shard, primary);
         }
         self.changes += u64::from(changed);
         true

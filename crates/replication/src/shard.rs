@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use ebb_protocol::control::ShardNews;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
-use ebb_protocol::map::{Epoch, ShardRecord};
+use ebb_protocol::map::{Activation, Epoch, Proposal, ShardRecord};
 use ebb_protocol::operation::{Operation, Outcome};
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
@@ -109,35 +109,61 @@ impl<O: Operation> Shard<O> {
         }
         if let Some(active) = &record.active {
             self.promise(local, active.epoch.number);
-            if self.waiters.predate(active.epoch.number) {
-                let discarded = self.waiters.settle(local, active);
-                discarded.into_iter().rev().for_each(|request| self.held.push_front(request));
-            }
+            self.settle(local, active.activation, active.epoch.takes_writes());
             if let Role::Leader(leader) = &mut self.role
                 && leader.term.epoch == active.epoch.number
             {
                 leader.activate(local);
             }
         }
-        if let Some(proposal) = &record.proposed {
-            let is_new = proposal.epoch.number > self.promised;
-            // A serving primary carries on until it is sealed. A superseded proposal has nothing to do.
-            let leads = proposal.epoch.primary == local.me && local.my_part(&proposal.epoch).is_some();
-            let was_proposed =
-                matches!(self.role, Role::Candidate(_) | Role::Leader(_)) && !self.is_serving();
-            let steps_aside = is_new && (leads || was_proposed) && self.promise(local, proposal.epoch.number);
-            if steps_aside && leads {
-                // With no full copy left, `ebb recover` starts the shard again from nothing.
-                let has_no_files = local.my_part(&proposal.epoch).is_some_and(|me| !me.full);
-                if proposal.forced && has_no_files && !local.is_full(self.id) {
-                    local.store.discard(self.id);
-                }
-                self.role = Role::Candidate(Box::new(Candidate::start(local, &record, proposal)));
-            }
+        if let Some(proposal) = record.proposed.as_ref().filter(|it| it.epoch.number > self.promised) {
+            self.meet_proposal(local, &record, proposal);
         }
         self.record = record;
         self.drop_if_unneeded(local);
         self.routing_changed(local);
+    }
+
+    fn meet_proposal<S: Store>(
+        &mut self,
+        local: &mut Local<S, O::Reply>,
+        record: &ShardRecord,
+        proposal: &Proposal,
+    ) {
+        let number = proposal.epoch.number;
+        let Some(&me) = local.my_part(&proposal.epoch).filter(|me| me.member == proposal.epoch.primary)
+        else {
+            // A serving primary carries on until it is sealed. A superseded proposal has nothing to do.
+            if matches!(self.role, Role::Candidate(_) | Role::Leader(_)) && !self.is_serving() {
+                self.promise(local, number);
+            }
+            return;
+        };
+        if let Role::Leader(leader) = &mut self.role
+            && leader.succeed_itself(local, proposal)
+        {
+            self.promised = number;
+            self.waiters.carry_over(number);
+        } else if self.promise(local, number) {
+            // With no full copy left, `ebb recover` starts the shard again from nothing.
+            if proposal.forced && !me.full && !local.is_full(self.id) {
+                local.store.discard(self.id);
+            }
+            self.role = Role::Candidate(Box::new(Candidate::start(local, record, proposal)));
+        }
+    }
+
+    /// Answers the requests of earlier epochs that survived into a new one, and holds the others again.
+    fn settle<S: Store>(
+        &mut self,
+        local: &mut Local<S, O::Reply>,
+        activation: Activation,
+        has_all_copies: bool,
+    ) {
+        if self.waiters.predate(activation.start.epoch) {
+            let discarded = self.waiters.settle(local, activation, has_all_copies);
+            discarded.into_iter().rev().for_each(|request| self.held.push_front(request));
+        }
     }
 
     /// Frees the copy once 3 others are full, unless a later epoch has asked for it meanwhile.
@@ -187,6 +213,10 @@ impl<O: Operation> Shard<O> {
             Ask::Copy(call) => {
                 self.copy_caller = Some((from, term));
                 self.copying.call(local, self.id, call);
+            }
+            Ask::HandOver(activation) => {
+                self.settle(local, activation, true);
+                local.routing.redirect(self.id, from);
             }
             Ask::Vouch { nonce, index } => {
                 if let Role::Follower(follower) = &self.role {
@@ -296,11 +326,12 @@ impl<O: Operation> Shard<O> {
             self.role = Role::Leader(Box::new(Leader::open(local, candidate)));
         }
         if let Role::Leader(leader) = &mut self.role
-            && !Guard::ActivationBeforeServing.holds()
-            && leader.is_prepared()
             && !self.waiters.predate(leader.term.epoch)
         {
-            leader.activate(local);
+            leader.serve_if_escorted(local);
+            if !Guard::ActivationBeforeServing.holds() && leader.is_prepared() {
+                leader.activate(local);
+            }
         }
         if !self.held.is_empty() {
             self.dispatch(local);

@@ -39,14 +39,49 @@ fn a_deposed_primary_never_answers_a_stale_read() {
 }
 
 #[test]
-fn a_new_epoch_serves_only_once_it_is_activated() {
+fn an_epoch_that_lacks_an_old_replica_serves_only_once_it_is_activated() {
     let mut cluster = Cluster::new();
-    cluster.propose(&[2, 1, 3]);
+    cluster.cut_off.insert(3);
+    cluster.propose(&[2, 1, 4]);
     let (at_old, at_new) = (cluster.send(1, Increment), cluster.send(2, Increment));
     assert_eq!((cluster.reply(at_old), cluster.reply(at_new)), (None, None));
     assert!(cluster.activate());
     assert_eq!(cluster.reply(at_old), Some(Moved { slot: 0, to: address(2) }));
     assert_eq!(cluster.reply(at_new), Some(Done(1)));
+}
+
+#[test]
+fn an_escorted_epoch_serves_at_once_and_its_writes_outlive_it() {
+    for primary in [1, 2, 4] {
+        let mut cluster = Cluster::new();
+        cluster.order_copy(4, 3);
+        let mut members = vec![1, 2, 4];
+        members.sort_by_key(|&member| member != primary);
+        cluster.propose(&members);
+        assert_eq!(cluster.ask(primary, Increment), Some(Done(1)));
+        if primary != 1 {
+            assert_eq!(cluster.ask(1, Read), Some(Moved { slot: 0, to: address(primary) }));
+        }
+        cluster.cut_off.extend(members);
+        assert!(cluster.change_epoch(&[3, 5, 6]));
+        assert_eq!(cluster.ask(3, Increment), Some(Done(2)));
+
+        cluster.cut_off.clear();
+        let (write, read) = (cluster.send(primary, Increment), cluster.send(primary, Read));
+        assert_eq!((cluster.reply(write), cluster.reply(read)), (None, None), "its escort is sealed");
+    }
+}
+
+#[test]
+fn an_escorted_epoch_waits_for_its_escort_until_it_is_activated() {
+    let mut cluster = Cluster::new();
+    cluster.order_copy(4, 3);
+    cluster.propose(&[1, 2, 4]);
+    cluster.cut_off.insert(3);
+    let (read, write) = (cluster.send(1, Read), cluster.send(1, Increment));
+    assert_eq!((cluster.reply(read), cluster.reply(write)), (None, None));
+    assert!(cluster.activate());
+    assert_eq!((cluster.reply(read), cluster.reply(write)), (Some(Done(0)), Some(Done(1))));
 }
 
 #[test]
