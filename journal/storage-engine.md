@@ -47,7 +47,8 @@ memtable is a hash table that is sorted only for a flush or a scan.
 Runs are tiered, since keys are hashed and every run overlaps every other. The first rule merged a whole shard
 when its newer runs reached 50 to 80% of the oldest. That treats new keys as garbage: after loading a 90-member
 cluster, the disk was taking about 500 MB/s with only 125 MB/s of client data, and part of that was such merges.
-Now each flush looks up about 64 of its keys in the older runs, and the sum of those estimates decides. Large
+Now each flush looks up about 64 of its keys in the older runs, and the sum of those estimates decides. With the
+threshold at 50 to 80% of the live data, disk use peaked at 1.95 times that data, so it is now 40 to 70%. Large
 rows are sampled more often, or one hot 8 MiB value among small ones would count as 64 or as none.
 
 ## Bugs found
@@ -58,7 +59,11 @@ rows are sampled more often, or one hot 8 MiB value among small ones would count
 | The comparison with `MemoryStore`, seed 30 | A closed store's remover thread deleted a segment while the next store in the same process was reading the log. Closing now waits for it |
 | `no_shard_pins_old_segments`, on a loaded machine | Manifests and checkpoints filled segments without ageing anything, so the log grew past its window. Manifests now count as entries do, and a checkpoint doesn't count toward its segment's size |
 
-After those, 2,000 seeds of 1,000 random calls and restarts each agreed with `MemoryStore` (96fccf9), and a
+Two more came from other checks. A 10 GB store ran out of a 320 MiB memory cap, in a benchmark that then restarted it inside one
+process: sampling for garbage had filled the block cache from the flush threads. Sampling now goes past the cache, the benchmark restarts in a
+new process, and the same run peaks at 235 MiB. And a review found that a proof checked only the newest segment.
+
+After those, 2,000 seeds of 1,000 random calls and restarts each agreed with `MemoryStore` (5e98d11), and a
 million cases of each property test on records and frames passed.
 
 One wrong guess: that every byte of a table is checked by some read. The byte that gives the table's version never is.
