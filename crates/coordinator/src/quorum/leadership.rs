@@ -78,6 +78,11 @@ impl Leadership {
         self.heard.insert(node, now);
     }
 
+    /// Until it is heard again, no change of voters may count on it for a majority.
+    pub fn lost(&mut self, member: MemberId) {
+        self.heard.retain(|node, _| member_of(*node) != member);
+    }
+
     pub fn announce(&mut self, node: NodeId) {
         self.announced.insert(member_of(node), node);
     }

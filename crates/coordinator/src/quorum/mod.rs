@@ -232,7 +232,8 @@ impl Coordinator {
     pub fn handle(&mut self, now: Time, input: Input) {
         match (input, &mut self.leadership) {
             (Input::Peer { from, message }, _) => self.receive(now, from, message),
-            (Input::PeerLost(member), _) => {
+            (Input::PeerLost(member), Some(leadership)) => leadership.lost(member),
+            (Input::PeerLost(member), None) => {
                 if member != self.member && self.leader() == Some(member) {
                     self.node.stand_back();
                 }
