@@ -22,6 +22,10 @@ use ebb_api::{Client, Home};
 use crate::args::{Action, Cli, Role};
 use crate::output::Format;
 
+/// Members allocate several times for each write, on one thread, and free on another.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     let Cli { home, output: format, action } = Cli::parse();
     let home = || Ok::<_, anyhow::Error>(Home::locate(home)?);

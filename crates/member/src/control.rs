@@ -16,6 +16,9 @@ use crate::member::Member;
 /// A size is reported again once it has changed by one part in this many.
 const SIZE_PRECISION: u64 = 64;
 
+/// Huge pages make a busy member's writes and its exit cheaper, but would multiply an empty one's memory.
+const HUGE_PAGES_FROM_BYTES: u64 = 8 << 20;
+
 pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<LinkEvent>) {
     let mut reported_sizes = BTreeMap::new();
     let mut heartbeats = tokio::time::interval(HEARTBEAT_INTERVAL);
@@ -79,7 +82,12 @@ fn heartbeat(member: &Member, reported: &mut BTreeMap<ShardId, ReplicaSize>) -> 
         }
     }
     reported.retain(|&shard, _| store.state(shard).log.last().index > 0);
+    allow_huge_pages(reported.values().map(|size| size.bytes).sum::<u64>() >= HUGE_PAGES_FROM_BYTES);
     let (requests, request_micros) = member.clients.answered.get();
     let copied_bytes = member.copies.received_bytes();
     Heartbeat { sizes, disk_free_bytes: store.free_bytes(), copied_bytes, requests, request_micros }
+}
+
+fn allow_huge_pages(allow: bool) {
+    let _ = rustix::thread::disable_transparent_huge_pages(!allow);
 }

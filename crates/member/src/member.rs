@@ -9,6 +9,7 @@ use std::sync::Arc;
 use ebb_coordinator::ControlPlane;
 use ebb_net::Endpoint;
 use ebb_protocol::launch::MemberLaunch;
+use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, Time};
 use ebb_replication::{Output, TICK};
 use ebb_storage::DiskStore;
@@ -16,6 +17,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tracing::debug;
 
+use crate::cadence::Cadence;
 use crate::clients::Clients;
 use crate::copies::Copies;
 use crate::peers::Peers;
@@ -72,7 +74,7 @@ impl Member {
         node
     }
 
-    pub async fn pump(self: Rc<Self>) -> Infallible {
+    pub async fn pump(self: Rc<Self>, cadence: Arc<Cadence>) -> Infallible {
         let mut outputs = Vec::new();
         let mut tick = pin!(sleep(TICK));
         let mut is_ticking = true;
@@ -93,6 +95,11 @@ impl Member {
                 is_ticking = !node.is_idle();
                 tick.as_mut().reset(self.started + now + TICK);
             }
+            cadence.note_batch(
+                (self.started + now).into_std(),
+                node.store().pending_sync(),
+                node.store().synced(),
+            );
             drop(node);
             outputs.drain(..).for_each(|output| self.carry_out(output, now));
         }

@@ -16,11 +16,12 @@ use ebb_protocol::launch::{BAD_CONFIG_EXIT_CODE, LAUNCH_FORMAT, MemberLaunch};
 use ebb_protocol::{BootId, LogLevel};
 use ebb_storage::{DiskStore, Options};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::LocalRuntime;
+use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tracing::{Level, debug, error, info, warn};
 
+use crate::cadence::Cadence;
 use crate::member::Member;
 use crate::{clients, control, copies, peers};
 
@@ -83,20 +84,29 @@ fn serve(launch: MemberLaunch) -> anyhow::Result<std::convert::Infallible> {
         File::open(&launch.volume).with_context(|| format!("cannot open {}", launch.volume.display()))?;
     volume.lock().context("cannot lock the volume")?;
     let boot = BootId(rand::random());
-    let wake = Arc::new(Notify::new());
-    let store = open_store(&launch, boot, wake.clone()).context("cannot open the volume's data")?;
+    let (wake, cadence) = (Arc::new(Notify::new()), Arc::new(Cadence::default()));
+    let store =
+        open_store(&launch, boot, wake.clone(), cadence.clone()).context("cannot open the volume's data")?;
     info!(member = %launch.member, %boot, address = %launch.address, "started");
-    LocalRuntime::new()?.block_on(async {
+    let napping = cadence.clone();
+    let mut runtime = Builder::new_current_thread();
+    runtime.enable_all().on_thread_park(move || napping.nap());
+    runtime.build_local(LocalOptions::default())?.block_on(async {
         let listener = inherited_listener().context("standard input is not a listening socket")?;
         let (control, events) = ControlPlane::start(&launch, boot);
         let member = Rc::new(Member::new(launch, boot, store, control, wake));
         spawn_local(control::converse(member.clone(), events));
         spawn_local(listen(member.clone(), listener));
-        Ok(spawn_local(member.pump()).await?)
+        Ok(spawn_local(member.pump(cadence)).await?)
     })
 }
 
-fn open_store(launch: &MemberLaunch, boot: BootId, wake: Arc<Notify>) -> io::Result<DiskStore> {
+fn open_store(
+    launch: &MemberLaunch,
+    boot: BootId,
+    wake: Arc<Notify>,
+    cadence: Arc<Cadence>,
+) -> io::Result<DiskStore> {
     DiskStore::open(Options {
         dir: launch.volume.join("data"),
         marks_dir: launch.marks.clone(),
@@ -104,7 +114,10 @@ fn open_store(launch: &MemberLaunch, boot: BootId, wake: Arc<Notify>) -> io::Res
         member: launch.member,
         boot,
         cache_bytes: launch.config.cache_size,
-        wake: Arc::new(move || wake.notify_one()),
+        wake: Arc::new(move || {
+            cadence.note_store_wake();
+            wake.notify_one();
+        }),
     })
 }
 
@@ -128,6 +141,9 @@ async fn listen(member: Rc<Member>, listener: TcpListener) {
 
 /// Clients and peers share the port. The first byte tells them apart.
 async fn greet(member: Rc<Member>, stream: TcpStream) {
+    // A machine that loses power never closes its connections.
+    let _ = rustix::net::sockopt::set_socket_keepalive(&stream, true);
+    let _ = rustix::net::sockopt::set_tcp_keepidle(&stream, Duration::from_secs(300));
     let mut first = [0];
     let Ok(Ok(1)) = tokio::time::timeout(clients::TIME_TO_AUTHENTICATE, stream.peek(&mut first)).await else {
         return;

@@ -1,0 +1,67 @@
+//! Batches the event loop's work while the disk is what clients wait for.
+//!
+//! A loop that wakes for each packet spends most of its time on wake-ups and tiny sends. When a sync
+//! takes milliseconds anyway, a short nap before each wait lets work pile up and costs clients little.
+//! With a quick disk, or nothing to sync, there is no nap.
+
+use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+use ebb_protocol::store::SyncId;
+
+/// The loop comes round this many times during one sync.
+const TURNS_PER_SYNC: u32 = 2;
+const LONGEST_TURN: Duration = Duration::from_millis(2);
+/// A shorter nap would cost as much as the wake-up that it saves.
+const SHORTEST_NAP: Duration = Duration::from_micros(200);
+
+#[derive(Default)]
+pub struct Cadence(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// How long a sync has lately taken.
+    sync_time: Duration,
+    awaited: Option<(SyncId, Instant)>,
+    /// When the store last woke the loop, which is when it finished a sync.
+    store_woke: Option<Instant>,
+    turn_began: Option<Instant>,
+}
+
+impl Cadence {
+    fn state(&self) -> std::sync::MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn note_store_wake(&self) {
+        self.state().store_woke = Some(Instant::now());
+    }
+
+    /// Called after each batch of work, with the store's state.
+    pub fn note_batch(&self, now: Instant, pending: SyncId, synced: SyncId) {
+        let mut state = self.state();
+        if let Some((_, began)) = state.awaited.take_if(|(sync, _)| *sync <= synced) {
+            // Counting the nap itself would make each nap longer than the last.
+            let took = state.store_woke.unwrap_or(now).saturating_duration_since(began);
+            state.sync_time = (state.sync_time * 7 + took.min(LONGEST_TURN * TURNS_PER_SYNC * 2)) / 8;
+        }
+        if pending > synced {
+            state.awaited.get_or_insert((pending, now));
+        }
+        if state.awaited.is_some() {
+            state.turn_began.get_or_insert(now);
+        }
+    }
+
+    /// Called when the loop has nothing left to do.
+    pub fn nap(&self) {
+        let nap = {
+            let mut state = self.state();
+            let turn = (state.sync_time / TURNS_PER_SYNC).min(LONGEST_TURN);
+            state.turn_began.take().map(|began| turn.saturating_sub(began.elapsed()))
+        };
+        if let Some(nap) = nap.filter(|&nap| nap >= SHORTEST_NAP) {
+            std::thread::sleep(nap);
+        }
+    }
+}
