@@ -12,6 +12,7 @@ use ebb_protocol::slots::{MAX_KEY_BYTES, rank_of};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use super::governor::Purpose;
 use super::jobs::{Report, Reporter};
 use super::sealed::{self, invalid, read_array};
 use super::shadow::Shadow;
@@ -148,6 +149,7 @@ impl Import {
         mut on_bytes: impl FnMut(u64) -> io::Result<()>,
     ) -> io::Result<DiskCopy> {
         stream.set_nodelay(true)?;
+        Purpose::Copy.adopt();
         let header: Header = sealed::read(stream)?;
         self.check(&header)?;
         let newest = self.receive_rows(stream, &mut on_bytes)?;

@@ -8,6 +8,7 @@ use ebb_protocol::ShardId;
 
 use super::backlog::spill_row;
 use super::entry::StoredEntry;
+use super::governor::Purpose;
 use super::replica::Stamp;
 use super::shadow::Shadow;
 use super::table::{BadTable, Fault, Shelf, Table, TableWriter};
@@ -119,6 +120,7 @@ impl Jobs {
 
     pub fn flush(&mut self, subject: Subject, plan: FlushPlan, input: FlushInput) {
         self.start(Lane::Flush, "ebb-flush", move |writer| {
+            Purpose::Flush.adopt();
             let FlushInput { memtables, older_runs, spilled } = input;
             let flush = || {
                 let shadow = Shadow::cast_by(&memtables, &older_runs).map_err(Fault::Input)?;
@@ -167,6 +169,7 @@ impl Jobs {
 }
 
 fn give_way() {
+    Purpose::Merge.adopt();
     // On Linux this applies to the calling thread alone.
     let _ = rustix::process::nice(BACKGROUND_NICENESS);
 }

@@ -7,6 +7,7 @@
 mod backlog;
 mod copy;
 mod entry;
+mod governor;
 mod jobs;
 mod log;
 mod options;

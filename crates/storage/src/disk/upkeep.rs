@@ -7,6 +7,7 @@ use ebb_protocol::ShardId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::DiskStore;
+use super::governor::GOVERNOR;
 use super::jobs::{FlushInput, FlushPlan, Flushed, Lane, Report, Subject};
 use super::log::record::Record;
 use super::replica::Replica;
@@ -299,6 +300,7 @@ impl DiskStore {
         let is_flushing = self.jobs.is_running(Lane::Flush) || self.upkeep.waits_for_space;
         let memory = if is_flushing { self.memory() } else { 0 };
         let pressure = excess(memory, (window, window * 7 / 4)).max(excess(runs, CROWDED_RUNS));
+        GOVERNOR.note_behind(pressure > 0.0);
         self.limits.longest_delay.mul_f64(pressure.min(1.0).powi(2))
     }
 
@@ -306,8 +308,10 @@ impl DiskStore {
     fn schedule_tick(&mut self) {
         let has_tables = || self.replicas.values().any(|replica| !replica.logged_tables.is_empty());
         if self.upkeep.next_tick.is_none() && (has_tables() || self.has_memory_to_give_back()) {
-            self.upkeep.next_tick = Some(Instant::now() + self.limits.tick);
-            self.log.set_alarm(self.limits.tick);
+            // Members that started together would otherwise all scrub at the same moment.
+            let wait = self.limits.tick.mul_f64(rand::random_range(0.5..1.5));
+            self.upkeep.next_tick = Some(Instant::now() + wait);
+            self.log.set_alarm(wait);
         }
     }
 

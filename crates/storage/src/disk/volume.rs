@@ -187,6 +187,7 @@ pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> JoinHandle<()>
 #[allow(unsafe_code)]
 pub fn write_behind(file: &File) -> io::Result<()> {
     use std::os::fd::AsRawFd;
+    super::governor::GOVERNOR.wait_for_turn();
     let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
     // SAFETY: the call takes no pointers, and `file` keeps the descriptor open.
     match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } {
@@ -195,4 +196,4 @@ pub fn write_behind(file: &File) -> io::Result<()> {
     }
 }
 
-pub const WRITE_BEHIND_BYTES: u64 = 1 << 20;
+pub const WRITE_BEHIND_BYTES: u64 = 256 << 10;

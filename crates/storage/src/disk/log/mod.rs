@@ -15,6 +15,7 @@ use ebb_protocol::store::SyncId;
 
 use self::record::Record;
 use self::segments::{FileId, Segments};
+use super::governor::GOVERNOR;
 use super::volume::{is_full, spawn, stop};
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
@@ -173,16 +174,22 @@ impl Syncer {
     fn run(mut self) {
         while let Some(batch) = self.next_batch() {
             std::thread::sleep(batch.orders.delay);
+            let began = Instant::now();
             if !self.write(&batch) {
                 return;
             }
             let file = self.segments.sync().unwrap_or_else(|error| stop("the log can't be synced", error));
+            let cycle = GOVERNOR.note_sync(began, Instant::now());
             if std::mem::replace(&mut self.segment, batch.segment) != batch.segment {
                 self.shared.queue.lock().unwrap().current_file = Some(file.clone());
             }
-            self.shared.synced.store(batch.sync, Ordering::Release);
+            let submissions = batch.sync - self.shared.synced.swap(batch.sync, Ordering::AcqRel);
             (self.wake)();
             self.segments.retire_below(batch.orders.oldest_segment);
+            // A lone client has nobody to share a sync with, so waiting would gain it nothing.
+            if submissions > 1 {
+                std::thread::sleep(cycle.saturating_sub(began.elapsed()));
+            }
         }
     }
 

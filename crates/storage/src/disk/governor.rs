@@ -1,0 +1,158 @@
+//! Shares a disk between the log's syncs, which every client write waits for, and bulk writes.
+//!
+//! A disk serves its queue in order, so a sync takes as long as all that is ahead of it, whichever
+//! process wrote it. Each process therefore spaces its bulk writes, and its syncs too, by how much slower
+//! than their best its own syncs have become. All that share a disk see the same delay and make the same
+//! choice, so they share it evenly without talking to each other.
+
+use std::cell::Cell;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+/// A log that hasn't synced for this long has no client to protect.
+const LOG_IDLE_AFTER: Duration = Duration::from_millis(100);
+/// Each sync costs the disk three requests and two blocks beyond its data. Past this much delay, fewer
+/// and larger syncs are quicker than many, so they are spaced by a multiple of the excess.
+const HARMLESS_DELAY: Duration = Duration::from_micros(400);
+const CYCLE_PER_DELAY: u32 = 16;
+const LONGEST_CYCLE: Duration = Duration::from_millis(8);
+
+/// What a thread's bulk writes are for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    Flush,
+    Copy,
+    Merge,
+}
+
+thread_local! {
+    static PURPOSE: Cell<Option<Purpose>> = const { Cell::new(None) };
+}
+
+impl Purpose {
+    /// Has the calling thread's bulk writes governed from now on.
+    pub fn adopt(self) {
+        PURPOSE.set(Some(self));
+    }
+
+    /// The time between pieces. It grows steeply, so that the delay settles near the tolerated one
+    /// however many processes share the disk, and is capped, so that all work ends.
+    fn gap(self, delay: Duration) -> Duration {
+        let [tolerated, gap_there, longest] = match self {
+            Self::Flush => [6, 12, 40],
+            Self::Copy => [8, 12, 50],
+            Self::Merge => [4, 48, 500],
+        }
+        .map(Duration::from_millis);
+        gap_there.mul_f64(delay.div_duration_f64(tolerated).min(10.0).powi(3)).min(longest)
+    }
+}
+
+pub struct Governor(Mutex<State>);
+
+struct State {
+    /// A moving average of the log's syncs, and the quickest of them.
+    sync_time: Duration,
+    quickest_sync: Duration,
+    last_sync: Option<Instant>,
+    /// When the latest piece was let through, for each purpose.
+    turns: [Option<Instant>; 3],
+    is_behind: bool,
+}
+
+impl State {
+    fn delay(&self) -> Duration {
+        self.sync_time.saturating_sub(self.quickest_sync)
+    }
+}
+
+pub static GOVERNOR: Governor = Governor::new();
+
+impl Governor {
+    const fn new() -> Self {
+        let (sync_time, quickest_sync) = (Duration::ZERO, Duration::MAX);
+        Self(Mutex::new(State {
+            sync_time,
+            quickest_sync,
+            last_sync: None,
+            turns: [None; 3],
+            is_behind: false,
+        }))
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// While writes are being held back for flushes or merges, those run at full speed.
+    pub fn note_behind(&self, is_behind: bool) {
+        self.state().is_behind = is_behind;
+    }
+
+    /// Returns the least time from this sync's start to the next one's.
+    pub fn note_sync(&self, began: Instant, ended: Instant) -> Duration {
+        let mut state = self.state();
+        state.sync_time = (state.sync_time * 3 + (ended - began)) / 4;
+        state.quickest_sync = state.quickest_sync.min(ended - began);
+        state.last_sync = Some(ended);
+        (state.delay().saturating_sub(HARMLESS_DELAY) * CYCLE_PER_DELAY).min(LONGEST_CYCLE)
+    }
+
+    /// Sleeps until the calling thread may send its next piece to the disk.
+    pub fn wait_for_turn(&self) {
+        if let Some(purpose) = PURPOSE.get() {
+            std::thread::sleep(self.take_turn(purpose, Instant::now()));
+        }
+    }
+
+    fn take_turn(&self, purpose: Purpose, now: Instant) -> Duration {
+        let mut state = self.state();
+        let has_clients =
+            state.last_sync.is_some_and(|at| now.saturating_duration_since(at) < LOG_IDLE_AFTER);
+        if !has_clients || (state.is_behind && purpose != Purpose::Copy) {
+            return Duration::ZERO;
+        }
+        let gap = purpose.gap(state.delay());
+        let turn = &mut state.turns[purpose as usize];
+        *turn.insert(turn.map_or(now, |last| (last + gap).max(now))) - now
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A governor whose syncs took 200 µs at best and take `micros` now, and its cycle.
+    fn after_syncs_of(micros: u64, now: Instant) -> (Governor, Duration) {
+        let governor = Governor::new();
+        let sync = |micros| governor.note_sync(now - Duration::from_micros(micros), now);
+        sync(200);
+        let cycle = (0..40).map(|_| sync(micros)).last().unwrap();
+        (governor, cycle)
+    }
+
+    fn second_wait(governor: &Governor, purpose: Purpose, now: Instant) -> Duration {
+        governor.take_turn(purpose, now);
+        governor.take_turn(purpose, now)
+    }
+
+    #[test]
+    fn a_quick_disk_holds_nothing_back() {
+        let now = Instant::now();
+        let (governor, cycle) = after_syncs_of(250, now);
+        assert_eq!(cycle, Duration::ZERO);
+        assert!(second_wait(&governor, Purpose::Merge, now) < Duration::from_micros(1));
+    }
+
+    #[test]
+    fn on_a_crowded_disk_merges_yield_most_until_writes_wait_for_them() {
+        let now = Instant::now();
+        let (governor, cycle) = after_syncs_of(8_000, now);
+        assert_eq!(cycle, LONGEST_CYCLE);
+        let copy = second_wait(&governor, Purpose::Copy, now);
+        assert!(Duration::ZERO < copy && copy < second_wait(&governor, Purpose::Merge, now));
+        governor.note_behind(true);
+        assert_eq!(second_wait(&governor, Purpose::Merge, now), Duration::ZERO);
+        assert_eq!(second_wait(&governor, Purpose::Copy, now + LOG_IDLE_AFTER), Duration::ZERO);
+    }
+}
