@@ -20,6 +20,9 @@ const LARGE_BACKLOG_BYTES: u64 = 128 << 20;
 const COPIES_PER_TARGET: std::ops::RangeInclusive<usize> = 2..=8;
 /// More than the least number of copies run only while they hold less than this much work.
 const PIPELINE_DEPTH: Duration = Duration::from_millis(100);
+/// A smaller copy spends its time on round trips rather than on the disk, so more may run at once.
+const FULL_COPY_BYTES: f64 = (4 << 20) as f64;
+const LIGHTEST_COPY: f64 = 1.0 / 64.0;
 const COPIES_PER_SOURCE: usize = 8;
 const COPIES_PER_HOST: usize = 24;
 
@@ -48,6 +51,8 @@ pub(crate) struct CopyQueue {
 /// What the running copies take up.
 #[derive(Default)]
 struct Usage {
+    /// In all, with small ones counting as a fraction.
+    copies: f64,
     targets: BTreeMap<MemberId, Inflow>,
     hosts: BTreeMap<usize, Inflow>,
     sources: BTreeMap<MemberId, usize>,
@@ -212,9 +217,10 @@ impl Director {
         targets.sort_by_key(|(_, queue)| (queue.first().map(|next| next.copies), Reverse(queue.len())));
         let mut started: BTreeMap<ShardId, Vec<CopyOrder>> = BTreeMap::new();
         let mut short_of_space = BTreeSet::new();
+        let most_copies = map.policy.drain_rate.map_or(self.pace.copies_at_once(), |_| f64::INFINITY);
         for (&to, queue) in targets {
             for &Waiting { shard, copies, .. } in queue {
-                if !self.has_slot(&usage, to) {
+                if usage.copies >= most_copies || !self.has_slot(&usage, to) {
                     break;
                 }
                 // One repair may be all that the shard needs. It is ranked again once that has started.
@@ -245,6 +251,7 @@ impl Director {
             inflow.copies += 1;
             inflow.bytes += self.known(shard).bytes;
         }
+        usage.copies += (self.known(shard).bytes as f64 / FULL_COPY_BYTES).clamp(LIGHTEST_COPY, 1.0);
         *usage.sources.entry(order.from).or_default() += 1;
     }
 

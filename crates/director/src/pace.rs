@@ -14,6 +14,9 @@ const USUAL_RATE: f64 = 256.0 * MIB;
 const FIRST_TOTAL: f64 = 1200.0 * MIB;
 /// Latency that copies didn't cause must not stop them.
 const LEAST_TOTAL: f64 = 200.0 * MIB;
+/// The budget is spent on as few copies as this rate allows, but not on so few that a slow one stops all.
+const RATE_OF_ONE_COPY: f64 = 96.0 * MIB;
+const LEAST_COPIES: f64 = 6.0;
 const LEAST_RATE: f64 = MIB;
 /// Mean latency may rise by this factor, or to this many microseconds if that is more.
 const TOLERATED_FACTOR: f64 = 1.5;
@@ -77,15 +80,22 @@ impl Pace {
         let latency = sample.request_micros as f64 / sample.requests as f64;
         smooth(&mut self.mean_request_micros, latency, 0.3);
         if !copying || self.calm_micros == 0.0 {
-            smooth(&mut self.calm_micros, latency, 0.15);
+            // A burst just before the drain mustn't pass for the usual latency.
+            let weight = if latency < self.calm_micros { 0.4 } else { 0.1 };
+            smooth(&mut self.calm_micros, latency, weight);
             self.budget = Some(FIRST_TOTAL);
             return;
         }
         let tolerated = (self.calm_micros * TOLERATED_FACTOR).max(TOLERATED_MICROS);
         // A budget far above the real rate would take many windows to bite.
-        let ceiling = (2.0 * self.copy_bytes_per_second).max(FIRST_TOTAL);
+        let ceiling = (3.0 * self.copy_bytes_per_second).max(FIRST_TOTAL);
         let factor = if latency > tolerated { SLOW_DOWN } else { SPEED_UP };
         self.budget = Some((self.budget() * factor).clamp(LEAST_TOTAL, ceiling));
+    }
+
+    /// A few quick copies disturb clients less than many slow ones, hold less log, and lose less in a crash.
+    pub fn copies_at_once(&self) -> f64 {
+        self.budget.map_or(f64::INFINITY, |budget| (budget / RATE_OF_ONE_COPY).max(LEAST_COPIES))
     }
 
     fn budget(&self) -> f64 {
