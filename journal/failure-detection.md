@@ -22,14 +22,15 @@ disk, or a cut between two members.
 
 ## Measured
 
-`ebb measure --quick failover restart`, one run, on 32 cores that other work kept at a load average of 100 to 200.
+`ebb measure failover`: 90 members under 150,000 writes/s and 30,000 reads/s, on 32 cores, one run.
 
 | Longest write stall | Crash | Freeze |
 | --- | --- | --- |
-| A member | 0.06 s | 1.03 s |
-| A zone | 0.06 s | 1.03 s |
-| The coordinators' leader | 0.25 s | 0.88 s |
+| A member | 0.12 s | 1.10 s |
+| A zone | 0.13 s | 1.69 s |
+| The coordinators' leader | 0.49 s | 0.99 s |
 
+The leader's crash is the close one. It includes the new leader's wait for the missing member, described below.
 A frozen member is found by its primaries, after 1 s, before the leader's own timeout ends.
 
 ## A new leader knows nothing

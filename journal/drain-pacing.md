@@ -1,0 +1,61 @@
+# Drain pacing
+
+## The problem
+
+Copies and clients share disks, network and cores. Unpaced, a drain takes all three and client latency
+rises. A fixed cap has to be guessed for each kind of hardware and load, and a safe guess is slow.
+
+## Options
+
+| Option | For | Against |
+| --- | --- | --- |
+| A fixed cap (`drainRate: 50MiB`) | Predictable | Right for one load on one machine |
+| Each member backs off by its own latency | No messages | A copy also slows its source's clients, and those of every member on the same disk, which the receiver never sees |
+| **One budget for the cluster, moved by the clients' mean latency** (`auto`) | Sees every effect of the copies | Reacts in 250 ms steps, and a mean hides a tail |
+
+The first and the last are built. Members already send a count of requests and their total time in each
+heartbeat, so the signal costs nothing. The latency from before the drain is committed with the plan:
+a leader elected halfway, as after a mass deletion, has no calm period of its own to measure.
+
+The budget starts high, at 1,200 MiB/s. Starting low and growing is the usual way, but a small shrink is
+meant to be over in six steps. It has a floor, because latency can rise for reasons that have nothing to
+do with copies, and the drain must still end.
+
+The first rule let mean latency rise by 2 ms over its calm value. Under a light load that is about 3 ms,
+which any fast drain passes, so the budget fell although the latency was harmless. Now a mean under 5 ms
+is never a reason to slow down.
+
+## `auto` against fixed caps
+
+15 to 9 members, 1 GB of 1 KiB values, 2,000 writes/s, on one otherwise idle 32-core machine with one disk. Two
+runs of each, with two copies running into every receiver. Write p99 before the shrink was 1.6 to 2.5 ms.
+
+| `drainRate` | Shrink time | Write p99, worst window |
+| --- | --- | --- |
+| 25MiB | 6.08 and 6.12 s | 9 and 16 ms |
+| 100MiB | 1.59 and 1.69 s | 29 and 39 ms |
+| 2GiB, in effect no cap | 0.76 and 0.84 s | 52 and 135 ms |
+| `auto` | 1.26 and 1.04 s | 28 and 21 ms |
+
+`auto` was both faster and gentler than the cap nearest to it. It shares its budget among those still
+receiving, so it has no slow tail, which explains the time; two runs are too few to trust the p99. No
+setting gave both 1.5 s and a p99 of 15 ms.
+
+## How many copies at once
+
+A copy that a crash cuts starts again, so each one in flight is half a shard wasted, on average. One at a
+time leaves the receiver idle for two commits and a round trip between copies. So a member takes two, and
+more only while they add up to less than 0.1 s of work at its present cap. In the model, a shrink of 90 to
+54 then takes 1.09 times the ideal, and a kill halfway wastes 5% of the bytes.
+
+The limit of 24 copies into a host counts copies, not bytes. With 1,000 members on 15 hosts and a cap of 64 KiB
+each, it left most receivers idle, and `ebb measure thousand` took 96 s. Letting every receiver have one copy
+under so low a cap brought that to 50 s.
+
+## One slow member
+
+The plan gives every survivor the same share, so one disk at a tenth of the speed would make the whole drain
+ten times as long. The leader compares receivers over 5 s, and plans around one that is four times slower
+than the median. In the model (30 to 20 members, one of them at a tenth of the speed) the drain then takes
+25.8 s, against an ideal of 21.8 s with no slow disk. The slow member still finishes the two copies that it
+has begun, so a drain with few, large shards can still end on it. This has not been tried on a real slow disk.
