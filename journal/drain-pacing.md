@@ -49,8 +49,8 @@ more only while they add up to less than 0.1 s of work at its present cap. In th
 54 then takes 1.09 times the ideal, and a kill halfway wastes 5% of the bytes.
 
 The limit of 24 copies into a host counts copies, not bytes. With 1,000 members on 15 hosts and a cap of 64 KiB
-each, it left most receivers idle, and `ebb measure thousand` took 96 s. Letting every receiver have one copy
-under so low a cap brought that to 50 s.
+each, it left most receivers idle, and `ebb measure thousand` took 96 s. A trial that let every receiver have one
+copy whenever its cap is under 1 MiB/s took 50 s.
 
 ## One slow member
 
