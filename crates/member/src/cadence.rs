@@ -9,8 +9,12 @@ use std::time::{Duration, Instant};
 
 use ebb_protocol::store::SyncId;
 
-/// The loop comes round this many times during one sync.
+/// Clients of a disk this quick would notice any nap.
+const QUICK_SYNC: Duration = Duration::from_millis(2);
+/// The loop comes round this many times during the rest of a slower sync.
 const TURNS_PER_SYNC: u32 = 2;
+/// So that one hiccup doesn't bring a long run of naps.
+const LONGEST_COUNTED_SYNC: Duration = Duration::from_millis(10);
 const LONGEST_TURN: Duration = Duration::from_millis(2);
 /// A shorter nap would cost as much as the wake-up that it saves.
 const SHORTEST_NAP: Duration = Duration::from_micros(200);
@@ -43,7 +47,7 @@ impl Cadence {
         if let Some((_, began)) = state.awaited.take_if(|(sync, _)| *sync <= synced) {
             // Counting the nap itself would make each nap longer than the last.
             let took = state.store_woke.unwrap_or(now).saturating_duration_since(began);
-            state.sync_time = (state.sync_time * 7 + took.min(LONGEST_TURN * TURNS_PER_SYNC * 2)) / 8;
+            state.sync_time = (state.sync_time * 7 + took.min(LONGEST_COUNTED_SYNC)) / 8;
         }
         if pending > synced {
             state.awaited.get_or_insert((pending, now));
@@ -57,7 +61,7 @@ impl Cadence {
     pub fn nap(&self) {
         let nap = {
             let mut state = self.state();
-            let turn = (state.sync_time / TURNS_PER_SYNC).min(LONGEST_TURN);
+            let turn = (state.sync_time.saturating_sub(QUICK_SYNC) / TURNS_PER_SYNC).min(LONGEST_TURN);
             state.turn_began.take().map(|began| turn.saturating_sub(began.elapsed()))
         };
         if let Some(nap) = nap.filter(|&nap| nap >= SHORTEST_NAP) {

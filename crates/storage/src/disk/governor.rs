@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 const LOG_IDLE_AFTER: Duration = Duration::from_millis(100);
 /// Each sync costs the disk three requests and two blocks beyond its data. Past this much delay, fewer
 /// and larger syncs are quicker than many, so they are spaced by a multiple of the excess.
-const HARMLESS_DELAY: Duration = Duration::from_micros(400);
-const CYCLE_PER_DELAY: u32 = 16;
+const HARMLESS_DELAY: Duration = Duration::from_micros(1500);
+const CYCLE_PER_DELAY: u32 = 8;
 const LONGEST_CYCLE: Duration = Duration::from_millis(8);
 
 /// What a thread's bulk writes are for.

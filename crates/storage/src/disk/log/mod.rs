@@ -19,11 +19,14 @@ use super::governor::GOVERNOR;
 use super::volume::{is_full, spawn, stop};
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
+/// Only a log with this many records to a sync spaces its syncs. A quieter one would save few by waiting.
+const BUSY_RECORDS: usize = 12;
 
 struct Batch {
     sync: SyncId,
     segment: u64,
     records: Vec<u8>,
+    record_count: usize,
     orders: Orders,
 }
 
@@ -56,6 +59,7 @@ pub struct Log {
     shared: Arc<Shared>,
     thread: Option<JoinHandle<()>>,
     records: Vec<u8>,
+    record_count: usize,
     submitted: SyncId,
     pub segment: u64,
     segment_bytes: Option<u64>,
@@ -78,6 +82,7 @@ impl Log {
             shared,
             thread,
             records: Vec::new(),
+            record_count: 0,
             submitted: 0,
             segment,
             segment_bytes: Some(segment_bytes),
@@ -87,6 +92,7 @@ impl Log {
     /// Returns the record's size.
     pub fn push(&mut self, record: &Record) -> u64 {
         let before = self.records.len();
+        self.record_count += 1;
         record.encode(&mut self.records);
         (self.records.len() - before) as u64
     }
@@ -120,11 +126,13 @@ impl Log {
         self.segment_bytes = Some(self.segment_bytes.map_or(0, |earlier| earlier + bytes));
         let next_records = Vec::with_capacity(self.records.len().min(64 << 10));
         let records = std::mem::replace(&mut self.records, next_records);
-        let batch = Batch { sync: self.submitted, segment: self.segment, records, orders };
+        let record_count = std::mem::take(&mut self.record_count);
+        let batch = Batch { sync: self.submitted, segment: self.segment, records, record_count, orders };
         let mut queue = self.shared.queue.lock().unwrap();
         match queue.batches.back_mut() {
             Some(waiting) if waiting.segment == batch.segment => {
                 waiting.records.extend_from_slice(&batch.records);
+                waiting.record_count += record_count;
                 (waiting.sync, waiting.orders) = (batch.sync, orders);
             }
             _ => {
@@ -183,11 +191,10 @@ impl Syncer {
             if std::mem::replace(&mut self.segment, batch.segment) != batch.segment {
                 self.shared.queue.lock().unwrap().current_file = Some(file.clone());
             }
-            let submissions = batch.sync - self.shared.synced.swap(batch.sync, Ordering::AcqRel);
+            self.shared.synced.store(batch.sync, Ordering::Release);
             (self.wake)();
             self.segments.retire_below(batch.orders.oldest_segment);
-            // A lone client has nobody to share a sync with, so waiting would gain it nothing.
-            if submissions > 1 {
+            if batch.record_count >= BUSY_RECORDS {
                 std::thread::sleep(cycle.saturating_sub(began.elapsed()));
             }
         }
