@@ -25,6 +25,8 @@ const FULL_COPY_BYTES: f64 = (4 << 20) as f64;
 const LIGHTEST_COPY: f64 = 1.0 / 64.0;
 const COPIES_PER_SOURCE: usize = 8;
 const COPIES_PER_HOST: usize = 24;
+/// Copies capped below this hardly load a host, so its limit leaves no receiver idle.
+const TRICKLE_RATE: u64 = 1 << 20;
 
 /// A copy that waits to start. Those that sort first start first: repairs, then the largest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -266,7 +268,8 @@ impl Director {
         let depth = self.pace.expected_rate() as f64 * PIPELINE_DEPTH.as_secs_f64();
         let wanted =
             if (own.bytes as f64) < depth { COPIES_PER_TARGET.end() } else { COPIES_PER_TARGET.start() };
-        self.roster.is_up(target) && own.copies < *wanted && host.copies < COPIES_PER_HOST
+        let is_trickle = own.copies == 0 && self.pace.expected_rate() < TRICKLE_RATE;
+        self.roster.is_up(target) && own.copies < *wanted && (host.copies < COPIES_PER_HOST || is_trickle)
     }
 
     /// Members of one host are taken to share a file system.
