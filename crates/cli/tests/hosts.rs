@@ -6,9 +6,10 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::path::Path;
 
+use ebb_check::Endpoint;
 use rustix::process::Signal;
 use serde_json::Value;
-use support::{Ebb, eventually, number, signal, text};
+use support::{Ebb, PATIENCE, eventually, number, signal, text};
 
 const HOSTS: &str = "a=1,b=1,c=1";
 const SPEC: &str = "members: 3, coordinators: 3, shards: 4";
@@ -98,6 +99,31 @@ fn the_endpoint_keeps_its_address_and_its_connections_whatever_happens_to_pods()
     ebb.ok("down");
     ebb.ok("up");
     assert_eq!(ebb.endpoint("db"), endpoint);
+}
+
+#[test]
+fn the_endpoint_leads_old_and_new_connections_away_from_a_member_that_is_cut_off() {
+    let ebb = with_cluster();
+    let Endpoint { address, password } = Endpoint::parse(&ebb.endpoint("db")).unwrap();
+    let connect = || ebb_check::Connection::log_in(address, &password, PATIENCE).unwrap();
+    let nodes = |connection: &mut ebb_check::Connection| {
+        connection.call(&["CLUSTER", "NODES"]).unwrap().text().unwrap().to_owned()
+    };
+    let mut old = connect();
+    let before = nodes(&mut old);
+    let own_line = before.lines().find(|line| line.contains("myself")).unwrap();
+    let is_chosen = |address: &Value| own_line.contains(&format!(" {}@", text(address)));
+    let chosen = members(&ebb, "address").iter().position(is_chosen).unwrap();
+    let (name, id) = (&members(&ebb, "name")[chosen], own_line.split(' ').next().unwrap());
+
+    ebb.ok(&format!("chaos partition {}", text(name)));
+    let gives_it_slots =
+        |map: String| map.lines().any(|line| line.starts_with(id) && !line.ends_with("connected"));
+    assert!(gives_it_slots(before.clone()));
+    eventually("the old connection to see the new map", || (!gives_it_slots(nodes(&mut old))).then_some(()));
+    eventually("a new connection to see the new map", || {
+        (!gives_it_slots(nodes(&mut connect()))).then_some(())
+    });
 }
 
 #[test]

@@ -2,12 +2,16 @@
 
 use std::cell::RefCell;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
 use ebb_resp::{Server, Topology};
 
 use crate::member::Member;
+
+/// Longer than an election, so that a change of leader moves no connection.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 
 /// Clients ask for the topology on every redirect, so it is built once for each change.
 #[derive(Default)]
@@ -35,6 +39,10 @@ impl Server for Member {
             Arc::new(Topology::new(self.launch.cluster, routing.changes(), primaries.collect()))
         };
         cached.get_or_insert_with(build).clone()
+    }
+
+    fn is_cut_off(&self) -> bool {
+        !self.control.has_heard_within(CUT_OFF_AFTER)
     }
 
     fn estimated_keys(&self) -> u64 {

@@ -113,11 +113,14 @@ impl AdminClient {
             };
             known.clone_from(&line.known);
             let mut heard = line.writer.send(request).await.map_or(Heard::Lost, |()| Heard::Moved);
-            while matches!(heard, Heard::Moved) {
+            while matches!(heard, Heard::Moved | Heard::Pulse) {
                 heard = listen(&mut line.reader, &mut line.known, |known| find(known, line.term + 1)).await;
             }
             match heard {
-                Heard::Item(AdminReply::Refused(Refusal::NotLeader { .. })) | Heard::Lost | Heard::Moved => {
+                Heard::Item(AdminReply::Refused(Refusal::NotLeader { .. }))
+                | Heard::Lost
+                | Heard::Moved
+                | Heard::Pulse => {
                     sleep(RETRY_PAUSE).await;
                 }
                 Heard::Superseded(newer) => *kept = Some(*newer),

@@ -99,6 +99,8 @@ async fn ask(
 
 pub enum Heard<T> {
     Item(T),
+    /// The leader is there, with nothing to say.
+    Pulse,
     /// The coordinators' whereabouts changed.
     Moved,
     /// The line closed, or stayed quiet for [`LONGEST_SILENCE`].
@@ -106,7 +108,7 @@ pub enum Heard<T> {
     Superseded(Box<LeaderLine>),
 }
 
-/// Waits for the leader's next item, and keeps `known` current. A leader that goes quiet is given up
+/// Waits for the leader's next word, and keeps `known` current. A leader that goes quiet is given up
 /// only for a newer one, or after a long time, so a busy machine doesn't cost a session.
 pub async fn listen<T, F>(
     reader: &mut FrameReader<OwnedReadHalf>,
@@ -117,28 +119,26 @@ where
     T: serde::de::DeserializeOwned,
     F: Future<Output = LeaderLine>,
 {
-    loop {
-        let message = match timeout(SUSPICION, reader.next()).await {
-            Ok(message) => message,
-            Err(_) => tokio::select! {
-                biased;
-                message = reader.next() => message,
-                newer = timeout(LONGEST_SILENCE, Box::pin(find_newer(known.clone()))) => {
-                    return newer.map_or(Heard::Lost, |line| Heard::Superseded(Box::new(line)));
-                }
-            },
-        };
-        match message {
-            Ok(FromLeader::Item(item)) => return Heard::Item(item),
-            Ok(FromLeader::Pulse) => {}
-            Ok(FromLeader::Moved(whereabouts)) => {
-                *known = whereabouts;
-                return Heard::Moved;
+    let message = match timeout(SUSPICION, reader.next()).await {
+        Ok(message) => message,
+        Err(_) => tokio::select! {
+            biased;
+            message = reader.next() => message,
+            newer = timeout(LONGEST_SILENCE, Box::pin(find_newer(known.clone()))) => {
+                return newer.map_or(Heard::Lost, |line| Heard::Superseded(Box::new(line)));
             }
-            Err(error) => {
-                tracing::debug!(%error, "lost the line to the coordinators' leader");
-                return Heard::Lost;
-            }
+        },
+    };
+    match message {
+        Ok(FromLeader::Item(item)) => Heard::Item(item),
+        Ok(FromLeader::Pulse) => Heard::Pulse,
+        Ok(FromLeader::Moved(whereabouts)) => {
+            *known = whereabouts;
+            Heard::Moved
+        }
+        Err(error) => {
+            tracing::debug!(%error, "lost the line to the coordinators' leader");
+            Heard::Lost
         }
     }
 }

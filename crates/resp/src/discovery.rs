@@ -46,7 +46,7 @@ fn cluster(subcommand: &[u8], arguments: &[Bytes], server: &dyn Server) -> Reply
         [] if is(subcommand, "slots") => server.topology().slots(),
         [] if is(subcommand, "shards") => server.topology().shards(),
         [] if is(subcommand, "nodes") => server.topology().nodes(server.id()),
-        [] if is(subcommand, "info") => server.topology().info(),
+        [] if is(subcommand, "info") => server.topology().info(server.is_cut_off()),
         [] if is(subcommand, "myid") => Reply::bulk(server.topology().node_name(server.id())),
         [key] if is(subcommand, "keyslot") => Reply::Integer(slot_of(key).into()),
         _ => unknown_subcommand("CLUSTER", subcommand),

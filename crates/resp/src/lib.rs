@@ -25,6 +25,11 @@ pub use request::Request;
 pub use session::{Session, Step};
 pub use topology::{Node, Topology};
 
+/// The endpoint's question to a member. It needs no login, since the endpoint has no password.
+pub const PROBE: &str = "EBB.PROBE";
+/// The status with which a member answers [`PROBE`] while its map may be stale. Otherwise it answers `OK`.
+pub const CUT_OFF: &str = "CUTOFF";
+
 /// What a session needs to know about the member that it runs in.
 pub trait Server {
     fn password(&self) -> &str;
@@ -32,6 +37,10 @@ pub trait Server {
     /// Called only for `CLUSTER` and `SCAN`. Return the same value until the map changes, because it
     /// keeps its encoded replies.
     fn topology(&self) -> Arc<Topology>;
+    /// The member hears nothing from the coordinators, so its map may be stale.
+    fn is_cut_off(&self) -> bool {
+        false
+    }
     /// Keys in the shards that this member leads.
     fn estimated_keys(&self) -> u64;
 }

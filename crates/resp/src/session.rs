@@ -4,13 +4,13 @@ use bytes::{Bytes, BytesMut};
 use ebb_protocol::slots::{MAX_KEY_BYTES, slot_of};
 use subtle::ConstantTimeEq;
 
-use crate::Server;
 use crate::command::Command;
 use crate::discovery::{self, REDIS_VERSION};
 use crate::parser::{self, MAX_REQUEST_BYTES, Parsed, Parser, ProtocolError, REQUEST_TOO_LARGE};
 use crate::reply::{CROSS_SLOT, OK, Protocol, Reply, SYNTAX_ERROR, excerpt};
 use crate::request::{Request, Scan, Work};
 use crate::table::{self, Control, Kind, Query, Spec, is, unknown_subcommand};
+use crate::{CUT_OFF, PROBE, Server};
 
 const MAX_CLIENT_NAME_BYTES: usize = 1024;
 
@@ -77,6 +77,9 @@ impl Session {
     fn dispatch(&mut self, mut arguments: Vec<Bytes>, server: &dyn Server) -> Result<Step, Reply> {
         let bytes = parser::weight(&arguments);
         let name = arguments.remove(0);
+        if name == PROBE && arguments.is_empty() && self.transaction.is_none() {
+            return Ok(self.reply(if server.is_cut_off() { Reply::Status(CUT_OFF) } else { OK }));
+        }
         let spec = table::look_up(&name, &arguments)?;
         if !self.authenticated && spec.needs_auth() {
             return Err(Reply::error("NOAUTH Authentication required."));

@@ -118,16 +118,18 @@ impl Topology {
         Reply::Text(text)
     }
 
-    /// `CLUSTER INFO`
-    pub(crate) fn info(&self) -> Reply {
+    /// `CLUSTER INFO`. Being cut off has a field of its own: ioredis won't connect on `cluster_state:fail`,
+    /// and healthy shards serve without the coordinators.
+    pub(crate) fn info(&self, is_cut_off: bool) -> Reply {
         let nodes = self.runs_by_node();
         let assigned: usize = nodes.values().flatten().map(|run| usize::from(run.last - run.first) + 1).sum();
         let state = if assigned == SLOTS { "ok" } else { "fail" };
-        let (size, version) = (nodes.len(), self.version);
+        let (size, version, cut_off) = (nodes.len(), self.version, u8::from(is_cut_off));
         Reply::Text(format!(
             "cluster_state:{state}\r\ncluster_slots_assigned:{assigned}\r\ncluster_slots_ok:{assigned}\r\n\
              cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{size}\r\n\
-             cluster_size:{size}\r\ncluster_current_epoch:{version}\r\ncluster_my_epoch:{version}\r\n"
+             cluster_size:{size}\r\ncluster_current_epoch:{version}\r\ncluster_my_epoch:{version}\r\n\
+             ebb_cut_off:{cut_off}\r\n"
         ))
     }
 

@@ -7,11 +7,11 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use ebb_check::{Client, Endpoint};
+use ebb_check::{Client, Connection, Endpoint};
 use redis::RedisResult;
 use redis::cluster::ClusterClient;
 
-use crate::support::{Ebb, Outcome, eventually};
+use crate::support::{Ebb, Outcome, PATIENCE, eventually, items, text};
 
 /// Sets a key to its own name and reads it back. Returns `ok`, `wrong: ...` or `failed: ...`.
 type Round = Box<dyn FnMut(&str) -> String + Send>;
@@ -78,6 +78,28 @@ fn clients_with_the_documented_settings_find_members_at_new_addresses() {
     ebb.wait("db");
     users.iter().for_each(User::await_success);
     users.into_iter().for_each(|user| drop(user.check(&url)));
+}
+
+#[test]
+fn stock_clients_connect_while_the_coordinators_have_no_quorum() {
+    let ebb = Ebb::up_with("a=2,b=2,c=2");
+    ebb.create("db", "members: 6, coordinators: 3, shards: 12");
+    let url = ebb.endpoint("db");
+    let status = ebb.status("db");
+    let voters: Vec<_> = items(&status["coordinators"]).iter().map(text).collect();
+    for (index, voter) in voters.iter().enumerate().skip(1) {
+        ebb.ok(&format!("chaos partition {voter} --from {}", voters[..index].join(",")));
+    }
+    let Endpoint { address, password } = Endpoint::parse(&url).unwrap();
+    eventually("every member to miss the coordinators", || {
+        let mut connection = Connection::log_in(address, &password, PATIENCE).unwrap();
+        connection.call(&["CLUSTER", "INFO"]).unwrap().text().unwrap().contains("ebb_cut_off:1").then_some(())
+    });
+
+    for mut round in [redis_cli(&url), redis_py(&url, "3"), redis_rs(&url), ioredis(&url, "default")] {
+        let mut keys = (0..).map(|number| format!("key:{number}"));
+        eventually("a healthy shard to serve", || (round(&keys.next()?) == "ok").then_some(()));
+    }
 }
 
 impl User {

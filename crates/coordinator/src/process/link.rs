@@ -1,7 +1,7 @@
 //! A member's session with the leader, opened again whenever it ends.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ebb_net::leader::{Heard, LeaderLine, find_leader, listen};
 use ebb_net::search::Whereabouts;
@@ -75,9 +75,13 @@ impl Link {
                         *was_served = true;
                         self.emit(LinkEvent::Order(order));
                     }
+                    Heard::Pulse => {}
                     Heard::Moved => self.shared.believe(|belief| belief.known = known.clone()),
                     Heard::Lost => return None,
                     Heard::Superseded(line) => return Some(*line),
+                }
+                if *was_served {
+                    *self.shared.heard() = Some(Instant::now());
                 }
             }
         };

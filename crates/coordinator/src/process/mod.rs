@@ -8,7 +8,8 @@ mod link;
 mod peers;
 mod service;
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use ebb_net::leader::Greeting;
 use ebb_net::search::Whereabouts;
@@ -44,9 +45,15 @@ struct Shared {
     launch: MemberLaunch,
     endpoint: Endpoint,
     belief: watch::Sender<Belief>,
+    /// When a leader that serves this member last spoke to it.
+    heard: Mutex<Option<Instant>>,
 }
 
 impl Shared {
+    fn heard(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.heard.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn believe(&self, change: impl FnOnce(&mut Belief)) {
         self.belief.send_if_modified(|belief| {
             let before = belief.clone();
@@ -68,7 +75,12 @@ impl ControlPlane {
     /// Call inside a tokio runtime, once the volume is locked.
     pub fn start(launch: &MemberLaunch, boot: BootId) -> (Self, mpsc::UnboundedReceiver<LinkEvent>) {
         let endpoint = Endpoint::for_member(launch, boot);
-        let shared = Arc::new(Shared { launch: launch.clone(), endpoint, belief: watch::Sender::default() });
+        let shared = Arc::new(Shared {
+            launch: launch.clone(),
+            endpoint,
+            belief: watch::Sender::default(),
+            heard: Mutex::default(),
+        });
         let service = disk::has_log(launch).then(|| ServiceThread::spawn(shared.clone()));
         let (reports, outgoing) = mpsc::unbounded_channel();
         let (events, incoming) = mpsc::unbounded_channel();
@@ -83,6 +95,11 @@ impl ControlPlane {
             Channel::Session | Channel::Admin => drop(tokio::spawn(self.clone().keep_posted(peer, stream))),
             Channel::Shard | Channel::Copy => unreachable!("data channels belong to the member"),
         }
+    }
+
+    /// Whether a leader has spoken to this member so recently.
+    pub fn has_heard_within(&self, time: Duration) -> bool {
+        self.shared.heard().is_some_and(|heard| heard.elapsed() < time)
     }
 
     /// Dropped when there is no session.

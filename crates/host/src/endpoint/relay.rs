@@ -4,8 +4,10 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use futures::StreamExt;
+use ebb_resp::{CUT_OFF, PROBE};
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use rand::seq::SliceRandom;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -16,14 +18,16 @@ use super::conversation::{Conversation, Frames};
 
 /// How long a request waits for any member to come up.
 const HOLD: Duration = Duration::from_secs(5);
-/// A member that takes longer than this to answer a ping is raced against the next.
+/// A member that takes longer than this to answer a probe is raced against the next.
 const HEDGE: Duration = Duration::from_millis(100);
-/// A connection that has been quiet for this long is pinged before it is trusted with a request.
+/// A member that was last probed this long ago is probed again before it is trusted with a request.
 const STALE: Duration = Duration::from_secs(1);
+/// After a member says that it is cut off, this many others are asked, for at most this long.
+const MOST_SECOND_OPINIONS: usize = 16;
+const SECOND_OPINIONS: Duration = Duration::from_millis(500);
 /// A client that has neither a member nor a password is dropped after this long.
 const SILENCE: Duration = Duration::from_secs(60);
 const CHUNK: usize = 64 << 10;
-const PING: &[u8] = b"*1\r\n$4\r\nPING\r\n";
 const NO_MEMBER: &[u8] = b"-CLUSTERDOWN no member of this cluster answers; see `ebb status`\r\n";
 
 /// Where a cluster's members listen.
@@ -37,7 +41,8 @@ pub(super) struct Targets {
 struct Member {
     address: SocketAddr,
     stream: TcpStream,
-    heard: Instant,
+    probed: Instant,
+    is_cut_off: bool,
 }
 
 pub(super) async fn relay(mut client: TcpStream, targets: watch::Receiver<Targets>) -> io::Result<()> {
@@ -57,7 +62,7 @@ pub(super) async fn relay(mut client: TcpStream, targets: watch::Receiver<Target
             },
         };
         exchange(&mut client, &mut chosen.stream, &mut conversation).await?;
-        member = Some(Member { heard: Instant::now(), ..chosen });
+        member = Some(chosen);
     }
 }
 
@@ -88,8 +93,11 @@ async fn still_good(member: Option<Member>, targets: &watch::Receiver<Targets>) 
     if outranked {
         return None;
     }
-    if member.heard.elapsed() > STALE {
-        timeout(HEDGE, ask(&mut member.stream, PING)).await.ok()?.ok()?;
+    if member.probed.elapsed() > STALE {
+        if timeout(HEDGE, says_it_is_cut_off(&mut member.stream)).await.ok()?.ok()? {
+            return None;
+        }
+        member.probed = Instant::now();
     }
     Some(member)
 }
@@ -147,30 +155,59 @@ async fn refuse(mut client: TcpStream) -> io::Result<()> {
     timeout(STALE, tokio::io::copy(&mut client, &mut tokio::io::sink())).await?.map(drop)
 }
 
-/// Tries members until one answers. A frozen process still accepts connections, so only
-/// an answer counts.
+/// Tries members until one answers. A frozen process still accepts connections, so only an answer counts.
+/// One that is cut off is the last resort: without a quorum they all are, and healthy shards still serve.
 async fn dial(targets: &watch::Receiver<Targets>, setup: &[Vec<u8>]) -> Member {
-    let mut attempts = FuturesUnordered::new();
-    let mut untried = Vec::new();
-    loop {
-        if untried.is_empty() {
-            let Targets { mut staying, mut others } = targets.borrow().clone();
-            staying.sort_unstable();
-            // The first choice is always the same, since some clients take the endpoint for one member.
-            staying.split_last_mut().into_iter().for_each(|(_, rest)| rest.shuffle(&mut rand::rng()));
-            others.shuffle(&mut rand::rng());
-            untried = [others, staying].concat();
+    let mut search = Search { targets, setup, untried: Vec::new(), attempts: FuturesUnordered::new() };
+    let first = search.next_answer().await;
+    if !first.is_cut_off {
+        return first;
+    }
+    let better = async {
+        for _ in 0..MOST_SECOND_OPINIONS {
+            if search.untried.is_empty() && search.attempts.is_empty() {
+                break;
+            }
+            let member = search.next_answer().await;
+            if !member.is_cut_off {
+                return Some(member);
+            }
         }
-        attempts.extend(untried.pop().map(|address| greet(address, setup)));
-        let mut pause = std::pin::pin!(sleep(HEDGE));
+        None
+    };
+    timeout(SECOND_OPINIONS, better).await.ok().flatten().unwrap_or(first)
+}
+
+struct Search<'a> {
+    targets: &'a watch::Receiver<Targets>,
+    setup: &'a [Vec<u8>],
+    /// The next to try is last.
+    untried: Vec<SocketAddr>,
+    attempts: FuturesUnordered<BoxFuture<'a, io::Result<Member>>>,
+}
+
+impl Search<'_> {
+    async fn next_answer(&mut self) -> Member {
         loop {
-            tokio::select! {
-                Some(attempt) = attempts.next() => match attempt {
-                    Ok(member) => return member,
-                    Err(_) if untried.is_empty() => {}
-                    Err(_) => break,
-                },
-                () = &mut pause => break,
+            if self.untried.is_empty() {
+                let Targets { mut staying, mut others } = self.targets.borrow().clone();
+                staying.sort_unstable();
+                // The first choice is always the same, since some clients take the endpoint for one member.
+                staying.split_last_mut().into_iter().for_each(|(_, rest)| rest.shuffle(&mut rand::rng()));
+                others.shuffle(&mut rand::rng());
+                self.untried = [others, staying].concat();
+            }
+            self.attempts.extend(self.untried.pop().map(|address| greet(address, self.setup).boxed()));
+            let mut pause = std::pin::pin!(sleep(HEDGE));
+            loop {
+                tokio::select! {
+                    Some(attempt) = self.attempts.next() => match attempt {
+                        Ok(member) => return member,
+                        Err(_) if self.untried.is_empty() => {}
+                        Err(_) => break,
+                    },
+                    () = &mut pause => break,
+                }
             }
         }
     }
@@ -179,22 +216,30 @@ async fn dial(targets: &watch::Receiver<Targets>, setup: &[Vec<u8>]) -> Member {
 async fn greet(address: SocketAddr, setup: &[Vec<u8>]) -> io::Result<Member> {
     let mut stream = TcpStream::connect(address).await?;
     stream.set_nodelay(true)?;
-    ask(&mut stream, PING).await?;
+    let is_cut_off = says_it_is_cut_off(&mut stream).await?;
     for command in setup {
         ask(&mut stream, command).await?;
     }
-    Ok(Member { address, stream, heard: Instant::now() })
+    Ok(Member { address, stream, probed: Instant::now(), is_cut_off })
 }
 
-/// Sends a command of the endpoint's own, and drops the reply.
-async fn ask(stream: &mut TcpStream, command: &[u8]) -> io::Result<()> {
+async fn says_it_is_cut_off(stream: &mut TcpStream) -> io::Result<bool> {
+    let reply = ask(stream, format!("*1\r\n${}\r\n{PROBE}\r\n", PROBE.len()).as_bytes()).await?;
+    Ok(reply.trim_ascii().strip_prefix(b"+") == Some(CUT_OFF.as_bytes()))
+}
+
+/// Sends a command of the endpoint's own, and returns the start of the reply.
+async fn ask(stream: &mut TcpStream, command: &[u8]) -> io::Result<Vec<u8>> {
     stream.write_all(command).await?;
-    let (mut frames, mut buffer) = (Frames::default(), [0; 512]);
+    let (mut frames, mut buffer, mut start) = (Frames::default(), [0; 512], Vec::new());
     loop {
-        match stream.read(&mut buffer).await? {
-            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-            read if frames.end_in(&buffer[..read]).is_some() => return Ok(()),
-            _ => {}
+        let read = stream.read(&mut buffer).await?;
+        if read == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        start.extend(buffer[..read].iter().take(buffer.len() - start.len()));
+        if frames.end_in(&buffer[..read]).is_some() {
+            return Ok(start);
         }
     }
 }
