@@ -32,6 +32,7 @@ Release builds, on a shared 32-core machine. No run broke any of the first four 
 | 7 | 6fffc88 | 180 | 163,897 | 46 | `serves` |
 | 8 | 8834e9e | 180 | 182,116 | 43 | `converges` |
 | 9 | 8834e9e | 180 | 214,082 | 49 | |
+| 10 | 786b0f5 | 140 | 159,946 | 34 | |
 
 ## What it found
 
