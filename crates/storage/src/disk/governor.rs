@@ -127,7 +127,7 @@ mod tests {
         let governor = Governor::new();
         let sync = |micros| governor.note_sync(now - Duration::from_micros(micros), now);
         sync(200);
-        let cycle = (0..40).map(|_| sync(micros)).last().unwrap();
+        let cycle = (0..40).fold(Duration::ZERO, |_, _| sync(micros));
         (governor, cycle)
     }
 
