@@ -14,6 +14,7 @@ mod query;
 mod report;
 mod request;
 mod spec;
+pub mod words;
 
 pub use client::{Client, Touched, Watch};
 pub use error::{Error, ErrorKind, Result};

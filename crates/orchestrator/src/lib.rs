@@ -18,8 +18,3 @@ mod writer;
 
 pub use crate::core::{Core, Entry, Grave, Now, Observations, Settings, clusters_to_observe};
 pub use process::{run, start};
-
-/// `1 volume`, `2 volumes`.
-fn count(number: usize, noun: &str) -> String {
-    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
-}

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use ebb_api::{Command, Error, Recovery, Result, ShardAtRisk, member_name};
+use ebb_api::{Command, Error, Recovery, Result, ShardAtRisk, member_name, words::count};
 use ebb_net::admin::{AdminClient, AdminError};
 use ebb_protocol::admin::{self, AdminReply, AdminRequest, Refusal};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    count, lookup,
+    lookup,
     observer::answered,
     service::{Service, slot_range, unexpected_reply},
 };

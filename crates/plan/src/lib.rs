@@ -11,6 +11,7 @@
 mod admission;
 pub mod coordinators;
 mod membership;
+mod names;
 mod pods;
 mod preview;
 mod quorum;
@@ -20,13 +21,12 @@ mod status;
 mod step;
 mod target;
 mod waits;
-mod words;
 mod world;
 mod zones;
 
 pub use admission::{apply, cancel, check_hosts, replace, scale};
+pub use names::name_members;
 pub use pods::{directory, missing_pods};
 pub use preview::{placement_question, refine_preview};
 pub use status::{halted_drain, status};
 pub use step::{Orders, Step, next_step, record_verified};
-pub use words::name_members;

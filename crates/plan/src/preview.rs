@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use ebb_api::words::bytes;
 use ebb_api::{Cluster, Joiner, Leaver, Preview, Snapshot, ZonePreview, split_member_name};
 use ebb_protocol::admin::{self, AdminRequest, MemberSpec};
 use ebb_protocol::{COPIES, MemberId};
 
 use crate::membership::Membership;
-use crate::words::bytes;
 use crate::world::{Member, World};
 use crate::{quorum, zones};
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ebb_api::words::bytes;
 use ebb_api::{
     Blocker, CoordinatorHealth, Drain, Load, MemberStatus, ShardCounts, Snapshot, Status, ZoneStatus,
 };
@@ -9,9 +10,9 @@ use ebb_protocol::admin::Observation;
 use jiff::Timestamp;
 
 use crate::membership::Membership;
+use crate::names::name_members;
 use crate::quorum;
 use crate::waits::{self, Wait};
-use crate::words::{bytes, name_members};
 use crate::world::{Member, World};
 
 pub fn status(snapshot: &Snapshot, observation: Option<&Observation>, now: Timestamp) -> Status {

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use ebb_api::words::{bytes, list};
 use ebb_api::{ClusterSpec, MOST_MEMBERS, Size};
 use ebb_protocol::COPIES;
 
 use crate::coordinators::Spread;
-use crate::words::{bytes, list};
 use crate::world::World;
 use crate::zones::{self, ZoneCounts};
 

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_api::Stage;
+use ebb_api::words::{bytes, count, list};
 use ebb_protocol::admin::{Observation, Standing};
 use ebb_protocol::{COPIES, MemberId};
 
 use crate::membership::Membership;
-use crate::words::{bytes, count, list, name_members};
+use crate::names::name_members;
 use crate::world::{Member, World, ids};
 use crate::{quorum, rollout};
 

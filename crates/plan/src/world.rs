@@ -3,13 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ebb_api::words;
 use ebb_api::{Cluster, Config, Exit, Host, Operation, OperatorState, Pod, Snapshot, Stage, Volume};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::{MemberSpec, MemberView, Observation, Standing};
 use ebb_protocol::launch::BAD_CONFIG_EXIT_CODE;
 use jiff::Timestamp;
-
-use crate::words;
 
 pub struct World<'a> {
     pub snapshot: &'a Snapshot,

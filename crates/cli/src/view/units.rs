@@ -3,11 +3,9 @@
 use std::fmt::Display;
 use std::time::Duration;
 
+use ebb_api::words::list;
+pub use ebb_api::words::{bytes, count};
 use jiff::Timestamp;
-
-pub fn bytes(bytes: u64) -> String {
-    bytesize::ByteSize(bytes).display().iec().to_string()
-}
 
 pub fn duration(duration: Duration) -> String {
     seconds(duration.as_secs_f64())
@@ -32,24 +30,9 @@ pub fn time(at: Timestamp) -> String {
     format!("{at:.3}")
 }
 
-/// `1 member`, `2 members`.
-pub fn count(number: impl Display, noun: &str) -> String {
-    match number.to_string().as_str() {
-        "1" => format!("1 {noun}"),
-        number if noun.ends_with('s') => format!("{number} {noun}es"),
-        number => format!("{number} {noun}s"),
-    }
-}
-
 /// The first few of a list, and how many more there are.
 pub fn some_of(items: &[impl Display]) -> String {
-    const SHOWN: usize = 9;
-    let shown = items.iter().take(SHOWN).map(ToString::to_string).collect::<Vec<_>>().join(", ");
-    match items.len() {
-        0 => "none".into(),
-        1..=SHOWN => shown,
-        all => format!("{shown} and {} more", all - SHOWN),
-    }
+    if items.is_empty() { "none".into() } else { list(items) }
 }
 
 pub fn or_dash(value: Option<impl Display>) -> String {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ebb_api::words::count;
 use ebb_api::{Change, Cluster, Error, ProofSummary, Record, Result, Stage, Ticket, Volume, member_name};
 use ebb_protocol::{
     COPIES, MemberId, Time,
@@ -10,7 +11,7 @@ use ebb_protocol::{
 };
 
 use super::{Entry, Grave, Transaction};
-use crate::{count, lookup};
+use crate::lookup;
 
 pub(super) struct IssuedTicket {
     ticket: Ticket,
