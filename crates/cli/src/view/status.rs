@@ -20,7 +20,7 @@ pub fn fleet(fleet: &[Status]) -> String {
             status.name.clone(),
             state(status).into(),
             safety(status).into(),
-            format!("{}/{}", members_up(status), status.members.len()),
+            members_up(status),
             status.desired_members.to_string(),
             known(format!("{}/{}", status.shards.fully_replicated, status.shards.total)),
             known(bytes(status.drain.bytes_left)),
@@ -56,7 +56,7 @@ pub fn progress(status: &Status) -> String {
 
 /// What `wait` prints now and then in a pipe.
 pub fn line(status: &Status) -> String {
-    let mut parts = vec![format!("{}/{} members up", members_up(status), status.members.len())];
+    let mut parts = vec![format!("{} members up", members_up(status))];
     parts.extend((status.drain.bytes_left > 0).then(|| amount_left(&status.drain)));
     parts.extend(status.waiting_on.first().map(|first| format!("waiting on: {first}")));
     format!("{}: {}", status.name, parts.join("; "))
@@ -168,8 +168,14 @@ fn eta(drain: &Drain) -> Option<String> {
     drain.eta_seconds.filter(|_| drain.bytes_left > 0).map(estimate)
 }
 
-fn members_up(status: &Status) -> usize {
-    status.members.iter().filter(|member| member.up).count()
+/// Only the coordinators know who is up and what each holds. Without them, a zero would read as lost data.
+fn observed(status: &Status, value: impl ToString) -> String {
+    if status.database_up { value.to_string() } else { "?".into() }
+}
+
+fn members_up(status: &Status) -> String {
+    let up = status.members.iter().filter(|member| member.up).count();
+    format!("{}/{}", observed(status, up), status.members.len())
 }
 
 fn coordinators(status: &Status) -> String {
@@ -181,7 +187,7 @@ fn coordinators(status: &Status) -> String {
     let zones = count(health.zones, "zone");
     format!(
         "{} of {} up, in {zones} ({} required): {}",
-        health.up,
+        observed(status, health.up),
         names.len(),
         health.required_zones,
         some_of(&names)
@@ -196,10 +202,10 @@ fn zones(status: &Status) -> String {
         let leaving: Vec<_> = stages.map(|(members, stage)| format!("{members} {stage}")).collect();
         [
             zone.name.clone(),
-            format!("{}/{}", zone.up, zone.members),
+            format!("{}/{}", observed(status, zone.up), zone.members),
             zone.desired.to_string(),
-            bytes(zone.bytes),
-            bytes(zone.free_bytes),
+            observed(status, bytes(zone.bytes)),
+            observed(status, bytes(zone.free_bytes)),
             if leaving.is_empty() { "-".into() } else { leaving.join(", ") },
         ]
     });
@@ -217,7 +223,8 @@ fn members(status: &Status, every_member: bool) -> String {
     if !listed.is_empty() {
         let header =
             ["MEMBER", "HOST", "ZONE", "UP", "DATA", "REPLICAS", "PRIMARIES", "COORDINATOR", "STAGE"];
-        text += &format!("\n{}", indent(&table(header, listed.iter().copied().map(member_cells))));
+        let rows = listed.iter().map(|member| member_cells(status, member));
+        text += &format!("\n{}", indent(&table(header, rows)));
     }
     if listed.len() < status.members.len() {
         text += &format!(
@@ -229,15 +236,15 @@ fn members(status: &Status, every_member: bool) -> String {
     text
 }
 
-fn member_cells(member: &MemberStatus) -> [String; 9] {
+fn member_cells(status: &Status, member: &MemberStatus) -> [String; 9] {
     [
         member.name.clone(),
         member.host.clone(),
         member.zone.clone(),
-        yes_no(member.up),
-        bytes(member.bytes),
-        member.replicas.to_string(),
-        member.primaries.to_string(),
+        observed(status, yes_no(member.up)),
+        observed(status, bytes(member.bytes)),
+        observed(status, member.replicas),
+        observed(status, member.primaries),
         or_dash(member.coordinator.then_some("yes")),
         or_dash(member.stage),
     ]
@@ -245,7 +252,7 @@ fn member_cells(member: &MemberStatus) -> [String; 9] {
 
 #[cfg(test)]
 mod tests {
-    use ebb_api::ShardCounts;
+    use ebb_api::{ShardCounts, ZoneStatus};
 
     use super::*;
 
@@ -275,6 +282,16 @@ mod tests {
     fn data_that_cannot_be_observed_is_never_called_safe() {
         let text = cluster(&Status::default(), false);
         assert!(text.contains("UNAVAILABLE") && !text.contains("SAFE"), "{text}");
+    }
+
+    #[test]
+    fn members_that_cannot_be_observed_are_not_shown_as_down_and_empty() {
+        let member = MemberStatus { name: "payments-1".into(), ..Default::default() };
+        let zone = ZoneStatus { name: "a".into(), members: 1, ..Default::default() };
+        let status = Status { members: vec![member], zones: vec![zone], ..Status::default() };
+        for text in [cluster(&status, true), line(&status), fleet(&[status])] {
+            assert!(text.contains("?/1") && !text.contains("0/1") && !text.contains("0 B"), "{text}");
+        }
     }
 
     #[test]
