@@ -46,15 +46,20 @@ A seed means the same only on the same code, so these numbers replay on the comm
 | 3697 | A removal never ended | A member that was never admitted looked forgotten to the operator and unknown to the coordinators | Both take it for forgotten |
 | 310857 | Healthy new members were marked for removal | The seed is admitted first, so if its id wasn't the lowest, the lower ones looked forgotten | Nobody is forgotten before there are shards |
 | 4956, 218278 | A zone stayed empty | A member that only the coordinators knew of counted toward its zone for ever | Not after `replaceAfter` |
+| 83648 | The quorum was lost for good | Two of five voters died with their disks. 25 ms later the leader, which had heard them within 500 ms, shrank the set to three that included both | A closed connection ends "recently heard" at once |
 | 118145 | `ebb recover` never finished | Every holder had only a log, and such a primary is unfit | A forced primary without files starts empty |
 | 108160 | The same | Damage was reported only against the active epoch, so a restarted primary stayed full in the leader's eyes | It is reported against a proposal too |
 
 The first four are splits or reuse of identity; all need a disk or a store from the first second of a cluster's
-life. None of the ten is in the ordinary path of shard replication, where we had expected most.
+life. None of the eleven is in the ordinary path of shard replication, where we had expected most.
 
-Two findings were left as they are. A sole voter that lost its mark waits for every member, so a power cut during
+Three findings were left as they are. With the store lost, a host gone and the quorum restarted from an old log,
+nothing remembers a member that was just created on that host, and its id is used again (seed 50944).
+A sole voter that lost its mark waits for every member, so a power cut during
 creation with one member dead needs `ebb forget` or `ebb recover`. And a quorum restarted from an old log goes on
 from the replicas that that log names, even where a member it doesn't name holds a newer copy (seed 403785).
+
+The first run of 100,000 seeds failed two, 50944 and 83648. The other bugs came from shorter runs before it.
 
 ## Mistakes in the simulator itself
 
