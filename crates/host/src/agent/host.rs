@@ -133,11 +133,17 @@ impl Host {
             return;
         }
         let voters = &cluster.state.coordinators;
-        let directory = Directory {
+        let mut directory = Directory {
             format: LAUNCH_FORMAT,
             members: objects.addresses.get(name).cloned().unwrap_or_default(),
             coordinators: if voters.is_empty() { Vec::from_iter(cluster.state.seed) } else { voters.clone() },
         };
+        // An old store may not know every member yet, and a sole voter in doubt must hear from them all.
+        if cluster.requests.adopted || !cluster.state.initialised {
+            let known =
+                files::read_json::<Directory>(&self.agent.dir.directory(cluster.id)).unwrap_or_default();
+            directory.members = known.members.into_iter().chain(directory.members).collect();
+        }
         if self.directories.get(&cluster.id) != Some(&directory) {
             match files::write_json(&self.agent.dir.directory(cluster.id), &directory) {
                 Ok(()) => drop(self.directories.insert(cluster.id, directory)),
