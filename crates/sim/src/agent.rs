@@ -129,7 +129,10 @@ impl World {
 
             require!(Invariant, is_same, "member id {} is used twice", volume.member);
             let addressed = objects.addresses.get(CLUSTER).into_iter().flat_map(|addresses| addresses.keys());
-            member.directory = addressed.chain(&cluster.state.coordinators).copied().collect();
+            if cluster.state.initialised && !cluster.requests.adopted {
+                member.directory.clear();
+            }
+            member.directory.extend(addressed.chain(&cluster.state.coordinators));
             if (member.label.generation, member.label.initialised)
                 != (cluster.metadata.generation, cluster.state.initialised)
             {

@@ -97,7 +97,10 @@ impl World {
                     return;
                 };
                 let store = process.node.store_mut();
-                self.env.pick(store.shards()).into_iter().for_each(|shard| store.damage(shard));
+                // Only files that have reached the disk can rot.
+                let on_disk =
+                    store.shards().into_iter().filter(|&shard| store.disk().state(shard).committed > 0);
+                self.env.pick(on_disk).into_iter().for_each(|shard| store.damage(shard));
             }
             _ => self.swap_disk(fault, member, length),
         }
