@@ -147,7 +147,7 @@ impl Director {
         }
         let receivers = self.copies.receivers();
         self.laggards.review(self.now, &receivers, self.pace.expected_rate());
-        self.pace.adjust(self.now, !receivers.is_empty());
+        self.pace.adjust(self.now, !receivers.is_empty(), map.members.len());
         self.send_pace(map);
         self.copies.changed = true;
         self.sweeps = self.sweeps.wrapping_add(1);

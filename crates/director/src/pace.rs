@@ -14,6 +14,7 @@ const USUAL_RATE: f64 = 256.0 * MIB;
 const FIRST_TOTAL: f64 = 1200.0 * MIB;
 /// Latency that copies didn't cause must not stop them.
 const LEAST_TOTAL: f64 = 200.0 * MIB;
+const LEAST_FOR_EACH_MEMBER: f64 = 10.0 * MIB;
 /// The budget is spent on as few copies as this rate allows, but not on so few that a slow one stops all.
 const RATE_OF_ONE_COPY: f64 = 96.0 * MIB;
 const LEAST_COPIES: f64 = 6.0;
@@ -64,7 +65,7 @@ impl Pace {
     }
 
     /// Ends the window if it is over, and adjusts the budget by what it showed.
-    pub fn adjust(&mut self, now: Time, copying: bool) {
+    pub fn adjust(&mut self, now: Time, copying: bool, members: usize) {
         if now < self.window_start + WINDOW {
             return;
         }
@@ -89,8 +90,9 @@ impl Pace {
         let tolerated = (self.calm_micros * TOLERATED_FACTOR).max(TOLERATED_MICROS);
         // A budget far above the real rate would take many windows to bite.
         let ceiling = (3.0 * self.copy_bytes_per_second).max(FIRST_TOTAL);
+        let least = LEAST_TOTAL.max(LEAST_FOR_EACH_MEMBER * members as f64);
         let factor = if latency > tolerated { SLOW_DOWN } else { SPEED_UP };
-        self.budget = Some((self.budget() * factor).clamp(LEAST_TOTAL, ceiling));
+        self.budget = Some((self.budget() * factor).min(ceiling).max(least));
     }
 
     /// A few quick copies disturb clients less than many slow ones, hold less log, and lose less in a crash.

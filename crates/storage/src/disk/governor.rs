@@ -13,8 +13,10 @@ use std::time::{Duration, Instant};
 const LOG_IDLE_AFTER: Duration = Duration::from_millis(100);
 /// Each sync costs the disk three requests and two blocks beyond its data. Past this much delay, fewer
 /// and larger syncs are quicker than many, so they are spaced by a multiple of the excess.
-const HARMLESS_DELAY: Duration = Duration::from_micros(1500);
-const CYCLE_PER_DELAY: u32 = 8;
+const HARMLESS_DELAY: Duration = Duration::from_micros(1100);
+const CYCLE_PER_DELAY: u32 = 16;
+/// Only lasting crowding spaces the syncs, not a few slow ones behind a flush.
+const LONGEST_COUNTED_DELAY: Duration = Duration::from_millis(3);
 const LONGEST_CYCLE: Duration = Duration::from_millis(8);
 
 /// What a thread's bulk writes are for.
@@ -54,6 +56,8 @@ struct State {
     /// A moving average of the log's syncs, and the quickest of them.
     sync_time: Duration,
     quickest_sync: Duration,
+    /// A slow average of the delay.
+    crowding: Duration,
     last_sync: Option<Instant>,
     /// When the latest piece was let through, for each purpose.
     turns: [Option<Instant>; 3],
@@ -74,6 +78,7 @@ impl Governor {
         Self(Mutex::new(State {
             sync_time,
             quickest_sync,
+            crowding: Duration::ZERO,
             last_sync: None,
             turns: [None; 3],
             is_behind: false,
@@ -95,7 +100,9 @@ impl Governor {
         state.sync_time = (state.sync_time * 3 + (ended - began)) / 4;
         state.quickest_sync = state.quickest_sync.min(ended - began);
         state.last_sync = Some(ended);
-        (state.delay().saturating_sub(HARMLESS_DELAY) * CYCLE_PER_DELAY).min(LONGEST_CYCLE)
+        let delay = (ended - began - state.quickest_sync).min(LONGEST_COUNTED_DELAY);
+        state.crowding = (state.crowding * 31 + delay) / 32;
+        (state.crowding.saturating_sub(HARMLESS_DELAY) * CYCLE_PER_DELAY).min(LONGEST_CYCLE)
     }
 
     /// Sleeps until the calling thread may send its next piece to the disk.
