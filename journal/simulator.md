@@ -47,11 +47,12 @@ A seed means the same only on the same code, so these numbers replay on the comm
 | 310857 | Healthy new members were marked for removal | The seed is admitted first, so if its id wasn't the lowest, the lower ones looked forgotten | Nobody is forgotten before there are shards |
 | 4956, 218278 | A zone stayed empty | A member that only the coordinators knew of counted toward its zone for ever | Not after `replaceAfter` |
 | 83648 | The quorum was lost for good | Two of five voters died with their disks. 25 ms later the leader, which had heard them within 500 ms, shrank the set to three that included both | A closed connection ends "recently heard" at once |
+| 42782 | Two quorums again | The seed's disk and the store were both from the cluster's first second, and the store's short list of members replaced the host's | A host's directory only grows while the store may be old |
 | 118145 | `ebb recover` never finished | Every holder had only a log, and such a primary is unfit | A forced primary without files starts empty |
 | 108160 | The same | Damage was reported only against the active epoch, so a restarted primary stayed full in the leader's eyes | It is reported against a proposal too |
 
-The first four are splits or reuse of identity; all need a disk or a store from the first second of a cluster's
-life. None of the eleven is in the ordinary path of shard replication, where we had expected most.
+The first four, and 42782, are splits or reuse of identity; all need a disk or a store from the first second of a cluster's
+life. None of the twelve is in the ordinary path of shard replication, where we had expected most.
 
 Three findings were left as they are. With the store lost, a host gone and the quorum restarted from an old log,
 nothing remembers a member that was just created on that host, and its id is used again (seed 50944).
@@ -59,12 +60,16 @@ A sole voter that lost its mark waits for every member, so a power cut during
 creation with one member dead needs `ebb forget` or `ebb recover`. And a quorum restarted from an old log goes on
 from the replicas that that log names, even where a member it doesn't name holds a newer copy (seed 403785).
 
-The first run of 100,000 seeds failed two, 50944 and 83648. The other bugs came from shorter runs before it.
+Seeds 0 to 99,999 were run three times, with fixes in between. The first run failed 50944 and 83648, the second
+42782 and 97469, and the third none. So the clean run is of seeds that had been used to find bugs, and fresh ones
+may well find more at about one in 50,000. The other bugs came from shorter runs before it.
 
 ## Mistakes in the simulator itself
 
 - It finished one sync at a time while the store began one for each batch. With slow disks the queue grew without
   bound and proofs timed out, which looked like a stuck removal. A real disk's sync covers all that came before.
+- It damaged a tree that had not reached the disk yet. A crash then left damage on a shard with no files, a state
+  that no disk can be in, and an assertion failed (seed 97469).
 - The first sweep shrank 10 members to 6, and two of 292 runs ended with another voter: a zone had two candidates,
   and the usual one was down at the moment of choice. That is allowed. The sweep now shrinks to 5, where the
   choice is forced, and still demands the very same end.
