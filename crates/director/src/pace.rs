@@ -16,7 +16,7 @@ const FIRST_TOTAL: f64 = 1200.0 * MIB;
 const LEAST_TOTAL: f64 = 200.0 * MIB;
 const LEAST_FOR_EACH_MEMBER: f64 = 10.0 * MIB;
 /// The budget is spent on as few copies as this rate allows, but not on so few that a slow one stops all.
-const RATE_OF_ONE_COPY: f64 = 96.0 * MIB;
+const RATE_OF_ONE_COPY: f64 = 48.0 * MIB;
 const LEAST_COPIES: f64 = 6.0;
 const LEAST_RATE: f64 = MIB;
 /// Mean latency may rise by this factor, or to this many microseconds if that is more.

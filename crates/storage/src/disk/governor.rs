@@ -42,7 +42,7 @@ impl Purpose {
     fn gap(self, delay: Duration) -> Duration {
         let [tolerated, gap_there, longest] = match self {
             Self::Flush => [6, 12, 40],
-            Self::Copy => [8, 12, 50],
+            Self::Copy => [20, 12, 50],
             Self::Merge => [4, 48, 500],
         }
         .map(Duration::from_millis);
