@@ -39,3 +39,8 @@ number of syncs, more than their bytes, that fills this disk.
 In the same runs, removing the 36 leavers' folders at once (about 7 GB) raised the survivors' p50 to between 48 and 126 ms
 for 2 to 4 s. That alone would fail a 5 s latency window. Files are now cut down 4 MiB at a time, with pauses in
 proportion to how long each step took, and an agent moves a destroyed volume aside and frees it that way afterwards.
+
+## The choice
+
+The log stays buffered, and its syncs are spaced when the disk is crowded. [main-job-latency.md](main-job-latency.md) has the runs on whole
+clusters that decided both.

@@ -54,3 +54,19 @@ gets 5 s, because a shared disk under a drain is slow far more often than it is 
 Clients retry a redirected command after the rest of their pipeline. If a shard arrives at a member between two commands
 on one key, the first is redirected, the second runs, and the retry then overwrites it. So a connection that has had a
 slot refused gets `TRYAGAIN` for that slot until it pauses for its replies, or for 100 ms at most.
+
+## Escorted epochs
+
+We first judged the stall of a planned change harmless: about 45 ms for each shard, once or twice in a shrink, is under 1% of
+requests. That forgot that replies leave a connection in order. A member leads 6 to 10 shards, and a stall of any one holds up
+all of a pipelined client's replies from it. The sign was a p99 near 60 ms however slowly the drain ran.
+
+Serving before the activation is one of the known ways to lose a write: the proposal may be superseded, and the next primary looks
+only at the old epoch's replicas. But it is safe if those replicas have everything. So a proposed primary may serve while every
+replica of the old epoch, in the same boot, also takes part in each commit and confirming round. Sealing any one of them stops it,
+and any witness has all its writes. Once the epoch is active the extra replicas are let go.
+
+A primary that only swaps a learner in doesn't stop at all. A handover stalls for one seal and one sync, and the new primary tells the
+old one directly what it kept. Failovers are unchanged, since their old replicas aren't all there. In the 90-member shrink, p99
+in a typical quarter second went from about 65 to about 45 ms. The price is that writes in flight get `UNCERTAIN` if an escorted proposal
+is superseded.

@@ -16,6 +16,8 @@
 //!                    (candidate.rs)             (leader.rs, progress.rs)          (serves)
 //! ```
 //!
+//! A planned change serves before it is activated, escorted by the old replicas (leader.rs).
+//!
 //! A promise to refuse older epochs lives only in memory: epochs name each replica's boot, so a
 //! restarted process refuses them all anyway.
 
