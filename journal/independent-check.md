@@ -33,6 +33,17 @@ Release builds, on a shared 32-core machine. No run broke any of the first four 
 | 8 | 8834e9e | 180 | 182,116 | 43 | `converges` |
 | 9 | 8834e9e | 180 | 214,082 | 49 | |
 | 10 | 786b0f5 | 140 | 159,946 | 34 | |
+| 7 | bea8163 | 180 | 200,891 | 54 | |
+| 8 | bea8163 | 180 | 187,025 | 41 | |
+| 11 | bea8163 | 180 | 179,996 | 45 | |
+| 12 | bea8163 | 180 | 190,669 | 38 | |
+
+The four runs at bea8163 were made once each, side by side, and all 26 checks held in each. `proof` judged all 178
+deletions. A seed doesn't fix timing, so the passes of 7 and 8 don't show that their earlier failures can't recur.
+
+Beside them, the simulator ran fresh seeds at the same commit: `sim run --first 5000000 --seeds 20000 --jobs 10`.
+None of the 20,000 broke a promise, in 323 million steps with 4.7 million acknowledged writes and 39,369 removals.
+794 needed `ebb recover`, and 206 of those were beyond it, so they are excused from converging.
 
 ## What it found
 
@@ -40,10 +51,29 @@ Release builds, on a shared 32-core machine. No run broke any of the first four 
   defaults. It now shows the last figures. An orchestrator that has itself restarted has none, and the check allows that.
 - **The endpoint led clients to a member that was cut off** (seed 7). Failover took 1.1 s, yet for 20 s every new
   client got that member's old map. The endpoint always tries the highest address first, and any member that answers
-  `PING` will do. No answer was wrong. This is not fixed.
+  `PING` will do. No answer was wrong. Since 5109716, a member reports that it is cut off.
 - **`wait` returned just before a failover** (seed 8). Three zones were thawed, and `wait` saw convergence 70 ms later.
   The next status had 11 shards on stand-ins. The likely cause is stall reports from during the freeze, arriving
   late; that isn't confirmed. The check was left as it is, so it can fail this way again.
+
+## What it leaves unchecked
+
+Each of the five promises has a check. These parts of them have none in the audit:
+
+- That no answer depends on clocks. It pauses processes, but never skews a clock.
+- That a write is synced, and survives a power loss. Nor does it try a full, hung or damaged disk, or a lost store.
+- That a proof is a fresh nonce, logged after the exclusion. `proof` sees only the map and what was frozen, and
+  accepts a map sampled up to 1 s after the deletion.
+- Zone spread before a new cluster's first write. Sampling begins after the first `ebb wait`.
+- That reads go on with two zones, and that a crash at *every* step converges. Its crashes come at random.
+
+## Three tests that were changed after they failed
+
+| Change | As strict? |
+|---|---|
+| The operator's toy database: "ids ascend" became "no id twice" (a363b8c) | Looser, with cause. It still catches reuse, and the real map asks no more. But only a new cluster's seed needed the exception, and once there are shards the planner takes an unknown lower id for retired. Order could still be asserted from then on |
+| The crash sweep: 10 to 6 became 10 to 5 (18b5243) | The comparison is the same, but the workload is narrower. With one member a zone, no crash meets a choice between voters. Keeping 10 to 6 too, and accepting any valid voters there, would restore that |
+| The simulator lets an id be used again after `recover` (7cbc5c4) | Weaker. It excuses a real reuse (seed 50944), though only after `recover` and only if the first holder's host is destroyed. It doesn't check that no survivor remembers the id. `docs/spec.md` still says that a number is never used twice |
 
 ## Its own mistakes
 
