@@ -2,6 +2,7 @@
 //!
 //! A missed target is reported. Only a wrong answer, or a run that can't finish, is a failure.
 
+mod deep;
 mod disk;
 mod faults;
 mod figure;
@@ -25,7 +26,7 @@ use crate::view::{indent, table};
 
 #[derive(Args)]
 pub struct Options {
-    /// Which to run [default: all but steady, thousand, control-plane and fleet, which take much longer]
+    /// Which to run [default: all but steady and those after it, which take much longer]
     #[arg(value_name = "NAME")]
     names: Vec<Benchmark>,
     /// Run every benchmark
@@ -40,6 +41,9 @@ pub struct Options {
     /// Where to make the throwaway homes [default: the temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// A memory cgroup that you may write to, in which deep and churn cap each member at 512 MiB
+    #[arg(long, value_name = "DIR")]
+    cgroup: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, PartialEq, PartialOrd, ValueEnum)]
@@ -81,6 +85,10 @@ enum Benchmark {
     ControlPlane,
     /// 40 clusters of 90 members, all shrinking at once
     Fleet,
+    /// Members of 1 GB and of 10 GB: memory, restart, proof, drain and latency. Needs 42 GB of disk
+    Deep,
+    /// Members of 4 GB under more overwrites and deletions than they can take, for 30 minutes
+    Churn,
 }
 
 #[derive(Serialize)]
@@ -95,6 +103,7 @@ struct Outcome {
 struct Run {
     quick: bool,
     parent: PathBuf,
+    cgroup: Option<PathBuf>,
     out: Option<PathBuf>,
     disk_mb_per_second: OnceCell<f64>,
 }
@@ -132,12 +141,14 @@ impl Run {
             Benchmark::Thousand => shrinks::thousand(self, name).await,
             Benchmark::ControlPlane => scale::control_plane(self).await,
             Benchmark::Fleet => scale::fleet(self).await,
+            Benchmark::Deep => deep::depths(self).await,
+            Benchmark::Churn => deep::churn(self).await,
         }
     }
 }
 
 pub async fn run(options: Options, format: Format) -> Result<()> {
-    let Options { mut names, all, quick, out, dir } = options;
+    let Options { mut names, all, quick, out, dir, cgroup } = options;
     if names.is_empty() {
         names.extend(Benchmark::value_variants().iter().filter(|name| all || **name < Benchmark::Steady));
     }
@@ -145,7 +156,7 @@ pub async fn run(options: Options, format: Format) -> Result<()> {
         std::fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
     }
     let parent = dir.unwrap_or_else(std::env::temp_dir);
-    let run = Run { quick, parent, out, disk_mb_per_second: OnceCell::new() };
+    let run = Run { quick, parent, cgroup, out, disk_mb_per_second: OnceCell::new() };
     let mut outcomes = Vec::new();
     for benchmark in names {
         let name = benchmark.to_possible_value().expect("none is skipped").get_name().to_owned();
