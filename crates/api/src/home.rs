@@ -1,9 +1,9 @@
 //! The folder that holds an installation's state, and the credentials kept in it.
 
 use std::{
-    fs::{self, DirBuilder, File, OpenOptions},
-    io::{self, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    fs::{self, DirBuilder},
+    io,
+    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
 
@@ -127,16 +127,6 @@ impl Credentials {
     }
 
     pub fn write(&self, path: &Path) -> io::Result<()> {
-        write_private(path, format!("{TOKEN_PREFIX}{}\n{}", self.token, self.ca_pem).as_bytes())
+        ebb_files::replace(path, format!("{TOKEN_PREFIX}{}\n{}", self.token, self.ca_pem).as_bytes())
     }
-}
-
-/// Replaces a file atomically and durably with one that only its owner can read.
-pub fn write_private(path: &Path, contents: &[u8]) -> io::Result<()> {
-    let draft = path.with_added_extension("new");
-    let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-    file.write_all(contents)?;
-    file.sync_all()?;
-    fs::rename(&draft, path)?;
-    path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
 }

@@ -18,7 +18,7 @@ pub mod words;
 
 pub use client::{Client, Touched, Watch};
 pub use error::{Error, ErrorKind, Result};
-pub use home::{Credentials, Home, write_private};
+pub use home::{Credentials, Home};
 pub use names::{OPERATOR_POD, closest, member_name, split_member_name, validate_name};
 pub use object::*;
 pub use objects::{Change, Objects, Snapshot};

@@ -9,17 +9,17 @@ mod lab;
 mod measure;
 mod output;
 mod read;
+mod role;
 mod view;
 mod wait;
 
-use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
 use ebb_api::{Client, Home};
 
-use crate::args::{Action, Cli, Role};
+use crate::args::{Action, Cli};
 use crate::output::Format;
 
 /// Members allocate several times for each write, on one thread, and free on another.
@@ -30,7 +30,7 @@ fn main() -> ExitCode {
     let Cli { home, output: format, action } = Cli::parse();
     let home = || Ok::<_, anyhow::Error>(Home::locate(home)?);
     let result = match action {
-        Action::Internal { role, path } => return play(role, &path),
+        Action::Internal { role, path } => return role::play(role, &path),
         Action::Install(action) => home().and_then(|home| install::run(&home, action, format)),
         Action::Change(action) => home().and_then(|home| block_on(change::run(&home, action, format))),
         Action::Read(action) => {
@@ -45,18 +45,6 @@ fn main() -> ExitCode {
         Action::Completions { shell } => completions(shell),
     };
     result.map_or_else(|error| report(&error), |()| ExitCode::SUCCESS)
-}
-
-/// Each role builds the runtime and the logging that it needs, so nothing is started before it.
-fn play(role: Role, path: &Path) -> ExitCode {
-    match role {
-        Role::Orchestrator => ebb_orchestrator::run(path),
-        Role::Operator => ebb_operator::run(path),
-        Role::Member => ebb_member::run(path),
-        Role::Agent => ebb_host::run_agent(path),
-        Role::Endpoint => ebb_host::run_endpoint(path),
-        Role::Guard => ebb_host::run_guard(path),
-    }
 }
 
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {

@@ -1,11 +1,12 @@
 //! Small files and folders, for their owner only.
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
-use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use ebb_files::open_private;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -13,12 +14,6 @@ use crate::limits::explain;
 
 /// A log is moved to `NAME.old` once it is this long.
 const LOG_BYTES: u64 = 4 << 20;
-
-fn private() -> OpenOptions {
-    let mut options = OpenOptions::new();
-    options.create(true).write(true).mode(0o600);
-    options
-}
 
 pub(crate) fn create_private_dir(path: &Path) -> Result<()> {
     let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
@@ -40,23 +35,22 @@ pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 /// Replaces a file atomically, without a sync: for what can be written again after a power cut.
 pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    let (draft, bytes) = (path.with_added_extension("new"), serde_json::to_vec(value)?);
+    let bytes = serde_json::to_vec(value)?;
     if fs::read(path).is_ok_and(|present| present == bytes) {
         return Ok(());
     }
-    let written = private().truncate(true).open(&draft).and_then(|mut file| file.write_all(&bytes));
-    let replaced = written.and_then(|()| fs::rename(&draft, path));
+    let replaced = ebb_files::replace_unsynced(path, &bytes);
     replaced.map_err(explain).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Replaces a file atomically and durably.
 pub(crate) fn save_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    let saved = ebb_api::write_private(path, &serde_json::to_vec_pretty(value)?);
+    let saved = ebb_files::replace(path, &serde_json::to_vec_pretty(value)?);
     saved.map_err(explain).with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn open_lock(path: &Path) -> Result<File> {
-    private().open(path).map_err(explain).with_context(|| format!("cannot open {}", path.display()))
+    open_private(path).map_err(explain).with_context(|| format!("cannot open {}", path.display()))
 }
 
 /// The lock lasts until the file is dropped or its process ends.
@@ -98,7 +92,8 @@ pub(crate) fn bound_log(path: &Path) -> io::Result<()> {
     if length > LOG_BYTES {
         let mut log = OpenOptions::new().read(true).write(true).open(path)?;
         log.seek(SeekFrom::Start(length - LOG_BYTES))?;
-        let mut old = private().truncate(true).open(path.with_added_extension("old"))?;
+        let mut old = open_private(&path.with_added_extension("old"))?;
+        old.set_len(0)?;
         // A full disk is no reason to let the log grow.
         let _ = io::copy(&mut (&log).take(2 * LOG_BYTES), &mut old);
         log.set_len(0)?;
@@ -119,13 +114,15 @@ pub(crate) fn last_line(path: &Path) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+
     use super::*;
 
     #[test]
     fn a_long_log_is_cut_under_its_writer() {
         let scratch = tempfile::tempdir().unwrap();
         let path = scratch.path().join("log");
-        let mut writer = private().append(true).open(&path).unwrap();
+        let mut writer = File::options().create(true).append(true).open(&path).unwrap();
         writer.write_all(&vec![b'x'; 3 * LOG_BYTES as usize]).unwrap();
 
         bound_log(&path).unwrap();

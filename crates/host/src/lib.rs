@@ -40,8 +40,6 @@ pub fn run_guard(home: &Path) -> ExitCode {
 }
 
 fn serve(role: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
-    let _ =
-        tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).with_target(false).try_init();
     limits::raise();
     match block_on(role) {
         Ok(()) => ExitCode::SUCCESS,

@@ -41,13 +41,15 @@ impl Cadence {
         self.state().store_woke = Some(Instant::now());
     }
 
-    /// Called after each batch of work, with the store's state.
-    pub fn note_batch(&self, now: Instant, pending: SyncId, synced: SyncId) {
+    /// Called after each batch of work, with the store's state. Returns the time that a sync took, if one ended.
+    pub fn note_batch(&self, now: Instant, pending: SyncId, synced: SyncId) -> Option<Duration> {
         let mut state = self.state();
+        let mut finished = None;
         if let Some((_, began)) = state.awaited.take_if(|(sync, _)| *sync <= synced) {
             // Counting the nap itself would make each nap longer than the last.
             let took = state.store_woke.unwrap_or(now).saturating_duration_since(began);
             state.sync_time = (state.sync_time * 7 + took.min(LONGEST_COUNTED_SYNC)) / 8;
+            finished = Some(took);
         }
         if pending > synced {
             state.awaited.get_or_insert((pending, now));
@@ -55,6 +57,7 @@ impl Cadence {
         if state.awaited.is_some() {
             state.turn_began.get_or_insert(now);
         }
+        finished
     }
 
     /// Called when the loop has nothing left to do.

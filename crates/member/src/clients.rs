@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 
 use crate::connection::{Answer, Connection};
 use crate::member::Member;
+use crate::metrics::RequestMeter;
 
 pub const TIME_TO_AUTHENTICATE: Duration = Duration::from_secs(60);
 /// Past this many bytes of unanswered requests in all, each client gets one request at a time.
@@ -39,6 +40,7 @@ struct Pending {
     place: u64,
     slot: u16,
     protocol: Protocol,
+    may_write: bool,
     arrived: Time,
 }
 
@@ -47,22 +49,17 @@ pub struct Clients {
     pending: RefCell<Slab<Pending>>,
     pending_bytes: Cell<usize>,
     connections: Cell<u64>,
-    /// Requests answered, and the microseconds that they took.
-    pub answered: Cell<(u64, u64)>,
+    pub meter: RequestMeter,
 }
 
 impl Clients {
     pub fn reply(&self, ticket: Ticket, outcome: Outcome<Reply>, now: Time) {
-        let Pending { client, place, slot, protocol, arrived } =
+        let Pending { client, place, slot, protocol, may_write, arrived } =
             self.pending.borrow_mut().remove(ticket as usize);
         let mut connection = client.connection.borrow_mut();
-        match outcome {
-            Outcome::Done(_) => {
-                let micros = now.saturating_sub(arrived).as_micros() as u64;
-                self.answered.update(|(requests, total)| (requests + 1, total + micros));
-            }
-            Outcome::Uncertain => {}
-            _ => connection.note_refusal(slot, now),
+        self.meter.note_reply(&outcome, may_write, now.saturating_sub(arrived));
+        if !matches!(outcome, Outcome::Done(_) | Outcome::Uncertain) {
+            connection.note_refusal(slot, now);
         }
         let weight = connection.answer(place, Answer::Outcome(outcome, protocol));
         self.pending_bytes.update(|bytes| bytes - weight);
@@ -133,16 +130,26 @@ fn submit(member: &Member, client: &Rc<Client>, request: Request) {
     let mut node = member.feed();
     let mut connection = client.connection.borrow_mut();
     let (slot, protocol, now) = (request.slot(), request.protocol(), node.now());
+    let (may_write, bytes) = (request.may_write(), request.bytes());
+    member.clients.meter.note_arrival(bytes);
     if connection.would_overtake(slot, now)
         && node.routing().shard_of(slot).is_some_and(|shard| node.may_serve(shard))
     {
-        connection.answer_next(Answer::Outcome(Outcome::TryAgain(OVERTAKES), protocol));
+        let refusal = Outcome::TryAgain(OVERTAKES);
+        member.clients.meter.note_reply(&refusal, may_write, Duration::ZERO);
+        connection.answer_next(Answer::Outcome(refusal, protocol));
         return client.changed.notify_one();
     }
-    let pending =
-        Pending { client: client.clone(), place: connection.next_place(), slot, protocol, arrived: now };
+    let pending = Pending {
+        client: client.clone(),
+        place: connection.next_place(),
+        slot,
+        protocol,
+        may_write,
+        arrived: now,
+    };
     let ticket = member.clients.pending.borrow_mut().insert(pending) as Ticket;
-    let weight = request.bytes() + node.request(ticket, request);
+    let weight = bytes + node.request(ticket, request);
     connection.reserve_place(weight);
     member.clients.pending_bytes.update(|bytes| bytes + weight);
 }

@@ -21,6 +21,7 @@ const HUGE_PAGES_FROM_BYTES: u64 = 8 << 20;
 
 pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<LinkEvent>) {
     let mut reported_sizes = BTreeMap::new();
+    let mut huge_pages = HugePages::default();
     let mut heartbeats = tokio::time::interval(HEARTBEAT_INTERVAL);
     heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -30,7 +31,10 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
             () = member.copies.finished.notified() => None,
         };
         match event {
-            None => member.control.report(Report::Heartbeat(heartbeat(&member, &mut reported_sizes))),
+            None => {
+                member.control.report(Report::Heartbeat(heartbeat(&member, &mut reported_sizes)));
+                huge_pages.suit(reported_sizes.values().map(|size| size.bytes).sum());
+            }
             Some(LinkEvent::SessionOpened) => {
                 info!("reached the coordinators");
                 reported_sizes.clear();
@@ -82,12 +86,22 @@ fn heartbeat(member: &Member, reported: &mut BTreeMap<ShardId, ReplicaSize>) -> 
         }
     }
     reported.retain(|&shard, _| store.state(shard).log.last().index > 0);
-    allow_huge_pages(reported.values().map(|size| size.bytes).sum::<u64>() >= HUGE_PAGES_FROM_BYTES);
-    let (requests, request_micros) = member.clients.answered.get();
+    let (requests, request_micros) = member.clients.meter.answered();
     let copied_bytes = member.copies.received_bytes();
     Heartbeat { sizes, disk_free_bytes: store.free_bytes(), copied_bytes, requests, request_micros }
 }
 
-fn allow_huge_pages(allow: bool) {
-    let _ = rustix::thread::disable_transparent_huge_pages(!allow);
+#[derive(Default)]
+struct HugePages {
+    /// `None` while the policy is whatever the process inherited.
+    allowed: Option<bool>,
+}
+
+impl HugePages {
+    fn suit(&mut self, data_bytes: u64) {
+        let allow = data_bytes >= HUGE_PAGES_FROM_BYTES;
+        if self.allowed.replace(allow) != Some(allow) {
+            let _ = rustix::thread::disable_transparent_huge_pages(!allow);
+        }
+    }
 }

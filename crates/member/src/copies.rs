@@ -77,6 +77,7 @@ impl Copies {
     pub fn start(&self, member: &Rc<Member>, request: CopyRequest) {
         let cancelled = Arc::<AtomicBool>::default();
         self.cancelled.borrow_mut().insert(request.id, cancelled.clone());
+        member.meter.note_copy_start();
         let member = member.clone();
         spawn_local(async move {
             let CopyRequest { id, shard, from, .. } = request;
@@ -86,6 +87,7 @@ impl Copies {
                 Ok(_) => info!("copied shard {shard} from member {from} in {:.0?}", started.elapsed()),
                 Err(error) => info!("the copy of shard {shard} from member {from} ended early: {error:#}"),
             }
+            member.meter.note_copy_end(copy.is_ok());
             member.copies.cancelled.borrow_mut().remove(&id);
             member.feed().copy_finished(request, copy.ok());
             member.copies.finished.notify_one();

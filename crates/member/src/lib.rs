@@ -9,6 +9,7 @@ mod connection;
 mod control;
 mod copies;
 mod member;
+mod metrics;
 mod peers;
 mod start;
 mod topology;

@@ -20,6 +20,7 @@ use tracing::debug;
 use crate::cadence::Cadence;
 use crate::clients::Clients;
 use crate::copies::Copies;
+use crate::metrics::DiskMeter;
 use crate::peers::Peers;
 use crate::topology::TopologyCache;
 
@@ -34,6 +35,7 @@ pub struct Member {
     pub clients: Clients,
     pub peers: Peers,
     pub copies: Copies,
+    pub meter: DiskMeter,
     pub topology: TopologyCache,
     wake: Arc<Notify>,
     started: Instant,
@@ -55,6 +57,7 @@ impl Member {
             clients: Clients::default(),
             peers: Peers::default(),
             copies: Copies::default(),
+            meter: DiskMeter::default(),
             topology: TopologyCache::default(),
             wake,
             started: Instant::now(),
@@ -95,11 +98,12 @@ impl Member {
                 is_ticking = !node.is_idle();
                 tick.as_mut().reset(self.started + now + TICK);
             }
-            cadence.note_batch(
+            let finished_sync = cadence.note_batch(
                 (self.started + now).into_std(),
                 node.store().pending_sync(),
                 node.store().synced(),
             );
+            finished_sync.into_iter().for_each(|took| self.meter.note_sync(took));
             drop(node);
             outputs.drain(..).for_each(|output| self.carry_out(output, now));
         }

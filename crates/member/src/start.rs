@@ -23,10 +23,10 @@ use tracing::{Level, debug, error, info, warn};
 
 use crate::cadence::Cadence;
 use crate::member::Member;
-use crate::{clients, control, copies, peers};
+use crate::{clients, control, copies, metrics, peers};
 
-/// Runs until the process is killed, or fails.
-pub fn run(launch_file: &Path) -> ExitCode {
+/// Runs until the process is killed, or fails. The launch file says how much to log.
+pub fn run(launch_file: &Path, start_logging: fn(Level)) -> ExitCode {
     let launch = match read_launch(launch_file) {
         Ok(launch) => launch,
         Err(error) => {
@@ -34,7 +34,7 @@ pub fn run(launch_file: &Path) -> ExitCode {
             return ExitCode::FAILURE;
         }
     };
-    start_logging(launch.config.log_level);
+    start_logging(log_level(launch.config.log_level));
     let (cache, memory) = (launch.config.cache_size, host_memory());
     if cache > memory {
         error!("cacheSize is {cache} bytes, and this host has only {memory} bytes of memory");
@@ -55,23 +55,14 @@ fn read_launch(path: &Path) -> anyhow::Result<MemberLaunch> {
     Ok(launch)
 }
 
-fn start_logging(level: LogLevel) {
-    let level = match level {
+fn log_level(level: LogLevel) -> Level {
+    match level {
         LogLevel::Error => Level::ERROR,
         LogLevel::Warn => Level::WARN,
         LogLevel::Info => Level::INFO,
         LogLevel::Debug => Level::DEBUG,
         LogLevel::Trace => Level::TRACE,
-    };
-    let logger =
-        tracing_subscriber::fmt().with_max_level(level).with_ansi(false).with_writer(io::stderr).finish();
-    tracing::subscriber::set_global_default(logger).expect("nothing else sets a logger");
-    // A task that panics would otherwise leave a member that answers heartbeats and nothing else.
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        std::process::abort();
-    }));
+    }
 }
 
 fn host_memory() -> u64 {
@@ -154,6 +145,7 @@ async fn greet(member: Rc<Member>, stream: TcpStream) {
     match member.endpoint.accept(stream).await {
         Ok((peer, stream)) if peer.channel == Channel::Shard => peers::serve(member, peer, stream).await,
         Ok((peer, stream)) if peer.channel == Channel::Copy => copies::serve(member, peer, stream).await,
+        Ok((peer, stream)) if peer.channel == Channel::Metrics => metrics::serve(&member, peer, stream).await,
         Ok((peer, stream)) => member.control.accept(peer, stream),
         Err(error) => debug!("refused a peer: {error}"),
     }

@@ -32,10 +32,13 @@ pub enum Channel {
     Admin,
     /// One question to one member about its own part in the quorum, leader or no leader.
     Direct,
+    /// The member sends its metrics and hangs up.
+    Metrics,
 }
 
 impl Channel {
-    const ALL: [Self; 6] = [Self::Shard, Self::Copy, Self::Session, Self::Raft, Self::Admin, Self::Direct];
+    const ALL: [Self; 7] =
+        [Self::Shard, Self::Copy, Self::Session, Self::Raft, Self::Admin, Self::Direct, Self::Metrics];
 }
 
 /// The other side, as it proved itself.

@@ -31,7 +31,6 @@ const RETRY: Duration = Duration::from_millis(50);
 
 /// The whole of `ebb internal operator LAUNCH_FILE`. It ends only if another operator takes over.
 pub fn run(launch_file: &Path) -> ExitCode {
-    tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).with_target(false).init();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
     if let Err(error) = runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(serve(launch_file))) {
         tracing::error!("{error:#}");

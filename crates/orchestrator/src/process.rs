@@ -18,12 +18,6 @@ const TICKET_LIFETIME_VARIABLE: &str = "EBB_TICKET_LIFETIME";
 
 /// The whole process. It has no shutdown but a signal, since every reply is already on disk.
 pub fn run(home: &Path) -> ExitCode {
-    tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).init();
-    let report_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report_panic(panic);
-        std::process::abort();
-    }));
     let threads = std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 8);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build();
     let result = runtime.map_err(Into::into).and_then(|runtime| {
@@ -48,7 +42,7 @@ fn settings_from_environment() -> Result<Settings> {
 pub async fn start(home: &Home, settings: Settings) -> Result<impl Future<Output = Result<()>> + use<>> {
     home.create().with_context(|| format!("cannot create {}", home.root().display()))?;
     let lock = lock(home).await?;
-    ebb_api::write_private(&home.orchestrator_pid(), format!("{}\n", std::process::id()).as_bytes())?;
+    ebb_files::replace(&home.orchestrator_pid(), format!("{}\n", std::process::id()).as_bytes())?;
     let (store, saved) = Store::open(&home.store_file())?;
     let events = saved
         .iter()

@@ -1,6 +1,6 @@
 //! The core's entries on disk, in redb.
 
-use std::{fs::OpenOptions, os::unix::fs::OpenOptionsExt, path::Path};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use redb::{Database, Durability, ReadableTable, TableDefinition};
@@ -28,7 +28,7 @@ impl Store {
 
     fn load(path: &Path) -> Result<(Store, Vec<Entry>)> {
         // It holds the clusters' secrets, so it must not be created with the default mode.
-        OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+        ebb_files::open_private(path)?;
         let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
         let transaction = database.begin_write()?;
         let format = transaction.open_table(FORMATS)?.insert((), FORMAT)?.map_or(FORMAT, |old| old.value());
@@ -41,7 +41,7 @@ impl Store {
             );
         }
         transaction.commit()?;
-        path.parent().map_or(Ok(()), |folder| std::fs::File::open(folder)?.sync_all())?;
+        ebb_files::sync_folder_of(path)?;
         Ok((Store { database }, entries))
     }
 

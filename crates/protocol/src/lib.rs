@@ -8,6 +8,7 @@ mod ids;
 pub mod launch;
 pub mod log;
 pub mod map;
+pub mod metrics;
 pub mod operation;
 pub mod slots;
 pub mod store;

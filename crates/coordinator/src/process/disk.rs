@@ -1,12 +1,13 @@
 //! The coordinator's log and mark as files, written on a thread of their own so that a slow sync
 //! doesn't silence the coordinator.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::Receiver;
 
+use ebb_files::{open_private, sync_folder_of};
 use ebb_protocol::launch::MemberLaunch;
 
 use crate::quorum::{Memory, Recovered, Write, WriteId};
@@ -97,19 +98,16 @@ impl LogFile {
         Ok(Self { used: intact as u64, allocated: file.metadata()?.len(), file })
     }
 
-    fn replace(path: &Path, bytes: Vec<u8>) -> io::Result<Self> {
+    fn replace(path: &Path, mut bytes: Vec<u8>) -> io::Result<Self> {
         let folder = path.parent().expect("the log is in a folder");
         if !folder.exists() {
             fs::create_dir(folder)?;
             sync_folder_of(folder)?;
         }
-        let draft = path.with_extension("new");
-        let mut log = Self { file: open_private(&draft)?, used: 0, allocated: 0 };
-        log.file.set_len(0)?;
-        log.append(bytes)?;
-        fs::rename(draft, path)?;
-        sync_folder_of(path)?;
-        Ok(log)
+        let used = bytes.len() as u64;
+        bytes.resize(bytes.len() + GROWTH, 0);
+        ebb_files::replace(path, &bytes)?;
+        Ok(Self { file: open_private(path)?, used, allocated: bytes.len() as u64 })
     }
 
     fn append(&mut self, mut bytes: Vec<u8>) -> io::Result<()> {
@@ -122,14 +120,6 @@ impl LogFile {
         self.file.write_all_at(&bytes, start)?;
         self.file.sync_data()
     }
-}
-
-fn open_private(path: &Path) -> io::Result<File> {
-    OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)
-}
-
-fn sync_folder_of(path: &Path) -> io::Result<()> {
-    File::open(path.parent().expect("the path is inside the volume"))?.sync_all()
 }
 
 fn unless_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {

@@ -93,7 +93,9 @@ impl ControlPlane {
         match peer.channel {
             Channel::Raft | Channel::Direct => self.pass_to_service(peer, stream),
             Channel::Session | Channel::Admin => drop(tokio::spawn(self.clone().keep_posted(peer, stream))),
-            Channel::Shard | Channel::Copy => unreachable!("data channels belong to the member"),
+            Channel::Shard | Channel::Copy | Channel::Metrics => {
+                unreachable!("these channels belong to the member")
+            }
         }
     }
 

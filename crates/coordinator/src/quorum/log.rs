@@ -1,20 +1,20 @@
 //! The bytes of a coordinator's log and mark.
 //!
-//! Both are made of sealed blocks: a magic number, a `u32` length, an XXH3 checksum, then a version
-//! byte and a postcard value. A log is a run of [`Record`]s. A mark is the checksum of the last
+//! Both are made of [sealed blocks](ebb_files::seal), whose values begin with a version
+//! byte. A log is a run of [`Record`]s. A mark is the checksum of the last
 //! record synced, and so stands for a vote and a log position.
 
 use bytes::Bytes;
+use ebb_files::Seal;
+use ebb_files::seal::HEADER_BYTES;
+pub(super) use ebb_files::seal::checksum_of;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::membership::{Membership, NodeId};
 
-const MAGIC: [u8; 4] = *b"EbbQ";
+const SEAL: Seal = Seal { tag: *b"EbbQ", seed: 0 };
 const VERSION: u8 = 1;
-const CHECKSUM_AT: usize = 8;
-const HEADER_BYTES: usize = 16;
 
 /// Ordered as Raft orders logs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -73,21 +73,7 @@ pub enum LogError {
 }
 
 pub(super) fn seal(value: &impl Serialize) -> Vec<u8> {
-    let body = postcard::to_extend(value, vec![VERSION]).expect("records always encode");
-    let length = u32::try_from(body.len()).expect("a record is far below 4 GiB");
-    [&MAGIC[..], &length.to_le_bytes(), &xxh3_64(&body).to_le_bytes(), &body].concat()
-}
-
-pub(super) fn checksum_of(block: &[u8]) -> u64 {
-    u64::from_le_bytes(block[CHECKSUM_AT..HEADER_BYTES].try_into().expect("a checksum has 8 bytes"))
-}
-
-/// The body of the block at the start of `bytes`, if it is whole.
-fn intact_body(bytes: &[u8]) -> Option<&[u8]> {
-    let (length, rest) = bytes.strip_prefix(&MAGIC)?.split_first_chunk()?;
-    let (checksum, rest) = rest.split_first_chunk()?;
-    let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
-    (xxh3_64(body) == u64::from_le_bytes(*checksum)).then_some(body)
+    SEAL.encode(&(VERSION, value))
 }
 
 fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, LogError> {
@@ -125,9 +111,9 @@ pub struct Recovered {
 impl Recovered {
     /// Pass an empty slice for a file that is missing.
     pub fn read(log: &[u8], mark: &[u8]) -> Result<Self, LogError> {
-        let mark: Option<u64> = intact_body(mark).and_then(|body| decode(body).ok());
+        let mark: Option<u64> = SEAL.body(mark).and_then(|body| decode(body).ok());
         let (mut state, mut intact_bytes, mut last_checksum, mut meets_mark) = (None, 0, 0, false);
-        while let Some(body) = intact_body(&log[intact_bytes..]) {
+        while let Some(body) = SEAL.body(&log[intact_bytes..]) {
             let record: Record = decode(body)?;
             last_checksum = checksum_of(&log[intact_bytes..]);
             // The log may be ahead of the mark: nothing is answered between a sync and its mark.
@@ -135,7 +121,7 @@ impl Recovered {
             state = Some(fold(state, record).ok_or(LogError::Senseless)?);
             intact_bytes += HEADER_BYTES + body.len();
         }
-        let resumes_later = || (intact_bytes..log.len()).any(|at| intact_body(&log[at..]).is_some());
+        let resumes_later = || (intact_bytes..log.len()).any(|at| SEAL.body(&log[at..]).is_some());
         let memory = if state.is_none() || meets_mark {
             Memory::Whole
         } else if mark.is_some() || resumes_later() {

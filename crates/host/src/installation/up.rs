@@ -191,7 +191,7 @@ impl Installation {
             ));
         }
         if let Some(listen) = setup.listen.filter(|_| moves || !self.home.address_file().exists()) {
-            ebb_api::write_private(&self.home.address_file(), listen.to_string().as_bytes())?;
+            ebb_files::replace(&self.home.address_file(), listen.to_string().as_bytes())?;
         }
         if old.as_ref() != Some(&setup) {
             files::save_json(&Setup::file(&self.home), &setup)?;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use ebb_api::{Credentials, Home, SERVER_NAME, write_private};
+use ebb_api::{Credentials, Home, SERVER_NAME};
 use rand::distr::{Alphanumeric, SampleString};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use tokio_rustls::{
@@ -46,7 +46,7 @@ fn viewer_key(home: &Home) -> Result<String> {
         return Ok(kept.trim().into());
     }
     let key = random_key();
-    write_private(&home.viewer_key_file(), key.as_bytes())?;
+    ebb_files::replace(&home.viewer_key_file(), key.as_bytes())?;
     Ok(key)
 }
 
@@ -65,7 +65,7 @@ fn generate(home: &Home) -> Result<()> {
     let _ = std::fs::remove_file(home.tls_file());
     let token = random_key();
     Credentials { token, ca_pem: authority.pem() }.write(&home.token_file())?;
-    Ok(write_private(&home.tls_file(), (certificate.pem() + &key.serialize_pem()).as_bytes())?)
+    Ok(ebb_files::replace(&home.tls_file(), (certificate.pem() + &key.serialize_pem()).as_bytes())?)
 }
 
 #[allow(deprecated, reason = "the other provider needs cmake to build")]

@@ -46,7 +46,7 @@ pub fn bind_remembered(file: &Path) -> Result<TcpListener> {
         .with_context(|| format!("cannot listen on {wanted}; choose another with `ebb up --listen`"))?;
     let address = listener.local_addr()?;
     if Some(address) != remembered {
-        ebb_api::write_private(file, format!("{address}\n").as_bytes())?;
+        ebb_files::replace(file, format!("{address}\n").as_bytes())?;
     }
     Ok(listener)
 }

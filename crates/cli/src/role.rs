@@ -1,0 +1,37 @@
+//! `ebb internal ROLE PATH`: the long-running processes, and what they all set up.
+
+use std::path::Path;
+use std::process::ExitCode;
+
+use tracing::Level;
+
+use crate::args::Role;
+
+/// Each role builds the runtime that it needs, so no thread is started before it.
+pub fn play(role: Role, path: &Path) -> ExitCode {
+    abort_on_panic();
+    let run = match role {
+        Role::Member => return ebb_member::run(path, start_logging),
+        Role::Orchestrator => ebb_orchestrator::run,
+        Role::Operator => ebb_operator::run,
+        Role::Agent => ebb_host::run_agent,
+        Role::Endpoint => ebb_host::run_endpoint,
+        Role::Guard => ebb_host::run_guard,
+    };
+    start_logging(Level::INFO);
+    run(path)
+}
+
+fn start_logging(level: Level) {
+    let format = tracing_subscriber::fmt().with_ansi(false).with_target(false);
+    format.with_max_level(level).with_writer(std::io::stderr).init();
+}
+
+/// In any build. A task that panics would otherwise leave a process that looks alive and does half its job.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}

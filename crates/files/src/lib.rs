@@ -1,0 +1,7 @@
+//! Files that are replaced whole, and blocks that show their own damage.
+
+mod replace;
+pub mod seal;
+
+pub use replace::{open_private, replace, replace_unsynced, sync_folder_of};
+pub use seal::Seal;

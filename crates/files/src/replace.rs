@@ -1,0 +1,63 @@
+//! Writing a draft and renaming it, so that a reader finds the old file or the new one.
+//!
+//! The draft's name is fixed, so crashes leave at most one behind. A file must have one writer at a time.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+/// Replaces a file atomically and durably with one that only its owner can read.
+pub fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
+    through_draft(path, contents, File::sync_all)?;
+    sync_folder_of(path)
+}
+
+/// Like [`replace`], for what can be written again after a power cut.
+pub fn replace_unsynced(path: &Path, contents: &[u8]) -> io::Result<()> {
+    through_draft(path, contents, |_| Ok(()))
+}
+
+fn through_draft(path: &Path, contents: &[u8], finish: fn(&File) -> io::Result<()>) -> io::Result<()> {
+    let draft = path.with_added_extension("new");
+    let mut file = private().truncate(true).open(&draft)?;
+    file.write_all(contents)?;
+    finish(&file)?;
+    fs::rename(draft, path)
+}
+
+/// Opens a file for writing as it is, or creates it for its owner only.
+pub fn open_private(path: &Path) -> io::Result<File> {
+    private().open(path)
+}
+
+fn private() -> OpenOptions {
+    let mut options = OpenOptions::new();
+    options.create(true).write(true).mode(0o600);
+    options
+}
+
+/// Makes the path's creation, renaming or removal durable.
+pub fn sync_folder_of(path: &Path) -> io::Result<()> {
+    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
+    File::open(folder.unwrap_or(Path::new(".")))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn a_longer_draft_left_by_a_crash_does_not_show_through() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("address");
+        open_private(&folder.path().join("address.new")).unwrap().write_all(b"left behind").unwrap();
+
+        replace(&path, b"new").unwrap();
+        assert_eq!(fs::read(&path).unwrap(), b"new");
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+    }
+}
