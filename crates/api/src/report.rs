@@ -16,9 +16,11 @@ pub struct Status {
     pub version: u64,
     #[serde(serialize_with = "crate::object::with_milliseconds")]
     pub observed_at: Timestamp,
-    /// The coordinators answered. If not, `up`, `bytes`, `shards` and `drain` are unknown and read as nothing.
+    /// The coordinators answered. If not, `up`, `bytes` and `shards` read as nothing, and `drain` as last known.
     pub database_up: bool,
     pub converged: bool,
+    /// It has no shards yet, so it has never taken a write.
+    pub creating: bool,
     pub paused: bool,
     /// Stopped, with its volumes kept.
     pub deleted: bool,
@@ -224,7 +226,8 @@ pub struct ShardAtRisk {
 pub struct HostRow {
     pub name: String,
     pub zone: String,
-    pub pid: u32,
+    /// The agent's. `None` once it has stopped reporting, since the number may be another process's by then.
+    pub pid: Option<u32>,
     pub ready: bool,
     pub retiring: bool,
     pub maintenance_until: Option<Timestamp>,
@@ -236,7 +239,7 @@ impl From<&Host> for HostRow {
         HostRow {
             name: host.metadata.name.clone(),
             zone: host.zone.clone(),
-            pid,
+            pid: ready.then_some(pid),
             ready,
             retiring,
             maintenance_until,

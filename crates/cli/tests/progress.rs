@@ -1,12 +1,127 @@
-//! What `status` says of a drain while there are no coordinators to ask.
+//! What `status` and `wait` say while things go wrong: nothing stale, a time left that is right, and what would help.
 
 mod support;
 
-use support::{Ebb, eventually, number};
+use rustix::process::Signal;
+use serde_json::Value;
+use support::{Ebb, eventually, items, number, signal, text};
+
+const HOSTS: &str = "a=1,b=1,c=1,d=1,e=1";
+
+fn pid(ebb: &Ebb, pod: &str) -> i32 {
+    number(&ebb.list("get pods").iter().find(|row| row["name"] == pod).expect("the pod exists")["pid"]) as i32
+}
+
+fn await_blocker(ebb: &Ebb, words: &str) -> (Value, Value) {
+    eventually(words, || {
+        let status = ebb.status("db");
+        let blocker = items(&status["blockers"]).iter().find(|it| text(&it["cause"]).contains(words))?;
+        Some((blocker.clone(), status.clone()))
+    })
+}
+
+#[test]
+fn a_member_that_froze_a_moment_ago_is_not_taken_for_up() {
+    let ebb = Ebb::up_with(HOSTS);
+    ebb.create("db", "members: 6, shards: 16");
+    let leader = text(&ebb.status("db")["coordinatorHealth"]["leader"]).to_owned();
+    for (member, line) in [("db-6", "status db"), ("db-6", "wait db --timeout 0s"), (&leader, "status db")] {
+        let pid = pid(&ebb, member);
+        signal(pid, Signal::STOP);
+        let outcome = ebb.run(&format!("{line} -o json"));
+        signal(pid, Signal::CONT);
+        let status: Value = serde_json::from_str(&outcome.stdout).unwrap();
+        let row = items(&status["members"]).iter().find(|row| row["name"] == member).unwrap();
+        assert!(status["converged"] == false && row["up"] == false, "{status}");
+        ebb.wait("db");
+    }
+}
+
+#[test]
+fn convergence_after_a_thaw_is_not_followed_by_a_failover() {
+    let ebb = Ebb::up_with(HOSTS);
+    ebb.create("db", "members: 10, shards: 64");
+    let load = ebb.load("db", 1);
+    let rounds = std::env::var("EBB_THAWS").map_or(2, |rounds| rounds.parse().unwrap());
+    for round in 0..rounds {
+        let zones = ["a b c", "c d e", "b", "d e a"][round % 4];
+        ebb.ok(&format!("chaos freeze {zones}"));
+        std::thread::sleep(std::time::Duration::from_millis(1200 + 130 * (round as u64 % 5)));
+        ebb.ok(&format!("chaos thaw {zones}"));
+        ebb.wait("db");
+        for _ in 0..10 {
+            let status = ebb.status("db");
+            assert_eq!(status["converged"], true, "round {round}: {}", status["waitingOn"]);
+        }
+    }
+    support::check(load);
+}
+
+#[test]
+fn a_frozen_operator_and_a_dead_agent_are_named_with_what_helps() {
+    let ebb = Ebb::up_with(HOSTS);
+    ebb.create("db", "members: 6, shards: 16");
+    signal(pid(&ebb, "ebb-operator"), Signal::STOP);
+    signal(number(&ebb.list("get hosts")[4]["pid"]) as i32, Signal::KILL);
+    ebb.ok("scale db --members 5");
+    let (blocker, _) = await_blocker(&ebb, "the operator has not been heard");
+    ebb.ok(text(&blocker["help"]).strip_prefix("ebb ").unwrap());
+    ebb.wait("db");
+
+    let host = eventually("the agent to be missed", || {
+        ebb.list("get hosts").pop().filter(|it| it["ready"] == false)
+    });
+    assert!(host["pid"].is_null(), "{host}");
+    assert!(ebb.ok("status db").contains("no agent reports from e-1"));
+}
+
+#[test]
+fn a_drain_that_runs_out_of_volume_size_says_so_and_goes_on_once_there_is_room() {
+    let ebb = Ebb::up_with(HOSTS);
+    ebb.create("db", "members: 10, shards: 32, volumeSize: 4MiB, drainRate: 16KiB");
+    let first = ebb.load("db", 2);
+    ebb.ok("scale db --members 5");
+    eventually("a first copy", || (number(&ebb.status("db")["drain"]["bytesMoved"]) > 0).then_some(()));
+    ebb.ok("pause db");
+    ebb.ok("bench db --data 7MiB --value-size 4KiB --rate 10 --duration 100ms");
+    eventually("the pause to hold shards", || {
+        let (pause, status) = await_blocker(&ebb, "paused");
+        let lines = items(&status["waitingOn"]).iter().filter(|line| text(line).contains("paused")).count();
+        assert!(lines == 1 && status["drain"]["etaSeconds"].is_null(), "{status}");
+        (!items(&pause["shards"]).is_empty()).then_some(())
+    });
+
+    ebb.apply("db", "members: 5, volumeSize: 4MiB");
+    ebb.ok("resume db");
+    let (blocker, status) = await_blocker(&ebb, "the drain waits for space");
+    assert!(!items(&blocker["shards"]).is_empty() && blocker["help"] == "ebb cancel db", "{blocker}");
+    assert!(number(&status["drain"]["bytesLeft"]) > 0 && status["drain"]["etaSeconds"].is_null(), "{status}");
+    assert!(ebb.fails(4, "wait db --timeout 1s").contains("volumeSize"));
+
+    ebb.create("db", "members: 5, volumeSize: 1GiB");
+    assert_eq!(ebb.list("get volumes").len(), 5);
+    support::check(first);
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn a_creation_goes_on_if_the_store_is_lost_before_the_bootstrap() {
+    let ebb = Ebb::up_with(HOSTS);
+    ebb.break_at("before-bootstrap");
+    ebb.apply("db", "members: 6, shards: 16");
+    ebb.await_break();
+    let labelled = |volume: &Value| std::path::Path::new(text(&volume["path"])).join("label.json").exists();
+    eventually("every label", || ebb.list("get volumes").iter().all(labelled).then_some(()));
+    ebb.kill_everything();
+    std::fs::remove_file(ebb_api::Home::new(ebb.home()).unwrap().store_file()).unwrap();
+    ebb.ok("up");
+    ebb.wait("db");
+    support::check(ebb.load("db", 1));
+}
 
 #[test]
 fn the_count_of_bytes_stands_while_the_database_is_down() {
-    let ebb = Ebb::up_with("a=1,b=1,c=1,d=1,e=1");
+    let ebb = Ebb::up_with(HOSTS);
     ebb.create("db", "members: 7, shards: 64, drainRate: 64KiB");
     ebb.ok("bench db --data 8MiB --value-size 16KiB --rate 10 --duration 1s");
     ebb.ok("scale db --members 5");

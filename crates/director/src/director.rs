@@ -10,6 +10,7 @@ use crate::command::{Outcome, ShardStep, Step};
 use crate::copies::CopyQueue;
 use crate::knowledge::{Attempt, FINDING_LASTS, Fault, Knowledge};
 use crate::laggards::Laggards;
+use crate::muster::Musters;
 use crate::pace::Pace;
 use crate::planning::Planning;
 use crate::proof::Proofs;
@@ -46,6 +47,7 @@ pub struct Director {
     pub(crate) planning: Planning,
     pub(crate) copies: CopyQueue,
     pub(crate) laggards: Laggards,
+    pub(crate) musters: Musters,
     pub(crate) pace: Pace,
     pub(crate) proofs: Proofs,
     pub(crate) proposer: Proposer,
@@ -72,6 +74,7 @@ impl Director {
             planning: Planning::default(),
             copies: CopyQueue::default(),
             laggards: Laggards::default(),
+            musters: Musters::default(),
             pace: Pace::new(now, map.calm_micros),
             proofs: Proofs::new(seed),
             proposer: Proposer::new(seed),
@@ -119,6 +122,7 @@ impl Director {
             self.start_copies(map);
         }
         self.advance_proofs(map);
+        self.advance_musters(map);
         self.actions.extend(self.proposer.next_command(sweeping).map(Action::Propose));
         std::mem::take(&mut self.actions)
     }
@@ -195,7 +199,8 @@ impl Director {
 
     fn on_request(&mut self, map: &ClusterMap, id: RequestId, request: AdminRequest) {
         let reply = match request {
-            AdminRequest::Observe => AdminReply::Observation(Box::new(self.observe(map))),
+            AdminRequest::Observe => AdminReply::Observation(Box::new(self.observe(map, &BTreeSet::new()))),
+            AdminRequest::Muster => return self.begin_muster(id),
             AdminRequest::Shards => {
                 let views = map.records().zip(&self.shards);
                 let view = |(record, known): (&_, &Knowledge)| ShardView {

@@ -14,6 +14,7 @@
 //! carries on with the same plan. Each shard is then steered on its own. `epochs` picks the best epoch
 //! that its live holders allow, and `copies` brings the data to home members that lack it.
 
+mod blockages;
 mod command;
 mod copies;
 mod director;
@@ -21,6 +22,7 @@ mod epochs;
 mod knowledge;
 mod laggards;
 mod map;
+mod muster;
 mod observe;
 mod pace;
 mod placement;

@@ -1,18 +1,17 @@
-//! The cluster's state as the operator is told it, with what blocks it in words.
+//! The cluster's state as the operator is told it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::admin::{MemberView, Observation, Quorum, ShardCounts};
+use ebb_protocol::map::{Proposal, Replica};
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
 use crate::map::{Member, named};
-use crate::roster::Presence;
 use crate::situation::Situation;
 use crate::{ClusterMap, Director};
 
-/// How many shards or members a sentence names, and how many sentences about shards there are.
+/// How many shards or members a sentence names.
 const NAMED_AT_MOST: usize = 5;
-const REASONS_AT_MOST: usize = 8;
 
 fn list<T>(items: &[T], name: impl Fn(&T) -> String) -> String {
     let names = items.iter().take(NAMED_AT_MOST).map(name).collect::<Vec<_>>().join(", ");
@@ -42,37 +41,31 @@ impl Situation<'_> {
         COPIES - done.count()
     }
 
-    fn blocker(&self) -> Option<String> {
-        if let Some(impasse) = self.impasse() {
-            return Some(format!("{impasse} (`ebb recover` goes on without, and may lose writes)"));
-        }
-        if self.active().is_some_and(|epoch| !epoch.takes_writes()) {
-            return Some(match self.roster.live_zones() {
-                zones @ ..COPIES => {
-                    format!("reads only: writes need {COPIES} live zones, and there are {zones}")
-                }
-                _ => "reads only, until a replica in a third zone has caught up".into(),
-            });
-        }
-        let is_lost = |member: &MemberId| self.map.members.get(member).is_none_or(|member| member.lost);
-        let absent: Vec<MemberId> = self.owed().filter(|member| !self.roster.is_up(*member)).collect();
-        if absent.iter().any(|member| self.roster.is(*member, |member| member.resting)) {
-            return Some("a replica is on a member that is restarting or in maintenance".into());
-        }
-        if self.home.len() < COPIES || absent.iter().any(is_lost) {
-            return Some("a replica is missing, and no live member in a third zone has room for it".into());
-        }
-        (!absent.is_empty())
-            .then(|| "a member is down; its replicas are rebuilt elsewhere if it stays away".into())
+    /// Whether it takes writes, and no failover has begun or is about to.
+    fn is_in_order(&self, silent: &BTreeSet<MemberId>) -> bool {
+        let fails = |replica: &Replica| silent.contains(&replica.member) || self.has_stalled(replica.member);
+        let weakens = |next: &Proposal| {
+            let mut replicas = next.epoch.replicas.iter();
+            !next.epoch.takes_writes() || replicas.any(|it| !it.full && self.replica(it.member).is_none())
+        };
+        self.is_writable() && !self.replicas().iter().any(fails) && !self.record.proposed.iter().any(weakens)
     }
 }
 
 impl Director {
-    pub(crate) fn observe(&self, map: &ClusterMap) -> Observation {
+    /// `silent` members count as down.
+    pub(crate) fn observe(&self, map: &ClusterMap, silent: &BTreeSet<MemberId>) -> Observation {
+        let mut short_shards = BTreeMap::new();
         let mut shards = ShardCounts { total: map.shards.len(), ..ShardCounts::default() };
         let (mut bytes_left, mut moving) = (0, self.planning.is_outdated());
         for situation in map.records().map(|record| self.situation(map, record.id)) {
-            let (writable, copies) = (situation.is_writable(), situation.live_copies());
+            let writable = situation.is_in_order(silent);
+            let copies = situation.sources().filter(|member| !silent.contains(member)).count();
+            if !writable || copies < COPIES {
+                let misses = |member: &MemberId| silent.contains(member) || !self.roster.is_up(*member);
+                short_shards
+                    .insert(situation.record.id, situation.home.iter().copied().filter(misses).collect());
+            }
             shards.writable += usize::from(writable);
             shards.fully_replicated += usize::from(writable && copies == COPIES);
             shards.by_copies[copies] += 1;
@@ -89,7 +82,7 @@ impl Director {
             last_member: map.last_member(),
             policy: map.policy.clone(),
             quorum: self.quorum(map),
-            members: map.members.values().map(|member| self.member_view(map, member)).collect(),
+            members: map.members.values().map(|member| self.member_view(map, member, silent)).collect(),
             shards,
             copied_bytes: map.copied_bytes,
             bytes_left,
@@ -97,6 +90,7 @@ impl Director {
             balanced: !moving,
             requests_per_second: self.pace.requests_per_second as u64,
             mean_request_micros: self.pace.mean_request_micros as u64,
+            short_shards,
             blocked: self.blocked(map),
         }
     }
@@ -111,15 +105,16 @@ impl Director {
         }
     }
 
-    fn member_view(&self, map: &ClusterMap, member: &Member) -> MemberView {
+    fn member_view(&self, map: &ClusterMap, member: &Member, silent: &BTreeSet<MemberId>) -> MemberView {
         let (id, presence) = (member.spec.id, &self.roster.members[&member.spec.id]);
+        let (answers, steady_for) = (!silent.contains(&id), self.now.saturating_sub(presence.since));
         let records = || presence.shards.iter().map(|shard| &map.shard(*shard).record);
         MemberView {
             spec: member.spec.clone(),
             standing: member.standing,
             address: member.start.map(|start| start.address),
-            up: presence.is_up(),
-            steady_millis: self.now.saturating_sub(presence.since).as_millis() as u64,
+            up: presence.is_up() && answers,
+            steady_millis: if answers { steady_for.as_millis() as u64 } else { 0 },
             config: presence.live_session().map(|session| session.config),
             bytes: self.bytes_on(map, id),
             disk_free_bytes: presence.disk_free_bytes.unwrap_or(0),
@@ -139,54 +134,5 @@ impl Director {
             it.is_full_replica(member) || (it.home.contains(&member) && it.record.former.contains(&member))
         });
         held.map(|situation| situation.known.bytes).sum()
-    }
-
-    fn blocked(&self, map: &ClusterMap) -> Vec<String> {
-        if self.roster.roll_call_until().is_some() {
-            return vec!["the coordinators have a new leader, and members are still registering".into()];
-        }
-        let mut by_reason: BTreeMap<String, Vec<ShardId>> = BTreeMap::new();
-        let may_be_blocked =
-            |shard: &&ShardId| !self.planning.is_outdated() && !self.copies.is_queued(**shard);
-        for &shard in self.unfinished.iter().filter(may_be_blocked) {
-            if let Some(reason) = self.situation(map, shard).blocker() {
-                by_reason.entry(reason).or_default().push(shard);
-            }
-        }
-        let mut by_reason = Vec::from_iter(by_reason);
-        by_reason.sort_by_key(|(_, shards)| std::cmp::Reverse(shards.len()));
-        let sentences = by_reason.iter().map(|(reason, shards)| format!("{}: {reason}", list_shards(shards)));
-        sentences.take(REASONS_AT_MOST).chain(self.drain_blockers(map)).collect()
-    }
-
-    fn drain_blockers(&self, map: &ClusterMap) -> impl Iterator<Item = String> {
-        let is_leaving = |member: &&MemberId| self.roster.is(**member, Presence::is_leaving);
-        let stranded = map.shards.iter().filter(|shard| shard.home.iter().any(|member| is_leaving(&member)));
-        let stranded: Vec<ShardId> = stranded.map(|shard| shard.record.id).collect();
-        let awaited: Vec<MemberId> = self.awaited(map).collect();
-        let drain = if map.shards.is_empty() || self.planning.is_outdated() {
-            None
-        } else if !awaited.is_empty() {
-            Some(format!("moves wait for {} to start", list_members(&awaited)))
-        } else if stranded.is_empty() {
-            None
-        } else if map.policy.paused {
-            Some("the drain is paused; `ebb resume` releases it".into())
-        } else {
-            let shards = list_shards(&stranded);
-            Some(format!(
-                "{shards}: the drain waits for space, as no live member in a free zone has room; \
-                 add members, raise volumeSize or free disk space"
-            ))
-        };
-        let mut short = Vec::from_iter(self.copies.short_of_space.iter().copied());
-        short.retain(|member| self.roster.is(*member, |member| member.disk_free_bytes.is_some()));
-        let space = (!short.is_empty()).then(|| format!("copies wait for space on {}", list_members(&short)));
-        let lagging =
-            Some(self.laggards.members()).filter(|it| !it.is_empty() && !self.unfinished.is_empty());
-        let lag = lagging.map(|it| {
-            format!("copies to {} are slow or stuck; check the disk and network", list_members(&it))
-        });
-        drain.into_iter().chain(space).chain(lag)
     }
 }

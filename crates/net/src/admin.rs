@@ -143,6 +143,13 @@ impl AdminClient {
         found.collect::<BTreeSet<_>>().into_iter().rev().collect()
     }
 
+    /// Whether each of these members answers that it holds no coordinator's log.
+    pub async fn are_blank(&self, members: &BTreeSet<MemberId>) -> bool {
+        let calls: JoinSet<_> =
+            members.iter().map(|member| self.call(*member, DirectCall::Inspect)).collect();
+        calls.join_all().await.iter().all(|reply| matches!(reply, Ok(DirectReply::Inspected(None))))
+    }
+
     /// The last resort when the quorum is lost for good: restarts it from this survivor's log, which
     /// may lack the latest changes. Refused while the survivor can reach a leader.
     pub async fn force_quorum(&self, survivor: MemberId) -> Result<AdminReply, AdminError> {

@@ -1,11 +1,13 @@
 //! The real orchestrator and the real database, behind the two traits.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use ebb_api::{Client, Error, ErrorKind, Reply, Request, Snapshot};
 use ebb_net::admin::AdminClient;
+use ebb_protocol::MemberId;
 use ebb_protocol::admin::{AdminReply, AdminRequest};
 use ebb_protocol::launch::Directory;
 use jiff::Timestamp;
@@ -114,5 +116,10 @@ impl Database for DatabaseLink {
             reply = self.client.request(&request) => reply.map_err(|error| error.to_string()),
             () = changed, if request == AdminRequest::Observe => Err("no leader has answered yet".into()),
         }
+    }
+
+    async fn are_blank(&mut self, members: &BTreeSet<MemberId>) -> bool {
+        self.client.set_directory(ebb_plan::directory(&self.snapshots.borrow()));
+        self.client.are_blank(members).await
     }
 }

@@ -33,6 +33,11 @@ pub trait Orchestrator {
 pub trait Database {
     /// After an error, which says why no answer came, a change may or may not have been made.
     async fn request(&mut self, request: AdminRequest) -> Result<AdminReply, String>;
+
+    /// Whether each of these members says, now, that it holds no coordinator's log.
+    async fn are_blank(&mut self, _members: &BTreeSet<MemberId>) -> bool {
+        false
+    }
 }
 
 /// What a pass came to, which says how soon the next one is due.
@@ -103,7 +108,11 @@ pub async fn reconcile(
     let mut pass = Pass { orchestrator, database, snapshot: &snapshot, lease };
     match step {
         Step::Write(writes) => pass.write(writes).await?,
-        Step::Bootstrap { seed, then } => {
+        Step::Bootstrap { seed, if_blank, then } => {
+            if !if_blank.is_empty() && !pass.database.are_blank(&if_blank).await {
+                return Ok(waiting);
+            }
+            reach("before-bootstrap");
             // Refused while the store may be an old copy, of a cluster that has been initialised since.
             pass.write(Vec::new()).await?;
             pass.change(Change::Bootstrap { seed }).await?;

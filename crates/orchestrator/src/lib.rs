@@ -4,6 +4,7 @@
 //! does the `feed` show them to readers. The `service` adds what the coordinators say right now, and the `server`
 //! speaks HTTP to `ebb`, `kubectl`, browsers and Prometheus.
 
+mod attendance;
 mod core;
 mod feed;
 mod lookup;

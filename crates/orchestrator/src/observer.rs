@@ -18,10 +18,23 @@ use crate::{feed::Feed, lookup};
 
 /// After this the database counts as down.
 const OBSERVE_TIMEOUT: Duration = Duration::from_millis(900);
+/// A muster waits for silent members besides.
+const MUSTER_TIMEOUT: Duration = Duration::from_millis(1300);
+
+/// What it takes for a member to count as up.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Evidence {
+    /// The leader has not missed it yet.
+    Heartbeats,
+    /// It has answered the leader during this call.
+    Muster,
+}
+
+type SharedLine = Arc<tokio::sync::Mutex<Line>>;
 
 pub struct Observer {
     feed: Arc<Feed>,
-    lines: Mutex<BTreeMap<ClusterId, Arc<tokio::sync::Mutex<Line>>>>,
+    lines: Mutex<BTreeMap<(ClusterId, Evidence), SharedLine>>,
     /// What each cluster said when it last answered.
     last_words: Mutex<BTreeMap<ClusterId, Arc<Observation>>>,
 }
@@ -61,16 +74,24 @@ impl Observer {
         Observer { feed, lines: Mutex::default(), last_words: Mutex::default() }
     }
 
+    pub async fn observe(&self, cluster: &str) -> Option<Arc<Observation>> {
+        self.observe_by(Evidence::Heartbeats, cluster).await
+    }
+
     /// An observation asked for after this call began, or `None` if the database is down. Callers that wait
     /// together share one.
-    pub async fn observe(&self, cluster: &str) -> Option<Arc<Observation>> {
+    pub async fn observe_by(&self, evidence: Evidence, cluster: &str) -> Option<Arc<Observation>> {
+        let (request, limit) = match evidence {
+            Evidence::Heartbeats => (AdminRequest::Observe, OBSERVE_TIMEOUT),
+            Evidence::Muster => (AdminRequest::Muster, MUSTER_TIMEOUT),
+        };
         let wanted = Instant::now();
         let contact = self.contact(cluster).ok()?;
-        let line = self.line(&contact);
+        let line = self.line(&contact, evidence);
         let mut line = line.lock().await;
         // Whoever waited through a failure has waited long enough.
         let good_enough = |(asked, seen): &&(Instant, Option<_>)| {
-            *asked >= wanted || (seen.is_none() && *asked + OBSERVE_TIMEOUT >= wanted)
+            *asked >= wanted || (seen.is_none() && *asked + limit >= wanted)
         };
         if let Some((_, seen)) = line.last.as_ref().filter(good_enough) {
             return seen.clone();
@@ -78,18 +99,19 @@ impl Observer {
         line.client.set_directory(contact.directory);
         let asked = Instant::now();
         let seen = tokio::select! {
-            reply = line.client.request(&AdminRequest::Observe) => match reply {
+            reply = line.client.request(&request) => match reply {
                 Ok(AdminReply::Observation(observation)) => Some(Arc::from(observation)),
                 _ => None,
             },
-            () = tokio::time::sleep(OBSERVE_TIMEOUT) => None,
+            () = tokio::time::sleep(limit) => None,
         };
         line.last = Some((asked, seen.clone()));
-        self.last_words().extend(seen.clone().map(|seen| (contact.id, seen)));
+        self.last_words()
+            .extend(seen.clone().filter(|seen| !seen.is_registering()).map(|seen| (contact.id, seen)));
         seen
     }
 
-    /// The newest observation, however old. It is for showing, never for deciding.
+    /// The newest observation that had every figure, however old. It is for showing, never for deciding.
     pub fn last_seen(&self, cluster: ClusterId) -> Option<Arc<Observation>> {
         self.last_words().get(&cluster).cloned()
     }
@@ -117,14 +139,15 @@ impl Observer {
         Ok(Contact { id: cluster.id, peer_key: secret.peer_key.clone(), directory: objects.directory(name) })
     }
 
-    fn line(&self, contact: &Contact) -> Arc<tokio::sync::Mutex<Line>> {
+    fn line(&self, contact: &Contact, evidence: Evidence) -> SharedLine {
         let mut lines = self.lines.lock().expect("a panic ends the process");
-        if !lines.contains_key(&contact.id) {
+        if !lines.contains_key(&(contact.id, evidence)) {
             let clusters = &self.feed.read().objects.clusters;
-            lines.retain(|id, _| clusters.values().any(|cluster| cluster.id == *id));
-            self.last_words().retain(|id, _| lines.contains_key(id));
+            let exists = |id: &ClusterId| clusters.values().any(|cluster| cluster.id == *id);
+            lines.retain(|(id, _), _| exists(id));
+            self.last_words().retain(|id, _| exists(id));
         }
         let connect = || Arc::new(Line { client: contact.client(), last: None }.into());
-        lines.entry(contact.id).or_insert_with(connect).clone()
+        lines.entry((contact.id, evidence)).or_insert_with(connect).clone()
     }
 }

@@ -19,11 +19,13 @@ use futures::future::join_all;
 use tokio::time::timeout;
 
 use crate::{
-    Observations, clusters_to_observe,
+    Observations,
+    attendance::Attendance,
+    clusters_to_observe,
     core::not_joined,
     feed::{Feed, host_of},
     lookup,
-    observer::Observer,
+    observer::{Evidence, Observer},
     relay::Relay,
     writer::Writer,
 };
@@ -37,12 +39,19 @@ pub struct Service {
     pub feed: Arc<Feed>,
     pub relay: Relay,
     pub observer: Observer,
+    operator: Attendance,
     writer: Writer,
 }
 
 impl Service {
     pub fn new(feed: Arc<Feed>, writer: Writer) -> Self {
-        Service { observer: Observer::new(feed.clone()), feed, relay: Relay::default(), writer }
+        Service {
+            observer: Observer::new(feed.clone()),
+            feed,
+            relay: Relay::default(),
+            operator: Attendance::new(),
+            writer,
+        }
     }
 
     pub async fn request(&self, request: Request) -> Result<Reply> {
@@ -149,6 +158,7 @@ impl Service {
         {
             return Err(not_joined(host));
         }
+        let _watching = (wait && *filter == Filter::All).then(|| self.operator.visit());
         let news = self.feed.until(|view| {
             let delta = view.delta(filter, after);
             after = delta.cursor;
@@ -159,17 +169,26 @@ impl Service {
     }
 
     pub async fn status(&self, name: &str) -> Result<Status> {
-        let observed = self.observer.observe(name).await;
+        self.status_by(Evidence::Muster, name).await
+    }
+
+    /// For callers that ask again and again. It troubles the members only to confirm that all is well.
+    async fn glance(&self, name: &str) -> Result<Status> {
+        let status = self.status_by(Evidence::Heartbeats, name).await?;
+        if status.converged { self.status(name).await } else { Ok(status) }
+    }
+
+    async fn status_by(&self, evidence: Evidence, name: &str) -> Result<Status> {
+        let observed = self.observer.observe_by(evidence, name).await;
         let (snapshot, version) = {
             let objects = &self.feed.read().objects;
             (objects.snapshot_with(lookup::cluster(objects, name)?.clone()), objects.version)
         };
-        let now = jiff::Timestamp::now();
-        let mut status = Status { version, ..ebb_plan::status(&snapshot, observed.as_deref(), now) };
-        if let Some(last) = self.observer.last_seen(snapshot.cluster.id).filter(|_| observed.is_none()) {
-            status.drain = ebb_plan::halted_drain(&snapshot, &last, now);
-        }
-        Ok(status)
+        let last_seen = self.observer.last_seen(snapshot.cluster.id);
+        let hindsight =
+            ebb_plan::Hindsight { last_seen: last_seen.as_deref(), operator_away: self.operator.away_for() };
+        let status = ebb_plan::status_with(&snapshot, observed.as_deref(), hindsight, jiff::Timestamp::now());
+        Ok(Status { version, ..status })
     }
 
     pub async fn next_status(&self, name: &str, mut after: u64, patience: Duration) -> Result<Status> {
@@ -185,12 +204,12 @@ impl Service {
             found.then_some(())
         });
         let _ = timeout(patience.min(LONG_POLL), progress).await;
-        self.status(name).await
+        self.glance(name).await
     }
 
     pub async fn fleet(&self) -> Vec<Status> {
         let names: Vec<_> = self.feed.read().objects.clusters.keys().cloned().collect();
-        join_all(names.iter().map(|name| self.status(name))).await.into_iter().flatten().collect()
+        join_all(names.iter().map(|name| self.glance(name))).await.into_iter().flatten().collect()
     }
 
     pub async fn shards(&self, name: &str) -> Result<Vec<ShardRow>> {

@@ -9,7 +9,9 @@
 //! Both go through the same choice of leavers, joiners and coordinators, so a dry run shows what will happen.
 
 mod admission;
+mod blockers;
 pub mod coordinators;
+mod drain;
 mod membership;
 mod names;
 mod pods;
@@ -28,5 +30,5 @@ pub use admission::{apply, cancel, check_hosts, replace, scale};
 pub use names::name_members;
 pub use pods::{directory, missing_pods};
 pub use preview::{placement_question, refine_preview};
-pub use status::{halted_drain, status};
+pub use status::{Hindsight, status, status_with};
 pub use step::{Orders, Step, next_step, record_verified};

@@ -9,10 +9,7 @@ use ebb_protocol::{COPIES, MemberId};
 
 use crate::membership::Membership;
 use crate::world::{Member, World};
-use crate::{quorum, zones};
-
-/// What one member is taken to copy in a second, for estimates made before anything moves.
-const ASSUMED_COPY_RATE: u64 = 50 << 20;
+use crate::{drain, quorum, zones};
 
 /// `after` is the snapshot with the request in it.
 pub fn preview(before: &World, after: &Snapshot) -> Preview {
@@ -139,11 +136,10 @@ fn zone_previews(world: &World) -> Vec<ZonePreview> {
 /// The rate of a running drain, or else a guess from the members that take part.
 fn copy_rate(world: &World, preview: &Preview) -> u64 {
     let spec = &world.cluster.spec;
-    let receivers =
-        if preview.joining.is_empty() { spec.members.into() } else { preview.joining.len() as u64 };
-    let each = spec.drain_rate.bytes_per_second().unwrap_or(u64::MAX).min(ASSUMED_COPY_RATE);
+    let receivers = if preview.joining.is_empty() { spec.members as usize } else { preview.joining.len() };
+    let assumed = drain::assumed_rate(spec, receivers);
     let running = world.observation.filter(|seen| seen.bytes_left > 0).map(|seen| seen.copy_bytes_per_second);
-    running.filter(|&rate| rate > 0).unwrap_or(each * receivers).max(1)
+    running.filter(|&rate| rate > assumed / drain::STANDSTILL).unwrap_or(assumed).max(1)
 }
 
 fn warnings(world: &World, plan: &Membership) -> Vec<String> {

@@ -1,32 +1,54 @@
 //! What `ebb status` shows.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use ebb_api::words::bytes;
-use ebb_api::{
-    Blocker, CoordinatorHealth, Drain, Load, MemberStatus, ShardCounts, Snapshot, Status, ZoneStatus,
-};
+use ebb_api::words::{bytes, list};
+use ebb_api::{Blocker, CoordinatorHealth, Load, MemberStatus, ShardCounts, Snapshot, Status, ZoneStatus};
 use ebb_protocol::admin::Observation;
 use jiff::Timestamp;
 
 use crate::membership::Membership;
-use crate::names::name_members;
-use crate::quorum;
 use crate::waits::{self, Wait};
 use crate::world::{Member, World};
+use crate::{blockers, drain, quorum};
+
+/// What a running orchestrator knows besides its store. It is for showing, never for deciding.
+#[derive(Clone, Copy, Default)]
+pub struct Hindsight<'a> {
+    /// The newest observation that had every figure, however old.
+    pub last_seen: Option<&'a Observation>,
+    /// How long the operator has not been following changes.
+    pub operator_away: Duration,
+}
 
 pub fn status(snapshot: &Snapshot, observation: Option<&Observation>, now: Timestamp) -> Status {
+    status_with(snapshot, observation, Hindsight::default(), now)
+}
+
+pub fn status_with(
+    snapshot: &Snapshot,
+    observation: Option<&Observation>,
+    hindsight: Hindsight,
+    now: Timestamp,
+) -> Status {
     let world = World::new(snapshot, observation, now);
     let cluster = world.cluster;
-    let mut waits = waits::unmet(&world, &Membership::plan(&world));
+    let plan = Membership::plan(&world);
+    let mut waits = waits::unmet(&world, &plan);
     if waits.is_empty() {
         waits.extend(open_operation(&world));
+    }
+    let mut warnings = warnings(&world, waits.is_empty());
+    match blockers::absent_operator(&world, hindsight.operator_away) {
+        Some(absent) if waits.is_empty() => warnings.push(absent.text),
+        absent => drop(waits.splice(..0, absent)),
     }
     let blocker = |wait: &Wait| Blocker {
         cause: wait.text.clone(),
         members: world.names(wait.members.iter().copied()),
+        shards: wait.shards.iter().map(|shard| shard.0.into()).collect(),
         help: wait.help.clone(),
-        ..Default::default()
     };
     let members = member_rows(&world);
     let shards =
@@ -37,10 +59,11 @@ pub fn status(snapshot: &Snapshot, observation: Option<&Observation>, now: Times
         observed_at: now,
         database_up: observation.is_some(),
         converged: waits.is_empty(),
+        creating: observation.map_or(!world.state.initialised, |seen| seen.shards.total == 0),
         paused: cluster.requests.paused,
         deleted: cluster.requests.deleted,
-        blockers: waits.iter().filter(|wait| wait.stuck).map(blocker).collect(),
-        warnings: warnings(&world, waits.is_empty()),
+        blockers: waits.iter().filter(|wait| wait.help.is_some()).map(blocker).collect(),
+        warnings,
         waiting_on: waits.into_iter().map(|wait| wait.text).collect(),
         operation: world.state.operation.clone(),
         rollback: world
@@ -65,7 +88,7 @@ pub fn status(snapshot: &Snapshot, observation: Option<&Observation>, now: Times
             .unwrap_or(0)
             .saturating_sub(1) as u32,
         shards,
-        drain: observation.map(|seen| drain(&world, seen)).unwrap_or_default(),
+        drain: drain::drain(&world, &plan, hindsight.last_seen),
         load: observation.map_or_else(Load::default, |seen| Load {
             requests_per_second: seen.requests_per_second,
             mean_request_micros: seen.mean_request_micros,
@@ -144,40 +167,17 @@ fn coordinator_health(world: &World) -> CoordinatorHealth {
     }
 }
 
-/// Where the drain stood when the coordinators last answered. Zeros would say that it had finished, or begun again.
-pub fn halted_drain(snapshot: &Snapshot, last_seen: &Observation, now: Timestamp) -> Drain {
-    let world = World::new(snapshot, Some(last_seen), now);
-    Drain { bytes_per_second: 0, eta_seconds: None, ..drain(&world, last_seen) }
-}
-
-fn drain(world: &World, seen: &Observation) -> Drain {
-    let not_begun = world.has_new_request() && world.running_operation().is_none();
-    let operation = world.state.operation.as_ref().filter(|_| !not_begun);
-    let bytes_moved =
-        operation.map_or(0, |operation| seen.copied_bytes.saturating_sub(operation.bytes_moved_before));
-    // Just after a restart the coordinators have measured no rate, so the operation's average stands in.
-    let average = world.running_operation().map(|operation| {
-        bytes_moved as f64 / world.since(operation.started_at).as_secs_f64().max(f64::MIN_POSITIVE)
-    });
-    let rate =
-        [Some(seen.copy_bytes_per_second as f64), average].into_iter().flatten().find(|&rate| rate > 0.0);
-    let eta_seconds = match seen.bytes_left {
-        0 => Some(0.0),
-        _ if world.cluster.requests.paused => None,
-        left => rate.map(|rate| left as f64 / rate),
-    };
-    Drain {
-        bytes_moved,
-        bytes_left: seen.bytes_left,
-        bytes_per_second: seen.copy_bytes_per_second,
-        eta_seconds,
-    }
-}
-
 fn warnings(world: &World, converged: bool) -> Vec<String> {
     let mut warnings = Vec::new();
-    let blocked = world.observation.iter().flat_map(|seen| &seen.blocked).filter(|_| converged);
-    warnings.extend(blocked.map(|text| name_members(world.cluster.name(), text)));
+    warnings.extend(blockers::reported(world).filter(|_| converged).map(|wait| wait.text));
+    let unattended = world.members().filter(|member| member.is_up() && !member.host_is_ready());
+    let unattended: BTreeSet<&str> = unattended.map(|member| member.volume.host.as_str()).collect();
+    if !unattended.is_empty() {
+        let hosts = list(unattended);
+        warnings.push(format!(
+            "no agent reports from {hosts}, so a member that stops there stays down; try `ebb up`"
+        ));
+    }
     for gone in &world.snapshot.tombstones {
         if world.snapshot.hosts.get(&gone.host).is_some_and(|host| !host.ready) {
             warnings.push(format!(

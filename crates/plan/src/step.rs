@@ -14,7 +14,7 @@ use jiff::Timestamp;
 use crate::membership::{Cause, Membership};
 use crate::removal::{self, Next, Seen};
 use crate::world::{Member, World, ids};
-use crate::{quorum, rollout, waits};
+use crate::{drain, quorum, rollout, waits};
 
 /// How long placement waits for a new member to start before it goes on without it.
 const START_LIMIT: Duration = Duration::from_secs(30);
@@ -27,6 +27,8 @@ pub enum Step {
     /// Starts the coordinators on the seed, and if that works, writes that it did.
     Bootstrap {
         seed: MemberSpec,
+        /// Each of these must first say that it holds no coordinator's log.
+        if_blank: BTreeSet<MemberId>,
         then: Vec<Write>,
     },
     Order(Orders),
@@ -60,6 +62,7 @@ pub fn next_step(snapshot: &Snapshot, observation: Option<&Observation>, lease: 
     match observation {
         _ if !world.state.initialised => create(&world, draft),
         Some(seen) => operate(&world, seen, lease, draft),
+        None if world.state.presumed => resume_creation(&world, draft),
         None => Step::Wait,
     }
 }
@@ -127,10 +130,32 @@ fn create(world: &World, mut draft: Draft) -> Step {
         _ if !writes.is_empty() => Step::Write(writes),
         Some(seed) => {
             let state = OperatorState { initialised: true, ..world.state.clone() };
-            Step::Bootstrap { seed: seed.spec(), then: vec![Write::SetState(Box::new(state))] }
+            Step::Bootstrap {
+                seed: seed.spec(),
+                if_blank: BTreeSet::new(),
+                then: vec![Write::SetState(Box::new(state))],
+            }
         }
         None => Step::Wait,
     }
+}
+
+/// The store was lost, and no label says that the database ever ran. A write needs 3 coordinators, so it has taken
+/// none if the whole roster is here and nobody holds a coordinator's log.
+fn resume_creation(world: &World, mut draft: Draft) -> Step {
+    let members = ids(world.members());
+    let whole_roster = members.len() == world.cluster.spec.members as usize
+        && members
+            .first()
+            .zip(members.last())
+            .is_some_and(|(first, last)| (last.0 - first.0) as usize + 1 == members.len());
+    let Some(seed) =
+        world.members().next().filter(|_| whole_roster && world.members().all(Member::is_running))
+    else {
+        return Step::Wait;
+    };
+    (draft.state.presumed, draft.state.coordinators) = (false, vec![seed.id]);
+    Step::Bootstrap { seed: seed.spec(), if_blank: members, then: draft.finish(world) }
 }
 
 fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> Step {
@@ -209,6 +234,10 @@ fn keep_books(world: &World, draft: &mut Draft) {
     if voters != world.state.coordinators {
         draft.event("Coordinators", format!("the coordinators are now {}", world.list(voters.clone())));
         draft.state.coordinators = voters;
+    }
+    draft.state.presumed = false;
+    if let Some((operation, milestone)) = draft.state.operation.as_mut().zip(drain::next_milestone(world)) {
+        operation.milestone = Some(milestone);
     }
     draft.state.configs = world.members().map(|member| (member.id, member.assigned)).collect();
     draft.state.displaced.retain(|&member| world.snapshot.stage(member).is_some());

@@ -1,33 +1,31 @@
 //! Everything that stands between a cluster and its spec, in words. `converged` means that there is nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use ebb_api::Stage;
-use ebb_api::words::{bytes, count, list};
+use ebb_api::words::{bytes, count};
 use ebb_protocol::admin::{Observation, Standing};
-use ebb_protocol::{COPIES, MemberId};
+use ebb_protocol::{COPIES, MemberId, ShardId};
 
 use crate::membership::Membership;
-use crate::names::name_members;
 use crate::world::{Member, World, ids};
-use crate::{quorum, rollout};
+use crate::{blockers, quorum, rollout};
 
 pub struct Wait {
     pub text: String,
     pub members: BTreeSet<MemberId>,
-    /// Time alone may not cure it.
-    pub stuck: bool,
-    /// A command that would help.
+    pub shards: Vec<ShardId>,
+    /// A command that would help, if time alone may not.
     pub help: Option<String>,
 }
 
 impl Wait {
     pub fn on(text: impl Into<String>) -> Wait {
-        Wait { text: text.into(), members: BTreeSet::new(), stuck: false, help: None }
+        Wait { text: text.into(), members: BTreeSet::new(), shards: Vec::new(), help: None }
     }
 
     /// `None` if there are no members. `text` is given their names.
-    fn about(
+    pub fn about(
         world: &World,
         members: BTreeSet<MemberId>,
         text: impl FnOnce(String) -> String,
@@ -36,18 +34,16 @@ impl Wait {
             .then(|| Wait { members: members.clone(), ..Wait::on(text(world.list(members))) })
     }
 
-    fn stuck(self, help: Option<String>) -> Wait {
-        Wait { stuck: true, help, ..self }
+    pub fn helped_by(self, command: impl Into<String>) -> Wait {
+        Wait { help: Some(command.into()), ..self }
     }
 }
 
 /// What the spec asks for and the cluster doesn't have.
 pub fn unmet(world: &World, plan: &Membership) -> Vec<Wait> {
-    let name = world.cluster.name();
     if world.cluster.requests.deleted {
         return vec![
-            Wait::on("the cluster is deleted, and its volumes are kept")
-                .stuck(Some("ebb apply -f FILE".into())),
+            Wait::on("the cluster is deleted, and its volumes are kept").helped_by("ebb apply -f FILE"),
         ];
     }
     let mut waits = Vec::new();
@@ -59,26 +55,16 @@ pub fn unmet(world: &World, plan: &Membership) -> Vec<Wait> {
             waits.extend(coordinators(world, seen, plan));
             waits.extend(config(world));
         }
-        None if world.state.initialised => {
-            let (voters, majority) = (world.list(world.voters()), world.voters().len() / 2 + 1);
-            waits.push(
-                Wait::on(format!(
-                    "the database is down: it needs {majority} of its coordinators ({voters}) to answer"
-                ))
-                .stuck(None),
-            );
-        }
+        None if world.state.initialised => waits.push(blockers::database_down(world)),
         None => waits.push(Wait::on(plan.obstacle.as_deref().unwrap_or("the first members to start"))),
     }
-    waits.extend(down_members(world));
+    waits.extend(blockers::down_members(world));
     if waits.is_empty() {
         return waits;
     }
-    let blocked = world.observation.iter().flat_map(|seen| &seen.blocked);
-    waits.extend(blocked.map(|text| Wait::on(name_members(name, text)).stuck(None)));
+    waits.extend(blockers::reported(world));
     if world.cluster.requests.paused {
-        let paused = Wait::on("the cluster is paused: drains, restarts and removals are held");
-        waits.insert(0, paused.stuck(Some(format!("ebb resume {name}"))));
+        waits.insert(0, blockers::pause(world));
     }
     waits
 }
@@ -88,7 +74,7 @@ fn roster(world: &World, plan: &Membership) -> Vec<Wait> {
     let mut waits = Vec::new();
     if let Some(obstacle) = &plan.obstacle {
         waits.push(
-            Wait::on(format!("the change can't start: {obstacle}")).stuck(Some(format!("ebb cancel {name}"))),
+            Wait::on(format!("the change can't start: {obstacle}")).helped_by(format!("ebb cancel {name}")),
         );
     }
     let leavers = plan.leavers.keys().copied().collect();
@@ -109,7 +95,7 @@ fn roster(world: &World, plan: &Membership) -> Vec<Wait> {
             .any(|member| member.host_is_leaving() || world.cluster.requests.replace.contains(&member.id));
     if plan.is_empty() && !as_specified && world.cluster.requests.adopted {
         let text = "the cluster was rebuilt from its volumes, and gains or loses no member until its spec is applied";
-        waits.push(Wait::on(text).stuck(Some("ebb apply -f FILE".into())));
+        waits.push(Wait::on(text).helped_by("ebb apply -f FILE"));
     }
     waits
 }
@@ -135,7 +121,7 @@ fn removals(world: &World, seen: &Observation, plan: &Membership) -> Vec<Wait> {
     let waits = [
         Wait::about(world, at(&[Stage::Marked]), |names| format!("{names} to be excluded")),
         Wait::about(world, at(&[Stage::Excluded]), |names| format!("{names} to drain ({left} left)")),
-        proof.map(|wait| Wait { stuck: short > 0, ..wait }),
+        proof.map(|wait| blockers::unprovable(world, wait)),
         Wait::about(world, folders.map(|gone| gone.member).collect(), |names| {
             format!("the folders of {names} to be removed")
         }),
@@ -185,7 +171,10 @@ fn coordinators(world: &World, seen: &Observation, plan: &Membership) -> Vec<Wai
         let state = if member.is_up() { "leaving" } else { "down" };
         let wait = if has_no_heir(member) && !spare_zone {
             let why = format!("no other member is up in zone {zone}, and there is no spare zone");
-            Wait::on(format!("coordinator {name} is {state} and keeps its seat: {why}")).stuck(None)
+            let in_zone =
+                world.members().filter(|other| other.zone() == zone && !other.is_up() && plan.keeps(other));
+            let help = blockers::revive(world, &Vec::from_iter(in_zone));
+            Wait { help, ..Wait::on(format!("coordinator {name} is {state} and keeps its seat: {why}")) }
         } else {
             Wait::on(format!("coordinator {name}, which is {state}, to return or be replaced"))
         };
@@ -209,38 +198,4 @@ fn config(world: &World) -> Vec<Wait> {
         Wait::about(world, resized, |names| format!("the volumes of {names} to be resized")),
     ];
     waits.into_iter().flatten().collect()
-}
-
-/// Members that are down, grouped by what is known of the cause.
-fn down_members(world: &World) -> Vec<Wait> {
-    let name = world.cluster.name();
-    // The orchestrator hears of a deleted pod before the coordinators miss it.
-    let running = |member: &Member| member.pod.is_some_and(|pod| pod.status.pid.is_some());
-    let heard =
-        |member: &Member| if world.observation.is_some() { member.is_up() } else { member.host_is_ready() };
-    let is_down = |member: &&Member| !running(member) || !heard(member);
-    let mut groups: BTreeMap<(String, Option<String>), Vec<&Member>> = BTreeMap::new();
-    for member in world.staying().filter(is_down) {
-        let cause = match (member.pod, member.exit()) {
-            _ if member.in_maintenance => ("in maintenance".into(), None),
-            _ if !member.host_is_ready() => ("the host is not ready".into(), Some("ebb up".into())),
-            (None, _) => ("the pod is being recreated".into(), None),
-            (_, Some(exit)) if member.rejects_its_config() => (
-                format!("it can't start with its config: {}", exit.message),
-                Some("ebb apply -f FILE".into()),
-            ),
-            _ if member.down_for().as_secs() >= 10 => {
-                ("it has been silent for a while".into(), Some(format!("ebb replace {name} MEMBER")))
-            }
-            _ => ("starting or not answering".into(), None),
-        };
-        groups.entry(cause).or_default().push(member);
-    }
-    let wait = |((cause, help), members): ((String, Option<String>), Vec<&Member>)| {
-        let zones = list(members.iter().map(|member| member.zone()).collect::<BTreeSet<_>>());
-        let wait =
-            Wait::about(world, ids(members), |names| format!("{names} (zone {zones}) to be up: {cause}"))?;
-        Some(Wait { stuck: help.is_some(), help, ..wait })
-    };
-    groups.into_iter().filter_map(wait).collect()
 }

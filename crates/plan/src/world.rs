@@ -158,6 +158,11 @@ impl<'a> Member<'a> {
         self.view.is_some_and(|view| view.up)
     }
 
+    /// Its agent last reported a process for it.
+    pub fn is_running(&self) -> bool {
+        self.pod.is_some_and(|pod| pod.status.pid.is_some())
+    }
+
     /// Zero if it is up, or if nobody knows.
     pub fn down_for(&self) -> Duration {
         self.view.map_or(Duration::ZERO, down_for)

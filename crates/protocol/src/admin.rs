@@ -1,7 +1,7 @@
 //! What the operator asks of the coordinators. Every request is idempotent, and is answered from
 //! state that the leader has confirmed with a quorum since the request arrived.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,8 @@ pub enum AdminRequest {
     Recover {
         dry_run: bool,
     },
+    /// Like `Observe`, but a member counts as up only if it answers the leader after this request arrived.
+    Muster,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,8 +132,42 @@ pub struct Observation {
     /// Recent client load, as the members measure it.
     pub requests_per_second: u64,
     pub mean_request_micros: u64,
-    /// What blocks shards or drains, in words. Members appear as `{member:ID}`, for the reader to name.
-    pub blocked: Vec<String>,
+    /// The shards that aren't fully replicated, each with the members that it misses.
+    pub short_shards: BTreeMap<ShardId, Vec<MemberId>>,
+    pub blocked: Vec<Blockage>,
+}
+
+impl Observation {
+    /// Sizes, and who is up, aren't all known yet.
+    pub fn is_registering(&self) -> bool {
+        self.blocked.iter().any(|blockage| blockage.kind == Hindrance::Registering)
+    }
+}
+
+/// Something that holds up shards or drains.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Blockage {
+    pub kind: Hindrance,
+    /// Members appear as `{member:ID}`, for the reader to name.
+    pub text: String,
+    pub shards: Vec<ShardId>,
+    pub members: BTreeSet<MemberId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Hindrance {
+    /// The leader is new, and knows little yet.
+    Registering,
+    /// Too few copies are left to prove a shard's latest state.
+    Impasse,
+    TooFewZones,
+    CatchingUp,
+    Resting,
+    MemberDown,
+    NoRoom,
+    Awaited,
+    Paused,
+    SlowCopies,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

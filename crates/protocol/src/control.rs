@@ -20,7 +20,15 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 pub enum Report {
     Register(Registration),
     Heartbeat(Heartbeat),
-    Shard { shard: ShardId, epoch: EpochNumber, news: ShardNews },
+    Shard {
+        shard: ShardId,
+        epoch: EpochNumber,
+        news: ShardNews,
+    },
+    /// Answers [`Order::Muster`].
+    Present {
+        round: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,5 +114,9 @@ pub enum Order {
     /// Caps the copy bytes that this member receives each second.
     Pace {
         bytes_per_second: Option<u64>,
+    },
+    /// Asks for all standing reports again, and then for [`Report::Present`].
+    Muster {
+        round: u64,
     },
 }

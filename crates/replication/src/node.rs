@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use ebb_protocol::control::{Holding, Order};
+use ebb_protocol::control::{Holding, Order, Report};
 use ebb_protocol::map::MapUpdate;
 use ebb_protocol::operation::{Operation, Outcome};
 use ebb_protocol::store::Store;
@@ -25,6 +25,8 @@ pub struct Node<S, O: Operation> {
     unrouted: VecDeque<Request<O>>,
     requests: u64,
     ticked: Time,
+    /// The leader's latest muster, until it is answered.
+    muster: Option<u64>,
 }
 
 struct Shards<O: Operation> {
@@ -58,6 +60,7 @@ impl<S: Store, O: Operation> Node<S, O> {
             unrouted: VecDeque::new(),
             requests: 0,
             ticked: now,
+            muster: None,
         }
     }
 
@@ -139,6 +142,10 @@ impl<S: Store, O: Operation> Node<S, O> {
                     self.shards.touch(shard).prove(&mut self.local, epoch, nonce);
                 }
             }
+            Order::Muster { round } => {
+                self.shards.touch_each(|shard| !shard.is_idle(), Shard::forget_reports);
+                self.muster = Some(round);
+            }
             _ => {}
         }
     }
@@ -193,6 +200,8 @@ impl<S: Store, O: Operation> Node<S, O> {
                 self.shards.touch(durable.term.shard).synced(durable);
             }
             if self.shards.touched.is_empty() {
+                let answer = self.muster.take().map(|round| Output::Report(Report::Present { round }));
+                self.local.outputs.extend(answer);
                 return self.local.outputs.drain(..);
             }
             for id in self.shards.touched.drain(..) {

@@ -19,6 +19,8 @@ pub struct OperatorState {
     pub seed: Option<MemberId>,
     /// The database has existed. The orchestrator never lets this go back to false.
     pub initialised: bool,
+    /// `initialised` is only a precaution: the store was lost, and no volume's label says that the database existed.
+    pub presumed: bool,
     /// The voters as last observed: where members, `status` and the next operator look first.
     pub coordinators: Vec<MemberId>,
     /// The config that each member's next pod gets.
@@ -38,6 +40,7 @@ impl Default for OperatorState {
             next_member: MemberId(1),
             seed: None,
             initialised: false,
+            presumed: false,
             coordinators: Vec::new(),
             configs: BTreeMap::new(),
             operation: None,
@@ -83,6 +86,19 @@ pub struct Operation {
     pub request: u64,
     /// Members from this id on were created for it.
     pub first_member: MemberId,
+    pub milestone: Option<Milestone>,
+}
+
+/// How far a long drain had come a few seconds ago, for `status` to go by after a restart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", default)]
+pub struct Milestone {
+    pub at: Timestamp,
+    /// The coordinators' count.
+    pub bytes_copied: u64,
+    pub bytes_left: u64,
+    /// Over the last stretch without a restart or a halt. 0 if there has been none.
+    pub bytes_per_second: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -127,7 +127,7 @@ impl VolumeLabel {
             layout: cluster.layout.clone(),
             endpoint: cluster.endpoint,
             deleted: cluster.requests.deleted,
-            initialised: cluster.state.initialised,
+            initialised: cluster.state.initialised && !cluster.state.presumed,
         }
     }
 }

@@ -42,7 +42,7 @@ async fn idle(run: &Run, lab: &Lab, clusters: &[Status], prefix: &str) -> Result
     let kinds: [(&str, Vec<u32>); 5] = [
         ("orchestrator", vec![lab.client.ping().await?]),
         ("operator", pids(&|pod| pod.cluster.is_none())),
-        ("an agent", lab.client.hosts().await?.iter().map(|host| host.pid).collect()),
+        ("an agent", lab.client.hosts().await?.iter().filter_map(|host| host.pid).collect()),
         ("a coordinators' leader", pids(&leads)),
         ("an idle member", pids(&|pod| pod.cluster.is_some() && !votes(pod))),
     ];

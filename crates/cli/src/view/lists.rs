@@ -8,7 +8,7 @@ use super::units::{bytes, or_dash, time, yes_no};
 pub fn hosts(hosts: &[HostRow]) -> String {
     let rows = hosts.iter().cloned().map(|host| {
         let until = or_dash(host.maintenance_until.map(time));
-        [host.name, host.zone, host.pid.to_string(), yes_no(host.ready), yes_no(host.retiring), until]
+        [host.name, host.zone, or_dash(host.pid), yes_no(host.ready), yes_no(host.retiring), until]
     });
     table(["NAME", "ZONE", "PID", "READY", "RETIRING", "MAINTENANCE UNTIL"], rows)
 }

@@ -25,7 +25,7 @@ pub fn fleet(fleet: &[Status]) -> String {
             known(format!("{}/{}", status.shards.fully_replicated, status.shards.total)),
             known(bytes(status.drain.bytes_left)),
             or_dash(eta(&status.drain)),
-            or_dash(status.waiting_on.first()),
+            or_dash(foremost_wait(status)),
         ]
     });
     table(["NAME", "STATE", "DATA", "UP", "WANTED", "FULL SHARDS", "TO MOVE", "ETA", "WAITING ON"], rows)
@@ -58,13 +58,18 @@ pub fn progress(status: &Status) -> String {
 pub fn line(status: &Status) -> String {
     let mut parts = vec![format!("{} members up", members_up(status))];
     parts.extend((status.drain.bytes_left > 0).then(|| amount_left(&status.drain)));
-    parts.extend(status.waiting_on.first().map(|first| format!("waiting on: {first}")));
+    parts.extend(foremost_wait(status).map(|first| format!("waiting on: {first}")));
     format!("{}: {}", status.name, parts.join("; "))
 }
 
 pub fn converged(status: &Status, waited: &str) -> String {
     let (members, shards) = (count(status.members.len(), "member"), count(status.shards.total, "shard"));
     format!("{} converged after {waited}: {members}, {shards} with 3 copies in 3 zones\n", status.name)
+}
+
+/// What may need a person comes before what passes by itself.
+fn foremost_wait(status: &Status) -> Option<&String> {
+    status.blockers.first().map(|blocker| &blocker.cause).or(status.waiting_on.first())
 }
 
 fn title(status: &Status) -> String {
@@ -74,7 +79,8 @@ fn title(status: &Status) -> String {
 fn state(status: &Status) -> &'static str {
     match status {
         Status { deleted: true, .. } => "deleted, volumes kept",
-        Status { database_up: false, .. } => "database down",
+        Status { creating: true, blockers, .. } if blockers.is_empty() => "being created",
+        Status { database_up: false, creating: false, .. } => "database down",
         Status { paused: true, .. } => "PAUSED",
         Status { rollback: Some(_), .. } => "ROLLED BACK",
         Status { converged: true, .. } => "converged",
@@ -85,6 +91,7 @@ fn state(status: &Status) -> &'static str {
 
 fn safety(status: &Status) -> &'static str {
     match status.shards.by_copies {
+        _ if status.creating => "EMPTY",
         _ if !status.database_up => "UNAVAILABLE",
         [0, 0, 0, _] => "SAFE",
         [0, 0, ..] => "DEGRADED",
@@ -122,6 +129,9 @@ fn three_answers(status: &Status) -> Facts {
 
 fn data(status: &Status) -> Vec<String> {
     let (verdict, shards) = (safety(status), &status.shards);
+    if status.creating {
+        return vec![format!("{verdict}: it has taken no write yet")];
+    }
     if !status.database_up {
         let cause = if status.deleted { "the cluster is stopped" } else { "the coordinators don't answer" };
         return vec![format!("{verdict}: {cause}, so copies can't be counted; the volumes are kept")];
@@ -150,7 +160,8 @@ fn data(status: &Status) -> Vec<String> {
 
 fn blocked(blocker: &Blocker) -> Vec<String> {
     let mut lines = vec![blocker.cause.clone()];
-    let unnamed = blocker.members.first().is_some_and(|member| !blocker.cause.contains(member));
+    let names = |member: &String| blocker.cause.split([' ', ',', ':', '(', ')']).any(|word| word == member);
+    let unnamed = blocker.members.first().is_some_and(|member| !names(member));
     lines.extend(unnamed.then(|| format!("members: {}", some_of(&blocker.members))));
     lines.extend((!blocker.shards.is_empty()).then(|| format!("shards: {}", some_of(&blocker.shards))));
     lines.extend(blocker.help.iter().map(|help| format!("try: {help}")));

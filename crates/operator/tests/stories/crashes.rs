@@ -1,6 +1,7 @@
 //! Crashes at every effect, stores that are lost or old, and random chains of all of it.
 
 use ebb_api::{Command, ErrorKind, Stage};
+use ebb_protocol::MemberId;
 use rand::prelude::*;
 
 use crate::model::*;
@@ -52,6 +53,41 @@ fn a_shrink_finishes_when_the_store_is_lost_or_put_back_at_any_stage() {
             model.converge();
         }
     }
+}
+
+/// A new cluster after this many of the operator's turns, with the labels written one turn later.
+fn creation(turns: usize) -> Model {
+    let mut model = Model::with_zones("abcde");
+    model.ask(apply("members: 10, shards: 16"));
+    (0..turns).for_each(|_| model.step());
+    model
+}
+
+#[test]
+fn a_creation_finishes_with_one_bootstrap_whenever_the_store_is_lost() {
+    for turns in 1..10 {
+        for labels_lag in [false, true].into_iter().take(turns) {
+            let mut model = creation(turns);
+            model.operator_runs = false;
+            (0..usize::from(!labels_lag)).for_each(|_| model.step());
+            model.restore_store(0);
+            model.operator_runs = true;
+            model.converge();
+        }
+    }
+}
+
+#[test]
+fn a_creation_that_may_have_missing_volumes_is_not_bootstrapped_and_says_what_helps() {
+    let mut model = creation(1);
+    model.operator_runs = false;
+    model.step();
+    model.lose_folder(MemberId(10));
+    model.restore_store(0);
+    model.operator_runs = true;
+    model.run_for(10);
+    assert!(model.database.bootstrapped.is_empty());
+    assert_eq!(model.status().blockers[0].help.as_deref(), Some("ebb delete cluster db --destroy-data db"));
 }
 
 fn random_request(model: &Model, random: &mut StdRng) -> Command {

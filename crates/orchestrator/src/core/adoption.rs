@@ -76,7 +76,7 @@ impl Transaction<'_> {
         let volume_known = self.objects().volumes.contains_key(&name);
         let is_current = |cluster: &Cluster| {
             cluster.metadata.generation >= label.generation
-                && (cluster.state.initialised || !label.initialised)
+                && (cluster.state.initialised && !cluster.state.presumed || !label.initialised)
         };
         if volume_known && known.is_some_and(is_current) {
             return false;
@@ -90,6 +90,8 @@ impl Transaction<'_> {
         }
         cluster.requests.adopted = true;
         // A label can lag, so a volume that the store never knew may hold data whatever its label says.
+        cluster.state.presumed |= !cluster.state.initialised && !volume_known;
+        cluster.state.presumed &= !label.initialised;
         cluster.state.initialised |= label.initialised || !volume_known;
         cluster.endpoint = cluster.endpoint.or(label.endpoint);
         cluster.state.next_member =

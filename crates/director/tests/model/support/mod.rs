@@ -213,6 +213,7 @@ impl Cluster {
         match order {
             Order::Map(update) => self.member(id).learn(now, update),
             Order::Pace { bytes_per_second } => self.process_mut(id).pace = bytes_per_second,
+            Order::Muster { .. } => unreachable!("no story asks for a muster"),
             Order::Prove { nonce, shards } => {
                 for (shard, epoch) in shards {
                     let active = &self.process(id).records[&shard].0.active.as_ref().unwrap().epoch;

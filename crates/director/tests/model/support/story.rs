@@ -248,7 +248,7 @@ impl Cluster {
     #[track_caller]
     pub fn assert_blocked_by(&mut self, words: &str) {
         let blocked = self.observe().blocked;
-        assert!(blocked.iter().any(|reason| reason.contains(words)), "no {words:?} in {blocked:?}");
+        assert!(blocked.iter().any(|reason| reason.text.contains(words)), "no {words:?} in {blocked:?}");
     }
 
     /// The most that a member holds and leads, in parts of its zone's mean and the cluster's.

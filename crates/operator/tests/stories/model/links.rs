@@ -1,10 +1,12 @@
 //! The operator's two traits on the model, counting effects so that it can be crashed at any of them.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ebb_api::{Error, ErrorKind, Reply, Request, Result, Snapshot};
 use ebb_operator::{Database, Orchestrator};
+use ebb_protocol::MemberId;
 use ebb_protocol::admin::{AdminReply, AdminRequest};
 
 use super::{Model, NAME, clock, delete_all_pods};
@@ -75,5 +77,10 @@ impl Database for Link<'_, '_> {
             change => model.effect(|model| model.database.answer(change)).flatten(),
         };
         reply.ok_or_else(|| "no answer".into())
+    }
+
+    async fn are_blank(&mut self, members: &BTreeSet<MemberId>) -> bool {
+        let model = self.0.borrow();
+        members.iter().all(|id| model.processes().contains_key(id) && !model.voters().contains(id))
     }
 }

@@ -182,6 +182,11 @@ impl Model {
         }
     }
 
+    /// As if its agent had never got round to making it.
+    pub fn lose_folder(&mut self, member: MemberId) {
+        self.folders.retain(|_, label| label.volume.member != member);
+    }
+
     pub fn kill_operator(&mut self) {
         self.lease = None;
     }

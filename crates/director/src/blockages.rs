@@ -1,0 +1,134 @@
+//! What holds up shards and drains: the cause in words, with the shards and members that it concerns.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ebb_protocol::admin::{Blockage, Hindrance};
+use ebb_protocol::{COPIES, MemberId, ShardId};
+
+use crate::observe::list_members;
+use crate::roster::Presence;
+use crate::situation::Situation;
+use crate::{ClusterMap, Director};
+
+/// Any more causes that concern single shards are summed up by their kind.
+const CAUSES_AT_MOST: usize = 8;
+
+fn blockage(kind: Hindrance, text: impl Into<String>) -> Blockage {
+    Blockage { kind, text: text.into(), shards: Vec::new(), members: BTreeSet::new() }
+}
+
+impl Situation<'_> {
+    fn absent(&self) -> impl Iterator<Item = MemberId> {
+        self.home.iter().copied().filter(|member| !self.roster.is_up(*member))
+    }
+
+    fn hindrance(&self) -> Option<(Hindrance, String)> {
+        if let Some(impasse) = self.impasse() {
+            let text = format!("{impasse} (`ebb recover` goes on without, and may lose writes)");
+            return Some((Hindrance::Impasse, text));
+        }
+        let reads_only = self.active().is_some_and(|epoch| !epoch.takes_writes());
+        if let zones @ ..COPIES = self.roster.live_zones()
+            && reads_only
+        {
+            let text = format!("reads only: writes need {COPIES} live zones, and there are {zones}");
+            return Some((Hindrance::TooFewZones, text));
+        }
+        let is_lost = |member: &MemberId| self.map.members.get(member).is_none_or(|member| member.lost);
+        let absent: Vec<MemberId> = self.owed().filter(|member| !self.roster.is_up(*member)).collect();
+        let (kind, text) = if reads_only {
+            (Hindrance::CatchingUp, "reads only, until a replica in a third zone has caught up")
+        } else if absent.iter().any(|member| self.roster.is(*member, |member| member.resting)) {
+            (Hindrance::Resting, "a replica is on a member that is restarting or in maintenance")
+        } else if self.home.len() < COPIES || absent.iter().any(is_lost) {
+            (Hindrance::NoRoom, "a replica is missing, and no live member in a third zone has room for it")
+        } else if !absent.is_empty() {
+            (Hindrance::MemberDown, "a member is down; its replicas are rebuilt elsewhere if it stays away")
+        } else {
+            return None;
+        };
+        Some((kind, text.into()))
+    }
+}
+
+impl Director {
+    pub(crate) fn blocked(&self, map: &ClusterMap) -> Vec<Blockage> {
+        if self.roster.roll_call_until().is_some() {
+            let text = "the coordinators have a new leader, and members are still registering";
+            return vec![blockage(Hindrance::Registering, text)];
+        }
+        let mut blocked = self.blocked_shards(map);
+        blocked.extend(self.blocked_drain(map));
+        blocked.extend(self.blocked_copies(map));
+        blocked
+    }
+
+    fn blocked_shards(&self, map: &ClusterMap) -> Vec<Blockage> {
+        let mut by_cause: BTreeMap<(Hindrance, String), Blockage> = BTreeMap::new();
+        let may_be_blocked =
+            |shard: &&ShardId| !self.planning.is_outdated() && !self.copies.is_queued(**shard);
+        for &shard in self.unfinished.iter().filter(may_be_blocked) {
+            let situation = self.situation(map, shard);
+            let Some(mut cause) = situation.hindrance() else { continue };
+            // Only an impasse names members in its text, so only it has many texts.
+            if cause.0 == Hindrance::Impasse
+                && by_cause.len() >= CAUSES_AT_MOST
+                && !by_cause.contains_key(&cause)
+            {
+                cause.1 = "too few copies of further shards are on members that are up".into();
+            }
+            let entry = by_cause.entry(cause).or_insert_with_key(|(kind, text)| blockage(*kind, text));
+            entry.shards.push(shard);
+            entry.members.extend(situation.absent());
+        }
+        by_cause.into_values().collect()
+    }
+
+    fn blocked_drain(&self, map: &ClusterMap) -> Option<Blockage> {
+        if map.shards.is_empty() || self.planning.is_outdated() {
+            return None;
+        }
+        let is_leaving = |member: &MemberId| self.roster.is(*member, Presence::is_leaving);
+        let stranded = || map.shards.iter().filter(|shard| shard.home.iter().any(is_leaving));
+        let shards: Vec<ShardId> = stranded().map(|shard| shard.record.id).collect();
+        let awaited: Vec<MemberId> = self.awaited(map).collect();
+        if !awaited.is_empty() {
+            let text = format!("moves wait for {} to start", list_members(&awaited));
+            return Some(Blockage {
+                shards,
+                members: awaited.into_iter().collect(),
+                ..blockage(Hindrance::Awaited, text)
+            });
+        }
+        let cause = match map.policy.paused {
+            _ if shards.is_empty() => return None,
+            true => blockage(Hindrance::Paused, "the drain is paused"),
+            false => blockage(
+                Hindrance::NoRoom,
+                "the drain waits for space, as no live member in a free zone has room",
+            ),
+        };
+        let members = stranded().flat_map(|shard| shard.home.iter().copied().filter(is_leaving)).collect();
+        Some(Blockage { shards, members, ..cause })
+    }
+
+    fn blocked_copies(&self, map: &ClusterMap) -> impl Iterator<Item = Blockage> {
+        let about = |kind, members: Vec<MemberId>, text: fn(String) -> String| {
+            let is_owed =
+                |shard: &ShardId| self.situation(map, *shard).owed().any(|it| members.contains(&it));
+            (!members.is_empty()).then(|| Blockage {
+                shards: self.unfinished.iter().copied().filter(is_owed).collect(),
+                members: members.iter().copied().collect(),
+                ..blockage(kind, text(list_members(&members)))
+            })
+        };
+        let mut short = Vec::from_iter(self.copies.short_of_space.iter().copied());
+        short.retain(|member| self.roster.is(*member, |member| member.disk_free_bytes.is_some()));
+        let lagging = if self.unfinished.is_empty() { Vec::new() } else { self.laggards.members() };
+        let space = about(Hindrance::NoRoom, short, |names| format!("copies wait for space on {names}"));
+        let lag = about(Hindrance::SlowCopies, lagging, |names| {
+            format!("copies to {names} are slow or stuck; check the disk and network")
+        });
+        space.into_iter().chain(lag)
+    }
+}

@@ -1,0 +1,183 @@
+//! What may need a person: the cause, the shards that it concerns, and the command that would help.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ebb_api::OPERATOR_POD;
+use ebb_api::words::{count, list};
+use ebb_protocol::admin::{Blockage, Hindrance};
+use ebb_protocol::{MemberId, ShardId};
+
+use crate::names::name_members;
+use crate::waits::Wait;
+use crate::world::{Member, World, ids};
+
+/// A member or an operator that is away for less may just be restarting.
+const RESTART: Duration = Duration::from_secs(3);
+const LONG_SILENCE: Duration = Duration::from_secs(10);
+
+/// What the coordinators say is held up. A pause is left to [`pause`].
+pub fn reported<'a>(world: &'a World) -> impl Iterator<Item = Wait> + 'a {
+    let blocked = world.observation.iter().flat_map(|seen| &seen.blocked);
+    blocked.filter(|blockage| blockage.kind != Hindrance::Paused).map(|blockage| explain(world, blockage))
+}
+
+fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -> Wait {
+    let name = world.cluster.name();
+    let concerned: Vec<&Member> = members.iter().filter_map(|id| world.members.get(id)).collect();
+    let down: Vec<&Member> = concerned.iter().copied().filter(|member| !member.is_up()).collect();
+    let restarting = !down.is_empty() && down.iter().all(|member| member.down_for() < RESTART);
+    let mut text = name_members(name, text);
+    if !shards.is_empty() {
+        text = format!("{}: {text}", count(shards.len(), "shard"));
+    }
+    let help = match kind {
+        Hindrance::Impasse | Hindrance::TooFewZones if restarting => None,
+        Hindrance::Impasse => revive(world, &down).or_else(|| Some(format!("ebb recover {name} --dry-run"))),
+        Hindrance::TooFewZones => revive(world, &down).or_else(|| Some("ebb get hosts".into())),
+        Hindrance::NoRoom => {
+            text += "; raise volumeSize, add members or free disk space";
+            revive(world, &down).or_else(|| Some(make_room(world)))
+        }
+        Hindrance::SlowCopies => Some(format!("ebb replace {name} {}", words(world, &concerned))),
+        _ => None,
+    };
+    Wait { text, members: members.clone(), shards: shards.clone(), help }
+}
+
+fn make_room(world: &World) -> String {
+    let (cluster, name) = (world.cluster, world.cluster.name());
+    match &cluster.requests.origin {
+        Some(origin) if origin.spec.members > cluster.spec.members => format!("ebb cancel {name}"),
+        _ => format!(
+            "ebb scale {name} --members {}",
+            cluster.spec.members as usize + cluster.layout.zones.len()
+        ),
+    }
+}
+
+/// The command that would bring these members back, if there is one.
+pub fn revive(world: &World, members: &[&Member]) -> Option<String> {
+    let on_known_hosts = members.iter().filter(|member| member.host.is_some_and(|host| !host.forgotten));
+    let (attended, unattended): (Vec<&Member>, Vec<_>) =
+        on_known_hosts.partition(|member| member.host_is_ready());
+    if !unattended.is_empty() {
+        return Some("ebb up".into());
+    }
+    let hung: Vec<&Member> = attended.iter().copied().filter(|member| member.is_running()).collect();
+    match attended.first() {
+        Some(_) if !hung.is_empty() => Some(format!("ebb delete pods {}", words(world, &hung))),
+        first => first.map(|member| format!("ebb logs {}", world.name(member.id))),
+    }
+}
+
+fn words(world: &World, members: &[&Member]) -> String {
+    world.names(members.iter().map(|member| member.id)).join(" ")
+}
+
+/// The shards that are short of copies, and that miss a member for which `concerns` holds.
+fn shards_missing(world: &World, concerns: impl Fn(&MemberId) -> bool) -> Vec<ShardId> {
+    let short = world.observation.iter().flat_map(|seen| &seen.short_shards);
+    short.filter(|(_, missed)| missed.iter().any(&concerns)).map(|(shard, _)| *shard).collect()
+}
+
+pub fn pause(world: &World) -> Wait {
+    let blocked = world.observation.iter().flat_map(|seen| &seen.blocked);
+    let held = blocked.filter(|blockage| blockage.kind == Hindrance::Paused).flat_map(|it| &it.shards);
+    let wait = Wait::on("the cluster is paused: drains, restarts and removals are held");
+    Wait { shards: held.copied().collect(), ..wait.helped_by(format!("ebb resume {}", world.cluster.name())) }
+}
+
+/// Adds to a wait for a proof what keeps it from being made.
+pub fn unprovable(world: &World, wait: Wait) -> Wait {
+    let short = || world.observation.iter().flat_map(|seen| &seen.short_shards);
+    let missed: BTreeSet<MemberId> = short().flat_map(|(_, missed)| missed).copied().collect();
+    let is_away = |member: &&Member| missed.contains(&member.id) && member.down_for() >= RESTART;
+    let help = revive(world, &Vec::from_iter(world.members().filter(is_away)));
+    Wait { shards: short().map(|(shard, _)| *shard).collect(), help, ..wait }
+}
+
+pub fn absent_operator(world: &World, away: Duration) -> Option<Wait> {
+    let text =
+        format!("the operator has not been heard for {} s, and no change goes on without it", away.as_secs());
+    let any_host = world.snapshot.hosts.values().any(|host| host.ready);
+    let help = if any_host { format!("ebb delete pods {OPERATOR_POD}") } else { "ebb up".into() };
+    (away >= RESTART && !world.cluster.requests.deleted).then(|| Wait::on(text).helped_by(help))
+}
+
+pub fn database_down(world: &World) -> Wait {
+    let (name, voters) = (world.cluster.name(), world.voters());
+    let needed = |member: &&Member| voters.is_empty() || voters.contains(&member.id);
+    let stopped = world.members().filter(needed).filter(|it| !it.is_running() || !it.host_is_ready());
+    let stopped: Vec<&Member> = stopped.collect();
+    let unaccounted = (world.cluster.spec.members as usize).saturating_sub(world.members.len());
+    if world.state.presumed && unaccounted > 0 && stopped.is_empty() {
+        let text = format!(
+            "the store was lost, perhaps before the creation had finished: no volume says that the database ever \
+             ran, but no host reports the volumes of {}. Bring any missing host back or, if the cluster never \
+             took a write, destroy it and apply its spec again",
+            count(unaccounted, "member")
+        );
+        return Wait::on(text).helped_by(format!("ebb delete cluster {name} --destroy-data {name}"));
+    }
+    let text = match voters.len() {
+        0 => "the database is down: none of its members answers for the coordinators".into(),
+        seats => format!(
+            "the database is down: it needs {} of its coordinators ({}) to answer",
+            seats / 2 + 1,
+            world.list(voters.iter().copied())
+        ),
+    };
+    let only_recreated =
+        !stopped.is_empty() && stopped.iter().all(|it| it.host_is_ready() && it.exit().is_none());
+    let log = || voters.first().map(|voter| format!("ebb logs {}", world.name(*voter)));
+    let help =
+        revive(world, &stopped).or_else(log).unwrap_or_else(|| format!("ebb recover {name} --dry-run"));
+    Wait { members: ids(stopped), help: (!only_recreated).then_some(help), ..Wait::on(text) }
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Absence<'a> {
+    Maintenance,
+    HostNotReady,
+    NoPod,
+    BadConfig(&'a str),
+    LongSilence,
+    Starting,
+}
+
+/// Members that are down, grouped by what is known of the cause.
+pub fn down_members(world: &World) -> Vec<Wait> {
+    let heard =
+        |member: &Member| if world.observation.is_some() { member.is_up() } else { member.host_is_ready() };
+    let mut groups: BTreeMap<Absence, Vec<&Member>> = BTreeMap::new();
+    // The orchestrator hears of a deleted pod before the coordinators miss it.
+    for member in world.staying().filter(|member| !member.is_running() || !heard(member)) {
+        let absence = match (member.pod, member.exit()) {
+            _ if member.in_maintenance => Absence::Maintenance,
+            _ if !member.host_is_ready() => Absence::HostNotReady,
+            (None, _) => Absence::NoPod,
+            (_, Some(exit)) if member.rejects_its_config() => Absence::BadConfig(&exit.message),
+            _ if member.down_for() >= LONG_SILENCE => Absence::LongSilence,
+            _ => Absence::Starting,
+        };
+        groups.entry(absence).or_default().push(member);
+    }
+    let wait = |(absence, members): (Absence, Vec<&Member>)| {
+        let (cause, help) = match absence {
+            Absence::Maintenance => ("in maintenance".into(), None),
+            Absence::HostNotReady => ("the host is not ready".into(), revive(world, &members)),
+            Absence::NoPod => ("the pod is being recreated".into(), None),
+            Absence::BadConfig(why) => {
+                (format!("it can't start with its config: {why}"), Some("ebb apply -f FILE".into()))
+            }
+            Absence::LongSilence => ("it has been silent for a while".into(), revive(world, &members)),
+            Absence::Starting => ("starting or not answering".into(), None),
+        };
+        let zones = list(members.iter().map(|member| member.zone()).collect::<BTreeSet<_>>());
+        let wait =
+            Wait::about(world, ids(members), |names| format!("{names} (zone {zones}) to be up: {cause}"))?;
+        Some(Wait { shards: shards_missing(world, |id| wait.members.contains(id)), help, ..wait })
+    };
+    groups.into_iter().filter_map(wait).collect()
+}

@@ -1,0 +1,125 @@
+//! How much is left to copy, and how long that will take.
+//!
+//! A new leader has measured no rate and knows no sizes, so the operator notes a [`Milestone`] every few seconds.
+
+use std::time::Duration;
+
+use ebb_api::{ClusterSpec, Drain, Milestone, Operation};
+use ebb_protocol::admin::{Hindrance, Observation, Standing};
+
+use crate::membership::Membership;
+use crate::world::{Member, World};
+
+/// What one member is taken to copy in a second, until something has been measured.
+const ASSUMED_COPY_RATE: u64 = 50 << 20;
+const MILESTONE_INTERVAL: Duration = Duration::from_secs(5);
+/// The leader's measure of the rate means little this soon after its election, or after a request.
+const WARM_UP: Duration = Duration::from_millis(1500);
+/// At this many times below the assumed rate, copies count as having stopped.
+pub const STANDSTILL: u64 = 1000;
+/// At this many times the milestone's rate, the present one is believed instead.
+const SPEED_UP: u64 = 3;
+
+pub fn assumed_rate(spec: &ClusterSpec, receivers: usize) -> u64 {
+    spec.drain_rate.bytes_per_second().unwrap_or(u64::MAX).min(ASSUMED_COPY_RATE) * receivers.max(1) as u64
+}
+
+/// The milestone that is due, if any. A drain that stands still writes none.
+pub fn next_milestone(world: &World) -> Option<Milestone> {
+    let (seen, operation) = (world.observation?, world.running_operation()?);
+    let start = Milestone {
+        at: operation.started_at,
+        bytes_copied: operation.bytes_moved_before,
+        ..Default::default()
+    };
+    let last = operation.milestone.unwrap_or(start);
+    let (stretch, copied) = (world.since(last.at), seen.copied_bytes.saturating_sub(last.bytes_copied));
+    if stretch < MILESTONE_INTERVAL || copied == 0 || seen.bytes_left == 0 || seen.is_registering() {
+        return None;
+    }
+    let undisturbed = stretch < MILESTONE_INTERVAL * 3 / 2 && stretch < leader_age(seen) && !is_held(world);
+    let measured = (copied as f64 / stretch.as_secs_f64()) as u64;
+    Some(Milestone {
+        at: world.now,
+        bytes_copied: seen.copied_bytes,
+        bytes_left: seen.bytes_left,
+        bytes_per_second: if undisturbed { measured } else { last.bytes_per_second },
+    })
+}
+
+/// `last_seen` is the newest observation that had every figure, however old.
+pub fn drain(world: &World, plan: &Membership, last_seen: Option<&Observation>) -> Drain {
+    let not_begun = world.has_new_request() && world.running_operation().is_none();
+    let operation = world.state.operation.as_ref().filter(|_| !not_begun);
+    let (copied, bytes_left) = match world.observation {
+        Some(seen) if !seen.is_registering() => (seen.copied_bytes, bytes_left(world, plan, seen)),
+        Some(seen) => (seen.copied_bytes, last_known(world, last_seen).1),
+        None => last_known(world, last_seen),
+    };
+    let eta_seconds = match world.observation {
+        None => None,
+        Some(seen) if bytes_left == 0 => {
+            (plan.joiners.is_empty() && seen.policy.awaited.is_empty()).then_some(0.0)
+        }
+        Some(_) if is_held(world) || plan.obstacle.is_some() => None,
+        Some(seen) => rate(world, plan, seen).map(|rate| bytes_left as f64 / rate as f64),
+    };
+    let since_it_began = |operation: &Operation| copied.saturating_sub(operation.bytes_moved_before);
+    Drain {
+        bytes_moved: operation.map_or(0, since_it_began),
+        bytes_left,
+        bytes_per_second: world.observation.map_or(0, |seen| seen.copy_bytes_per_second),
+        eta_seconds,
+    }
+}
+
+/// The coordinators count a leaver's data only once it is excluded.
+fn bytes_left(world: &World, plan: &Membership, seen: &Observation) -> u64 {
+    let uncounted = |member: &&Member| !plan.keeps(member) && member.standing == Some(Standing::Active);
+    seen.bytes_left + world.members().filter(uncounted).map(Member::bytes).sum::<u64>()
+}
+
+/// The bytes copied and left. Zeros would say that the drain had finished, or begun again.
+fn last_known(world: &World, last_seen: Option<&Observation>) -> (u64, u64) {
+    let noted = world.running_operation().and_then(|operation| operation.milestone);
+    let noted = noted.map(|milestone| (milestone.bytes_copied, milestone.bytes_left));
+    let observed = last_seen.map(|seen| {
+        let then = World::new(world.snapshot, Some(seen), world.now);
+        (seen.copied_bytes, bytes_left(&then, &Membership::plan(&then), seen))
+    });
+    noted.into_iter().chain(observed).max_by_key(|(copied, _)| *copied).unwrap_or_default()
+}
+
+/// Some of what is left won't move until something else happens, so no time can be given.
+fn is_held(world: &World) -> bool {
+    let holds = [Hindrance::Impasse, Hindrance::TooFewZones, Hindrance::NoRoom, Hindrance::Paused];
+    let mut blocked = world.observation.iter().flat_map(|seen| &seen.blocked);
+    let has_leavers = world.running_operation().is_some() || world.has_new_request();
+    (world.cluster.requests.paused && has_leavers) || blocked.any(|blockage| holds.contains(&blockage.kind))
+}
+
+fn rate(world: &World, plan: &Membership, seen: &Observation) -> Option<u64> {
+    let operation = world.running_operation();
+    let staying = || world.members().filter(|member| plan.keeps(member));
+    let receivers = match plan.joiners.len() + staying().filter(|member| world.is_newcomer(member)).count() {
+        0 => staying().count(),
+        newcomers => newcomers,
+    };
+    let (assumed, present) = (assumed_rate(&world.cluster.spec, receivers), seen.copy_bytes_per_second);
+    let noted = operation.and_then(|it| it.milestone).map(|it| it.bytes_per_second).filter(|&rate| rate > 0);
+    let just_asked =
+        world.has_new_request() || operation.is_some_and(|it| world.since(it.started_at) < WARM_UP);
+    let rate = match noted {
+        _ if just_asked || leader_age(seen) < WARM_UP => noted.unwrap_or(assumed),
+        _ if present <= assumed / STANDSTILL => return None,
+        Some(noted) if present < noted * SPEED_UP => noted,
+        _ => present,
+    };
+    let cap = world.cluster.spec.drain_rate.bytes_per_second().unwrap_or(u64::MAX);
+    Some(rate.min(cap.saturating_mul(staying().count().max(1) as u64)).max(1))
+}
+
+fn leader_age(seen: &Observation) -> Duration {
+    let leader = seen.members.iter().find(|view| view.spec.id == seen.quorum.leader && view.up);
+    Duration::from_millis(leader.map_or(0, |view| view.steady_millis))
+}
