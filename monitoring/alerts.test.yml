@@ -45,3 +45,35 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: db, severity: ticket}
             exp_annotations: {summary: "The coordinators of db span too few zones, or some are down."}
+
+  - name: an operator whose passes all fail is reported, unless the database is down
+    interval: 1m
+    input_series:
+      - {series: 'ebb_operator_passes_total{cluster="failing", result="converged"}', values: 9+0x30}
+      - {series: 'ebb_operator_passes_total{cluster="failing", result="failed"}', values: 0+60x30}
+      - {series: 'ebb_operator_passes_total{cluster="well", result="converged"}', values: 0+60x30}
+      - {series: 'ebb_operator_passes_total{cluster="well", result="acted"}', values: 9+0x30}
+      - {series: 'ebb_operator_passes_total{cluster="down", result="converged"}', values: 9+0x30}
+      - {series: 'ebb_cluster_up{cluster="down"}', values: 0+0x30}
+    alert_rule_test:
+      - alertname: EbbOperatorFailing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {cluster: failing, severity: ticket}
+            exp_annotations:
+              summary: "No pass of the operator over failing has succeeded lately. Run: ebb logs ebb-operator"
+
+  - name: only the member with slow syncs is reported
+    interval: 1m
+    input_series:
+      - {series: 'ebb_member_sync_duration_seconds_bucket{member="db-1", host="a-1", le="0.262144"}', values: 0+90x30}
+      - {series: 'ebb_member_sync_duration_seconds_bucket{member="db-1", host="a-1", le="1.048576"}', values: 0+100x30}
+      - {series: 'ebb_member_sync_duration_seconds_bucket{member="db-1", host="a-1", le="+Inf"}', values: 0+100x30}
+      - {series: 'ebb_member_sync_duration_seconds_bucket{member="db-2", host="b-1", le="0.262144"}', values: 0+100x30}
+      - {series: 'ebb_member_sync_duration_seconds_bucket{member="db-2", host="b-1", le="+Inf"}', values: 0+100x30}
+    alert_rule_test:
+      - alertname: EbbSlowDisk
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {member: db-1, host: a-1, severity: ticket}
+            exp_annotations: {summary: "Syncs of db-1 on a-1 are slow, and the writes of its shards wait for them."}

@@ -61,6 +61,23 @@ groups:
         annotations:
           summary: "The operator is not running. Run: ebb logs ebb-operator"
 
+      # While the database is down, passes fail for a reason that EbbClusterDown already reports.
+      - alert: EbbOperatorFailing
+        expr: >
+          sum without (result) (increase(ebb_operator_passes_total{result!="failed"}[5m])) == 0
+          unless ebb_cluster_up == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "No pass of the operator over {{ $labels.cluster }} has succeeded lately. Run: ebb logs ebb-operator"
+
+      - alert: EbbSlowDisk
+        expr: histogram_quantile(0.99, rate(ebb_member_sync_duration_seconds_bucket[5m])) > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Syncs of {{ $labels.member }} on {{ $labels.host }} are slow, and the writes of its shards wait for them."
+
       - alert: EbbOrchestratorDown
         expr: absent(ebb_operator_up)
         for: 2m

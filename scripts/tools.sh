@@ -34,16 +34,18 @@ need chromium - chromium
 need npm nodejs npm
 need python3 python python3-venv
 
-# Unpacked, not installed, because Debian 12's package would also start a Prometheus server.
-if ! command -v promtool >/dev/null; then
+# Unpacked, not installed, because the package would also start a Prometheus server. Debian 13 has promtool apart.
+for program in prometheus promtool; do
+  command -v $program >/dev/null && continue
+  echo "installing $program" >&2
   mkdir -p "$tools/debian"
   (
     cd "$tools/debian" || exit
-    fetch() { apt-get download -qq promtool 2>/dev/null || apt-get download -qq prometheus; }
-    fetch 2>/dev/null || { debian apt && fetch; }
-    dpkg --extract ./*.deb .
+    # Installing apt, which is there already, fetches the package lists that a new machine lacks.
+    apt-get download -qq $program 2>/dev/null || { debian apt && apt-get download -qq $program; }
+    dpkg --extract "$program"_*.deb . && rm "$program"_*.deb
   )
-fi
+done
 
 if [ ! -e "$tools/python/installed" ]; then
   python3 -c 'import ensurepip' 2>/dev/null || debian python3-venv

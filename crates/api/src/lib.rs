@@ -7,6 +7,7 @@
 mod client;
 mod error;
 mod home;
+mod metrics;
 mod names;
 mod object;
 mod objects;
@@ -19,6 +20,7 @@ pub mod words;
 pub use client::{Client, Touched, Watch};
 pub use error::{Error, ErrorKind, Result};
 pub use home::{Credentials, Home};
+pub use metrics::{OperatorMetrics, Passes};
 pub use names::{OPERATOR_POD, closest, member_name, split_member_name, validate_name};
 pub use object::*;
 pub use objects::{Change, Objects, Snapshot};

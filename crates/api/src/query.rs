@@ -9,7 +9,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::Change;
+use crate::{Change, OperatorMetrics};
 
 /// Where a [`crate::Request`] is posted.
 pub const REQUEST_PATH: &str = "/rpc/v1/request";
@@ -72,6 +72,8 @@ pub enum Query {
         chunk: Result<LogChunk, String>,
     },
     UiLink,
+    /// From the operator.
+    Metrics(OperatorMetrics),
 }
 
 /// Which objects a watch copies.

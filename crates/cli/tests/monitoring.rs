@@ -1,4 +1,4 @@
-//! The web page in a real browser, and the metrics and alert rules under `promtool`.
+//! The web page in a real browser, and the metrics and alert rules under Prometheus and `promtool`.
 
 mod support;
 
@@ -6,11 +6,11 @@ use std::{
     collections::BTreeSet,
     fs::{self, File},
     io::{Read, Write},
-    net::TcpStream,
-    process::Command,
+    net::{TcpListener, TcpStream},
+    process::{Child, Command, Stdio},
 };
 
-use support::{Ebb, Outcome, eventually};
+use support::{Ebb, Outcome, eventually, number};
 
 const RULES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../monitoring");
 
@@ -80,27 +80,155 @@ fn the_page_shows_the_fleet_and_a_cluster_with_its_leavers() {
         |style| tiles.iter().filter(|(styles, _)| !styles.contains('>') && styles.contains(style)).count();
     assert_eq!((styled("staying"), styled("excluded"), styled("coordinator")), (5, 2, 5), "{page}");
     assert!(page.contains("Can lose 2 zones") && page.contains("scale to 5 members"), "{page}");
-    assert_eq!(page.matches("<polyline").count(), 2);
+    assert!(page.contains(r#"<polyline class="main""#) && page.contains("p99 unknown"), "{page}");
 
     assert!(browse(&format!("{link}#nope")).contains("there is no cluster named"));
     assert!(!browse(&format!("{link}x")).contains("fleet"));
 }
 
-fn scrape(ebb: &Ebb) -> String {
+#[test]
+fn the_page_plots_p50_and_p99_under_load() {
+    let ebb = small_cluster();
+    let load = ebb.load("db", 1);
+    let latency = eventually("a window with requests", || {
+        let answer: serde_json::Value = serde_json::from_str(&get(&ebb, "/ui/v1/clusters/db")).unwrap();
+        Some(answer["latency"].clone()).filter(|latency| !latency.is_null())
+    });
+    assert!((1..=number(&latency["p99Micros"])).contains(&number(&latency["p50Micros"])), "{latency}");
+    let page = eventually("a page with latency", || {
+        Some(browse(&format!("{}#db", link(&ebb)))).filter(|page| !page.contains("p50 unknown"))
+    });
+    assert!(page.contains(r#"<polyline class="tail""#) && page.contains(">p99 "), "{page}");
+    support::check(load);
+}
+
+fn small_cluster() -> Ebb {
+    let ebb = Ebb::up_with("a=1,b=1,c=1");
+    ebb.create("db", "members: 3, shards: 4, coordinators: 3, coordinatorZones: 3");
+    ebb
+}
+
+fn address_and_key(ebb: &Ebb) -> (String, String) {
     let link = link(ebb);
     let (address, key) = link.trim_start_matches("http://").split_once("/?key=").unwrap();
+    (address.into(), key.into())
+}
+
+fn get(ebb: &Ebb, path: &str) -> String {
+    let (address, key) = address_and_key(ebb);
     let mut stream = TcpStream::connect(address).unwrap();
-    write!(stream, "GET /metrics HTTP/1.1\r\nAuthorization: Bearer {key}\r\nConnection: close\r\n\r\n")
+    write!(stream, "GET {path} HTTP/1.1\r\nAuthorization: Bearer {key}\r\nConnection: close\r\n\r\n")
         .unwrap();
     let mut response = String::new();
     stream.read_to_string(&mut response).unwrap();
     response.split_once("\r\n\r\n").unwrap().1.to_owned()
 }
 
+/// A scrape in which so many members answered, and the operator has made a pass.
+fn scrape(ebb: &Ebb, members: u32) -> String {
+    eventually("every process's metrics", || {
+        let metrics = get(ebb, "/metrics");
+        let is_whole = sum(&metrics, "ebb_member_scraped", "") == f64::from(members);
+        (is_whole && sum(&metrics, "ebb_operator_passes_total", "") > 0.0).then_some(metrics)
+    })
+}
+
+/// Over the series that have this text in their labels.
+fn sum(metrics: &str, name: &str, label: &str) -> f64 {
+    let series =
+        metrics.lines().filter_map(|line| line.strip_prefix(name)?.strip_prefix('{')?.split_once("} "));
+    series.filter(|(labels, _)| labels.contains(label)).map(|(_, value)| value.parse::<f64>().unwrap()).sum()
+}
+
+#[test]
+fn members_count_requests_syncs_and_copies() {
+    let ebb = small_cluster();
+    let client = redis::cluster::ClusterClient::new([ebb.endpoint("db")]).unwrap();
+    let mut connection = client.get_connection().unwrap();
+    for key in 0..30 {
+        redis::cmd("SET").arg(key).arg("x".repeat(1000)).exec(&mut connection).unwrap();
+    }
+    for key in 0..20 {
+        redis::cmd("GET").arg(key).exec(&mut connection).unwrap();
+    }
+    let metrics = scrape(&ebb, 3);
+    let total = |name: &str, label| sum(&metrics, &format!("ebb_member_{name}"), label);
+    assert_eq!(total("requests_total", "done"), 50.0);
+    assert_eq!(total("request_duration_seconds_count", "write"), 30.0);
+    assert_eq!(total("request_duration_seconds_bucket", "+Inf"), 50.0);
+    assert!(total("request_duration_seconds_sum", "write") > 0.0);
+    assert!(total("sync_duration_seconds_count", "") >= 30.0);
+    assert!(total("client_received_bytes_total", "") > 30_000.0);
+    assert!(total("client_sent_bytes_total", "") > 20_000.0);
+
+    ebb.ok("replace db db-1");
+    ebb.wait("db");
+    let metrics = scrape(&ebb, 3);
+    assert!(sum(&metrics, "ebb_member_copies_total", "finished") >= 4.0, "{metrics}");
+    assert!(sum(&metrics, "ebb_member_copy_received_bytes_total", "") > 30_000.0, "{metrics}");
+}
+
+#[test]
+fn without_coordinators_a_member_still_answers_and_the_operator_counts_its_errors() {
+    let ebb = small_cluster();
+    ebb.ok("chaos freeze db-1 db-2");
+    let metrics = eventually("a pass to fail", || {
+        let metrics = scrape(&ebb, 1);
+        let has_failed = sum(&metrics, "ebb_operator_errors_total", r#"cause="database""#) > 0.0;
+        (has_failed && metrics.contains(r#"ebb_cluster_up{cluster="db"} 0.0"#)).then_some(metrics)
+    });
+    assert_eq!(sum(&metrics, "ebb_member_scraped", "db-3"), 1.0);
+    assert!(metrics.contains("ebb_member_requests_total{") && !metrics.contains("ebb_member_up{"));
+}
+
+struct Prometheus(Child);
+
+impl Drop for Prometheus {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn prometheus_scrapes_with_the_viewer_key_and_not_without() {
+    let ebb = small_cluster();
+    let load = ebb.load("db", 1);
+    let (target, folder) = (address_and_key(&ebb).0, ebb.home());
+    let token = fs::read_to_string(folder.join("token")).unwrap();
+    fs::write(folder.join("ca.pem"), token.split_once('\n').unwrap().1).unwrap();
+    let key = "authorization: {credentials_file: viewer-key}";
+    let tls = "scheme: https, tls_config: {ca_file: ca.pem, server_name: orchestrator.ebb}";
+    let jobs = [format!("plain, {key}"), format!("tls, {key}, {tls}"), "keyless".into()]
+        .map(|job| format!("{{job_name: {job}, static_configs: [targets: ['{target}']]}}"));
+    let config = format!("global: {{scrape_interval: 2s}}\nscrape_configs: [{}]", jobs.join(", "));
+    fs::write(folder.join("prometheus.yml"), config).unwrap();
+
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let mut server = Command::new("prometheus");
+    server.args([
+        "--config.file=prometheus.yml",
+        "--storage.tsdb.path=series",
+        "--web.listen-address",
+        &address,
+    ]);
+    let _server =
+        Prometheus(server.current_dir(folder).stderr(Stdio::null()).spawn().expect("run prometheus"));
+    for expression in [
+        r#"up{job="keyless"} == 0"#,
+        r#"ebb_operator_passes_total{job="tls", result="converged"} > 0"#,
+        r#"histogram_quantile(0.99, sum by (le) (rate(ebb_member_request_duration_seconds_bucket{job="plain"}[1m]))) > 0"#,
+    ] {
+        let mut query = Command::new("promtool");
+        query.args(["query", "instant", &format!("http://{address}"), expression]);
+        eventually(expression, || Outcome::from(query.output().unwrap()).stdout.contains("=>").then_some(()));
+    }
+    support::check(load);
+}
+
 #[test]
 fn metrics_pass_promtool_and_cover_every_alert() {
     let ebb = shrinking_cluster();
-    let metrics = scrape(&ebb);
+    let metrics = scrape(&ebb, 7);
     for line in [
         "ebb_operator_up 1.0",
         r#"ebb_removals{cluster="db",stage="excluded"} 2.0"#,

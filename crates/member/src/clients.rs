@@ -82,7 +82,7 @@ pub async fn serve(member: Rc<Member>, mut stream: TcpStream) {
         Ok(())
     };
     // A client that hangs up is nobody's problem: its requests finish, and their replies are dropped.
-    let _ = tokio::try_join!(read, write_replies(&client, sink));
+    let _ = tokio::try_join!(read, write_replies(&member, &client, sink));
 }
 
 async fn read_requests(member: &Member, client: &Rc<Client>, mut source: ReadHalf<'_>) -> io::Result<()> {
@@ -110,11 +110,12 @@ async fn read_requests(member: &Member, client: &Rc<Client>, mut source: ReadHal
             None => {
                 input.reserve(READ_BYTES);
                 let read = source.read_buf(&mut input);
-                let is_open = match session.is_authenticated() {
-                    true => read.await? > 0,
-                    false => tokio::time::timeout(TIME_TO_AUTHENTICATE, read).await?? > 0,
+                let count = match session.is_authenticated() {
+                    true => read.await?,
+                    false => tokio::time::timeout(TIME_TO_AUTHENTICATE, read).await??,
                 };
-                if !is_open {
+                clients.meter.note_received(count);
+                if count == 0 {
                     return Ok(());
                 }
                 if was_drained && client.connection.borrow().is_answered() {
@@ -130,8 +131,7 @@ fn submit(member: &Member, client: &Rc<Client>, request: Request) {
     let mut node = member.feed();
     let mut connection = client.connection.borrow_mut();
     let (slot, protocol, now) = (request.slot(), request.protocol(), node.now());
-    let (may_write, bytes) = (request.may_write(), request.bytes());
-    member.clients.meter.note_arrival(bytes);
+    let may_write = request.may_write();
     if connection.would_overtake(slot, now)
         && node.routing().shard_of(slot).is_some_and(|shard| node.may_serve(shard))
     {
@@ -149,12 +149,12 @@ fn submit(member: &Member, client: &Rc<Client>, request: Request) {
         arrived: now,
     };
     let ticket = member.clients.pending.borrow_mut().insert(pending) as Ticket;
-    let weight = bytes + node.request(ticket, request);
+    let weight = request.bytes() + node.request(ticket, request);
     connection.reserve_place(weight);
     member.clients.pending_bytes.update(|bytes| bytes + weight);
 }
 
-async fn write_replies(client: &Client, mut sink: WriteHalf<'_>) -> io::Result<()> {
+async fn write_replies(member: &Member, client: &Client, mut sink: WriteHalf<'_>) -> io::Result<()> {
     let mut sending = BytesMut::new();
     loop {
         std::mem::swap(&mut sending, &mut client.connection.borrow_mut().output);
@@ -175,6 +175,7 @@ async fn write_replies(client: &Client, mut sink: WriteHalf<'_>) -> io::Result<(
                 () = client.changed.notified() => client.has_room.notify_one(),
             }
         }
+        member.clients.meter.note_sent(sending.len());
         sending.clear();
         if sending.capacity() > KEPT_OUTPUT_BYTES {
             sending = BytesMut::new();

@@ -15,8 +15,12 @@ use crate::member::Member;
 pub struct RequestMeter(RefCell<Requests>);
 
 impl RequestMeter {
-    pub fn note_arrival(&self, bytes: usize) {
+    pub fn note_received(&self, bytes: usize) {
         self.0.borrow_mut().received_bytes += bytes as u64;
+    }
+
+    pub fn note_sent(&self, bytes: usize) {
+        self.0.borrow_mut().sent_bytes += bytes as u64;
     }
 
     pub fn note_reply<Reply>(&self, outcome: &Outcome<Reply>, may_write: bool, took: Duration) {
@@ -73,7 +77,6 @@ fn read(member: &Member) -> MemberMetrics {
     };
     let node = member.node.borrow();
     for usage in node.store().shards().into_iter().map(|shard| node.store().usage(shard)) {
-        metrics.data_bytes += usage.bytes;
         metrics.backlog_bytes += usage.backlog_bytes;
         metrics.keys += usage.keys;
     }

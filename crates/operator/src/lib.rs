@@ -5,6 +5,7 @@
 //! simulator crashes them. [`run`] drives them in the operator's pod.
 
 mod links;
+mod metrics;
 mod pass;
 mod service;
 

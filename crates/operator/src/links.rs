@@ -14,6 +14,7 @@ use jiff::Timestamp;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::metrics::Meter;
 use crate::{Database, Orchestrator};
 
 /// How long a write may take to show in the watch before the next pass goes on without it.
@@ -31,6 +32,7 @@ pub struct Session {
     pub raising: Mutex<()>,
     /// The store's version that the snapshots have reached.
     pub version: watch::Sender<u64>,
+    pub meter: Meter,
 }
 
 #[derive(Clone)]

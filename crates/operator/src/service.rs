@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 
 use crate::links::{DatabaseLink, OrchestratorLink, Session};
-use crate::{Failure, Progress, keep_pods, reconcile};
+use crate::{Failure, Progress, keep_pods, metrics, reconcile};
 
 /// The database sends no events, so a running operation is observed this often. Each member adds a little, which
 /// bounds the share of the leader's time that this takes.
@@ -40,13 +40,17 @@ pub fn run(launch_file: &Path) -> ExitCode {
 
 async fn serve(launch_file: &Path) -> anyhow::Result<()> {
     let session = Arc::new(take_the_lease(launch_file).await?);
+    tokio::spawn(metrics::report(session.clone()));
     let mut watch = session.client.watch(Filter::All);
     let mut fleet = Fleet { session, clusters: BTreeMap::new(), tasks: JoinSet::new() };
     loop {
         tokio::select! {
             touched = watch.next() => match touched {
                 Ok(touched) => fleet.update(watch.objects(), touched),
-                Err(_) => sleep(RETRY).await,
+                Err(_) => {
+                    fleet.session.meter.note_watch_error();
+                    sleep(RETRY).await;
+                }
             },
             Some(ended) = fleet.tasks.join_next() => match ended {
                 Ok(failure) => bail!("stopping: {failure}"),
@@ -72,7 +76,13 @@ async fn take_the_lease(launch_file: &Path) -> anyhow::Result<Session> {
         }
     };
     tracing::info!("holding lease {lease}");
-    Ok(Session { client, lease: lease.into(), raising: Default::default(), version: Default::default() })
+    Ok(Session {
+        client,
+        lease: lease.into(),
+        raising: Default::default(),
+        version: Default::default(),
+        meter: Default::default(),
+    })
 }
 
 struct Fleet {
@@ -95,6 +105,7 @@ impl Drop for Tended {
 
 impl Fleet {
     fn update(&mut self, objects: &Objects, touched: Touched) {
+        self.session.meter.set_clusters(objects.clusters.keys());
         self.clusters.retain(|name, tended| {
             objects
                 .clusters
@@ -146,7 +157,10 @@ async fn tend_cluster(mut orchestrator: OrchestratorLink, mut database: Database
     let mut log = FailureLog::default();
     let (mut last, mut progressed_at, mut burst) = (Progress::Acted, Instant::now(), 0);
     loop {
+        let began = Instant::now();
         let outcome = reconcile(&mut orchestrator, &mut database).await;
+        let meter = &orchestrator.session.meter;
+        meter.note_pass(orchestrator.snapshots.borrow().cluster.name(), &outcome, began.elapsed());
         log.note(&outcome);
         let progress = match outcome {
             Ok(progress) => progress,

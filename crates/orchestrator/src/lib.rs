@@ -15,6 +15,7 @@ mod relay;
 mod server;
 mod service;
 mod store;
+mod survey;
 mod writer;
 
 pub use crate::core::{Core, Entry, Grave, Now, Observations, Settings, clusters_to_observe};

@@ -27,6 +27,7 @@ use crate::{
     lookup,
     observer::{Evidence, Observer},
     relay::Relay,
+    survey::Survey,
     writer::Writer,
 };
 
@@ -39,6 +40,7 @@ pub struct Service {
     pub feed: Arc<Feed>,
     pub relay: Relay,
     pub observer: Observer,
+    pub survey: Survey,
     operator: Attendance,
     writer: Writer,
 }
@@ -47,6 +49,7 @@ impl Service {
     pub fn new(feed: Arc<Feed>, writer: Writer) -> Self {
         Service {
             observer: Observer::new(feed.clone()),
+            survey: Survey::new(feed.clone()),
             feed,
             relay: Relay::default(),
             operator: Attendance::new(),

@@ -101,23 +101,31 @@ function zoneView(zone, { members, databaseUp }) {
   return zoneBox(zone.name, `${size} members, ${bytes(zone.bytes)}`, tiles);
 }
 
-/** A sample whose value is unknown leaves a gap. */
-function plot(title, field, format) {
+/** One line of a plot. A sample whose value is unknown leaves a gap. */
+function lines({ field, style }, highest) {
   const [start, end] = [samples[0].at, samples.at(-1).at];
-  const highest = Math.max(...samples.map((sample) => sample[field] ?? 0));
   const runs = [[]];
   for (const { at, [field]: value } of samples) {
     if (value === null) runs.push([]);
     else runs.at(-1).push(`${(100 * (at - start)) / (end - start || 1)},${98 - (96 * value) / (highest || 1)}`);
   }
+  // The first point is doubled, so that a lone one shows as a dot.
+  return runs.filter((run) => run.length).map((run) => element("polyline", { class: style, points: [run[0], ...run].join(" ") }));
+}
+
+function plot(title, format, ...series) {
+  const highest = Math.max(...series.flatMap(({ field }) => samples.map((sample) => sample[field] ?? 0)));
   const grid = [2, 50, 98].map((y) => element("line", { x1: 0, x2: 100, y1: y, y2: y }));
-  const lines = runs.map((points) => element("polyline", { points: points.join(" ") }));
-  const latest = samples.at(-1)[field];
+  const latest = ({ field, name, style }) => {
+    const value = samples.at(-1)[field];
+    return span(`latest ${style}`, `${name} ${value === null ? "unknown" : format(value)}`);
+  };
+  const frame = { viewBox: "0 0 100 100", preserveAspectRatio: "none", role: "img", "aria-label": title };
   return section(
     title,
-    div("axis", span("", format(highest)), span("", `now ${latest === null ? "unknown" : format(latest)}`)),
-    element("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none", role: "img", "aria-label": title }, grid, lines),
-    div("axis", span("", clock(start)), span("", clock(end))),
+    div("axis", span("", format(highest)), span("", series.map(latest))),
+    element("svg", frame, grid, series.flatMap((one) => lines(one, highest))),
+    div("axis", span("", clock(samples[0].at)), span("", clock(samples.at(-1).at))),
   );
 }
 
@@ -129,10 +137,10 @@ function waitingView({ waitingOn, blockers, warnings, rollback }) {
   return section("Waiting on", items.length ? element("ul", {}, items) : span("quiet", "Nothing"));
 }
 
-function clusterView({ status, events }) {
+function clusterView({ status, latency, events }) {
   const { shards, drain, load, operation, coordinatorHealth: voters, databaseUp } = status;
   const known = (value) => (databaseUp ? value : null);
-  const sample = { at: Date.parse(status.observedAt), left: known(drain.bytesLeft), latency: known(load.meanRequestMicros) };
+  const sample = { at: Date.parse(status.observedAt), left: known(drain.bytesLeft), p50: latency?.p50Micros ?? null, p99: latency?.p99Micros ?? null };
   samples = [...samples.slice(1 - SAMPLES_KEPT), sample];
   const votersWell = voters.up >= voters.desired && voters.zones >= voters.requiredZones;
   const eventRow = (event) => [clock(event.at), span(event.warning ? "busy" : "", event.reason), event.message];
@@ -147,8 +155,9 @@ function clusterView({ status, events }) {
     section("Members", div("row", status.zones.map((zone) => zoneView(zone, status))),
       legend([...STAGES, "down", "coordinator"].map((style) => [style, style]))),
     div("row wide",
-      plot("Bytes left to move", "left", bytes),
-      plot(`Mean client latency, at ${load.requestsPerSecond.toLocaleString("en")} requests/s`, "latency", milliseconds)),
+      plot("Bytes left to move", bytes, { field: "left", name: "now", style: "main" }),
+      plot(`Latency inside members${known(`, at ${load.requestsPerSecond.toLocaleString("en")} requests/s`) ?? ""}`, milliseconds,
+        { field: "p50", name: "p50", style: "main" }, { field: "p99", name: "p99", style: "tail" })),
     section("Events", table(["Time", "Reason", "Message"], events.map(eventRow))),
   ];
 }

@@ -11,7 +11,6 @@ pub struct MemberMetrics {
     /// From a change that waits for the disk until the log has synced it.
     pub syncs: Histogram,
     pub copies: Copies,
-    pub data_bytes: u64,
     pub backlog_bytes: u64,
     /// An estimate, over all of its replicas.
     pub keys: u64,
@@ -26,8 +25,9 @@ pub struct Requests {
     pub try_again: u64,
     pub cluster_down: u64,
     pub uncertain: u64,
-    /// Keys and values.
+    /// On clients' sockets, whatever the command.
     pub received_bytes: u64,
+    pub sent_bytes: u64,
 }
 
 /// Shard copies into this member.

@@ -238,6 +238,11 @@ impl Client {
         expect!(Reply::Version, self.request(Request::Operate(batch)).await?)
     }
 
+    /// Ignored, without an error, once a newer operator holds the lease.
+    pub async fn report_metrics(&self, metrics: OperatorMetrics) -> Result<()> {
+        self.query(Query::Metrics(metrics)).await
+    }
+
     pub async fn take_ticket(
         &self,
         lease: u64,

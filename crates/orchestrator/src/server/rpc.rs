@@ -70,6 +70,10 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
             service.relay.answer_log(id, chunk);
             json(())
         }
+        Query::Metrics(metrics) => {
+            service.survey.note_operator(metrics);
+            json(())
+        }
         Query::UiLink => json(&*app.ui_link),
     })
 }

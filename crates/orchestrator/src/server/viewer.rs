@@ -49,12 +49,13 @@ async fn fleet(State(app): State<App>) -> Response {
 async fn cluster(State(app): State<App>, Path(name): Path<String>) -> Response {
     let events = app.service.events(Some(&name), 0).unwrap_or_default();
     let newest: Vec<_> = events.iter().rev().take(EVENTS_SHOWN).collect();
-    let status = app.service.status(&name).await;
-    status.map_or_else(failure, |status| Json(json!({"status": status, "events": newest})).into_response())
+    let (status, latency) = tokio::join!(app.service.status(&name), app.service.survey.latency(&name));
+    let answer =
+        |status| Json(json!({"status": status, "latency": latency, "events": newest})).into_response();
+    status.map_or_else(failure, answer)
 }
 
 async fn scrape(State(app): State<App>) -> Response {
-    let fleet = app.service.fleet().await;
-    let text = metrics::render(&app.service.feed.read().objects, &fleet);
+    let text = metrics::scrape(&app.service).await;
     ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response()
 }

@@ -1,0 +1,25 @@
+//! What the operator has counted since its process started.
+
+use std::collections::BTreeMap;
+
+use ebb_protocol::metrics::Histogram;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct OperatorMetrics {
+    pub lease: u64,
+    pub watch_errors: u64,
+    pub clusters: BTreeMap<String, Passes>,
+}
+
+/// Over one cluster, by what they came to.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Passes {
+    pub acted: u64,
+    pub waited: u64,
+    pub converged: u64,
+    pub orchestrator_errors: u64,
+    pub database_errors: u64,
+    pub refusals: u64,
+    pub durations: Histogram,
+}

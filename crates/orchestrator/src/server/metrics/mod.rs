@@ -1,0 +1,141 @@
+//! Prometheus metrics. One scrape covers the operator and every member, wherever their addresses have moved:
+//! it adds what they have counted to the same fresh status that people see.
+
+mod processes;
+mod sheet;
+
+use ebb_api::{MemberStatus, OPERATOR_POD, Objects, Stage, Status};
+use futures::future::join_all;
+use jiff::Timestamp;
+pub use prometheus_client::encoding::prometheus_text::CONTENT_TYPE;
+use sheet::Sheet;
+
+use crate::{service::Service, survey::Answers};
+
+pub async fn scrape(service: &Service) -> String {
+    let names: Vec<_> = service.feed.read().objects.clusters.keys().cloned().collect();
+    let ask = async |name: String| tokio::join!(service.status(&name), service.survey.members(&name));
+    let fleet = join_all(names.into_iter().map(ask)).await;
+
+    let mut sheet = Sheet::default();
+    installation(&mut sheet, &service.feed.read().objects);
+    if let Some((age, metrics)) = service.survey.operator() {
+        processes::operator(&mut sheet, age, &metrics);
+    }
+    for (status, answers) in fleet {
+        let Some(status) = status.ok().filter(|status| !status.deleted) else { continue };
+        sheet.labelled(&[("cluster", &status.name)], |sheet| {
+            let objects = &service.feed.read().objects;
+            cluster(sheet, &status);
+            removals(sheet, objects, &status);
+            // While the database is down these are unknown, which is not the same as zero.
+            if status.database_up {
+                database(sheet, &status);
+            }
+            status.members.iter().for_each(|one| member(sheet, objects, one, status.database_up, &answers));
+        });
+    }
+    // A large fleet has megabytes of them.
+    tokio::task::spawn_blocking(|| sheet.into_text()).await.expect("a panic ends the process")
+}
+
+fn installation(sheet: &mut Sheet, objects: &Objects) {
+    let operator = objects.pods.get(OPERATOR_POD).is_some_and(|pod| pod.status.pid.is_some());
+    sheet.gauge("operator_up", "Whether the operator's process is running", operator);
+    sheet.gauge(
+        "operator_lease",
+        "The operator's lease number, which rises at each takeover",
+        objects.lease.number as f64,
+    );
+    for (name, host) in objects.hosts.iter().filter(|(_, host)| !host.forgotten) {
+        sheet.labelled(&[("host", name), ("zone", &host.zone)], |sheet| {
+            sheet.gauge("host_ready", "Whether the host's agent is reporting", host.ready);
+            sheet.gauge("host_retiring", "Whether the host is being vacated", host.retiring);
+        });
+    }
+}
+
+fn cluster(sheet: &mut Sheet, status: &Status) {
+    sheet.gauge("cluster_up", "Whether the coordinators answer", status.database_up);
+    sheet.gauge("cluster_converged", "Whether the newest spec is met in full", status.converged);
+    sheet.gauge("cluster_paused", "Whether drains, restarts and removals are held", status.paused);
+    sheet.gauge(
+        "cluster_rolled_back",
+        "Whether the newest spec is one that undid a failed change",
+        status.rollback.is_some(),
+    );
+    sheet.gauge("cluster_generation", "The generation of the newest spec", status.generation as f64);
+    sheet.gauge("cluster_members", "Members that have a volume", status.members.len() as f64);
+    sheet.gauge("cluster_members_desired", "Members in the newest spec", status.desired_members);
+}
+
+fn removals(sheet: &mut Sheet, objects: &Objects, status: &Status) {
+    let mut open = 0;
+    for stage in [Stage::Marked, Stage::Excluded, Stage::Drained, Stage::Verified] {
+        let count = status.members.iter().filter(|member| member.stage == Some(stage)).count() as u32;
+        open += count;
+        sheet.labelled(&[("stage", &stage.to_string())], |sheet| {
+            sheet.gauge("removals", "Members leaving, by stage", count)
+        });
+    }
+    let newest = objects.clusters.get(&status.name).and_then(|cluster| objects.ledger(cluster.id).last());
+    let idle = newest
+        .filter(|_| open > 0)
+        .map_or(0.0, |record| Timestamp::now().duration_since(record.at).as_secs_f64());
+    sheet.gauge("removal_idle_seconds", "Time since the last ledger record, while any removal is open", idle);
+}
+
+fn database(sheet: &mut Sheet, status: &Status) {
+    let Status { shards, coordinator_health: coordinators, drain, load, .. } = status;
+    sheet.gauge("shards", "Shards in all", shards.total);
+    sheet.gauge("shards_writable", "Shards that take writes", shards.writable);
+    sheet.gauge("shards_fully_replicated", "Shards with 3 full replicas in 3 zones", shards.fully_replicated);
+    for (copies, count) in shards.by_copies.into_iter().enumerate() {
+        sheet.labelled(&[("copies", &copies.to_string())], |sheet| {
+            sheet.gauge("shards_by_copies", "Shards by their number of full live copies", count);
+        });
+    }
+    sheet.gauge(
+        "survivable_zone_losses",
+        "Zones that could be lost with no data lost",
+        status.survives_zone_losses,
+    );
+    sheet.gauge("coordinators_up", "Voters that are up", coordinators.up);
+    sheet.gauge("coordinators_desired", "Voters in the newest spec", coordinators.desired);
+    sheet.gauge("coordinator_zones", "Zones that the voters span", coordinators.zones);
+    sheet.gauge("coordinator_zones_required", "Zones that the voters must span", coordinators.required_zones);
+    sheet.gauge(
+        "drain_moved_bytes",
+        "Copied between members since the operation began",
+        drain.bytes_moved as f64,
+    );
+    sheet.gauge("drain_left_bytes", "Still to be copied", drain.bytes_left as f64);
+    sheet.gauge("drain_bytes_per_second", "The recent rate of copying", drain.bytes_per_second as f64);
+    sheet.gauge("requests_per_second", "The recent rate of client requests", load.requests_per_second as f64);
+    sheet.gauge(
+        "request_mean_seconds",
+        "Their mean time inside members",
+        load.mean_request_micros as f64 / 1e6,
+    );
+}
+
+fn member(sheet: &mut Sheet, objects: &Objects, member: &MemberStatus, is_known: bool, answers: &Answers) {
+    let restarts = objects.pods.get(&member.name).map_or(0, |pod| pod.status.restarts);
+    let answer = objects.volumes.get(&member.name).and_then(|volume| answers.get(&volume.member));
+    sheet.labelled(&[("member", &member.name), ("host", &member.host), ("zone", &member.zone)], |sheet| {
+        sheet.gauge("member_restarts", "Times that its present pod was restarted after an exit", restarts);
+        sheet.gauge("member_scraped", "Whether the member itself answered this scrape", answer.is_some());
+        if let Some((_, metrics)) = answer {
+            processes::member(sheet, metrics);
+        }
+        if !is_known {
+            return;
+        }
+        sheet.gauge("member_up", "Whether the coordinators hear from the member", member.up);
+        sheet.gauge("member_coordinator", "Whether it is a voter", member.coordinator);
+        sheet.gauge("member_data_bytes", "Its shard data, without its log", member.bytes as f64);
+        sheet.gauge("member_free_bytes", "Room left on its volume", member.free_bytes as f64);
+        sheet.gauge("member_replicas", "Shard replicas that it holds or is receiving", member.replicas);
+        sheet.gauge("member_primaries", "Shards that it leads", member.primaries);
+    });
+}

@@ -1,0 +1,77 @@
+//! What the operator and the members have counted themselves.
+
+use std::time::Duration;
+
+use ebb_api::{OperatorMetrics, Passes};
+use ebb_protocol::metrics::{MemberMetrics, Requests};
+
+use super::Sheet;
+
+pub fn operator(sheet: &mut Sheet, report_age: Duration, metrics: &OperatorMetrics) {
+    let help = "Time since the operator last reported its metrics";
+    sheet.gauge("operator_report_age_seconds", help, report_age.as_secs_f64());
+    let help = "Times that the operator's watch of the orchestrator broke";
+    sheet.counter("operator_watch_errors", help, metrics.watch_errors);
+    for (cluster, passes) in &metrics.clusters {
+        sheet.labelled(&[("cluster", cluster)], |sheet| self::passes(sheet, passes));
+    }
+}
+
+fn passes(sheet: &mut Sheet, passes: &Passes) {
+    let Passes { acted, waited, converged, orchestrator_errors, database_errors, refusals, .. } = *passes;
+    let errors =
+        [("orchestrator", orchestrator_errors), ("database", database_errors), ("refused", refusals)];
+    let failed = errors.iter().map(|(_, count)| count).sum();
+    let results = [("acted", acted), ("waiting", waited), ("converged", converged), ("failed", failed)];
+    counters(sheet, "operator_passes", "Passes over the cluster, by what they came to", "result", &results);
+    counters(sheet, "operator_errors", "Passes that failed, by cause", "cause", &errors);
+    sheet.histogram("operator_pass_duration_seconds", "Time to observe, plan and act", &passes.durations);
+}
+
+pub fn member(sheet: &mut Sheet, metrics: &MemberMetrics) {
+    let MemberMetrics { requests, syncs, copies, backlog_bytes, keys } = metrics;
+    self::requests(sheet, requests);
+    sheet.histogram("member_sync_duration_seconds", "Time from a change until the log has synced it", syncs);
+    let ended = [("finished", copies.finished), ("abandoned", copies.abandoned)];
+    counters(sheet, "member_copies", "Shard copies into the member that have ended", "result", &ended);
+    let running = copies.started.saturating_sub(copies.finished + copies.abandoned);
+    sheet.gauge("member_copies_running", "Shard copies that it is receiving", running as f64);
+    sheet.counter("member_copy_received_bytes", "Received in shard copies", copies.received_bytes);
+    sheet.gauge(
+        "member_backlog_bytes",
+        "Log kept as a stand-in or for an absent replica",
+        *backlog_bytes as f64,
+    );
+    sheet.gauge("member_keys", "An estimate of the keys in its replicas", *keys as f64);
+}
+
+fn requests(sheet: &mut Sheet, requests: &Requests) {
+    let outcomes = [
+        ("done", requests.reads.count() + requests.writes.count()),
+        ("moved", requests.moved),
+        ("tryagain", requests.try_again),
+        ("clusterdown", requests.cluster_down),
+        ("uncertain", requests.uncertain),
+    ];
+    counters(sheet, "member_requests", "Commands on keys, by their outcome", "outcome", &outcomes);
+    for (kind, durations) in [("read", &requests.reads), ("write", &requests.writes)] {
+        let help = "Time inside the member of the commands that were done";
+        sheet.labelled(&[("kind", kind)], |sheet| {
+            sheet.histogram("member_request_duration_seconds", help, durations)
+        });
+    }
+    sheet.counter("member_client_received_bytes", "Read from clients", requests.received_bytes);
+    sheet.counter("member_client_sent_bytes", "Written to clients", requests.sent_bytes);
+}
+
+fn counters(
+    sheet: &mut Sheet,
+    name: &'static str,
+    help: &'static str,
+    label: &'static str,
+    counts: &[(&str, u64)],
+) {
+    for &(value, count) in counts {
+        sheet.labelled(&[(label, value)], |sheet| sheet.counter(name, help, count));
+    }
+}

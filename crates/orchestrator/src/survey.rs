@@ -1,0 +1,162 @@
+//! Metrics that other processes keep. Members are asked when somebody looks, and need no coordinators to
+//! answer. The operator has no port, so it reports by itself.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, Instant},
+};
+
+use ebb_api::{OperatorMetrics, Role};
+use ebb_net::{Channel, Endpoint, FrameReader, OPERATOR};
+use ebb_protocol::{
+    BootId, MemberId,
+    metrics::{Histogram, MemberMetrics},
+};
+use futures::{StreamExt, stream};
+use serde::Serialize;
+use tokio::time::{sleep, timeout};
+
+use crate::feed::Feed;
+
+/// For each cluster. It bounds the orchestrator's open files.
+const ASKED_AT_ONCE: usize = 64;
+const MEMBER_PATIENCE: Duration = Duration::from_secs(1);
+/// Well inside Prometheus's default timeout of 10 s.
+const CLUSTER_PATIENCE: Duration = Duration::from_secs(5);
+/// However many pages are open, latency is worked out only this often, and less often for a large cluster.
+const SHORTEST_WINDOW: Duration = Duration::from_millis(900);
+const WINDOW_PER_MEMBER: Duration = Duration::from_millis(3);
+/// Anything older says nothing about now.
+const LONGEST_WINDOW: Duration = Duration::from_secs(15);
+
+/// Of the members that answered.
+pub type Answers = BTreeMap<MemberId, (BootId, MemberMetrics)>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Latency {
+    p50_micros: u64,
+    p99_micros: u64,
+}
+
+struct Window {
+    ended: Instant,
+    answers: Arc<Answers>,
+    latency: Option<Latency>,
+}
+
+pub struct Survey {
+    feed: Arc<Feed>,
+    windows: Mutex<BTreeMap<String, Window>>,
+    operator: Mutex<Option<(Instant, OperatorMetrics)>>,
+}
+
+impl Survey {
+    pub fn new(feed: Arc<Feed>) -> Self {
+        Survey { feed, windows: Mutex::default(), operator: Mutex::default() }
+    }
+
+    pub async fn members(&self, cluster: &str) -> Answers {
+        let Some((endpoint, running)) = self.running_members(cluster) else { return Answers::new() };
+        let ask = |(member, address)| {
+            let endpoint = endpoint.clone();
+            timeout(MEMBER_PATIENCE, async move {
+                let (peer, stream) = endpoint.dial(member, address, Channel::Metrics).await.ok()?;
+                Some((member, (peer.boot, FrameReader::new(stream).next().await.ok()?)))
+            })
+        };
+        let answers = stream::iter(running).map(ask).buffer_unordered(ASKED_AT_ONCE);
+        answers.take_until(sleep(CLUSTER_PATIENCE)).filter_map(async |answer| answer.ok()?).collect().await
+    }
+
+    /// Those on silent hosts come last, so that they keep no others waiting.
+    fn running_members(&self, cluster: &str) -> Option<(Endpoint, Vec<(MemberId, std::net::SocketAddr)>)> {
+        let objects = &self.feed.read().objects;
+        let (id, secret) = (objects.clusters.get(cluster)?.id, objects.secrets.get(cluster)?);
+        let mut pods: Vec<_> = objects.pods_of(cluster).map(|(_, pod)| pod).collect();
+        pods.sort_by_key(|pod| !objects.hosts.get(&pod.host).is_some_and(|host| host.ready));
+        let running = pods.into_iter().filter_map(|pod| match pod.role {
+            Role::Member { member, .. } => Some((member, pod.status.pid.and(pod.status.address)?)),
+            Role::Operator => None,
+        });
+        Some((Endpoint::new(id, OPERATOR, BootId(rand::random()), &secret.peer_key), running.collect()))
+    }
+
+    /// Of all the requests that members answered since the last call. `None` at first, and without requests.
+    pub async fn latency(&self, cluster: &str) -> Option<Latency> {
+        let earlier = {
+            let mut windows = lock(&self.windows);
+            windows.retain(|_, window| window.ended.elapsed() < LONGEST_WINDOW);
+            match windows.get(cluster) {
+                Some(window) if window.is_current() => return window.latency,
+                window => window.map(|window| window.answers.clone()),
+            }
+        };
+        let answers = Arc::new(self.members(cluster).await);
+        let latency = earlier.and_then(|earlier| latency_between(&earlier, &answers));
+        lock(&self.windows).insert(cluster.into(), Window { ended: Instant::now(), answers, latency });
+        latency
+    }
+
+    /// An operator that has lost the lease is not listened to.
+    pub fn note_operator(&self, metrics: OperatorMetrics) {
+        if metrics.lease == self.feed.read().objects.lease.number {
+            *lock(&self.operator) = Some((Instant::now(), metrics));
+        }
+    }
+
+    /// The last report, and its age.
+    pub fn operator(&self) -> Option<(Duration, OperatorMetrics)> {
+        lock(&self.operator).clone().map(|(at, metrics)| (at.elapsed(), metrics))
+    }
+}
+
+impl Window {
+    fn is_current(&self) -> bool {
+        self.ended.elapsed() < SHORTEST_WINDOW.max(WINDOW_PER_MEMBER * self.answers.len() as u32)
+    }
+}
+
+fn latency_between(earlier: &Answers, later: &Answers) -> Option<Latency> {
+    let (mut between, fresh) = (Histogram::default(), MemberMetrics::default());
+    for (member, (boot, now)) in later {
+        // Without an earlier answer, there is no telling how old its counts are.
+        let Some((earlier_boot, then)) = earlier.get(member) else { continue };
+        let then = if earlier_boot == boot { then } else { &fresh };
+        between.add_growth(&then.requests.reads, &now.requests.reads);
+        between.add_growth(&then.requests.writes, &now.requests.writes);
+    }
+    Some(Latency { p50_micros: between.quantile_micros(0.5)?, p99_micros: between.quantile_micros(0.99)? })
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `writes` are how many took how long.
+    fn answer(member: u32, boot: u64, writes: &[(usize, u64)]) -> (MemberId, (BootId, MemberMetrics)) {
+        let mut metrics = MemberMetrics::default();
+        for micros in writes.iter().flat_map(|&(count, micros)| std::iter::repeat_n(micros, count)) {
+            metrics.requests.writes.record(Duration::from_micros(micros));
+        }
+        (MemberId(member), (BootId(boot), metrics))
+    }
+
+    #[test]
+    fn latency_counts_a_restarted_member_afresh_and_a_newcomer_not_yet() {
+        let earlier = [answer(1, 1, &[(500, 9_000_000)]), answer(2, 1, &[(500, 60_000)])].into();
+        let later = [
+            answer(1, 1, &[(500, 9_000_000), (98, 1_000)]),
+            answer(2, 2, &[(2, 60_000)]),
+            answer(3, 1, &[(500, 9_000_000)]),
+        ];
+        let Latency { p50_micros, p99_micros } = latency_between(&earlier, &later.into()).unwrap();
+        assert!((896..=1_024).contains(&p50_micros) && (57_344..=65_536).contains(&p99_micros));
+        assert_eq!(latency_between(&earlier, &earlier), None);
+    }
+}
