@@ -1,0 +1,77 @@
+//! A home that a released build wrote opens whole in this one. `make-home` packed it; never pack it again
+//! with a later build. Its token, keys and password open nothing else.
+
+#[path = "../support/mod.rs"]
+mod support;
+
+use std::fs;
+use std::net::TcpListener;
+use std::process::Command;
+
+use redis::Commands;
+use support::{Ebb, STAGES, eventually, items, number, text};
+
+const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade/0e30dd1.tar.gz");
+/// Two copies of the home would take each other's members for their own, so whoever holds this port goes first.
+const TURN: &str = "127.93.0.1:9999";
+
+#[test]
+fn a_home_killed_in_mid_shrink_by_the_first_release_opens_and_finishes_it() {
+    let _turn = eventually("another run of this test to end", || TcpListener::bind(TURN).ok());
+    let ebb = Ebb::new();
+    let mut unpack = Command::new("tar");
+    unpack.args(["--extract", "--gzip", "--file", ARCHIVE]).current_dir(ebb.home());
+    assert!(unpack.status().unwrap().success());
+    let saved = |name| fs::read_to_string(ebb.home().join(name)).unwrap();
+    let saved_list = |name| items(&serde_json::from_str(&saved(name)).unwrap()).to_vec();
+
+    ebb.ok("up");
+    let status = eventually("every shard to have its 3 copies", || {
+        Some(ebb.status("db")).filter(|status| status["shards"]["fullyReplicated"] == 4)
+    });
+    // One leaver was already destroyed, and the other's last shard was being copied.
+    assert_eq!((number(&status["desiredMembers"]), items(&status["members"]).len()), (5, 6));
+    assert_eq!(ebb.endpoint("db").split('@').next(), saved("endpoint.txt").split('@').next());
+    check_data(&ebb);
+    check_logs(&ebb);
+
+    ebb.apply("db", "members: 5, shards: 4");
+    ebb.wait("db");
+    check_data(&ebb);
+    assert_begins_with(&ebb.list("ledger db"), &saved_list("ledger.json"), ["member", "stage", "at"]);
+    assert_begins_with(&ebb.list("events db"), &saved_list("events.json"), ["reason", "message", "at"]);
+    assert_eq!(Vec::from_iter(ebb.stages("db").into_values()), [STAGES; 4]);
+    check_logs(&ebb);
+}
+
+/// Other replicas would make up for a disk or a coordinator's log that didn't open, but not silently.
+fn check_logs(ebb: &Ebb) {
+    for pod in ebb.list("get pods") {
+        let log = ebb.ok(&format!("logs {}", text(&pod["name"])));
+        assert!(!log.contains("ERROR") && !log.contains("damaged") && !log.contains("panicked"), "{log}");
+    }
+}
+
+fn check_data(ebb: &Ebb) {
+    let client = redis::cluster::ClusterClient::new([ebb.endpoint("db")]).unwrap();
+    let mut connection = eventually("a connection", || client.get_connection().ok());
+    let mut get = |key: &str| eventually(key, || connection.get::<_, Option<String>>(key).ok());
+    for key in 0..700 {
+        let expected = match (key, key % 3) {
+            (600.., _) => Some(format!("third-{key}")),
+            (_, 0) => Some(format!("second-{key}")),
+            (_, 1) => None,
+            _ => Some(format!("first-{key}-{}", "0".repeat(2000))),
+        };
+        assert_eq!(get(&format!("key-{key}")), expected);
+    }
+    assert_eq!(get("counter").as_deref(), Some("1275"));
+}
+
+#[track_caller]
+fn assert_begins_with(now: &[serde_json::Value], then: &[serde_json::Value], fields: [&str; 3]) {
+    let rows = |list: &[serde_json::Value]| {
+        Vec::from_iter(list.iter().map(|row| fields.map(|field| text(&row[field]).to_owned())))
+    };
+    assert_eq!(rows(&now[..then.len()]), rows(then));
+}
