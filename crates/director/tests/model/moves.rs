@@ -23,11 +23,12 @@ fn a_new_cluster_is_even_and_as_narrow_as_asked() {
 
 #[test]
 fn a_shrink_moves_only_the_leavers_bytes_and_keeps_every_survivor_busy() {
-    for (zones, leaving, shards) in [
-        ([3; 5], [1, 1, 1, 1, 2], 128),
-        ([18; 5], [7, 7, 7, 7, 8], 1024),
-        ([30, 20, 20, 10, 10], [12, 8, 8, 4, 4], 1024),
-        ([18; 5], [0, 0, 0, 18, 18], 1024),
+    // Each starts with about 4 peers a member. The limits are within 3% of what placement achieves.
+    for (zones, leaving, shards, most_peers) in [
+        ([3; 5], [1, 1, 1, 1, 2], 128, 4.3),
+        ([18; 5], [7, 7, 7, 7, 8], 1024, 9.5),
+        ([30, 20, 20, 10, 10], [12, 8, 8, 4, 4], 1024, 9.6),
+        ([18; 5], [0, 0, 0, 18, 18], 1024, 9.2),
     ] {
         let mut cluster = Cluster::new(&zones, shards, 32 * MIB);
         let leavers = cluster.pick(&leaving);
@@ -50,7 +51,7 @@ fn a_shrink_moves_only_the_leavers_bytes_and_keeps_every_survivor_busy() {
         let ideal = least as f64 / (cluster.bandwidth * (cluster.ids().len() - leavers.len()) as u64) as f64;
         assert!(took < 1.35 * ideal, "{zones:?} took {took} s, against {ideal} s");
         assert_even(&mut cluster);
-        assert!(cluster.scatter() < 12.0, "{}", cluster.scatter());
+        assert!(cluster.scatter() < most_peers, "{zones:?} ends with {} peers a member", cluster.scatter());
     }
 }
 
