@@ -226,15 +226,17 @@ fn a_second_bootstrap_changes_nothing_even_on_an_empty_disk() {
 #[test]
 fn a_quorum_is_restarted_by_force_only_once_it_is_lost() {
     let (mut cluster, lost) = (Cluster::new(), ids(1..=3));
-    let refusal = cluster.runtime.block_on(cluster.admin.force_quorum(MemberId(5))).unwrap();
+    let refusal =
+        cluster.runtime.block_on(cluster.admin.force_quorum(MemberId(5), Default::default())).unwrap();
     assert!(matches!(refusal, AdminReply::Refused(_)));
 
     cluster.stop(&ids(1..=MEMBERS));
     cluster.remove("volume", &lost);
     cluster.start(ids(1..=MEMBERS));
-    let survivors = cluster.runtime.block_on(cluster.admin.survivors());
+    let survivors = Vec::from_iter(cluster.runtime.block_on(cluster.admin.inspect()).into_values().flatten());
     assert_eq!(survivors.iter().map(|survivor| survivor.member).collect::<BTreeSet<_>>(), ids(4..=5));
-    let reply = cluster.runtime.block_on(cluster.admin.force_quorum(survivors[0].member));
+    let best = survivors.iter().max().unwrap().member;
+    let reply = cluster.runtime.block_on(cluster.admin.force_quorum(best, Default::default()));
     assert_eq!(reply.unwrap(), AdminReply::Done);
     cluster.move_voters(ids(1..=5));
     cluster.wait_for_sessions();
@@ -248,6 +250,6 @@ fn a_wrong_key_or_cluster_finds_no_leader() {
         admin.set_timeout(Duration::from_millis(500));
         let reply = cluster.runtime.block_on(admin.request(&AdminRequest::Observe));
         assert!(matches!(reply, Err(AdminError::NoLeader(_))));
-        assert_eq!(cluster.runtime.block_on(admin.survivors()), []);
+        assert!(cluster.runtime.block_on(admin.inspect()).is_empty());
     }
 }

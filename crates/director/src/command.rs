@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use ebb_protocol::admin::{Change, MemberSpec, Refusal};
-use ebb_protocol::map::{Activation, CopyOrder, Proposal};
+use ebb_protocol::map::{Activation, CopyOrder, Epoch, Proposal};
 use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,21 @@ pub(crate) enum Step {
         homes: Vec<(ShardId, Vec<MemberId>)>,
     },
     Shard(ShardId, ShardStep),
+    /// `ebb recover`. `newest_epoch` is the highest in any member's log.
+    Recover {
+        newest_epoch: EpochNumber,
+        shards: Vec<Salvage>,
+    },
+}
+
+/// A shard that goes on without witnesses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Salvage {
+    pub shard: ShardId,
+    /// Everyone with any of its data. The new primary asks them all.
+    pub holders: Vec<MemberId>,
+    /// It is numbered as it is applied.
+    pub epoch: Epoch,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

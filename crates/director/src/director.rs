@@ -210,7 +210,7 @@ impl Director {
                 AdminReply::Shards(views.map(view).collect())
             }
             AdminRequest::Preview { exclude, add } => AdminReply::Preview(self.preview(map, &exclude, &add)),
-            AdminRequest::Recover { dry_run } => self.recover(map, dry_run),
+            AdminRequest::Recover { dry_run } => return self.recover(map, id, dry_run),
             AdminRequest::Change { fence, change: Change::ProveAndRetire(leavers) } => {
                 return self.begin_proof(map, id, fence, leavers);
             }

@@ -90,7 +90,10 @@ impl Situation<'_> {
                 self.roster
                     .is(*member, |member| !member.is_up() && self.now < member.since + WAIT_AT_CREATION)
             };
-            let ready = !self.home.is_empty() && !self.home.iter().any(late);
+            let ready = match self.is_adrift() {
+                true => self.known.forced,
+                false => !self.home.is_empty() && !self.home.iter().any(late),
+            };
             return self.best_epoch().filter(|_| ready).map(|epoch| self.propose(epoch));
         };
         if self.awaits_anyone_in(active) {
@@ -121,7 +124,7 @@ impl Situation<'_> {
     }
 
     /// `None` if no member that is up can lead.
-    fn best_epoch(&self) -> Option<Epoch> {
+    pub fn best_epoch(&self) -> Option<Epoch> {
         let mut claims: Vec<(Claim, MemberId)> =
             self.involved().into_iter().filter_map(|member| Some((self.claim(member)?, member))).collect();
         claims.sort_by_key(|&(claim, member)| {
@@ -169,7 +172,7 @@ impl Situation<'_> {
         if self.has(member, Fault::Unconnected) {
             return None;
         }
-        if self.replica(member).is_some() {
+        if self.replica(member).is_some() || (self.is_adrift() && self.is_abreast(member)) {
             return Some(if self.has_files(member) { Claim::Current } else { Claim::StandIn });
         }
         if has_caught_up {

@@ -1,4 +1,6 @@
 //! Proves that leavers' shards are fully replicated elsewhere, by having a fresh nonce logged.
+//!
+//! A round is shared, but each leaver passes or waits on its own shards.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -6,17 +8,19 @@ use std::time::Duration;
 use ebb_protocol::admin::{AdminReply, Change, Proof, Refusal};
 use ebb_protocol::control::Order;
 use ebb_protocol::guard::Guard;
-use ebb_protocol::map::Epoch;
-use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId, Time};
+use ebb_protocol::map::{Epoch, Replica};
+use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
 
 use crate::command::Step;
-use crate::map::named;
+use crate::observe::list_shards;
 use crate::{Action, ClusterMap, Director, RequestId, scramble};
 
 /// A proof that takes longer would outlive the operator's ticket.
 const TIME_LIMIT: Duration = Duration::from_secs(2);
 /// A primary may meet an order with silence, as when it is still opening its epoch.
 const REPEAT_AFTER: Duration = Duration::from_millis(500);
+
+const TOO_FEW_REPLICAS: &str = "fewer than 3 full, live replicas on members that stay";
 
 pub(crate) struct Proofs {
     last_nonce: u64,
@@ -65,18 +69,16 @@ impl Director {
         fence: u64,
         leavers: BTreeSet<MemberId>,
     ) {
-        let mut shards: BTreeSet<ShardId> =
-            leavers.iter().flat_map(|leaver| map.shards_held(*leaver)).collect();
-        if !Guard::FreshProof.holds() {
-            shards.clear();
+        if let Err(refusal) = map.check_fence(fence) {
+            return self.refuse_proof(request, refusal);
         }
-        let ready = map
-            .check_fence(fence)
-            .and_then(|()| leavers.iter().try_for_each(|leaver| map.check_drained(*leaver)))
-            .and_then(|()| self.check_provable(map, shards.iter().copied()));
-        if let Err(refusal) = ready {
-            return self.actions.push(Action::Reply { id: request, reply: AdminReply::Refused(refusal) });
-        }
+        let is_provable = |shard| self.is_provable(map, shard);
+        let leavers = match sift(map, leavers, is_provable, TOO_FEW_REPLICAS) {
+            Ok(leavers) => leavers,
+            Err(refusal) => return self.refuse_proof(request, refusal),
+        };
+        let shards: BTreeSet<ShardId> =
+            leavers.iter().flat_map(|leaver| shards_to_prove(map, *leaver)).collect();
         self.proofs.last_nonce = scramble(self.proofs.last_nonce, request);
         self.proofs.rounds.push(Round {
             request,
@@ -95,26 +97,18 @@ impl Director {
         map.is_whole(shard) && self.situation(map, shard).is_fully_replicated()
     }
 
-    fn check_provable(&self, map: &ClusterMap, shards: impl Iterator<Item = ShardId>) -> Result<(), Refusal> {
-        let short: Vec<ShardId> = shards.filter(|shard| !self.is_provable(map, *shard)).collect();
-        if short.is_empty() {
-            return Ok(());
-        }
-        let shards = crate::observe::list_shards(&short);
-        Err(Refusal::Waiting(format!(
-            "{shards}: fewer than {COPIES} full, live replicas on members that stay"
-        )))
+    fn refuse_proof(&mut self, request: RequestId, refusal: Refusal) {
+        self.actions.push(Action::Reply { id: request, reply: AdminReply::Refused(refusal) });
     }
 
     /// Call after the map is published, so that a primary knows the epoch that it is asked about.
     pub(crate) fn advance_proofs(&mut self, map: &ClusterMap) {
         for mut round in std::mem::take(&mut self.proofs.rounds) {
-            if round.open.is_empty() {
-                self.conclude(map, round);
-            } else if self.now >= round.deadline {
-                let silent = crate::observe::list_shards(&Vec::from_iter(round.open.into_keys()));
-                let refusal = Refusal::Waiting(format!("{silent}: no answer to the proof from all replicas"));
-                self.actions.push(Action::Reply { id: round.request, reply: AdminReply::Refused(refusal) });
+            if round.open.is_empty() || self.now >= round.deadline {
+                let request = round.request;
+                if let Err(refusal) = self.conclude(map, round) {
+                    self.refuse_proof(request, refusal);
+                }
             } else {
                 self.ask_primaries(map, &mut round);
                 self.proofs.rounds.push(round);
@@ -143,29 +137,56 @@ impl Director {
         }
     }
 
-    /// The proof stands only if no replica that took part has failed, or begun to leave, since.
-    fn conclude(&mut self, map: &ClusterMap, round: Round) {
-        let replicas = || round.proved.values().flat_map(|epoch| &epoch.replicas);
-        let failed =
-            replicas().find(|it| !self.roster.has_stayed(it) || self.roster.members[&it.member].is_leaving());
-        let stands = match failed {
-            Some(replica) => {
-                Err(Refusal::Waiting(format!("{} failed during the proof", named(replica.member))))
-            }
-            None => self.check_provable(map, round.proved.keys().copied()),
-        };
-        if let Err(refusal) = stands {
-            return self
-                .actions
-                .push(Action::Reply { id: round.request, reply: AdminReply::Refused(refusal) });
-        }
+    /// A shard's proof stands only if no replica that took part has failed, or begun to leave, since.
+    fn conclude(&mut self, map: &ClusterMap, round: Round) -> Result<(), Refusal> {
+        let has_answered = |shard| round.proved.contains_key(&shard);
+        let leavers = sift(map, round.leavers, has_answered, "no answer to the proof from all replicas")?;
+        let stays =
+            |it: &Replica| self.roster.has_stayed(it) && !self.roster.members[&it.member].is_leaving();
+        let stands = |shard| round.proved[&shard].replicas.iter().all(stays) && self.is_provable(map, shard);
+        let leavers = sift(map, leavers, stands, "a replica failed during the proof")?;
+
+        let shards: BTreeSet<ShardId> =
+            leavers.iter().flat_map(|leaver| shards_to_prove(map, *leaver)).collect();
+        let replicas = shards.iter().flat_map(|shard| &round.proved[shard].replicas);
         let proof = Proof {
             nonce: round.nonce,
             map_version: map.version(),
-            leavers: round.leavers.iter().map(|leaver| (*leaver, map.shards_held(*leaver).len())).collect(),
-            replicas: replicas().map(|replica| replica.member).collect(),
+            leavers: leavers.iter().map(|leaver| (*leaver, shards_to_prove(map, *leaver).len())).collect(),
+            replicas: replicas.map(|replica| replica.member).collect(),
         };
-        let step = Step::Change { fence: round.fence, change: Change::ProveAndRetire(round.leavers) };
+        let step = Step::Change { fence: round.fence, change: Change::ProveAndRetire(leavers) };
         self.proposer.push_for(round.request, step, AdminReply::Proved(proof));
+        Ok(())
+    }
+}
+
+fn shards_to_prove(map: &ClusterMap, leaver: MemberId) -> Vec<ShardId> {
+    if Guard::FreshProof.holds() { map.shards_to_prove(leaver) } else { Vec::new() }
+}
+
+/// Keeps the leavers that are drained and whose shards all pass. Errs if that leaves none.
+fn sift(
+    map: &ClusterMap,
+    mut leavers: BTreeSet<MemberId>,
+    passes: impl Fn(ShardId) -> bool,
+    otherwise: &str,
+) -> Result<BTreeSet<MemberId>, Refusal> {
+    let (mut verdicts, mut undrained) = (BTreeMap::new(), None);
+    leavers.retain(|&leaver| {
+        if let Err(refusal) = map.check_drained(leaver) {
+            undrained.get_or_insert(refusal);
+            return false;
+        }
+        let shards = shards_to_prove(map, leaver).into_iter();
+        shards.filter(|&shard| !*verdicts.entry(shard).or_insert_with(|| passes(shard))).count() == 0
+    });
+    verdicts.retain(|_, passed| !*passed);
+    let failed = Vec::from_iter(verdicts.into_keys());
+    let short =
+        (!failed.is_empty()).then(|| Refusal::Waiting(format!("{}: {otherwise}", list_shards(&failed))));
+    match short.or(undrained) {
+        Some(refusal) if leavers.is_empty() => Err(refusal),
+        _ => Ok(leavers),
     }
 }

@@ -2,15 +2,60 @@
 
 use ebb_protocol::admin::{AdminReply, Refusal, ShardAtRisk};
 use ebb_protocol::control::Obstacle;
+use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId};
 
+use crate::command::{Salvage, Step};
 use crate::knowledge::Fault;
 use crate::observe::list_members;
 use crate::situation::Situation;
-use crate::{ClusterMap, Director};
+use crate::{Action, ClusterMap, Director, RequestId};
 
 impl Situation<'_> {
+    /// Whether the map has lost track of it, so that only what members hold says where it is.
+    pub fn is_adrift(&self) -> bool {
+        self.map.is_adrift(self.record.id)
+    }
+
+    /// The last epoch in the member's log, if it is up.
+    fn epoch_held_by(&self, member: MemberId) -> Option<EpochNumber> {
+        self.known.holders.get(&member).filter(|_| self.roster.is_up(member)).map(|holder| holder.last.epoch)
+    }
+
+    fn best_copy(&self) -> Option<MemberId> {
+        let holders = self.known.holders.iter();
+        let usable = holders.filter(|(member, _)| self.has_files(**member) && self.map.may_vote(**member));
+        usable.max_by_key(|(_, holder)| holder.last).map(|(member, _)| *member)
+    }
+
+    /// Whether its log reaches the epoch of the best full copy.
+    pub fn is_abreast(&self, member: MemberId) -> bool {
+        self.best_copy().is_some_and(|best| self.epoch_held_by(member) >= self.epoch_held_by(best))
+    }
+
+    /// Why acknowledged writes may be missing from the best copy.
+    fn risk(&self) -> Option<String> {
+        if !self.is_adrift() {
+            return self.impasse();
+        }
+        let epochs = || self.known.holders.keys().filter_map(|member| self.epoch_held_by(*member));
+        let newest = epochs().max();
+        let logs = epochs().filter(|epoch| Some(*epoch) == newest).count();
+        match self.best_copy() {
+            None => Some("no full copy is on a member that is up".into()),
+            Some(best) if self.epoch_held_by(best) < newest => {
+                Some("no full copy reaches the newest epoch that was found".into())
+            }
+            Some(_) => (logs < COPIES).then(|| {
+                format!("only {logs} of the {COPIES} copies from its newest known epoch can be reached")
+            }),
+        }
+    }
+
     /// Why the shard can't start a new epoch safely with the members that are up.
     pub fn impasse(&self) -> Option<String> {
+        if self.is_adrift() && !self.known.forced {
+            return Some("the coordinators were restarted by force, and can't prove the latest state".into());
+        }
         if self.record.active.is_none()
             || (self.is_serving() && self.record.proposed.is_none() && self.live_copies() > 0)
         {
@@ -38,25 +83,41 @@ impl Situation<'_> {
 }
 
 impl Director {
-    pub(crate) fn recover(&mut self, map: &ClusterMap, dry_run: bool) -> AdminReply {
-        if self.roster.roll_call_until().is_some() {
-            return AdminReply::Refused(Refusal::Waiting("members are still registering; try again".into()));
+    pub(crate) fn recover(&mut self, map: &ClusterMap, id: RequestId, dry_run: bool) {
+        // A restarted quorum doesn't know whom to expect, and any member may hold the best copy.
+        let misses_someone = map.has_shards_adrift() && self.roster.may_still_hear_from_someone(self.now);
+        if misses_someone || self.roster.roll_call_until().is_some() {
+            let refusal = Refusal::Waiting("members are still registering; try again".into());
+            return self.actions.push(Action::Reply { id, reply: AdminReply::Refused(refusal) });
         }
-        let at_risk = map.records().filter_map(|record| {
-            let situation = self.situation(map, record.id);
-            let reason = situation.impasse()?;
-            let holders = situation.known.holders.iter().filter(|(member, _)| situation.has_files(**member));
-            let best_copy = holders.max_by_key(|(_, holder)| holder.last).map(|(member, _)| *member);
-            Some(ShardAtRisk { shard: record.id, best_copy, reason })
-        });
-        let at_risk: Vec<ShardAtRisk> = at_risk.collect();
-        for ShardAtRisk { shard, reason, .. } in at_risk.iter().filter(|_| !dry_run) {
+        let (mut at_risk, mut stuck) = (Vec::new(), Vec::new());
+        for situation in map.records().map(|record| self.situation(map, record.id)) {
+            let (shard, risk) = (situation.record.id, situation.risk());
+            stuck.extend((risk.is_some() || situation.is_adrift()).then_some(shard));
+            at_risk.extend(risk.map(|reason| ShardAtRisk {
+                shard,
+                best_copy: situation.best_copy(),
+                reason,
+            }));
+        }
+        if dry_run || stuck.is_empty() {
+            return self.actions.push(Action::Reply { id, reply: AdminReply::AtRisk(at_risk) });
+        }
+        for ShardAtRisk { shard, reason, .. } in &at_risk {
             tracing::warn!(%shard, reason, "recovering from the best copy left");
-            let known = self.known_mut(*shard);
-            known.forced = true;
-            known.unmark(|_, _| true);
-            self.dirty.insert(*shard);
         }
-        AdminReply::AtRisk(at_risk)
+        let holders = self.shards.iter().flat_map(|known| known.holders.values());
+        let newest_epoch = holders.map(|holder| holder.last.epoch).max().unwrap_or(0);
+        let shards = stuck.into_iter().filter_map(|shard| self.force(map, shard)).collect();
+        // Answered once it is committed, so that the next leader carries on with it.
+        self.proposer.push_for(id, Step::Recover { newest_epoch, shards }, AdminReply::AtRisk(at_risk));
+    }
+
+    fn force(&mut self, map: &ClusterMap, shard: ShardId) -> Option<Salvage> {
+        let known = self.known_mut(shard);
+        known.forced = true;
+        known.unmark(|_, _| true);
+        let holders = known.holders.keys().copied().collect();
+        Some(Salvage { shard, holders, epoch: self.situation(map, shard).best_epoch()? })
     }
 }

@@ -219,6 +219,12 @@ impl Roster {
         self.roll_call_until
     }
 
+    /// Whether a member that isn't up yet has had too little time to find this leader.
+    pub fn may_still_hear_from_someone(&self, now: Time) -> bool {
+        let is_missing = |member: &Presence| !member.is_up() && member.standing != Standing::Retired;
+        now < self.elected_at + LONGEST_WAIT && self.members.values().any(is_missing)
+    }
+
     /// Ends the wait for members to find a new leader, if it is time. Returns those that haven't.
     pub fn end_roll_call(&mut self, now: Time) -> Vec<MemberId> {
         let Some(until) = self.roll_call_until else { return Vec::new() };

@@ -42,14 +42,17 @@ impl<'a> Situation<'a> {
             Some(replica) => replica.full,
             None => self.known.holders.get(&member).is_some_and(|holder| holder.full),
         };
+        let is_new = self.record.active.is_none() && !self.is_adrift();
         self.roster.is_up(member)
             && !self.known.damaged.contains(&member)
-            && (full || self.known.filled.contains(&member) || self.record.active.is_none())
+            && (full || self.known.filled.contains(&member) || is_new)
     }
 
     /// Whether it has the files and, as far as is known, a log that reaches into the active epoch.
     pub fn is_current(&self, member: MemberId) -> bool {
-        let Some(active) = &self.record.active else { return self.has_files(member) };
+        let Some(active) = &self.record.active else {
+            return self.has_files(member) && (!self.is_adrift() || self.is_abreast(member));
+        };
         let reaches = |replica: &Replica| {
             self.roster.has_stayed(replica)
                 || self.known.holders.get(&member).is_some_and(|held| held.last >= active.activation.start)

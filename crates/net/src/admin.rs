@@ -1,9 +1,9 @@
 //! The operator's way to the coordinators.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_protocol::admin::{AdminReply, AdminRequest, Change, MemberSpec, Refusal};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Census, Change, MemberSpec, Refusal};
 use ebb_protocol::launch::Directory;
 use ebb_protocol::{BootId, ClusterId, MemberId};
 use serde::{Deserialize, Serialize};
@@ -37,7 +37,7 @@ pub enum AdminError {
 pub enum DirectCall {
     Bootstrap { seed: MemberSpec, fence: u64 },
     Inspect,
-    ForceQuorum,
+    ForceQuorum(Census),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,15 +132,18 @@ impl AdminClient {
         }
     }
 
-    /// Every reachable member that holds a coordinator's log, the best first. Needs no leader.
-    pub async fn survivors(&self) -> Vec<Survivor> {
-        let members = self.directory.members.keys();
-        let calls: JoinSet<_> = members.map(|member| self.call(*member, DirectCall::Inspect)).collect();
+    /// Every member that answers, and the coordinator's log that it holds. Needs no leader.
+    pub async fn inspect(&self) -> BTreeMap<MemberId, Option<Survivor>> {
+        let ask = |&member| {
+            let call = self.call(member, DirectCall::Inspect);
+            async move { (member, call.await) }
+        };
+        let calls: JoinSet<_> = self.directory.members.keys().map(ask).collect();
         let found = calls.join_all().await.into_iter().filter_map(|reply| match reply {
-            Ok(DirectReply::Inspected(survivor)) => survivor,
+            (member, Ok(DirectReply::Inspected(survivor))) => Some((member, survivor)),
             _ => None,
         });
-        found.collect::<BTreeSet<_>>().into_iter().rev().collect()
+        found.collect()
     }
 
     /// Whether each of these members answers that it holds no coordinator's log.
@@ -150,10 +153,10 @@ impl AdminClient {
         calls.join_all().await.iter().all(|reply| matches!(reply, Ok(DirectReply::Inspected(None))))
     }
 
-    /// The last resort when the quorum is lost for good: restarts it from this survivor's log, which
-    /// may lack the latest changes. Refused while the survivor can reach a leader.
-    pub async fn force_quorum(&self, survivor: MemberId) -> Result<AdminReply, AdminError> {
-        self.order(survivor, DirectCall::ForceQuorum).await
+    /// The last resort when the quorum is lost for good: restarts it on this member, whose log may lack the
+    /// latest changes or be empty. Refused while the member can reach a leader.
+    pub async fn force_quorum(&self, founder: MemberId, census: Census) -> Result<AdminReply, AdminError> {
+        self.order(founder, DirectCall::ForceQuorum(census)).await
     }
 
     async fn order(&self, member: MemberId, call: DirectCall) -> Result<AdminReply, AdminError> {

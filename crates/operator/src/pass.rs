@@ -236,6 +236,7 @@ impl<O: Orchestrator, D: Database> Pass<'_, O, D> {
         } else {
             unproved(self.snapshot, &members)
         };
+        let members: BTreeSet<MemberId> = proof.leavers.iter().map(|(member, _)| *member).collect();
         let count = members.len();
         tracing::info!("proved that {count} volumes can be destroyed");
         reach("proved-again");

@@ -20,3 +20,4 @@ mod writer;
 
 pub use crate::core::{Core, Entry, Grave, Now, Observations, Settings, clusters_to_observe};
 pub use process::{run, start};
+pub use recovery::QuorumRestart;

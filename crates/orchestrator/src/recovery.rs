@@ -1,10 +1,13 @@
 //! `ebb recover`: first the coordinators' quorum, if that is lost, and then the shards.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ebb_api::{Command, Error, Recovery, Result, ShardAtRisk, member_name, words::count};
-use ebb_net::admin::{AdminClient, AdminError};
-use ebb_protocol::admin::{self, AdminReply, AdminRequest, Refusal};
+use ebb_api::words::{count, list};
+use ebb_api::{Command, Error, Recovery, Result, ShardAtRisk, Snapshot, Volume, member_name};
+use ebb_net::admin::{AdminClient, AdminError, Survivor};
+use ebb_protocol::MemberId;
+use ebb_protocol::admin::{self, AdminReply, AdminRequest, Census, MemberSpec, Refusal};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -14,8 +17,72 @@ use crate::{
 };
 
 /// A new leader judges no shard until the members have had time to register.
-const ROLL_CALL_PATIENCE: Duration = Duration::from_secs(15);
+const ROLL_CALL_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// How a lost quorum is to be started again.
+pub struct QuorumRestart {
+    pub founder: MemberId,
+    pub census: Census,
+    /// What was found, for people.
+    found: String,
+}
+
+impl QuorumRestart {
+    /// `answers` has each member that answered, and the coordinator's log that it holds.
+    pub fn plan(snapshot: &Snapshot, answers: &BTreeMap<MemberId, Option<Survivor>>) -> Result<Self> {
+        let (founder, mut found) = match answers.values().flatten().max() {
+            Some(best) => {
+                let (name, logs) = (snapshot.member_name(best.member), answers.values().flatten().count());
+                (best.member, format!("{name} has the best log of those left ({logs})"))
+            }
+            None => (founder_without_a_log(snapshot, answers)?, "no running member has their log".into()),
+        };
+        let silent = snapshot.volumes.keys().filter(|member| !answers.contains_key(member));
+        let silent = Vec::from_iter(silent.map(|member| snapshot.member_name(*member)));
+        if !silent.is_empty() {
+            found += &format!("; no copy counts on {}, which gave no answer", list(silent));
+        }
+        let spec = |volume: &Volume| MemberSpec {
+            id: volume.member,
+            zone: volume.zone.clone(),
+            host: volume.host.clone(),
+            capacity_bytes: volume.size,
+        };
+        let census = Census {
+            members: snapshot.volumes.values().map(spec).collect(),
+            last_member: MemberId(snapshot.cluster.state.next_member.0.saturating_sub(1)),
+            shards: snapshot.cluster.layout.shards,
+        };
+        Ok(Self { founder, census, found: format!("the coordinators have no quorum, and {found}") })
+    }
+}
+
+/// Coordinators that are only down would come back as a second quorum, so most must be known to have no log.
+fn founder_without_a_log(
+    snapshot: &Snapshot,
+    answers: &BTreeMap<MemberId, Option<Survivor>>,
+) -> Result<MemberId> {
+    let (name, state) = (snapshot.cluster.name(), &snapshot.cluster.state);
+    if !state.initialised {
+        return Err(Error::refused(format!("{name} is still being created, so there is nothing to recover")));
+    }
+    let may_return = |member: &&MemberId| {
+        let host = snapshot.volumes.get(member).and_then(|volume| snapshot.hosts.get(&volume.host));
+        !answers.contains_key(member) && host.is_some_and(|host| !host.forgotten)
+    };
+    let away =
+        Vec::from_iter(state.coordinators.iter().filter(may_return).map(|it| snapshot.member_name(*it)));
+    if 2 * away.len() > state.coordinators.len() {
+        return Err(Error::refused(format!(
+            "no running member of {name} holds the coordinators' log, but {} may; start them, or if their hosts \
+             are gone for good, run `ebb forget HOST`, and then run this again",
+            list(away)
+        )));
+    }
+    let founder = answers.keys().copied().min_by_key(|member| snapshot.stage(*member).is_some());
+    founder.ok_or_else(|| Error::failed(format!("no member of {name} answers; see `ebb status {name}`")))
+}
 
 impl Service {
     pub async fn recover(&self, name: &str, dry_run: bool, by: &str) -> Result<Recovery> {
@@ -24,7 +91,7 @@ impl Service {
         let mut recovery = Recovery { dry_run, ..Default::default() };
         let mut reply = ask_after_roll_call(&mut client, dry_run).await;
         if let Err(AdminError::NoLeader(_)) = reply {
-            let message = restart_quorum(&client, name, dry_run).await?;
+            let message = self.restart_quorum(&client, name, dry_run).await?;
             recovery.messages.push(message.clone());
             if dry_run {
                 return Ok(recovery);
@@ -34,7 +101,8 @@ impl Service {
         }
         let AdminReply::AtRisk(at_risk) = answered(name, reply)? else { return Err(unexpected_reply()) };
         let message = match (at_risk.len(), dry_run) {
-            (0, _) => format!("no shard of {name} needs recovery"),
+            (0, _) if recovery.messages.is_empty() => format!("no shard of {name} needs recovery"),
+            (0, _) => format!("every shard of {name} goes on from three copies that agree"),
             (number, true) => {
                 format!("{} may lose acknowledged writes if {name} is recovered", count(number, "shard"))
             }
@@ -48,6 +116,22 @@ impl Service {
         recovery.messages.push(message);
         recovery.shards_at_risk = at_risk.iter().map(|risk| describe(name, shard_count, risk)).collect();
         Ok(recovery)
+    }
+
+    /// Returns what it did, or would do.
+    async fn restart_quorum(&self, client: &AdminClient, name: &str, dry_run: bool) -> Result<String> {
+        let answers = client.inspect().await;
+        let snapshot = self.feed.read().objects.snapshot(name);
+        let snapshot = snapshot.ok_or_else(|| Error::failed(format!("{name} was destroyed meanwhile")))?;
+        let QuorumRestart { founder, census, found } = QuorumRestart::plan(&snapshot, &answers)?;
+        let on = member_name(name, founder);
+        if dry_run {
+            return Ok(format!(
+                "{found}; they would start again on {on}, and only then are the shards at risk known"
+            ));
+        }
+        answered(name, client.force_quorum(founder, census).await)?;
+        Ok(format!("{found}; they have started again on {on}"))
     }
 
     async fn note_recovery(&self, cluster: &str, message: String, by: &str) -> Result<()> {
@@ -66,27 +150,6 @@ async fn ask_after_roll_call(client: &mut AdminClient, dry_run: bool) -> Result<
             reply => return reply,
         }
     }
-}
-
-/// Returns what it did, or would do.
-async fn restart_quorum(client: &AdminClient, name: &str, dry_run: bool) -> Result<String> {
-    let survivors = client.survivors().await;
-    let best = survivors.first().ok_or_else(|| {
-        Error::refused(format!(
-            "no running member of {name} holds the coordinators' log, which says where each shard is; bring back \
-             the volume of any one coordinator, however old, and run this again"
-        ))
-    })?;
-    let (source, logs) = (member_name(name, best.member), survivors.len());
-    let found =
-        format!("the coordinators have no quorum, and {source} has the best log of those left ({logs})");
-    if dry_run {
-        return Ok(format!(
-            "{found}; they would start again from it, and only then are the shards at risk known"
-        ));
-    }
-    answered(name, client.force_quorum(best.member).await)?;
-    Ok(format!("{found}; they have started again from it"))
 }
 
 fn describe(cluster: &str, shard_count: usize, risk: &admin::ShardAtRisk) -> ShardAtRisk {

@@ -21,10 +21,14 @@ pub fn seated(world: &World) -> BTreeSet<MemberId> {
     world.observation.and_then(|seen| seen.quorum.target.clone()).unwrap_or_else(|| world.voters())
 }
 
-/// The best set that can be had now. `None` while too few members are up to make a valid one.
+/// The best set that can be had now. `None` while too few members are up to make a valid one, or while one that
+/// belongs in it may just be restarting: the order in which members return from a crash must not pick the voters.
 pub fn wanted_voters(world: &World, plan: &Membership) -> Option<BTreeSet<MemberId>> {
     let staying = |member: &Member| plan.keeps(member) && member.standing == Some(Standing::Active);
-    choose(&candidates(world, staying, Member::is_up), spread_of(&world.cluster.spec))
+    let is_expected = |member: &Member| member.down_for() < PATIENCE_WITH_A_LEARNER;
+    let wanted = choose(&candidates(world, staying, is_expected), spread_of(&world.cluster.spec))?;
+    let is_up = |id| world.members.get(id).is_some_and(Member::is_up);
+    wanted.difference(&seated(world)).all(|id| is_up(id) || world.voters().contains(id)).then_some(wanted)
 }
 
 /// The set that [`wanted_voters`] comes to once the plan is carried out.

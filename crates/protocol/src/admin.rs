@@ -23,7 +23,8 @@ pub enum AdminRequest {
         fence: u64,
         change: Change,
     },
-    /// Goes on from the best copies left of the shards that have too few witnesses.
+    /// Goes on from the best copies left of the shards that have too few witnesses, which is all of them
+    /// after the quorum was restarted by force.
     Recover {
         dry_run: bool,
     },
@@ -57,8 +58,8 @@ pub enum Change {
         zones: usize,
     },
     SetPolicy(Policy),
-    /// One proof round for these drained (or retired) members, after which they are committed as
-    /// retired. Answered by [`AdminReply::Proved`], or a refusal that says what it waits for.
+    /// One proof round for these drained (or retired) members. Those that pass are committed as retired,
+    /// and listed in [`AdminReply::Proved`]. If none does, a refusal says what they wait for.
     ProveAndRetire(BTreeSet<MemberId>),
     /// Drops retired members whose volumes are gone. Their ids stay refused.
     Forget(BTreeSet<MemberId>),
@@ -70,6 +71,17 @@ pub struct MemberSpec {
     pub zone: String,
     pub host: String,
     pub capacity_bytes: u64,
+}
+
+/// What the orchestrator knows of a cluster whose quorum is restarted by force. The log that is left, if any,
+/// may be older than these members and shards.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Census {
+    /// One for each volume.
+    pub members: Vec<MemberSpec>,
+    /// The highest id that is known to have been used.
+    pub last_member: MemberId,
+    pub shards: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,7 +128,7 @@ pub struct Observation {
     pub version: u64,
     pub fence: u64,
     pub exclusion_version: u64,
-    /// The highest id ever admitted, forgotten ones included.
+    /// The highest id ever admitted or passed over, forgotten ones included.
     pub last_member: MemberId,
     pub policy: Policy,
     pub quorum: Quorum,
@@ -237,7 +249,7 @@ pub struct Preview {
 pub struct Proof {
     pub nonce: u64,
     pub map_version: u64,
-    /// Each leaver, and how many shards were proved for it.
+    /// Each leaver that passed, and how many shards were proved for it.
     pub leavers: Vec<(MemberId, usize)>,
     /// Every member whose replica took part.
     pub replicas: BTreeSet<MemberId>,

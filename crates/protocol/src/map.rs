@@ -44,7 +44,7 @@ impl Epoch {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
     pub epoch: Epoch,
-    /// `ebb recover`: go on from the best log among the new replicas, without witnesses.
+    /// `ebb recover`: go on from the best full copy among the holders that are up, without witnesses.
     pub forced: bool,
 }
 
@@ -76,7 +76,7 @@ pub struct CopyOrder {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardRecord {
     pub id: ShardId,
-    /// `None` only before the shard's first epoch.
+    /// `None` before the shard's first epoch, and before its first one after a forced restart of the quorum.
     pub active: Option<ActiveEpoch>,
     pub proposed: Option<Proposal>,
     pub copies: Vec<CopyOrder>,

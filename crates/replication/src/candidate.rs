@@ -74,6 +74,10 @@ impl Candidate {
         if self.fetching.is_some() || self.silent_new_replica().is_some() || !local.is_full(self.term.shard) {
             return false;
         }
+        let may_hold_more = |member| local.routing.peer(member).is_some_and(|peer| peer.up);
+        if self.proposal.forced && self.silent().any(may_hold_more) {
+            return false;
+        }
         let Some(required) = self.required_position() else { return false };
         if let Some((source, after)) = self.better_log(local) {
             self.fetching = Some((source, local.now));
@@ -112,7 +116,9 @@ impl Candidate {
     /// A position that is known to cover every acknowledged write, once there are enough witnesses.
     fn required_position(&self) -> Option<Position> {
         let Some(old) = self.old.as_ref().filter(|_| !self.proposal.forced) else {
-            return Some(Position::default());
+            // With no witness to go by, it must be as good as any other full copy, or leave the shard to that one.
+            let copies = self.testimonies.values().filter(|theirs| theirs.full && self.proposal.forced);
+            return Some(copies.map(|theirs| theirs.log.last()).max().unwrap_or_default());
         };
         let answered = |replica: &Replica| self.testimonies.get(&replica.member);
         let witness = |replica: &Replica| {

@@ -102,7 +102,7 @@ fn run(seeds: std::ops::Range<u64>, stress: Option<Guard>) -> bool {
     let total = |figure: fn(&Summary) -> u64| passed.iter().map(figure).sum::<u64>();
     println!(
         "{} of {count} seeds broke a promise, in {:.0?}. The others ran {} steps, {:.1} simulated hours, {} faults \
-         and requests, {} acknowledged writes and {} removals; {} needed `ebb recover`, which {} were beyond.",
+         and requests, {} acknowledged writes and {} removals; {} needed `ebb recover`, {} of them with no coordinator's log.",
         count - passed.len() as u64,
         began.elapsed(),
         total(|run| run.steps),
@@ -112,7 +112,7 @@ fn run(seeds: std::ops::Range<u64>, stress: Option<Guard>) -> bool {
         total(|run| run.ledger.values().filter(|stages| stages.contains(&ebb_api::Stage::Destroyed)).count()
             as u64),
         total(|run| run.needed_recovery.into()),
-        total(|run| u64::from(!run.converged)),
+        total(|run| run.lost_every_log.into()),
     );
     passed.len() as u64 == count
 }

@@ -117,11 +117,6 @@ impl World {
             return;
         };
         for volume in objects.volumes.values().filter(|volume| volume.host == name) {
-            // After `ebb recover`, nothing that survives need know of an id that went with its host.
-            let is_gone = |member: &Member| member.host != id && self.hosts[&member.host].is_destroyed;
-            if self.checks.are_waived && self.members.get(&volume.member).is_some_and(is_gone) {
-                self.members.remove(&volume.member);
-            }
             let label = || VolumeLabel::new(volume, cluster, secret);
             let member =
                 self.members.entry(volume.member).or_insert_with(|| Member::new(label(), id, &mut self.env));

@@ -1,4 +1,7 @@
 //! Clients. Each value names its writer and counts the writes before it, so any answer can be judged at once.
+//!
+//! A deleted value could carry no count. So each key has a *twin* in its slot, which every write sets or deletes
+//! in the same entry, and the key's value says which it did.
 
 use bytes::{Buf, BufMut, Bytes};
 use ebb_protocol::operation::{Keys, Operation, Outcome};
@@ -10,14 +13,18 @@ use tracing::debug;
 
 use crate::faults::Moment;
 use crate::member::Input;
+use crate::verdict::require;
 use crate::world::{Event, World};
 
 const KEYS_PER_SHARD: usize = 2;
+const KINDS: [Kind; 7] =
+    [Kind::Read, Kind::Read, Kind::Read, Kind::Write, Kind::Write, Kind::WriteIfEven, Kind::Delete];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Version {
     pub count: u64,
     pub writer: Ticket,
+    pub has_twin: bool,
 }
 
 impl Version {
@@ -25,14 +32,34 @@ impl Version {
         value.map_or_else(Version::default, |mut value| Version {
             count: value.get_u64(),
             writer: value.get_u64(),
+            has_twin: value.get_u8() == 1,
         })
     }
 
     fn encode(self, bytes: usize) -> Bytes {
-        let mut value = vec![0; bytes];
-        (&mut value[..]).put_u128(u128::from(self.count) << 64 | u128::from(self.writer));
+        let mut value = Vec::new();
+        value.put_u64(self.count);
+        value.put_u64(self.writer);
+        value.put_u8(self.has_twin.into());
+        value.resize(bytes.max(value.len()), 0);
         value.into()
     }
+
+    /// Reads a key, and checks its twin against it.
+    pub fn read(
+        key: &Bytes,
+        mut get: impl FnMut(&Bytes) -> Result<Option<Bytes>, Damage>,
+    ) -> Result<Version, Damage> {
+        let (version, twin) = (Version::decode(get(key)?), get(&twin_of(key))?);
+        let (twin, expected) =
+            (twin.map(|twin| Version::decode(Some(twin))), version.has_twin.then_some(version));
+        require!(Linearizable, twin == expected, "the twin of {key:?} is {twin:?}, not {expected:?}");
+        Ok(version)
+    }
+}
+
+fn twin_of(key: &[u8]) -> Bytes {
+    [b"{", key, b"}twin"].concat().into()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +68,8 @@ pub enum Kind {
     Write,
     /// A conditional write, which fails on an odd count.
     WriteIfEven,
+    /// A write that deletes the twin.
+    Delete,
 }
 
 #[derive(Clone, Debug)]
@@ -69,14 +98,13 @@ impl Operation for Access {
     }
 
     fn run(&self, keys: &mut dyn Keys) -> Result<Seen, Damage> {
-        let found = Version::decode(keys.get(&self.key)?);
-        let wrote =
-            self.kind == Kind::Write || (self.kind == Kind::WriteIfEven && found.count.is_multiple_of(2));
+        let found = Version::read(&self.key, |key| keys.get(key))?;
+        let wrote = self.may_write() && (self.kind != Kind::WriteIfEven || found.count.is_multiple_of(2));
         if wrote {
-            keys.set(
-                self.key.clone(),
-                Some(Version { count: found.count + 1, writer: self.ticket }.encode(self.value_bytes)),
-            );
+            let has_twin = self.kind != Kind::Delete;
+            let version = Version { count: found.count + 1, writer: self.ticket, has_twin };
+            keys.set(self.key.clone(), Some(version.encode(self.value_bytes)));
+            keys.set(twin_of(&self.key), has_twin.then(|| version.encode(0)));
         }
         Ok(Seen { found, wrote })
     }
@@ -111,7 +139,7 @@ impl World {
         let count = if self.env.chance(0.2) { self.env.random.random_range(2..5) } else { 1 };
         let mut previous = None;
         for _ in 0..count {
-            let kind = self.env.pick([Kind::Read, Kind::Read, Kind::Write, Kind::Write, Kind::WriteIfEven]);
+            let kind = self.env.pick(KINDS);
             previous = Some(self.send_request(member, key.clone(), kind.expect("there are kinds"), previous));
         }
     }

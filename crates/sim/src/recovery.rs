@@ -1,31 +1,81 @@
 //! `ebb recover`, run once by a person who accepts the loss of data. The cluster must then converge.
 
+use bytes::Bytes;
+use ebb_orchestrator::QuorumRestart;
+use ebb_protocol::ShardId;
 use ebb_protocol::admin::AdminRequest;
+use ebb_protocol::store::{ReplicaState, Store};
 use tracing::info;
 
+use crate::clients::Version;
 use crate::environment::Site;
 use crate::member::Input;
 use crate::operator::Caller;
+use crate::verdict::{Promise, fail};
 use crate::world::World;
 
 impl World {
-    /// Restarts the quorum from the best log, unless it has a leader. False if no member has a log.
-    pub fn recover_quorum(&mut self) -> bool {
+    /// Restarts the quorum, unless it has a leader.
+    pub fn recover_quorum(&mut self) {
         self.checks.waive();
+        self.take_stock();
         if self.find_leader(Site::Orchestrator, 0).is_some() {
-            return true;
+            return;
         }
         let running = Vec::from_iter(self.members.values().filter_map(|member| Some(member.awake()?.id.0)));
-        let survivors = running.into_iter().filter_map(|member| self.take_seat(member).0.core.survivor());
-        let Some(best) = survivors.max() else { return false };
-        info!("the quorum is restarted from {best:?}");
-        let (seat, now, _) = self.take_seat(best.member);
-        seat.core.force_quorum(now);
+        let answers = running.into_iter().map(|member| (member, self.take_seat(member).0.core.survivor()));
+        let answers = answers.collect();
+        let snapshot = self.orchestrator.snapshot().expect("the faults have stopped");
+        let QuorumRestart { founder, census, .. } = QuorumRestart::plan(&snapshot, &answers)
+            .unwrap_or_else(|error| fail(Promise::Convergence, format!("`ebb recover` is refused: {error}")));
+        let (seat, now, _) = self.take_seat(founder);
+        let log = seat.core.survivor();
+        info!("the quorum is restarted on member {founder}, from {log:?}");
+        seat.core.force_quorum(now, census);
         let lineage = seat.core.survivor().expect("it has just begun a log").lineage;
         self.checks.follow_lineage(lineage);
-        true
+        self.story.had_no_log = log.is_none();
     }
 
+    /// The latest version of a key that any whole copy on a running member holds, or that such a copy can reach
+    /// through another member's log. Nothing older may be read after a recovery.
+    fn best_left(&mut self, shard: ShardId, key: &Bytes) -> u64 {
+        let (members, retired) = (self.members.iter_mut(), &self.checks.retired);
+        let running =
+            members.filter(|(id, _)| !retired.contains(id)).filter_map(|(_, it)| it.process.as_mut());
+        let mut stores = Vec::from_iter(running.map(|process| process.node.store_mut()));
+        let (mut count, mut reach) = (0, None);
+        for store in stores.iter_mut().filter(|store| !store.state(shard).log_only) {
+            count = count.max(Version::decode(store.get(shard, key).expect("it was scrubbed")).count);
+            reach = reach.max(Some(store.state(shard).committed));
+        }
+        stores.sort_by_key(|store| store.state(shard).log.base);
+        for store in stores {
+            let ReplicaState { log, committed, .. } = store.state(shard).clone();
+            let Some(from) = reach.filter(|reach| (log.base.index..committed).contains(reach)) else {
+                continue;
+            };
+            let entries = store.entries(shard, from + 1, usize::MAX).expect("memory doesn't fail");
+            let effects =
+                entries.into_iter().filter(|it| it.position.index <= committed).flat_map(|it| it.effects);
+            let versions =
+                effects.filter(|effect| effect.key == key).map(|effect| Version::decode(effect.value));
+            count = versions.map(|version| version.count).fold(count, u64::max);
+            reach = Some(committed);
+        }
+        count
+    }
+
+    /// Notes what the recovery must keep, before anything acts on it.
+    fn take_stock(&mut self) {
+        self.scrub();
+        for (shard, key) in self.clients.keys.clone() {
+            let count = self.best_left(shard, &key);
+            self.checks.history.left.insert(key, count);
+        }
+    }
+
+    /// Asked again until the leader agrees, as the orchestrator does.
     pub fn recover_shards(&mut self) {
         if let Some(((leader, boot), _)) = self.find_leader(Site::Orchestrator, 0) {
             let request = AdminRequest::Recover { dry_run: false };

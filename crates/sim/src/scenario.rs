@@ -27,7 +27,7 @@ pub enum Plot {
     /// Each seed draws from only some faults, so that rare pairs of them meet often.
     Storm { faults: Vec<Fault>, length: Duration, mean_gap: Duration, during_creation: bool },
     /// One shrink that moves a coordinator, and at most one crash.
-    Shrink { members: u32, crash: Option<Crash> },
+    Shrink { crash: Option<Crash> },
 }
 
 /// Upper bounds, and chances.
@@ -101,7 +101,7 @@ impl Scenario {
     }
 
     pub fn shrink(seed: u64, crash: Option<Crash>) -> Scenario {
-        let plot = Plot::Shrink { members: 5, crash };
+        let plot = Plot::Shrink { crash };
         Scenario { seed, zones: 5, spec: spec(10, 5, 5, 6), conditions: Conditions::GOOD, plot }
     }
 

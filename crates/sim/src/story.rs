@@ -23,6 +23,8 @@ use crate::world::{Event, World};
 const PATIENCE: Duration = Duration::from_secs(300);
 /// One that may have lost too much is given up on sooner.
 const SHORT_PATIENCE: Duration = Duration::from_secs(60);
+/// As long as the orchestrator waits.
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(30);
 /// How long it must then stay converged.
 const STEADY: Duration = millis(1500);
 /// Stops a run that makes no headway on the clock.
@@ -36,14 +38,10 @@ enum Act {
     },
     Calm,
     /// Too much was lost. The quorum has been restarted if need be, and the shards are next.
-    Recovery {
-        shards_at: Time,
-    },
+    Recovery,
     /// Converged: every key is written once more, and then clients are quiet.
     Epilogue,
-    Over {
-        converged: bool,
-    },
+    Over,
 }
 
 pub struct Story {
@@ -52,6 +50,7 @@ pub struct Story {
     steps: u64,
     observation: Option<(Time, Observation)>,
     pub retired_in: BTreeSet<Zone>,
+    pub had_no_log: bool,
     last_writes: BTreeMap<Bytes, Ticket>,
     steady_since: Time,
     /// `None` unless they are being counted.
@@ -68,8 +67,8 @@ pub struct Summary {
     pub acknowledged_writes: u64,
     /// So much was lost that Ebb waited for `ebb recover`.
     pub needed_recovery: bool,
-    /// False only if every coordinator's disk was lost.
-    pub converged: bool,
+    /// And no coordinator's log was left for it.
+    pub lost_every_log: bool,
     pub members: BTreeSet<MemberId>,
     pub voters: BTreeSet<MemberId>,
     /// Each member in the ledger, with its stages.
@@ -80,13 +79,24 @@ pub struct Summary {
 impl Story {
     pub fn new(scenario: &Scenario) -> Story {
         let crash = if let Plot::Shrink { crash, .. } = scenario.plot { crash } else { None };
-        let (observation, retired_in, last_writes, steady_since, effects) = Default::default();
+        let (observation, retired_in, last_writes, steady_since, effects, had_no_log) = Default::default();
         let (act, deadline) = (Act::Creation, PATIENCE);
-        Story { act, deadline, steps: 0, observation, retired_in, last_writes, steady_since, effects, crash }
+        Story {
+            act,
+            deadline,
+            steps: 0,
+            observation,
+            retired_in,
+            had_no_log,
+            last_writes,
+            steady_since,
+            effects,
+            crash,
+        }
     }
 
     pub fn is_over(&self) -> bool {
-        matches!(self.act, Act::Over { .. })
+        self.act == Act::Over
     }
 
     pub fn is_stormy(&self) -> bool {
@@ -94,7 +104,7 @@ impl Story {
     }
 
     pub fn has_clients(&self) -> bool {
-        !matches!(self.act, Act::Epilogue | Act::Recovery { .. })
+        !matches!(self.act, Act::Epilogue | Act::Recovery)
     }
 
     pub fn has_retired_in(&self, zone: Zone) -> bool {
@@ -157,6 +167,14 @@ impl World {
         self.story.observation = Some((self.env.now, seen.clone()));
     }
 
+    pub fn take_recovery(&mut self) {
+        if self.story.act == Act::Recovery {
+            self.checks.history.start_over();
+            self.story.deadline = self.env.now + PATIENCE;
+            self.enter(Act::Calm);
+        }
+    }
+
     fn enter(&mut self, act: Act) {
         info!("== {act:?}");
         self.story.act = act;
@@ -171,13 +189,9 @@ impl World {
                     self.scale(self.scenario.spec.members * 2 / 3);
                 }
             }
-            Plot::Shrink { members, .. } => {
-                let coordinator = self.checks.voters.first().expect("there are coordinators");
-                let hosts = vec![self.env.hosts[coordinator].to_string()];
+            Plot::Shrink { .. } => {
                 self.story.effects = Some(Vec::new());
-                let accepted =
-                    self.command(ebb_api::Command::Retire { hosts, undo: false }) && self.scale(members);
-                assert!(accepted, "the shrink is possible");
+                self.begin_shrink();
                 self.calm_down();
             }
         }
@@ -197,15 +211,10 @@ impl World {
         let now = self.env.now;
         match self.story.act {
             Act::Storm { until } if now >= until => self.calm_down(),
-            Act::Storm { .. } | Act::Over { .. } => {}
+            Act::Storm { .. } | Act::Over => {}
             Act::Calm if now < self.nemesis.repaired_at => {}
-            Act::Recovery { shards_at } if now < shards_at => {}
-            Act::Recovery { .. } => {
-                self.recover_shards();
-                self.checks.history.start_over();
-                self.story.deadline = now + PATIENCE;
-                self.enter(Act::Calm);
-            }
+            Act::Recovery if now < self.story.deadline => self.recover_shards(),
+            Act::Recovery => fail(Promise::Convergence, "`ebb recover` gets no answer".into()),
             act => match self.convergence() {
                 Ok(()) if act == Act::Creation => self.begin_trouble(),
                 Ok(()) => self.advance_epilogue(),
@@ -215,9 +224,9 @@ impl World {
                 }
                 Err(why) if self.waits_for_lost_data() && !self.checks.are_waived => {
                     info!("Ebb waits, as it should: {why}");
-                    let recovery = Act::Recovery { shards_at: now + millis(10_000) };
-                    let act = if self.recover_quorum() { recovery } else { Act::Over { converged: false } };
-                    self.enter(act);
+                    self.recover_quorum();
+                    self.story.deadline = now + RECOVERY_PATIENCE;
+                    self.enter(Act::Recovery);
                 }
                 Err(why) => fail(Promise::Convergence, why),
             },
@@ -283,7 +292,8 @@ impl World {
             {
                 self.story.steady_since = now;
                 if let Some(primary) = self.env.pick(self.would_serve(shard)) {
-                    let ticket = self.send_request(primary, key.clone(), Kind::Write, None);
+                    let kind = if self.env.chance(0.5) { Kind::Write } else { Kind::Delete };
+                    let ticket = self.send_request(primary, key.clone(), kind, None);
                     self.story.last_writes.insert(key, ticket);
                 }
             }
@@ -291,7 +301,7 @@ impl World {
         let is_quiet = self.checks.history.unanswered().is_empty();
         if now >= self.story.steady_since + STEADY && (is_quiet || now > self.story.deadline) {
             self.check_final_state();
-            self.enter(Act::Over { converged: true });
+            self.enter(Act::Over);
         } else if now > self.story.deadline + 2 * STEADY {
             fail(Promise::Convergence, "status says converged, but a shard takes no writes".into());
         }
@@ -308,7 +318,7 @@ impl World {
             faults: self.nemesis.count,
             acknowledged_writes: self.checks.history.acknowledged,
             needed_recovery: self.checks.are_waived,
-            converged: self.story.act == Act::Over { converged: true },
+            lost_every_log: self.story.had_no_log,
             members: self.members.into_keys().collect(),
             voters: self.checks.voters,
             effects: self.story.effects.unwrap_or_default(),

@@ -1,11 +1,14 @@
-//! A crash before and after every effect of one shrink, from 10 members to 5, that moves a coordinator.
+//! A crash before and after every effect of one shrink, from 10 members to 6, that moves a coordinator
+//! to one of two members that could take its place.
 //!
 //! An undisturbed run lists the steps that had an effect. Runs are deterministic, so each later one follows
 //! it exactly up to its own crash.
 
+use ebb_api::{Command, Scale};
 use rayon::prelude::*;
 
-use crate::scenario::Scenario;
+use crate::environment::Zone;
+use crate::scenario::{CLUSTER, Scenario};
 use crate::world::World;
 use crate::{Broken, Promise, Summary, verdict};
 
@@ -34,6 +37,20 @@ pub struct Sweep {
     pub undisturbed: Summary,
     pub runs: usize,
     pub failures: Vec<(Crash, Broken)>,
+}
+
+impl World {
+    /// A coordinator's host retires, and its zone alone keeps two members: the other old one, and a new one.
+    pub(crate) fn begin_shrink(&mut self) {
+        let host = self.env.hosts[self.checks.voters.first().expect("there are coordinators")];
+        let zones = (0..self.scenario.zones)
+            .map(Zone)
+            .map(|zone| (zone.to_string(), 1 + u32::from(zone == host.zone)));
+        let scale = Scale { members: 6, zones: Some(zones.collect()), ..Scale::default() };
+        let accepted = self.command(Command::Retire { hosts: vec![host.to_string()], undo: false })
+            && self.command(Command::Scale { cluster: CLUSTER.into(), scale });
+        assert!(accepted, "the shrink is possible");
+    }
 }
 
 pub fn shrink(seed: u64, crash: Option<Crash>) -> Result<Summary, Broken> {

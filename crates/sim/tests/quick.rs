@@ -1,6 +1,7 @@
 //! The fixed set that runs with every other test. `docs/simulator.md` has the commands for longer runs.
 
 use ebb_api::Stage;
+use ebb_protocol::MemberId;
 use ebb_sim::sweep;
 use rayon::prelude::*;
 
@@ -20,9 +21,15 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn a_shrink_ends_the_same_after_a_crash_before_or_after_any_effect() {
-    let sweep = sweep::sweep(0).unwrap();
-    assert_eq!(sweep.failures, []);
+    for seed in 0..3 {
+        let sweep = sweep::sweep(seed).unwrap();
+        assert_eq!(sweep.failures, [], "seed {seed}");
 
-    let stages = [Stage::Marked, Stage::Excluded, Stage::Drained, Stage::Verified, Stage::Destroyed];
-    assert_eq!(Vec::from_iter(sweep.undisturbed.ledger.into_values()), [stages; 5]);
+        let stages = [Stage::Marked, Stage::Excluded, Stage::Drained, Stage::Verified, Stage::Destroyed];
+        let end = sweep.undisturbed;
+        assert_eq!(Vec::from_iter(end.ledger.into_values()), [stages; 5]);
+        // Member 1 gave up its seat, and 2 and 11 are both in its zone.
+        assert_eq!(Vec::from_iter(end.members.difference(&end.voters)), [&MemberId(11)]);
+        assert!(end.voters.contains(&MemberId(2)));
+    }
 }

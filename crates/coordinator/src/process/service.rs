@@ -234,15 +234,12 @@ impl Service {
                 self.core.bootstrap(now, seed, fence);
                 return self.founders.push(reply);
             }
-            DirectCall::ForceQuorum if has_leader => {
+            DirectCall::ForceQuorum(_) if has_leader => {
                 refusal("the coordinators have a leader, so their quorum isn't lost")
             }
-            DirectCall::ForceQuorum if self.core.survivor().is_none() => {
-                refusal("this member holds no coordinator's log")
-            }
-            DirectCall::ForceQuorum => {
-                tracing::warn!("restarting the coordinators from this member's log alone");
-                self.core.force_quorum(now);
+            DirectCall::ForceQuorum(census) => {
+                tracing::warn!("restarting the coordinators from this member alone");
+                self.core.force_quorum(now, census);
                 return self.founders.push(reply);
             }
         };

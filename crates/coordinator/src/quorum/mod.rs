@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use ebb_director::{ClusterMap, Command, Director, Event, RequestId, SessionId};
 use ebb_net::admin::Survivor;
-use ebb_protocol::admin::{AdminReply, AdminRequest, MemberSpec, Refusal};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Census, MemberSpec, Refusal};
 use ebb_protocol::control::{Order, Report};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::{MemberId, Time};
@@ -188,18 +188,15 @@ impl Coordinator {
         })
     }
 
-    /// The last resort: restarts the quorum from this log alone, uncommitted entries included.
-    /// Coordinators of the old lineage drop their logs as they hear of it. Does nothing without a log.
-    pub fn force_quorum(&mut self, now: Time) {
+    /// The last resort: restarts the quorum from the census and this log, if any, uncommitted entries included.
+    /// Coordinators of the old lineage drop their logs as they hear of it.
+    pub fn force_quorum(&mut self, now: Time, census: Census) {
         self.advance(now);
-        if self.survivor().is_none() {
-            return;
-        }
         let mut map = self.node.map().clone();
         for entry in self.node.store().unapplied().iter().filter(|entry| !entry.changes_membership) {
             store::apply_commands(&mut map, &entry.data, |_, _| {});
         }
-        map.leap();
+        map.restart(census);
         // The random half orders two lineages that were started at once.
         let lineage = ((self.node.lineage >> 32) + 1) << 32 | u64::from(self.random.random::<u32>());
         self.found_quorum(now, map, lineage);

@@ -220,7 +220,7 @@ fn a_lost_quorum_waits_until_it_is_restarted_by_force() {
 
     let best = five().into_iter().filter_map(|member| world.core(member).survivor()).max().unwrap();
     let now = world.now;
-    world.core(best.member).force_quorum(now);
+    world.core(best.member).force_quorum(now, Default::default());
     world.settle_on(&five());
     world.write_and_read();
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use ebb_protocol::admin::{Change, MemberSpec, Refusal, Standing};
 use ebb_protocol::guard::Guard;
-use ebb_protocol::map::ShardRecord;
 use ebb_protocol::slots::SLOTS;
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
@@ -54,14 +53,7 @@ impl ClusterMap {
         }
         for spec in specs {
             outcome.members.insert(spec.id);
-            let newcomer = || Member {
-                spec: spec.clone(),
-                standing: Standing::Active,
-                start: None,
-                lost: false,
-                held: BTreeSet::new(),
-                copied_bytes: 0,
-            };
+            let newcomer = || Member::new(spec.clone());
             self.members.entry(spec.id).or_insert_with(newcomer).spec.capacity_bytes = spec.capacity_bytes;
         }
         Ok(())
@@ -76,7 +68,7 @@ impl ClusterMap {
         }
         self.check_enough_zones(|member| member.standing == Standing::Active)?;
         for id in (0..count as u16).map(ShardId) {
-            self.shards.push(Shard { record: ShardRecord { id, ..Default::default() }, home: Vec::new() });
+            self.shards.push(Shard::new(id));
             outcome.homes.push(id);
         }
         Ok(())
@@ -138,6 +130,9 @@ impl ClusterMap {
     /// Excluded or retired, named by no shard, and not a coordinator.
     pub(crate) fn check_drained(&self, id: MemberId) -> Result<(), Refusal> {
         let waiting = |why: &str| Err(Refusal::Waiting(format!("{} {why}", named(id))));
+        if self.has_shards_adrift() {
+            return waiting("may hold the best copy of a shard that is still to be recovered");
+        }
         // An id that was passed over can't be told from a forgotten one by those who ask.
         if !self.members.contains_key(&id) && id <= self.last_member() {
             return Ok(());
@@ -155,8 +150,17 @@ impl ClusterMap {
         }
     }
 
-    /// What a proof for this member must cover. Of a forgotten member, any shard may be on the volume.
-    pub(crate) fn shards_held(&self, member: MemberId) -> Vec<ShardId> {
+    /// What a proof for this member must cover. A quorum that was restarted by force has no full account of
+    /// who held what.
+    pub(crate) fn shards_to_prove(&self, member: MemberId) -> Vec<ShardId> {
+        match self.epoch_floor {
+            0 => self.shards_held(member),
+            _ => self.records().map(|record| record.id).collect(),
+        }
+    }
+
+    /// Of a forgotten member, any shard may be on the volume.
+    fn shards_held(&self, member: MemberId) -> Vec<ShardId> {
         match self.members.get(&member) {
             Some(member) => member.held.iter().copied().collect(),
             None => self.records().map(|record| record.id).collect(),

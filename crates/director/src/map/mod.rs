@@ -2,6 +2,7 @@
 //! so every rule that safety rests on is checked again here, in log order.
 
 mod changes;
+mod recovery;
 mod shards;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,7 +27,8 @@ pub struct ClusterMap {
     pub(crate) learners: BTreeSet<MemberId>,
     voter_target: Option<BTreeSet<MemberId>>,
     pub(crate) shards: Vec<Shard>,
-    /// Epochs below this were numbered before a [`leap`](Self::leap), and must be replaced.
+    /// Epochs below this were numbered before a recovery, and must be replaced. 0 if the quorum was
+    /// never restarted by force.
     pub(crate) epoch_floor: EpochNumber,
     /// A fingerprint of the members that the homes were planned for.
     pub(crate) plan_basis: u64,
@@ -55,6 +57,25 @@ pub(crate) struct Shard {
     pub home: Vec<MemberId>,
 }
 
+impl Member {
+    fn new(spec: MemberSpec) -> Self {
+        Self {
+            spec,
+            standing: Standing::Active,
+            start: None,
+            lost: false,
+            held: BTreeSet::new(),
+            copied_bytes: 0,
+        }
+    }
+}
+
+impl Shard {
+    fn new(id: ShardId) -> Self {
+        Self { record: ShardRecord { id, ..ShardRecord::default() }, home: Vec::new() }
+    }
+}
+
 impl ClusterMap {
     pub fn apply(&mut self, command: Command) -> Outcome {
         self.version += 1;
@@ -71,14 +92,6 @@ impl ClusterMap {
     pub fn set_quorum(&mut self, voters: BTreeSet<MemberId>, learners: BTreeSet<MemberId>) {
         self.voters = voters;
         self.learners = learners;
-    }
-
-    /// For a quorum that restarts from a log which may lack the last commits: moves the version and
-    /// the epoch numbers past any that members can have seen, and has every shard start a new epoch.
-    pub fn leap(&mut self) {
-        const LEAP: u64 = 1 << 32;
-        self.version += LEAP;
-        self.epoch_floor = self.records().map(shards::latest_epoch).fold(self.epoch_floor, u64::max) + LEAP;
     }
 
     pub(crate) fn next_epoch(&self, shard: ShardId) -> EpochNumber {
@@ -117,7 +130,7 @@ impl ClusterMap {
         &self.shards[usize::from(shard.0)]
     }
 
-    /// The highest id ever admitted.
+    /// The highest id ever admitted or passed over.
     pub(crate) fn last_member(&self) -> MemberId {
         self.members.keys().next_back().max(self.forgotten.last()).copied().unwrap_or_default()
     }
@@ -152,6 +165,7 @@ impl ClusterMap {
                 self.apply_to_shard(shard, step)?;
                 outcome.records.insert(shard);
             }
+            Step::Recover { newest_epoch, shards } => self.recover(newest_epoch, shards, outcome),
         }
         Ok(())
     }

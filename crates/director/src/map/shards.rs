@@ -38,11 +38,11 @@ impl ClusterMap {
         require(usize::from(id.0) < self.shards.len(), "there is no such shard")
     }
 
-    fn shard_mut(&mut self, id: ShardId) -> &mut Shard {
+    pub(super) fn shard_mut(&mut self, id: ShardId) -> &mut Shard {
         &mut self.shards[usize::from(id.0)]
     }
 
-    fn propose(&mut self, id: ShardId, proposal: Proposal) -> Result<(), Refusal> {
+    pub(super) fn propose(&mut self, id: ShardId, proposal: Proposal) -> Result<(), Refusal> {
         let epoch = &proposal.epoch;
         let members: Vec<MemberId> = epoch.replicas.iter().map(|replica| replica.member).collect();
         require(epoch.number == self.next_epoch(id), "another epoch came first")?;

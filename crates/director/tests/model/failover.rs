@@ -1,6 +1,6 @@
 //! Members crash, freeze, get cut off and come back.
 
-use ebb_protocol::admin::{AdminReply, AdminRequest, Policy};
+use ebb_protocol::admin::Policy;
 use ebb_protocol::control::{Report, ShardNews};
 use ebb_protocol::{BootId, MemberId, ShardId};
 
@@ -184,42 +184,4 @@ fn a_member_in_maintenance_leads_nothing_and_is_not_rebuilt() {
     cluster.settle();
     cluster.run_until(|cluster| cluster.epochs().any(|epoch| epoch.primary == VICTIM));
     assert_eq!(cluster.totals.copied_bytes, 0);
-}
-
-#[test]
-fn without_witnesses_only_recover_goes_on() {
-    let mut cluster = Cluster::new(&[1; 3], 16, MIB);
-    cluster.ids().into_iter().for_each(|member| cluster.kill(member));
-    cluster.start(MemberId(1));
-    cluster.grow(&[0, 1, 1]);
-    cluster.run_for(seconds(30));
-    cluster.assert_blocked_by("too few replicas can vouch for the latest writes; waiting for {member:");
-
-    let AdminReply::AtRisk(at_risk) = cluster.request(AdminRequest::Recover { dry_run: true }) else {
-        panic!()
-    };
-    assert_eq!(at_risk.iter().filter(|shard| shard.best_copy == Some(MemberId(1))).count(), 16);
-    cluster.run_for(seconds(5));
-    assert_eq!(cluster.observe().shards.writable, 0);
-    cluster.request(AdminRequest::Recover { dry_run: false });
-    cluster.settle();
-}
-
-#[test]
-fn with_no_copy_left_recover_starts_a_shard_again() {
-    let mut cluster = Cluster::new(&[1; 3], 16, MIB);
-    cluster.ids().into_iter().for_each(|member| cluster.wipe(member));
-    cluster.ids().into_iter().for_each(|member| cluster.start(member));
-    cluster.run_for(seconds(30));
-    assert_eq!(cluster.observe().shards.writable, 0, "empty disks never pass for a new cluster");
-    cluster.request(AdminRequest::Recover { dry_run: false });
-    cluster.settle();
-}
-
-#[test]
-fn after_a_leap_every_shard_gets_a_later_epoch() {
-    let mut cluster = cluster();
-    cluster.map.leap();
-    cluster.change_leader();
-    cluster.run_until(|cluster| cluster.epochs().all(|epoch| epoch.number > 1 << 32));
 }

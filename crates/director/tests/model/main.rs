@@ -3,6 +3,7 @@
 mod failover;
 mod moves;
 mod random;
+mod recovery;
 mod removal;
 mod scale;
 mod support;

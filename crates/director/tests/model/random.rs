@@ -86,7 +86,8 @@ fn disturb(cluster: &mut Cluster) {
         }
         _ => {
             let leavers = with_standing(cluster, Standing::Excluded);
-            if let AdminReply::Proved(_) = cluster.try_change(Change::ProveAndRetire(leavers.clone())) {
+            if let AdminReply::Proved(proof) = cluster.try_change(Change::ProveAndRetire(leavers)) {
+                let leavers = BTreeSet::from_iter(proof.leavers.into_iter().map(|(leaver, _)| leaver));
                 leavers.iter().for_each(|leaver| cluster.wipe(*leaver));
                 cluster.change(Change::Forget(leavers));
             }

@@ -70,6 +70,33 @@ fn a_zone_that_froze_unnoticed_fails_the_proof() {
 }
 
 #[test]
+fn a_leaver_that_cannot_be_proved_holds_up_no_other() {
+    let mut cluster = Cluster::new(&[8; 3], 64, MIB);
+    let leavers = cluster.pick(&[2]);
+    let (stuck, free) = (*leavers.first().unwrap(), *leavers.last().unwrap());
+    cluster.exclude(&leavers);
+    cluster.settle();
+    // Leavers keep their files, which shows what they held.
+    let shares_with = |member: &MemberId, leaver: MemberId| {
+        cluster.members[member].data.keys().any(|shard| cluster.members[&leaver].data.contains_key(shard))
+    };
+    let victim = cluster.in_zone('b').into_iter().find(|it| shares_with(it, stuck) && !shares_with(it, free));
+    let victim = victim.unwrap();
+    cluster.disturb(victim, |it| it.frozen = true);
+
+    // Its silence is first met by the proof itself, and is known beforehand in the second round.
+    let still_serving = cluster.in_zone('c')[0];
+    for _ in 0..2 {
+        let reply = cluster.try_change(Change::ProveAndRetire([stuck, free, still_serving].into()));
+        let AdminReply::Proved(proof) = reply else { panic!("{reply:?}") };
+        assert_eq!(Vec::from_iter(proof.leavers.iter().map(|(leaver, _)| *leaver)), [free]);
+        assert!(!proof.replicas.contains(&victim));
+    }
+    let standings = [stuck, free].map(|leaver| cluster.map.standing(leaver).unwrap());
+    assert_eq!(standings, [Standing::Excluded, Standing::Retired]);
+}
+
+#[test]
 fn only_an_excluded_member_with_no_shard_and_no_vote_can_retire() {
     let (mut cluster, leavers) = drained();
     let stayer = cluster.in_zone('d')[0];

@@ -7,7 +7,7 @@ use ebb_protocol::MemberId;
 use ebb_protocol::operation::Outcome;
 use ebb_replication::Ticket;
 
-use crate::clients::{Access, Seen, Version};
+use crate::clients::{Access, Seen};
 use crate::verdict::{Promise, fail, require};
 
 #[derive(Default)]
@@ -23,6 +23,8 @@ pub struct History {
     /// The request that follows each in its pipeline.
     next: BTreeMap<Ticket, Ticket>,
     pub acknowledged: u64,
+    /// Each key's count on the best copies that `ebb recover` had to go on from.
+    pub left: BTreeMap<Bytes, u64>,
 }
 
 struct Open {
@@ -34,20 +36,22 @@ struct Open {
 }
 
 impl History {
-    pub fn latest(&self, key: &Bytes) -> Version {
+    /// The count and its writer.
+    pub fn latest(&self, key: &Bytes) -> (u64, Ticket) {
         let last = self.writers.get(key).and_then(BTreeMap::last_key_value);
-        last.map_or_else(Version::default, |(&count, &writer)| Version { count, writer })
+        last.map_or((0, 0), |(&count, &writer)| (count, writer))
     }
 
     /// Forgets every answer so far.
     pub fn start_over(&mut self) {
         let mut open = std::mem::take(&mut self.open);
         open.values_mut().for_each(|open| open.floor = 0);
-        *self = History { open, acknowledged: self.acknowledged, ..History::default() };
+        let left = std::mem::take(&mut self.left);
+        *self = History { open, left, acknowledged: self.acknowledged, ..History::default() };
     }
 
     pub fn sent(&mut self, access: &Access, after: Option<Ticket>) {
-        let (key, floor) = (access.key.clone(), self.latest(&access.key).count);
+        let (key, floor) = (access.key.clone(), self.latest(&access.key).0);
         self.next.extend(after.map(|earlier| (earlier, access.ticket)));
         self.open.insert(access.ticket, Open { key, floor, after, member: None });
     }
@@ -95,11 +99,18 @@ impl History {
             "request {ticket} found {key:?} at count {}, but {floor} was shown before it began",
             found.count
         );
-        self.show(key, found);
+        let best = self.left.get(key).copied().unwrap_or(0);
+        require!(
+            Saved,
+            found.count >= best,
+            "{key:?} is at count {}, but a copy with {best} was left",
+            found.count
+        );
+        self.show(key, found.count, found.writer);
         let left = found.count + u64::from(wrote);
         if wrote {
             self.acknowledged += 1;
-            self.show(key, Version { count: left, writer: ticket });
+            self.show(key, left, ticket);
         }
         self.finished.insert(ticket, (found.count, left));
         let pairs = after.map(|earlier| (earlier, ticket)).into_iter();
@@ -114,7 +125,7 @@ impl History {
         }
     }
 
-    fn show(&mut self, key: &Bytes, Version { count, writer }: Version) {
+    fn show(&mut self, key: &Bytes, count: u64, writer: Ticket) {
         if count == 0 {
             return;
         }

@@ -71,7 +71,7 @@ impl Logs {
     fn track(&mut self, shard: ShardId, entry: &Entry, now: Time) {
         let tracked =
             || Tracked { shard, position: entry.position, written_at: now, holders: BTreeMap::new() };
-        for effect in &entry.effects {
+        for effect in entry.effects.iter().filter(|effect| effect.value.is_some()) {
             self.unanswered.insert(Version::decode(effect.value.clone()).writer, tracked());
         }
         if entry.proof_nonce.is_some() {

@@ -36,6 +36,7 @@ pub struct Checks {
     applied: BTreeMap<u64, (u64, u64)>,
     leaders: BTreeMap<u64, MemberId>,
     excluded_at: BTreeMap<MemberId, Time>,
+    pub retired: BTreeSet<MemberId>,
     destroyed: BTreeSet<MemberId>,
     /// A person has accepted the loss of data, so what came before binds nobody.
     pub are_waived: bool,
@@ -45,7 +46,8 @@ pub struct Checks {
 
 impl Checks {
     pub fn new(scenario: &Scenario) -> Checks {
-        let (history, records, voters, applied, leaders, excluded_at, destroyed) = Default::default();
+        let (history, records, voters, applied, leaders, excluded_at, retired, destroyed) =
+            Default::default();
         let (logs, coordinator_zones) =
             (Logs::new(scenario.shards()), scenario.spec.required_coordinator_zones());
         Checks {
@@ -57,6 +59,7 @@ impl Checks {
             applied,
             leaders,
             excluded_at,
+            retired,
             destroyed,
             are_waived: false,
             lineage: 0,
@@ -118,7 +121,8 @@ impl Checks {
         for member in members {
             match core.map().standing(member) {
                 Some(Standing::Active) => drop(self.excluded_at.remove(&member)),
-                Some(Standing::Excluded | Standing::Retired) => {
+                Some(standing) => {
+                    self.retired.extend((standing == Standing::Retired).then_some(member));
                     self.excluded_at.entry(member).or_insert(now);
                 }
                 None => {}
@@ -264,8 +268,8 @@ impl World {
         for (shard, key) in self.clients.keys.clone() {
             for member in self.replicas_of(shard) {
                 let store = self.process(member).expect("it has converged").node.store_mut();
-                let (found, latest) =
-                    (store.get(shard, &key).map(Version::decode), self.checks.history.latest(&key));
+                let found = Version::read(&key, |key| store.get(shard, key)).map(|it| (it.count, it.writer));
+                let latest = self.checks.history.latest(&key);
                 require!(
                     Saved,
                     found == Ok(latest),

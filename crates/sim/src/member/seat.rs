@@ -224,8 +224,10 @@ impl World {
             }
             Output::Reply { id: request, reply } => {
                 let Some(caller) = seat.requests.remove(&request) else { return };
-                if let AdminReply::Observation(seen) = &reply {
-                    self.take_observation(seen);
+                match &reply {
+                    AdminReply::Observation(seen) => self.take_observation(seen),
+                    AdminReply::AtRisk(_) => self.take_recovery(),
+                    _ => {}
                 }
                 caller.answer(id, Ok(reply), &mut self.env);
             }

@@ -1,0 +1,75 @@
+//! The map's part in `ebb recover`.
+//!
+//! A quorum that is restarted by force may have lost any number of commits, so its map can't say where a shard
+//! is. Every shard is then *adrift*: its record is blank, so no member drops a copy, and it gets no epoch until
+//! the members have said what they hold and a person's request has picked the best.
+
+use ebb_protocol::admin::Census;
+use ebb_protocol::map::Proposal;
+use ebb_protocol::slots::SLOTS;
+use ebb_protocol::{EpochNumber, MemberId, ShardId};
+
+use super::{ClusterMap, Member, Shard, shards};
+use crate::command::{Outcome, Salvage};
+
+/// More than the commits, or a shard's epochs, that a lost log can have held.
+const LEAP: u64 = 1 << 32;
+/// Members that the lost commits admitted may have left no trace, so this many ids are never used.
+const IDS_PASSED_OVER: u32 = 10_000;
+
+impl ClusterMap {
+    /// For a quorum that restarts from a log which may lack the last commits, or from no log at all.
+    pub fn restart(&mut self, census: Census) {
+        self.leap(self.records().map(shards::latest_epoch).max().unwrap_or(0));
+        for spec in census.members.into_iter().filter(|spec| !self.forgotten.contains(&spec.id)) {
+            self.members.entry(spec.id).or_insert_with(|| Member::new(spec));
+        }
+        let last = self.last_member().max(census.last_member);
+        self.forgotten.insert(MemberId(last.0.saturating_add(IDS_PASSED_OVER)));
+        let count =
+            if self.shards.is_empty() { SLOTS.min(census.shards as usize) } else { self.shards.len() };
+        self.shards = (0..count as u16).map(ShardId).map(Shard::new).collect();
+        self.plan_basis = 0;
+    }
+
+    /// Moves the version and the epoch numbers past any that members have seen. Both leap together, so an epoch
+    /// in a member's log also tells how high a version it has seen. The extra leap is for a restart that was lost
+    /// before any shard had an epoch from it.
+    fn leap(&mut self, past: EpochNumber) {
+        self.epoch_floor = (self.version.max(self.epoch_floor).max(past) / LEAP + 2) * LEAP;
+        self.version = self.epoch_floor;
+    }
+
+    pub(crate) fn is_adrift(&self, shard: ShardId) -> bool {
+        self.epoch_floor > 0 && self.shard(shard).record.active.is_none()
+    }
+
+    pub(crate) fn has_shards_adrift(&self) -> bool {
+        self.epoch_floor > 0 && self.records().any(|record| record.active.is_none())
+    }
+
+    pub(super) fn recover(&mut self, newest_epoch: EpochNumber, shards: Vec<Salvage>, outcome: &mut Outcome) {
+        if self.has_shards_adrift() {
+            self.leap(newest_epoch);
+            // They may have ignored every update so far as too old.
+            outcome.members.extend(self.members.keys());
+        }
+        for Salvage { shard, mut holders, mut epoch } in shards {
+            holders.retain(|member| self.may_vote(*member));
+            for &holder in &holders {
+                self.members.entry(holder).and_modify(|member| member.held.extend([shard]));
+            }
+            epoch.number = self.next_epoch(shard);
+            let replicas = Vec::from_iter(epoch.replicas.iter().map(|replica| replica.member));
+            // If a replica has restarted meanwhile, the leader proposes another epoch.
+            if self.propose(shard, Proposal { epoch, forced: true }).is_ok() && self.is_adrift(shard) {
+                (self.shard_mut(shard).home, self.plan_basis) = (replicas, 0);
+                outcome.homes.push(shard);
+            }
+            let former = &mut self.shard_mut(shard).record.former;
+            holders.retain(|member| !former.contains(member));
+            former.extend(holders);
+            outcome.records.insert(shard);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! `ebb recover`: too few disks are left, or the coordinators start again from an old log or from none.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ebb_director::ClusterMap;
+use ebb_protocol::admin::{AdminReply, AdminRequest, Census, Change, ShardAtRisk};
+use ebb_protocol::{MemberId, ShardId};
+
+use crate::support::{Cluster, MIB, millis, seconds};
+
+const SHARDS: u32 = 16;
+
+fn restart_quorum(cluster: &mut Cluster, mut map: ClusterMap) {
+    let members = cluster.members.values().map(|member| member.spec.clone()).collect();
+    map.restart(Census { members, shards: SHARDS, ..Census::default() });
+    cluster.change_leader();
+    cluster.map = map;
+    cluster.change_leader();
+}
+
+#[track_caller]
+fn recover(cluster: &mut Cluster, dry_run: bool) -> Vec<ShardAtRisk> {
+    match cluster.request(AdminRequest::Recover { dry_run }) {
+        AdminReply::AtRisk(at_risk) => at_risk,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn holdings(cluster: &Cluster) -> BTreeMap<MemberId, Vec<ShardId>> {
+    cluster.members.iter().map(|(id, member)| (*id, member.data.keys().copied().collect())).collect()
+}
+
+/// Three members hand everything over to three new ones, and keep their old files. Also returns the earlier map.
+fn moved_cluster() -> (Cluster, ClusterMap) {
+    let mut cluster = Cluster::new(&[1; 3], SHARDS, MIB);
+    let (old_map, leavers) = (cluster.map.clone(), cluster.pick(&[1; 3]));
+    cluster.grow(&[1; 3]);
+    cluster.exclude(&leavers);
+    cluster.settle();
+    (cluster, old_map)
+}
+
+#[test]
+fn without_witnesses_only_recover_goes_on() {
+    let mut cluster = Cluster::new(&[1; 3], 16, MIB);
+    cluster.ids().into_iter().for_each(|member| cluster.kill(member));
+    cluster.start(MemberId(1));
+    cluster.grow(&[0, 1, 1]);
+    cluster.run_for(seconds(30));
+    cluster.assert_blocked_by("too few replicas can vouch for the latest writes; waiting for {member:");
+
+    let at_risk = recover(&mut cluster, true);
+    assert_eq!(at_risk.iter().filter(|shard| shard.best_copy == Some(MemberId(1))).count(), 16);
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.observe().shards.writable, 0);
+    recover(&mut cluster, false);
+    cluster.settle();
+}
+
+#[test]
+fn with_no_copy_left_recover_starts_a_shard_again() {
+    let mut cluster = Cluster::new(&[1; 3], 16, MIB);
+    cluster.ids().into_iter().for_each(|member| cluster.wipe(member));
+    cluster.ids().into_iter().for_each(|member| cluster.start(member));
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.observe().shards.writable, 0, "empty disks never pass for a new cluster");
+    recover(&mut cluster, false);
+    cluster.settle();
+}
+
+#[test]
+fn from_an_old_log_or_none_shards_go_on_from_the_newest_copies() {
+    for has_log in [true, false] {
+        let (mut cluster, old_map) = moved_cluster();
+        let before = holdings(&cluster);
+        restart_quorum(&mut cluster, if has_log { old_map } else { ClusterMap::default() });
+        cluster.run_for(seconds(30));
+        cluster.assert_blocked_by("restarted by force, and can't prove the latest state (`ebb recover`");
+        assert_eq!(holdings(&cluster), before, "nothing is dropped or begun until a person asks");
+
+        assert_eq!(recover(&mut cluster, false), []);
+        let proposals =
+            Vec::from_iter(cluster.map.records().map(|record| record.proposed.clone().unwrap().epoch));
+        assert_eq!(proposals.len(), SHARDS as usize);
+        for epoch in proposals {
+            assert!(epoch.number > 1 << 32);
+            assert_eq!(epoch.replicas.iter().filter(|it| it.full && it.member > MemberId(3)).count(), 3);
+        }
+        cluster.change_leader();
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_restarted_quorum_waits_for_members_that_its_log_never_knew() {
+    let (mut cluster, old_map) = moved_cluster();
+    (4..=6).for_each(|member| cluster.kill(MemberId(member)));
+    restart_quorum(&mut cluster, old_map);
+    cluster.run_for(seconds(5));
+    assert!(matches!(cluster.request(AdminRequest::Recover { dry_run: false }), AdminReply::Refused(_)));
+    cluster.start(MemberId(5));
+    cluster.run_for(seconds(6));
+    let at_risk = recover(&mut cluster, true);
+    assert_eq!(at_risk.iter().filter(|shard| shard.best_copy == Some(MemberId(5))).count(), SHARDS as usize);
+}
+
+#[test]
+fn a_restarted_quorum_uses_no_id_or_epoch_that_it_has_forgotten() {
+    let (mut cluster, old_map) = moved_cluster();
+    (4..=6).for_each(|member| cluster.kill(MemberId(member)));
+    cluster.members.retain(|id, _| id.0 <= 3);
+    let mut newest_epoch = 0;
+    for _ in 0..3 {
+        restart_quorum(&mut cluster, old_map.clone());
+        cluster.run_for(seconds(2));
+        assert!(cluster.observe().last_member > MemberId(6));
+        recover(&mut cluster, false);
+        cluster.settle();
+        assert!(cluster.epochs().all(|epoch| epoch.number > newest_epoch));
+        newest_epoch = cluster.epochs().map(|epoch| epoch.number).max().unwrap();
+    }
+}
+
+#[test]
+fn no_leaver_passes_a_proof_on_what_a_restarted_quorum_remembers_of_it() {
+    let (mut cluster, _) = moved_cluster();
+    let leavers = BTreeSet::from([MemberId(1)]);
+    restart_quorum(&mut cluster, ClusterMap::default());
+    cluster.exclude(&leavers);
+    cluster.run_for(millis(2000));
+    let prove = |cluster: &mut Cluster| cluster.try_change(Change::ProveAndRetire(leavers.clone()));
+    assert!(matches!(prove(&mut cluster), AdminReply::Refused(_)));
+
+    cluster.kill(MemberId(1));
+    cluster.change_leader();
+    cluster.run_for(seconds(11));
+    recover(&mut cluster, false);
+    cluster.settle();
+    let all = [(MemberId(1), SHARDS as usize)];
+    assert!(matches!(prove(&mut cluster), AdminReply::Proved(proof) if proof.leavers == all));
+}
