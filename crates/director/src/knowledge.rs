@@ -36,6 +36,8 @@ pub(crate) struct Knowledge {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Holder {
     pub full: bool,
+    /// It says that a copy is in, which the primary may not have confirmed.
+    pub has_installed: bool,
     /// Its log reaches at least this far.
     pub last: Position,
     pub backlog_bytes: u64,

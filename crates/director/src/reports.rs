@@ -121,7 +121,7 @@ impl Director {
         }
         for holding in holdings.iter().filter(|holding| usize::from(holding.shard.0) < map.shards.len()) {
             self.watch(member, holding.shard);
-            let holder = Holder { full: holding.full, last: holding.last, backlog_bytes: 0 };
+            let holder = Holder { full: holding.full, last: holding.last, ..Holder::default() };
             self.known_mut(holding.shard).holders.insert(member, holder);
             self.note_size(map, member, holding.shard, holding.bytes);
         }
@@ -267,7 +267,13 @@ impl Director {
             ShardNews::Damaged => {
                 known.damaged.insert(from);
                 known.filled.remove(&from);
-                known.holders.entry(from).or_default().full = false;
+                let holder = known.holders.entry(from).or_default();
+                (holder.full, holder.has_installed) = (false, false);
+            }
+            ShardNews::Installed { last } if known.watchers.contains(&from) => {
+                known.damaged.remove(&from);
+                let holder = known.holders.entry(from).or_default();
+                (holder.has_installed, holder.last) = (true, last);
             }
             ShardNews::Proved { nonce } => {
                 active.into_iter().for_each(|epoch| self.proofs.on_proved(shard, epoch, nonce));

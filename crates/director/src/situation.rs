@@ -45,7 +45,13 @@ impl<'a> Situation<'a> {
         let is_new = self.record.active.is_none() && !self.is_adrift();
         self.roster.is_up(member)
             && !self.known.damaged.contains(&member)
-            && (full || self.known.filled.contains(&member) || is_new)
+            && (full || self.known.filled.contains(&member) || is_new || self.claims_files(member))
+    }
+
+    /// With no primary to confirm that a copy is in, its target's word is taken.
+    fn claims_files(&self, member: MemberId) -> bool {
+        self.known.holders.get(&member).is_some_and(|holder| holder.full || holder.has_installed)
+            && (self.known.forced || !self.is_serving())
     }
 
     /// Whether it has the files and, as far as is known, a log that reaches into the active epoch.

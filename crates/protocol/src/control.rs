@@ -89,6 +89,9 @@ pub enum ShardNews {
     Damaged,
     /// Three full replicas synced the nonce and found their files on disk.
     Proved { nonce: u64 },
+    /// From a copy's target, once: it is full, and its log ends here. It matters if the primary is lost before
+    /// it can say [`Filled`](Self::Filled).
+    Installed { last: Position },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

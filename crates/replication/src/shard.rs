@@ -316,6 +316,8 @@ impl<O: Operation> Shard<O> {
     pub fn flush<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
         if matches!(self.copying, Copying::Installing) && !local.store.state(self.id).log_only {
             self.copying = Copying::Idle;
+            let last = local.log(self.id).last();
+            local.report(Term { shard: self.id, epoch: self.promised }, ShardNews::Installed { last });
             if let Some((primary, term)) = self.copy_caller.filter(|(_, term)| term.epoch == self.promised) {
                 local.answer(primary, term, Answer::Sealed(local.testimony(self.id, None)));
             }

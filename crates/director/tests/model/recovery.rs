@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_director::ClusterMap;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Census, Change, ShardAtRisk};
+use ebb_protocol::control::{Report, ShardNews};
 use ebb_protocol::{MemberId, ShardId};
 
-use crate::support::{Cluster, MIB, millis, seconds};
+use crate::support::{Cluster, GIB, MIB, millis, seconds};
 
 const SHARDS: u32 = 16;
 
@@ -55,6 +56,25 @@ fn without_witnesses_only_recover_goes_on() {
     assert_eq!(cluster.observe().shards.writable, 0);
     recover(&mut cluster, false);
     cluster.settle();
+}
+
+#[test]
+fn a_copy_that_came_in_just_as_its_primary_was_lost_needs_no_recovery() {
+    let (mut cluster, shard) = (Cluster::new(&[1; 5], 1, GIB), ShardId(0));
+    let followers = |cluster: &Cluster| {
+        let epoch = cluster.epochs().next().unwrap();
+        Vec::from_iter(epoch.replicas.iter().map(|it| it.member).filter(|member| *member != epoch.primary))
+    };
+    followers(&cluster).into_iter().for_each(|member| cluster.wipe(member));
+    cluster.run_for(seconds(2));
+    let (primary, stand_in) = (cluster.epochs().next().unwrap().primary, followers(&cluster)[0]);
+
+    let data = cluster.member(stand_in).data.get_mut(&shard).unwrap();
+    assert!(!std::mem::replace(&mut data.full, true));
+    let (epoch, news) = (data.last.epoch, ShardNews::Installed { last: data.last });
+    cluster.report(stand_in, Report::Shard { shard, epoch, news });
+    cluster.wipe(primary);
+    cluster.run_until(|cluster| cluster.epochs().all(|epoch| epoch.primary == stand_in));
 }
 
 #[test]
