@@ -4,11 +4,11 @@ import json
 import os
 import signal
 import subprocess
-import threading
 from pathlib import Path
 from typing import Any
 
 from record import CLUSTER, Event, Record, now
+from workers import Workers
 
 ZONES = "abcde"
 HOSTS = ",".join(f"{zone}=2" for zone in ZONES)
@@ -106,12 +106,11 @@ def is_stopped(pid: int) -> bool:
         return False
 
 
-class Watcher:
+class Watcher(Workers):
     """Samples what the installation says of itself, and which volumes' folders exist."""
 
     def __init__(self, home: Home) -> None:
         self.home = home
-        self.stopping = threading.Event()
         self.paths: dict[str, str] = {}
         jobs = [
             (0.1, lambda: home.view("shards")),
@@ -119,9 +118,7 @@ class Watcher:
             (0.4, self.objects),
             (0.02, self.folders),
         ]
-        self.threads = [
-            threading.Thread(target=self.repeat, args=job, daemon=True) for job in jobs
-        ]
+        super().__init__(self.repeat, jobs)
         self.gone: set[str] = set()
 
     def repeat(self, gap: float, job: Any) -> None:
@@ -140,13 +137,3 @@ class Watcher:
         for member in gone ^ self.gone:
             self.home.record.add("folder", member=member, exists=member not in gone)
         self.gone = gone
-
-    def start(self) -> None:
-        for thread in self.threads:
-            thread.start()
-
-    def stop(self) -> None:
-        self.stopping.set()
-        for thread in self.threads:
-            if thread.is_alive():
-                thread.join()

@@ -6,7 +6,6 @@ A group is the keys `a`, `b` and `n` under one hash tag. Every value written is 
 import hashlib
 import itertools
 import random
-import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +13,7 @@ from typing import Any
 
 from record import Event, Record, now
 from resp import Command, Error, Router, slot_of
+from workers import Workers
 
 NO_EFFECT = {"MOVED", "TRYAGAIN", "CLUSTERDOWN"}
 READ_ALL = ["MGET", "a", "b", "n"]
@@ -111,7 +111,7 @@ def at_once(clients: list[Client], work: list[tuple[str, Step]], phase: str) -> 
         list(pool.map(once, clients, work))
 
 
-class Load:
+class Load(Workers):
     def __init__(self, url: str, record: Record, seed: int) -> None:
         self.url, self.record, self.seed = url, record, seed
         self.groups: list[str] = []
@@ -119,11 +119,7 @@ class Load:
         self.hot = [self.new_group() for _ in range(HOT_GROUPS)]
         self.wear: Counter[str] = Counter()
         self.last_seen: dict[str, bytes] = {}
-        self.stopping = threading.Event()
-        self.threads = [
-            threading.Thread(target=self.work, args=(n,), daemon=True)
-            for n in range(16)
-        ]
+        super().__init__(self.work, [(n,) for n in range(16)])
 
     def new_group(self, slots: range = range(16384)) -> str:
         names = (f"g{next(self.serial)}" for _ in itertools.count())
@@ -206,16 +202,6 @@ class Load:
                 self.last_seen[group] = rest[0].encode()
             if self.wear[group] > OPERATIONS_A_GROUP and self.hot[place] == group:
                 self.hot[place] = self.new_group()
-
-    def start(self) -> None:
-        for thread in self.threads:
-            thread.start()
-
-    def stop(self) -> None:
-        self.stopping.set()
-        for thread in self.threads:
-            if thread.is_alive():
-                thread.join()
 
     def each(self, work: list[tuple[str, Step]], phase: str, seconds: float) -> None:
         """Repeats each step until it is answered, and records those that never were."""
