@@ -83,12 +83,26 @@ fn kubectl_creates_watches_shrinks_and_deletes_every_pod() {
     assert!(kubectl.ok("apply -f db.yaml").contains("created"));
     ebb.wait("db");
     assert!(kubectl.ok("apply -f db.yaml").contains("unchanged"));
+    assert_eq!(kubectl.ok("diff -f db.yaml"), "");
+    kubectl.write_spec("members: 6, shards: 8");
+    assert!(
+        kubectl.run("diff -f db.yaml").exited(1, "diff").stdout.contains("-  members: 7\n+  members: 6\n")
+    );
 
-    for (resource, rows) in
-        [("nodes", 5), ("pods", 8), ("pods -l ebb/cluster=db", 7), ("volumes", 7), ("clusters", 1)]
-    {
+    for (resource, rows) in [
+        ("nodes", 5),
+        ("pods", 8),
+        ("pods -l ebb/cluster=db", 7),
+        ("volumes", 7),
+        ("clusters", 1),
+        ("all", 16),
+    ] {
         assert_eq!(
-            kubectl.ok(&format!("get {resource} -o wide --no-headers")).lines().count(),
+            kubectl
+                .ok(&format!("get {resource} -o wide --no-headers"))
+                .lines()
+                .filter(|line| !line.is_empty())
+                .count(),
             rows,
             "{resource}"
         );
@@ -139,6 +153,7 @@ fn kubectl_meets_the_same_refusals_as_ebb() {
     kubectl.fails("delete volumes --all", "fresh proof");
     kubectl.fails("delete node a-1", "ebb retire");
     kubectl.fails("delete pods -l !ebb/cluster", "cannot select");
+    kubectl.fails("logs ebb-operator --since 1s", "--tail");
     kubectl.fails("get pods --token wrong", "logged in");
 
     kubectl.write_spec("members: 10");

@@ -36,6 +36,7 @@ fn resource(name: &str, kind: &str, short_names: &[&str], writes: &[&str]) -> Va
         "kind": kind,
         "namespaced": kind == "Pod",
         "shortNames": short_names,
+        "categories": if kind == "Node" { [].as_slice() } else { &["all"] },
         "verbs": ([&READ, writes].concat()),
     })
 }

@@ -153,6 +153,9 @@ fn watch(app: App, mut watcher: Watcher, options: &ListOptions) -> Response {
 pub struct LogOptions {
     follow: bool,
     tail_lines: Option<usize>,
+    previous: bool,
+    since_seconds: Option<u64>,
+    since_time: Option<String>,
 }
 
 pub async fn log(
@@ -160,6 +163,10 @@ pub async fn log(
     Path(pod): Path<String>,
     Query(options): Query<LogOptions>,
 ) -> Answer<Body> {
+    if options.previous || options.since_seconds.is_some() || options.since_time.is_some() {
+        let advice = "a log runs on through restarts, and can be cut only by lines; use --tail";
+        return Err(Error::invalid(advice).into());
+    }
     let from = options.tail_lines.map_or(LogPosition::Offset(0), LogPosition::LastLines);
     let first = app.service.log(&pod, from).await?;
     let rest = stream::unfold((app, pod, first.next), move |(app, pod, offset)| async move {

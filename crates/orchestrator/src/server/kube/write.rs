@@ -13,6 +13,8 @@ use serde_json::{Value, json};
 use super::{Answer, not_found, render::Kind};
 use crate::server::App;
 
+const SET_BY_SERVER: [&str; 4] = ["uid", "resourceVersion", "generation", "creationTimestamp"];
+
 #[derive(Deserialize, Default)]
 #[serde(rename_all = "camelCase", default)]
 pub struct WriteOptions {
@@ -60,8 +62,7 @@ fn updated(mut object: Value, headers: &HeaderMap, body: &[u8]) -> Answer<Value>
 /// Drops the fields that the server sets, and is strict about the rest.
 fn manifest(mut object: Value) -> Answer<Manifest> {
     if let Some(metadata) = object.get_mut("metadata").and_then(Value::as_object_mut) {
-        let ours = ["uid", "resourceVersion", "generation", "creationTimestamp"];
-        metadata.retain(|key, _| !ours.contains(&key.as_str()));
+        metadata.retain(|key, _| !SET_BY_SERVER.contains(&key.as_str()));
     }
     object.as_object_mut().and_then(|object| object.remove("status"));
     Ok(serde_json::from_value(object).map_err(invalid)?)
@@ -69,11 +70,19 @@ fn manifest(mut object: Value) -> Answer<Manifest> {
 
 async fn apply(app: &App, options: &WriteOptions, manifest: Manifest, if_generation: Option<u64>) -> Answer {
     options.run(app, Command::Apply { manifests: vec![manifest.clone()], if_generation }).await?;
-    Ok(Json(if options.dry_run.is_some() {
-        json!(manifest)
-    } else {
-        current(app, Kind::Cluster, &manifest.metadata.name)?
-    }))
+    let stored = current(app, Kind::Cluster, &manifest.metadata.name);
+    if options.dry_run.is_none() {
+        return stored.map(Json);
+    }
+    // `kubectl diff` compares this with the stored object, so only what the manifest sets may differ.
+    let mut object = json!(manifest);
+    if let Ok(stored) = stored {
+        object["status"] = stored["status"].clone();
+        for key in SET_BY_SERVER {
+            object["metadata"][key] = stored["metadata"][key].clone();
+        }
+    }
+    Ok(Json(object))
 }
 
 pub async fn create_cluster(
