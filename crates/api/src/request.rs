@@ -129,6 +129,22 @@ pub struct Scale {
     pub members: u32,
     pub zones: Option<BTreeMap<String, u32>>,
     pub coordinator_zones: Option<u32>,
+    pub drain_rate: Option<crate::DrainRate>,
+    pub volume_size: Option<crate::Size>,
+}
+
+impl Scale {
+    /// The spec that it asks for, before any choice of zones.
+    pub fn applied_to(&self, spec: &ClusterSpec) -> ClusterSpec {
+        ClusterSpec {
+            members: self.members,
+            zones: self.zones.clone(),
+            coordinator_zones: self.coordinator_zones.or(spec.coordinator_zones),
+            drain_rate: self.drain_rate.unwrap_or(spec.drain_rate),
+            volume_size: self.volume_size.unwrap_or(spec.volume_size),
+            ..spec.clone()
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

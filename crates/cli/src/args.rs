@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
-use ebb_api::{Period, Size};
+use ebb_api::{DrainRate, Period, Size};
 
 use crate::output::Format;
 
@@ -110,6 +110,12 @@ pub enum Change {
         /// Distinct zones that the coordinators must span
         #[arg(long, value_name = "N")]
         coordinator_zones: Option<u32>,
+        /// A cap on the bytes a second copied into each member, or `auto` [default: as now]
+        #[arg(long, value_name = "RATE")]
+        drain_rate: Option<DrainRate>,
+        /// Each member's capacity [default: as now]
+        #[arg(long, value_name = "SIZE")]
+        volume_size: Option<Size>,
         #[command(flatten)]
         mode: DryRun,
     },

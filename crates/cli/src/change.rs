@@ -19,8 +19,9 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
         Change::Apply { file, if_generation, mode } => {
             (Command::Apply { manifests: read_manifests(&file)?, if_generation }, mode)
         }
-        Change::Scale { name, members, zones, coordinator_zones, mode } => {
-            (Command::Scale { cluster: name, scale: Scale { members, zones, coordinator_zones } }, mode)
+        Change::Scale { name, members, zones, coordinator_zones, drain_rate, volume_size, mode } => {
+            let scale = Scale { members, zones, coordinator_zones, drain_rate, volume_size };
+            (Command::Scale { cluster: name, scale }, mode)
         }
         Change::Retire { hosts, undo, mode } => (Command::Retire { hosts, undo }, mode),
         Change::Replace { name, members, mode } => (Command::Replace { cluster: name, members }, mode),

@@ -13,6 +13,8 @@ use crate::view::{self, units};
 
 /// The orchestrator answers as soon as the operator records progress. This paces the figures in between.
 const REFRESH: Duration = Duration::from_millis(100);
+/// Nothing announces that restarted members are back, so a short wait looks more often.
+const FIRST_REFRESH: Duration = Duration::from_millis(10);
 /// Even `--timeout 0s` gets one look.
 const FIRST_LOOK: Duration = Duration::from_secs(2);
 
@@ -72,7 +74,11 @@ async fn follow(
             Some(status) if status.converged || status.deleted => break,
             Some(status) => {
                 observe(status);
-                timeout(left(), client.next_status(status, REFRESH)).await
+                timeout(
+                    left(),
+                    client.next_status(status, (started.elapsed() / 10).clamp(FIRST_REFRESH, REFRESH)),
+                )
+                .await
             }
             None => {
                 sleep(REFRESH).await;

@@ -91,14 +91,19 @@ fn a_drain_that_runs_out_of_volume_size_says_so_and_goes_on_once_there_is_room()
         (!items(&pause["shards"]).is_empty()).then_some(())
     });
 
-    ebb.apply("db", "members: 5, volumeSize: 4MiB");
+    ebb.ok("scale db --members 5 --drain-rate auto");
     ebb.ok("resume db");
     let (blocker, status) = await_blocker(&ebb, "the drain waits for space");
-    assert!(!items(&blocker["shards"]).is_empty() && blocker["help"] == "ebb cancel db", "{blocker}");
+    assert!(
+        !items(&blocker["shards"]).is_empty()
+            && blocker["help"] == "ebb scale db --members 5 --volume-size 8MiB",
+        "{blocker}"
+    );
     assert!(number(&status["drain"]["bytesLeft"]) > 0 && status["drain"]["etaSeconds"].is_null(), "{status}");
     assert!(ebb.fails(4, "wait db --timeout 1s").contains("volumeSize"));
 
-    ebb.create("db", "members: 5, volumeSize: 1GiB");
+    ebb.ok("scale db --members 5 --volume-size 1GiB");
+    ebb.wait("db");
     assert_eq!(ebb.list("get volumes").len(), 5);
     support::check(first);
 }

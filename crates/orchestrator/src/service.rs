@@ -93,6 +93,9 @@ impl Service {
                 .iter()
                 .map(|manifest| (manifest.metadata.name.clone(), manifest.spec.volume_size))
                 .collect(),
+            Command::Scale { cluster, scale } => {
+                scale.volume_size.map(|size| (cluster.clone(), size)).into_iter().collect()
+            }
             _ => BTreeMap::new(),
         };
         let observe = async |name: String| {

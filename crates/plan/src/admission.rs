@@ -49,11 +49,14 @@ pub fn scale(
     now: Timestamp,
 ) -> Result<Admission> {
     let world = World::new(snapshot, seen, now);
-    let mut spec =
-        ClusterSpec { members: scale.members, zones: scale.zones.clone(), ..world.cluster.spec.clone() };
-    spec.coordinator_zones = scale.coordinator_zones.or(spec.coordinator_zones);
+    let mut spec = scale.applied_to(&world.cluster.spec);
     spec.validate()?;
-    let zones = scale.zones.clone().unwrap_or_else(|| scaled_zones(&world, &spec));
+    let tunes = scale.drain_rate.is_some() || scale.volume_size.is_some();
+    let zones = match &scale.zones {
+        Some(zones) => zones.clone(),
+        None if tunes && spec.members == world.cluster.spec.members => world.cluster.layout.zones.clone(),
+        None => scaled_zones(&world, &spec),
+    };
     let is_default = zones == zones::even(spec.members, usable_zones(&world), &zones);
     if spec.zones.is_none() && (world.cluster.spec.zones.is_some() || !is_default) {
         spec.zones = Some(zones.clone());
@@ -77,7 +80,18 @@ pub fn replace(
 pub fn cancel(snapshot: &Snapshot, seen: Option<&Observation>, now: Timestamp) -> Result<Option<Admission>> {
     let world = World::new(snapshot, seen, now);
     let Some(origin) = world.cluster.requests.origin.clone() else { return Ok(None) };
-    admit(&world, origin.spec, origin.layout.zones, BTreeSet::new(), Wording::ScaleCommand).map(Some)
+    let mut admission =
+        admit(&world, origin.spec, origin.layout.zones, BTreeSet::new(), Wording::ScaleCommand)?;
+    let retiring = world.members().filter_map(|member| member.host).filter(|host| host.retiring);
+    let retiring: BTreeSet<&str> = retiring.map(|host| host.metadata.name.as_str()).collect();
+    if !retiring.is_empty() {
+        let hosts = Vec::from_iter(retiring).join(" ");
+        admission
+            .preview
+            .warnings
+            .push(format!("a cancel doesn't lift a retirement; `ebb retire --undo {hosts}` does"));
+    }
+    Ok(Some(admission))
 }
 
 /// Judges a snapshot in which hosts have just been retired, forgotten or brought back.

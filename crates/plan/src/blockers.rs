@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_api::OPERATOR_POD;
 use ebb_api::words::{count, list};
+use ebb_api::{OPERATOR_POD, Size};
 use ebb_protocol::admin::{Blockage, Hindrance};
 use ebb_protocol::{MemberId, ShardId};
 
@@ -13,7 +13,7 @@ use crate::waits::Wait;
 use crate::world::{Member, World, ids};
 
 /// A member or an operator that is away for less may just be restarting.
-const RESTART: Duration = Duration::from_secs(3);
+pub const RESTART: Duration = Duration::from_secs(3);
 const LONG_SILENCE: Duration = Duration::from_secs(10);
 
 /// What the coordinators say is held up. A pause is left to [`pause`].
@@ -45,14 +45,19 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
     Wait { text, members: members.clone(), shards: shards.clone(), help }
 }
 
+/// Larger volumes help only while the disks under them have space.
 fn make_room(world: &World) -> String {
-    let (cluster, name) = (world.cluster, world.cluster.name());
-    match &cluster.requests.origin {
-        Some(origin) if origin.spec.members > cluster.spec.members => format!("ebb cancel {name}"),
-        _ => format!(
-            "ebb scale {name} --members {}",
-            cluster.spec.members as usize + cluster.layout.zones.len()
-        ),
+    let (name, spec) = (world.cluster.name(), &world.cluster.spec);
+    let mut disks = world.staying().filter(|member| member.is_up()).filter_map(|member| member.view);
+    match &world.cluster.requests.origin {
+        _ if disks.all(|view| view.disk_free_bytes > spec.volume_size.0) => {
+            let larger = Size(spec.volume_size.0.saturating_mul(2));
+            format!("ebb scale {name} --members {} --volume-size {larger}", spec.members)
+        }
+        Some(origin) if origin.spec.members > spec.members => format!("ebb cancel {name}"),
+        _ => {
+            format!("ebb scale {name} --members {}", spec.members as usize + world.cluster.layout.zones.len())
+        }
     }
 }
 

@@ -53,7 +53,11 @@ pub fn drain(world: &World, plan: &Membership, last_seen: Option<&Observation>) 
     let operation = world.state.operation.as_ref().filter(|_| !not_begun);
     let (copied, bytes_left) = match world.observation {
         Some(seen) if !seen.is_registering() => (seen.copied_bytes, bytes_left(world, plan, seen)),
-        Some(seen) => (seen.copied_bytes, last_known(world, last_seen).1),
+        Some(seen) => {
+            let (copied_then, left_then) = last_known(world, last_seen);
+            let left = left_then.saturating_sub(seen.copied_bytes.saturating_sub(copied_then));
+            (seen.copied_bytes, if left == 0 { bytes_left(world, plan, seen) } else { left })
+        }
         None => last_known(world, last_seen),
     };
     let eta_seconds = match world.observation {
@@ -113,7 +117,12 @@ fn rate(world: &World, plan: &Membership, seen: &Observation) -> Option<u64> {
         _ if just_asked || leader_age(seen) < WARM_UP => noted.unwrap_or(assumed),
         _ if present <= assumed / STANDSTILL => return None,
         Some(noted) if present < noted * SPEED_UP => noted,
-        _ => present,
+        Some(_) => present,
+        // The present rate swings with each shard, which the average since the request doesn't.
+        None => present.max(operation.map_or(0, |operation| {
+            let copied = seen.copied_bytes.saturating_sub(operation.bytes_moved_before);
+            (copied as f64 / world.since(operation.started_at).as_secs_f64()) as u64
+        })),
     };
     let cap = world.cluster.spec.drain_rate.bytes_per_second().unwrap_or(u64::MAX);
     Some(rate.min(cap.saturating_mul(staying().count().max(1) as u64)).max(1))

@@ -173,7 +173,8 @@ fn coordinators(world: &World, seen: &Observation, plan: &Membership) -> Vec<Wai
             let why = format!("no other member is up in zone {zone}, and there is no spare zone");
             let in_zone =
                 world.members().filter(|other| other.zone() == zone && !other.is_up() && plan.keeps(other));
-            let help = blockers::revive(world, &Vec::from_iter(in_zone));
+            let away = in_zone.filter(|other| other.down_for() >= blockers::RESTART);
+            let help = blockers::revive(world, &Vec::from_iter(away));
             Wait { help, ..Wait::on(format!("coordinator {name} is {state} and keeps its seat: {why}")) }
         } else {
             Wait::on(format!("coordinator {name}, which is {state}, to return or be replaced"))

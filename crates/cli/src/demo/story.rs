@@ -124,7 +124,7 @@ pub async fn tell(lab: &Lab, options: &Options) -> Result<Report> {
 async fn ask_the_impossible(lab: &Lab, members: u32) -> Result<Option<String>> {
     let zones = [("a", members - 3), ("b", 1), ("c", 1), ("d", 1), ("e", 0)];
     let zones = Some(zones.into_iter().map(|(zone, count)| (zone.into(), count)).collect());
-    let scale = Scale { members, zones, coordinator_zones: Some(5) };
+    let scale = Scale { members, zones, coordinator_zones: Some(5), ..Scale::default() };
     let before = lab.client.clusters().await?;
     let answer = lab.request(Command::Scale { cluster: NAME.into(), scale }).await;
     let unchanged = lab.client.clusters().await? == before;

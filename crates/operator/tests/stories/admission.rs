@@ -10,7 +10,10 @@ fn scale_to(members: u32, zones: &str, coordinator_zones: Option<u32>) -> Comman
     let zone =
         |pair: &str| pair.split_once('=').map(|(zone, count)| (zone.into(), count.parse().unwrap())).unwrap();
     let zones = Some(zones.split(',').map(zone).collect());
-    Command::Scale { cluster: NAME.into(), scale: Scale { members, zones, coordinator_zones } }
+    Command::Scale {
+        cluster: NAME.into(),
+        scale: Scale { members, zones, coordinator_zones, ..Scale::default() },
+    }
 }
 
 /// The `ebb scale` command that a refusal suggests.

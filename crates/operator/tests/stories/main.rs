@@ -6,3 +6,4 @@ mod coordinators;
 mod crashes;
 mod model;
 mod sizes;
+mod status;

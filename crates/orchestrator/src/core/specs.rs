@@ -48,10 +48,6 @@ impl Transaction<'_> {
 
     pub(super) fn scale(&mut self, name: &str, scale: &Scale, asker: Asker) -> Result<Preview> {
         let cluster = lookup::running_cluster(self.objects(), name)?.clone();
-        let coordinator_zones = scale.coordinator_zones.or(cluster.spec.coordinator_zones);
-        let zones = scale.zones.clone();
-        ClusterSpec { members: scale.members, zones, coordinator_zones, ..cluster.spec.clone() }
-            .validate()?;
         let (snapshot, observed) = self.view(cluster, asker);
         let admission = ebb_plan::scale(&snapshot, observed, scale, self.now.wall)?;
         Ok(self.accept(snapshot.cluster, admission, format!("scale to {} members", scale.members), asker))

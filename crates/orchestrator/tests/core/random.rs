@@ -25,7 +25,9 @@ fn random_command(random: &mut StdRng) -> Command {
             };
             Command::Apply { manifests: vec![Manifest::new(cluster, spec)], if_generation: None }
         }
-        1 => Command::Scale { cluster, scale: Scale { members, zones, coordinator_zones } },
+        1 => {
+            Command::Scale { cluster, scale: Scale { members, zones, coordinator_zones, ..Scale::default() } }
+        }
         2 => Command::Replace { cluster, members: vec![pick(&[1, 7, 99]).to_string()] },
         3 => Command::Cancel { cluster },
         4 => Command::Pause { cluster, paused: pick(&[0, 1]) == 1 },

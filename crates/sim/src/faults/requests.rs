@@ -77,7 +77,10 @@ impl World {
                 let zones: std::collections::BTreeMap<_, _> = counts.collect();
                 let (members, coordinator_zones) =
                     (zones.values().sum(), random.random_bool(0.5).then_some(3));
-                Command::Scale { cluster, scale: Scale { members, zones: Some(zones), coordinator_zones } }
+                Command::Scale {
+                    cluster,
+                    scale: Scale { members, zones: Some(zones), coordinator_zones, ..Scale::default() },
+                }
             }
             UserRequest::Coordinators => {
                 spec.coordinators = 3 + 2 * random.random_range(0..3);

@@ -36,6 +36,7 @@ impl ToyDatabase {
                 self.running.get(&seed.id)?;
                 if self.bootstrapped.insert(seed.id) {
                     self.seen.quorum.voters.insert(seed.id);
+                    self.seen.quorum.leader = seed.id;
                     self.admit(seed);
                 }
                 AdminReply::Done

@@ -1,0 +1,52 @@
+//! How long it will take, and what it waits for.
+
+use ebb_api::Stage;
+
+use crate::model::*;
+
+/// Each of 4 leavers hands over 1 MiB a tick, which is 40 MiB a second for about 30 s.
+fn long_shrink() -> Model {
+    let mut model = Model::cluster("members: 10, shards: 1024");
+    model.ask(scale(6));
+    model
+}
+
+#[test]
+fn a_shrink_has_bytes_and_time_left_from_the_moment_it_is_accepted() {
+    let drain = long_shrink().status().drain;
+    assert!(drain.bytes_left > 1 << 30 && drain.eta_seconds.is_some_and(|eta| eta > 1.0), "{drain:?}");
+}
+
+#[test]
+fn the_time_left_is_right_as_soon_as_the_cluster_is_back_from_a_long_outage() {
+    let mut model = long_shrink();
+    model.run_for(12);
+    let before = model.status().drain;
+    model.frozen = model.members();
+    model.run_for(60);
+    let halted = model.status().drain;
+    assert!(
+        halted.bytes_moved > before.bytes_moved / 2 && halted.bytes_left >= before.bytes_left,
+        "{halted:?}"
+    );
+    assert_eq!(halted.eta_seconds, None);
+
+    model.frozen.clear();
+    model.step();
+    let (promised, mut ticks) = (model.status().drain.eta_seconds.unwrap(), 0.0);
+    model.run_until("the drain", |model| {
+        ticks += 1.0;
+        model.reached(Stage::Drained).len() == 4
+    });
+    assert!(
+        (promised / (ticks / 10.0) - 1.0).abs() < 0.1,
+        "{promised} s were promised, and it took {ticks} ticks"
+    );
+}
+
+#[test]
+fn a_cancel_says_that_a_retirement_goes_on() {
+    let mut model = Model::cluster("members: 10");
+    model.ask(retire(&["a-1".into()], false));
+    assert!(model.ask(cancel()).clusters[0].warnings[0].contains("`ebb retire --undo a-1`"));
+}
