@@ -53,8 +53,7 @@ None of the 20,000 broke a promise, in 323 million steps with 4.7 million acknow
   client got that member's old map. The endpoint always tries the highest address first, and any member that answers
   `PING` will do. No answer was wrong. Since 5109716, a member reports that it is cut off.
 - **`wait` returned just before a failover** (seed 8). Three zones were thawed, and `wait` saw convergence 70 ms later.
-  The next status had 11 shards on stand-ins. The likely cause is stall reports from during the freeze, arriving
-  late; that isn't confirmed. The check was left as it is, so it can fail this way again.
+  The next status had 11 shards on stand-ins. It was later reproduced and fixed: see [status.md](status.md).
 
 ## What it leaves unchecked
 

@@ -51,8 +51,8 @@ The simulator found what those two runs missed (seeds 323 and 1269). With a copy
 the operator's first batch arrived ahead of the agents and created the members a second time, so the real folders were
 taken for strays and an empty cluster was initialised beside them. We had guarded agents against a stale store, and not the
 operator. Now, after a start, the operator may only recreate pods until every ready host has rejoined or gone silent, and
-labels say whether the cluster was initialised. The price: a store lost between a cluster's first volume and its
-initialisation leaves an empty cluster that waits for ever, and must be destroyed and applied again.
+labels say whether the cluster was initialised. A store lost between a cluster's first volume and its
+initialisation then left an empty cluster that waited for ever; [status.md](status.md) has the way out.
 
 What a lost store does lose: finished ledger records, events, and pauses, retirements and maintenance windows. It also loses a
 spec that was accepted in the instant before any agent had labelled a volume with it.

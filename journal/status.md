@@ -1,0 +1,43 @@
+# A status that can be believed
+
+## `converged` just before a failover
+
+The audit once saw `wait` return 70 ms after three zones were thawed, and 11 shards on stand-ins a moment later. To reproduce it, we froze
+3 of 5 zones of a 10-member cluster under 1,000 requests/s for 1.1 to 2.5 s, thawed them, ran `wait`, and read `status` for 0.5 s.
+It relapsed in 10 of 29 rounds, always within 30 ms. It was not rare, only rarely tried.
+
+The code had three ways for the leader's view to be behind. We fixed them together, so their shares aren't known:
+
+- A shard counted as whole while a failover for it was already proposed, or a stall was reported and not yet acted on.
+- A member registers first and reports its stalls afterwards, so for a moment all were up and nothing was wrong.
+- A member counted as up until its heartbeats were missed, which after `kill -STOP` takes over a second.
+
+| Option | Why not, or why |
+|---|---|
+| Say `converged` only after a quiet second | It adds that second to every creation and shrink, and still misses a freeze just before the call |
+| The orchestrator pings each member | It needs a connection to each of 1,000 members, and learns nothing of stalls between them |
+| **The leader musters its sessions** | One message each way for a member. Sessions are ordered, and a member repeats its standing reports before it answers, so the leader knows of every stall by then |
+
+With the muster, and with pending failovers counted, the same loop relapsed in 0 of 20 rounds. The operator doesn't muster: it polls
+often, and what it does on an observation is guarded by proofs. `wait` musters only to confirm.
+
+A frozen operator has a pid and no heartbeat. But it asks for the next change as soon as it has the last, so the orchestrator calls it
+absent when no such request has been open for 3 s.
+
+## Time left
+
+The estimate was bytes left over the leader's smoothed rate, or over the operation's average when there was none. The first decays toward
+zero while a drain waits for space, so the time grew without bound. The second counts an outage as slow copying. And until the exclusion
+was committed, nothing was left at all.
+
+Now the operator notes the rate every 5 s, leaving out stretches with a restart or a halt, and a held drain has no estimate. On a
+capped 15 to 9 shrink that took 18.3 s, with `ebb down` and `ebb up` at 8 s, 30 of 32 estimates put the end between 15.7 and 19.0 s. One (35.6 s)
+came from a dip in the present rate, and one (20.4 s) from bytes left that were 3 s old. The average now bounds the first, and bytes copied
+since are taken off the second.
+
+## A store lost during creation
+
+A label can lag, so a cluster adopted from its volumes is presumed to have existed, and one that had not been bootstrapped waited for ever.
+Labels alone can't prove the opposite. But a write needs 3 coordinators, so if no label says `initialised`, the roster is whole, and
+every member answers that it has no coordinator's log, there is nothing to lose, and the lowest member is bootstrapped. With a volume
+missing it can't be told from a host that is away, so `status` names the command and leaves it to a person.
