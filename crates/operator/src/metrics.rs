@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use ebb_api::OperatorMetrics;
+use ebb_protocol::admin::Refusal;
 
 use crate::links::Session;
 use crate::{Failure, Progress};
@@ -36,7 +37,8 @@ impl Meter {
         passes.durations.record(took);
         *match outcome {
             Ok(Progress::Acted) => &mut passes.acted,
-            Ok(Progress::Waiting { .. }) => &mut passes.waited,
+            // "Not now" is an ordinary answer while a proof or a change of voters takes its time.
+            Ok(Progress::Waiting { .. }) | Err(Failure::Refused(Refusal::Waiting(_))) => &mut passes.waited,
             Ok(Progress::Converged) => &mut passes.converged,
             Err(Failure::Orchestrator(_)) => &mut passes.orchestrator_errors,
             Err(Failure::Unanswered(_)) => &mut passes.database_errors,

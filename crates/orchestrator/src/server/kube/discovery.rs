@@ -24,9 +24,8 @@ pub fn routes() -> Router<App> {
         ("/openapi/v3", json!({"paths": {"apis/ebb/v1": {"serverRelativeURL": "/openapi/v3/apis/ebb/v1"}}})),
         ("/openapi/v3/apis/ebb/v1", open_api()),
     ];
-    documents
-        .into_iter()
-        .fold(Router::new(), |router, (path, document)| router.route(path, get(Json(document))))
+    let router = Router::new().route("/openapi/v2", get(open_api_v2()));
+    documents.into_iter().fold(router, |router, (path, document)| router.route(path, get(Json(document))))
 }
 
 fn resource(name: &str, kind: &str, short_names: &[&str], writes: &[&str]) -> Value {
@@ -77,4 +76,26 @@ fn open_api() -> Value {
         "paths": {"/apis/ebb/v1/clusters/{name}": {"patch": patch}},
         "components": {"schemas": {}},
     })
+}
+
+/// Before 1.27, `kubectl` applies nothing without this, and reads it only as protobuf. It has no schemas, and
+/// says that clusters and pods take dry runs. The numbers are fields of gnostic's `OpenAPIv2.proto`.
+fn open_api_v2() -> Vec<u8> {
+    /// `inner`, inside messages that each have one field, the outermost first.
+    fn nest(fields: &[u8], inner: impl AsRef<[u8]>) -> Vec<u8> {
+        // Postcard writes a length as protobuf does.
+        let wrap = |inner: Vec<u8>, field: &u8| {
+            postcard::to_extend(&inner, vec![field << 3 | 2]).expect("memory takes any bytes")
+        };
+        fields.iter().rev().fold(inner.as_ref().to_vec(), wrap)
+    }
+    let path = |(name, group, kind): (&str, &str, &str)| {
+        let dry_run = nest(&[8, 1, 2, 3, 4], "dryRun");
+        let subject = json!({"group": group, "version": "v1", "kind": kind}).to_string();
+        let extension = [nest(&[1], "x-kubernetes-group-version-kind"), nest(&[2, 2], subject)].concat();
+        let patch = nest(&[2, 8], [dry_run, nest(&[13], extension)].concat());
+        nest(&[2], [nest(&[1], format!("{name}/{{name}}")), patch].concat())
+    };
+    let paths = [(super::CLUSTERS, "ebb", "Cluster"), (super::PODS, "", "Pod")].map(path);
+    [nest(&[1], "2.0"), nest(&[8], paths.concat())].concat()
 }
