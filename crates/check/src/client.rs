@@ -31,7 +31,7 @@ pub struct Client {
     patience: Duration,
 }
 
-/// Commands that are sent together. The last one's reply is the answer.
+/// Commands that are sent together. The last one's reply is the answer, unless a redirect aborted them.
 struct Batch {
     slot: u16,
     bytes: Vec<u8>,
@@ -119,10 +119,12 @@ impl Client {
 
 fn exchange(connection: &mut Connection, batch: &Batch) -> io::Result<Value> {
     connection.send_bytes(&batch.bytes)?;
+    let mut redirect = None;
     for _ in 1..batch.commands {
-        connection.receive()?;
+        redirect = redirect.or(Some(connection.receive()?).filter(|reply| reply.setback().is_some()));
     }
-    connection.receive()
+    let last = connection.receive()?;
+    Ok(redirect.filter(|_| matches!(last, Value::Error(_))).unwrap_or(last))
 }
 
 fn first_slot(words: &[impl AsRef<[u8]>]) -> u16 {

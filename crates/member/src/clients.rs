@@ -19,6 +19,7 @@ use tokio::sync::Notify;
 use crate::connection::{Answer, Connection};
 use crate::member::Member;
 use crate::metrics::RequestMeter;
+use crate::pages::Pages;
 
 pub const TIME_TO_AUTHENTICATE: Duration = Duration::from_secs(60);
 /// Past this many bytes of unanswered requests in all, each client gets one request at a time.
@@ -88,7 +89,8 @@ pub async fn serve(member: Rc<Member>, mut stream: TcpStream) {
 async fn read_requests(member: &Member, client: &Rc<Client>, mut source: ReadHalf<'_>) -> io::Result<()> {
     let clients = &member.clients;
     clients.connections.update(|count| count + 1);
-    let mut session = Session::new(clients.connections.get());
+    let mut session = Session::new(clients.connections.get()).opened_at(member.now());
+    let mut pages = Pages::default();
     let mut input = BytesMut::new();
     // A short read shows that the client had sent no more for now.
     let mut was_drained = true;
@@ -101,8 +103,19 @@ async fn read_requests(member: &Member, client: &Rc<Client>, mut source: ReadHal
             client.changed.notify_one();
         };
         match session.next(&mut input, member) {
-            Some(Step::Run(request)) => submit(member, client, request),
-            Some(Step::Reply(reply)) => answer_now(reply),
+            Some(Step::Run(request)) => match request.to_fetch() {
+                None => submit(member, client, request),
+                Some(command) => {
+                    let page = Box::pin(pages.fetch(member, request.slot(), &command)).await;
+                    answer_now(page);
+                }
+            },
+            Some(Step::Reply(reply)) => {
+                if let Some(slot) = session.take_redirected_slot() {
+                    client.connection.borrow_mut().note_refusal(slot, member.now());
+                }
+                answer_now(reply);
+            }
             Some(Step::Close(reply)) => {
                 answer_now(reply);
                 return Ok(());

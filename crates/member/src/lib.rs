@@ -10,6 +10,7 @@ mod control;
 mod copies;
 mod member;
 mod metrics;
+mod pages;
 mod peers;
 mod start;
 mod topology;

@@ -94,6 +94,7 @@ impl Member {
                 node.tick();
             }
             outputs.extend(node.flush());
+            self.topology.follow(&node, self.launch.member);
             if is_tick || !is_ticking {
                 is_ticking = !node.is_idle();
                 tick.as_mut().reset(self.started + now + TICK);

@@ -1,21 +1,42 @@
 //! What clients are told about the cluster.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
-use ebb_resp::{Server, Topology};
+use ebb_resp::{Handovers, Server, Topology};
 
-use crate::member::Member;
+use crate::member::{Member, Node};
 
 /// Longer than an election, so that a change of leader moves no connection.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 
 /// Clients ask for the topology on every redirect, so it is built once for each change.
-#[derive(Default)]
-pub struct TopologyCache(RefCell<Option<Arc<Topology>>>);
+pub struct TopologyCache {
+    built: RefCell<Option<Arc<Topology>>>,
+    handovers: RefCell<Handovers>,
+    changes: Cell<u64>,
+}
+
+impl Default for TopologyCache {
+    fn default() -> Self {
+        Self { built: None.into(), handovers: Handovers::new(rand::random()).into(), changes: 0.into() }
+    }
+}
+
+impl TopologyCache {
+    /// Due after each batch, and before each use.
+    pub fn follow(&self, node: &Node, me: MemberId) {
+        let routing = node.routing();
+        if self.changes.replace(routing.changes()) != routing.changes() {
+            self.handovers.borrow_mut().note(routing.led_by(me).collect(), node.now());
+            self.built.take();
+        }
+    }
+}
 
 impl Server for Member {
     fn password(&self) -> &str {
@@ -29,16 +50,22 @@ impl Server for Member {
     fn topology(&self) -> Arc<Topology> {
         let node = self.node.borrow();
         let routing = node.routing();
-        let mut cached = self.topology.0.borrow_mut();
-        cached.take_if(|topology| topology.version() != routing.changes());
+        self.topology.follow(&node, self.id());
         let build = || {
             let primaries = (0..routing.shard_count()).map(|shard| {
                 let primary = routing.primary(ShardId(shard as u16))?;
                 Some(ebb_resp::Node { id: primary.id, address: primary.address? })
             });
-            Arc::new(Topology::new(self.launch.cluster, routing.changes(), primaries.collect()))
+            let topology = Topology::new(self.launch.cluster, routing.changes(), primaries.collect());
+            Arc::new(topology.with_handovers(self.topology.handovers.borrow().clone()))
         };
-        cached.get_or_insert_with(build).clone()
+        self.topology.built.borrow_mut().get_or_insert_with(build).clone()
+    }
+
+    fn redirect(&self, slot: u16) -> Option<SocketAddr> {
+        let node = self.node.borrow();
+        let shard = node.routing().shard_of(slot).filter(|&shard| !node.may_serve(shard))?;
+        node.routing().primary(shard).filter(|primary| primary.up && primary.id != self.id())?.address
     }
 
     fn is_cut_off(&self) -> bool {

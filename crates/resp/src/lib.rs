@@ -6,26 +6,31 @@
 
 mod command;
 mod discovery;
+mod frames;
 mod glob;
 mod inline;
 mod parser;
 mod reply;
 mod request;
+mod scan;
 mod session;
 mod table;
 mod topology;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use ebb_protocol::MemberId;
 
+pub use frames::Frames;
 pub use parser::MAX_REQUEST_BYTES;
-pub use reply::{Protocol, Reply, encode};
+pub use reply::{Protocol, Reply, command, encode, moved_to};
 pub use request::Request;
+pub use scan::Handovers;
 pub use session::{Session, Step};
 pub use topology::{Node, Topology};
 
-/// The endpoint's question to a member. It needs no login, since the endpoint has no password.
+/// The endpoint's question to a member. It needs no login, and tells the member that the connection is relayed.
 pub const PROBE: &str = "EBB.PROBE";
 /// The status with which a member answers [`PROBE`] while its map may be stale. Otherwise it answers `OK`.
 pub const CUT_OFF: &str = "CUTOFF";
@@ -37,6 +42,10 @@ pub trait Server {
     /// Called only for `CLUSTER` and `SCAN`. Return the same value until the map changes, because it
     /// keeps its encoded replies.
     fn topology(&self) -> Arc<Topology>;
+    /// The member that a request for this slot would be sent on to.
+    fn redirect(&self, _slot: u16) -> Option<SocketAddr> {
+        None
+    }
     /// The member hears nothing from the coordinators, so its map may be stale.
     fn is_cut_off(&self) -> bool {
         false

@@ -1,6 +1,7 @@
 //! Replies, and their encoding in RESP2 and RESP3.
 
 use std::borrow::Cow;
+use std::net::SocketAddr;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use ebb_protocol::operation::Outcome;
@@ -41,8 +42,7 @@ pub(crate) const CROSS_SLOT: Reply =
 pub fn encode(outcome: &Outcome<Reply>, protocol: Protocol, out: &mut BytesMut) {
     let error = match outcome {
         Outcome::Done(reply) => return reply.write(protocol, out),
-        // Clients split at the last colon, and don't expect brackets around an IPv6 address.
-        Outcome::Moved { slot, to } => format!("MOVED {slot} {}:{}", to.ip(), to.port()),
+        Outcome::Moved { slot, to } => return Reply::moved(*slot, *to).write(protocol, out),
         Outcome::TryAgain(reason) => format!("TRYAGAIN {reason}"),
         Outcome::ClusterDown(reason) => format!("CLUSTERDOWN {reason}"),
         Outcome::Uncertain => {
@@ -52,9 +52,29 @@ pub fn encode(outcome: &Outcome<Reply>, protocol: Protocol, out: &mut BytesMut) 
     Reply::error(error).write(protocol, out);
 }
 
+/// Where an encoded reply sends its client, if it is `MOVED`.
+pub fn moved_to(reply: &[u8]) -> Option<SocketAddr> {
+    let (_slot, address) = str::from_utf8(reply.strip_prefix(b"-MOVED ")?).ok()?.split_once(' ')?;
+    let (ip, port) = address.trim_end().rsplit_once(':')?;
+    Some(SocketAddr::new(ip.parse().ok()?, port.parse().ok()?))
+}
+
+/// A command as a client sends it.
+pub fn command<W: AsRef<[u8]>>(words: &[W]) -> Bytes {
+    let mut out = BytesMut::new();
+    write_number(b'*', words.len(), &mut out);
+    words.iter().for_each(|word| write_blob(b'$', word.as_ref(), &mut out));
+    out.freeze()
+}
+
 impl Reply {
     pub(crate) fn error(message: impl Into<Cow<'static, str>>) -> Self {
         Self::Error(message.into())
+    }
+
+    /// Clients split the address at its last colon, and don't expect brackets around IPv6.
+    pub(crate) fn moved(slot: u16, to: SocketAddr) -> Self {
+        Self::error(format!("MOVED {slot} {}:{}", to.ip(), to.port()))
     }
 
     pub(crate) fn wrong_arity(command: &str) -> Self {

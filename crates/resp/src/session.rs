@@ -1,6 +1,7 @@
 //! One connection's state: its place in the stream, its login, its protocol version and its open transaction.
 
 use bytes::{Bytes, BytesMut};
+use ebb_protocol::Time;
 use ebb_protocol::slots::{MAX_KEY_BYTES, slot_of};
 use subtle::ConstantTimeEq;
 
@@ -8,7 +9,8 @@ use crate::command::Command;
 use crate::discovery::{self, REDIS_VERSION};
 use crate::parser::{self, MAX_REQUEST_BYTES, Parsed, Parser, ProtocolError, REQUEST_TOO_LARGE};
 use crate::reply::{CROSS_SLOT, OK, Protocol, Reply, SYNTAX_ERROR, excerpt};
-use crate::request::{Request, Scan, Work};
+use crate::request::{Request, Work};
+use crate::scan::{PAGE, Page, Reach};
 use crate::table::{self, Control, Kind, Query, Spec, is, unknown_subcommand};
 use crate::{CUT_OFF, PROBE, Server};
 
@@ -32,6 +34,8 @@ pub struct Session {
     protocol: Protocol,
     name: Option<Bytes>,
     transaction: Option<Transaction>,
+    reach: Reach,
+    redirected_slot: Option<u16>,
 }
 
 #[derive(Default)]
@@ -48,6 +52,16 @@ impl Session {
     /// `id` is what `CLIENT ID` reports.
     pub fn new(id: u64) -> Self {
         Self { id, ..Self::default() }
+    }
+
+    /// When the client connected, on the clock of [`crate::Handovers`].
+    pub fn opened_at(self, time: Time) -> Self {
+        Self { reach: Reach::Member(time), ..self }
+    }
+
+    /// The slot for which the last step told a transaction to go elsewhere.
+    pub fn take_redirected_slot(&mut self) -> Option<u16> {
+        self.redirected_slot.take()
     }
 
     pub fn is_authenticated(&self) -> bool {
@@ -78,7 +92,12 @@ impl Session {
         let bytes = parser::weight(&arguments);
         let name = arguments.remove(0);
         if name == PROBE && arguments.is_empty() && self.transaction.is_none() {
+            self.reach = Reach::Cluster;
             return Ok(self.reply(if server.is_cut_off() { Reply::Status(CUT_OFF) } else { OK }));
+        }
+        if name == PAGE && self.authenticated && self.transaction.is_none() {
+            let page = Page::from_command(&arguments)?;
+            return Ok(self.run(page.slot, bytes, Work::Page(page)));
         }
         let spec = table::look_up(&name, &arguments)?;
         if !self.authenticated && spec.needs_auth() {
@@ -97,6 +116,10 @@ impl Session {
             Kind::Control(control) => return self.control(control, spec, &arguments, server),
         };
         if let Some(transaction) = &mut self.transaction {
+            if let Some((slot, to)) = slot.and_then(|slot| Some((slot, server.redirect(slot)?))) {
+                self.redirected_slot = Some(slot);
+                return Err(Reply::moved(slot, to));
+            }
             transaction.queue(command, slot, bytes)?;
             return Ok(Step::Reply(Bytes::from_static(b"+QUEUED\r\n")));
         }
@@ -117,7 +140,7 @@ impl Session {
         let reply = match control {
             Control::Quit => return Ok(self.close(OK)),
             Control::Reset => {
-                *self = Self::new(self.id);
+                *self = Self { reach: self.reach, ..Self::new(self.id) };
                 Reply::Status("RESET")
             }
             Control::Exec => match self.transaction.take() {
@@ -141,8 +164,8 @@ impl Session {
             Control::Hello => self.hello(arguments, server)?,
             Control::Client => self.client(&arguments[0], &arguments[1..])?,
             Control::Scan => {
-                let (slot, scan) = Scan::plan(arguments, &server.topology(), server.id())?;
-                return Ok(self.run(slot, parser::weight(arguments), Work::Scan(scan)));
+                let page = Page::plan(arguments, &server.topology(), server.id(), self.reach)?;
+                return Ok(self.run(page.slot, parser::weight(arguments), Work::Scan(page)));
             }
         };
         Ok(self.reply(reply))

@@ -10,6 +10,7 @@ use ebb_protocol::slots::{SLOTS, shard_of, slots_of};
 use ebb_protocol::{ClusterId, MemberId, ShardId};
 
 use crate::reply::{Protocol, Reply};
+use crate::scan::Handovers;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Node {
@@ -23,6 +24,7 @@ pub struct Topology {
     cluster: ClusterId,
     version: u64,
     primaries: Vec<Option<Node>>,
+    handovers: Handovers,
     /// Clients ask for this again after each `MOVED`, so during a shrink they ask all the time.
     encoded_slots: OnceLock<Bytes>,
 }
@@ -37,23 +39,31 @@ struct Run {
 impl Topology {
     /// `primaries` has an entry for each shard, in order, or none before the cluster has shards.
     pub fn new(cluster: ClusterId, version: u64, primaries: Vec<Option<Node>>) -> Self {
-        Self { cluster, version, primaries, encoded_slots: OnceLock::new() }
+        Self { cluster, version, primaries, ..Self::default() }
+    }
+
+    pub fn with_handovers(self, handovers: Handovers) -> Self {
+        Self { handovers, ..self }
     }
 
     pub fn version(&self) -> u64 {
         self.version
     }
 
-    /// The first slot of each shard that the member leads, from the shard that holds `from_slot` on.
-    pub(crate) fn starts_of_shards_led_by(
-        &self,
-        member: MemberId,
-        from_slot: u16,
-    ) -> impl Iterator<Item = u16> {
+    pub(crate) fn handovers(&self) -> &Handovers {
+        &self.handovers
+    }
+
+    pub(crate) fn has_shards(&self) -> bool {
+        !self.primaries.is_empty()
+    }
+
+    /// Each shard with its first slot and its primary, from the one that holds `slot` on.
+    pub(crate) fn shards_from(&self, slot: u16) -> impl Iterator<Item = (ShardId, u16, Option<MemberId>)> {
         let count = self.primaries.len();
-        (usize::from(shard_of(from_slot, count).0)..count)
-            .filter(move |&shard| self.primaries[shard].is_some_and(|node| node.id == member))
-            .map(move |shard| *slots_of(ShardId(shard as u16), count).start())
+        (shard_of(slot, count).0..count as u16).map(ShardId).map(move |shard| {
+            (shard, *slots_of(shard, count).start(), self.primaries[usize::from(shard.0)].map(|node| node.id))
+        })
     }
 
     /// Clients expect 40 hexadecimal digits.

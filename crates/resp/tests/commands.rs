@@ -63,20 +63,38 @@ fn a_clients_bytes_cannot_add_a_line_to_an_error() {
 fn a_scan_returns_each_key_of_the_shards_that_this_member_leads() {
     let mut connection = Connection::logged_in();
     (0..300).for_each(|number| drop(connection.say(&format!("SET key{number} v; SET other{number} v"))));
-    let (mut cursor, mut found) = ("0".to_owned(), Vec::new());
-    loop {
-        let page = connection.say(&format!("SCAN {cursor} MATCH key* COUNT 25"));
-        cursor = page.split(' ').nth(2).unwrap().into();
-        found.extend(page.split(' ').filter(|word| word.starts_with("key")).map(String::from));
-        if cursor == "0" {
-            break;
-        }
-    }
     let keys = (0..300).map(|number| format!("key{number}"));
     let led: BTreeSet<_> = keys.filter(|key| PRIMARIES[shard_of_key(key.as_bytes())] == 1).collect();
-    found.sort();
-    assert_eq!(found, Vec::from_iter(led));
+    assert_eq!(scan(&mut connection, "MATCH key* COUNT 25"), Vec::from_iter(led));
     assert_eq!(connection.say("SCAN 18446744073709551615"), "*2 $1 0 *0");
+}
+
+#[test]
+fn a_scan_through_the_endpoint_returns_every_key_once_even_if_their_ranks_are_close() {
+    let mut connection = Connection::logged_in();
+    connection.say("EBB.PROBE");
+    // Among this many keys in one slot, some share all the bits of a rank that a cursor keeps.
+    let keys: BTreeSet<_> = (0..1500).map(|number| format!("{{a}}{number}")).chain(["{c}".into()]).collect();
+    let cursors: BTreeSet<_> =
+        keys.iter().map(|key| ebb_protocol::slots::rank_of(key.as_bytes()) >> 20).collect();
+    assert!(cursors.len() < keys.len() && PRIMARIES[shard_of_key(b"{d}")] == 2);
+    let keys: Vec<_> = keys.into_iter().chain(["{d}".into()]).collect();
+    keys.iter().for_each(|key| drop(connection.say(&format!("SET {key} v"))));
+    assert_eq!(scan(&mut connection, "COUNT 1"), keys);
+}
+
+/// The keys that a whole scan returns, sorted.
+fn scan(connection: &mut Connection, options: &str) -> Vec<String> {
+    let (mut cursor, mut found) = ("0".to_owned(), Vec::new());
+    loop {
+        let page = connection.say(&format!("SCAN {cursor} {options}"));
+        cursor = page.split(' ').nth(2).unwrap().into();
+        found.extend(page.split(' ').skip(5).step_by(2).map(String::from));
+        if cursor == "0" {
+            found.sort();
+            return found;
+        }
+    }
 }
 
 #[test]

@@ -27,6 +27,7 @@ const VALUES: &str = "0 1 7 -3 10 007 +1 -0 1.5 1e3 word '' '1 ' \"\\x00\\xff\\r
 struct Redis {
     process: Child,
     address: String,
+    bus_port: String,
     _folder: TempDir,
 }
 
@@ -71,6 +72,35 @@ fn generated_commands_get_the_replies_that_redis_gives() {
     }
 }
 
+#[test]
+fn transactions_sent_to_the_wrong_member_get_the_replies_that_redis_gives() {
+    let (ebb, url) = crate::small_cluster();
+    let (shards, pods) = (ebb.list("shards db"), ebb.list("get pods"));
+    let primary = pods.iter().find(|pod| pod["name"] == shards[0]["primary"]).unwrap();
+    let mut ours = Peer::connect(text(&primary["address"]));
+    ours.exchange(&[format!("AUTH {}", Endpoint::parse(&url).unwrap().password)]);
+    let keys = || (0..).map(|number| format!("key{number}"));
+    let slot = |key: &String| ebb_protocol::slots::slot_of(key.as_bytes());
+    let here = keys().find(|key| u64::from(slot(key)) <= number(&shards[0]["slots"][1])).unwrap();
+    let there = keys().find(|key| ours.exchange(&[format!("GET {key}")])[0].starts_with("-MOVED")).unwrap();
+    let [redis, _other] = Redis::start_two(slot(&there));
+    let mut theirs = Peer::connect(&redis.address);
+
+    let random = &mut SmallRng::seed_from_u64(0);
+    let shapes = "MULTI; MULTI; EXEC; EXEC; DISCARD; PING; INCR H; GET H; INCR T; GET T; MGET H T; GET";
+    let shapes = shapes.replace(" H", &format!(" {here}")).replace(" T", &format!(" {there}"));
+    let shapes: Vec<_> = shapes.split("; ").map(String::from).collect();
+    let without_address = |reply: &String| reply.split(" 127.0.0.1:").next().unwrap().to_owned();
+    let commands: Vec<_> = (0..2000).map(|_| shapes.choose(random).unwrap().clone()).collect();
+    let replies =
+        [&mut ours, &mut theirs].map(|peer| peer.exchange(&[&commands[..], &["EXEC".into()]].concat()));
+    let [got, expected] = replies.map(|replies| Vec::from_iter(replies.iter().map(without_address)));
+    for (place, pair) in got.iter().zip(&expected).enumerate() {
+        assert_eq!(pair.0, pair.1, "after {:#?}", &commands[place.saturating_sub(12)..place.min(1999) + 1]);
+    }
+    assert!(got.len() == expected.len() && got.iter().any(|reply| reply.starts_with("-MOVED")));
+}
+
 /// Inline commands on a few keys in one slot.
 fn generate(seed: u64, options: &[&str]) -> Vec<String> {
     let random = &mut SmallRng::seed_from_u64(seed);
@@ -100,6 +130,31 @@ fn generate(seed: u64, options: &[&str]) -> Vec<String> {
 impl Redis {
     /// A cluster of one, so that it has the rules about slots.
     fn start() -> Self {
+        let redis = Self::spawn();
+        Peer::connect(&redis.address).exchange(&["CLUSTER ADDSLOTSRANGE 0 16383".into()]);
+        redis.await_cluster();
+        redis
+    }
+
+    /// A cluster whose second server has only the one slot.
+    fn start_two(slot: u16) -> [Self; 2] {
+        let [first, second] = [Self::spawn(), Self::spawn()];
+        let meet = format!("CLUSTER MEET {} {}", first.address.replace(':', " "), first.bus_port);
+        let ranges = format!("CLUSTER ADDSLOTSRANGE 0 {} {} 16383", slot - 1, slot + 1);
+        Peer::connect(&first.address).exchange(&[ranges]);
+        Peer::connect(&second.address).exchange(&[format!("CLUSTER ADDSLOTS {slot}"), meet]);
+        first.await_cluster();
+        [first, second]
+    }
+
+    fn await_cluster(&self) {
+        let mut peer = Peer::connect(&self.address);
+        eventually("Redis to serve", || {
+            peer.exchange(&["CLUSTER INFO".into()])[0].contains("state:ok").then_some(())
+        });
+    }
+
+    fn spawn() -> Self {
         let folder = tempfile::tempdir().unwrap();
         let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let [port, bus_port] = listeners.map(|listener| listener.local_addr().unwrap().port().to_string());
@@ -110,11 +165,7 @@ impl Redis {
             .stdout(Stdio::null())
             .spawn()
             .expect("redis-server is on PATH; scripts/test installs it");
-        let redis = Self { process, address: format!("127.0.0.1:{port}"), _folder: folder };
-        let mut peer = Peer::connect(&redis.address);
-        peer.exchange(&["CLUSTER ADDSLOTSRANGE 0 16383".into()]);
-        eventually("Redis to serve", || (peer.exchange(&["GET probe".into()]) == ["$-1\r\n"]).then_some(()));
-        redis
+        Self { process, address: format!("127.0.0.1:{port}"), bus_port, _folder: folder }
     }
 }
 

@@ -3,6 +3,7 @@
 mod bad_input;
 mod comparison;
 mod pipelining;
+mod scanning;
 mod stock;
 #[path = "../support/mod.rs"]
 mod support;

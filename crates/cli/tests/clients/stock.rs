@@ -14,7 +14,7 @@ use redis::cluster::ClusterClient;
 use crate::support::{Ebb, Outcome, PATIENCE, eventually, items, text};
 
 /// Sets a key to its own name and reads it back. Returns `ok`, `wrong: ...` or `failed: ...`.
-type Round = Box<dyn FnMut(&str) -> String + Send>;
+pub type Round = Box<dyn FnMut(&str) -> String + Send>;
 
 /// A client that runs round after round, each on a new key.
 struct User {
@@ -60,7 +60,7 @@ fn stock_clients_see_no_error_during_a_shrink_and_go_on_after_every_pod_is_delet
 
     let written: Vec<_> = users.into_iter().flat_map(|user| user.check(&url)).collect();
     let by_redis_py = written.iter().filter(|key| key.starts_with("redis-py")).count();
-    let scanned: usize = redis_py(&url, "2")("scan").parse().unwrap();
+    let scanned: usize = redis_py(&url, "2")("scan 1000000").parse().unwrap();
     assert!(scanned >= by_redis_py, "SCAN found {scanned} of {by_redis_py} keys");
 }
 
@@ -179,7 +179,7 @@ impl Drop for Script {
     }
 }
 
-fn redis_py(url: &str, settings: &str) -> Round {
+pub fn redis_py(url: &str, settings: &str) -> Round {
     Script::start("python3", "with_redis_py.py", url, settings)
 }
 

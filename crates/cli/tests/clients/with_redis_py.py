@@ -16,12 +16,26 @@ if sys.argv[1] == "safe":
     )
 else:
     client = RedisCluster.from_url(url, protocol=int(sys.argv[1]))
+scanning = client.scan_iter(count=5)
+found: set[bytes] = set()
+
+
+def scan(enough: int) -> int:
+    """Goes on until the scan has found that many keys, or ends. Returns how many it has."""
+    global scanning, found
+    for key in scanning:
+        found.add(key)
+        if len(found) == enough:
+            return enough
+    count, scanning, found = len(found), client.scan_iter(count=5), set()
+    return count
+
 
 for line in sys.stdin:
     key = line.strip()
     try:
-        if key == "scan":
-            print(len(set(client.scan_iter(match="redis-py*", count=100))), flush=True)
+        if key.startswith("scan "):
+            print(scan(int(key.split()[1])), flush=True)
             continue
         client.set(key, key)
         with client.pipeline(transaction=True) as transaction:

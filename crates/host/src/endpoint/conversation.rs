@@ -3,65 +3,11 @@
 //! It can when every request has been answered and no transaction is open. The commands that set the
 //! connection up are then sent again, and nothing else ever is. In any doubt, the connection stays put.
 
+use ebb_resp::Frames;
+
 /// Enough for any command that sets a connection up.
 const KEPT_BYTES: usize = 2048;
 const MOST_SETUP_COMMANDS: usize = 32;
-
-/// Finds the ends of RESP values in a stream, in constant memory.
-#[derive(Debug, Default)]
-pub(super) struct Frames {
-    /// Values still to come in the present frame.
-    missing: u64,
-    /// Bytes still to come in the present string, with its line end.
-    skipping: u64,
-    line: Vec<u8>,
-    lost: bool,
-}
-
-impl Frames {
-    /// Returns how many bytes finish the present frame, or `None` if it takes them all and goes on.
-    pub fn end_in(&mut self, bytes: &[u8]) -> Option<usize> {
-        let mut used = 0;
-        while used < bytes.len() && !self.lost {
-            if self.skipping > 0 {
-                let skipped = self.skipping.min((bytes.len() - used) as u64);
-                self.skipping -= skipped;
-                used += skipped as usize;
-            } else {
-                let byte = bytes[used];
-                used += 1;
-                if byte == b'\n' {
-                    self.lost = self.end_line().is_none();
-                } else if self.line.len() < 32 {
-                    self.line.push(byte);
-                }
-            }
-            if self.is_between_frames() {
-                return Some(used);
-            }
-        }
-        None
-    }
-
-    fn end_line(&mut self) -> Option<()> {
-        let line = std::mem::take(&mut self.line);
-        let (kind, rest) = line.split_first()?;
-        let length = || std::str::from_utf8(rest).ok()?.trim_end().parse::<i32>().ok();
-        self.missing = self.missing.saturating_sub(1);
-        match kind {
-            b'$' | b'=' | b'!' => self.skipping = u64::try_from(length()?).map_or(0, |bytes| bytes + 2),
-            b'*' | b'~' => self.missing = self.missing.checked_add(length()?.max(0) as u64)?,
-            b'%' => self.missing = self.missing.checked_add(2 * length()?.max(0) as u64)?,
-            b'+' | b'-' | b':' | b'_' | b',' | b'#' | b'(' => {}
-            _ => return None,
-        }
-        Some(())
-    }
-
-    fn is_between_frames(&self) -> bool {
-        !self.lost && self.missing == 0 && self.skipping == 0 && self.line.is_empty()
-    }
-}
 
 #[derive(Debug, Default)]
 pub(super) struct Conversation {

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ebb_resp::{CUT_OFF, PROBE};
+use ebb_resp::{CUT_OFF, Frames, PROBE, command};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::conversation::{Conversation, Frames};
+use super::conversation::Conversation;
 
 /// How long a request waits for any member to come up.
 const HOLD: Duration = Duration::from_secs(5);
@@ -224,7 +224,7 @@ async fn greet(address: SocketAddr, setup: &[Vec<u8>]) -> io::Result<Member> {
 }
 
 async fn says_it_is_cut_off(stream: &mut TcpStream) -> io::Result<bool> {
-    let reply = ask(stream, format!("*1\r\n${}\r\n{PROBE}\r\n", PROBE.len()).as_bytes()).await?;
+    let reply = ask(stream, &command(&[PROBE])).await?;
     Ok(reply.trim_ascii().strip_prefix(b"+") == Some(CUT_OFF.as_bytes()))
 }
 

@@ -1,0 +1,99 @@
+//! A scan returns every key that was there throughout, however shards move meanwhile.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+
+use ebb_check::{Client, Connection, Endpoint, Value};
+
+use crate::stock::redis_py;
+use crate::support::{Ebb, Outcome, PATIENCE, text};
+
+const KEYS: usize = 600;
+
+/// One connection's scan, a page at a time.
+struct Scan {
+    connection: Connection,
+    cursor: Option<String>,
+    found: Vec<String>,
+}
+
+#[test]
+fn scans_that_a_shrink_interrupts_miss_no_key() {
+    let (ebb, url, keys) = filled_cluster("members: 9");
+    let Endpoint { address, password } = Endpoint::parse(&url).unwrap();
+    let pods = ebb.list("get pods");
+    let members = pods.iter().filter(|pod| pod["role"] == "member");
+    let mut at_members: Vec<_> =
+        members.map(|pod| Scan::open(text(&pod["address"]).parse().unwrap(), &password)).collect();
+    let mut at_endpoint = Scan::open(address, &password);
+    let mut python = redis_py(&url, "3");
+
+    // A third of the members are done before anything moves, a third under way, and a third not begun.
+    for (place, scan) in at_members.iter_mut().enumerate() {
+        (0..[KEYS, 2, 0][place % 3]).for_each(|_| scan.advance());
+    }
+    (0..20).for_each(|_| at_endpoint.advance());
+    assert_eq!(python("scan 100"), "100");
+    ebb.ok("scale db --members 3");
+    ebb.wait("db");
+
+    assert_eq!(BTreeSet::from_iter(at_members.into_iter().flat_map(Scan::finish)), keys);
+    assert_eq!(sorted(at_endpoint.finish()), Vec::from_iter(keys), "each key once");
+    assert_eq!(python("scan 1000000"), KEYS.to_string());
+}
+
+#[test]
+fn a_client_whose_map_lacks_new_members_misses_no_key() {
+    let (ebb, url, keys) = filled_cluster("members: 3");
+    let mut python = redis_py(&url, "2");
+    assert_eq!(python("scan 1000000"), KEYS.to_string());
+    ebb.ok("scale db --members 9");
+    ebb.wait("db");
+    assert_eq!(python("scan 1000000"), KEYS.to_string());
+
+    let listing = Command::new("redis-cli").args(["--no-auth-warning", "-u", &url, "--scan"]).output();
+    let listing = Outcome::from(listing.unwrap()).exited(0, "redis-cli --scan").stdout;
+    assert_eq!(sorted(listing.lines().map(String::from).collect()), Vec::from_iter(keys));
+}
+
+fn filled_cluster(size: &str) -> (Ebb, String, BTreeSet<String>) {
+    let ebb = Ebb::up_with("a=3,b=3,c=3");
+    ebb.create("db", &format!("{size}, coordinators: 3, shards: 36"));
+    let url = ebb.endpoint("db");
+    let mut client = Client::connect(&url).unwrap();
+    let keys: BTreeSet<_> = (0..KEYS).map(|number| format!("{{{}}}{number}", number % 100)).collect();
+    for group in Vec::from_iter(&keys).chunks(KEYS / 100) {
+        let pairs = group.iter().flat_map(|key| [key.as_str(), "v"]);
+        let reply = client.call(&Vec::from_iter(["MSET"].into_iter().chain(pairs))).unwrap();
+        assert_eq!(reply, Value::Status("OK".into()));
+    }
+    (ebb, url, keys)
+}
+
+fn sorted(mut keys: Vec<String>) -> Vec<String> {
+    keys.sort();
+    keys
+}
+
+impl Scan {
+    fn open(address: std::net::SocketAddr, password: &str) -> Self {
+        let connection = Connection::log_in(address, password, PATIENCE).unwrap();
+        Self { connection, cursor: Some("0".into()), found: Vec::new() }
+    }
+
+    fn advance(&mut self) {
+        let Some(cursor) = self.cursor.take() else { return };
+        let reply = self.connection.call(&["SCAN", &cursor, "COUNT", "5"]).unwrap();
+        let Value::Array(page) = &reply else { panic!("{reply:?}") };
+        let Value::Array(keys) = &page[1] else { panic!("{reply:?}") };
+        self.cursor = page[0].text().filter(|&cursor| cursor != "0").map(String::from);
+        self.found.extend(keys.iter().map(|key| key.text().unwrap().to_owned()));
+    }
+
+    fn finish(mut self) -> Vec<String> {
+        while self.cursor.is_some() {
+            self.advance();
+        }
+        self.found
+    }
+}
