@@ -80,10 +80,10 @@ pub enum Query {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Filter {
     All,
-    /// For an agent: its host; the pods, volumes and tombstones on it; and every cluster, secret and address.
-    /// Of a cluster's state, `configs` is left out.
+    /// For an agent: its host; the pods, volumes, tombstones and `verified` records on it; and every cluster, secret
+    /// and address. Of a cluster's state, `configs` is left out.
     Host(String),
-    /// For the front process: every cluster (trimmed likewise), secret, address and pod.
+    /// For the front process: every cluster (trimmed likewise), secret, address, pod and ledger record.
     Endpoints,
 }
 

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::io;
 use std::rc::Rc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -20,6 +21,7 @@ use crate::connection::{Answer, Connection};
 use crate::member::Member;
 use crate::metrics::RequestMeter;
 use crate::pages::Pages;
+use crate::parting::Notice;
 
 pub const TIME_TO_AUTHENTICATE: Duration = Duration::from_secs(60);
 /// Past this many bytes of unanswered requests in all, each client gets one request at a time.
@@ -34,6 +36,24 @@ struct Client {
     changed: Notify,
     has_room: Notify,
     is_closing: Cell<bool>,
+    is_sending: Cell<bool>,
+    /// It comes from the endpoint, which finds another member by itself.
+    is_relayed: Cell<bool>,
+    /// Set while the next request is awaited and [`Session::login`] is all the connection's state.
+    login: Cell<Option<u8>>,
+}
+
+impl Client {
+    /// Relies on being polled after the connection's reader and writer, whose progress it waits for.
+    async fn comes_to_rest(&self) -> u8 {
+        let login = || {
+            let connection = self.connection.borrow();
+            let owes_nothing =
+                connection.is_answered() && connection.output.is_empty() && !self.is_sending.get();
+            self.login.get().filter(|_| owes_nothing)
+        };
+        std::future::poll_fn(|_| login().map_or(Poll::Pending, Poll::Ready)).await
+    }
 }
 
 struct Pending {
@@ -72,18 +92,29 @@ impl Clients {
     }
 }
 
-pub async fn serve(member: Rc<Member>, mut stream: TcpStream) {
+pub async fn serve(member: Rc<Member>, mut stream: TcpStream, mut removal: Notice) {
     let client = Rc::new(Client::default());
     let _ = stream.set_nodelay(true);
     let (source, sink) = stream.split();
     let read = async {
+        Box::pin(member.await_first_map()).await;
         read_requests(&member, &client, source).await?;
         client.is_closing.set(true);
         client.changed.notify_one();
         Ok(())
     };
-    // A client that hangs up is nobody's problem: its requests finish, and their replies are dropped.
-    let _ = tokio::try_join!(read, write_replies(&member, &client, sink));
+    let login = tokio::select! {
+        biased;
+        // A client that hangs up is nobody's problem: its requests finish, and their replies are dropped.
+        _ = async { tokio::try_join!(read, write_replies(&member, &client, sink)) } => return,
+        login = async {
+            removal.given().await;
+            client.comes_to_rest().await
+        } => login,
+    };
+    if !client.is_relayed.get() {
+        member.parting.hand_over(stream, login).await;
+    }
 }
 
 async fn read_requests(member: &Member, client: &Rc<Client>, mut source: ReadHalf<'_>) -> io::Result<()> {
@@ -121,12 +152,15 @@ async fn read_requests(member: &Member, client: &Rc<Client>, mut source: ReadHal
                 return Ok(());
             }
             None => {
+                client.login.set(session.login().filter(|_| input.is_empty()));
+                client.is_relayed.set(session.is_relayed());
                 input.reserve(READ_BYTES);
                 let read = source.read_buf(&mut input);
                 let count = match session.is_authenticated() {
                     true => read.await?,
                     false => tokio::time::timeout(TIME_TO_AUTHENTICATE, read).await??,
                 };
+                client.login.set(None);
                 clients.meter.note_received(count);
                 if count == 0 {
                     return Ok(());
@@ -171,6 +205,7 @@ async fn write_replies(member: &Member, client: &Client, mut sink: WriteHalf<'_>
     let mut sending = BytesMut::new();
     loop {
         std::mem::swap(&mut sending, &mut client.connection.borrow_mut().output);
+        client.is_sending.set(!sending.is_empty());
         client.has_room.notify_one();
         if sending.is_empty() {
             if client.is_closing.get() && client.connection.borrow().is_answered() {

@@ -11,6 +11,7 @@ mod copies;
 mod member;
 mod metrics;
 mod pages;
+mod parting;
 mod peers;
 mod start;
 mod topology;

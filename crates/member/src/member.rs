@@ -21,6 +21,7 @@ use crate::cadence::Cadence;
 use crate::clients::Clients;
 use crate::copies::Copies;
 use crate::metrics::DiskMeter;
+use crate::parting::Parting;
 use crate::peers::Peers;
 use crate::topology::TopologyCache;
 
@@ -33,6 +34,7 @@ pub struct Member {
     pub control: ControlPlane,
     pub node: RefCell<Node>,
     pub clients: Clients,
+    pub parting: Parting,
     pub peers: Peers,
     pub copies: Copies,
     pub meter: DiskMeter,
@@ -55,6 +57,7 @@ impl Member {
             control,
             node: RefCell::new(Node::new(launch.member, boot, store, Time::ZERO)),
             clients: Clients::default(),
+            parting: Parting::default(),
             peers: Peers::default(),
             copies: Copies::default(),
             meter: DiskMeter::default(),

@@ -23,7 +23,8 @@ use tracing::{Level, debug, error, info, warn};
 
 use crate::cadence::Cadence;
 use crate::member::Member;
-use crate::{clients, control, copies, metrics, peers};
+use crate::parting::Notice;
+use crate::{clients, control, copies, metrics, parting, peers};
 
 /// Runs until the process is killed, or fails. The launch file says how much to log.
 pub fn run(launch_file: &Path, start_logging: fn(Level)) -> ExitCode {
@@ -87,6 +88,7 @@ fn serve(launch: MemberLaunch) -> anyhow::Result<std::convert::Infallible> {
         let (control, events) = ControlPlane::start(&launch, boot);
         let member = Rc::new(Member::new(launch, boot, store, control, wake));
         spawn_local(control::converse(member.clone(), events));
+        spawn_local(parting::await_removal(member.clone()));
         spawn_local(listen(member.clone(), listener));
         Ok(spawn_local(member.pump(cadence)).await?)
     })
@@ -119,9 +121,14 @@ fn inherited_listener() -> io::Result<TcpListener> {
 }
 
 async fn listen(member: Rc<Member>, listener: TcpListener) {
+    let mut removal = member.parting.notice();
     loop {
-        match listener.accept().await {
-            Ok((stream, _)) => drop(spawn_local(greet(member.clone(), stream))),
+        let accepted = tokio::select! {
+            accepted = listener.accept() => accepted,
+            () = removal.given() => return,
+        };
+        match accepted {
+            Ok((stream, _)) => drop(spawn_local(greet(member.clone(), stream, member.parting.notice()))),
             Err(error) => {
                 warn!("cannot accept a connection: {error}; check the limit on open files (ulimit -n)");
                 tokio::time::sleep(Duration::from_millis(100)).await;
@@ -131,17 +138,21 @@ async fn listen(member: Rc<Member>, listener: TcpListener) {
 }
 
 /// Clients and peers share the port. The first byte tells them apart.
-async fn greet(member: Rc<Member>, stream: TcpStream) {
+async fn greet(member: Rc<Member>, stream: TcpStream, mut removal: Notice) {
     // A machine that loses power never closes its connections.
     let _ = rustix::net::sockopt::set_socket_keepalive(&stream, true);
     let _ = rustix::net::sockopt::set_tcp_keepidle(&stream, Duration::from_secs(300));
     let mut first = [0];
-    let Ok(Ok(1)) = tokio::time::timeout(clients::TIME_TO_AUTHENTICATE, stream.peek(&mut first)).await else {
-        return;
+    let peek = tokio::time::timeout(clients::TIME_TO_AUTHENTICATE, stream.peek(&mut first));
+    let peeked = tokio::select! {
+        peeked = peek => peeked,
+        () = removal.given() => return member.parting.hand_over(stream, 0).await,
     };
+    let Ok(Ok(1)) = peeked else { return };
     if first[0] != MAGIC {
-        return clients::serve(member, stream).await;
+        return clients::serve(member, stream, removal).await;
     }
+    drop(removal);
     match member.endpoint.accept(stream).await {
         Ok((peer, stream)) if peer.channel == Channel::Shard => peers::serve(member, peer, stream).await,
         Ok((peer, stream)) if peer.channel == Channel::Copy => copies::serve(member, peer, stream).await,

@@ -8,22 +8,28 @@ use std::time::Duration;
 use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
 use ebb_resp::{Handovers, Server, Topology};
+use tokio::sync::Notify;
 
 use crate::member::{Member, Node};
 
 /// Longer than an election, so that a change of leader moves no connection.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 
+/// From the start of the process.
+const FIRST_MAP_WITHIN: Duration = Duration::from_secs(3);
+
 /// Clients ask for the topology on every redirect, so it is built once for each change.
 pub struct TopologyCache {
     built: RefCell<Option<Arc<Topology>>>,
     handovers: RefCell<Handovers>,
     changes: Cell<u64>,
+    changed: Notify,
 }
 
 impl Default for TopologyCache {
     fn default() -> Self {
-        Self { built: None.into(), handovers: Handovers::new(rand::random()).into(), changes: 0.into() }
+        let handovers = Handovers::new(rand::random()).into();
+        Self { built: None.into(), handovers, changes: 0.into(), changed: Notify::new() }
     }
 }
 
@@ -34,7 +40,20 @@ impl TopologyCache {
         if self.changes.replace(routing.changes()) != routing.changes() {
             self.handovers.borrow_mut().note(routing.led_by(me).collect(), node.now());
             self.built.take();
+            self.changed.notify_waiters();
         }
+    }
+}
+
+impl Member {
+    /// A client that is given an empty map fails, or backs off for longer than the map takes to come.
+    pub async fn await_first_map(&self) {
+        let arrival = async {
+            while self.node.borrow().routing().shard_count() == 0 {
+                self.topology.changed.notified().await;
+            }
+        };
+        let _ = tokio::time::timeout(FIRST_MAP_WITHIN.saturating_sub(self.now()), arrival).await;
     }
 }
 

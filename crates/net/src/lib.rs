@@ -4,6 +4,7 @@
 //! clients and peers: a connection whose first byte is [`MAGIC`] belongs to [`Endpoint::accept`].
 
 pub mod admin;
+pub mod bequest;
 pub mod cuts;
 mod endpoint;
 pub mod frame;

@@ -131,8 +131,11 @@ impl View {
 
     pub fn delta(&self, filter: &Filter, after: Cursor) -> Delta {
         let Some(recent) = self.since(after.version).filter(|_| after.boot == self.boot) else {
-            let changes =
-                self.objects.as_changes().filter_map(|change| filtered(filter, &change, None)).collect();
+            let changes = self
+                .objects
+                .as_changes()
+                .filter_map(|change| filtered(&self.objects, filter, &change, None))
+                .collect();
             return Delta { cursor: self.cursor(), reset: true, changes };
         };
         // Of several versions of a cluster, only the last is worth sending.
@@ -141,8 +144,9 @@ impl View {
             Change::Cluster(name, _) => sent.insert(name),
             _ => true,
         });
-        let mut changes: Vec<_> =
-            newest.filter_map(|logged| filtered(filter, &logged.change, logged.removed.as_ref())).collect();
+        let mut changes: Vec<_> = newest
+            .filter_map(|logged| filtered(&self.objects, filter, &logged.change, logged.removed.as_ref()))
+            .collect();
         changes.reverse();
         Delta { cursor: self.cursor(), reset: false, changes }
     }
@@ -158,11 +162,16 @@ pub fn host_of(change: &Change) -> Option<&str> {
     }
 }
 
-fn filtered(filter: &Filter, change: &Change, removed: Option<&Change>) -> Option<Change> {
+fn filtered(objects: &Objects, filter: &Filter, change: &Change, removed: Option<&Change>) -> Option<Change> {
     let wanted = match filter {
         Filter::All => true,
-        Filter::Host(host) => host_of(removed.unwrap_or(change)) == Some(host),
-        Filter::Endpoints => matches!(change, Change::Pod(..)),
+        Filter::Host(host) => match change {
+            Change::Record(_, _, record) if record.stage == ebb_api::Stage::Verified => {
+                objects.volumes.get(&record.member).is_some_and(|volume| volume.host == *host)
+            }
+            _ => host_of(removed.unwrap_or(change)) == Some(host),
+        },
+        Filter::Endpoints => matches!(change, Change::Pod(..) | Change::Record(..)),
     };
     match change {
         _ if wanted => Some(change.clone()),

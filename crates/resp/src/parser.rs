@@ -65,6 +65,10 @@ pub(crate) fn parse_integer(text: &[u8]) -> Option<i64> {
 }
 
 impl Parser {
+    pub fn is_between_requests(&self) -> bool {
+        self.arguments_left == 0
+    }
+
     /// `None` asks for more input.
     pub fn next(
         &mut self,

@@ -64,6 +64,16 @@ impl Session {
         self.redirected_slot.take()
     }
 
+    /// The version of RESP, or 0 before `AUTH`. `None` in the middle of a request or a transaction.
+    pub fn login(&self) -> Option<u8> {
+        let is_at_rest = self.parser.is_between_requests() && self.transaction.is_none();
+        is_at_rest.then(|| if self.authenticated { self.protocol_number() as u8 } else { 0 })
+    }
+
+    pub fn is_relayed(&self) -> bool {
+        matches!(self.reach, Reach::Cluster)
+    }
+
     pub fn is_authenticated(&self) -> bool {
         self.authenticated
     }

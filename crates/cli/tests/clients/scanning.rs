@@ -34,10 +34,13 @@ fn scans_that_a_shrink_interrupts_miss_no_key() {
     }
     (0..20).for_each(|_| at_endpoint.advance());
     assert_eq!(python("scan 100"), "100");
+    ebb.break_at("drained");
     ebb.ok("scale db --members 3");
-    ebb.wait("db");
-
+    ebb.await_break();
     assert_eq!(BTreeSet::from_iter(at_members.into_iter().flat_map(Scan::finish)), keys);
+
+    ebb.ok("chaos thaw operator");
+    ebb.wait("db");
     assert_eq!(sorted(at_endpoint.finish()), Vec::from_iter(keys), "each key once");
     assert_eq!(python("scan 1000000"), KEYS.to_string());
 }

@@ -37,18 +37,22 @@ fn stock_clients_see_no_error_during_a_shrink_and_go_on_after_every_pod_is_delet
         User::start("redis-py-2", redis_py(&url, "2")),
         User::start("redis-py-3", redis_py(&url, "3")),
         User::start("redis-rs", redis_rs(&url)),
+        User::start("redis-rs-blocking", blocking_redis_rs(&url)),
         User::start("ioredis", ioredis(&url, "default")),
     ];
     users.iter().for_each(User::await_success);
     assert_eq!(benchmark(&url), "", "nothing has moved yet");
+    let mut idlers = [redis_py(&url, "2"), redis_rs(&url), blocking_redis_rs(&url), ioredis(&url, "default")];
+    let mut wake_idlers = || {
+        for (round, key) in idlers.iter_mut().zip(0..) {
+            (0..30).for_each(|number| assert_eq!(round(&format!("idler{key}:{number}")), "ok"));
+        }
+    };
+    wake_idlers();
 
-    // redis-benchmark ends when any of its connections closes, so the leavers stay until it is done.
-    ebb.break_at("drained");
     ebb.ok("scale db --members 7");
-    benchmark(&url);
-    ebb.await_break();
-    ebb.ok("chaos thaw operator");
     ebb.wait("db");
+    wake_idlers();
     users.iter().for_each(User::await_success);
     users.iter().for_each(|user| assert_eq!(user.results_like("failed"), [], "{}", user.name));
 
@@ -65,13 +69,30 @@ fn stock_clients_see_no_error_during_a_shrink_and_go_on_after_every_pod_is_delet
 }
 
 #[test]
-fn clients_with_the_documented_settings_find_members_at_new_addresses() {
+fn redis_benchmark_runs_on_while_the_members_that_it_is_connected_to_are_removed() {
+    let ebb = Ebb::up_with("a=2,b=2,c=2");
+    ebb.create("db", "members: 6, coordinators: 3, shards: 12");
+    let url = ebb.endpoint("db");
+    let mut command = benchmark_command(&url, "-t set -P 4 -n 2000000000");
+    let mut benchmark = Script(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    benchmark.await_writes(&url);
+    ebb.ok("scale db --members 3");
+    ebb.wait("db");
+    benchmark.await_writes(&url);
+}
+
+#[test]
+fn clients_with_default_or_documented_settings_find_members_at_new_addresses() {
     let (ebb, url) = crate::small_cluster();
     let users = [
         User::start("redis-cli", redis_cli(&url)),
         User::start("redis-py", redis_py(&url, "safe")),
         User::start("redis-rs", redis_rs_without_retries(&url)),
         User::start("ioredis", ioredis(&url, "safe")),
+        User::start("default-redis-py", redis_py(&url, "2")),
+        User::start("default-redis-rs", redis_rs(&url)),
+        User::start("default-redis-rs-blocking", blocking_redis_rs(&url)),
+        User::start("default-ioredis", ioredis(&url, "default")),
     ];
     users.iter().for_each(User::await_success);
     ebb.ok("delete pods --all --new-addresses");
@@ -170,6 +191,19 @@ impl Script {
             sent.ok().and_then(|()| lines.next()?.ok()).unwrap_or("failed: the script has ended".into())
         })
     }
+
+    /// Waits until the member behind the endpoint has 2,000 more keys.
+    fn await_writes(&mut self, url: &str) {
+        let Endpoint { address, password } = Endpoint::parse(url).unwrap();
+        let mut connection = Connection::log_in(address, &password, PATIENCE).unwrap();
+        let mut keys = || connection.call(&["DBSIZE"]).unwrap().number().unwrap();
+        let before = keys();
+        eventually("more keys", || {
+            let has_more = keys() >= before + 2000;
+            assert_eq!(self.0.try_wait().unwrap(), None, "redis-benchmark has ended");
+            has_more.then_some(())
+        });
+    }
 }
 
 impl Drop for Script {
@@ -220,6 +254,12 @@ fn redis_rs(url: &str) -> Round {
     })
 }
 
+fn blocking_redis_rs(url: &str) -> Round {
+    use redis::TypedCommands;
+    let mut connection = ClusterClient::new([url]).unwrap().get_connection().unwrap();
+    Box::new(move |key| judge(key, connection.set(key, key).and_then(|()| connection.get(key))))
+}
+
 /// The settings in docs/clients.md: no retries, and a new connection after any error.
 fn redis_rs_without_retries(url: &str) -> Round {
     use redis::TypedCommands;
@@ -246,19 +286,17 @@ fn judge(key: &str, read: RedisResult<Option<String>>) -> String {
 
 /// Returns its warnings, among them one for each time that it met `MOVED`.
 fn benchmark(url: &str) -> String {
-    let Endpoint { address, password } = Endpoint::parse(url).unwrap();
-    let mut command = Command::new("redis-benchmark");
-    command.args([
-        "--cluster",
-        "-h",
-        &address.ip().to_string(),
-        "-p",
-        &address.port().to_string(),
-        "-a",
-        &password,
-    ]);
-    command.args(["-t", "set,get,incr,mset", "-n", "2000", "-c", "20", "-r", "1000", "--csv"]);
-    let outcome = Outcome::from(command.output().unwrap());
+    let outcome = Outcome::from(benchmark_command(url, "-t set,get,incr,mset -n 2000").output().unwrap());
     assert!(outcome.code == Some(0) && outcome.stdout.contains("\"MSET"), "{outcome:#?}");
     outcome.stderr
+}
+
+pub fn benchmark_command(url: &str, flags: &str) -> Command {
+    let Endpoint { address, password } = Endpoint::parse(url).unwrap();
+    let (ip, port) = (address.ip(), address.port());
+    let mut command = Command::new("redis-benchmark");
+    command.args(
+        format!("--cluster -h {ip} -p {port} -a {password} -c 20 -r 1000000000 --csv {flags}").split(' '),
+    );
+    command
 }

@@ -111,6 +111,7 @@ impl Host {
         };
         self.dying.retain(|_, ended| !ended.has_ended());
         let deleted: Vec<_> = self.pods.extract_if(.., is_deleted).collect();
+        deleted.iter().for_each(|(_, running)| self.agent.vacancies.note_deleted(objects, &running.pod));
         let any = !deleted.is_empty();
         self.dying.extend(deleted.into_iter().map(|(name, running)| (name, running.ended)));
         any

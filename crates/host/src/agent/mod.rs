@@ -7,6 +7,7 @@ mod host;
 mod pod;
 mod reporter;
 mod trash;
+mod vacancies;
 mod volume;
 
 use std::net::IpAddr;
@@ -23,6 +24,7 @@ use tracing::{info, warn};
 use self::host::Host;
 use self::reporter::Reporter;
 use self::trash::Trash;
+use self::vacancies::Vacancies;
 use crate::host_dir::HostDir;
 use crate::memory::Memory;
 use crate::ports::{PortRange, Ports};
@@ -54,6 +56,7 @@ struct Agent {
     client: Client,
     reporter: Reporter,
     trash: Trash,
+    vacancies: Vacancies,
 }
 
 pub(crate) async fn run(settings_file: &Path) -> Result<()> {
@@ -75,6 +78,7 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
         executable: installation.executable().into(),
         reporter: Reporter::default(),
         trash: Trash::start(dir.trash())?,
+        vacancies: Vacancies::default(),
         settings,
         dir,
         client,

@@ -1,7 +1,6 @@
 //! Keeps one pod's process running until the pod is deleted.
 
 use std::net::{SocketAddr, TcpListener};
-use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::Arc;
@@ -18,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
 use super::host::Ended;
+use super::vacancies::Sockets;
 use super::{Agent, volume};
 use crate::host_dir::{HELD_DOWN, PodDir};
 use crate::process::{Exit, Process, Role};
@@ -82,6 +82,9 @@ impl Plan {
     }
 }
 
+/// Only a member has sockets.
+type Started = (Process, Option<Sockets>);
+
 pub(super) struct Runner {
     agent: Arc<Agent>,
     dir: PodDir,
@@ -125,14 +128,15 @@ impl Runner {
                 () = deleted(&mut wanted) => {}
             }
         }
+        self.agent.vacancies.note_ended(&self.plan.pod.metadata.name, self.plan.pod.status.address);
         let _ = std::fs::remove_file(self.dir.record());
         self.agent.reporter.forget(self.plan.pod.metadata.uid);
     }
 
     /// `None` if the pod was deleted, or may not start yet.
     async fn live_once(&mut self, wanted: &mut watch::Receiver<bool>) -> Option<Exit> {
-        let process = match self.process.take() {
-            Some(adopted) => adopted,
+        let (process, sockets) = match self.process.take() {
+            Some(adopted) => (adopted, None),
             None => match self.start().await {
                 Ok(started) => started?,
                 Err(error) => {
@@ -149,6 +153,9 @@ impl Runner {
                 Some(exit)
             }
             () = deleted(wanted) => {
+                if let Some(sockets) = sockets {
+                    self.agent.vacancies.take_over(&self.plan.pod.metadata.name, sockets).await;
+                }
                 if let Err(error) = process.signal(Signal::KILL) {
                     warn!("cannot kill pod {}: {error}", self.dir.name());
                 }
@@ -159,10 +166,10 @@ impl Runner {
         }
     }
 
-    async fn start(&mut self) -> Result<Option<Process>> {
+    async fn start(&mut self) -> Result<Option<Started>> {
         let (agent, dir, mut plan) = (self.agent.clone(), self.dir.clone(), self.plan.clone());
         let (started, plan) = off_thread(move || Ok((start(&agent, &dir, &mut plan)?, plan))).await?;
-        if let Some(process) = &started {
+        if let Some((process, _)) = &started {
             info!("started pod {} with pid {}", self.dir.name(), process.pid());
             self.plan = plan;
             self.agent.reporter.pod(&self.plan.pod);
@@ -185,19 +192,19 @@ async fn deleted(wanted: &mut watch::Receiver<bool>) {
 }
 
 /// `None` while `ebb chaos` holds the pod down.
-fn start(agent: &Agent, dir: &PodDir, plan: &mut Plan) -> Result<Option<Process>> {
+fn start(agent: &Agent, dir: &PodDir, plan: &mut Plan) -> Result<Option<Started>> {
     files::create_private_dir(&dir.0)?;
     let lock = files::try_lock(&dir.lock())?;
     if lock.is_none() || dir.0.join(HELD_DOWN).exists() {
         return Ok(None);
     }
-    let mut command = match &mut plan.member {
+    let (mut command, sockets) = match &mut plan.member {
         Some(member) => {
-            let command = member_command(agent, dir, member)?;
+            let (command, sockets) = member_command(agent, dir, member)?;
             plan.pod.status.address = Some(member.launch.address);
-            command
+            (command, Some(sockets))
         }
-        None => operator_command(agent, dir, &plan.pod)?,
+        None => (operator_command(agent, dir, &plan.pod)?, None),
     };
     if agent.settings.url.is_some() {
         // This agent runs in the foreground, and its Ctrl-C is not for its pods.
@@ -212,7 +219,7 @@ fn start(agent: &Agent, dir: &PodDir, plan: &mut Plan) -> Result<Option<Process>
     }
     let process = Process::spawn(command)?;
     plan.pod.status.pid = Some(process.pid());
-    Ok(Some(process))
+    Ok(Some((process, sockets)))
 }
 
 fn operator_command(agent: &Agent, dir: &PodDir, pod: &Pod) -> Result<Command> {
@@ -226,7 +233,7 @@ fn operator_command(agent: &Agent, dir: &PodDir, pod: &Pod) -> Result<Command> {
     Role::Operator.logging_to(&agent.executable, &dir.launch(), &dir.log())
 }
 
-fn member_command(agent: &Agent, dir: &PodDir, plan: &mut MemberPlan) -> Result<Command> {
+fn member_command(agent: &Agent, dir: &PodDir, plan: &mut MemberPlan) -> Result<(Command, Sockets)> {
     // A restart runs what the host's file says, even if someone has edited it. The operator notices.
     if dir.record().exists()
         && let Ok(on_disk) = files::read_json::<MemberLaunch>(&dir.launch())
@@ -235,27 +242,30 @@ fn member_command(agent: &Agent, dir: &PodDir, plan: &mut MemberPlan) -> Result<
         plan.launch.config = on_disk.config;
     }
     volume::create(&plan.launch.volume)?;
-    let listener = listen(agent, plan)?;
+    let listener = listen(agent, &dir.name(), plan)?;
     plan.new_address = false;
     plan.launch.address = listener.local_addr()?;
     plan.launch.marks = agent.ports.memory.marks(&agent.dir.0, plan.launch.cluster, plan.launch.member)?;
     files::write_json(&dir.launch(), &plan.launch)?;
 
     let mut command = Role::Member.logging_to(&agent.executable, &dir.launch(), &dir.log())?;
-    command.stdin(OwnedFd::from(listener));
-    Ok(command)
+    let sockets = Sockets::share(listener, &mut command)?;
+    Ok((command, sockets))
 }
 
-fn listen(agent: &Agent, plan: &MemberPlan) -> Result<TcpListener> {
+fn listen(agent: &Agent, pod: &str, plan: &MemberPlan) -> Result<TcpListener> {
     let (ports, owner, old) = (&agent.ports, &plan.launch.volume, plan.launch.address.port());
     if !plan.new_address
         && ports.range.contains(old)
         && !ports.memory.is_reserved_for_another(old, owner)
-        && let Some(listener) = ports.bind_again(old, owner)?
+        && let Some(listener) = (agent.vacancies.take_back(pod, plan.launch.address).map(Ok))
+            .or_else(|| ports.bind_again(old, owner).transpose())
+            .transpose()?
     {
         return Ok(listener);
     }
-    let listener = ports.bind_any(owner, Some(old))?;
+    let listener = ports.bind_any(owner, Some(old)).inspect_err(|_| agent.vacancies.stop_relaying())?;
+    agent.vacancies.give_up(pod, Some(plan.launch.address));
     ports.memory.release(old, owner);
     Ok(listener)
 }

@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
+pub(crate) use self::relay::ask;
 use self::relay::{Targets, relay};
 use crate::installation::Setup;
 use crate::memory::Memory;

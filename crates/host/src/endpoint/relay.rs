@@ -229,7 +229,7 @@ async fn says_it_is_cut_off(stream: &mut TcpStream) -> io::Result<bool> {
 }
 
 /// Sends a command of the endpoint's own, and returns the start of the reply.
-async fn ask(stream: &mut TcpStream, command: &[u8]) -> io::Result<Vec<u8>> {
+pub(crate) async fn ask(stream: &mut TcpStream, command: &[u8]) -> io::Result<Vec<u8>> {
     stream.write_all(command).await?;
     let (mut frames, mut buffer, mut start) = (Frames::default(), [0; 512], Vec::new());
     loop {

@@ -1,0 +1,205 @@
+//! Keeps a member's address answering when the member is no longer there.
+//!
+//! Some clients never reload their map unless they are told `MOVED`, and others forget the endpoint once they
+//! know the members. So a deleted pod's port queues connections for the next pod, and an address that is given
+//! up for good relays to the cluster's endpoint, as do the connections that a removed member had open.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::Command;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use ebb_api::{Objects, Pod, Record, Stage};
+use ebb_net::{MAGIC, bequest};
+use ebb_resp::{PROBE, command};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+
+use crate::endpoint::ask;
+
+/// How long a deleted pod's port queues connections before it refuses them.
+const QUEUE_FOR: Duration = Duration::from_secs(2);
+/// How long a removed member gets to hand over its connections.
+const HAND_OVER_WITHIN: Duration = Duration::from_millis(500);
+const RELAY_FOR: Duration = Duration::from_secs(24 * 3600);
+const MOST_RELAYED_PORTS: usize = 64;
+const FIRST_REQUEST_WITHIN: Duration = Duration::from_secs(60);
+
+/// The agent's ends of a running member's sockets.
+pub(super) struct Sockets {
+    listener: TcpListener,
+    bequests: UnixStream,
+}
+
+impl Sockets {
+    pub fn share(listener: TcpListener, member: &mut Command) -> io::Result<Self> {
+        let (bequests, members_end) = UnixStream::pair()?;
+        member.stdin(OwnedFd::from(listener.try_clone()?)).stdout(OwnedFd::from(members_end));
+        Ok(Self { listener, bequests })
+    }
+}
+
+#[derive(Clone)]
+struct Way {
+    endpoint: SocketAddr,
+    password: Arc<str>,
+}
+
+impl Way {
+    fn for_clients_of(pod: &Pod, objects: &Objects) -> Option<Self> {
+        let cluster = objects.clusters.get(pod.cluster()?).filter(|cluster| !cluster.requests.deleted)?;
+        let password = objects.secrets.get(cluster.name())?.password.as_str().into();
+        Some(Self { endpoint: cluster.endpoint?, password })
+    }
+}
+
+struct Vacancy {
+    way: Way,
+    is_for_good: bool,
+    queue: Option<Arc<TcpListener>>,
+}
+
+#[derive(Default)]
+struct State {
+    /// By the name of the deleted pod.
+    vacancies: BTreeMap<String, Vacancy>,
+    /// Oldest first.
+    relayed: VecDeque<(Option<SocketAddr>, AbortHandle)>,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Vacancies(Arc<Mutex<State>>);
+
+impl Vacancies {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("a panic ends the process")
+    }
+
+    /// Due before the pod's runner hears of the deletion.
+    pub fn note_deleted(&self, objects: &Objects, pod: &Pod) {
+        let name = pod.metadata.name.clone();
+        let is_for_good = objects.tombstones.values().any(|volume| volume.metadata.name == name)
+            || objects.volumes.get(&name).is_some_and(|volume| {
+                let is_verified = |record: &Record| record.member == name && record.stage == Stage::Verified;
+                objects.ledger(volume.cluster_id).iter().any(is_verified)
+            });
+        match Way::for_clients_of(pod, objects) {
+            Some(way) => self.state().vacancies.insert(name, Vacancy { way, is_for_good, queue: None }),
+            None => self.state().vacancies.remove(&name),
+        };
+    }
+
+    /// Due before a deleted pod's process is killed. Only a member whose removal is final is told.
+    pub async fn take_over(&self, pod: &str, Sockets { listener, bequests }: Sockets) {
+        let found = self.state().vacancies.get(pod).map(|vacancy| (vacancy.way.clone(), vacancy.is_for_good));
+        match found {
+            Some((way, true)) => {
+                self.relay_from(pod, listener);
+                let _ = timeout(HAND_OVER_WITHIN, inherit(bequests, way)).await;
+            }
+            Some((_, false)) => self.queue_on(pod, Arc::new(listener)),
+            None => {}
+        }
+    }
+
+    /// Due once a deleted pod's process has ended, for the case that the agent didn't have its sockets.
+    pub fn note_ended(&self, pod: &str, address: Option<SocketAddr>) {
+        if self.state().vacancies.get(pod).is_some_and(|vacancy| vacancy.is_for_good) {
+            self.give_up(pod, address);
+        }
+    }
+
+    /// The member's port if it still queues connections. Otherwise it is free in a moment.
+    pub fn take_back(&self, pod: &str, address: SocketAddr) -> Option<TcpListener> {
+        self.state().relayed.iter().filter(|(at, _)| *at == Some(address)).for_each(|(_, task)| task.abort());
+        self.take_queue(pod).filter(|queue| queue.local_addr().is_ok_and(|queued| queued == address))
+    }
+
+    fn take_queue(&self, pod: &str) -> Option<TcpListener> {
+        Arc::into_inner(self.state().vacancies.get_mut(pod)?.queue.take()?)
+    }
+
+    /// The member won't be at this address again.
+    pub fn give_up(&self, pod: &str, address: Option<SocketAddr>) {
+        let bind = || TcpListener::bind(address.filter(|address| address.port() != 0)?).ok();
+        match self.take_queue(pod).or_else(bind) {
+            Some(listener) => self.relay_from(pod, listener),
+            None => drop(self.state().vacancies.remove(pod)),
+        }
+    }
+
+    /// Frees their ports, in a moment, for members that need them.
+    pub fn stop_relaying(&self) {
+        self.state().relayed.drain(..).for_each(|(_, task)| task.abort());
+    }
+
+    fn queue_on(&self, pod: &str, listener: Arc<TcpListener>) {
+        let (vacancies, name, queued) = (self.clone(), pod.to_owned(), Arc::downgrade(&listener));
+        self.state().vacancies.entry(name.clone()).and_modify(|vacancy| vacancy.queue = Some(listener));
+        tokio::spawn(async move {
+            sleep(QUEUE_FOR).await;
+            if let Some(vacancy) = vacancies.state().vacancies.get_mut(&name) {
+                vacancy.queue.take_if(|_| queued.strong_count() > 0);
+            }
+        });
+    }
+
+    fn relay_from(&self, pod: &str, listener: TcpListener) {
+        let mut state = self.state();
+        let Some(Vacancy { way, .. }) = state.vacancies.remove(pod) else { return };
+        let address = listener.local_addr().ok();
+        state
+            .relayed
+            .push_back((address, tokio::spawn(timeout(RELAY_FOR, accept(listener, way))).abort_handle()));
+        if state.relayed.len() > MOST_RELAYED_PORTS {
+            state.relayed.pop_front().inspect(|(_, oldest)| oldest.abort());
+        }
+    }
+}
+
+async fn inherit(member: UnixStream, way: Way) -> io::Result<()> {
+    member.set_nonblocking(true)?;
+    let mut member = tokio::net::UnixStream::from_std(member)?;
+    member.write_u8(bequest::VERSION).await?;
+    while let Some((client, login)) = bequest::receive(&member).await? {
+        tokio::spawn(relay(TcpStream::from_std(client.into())?, login, way.clone()));
+    }
+    Ok(())
+}
+
+async fn accept(listener: TcpListener, way: Way) -> io::Result<()> {
+    listener.set_nonblocking(true)?;
+    let listener = tokio::net::TcpListener::from_std(listener)?;
+    loop {
+        match listener.accept().await {
+            Ok((client, _)) => drop(tokio::spawn(relay(client, 0, way.clone()))),
+            Err(_) => sleep(HAND_OVER_WITHIN).await,
+        }
+    }
+}
+
+async fn relay(mut client: TcpStream, login: u8, way: Way) -> io::Result<()> {
+    let probe = command(&[PROBE]);
+    let mut start = vec![0; probe.len()];
+    let peeked = client.peek(&mut start);
+    let length = if login == 0 { timeout(FIRST_REQUEST_WITHIN, peeked).await?? } else { peeked.await? };
+    // Peers and the endpoint are looking for the member itself.
+    if length == 0 || start[0] == MAGIC || start == probe {
+        return Ok(());
+    }
+    let mut endpoint = TcpStream::connect(way.endpoint).await?;
+    client.set_nodelay(true).and(endpoint.set_nodelay(true))?;
+    if login != 0 {
+        let hello = command(&["HELLO", &login.to_string(), "AUTH", "default", &way.password]);
+        if ask(&mut endpoint, &hello).await?.starts_with(b"-") {
+            return Ok(());
+        }
+    }
+    tokio::io::copy_bidirectional(&mut client, &mut endpoint).await.map(drop)
+}
