@@ -6,10 +6,12 @@
 
 mod command;
 mod discovery;
+mod errand;
 mod frames;
 mod glob;
 mod inline;
 mod parser;
+mod receipt;
 mod reply;
 mod request;
 mod scan;
@@ -22,12 +24,14 @@ use std::sync::Arc;
 
 use ebb_protocol::MemberId;
 
+pub use errand::{Errand, proxy_password};
 pub use frames::Frames;
 pub use parser::MAX_REQUEST_BYTES;
+pub use receipt::{Fate, Receipt};
 pub use reply::{Protocol, Reply, command, encode, moved_to};
 pub use request::Request;
 pub use scan::Handovers;
-pub use session::{Session, Step};
+pub use session::{Session, Step, is_same_secret};
 pub use topology::{Node, Topology};
 
 /// The endpoint's question to a member. It needs no login, and tells the member that the connection is relayed.

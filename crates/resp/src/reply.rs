@@ -7,7 +7,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use ebb_protocol::operation::Outcome;
 
 /// The protocol version that a connection chose with `HELLO`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Protocol {
     #[default]
     Resp2,

@@ -5,6 +5,7 @@ use ebb_protocol::operation::{Keys, Operation};
 use ebb_protocol::store::Damage;
 
 use crate::command::{Command, ReplyBudget};
+use crate::receipt::Receipt;
 use crate::reply::{Protocol, Reply};
 use crate::scan::Page;
 
@@ -14,6 +15,7 @@ pub struct Request {
     pub(crate) protocol: Protocol,
     pub(crate) bytes: usize,
     pub(crate) work: Work,
+    pub(crate) receipt: Option<Receipt>,
 }
 
 #[derive(Debug)]
@@ -59,8 +61,17 @@ impl Operation for Request {
     }
 
     fn run(&self, keys: &mut dyn Keys) -> Result<Reply, Damage> {
+        match self.receipt {
+            None => self.work.run(keys),
+            Some(receipt) => receipt.run_once(keys, self.protocol, |keys| self.work.run(keys)),
+        }
+    }
+}
+
+impl Work {
+    fn run(&self, keys: &mut dyn Keys) -> Result<Reply, Damage> {
         let mut budget = ReplyBudget::new();
-        match &self.work {
+        match self {
             Work::One(command) => command.run(keys, &mut budget),
             Work::Transaction(commands) => {
                 let replies = commands.iter().map(|command| command.run(keys, &mut budget));

@@ -14,11 +14,11 @@ use ebb_protocol::slots::{first_rank, rank_of, slot_of_rank};
 use ebb_protocol::store::Damage;
 use ebb_protocol::{MemberId, ShardId, Time};
 
-use crate::glob;
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, Reply, SYNTAX_ERROR, command};
 use crate::table::is;
 use crate::topology::Topology;
+use crate::{glob, receipt};
 
 /// Asks a primary for one page: the cursor to give after its shard, then the arguments of `SCAN`.
 pub(crate) const PAGE: &str = "EBB.PAGE";
@@ -101,16 +101,13 @@ impl Page {
     /// The next page of a client's scan. `Err` is the whole reply, when no shard needs to be read.
     pub fn plan(arguments: &[Bytes], topology: &Topology, me: MemberId, reach: Reach) -> Result<Self, Reply> {
         let page = Self::parse(arguments, 0)?;
-        if !topology.has_shards() {
-            return Err(Reply::error("CLUSTERDOWN this member has not heard from the coordinators yet"));
-        }
         let handovers = topology.handovers();
         let mark = match reach {
             Reach::Cluster => EVERY_SHARD,
             Reach::Member(since) if page.cursor == 0 => handovers.mark_since(since.saturating_sub(MAP_AGE)),
             Reach::Member(_) => page.cursor & MARKS,
         };
-        let mut starts = (topology.shards_from(page.slot))
+        let mut starts = (topology.shards_from(topology.shard_of(page.slot)?))
             .filter(|&(shard, _, primary)| primary == Some(me) || handovers.covers(mark, shard))
             .map(|(_, first_slot, _)| first_slot);
         let slot = starts.next().ok_or_else(finished)?.max(page.slot);
@@ -164,7 +161,9 @@ impl Page {
             found = keys.scan(from, count)?;
         }
         let end = found.next_rank.map(|rank| rank & !MARKS);
-        found.keys.retain(|key| end.is_none_or(|end| rank_of(key) < end));
+        found
+            .keys
+            .retain(|key| end.is_none_or(|end| rank_of(key) < end) && !key.starts_with(receipt::PREFIX));
         if let Some(pattern) = &self.pattern {
             found.keys.retain(|key| glob::matches(pattern, key));
         }

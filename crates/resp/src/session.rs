@@ -2,12 +2,15 @@
 
 use bytes::{Bytes, BytesMut};
 use ebb_protocol::Time;
+use ebb_protocol::operation::Operation;
 use ebb_protocol::slots::{MAX_KEY_BYTES, slot_of};
 use subtle::ConstantTimeEq;
 
 use crate::command::Command;
 use crate::discovery::{self, REDIS_VERSION};
+use crate::errand::{Errand, PROXY_USER, Transcript};
 use crate::parser::{self, MAX_REQUEST_BYTES, Parsed, Parser, ProtocolError, REQUEST_TOO_LARGE};
+use crate::receipt::{ONCE, Receipt};
 use crate::reply::{CROSS_SLOT, OK, Protocol, Reply, SYNTAX_ERROR, excerpt};
 use crate::request::{Request, Work};
 use crate::scan::{PAGE, Page, Reach};
@@ -36,6 +39,10 @@ pub struct Session {
     transaction: Option<Transaction>,
     reach: Reach,
     redirected_slot: Option<u16>,
+    /// For the next command or transaction.
+    receipt: Option<Receipt>,
+    /// Only the proxy's sessions keep one.
+    transcript: Option<Transcript>,
 }
 
 #[derive(Default)]
@@ -52,6 +59,19 @@ impl Session {
     /// `id` is what `CLIENT ID` reports.
     pub fn new(id: u64) -> Self {
         Self { id, ..Self::default() }
+    }
+
+    /// A session whose requests are run elsewhere, as [`Errand`]s.
+    pub fn for_proxy() -> Self {
+        Self { transcript: Some(Transcript::default()), ..Self::default() }
+    }
+
+    /// `request` is that of the last step.
+    pub fn errand_for(&mut self, request: &Request) -> Errand {
+        self.transcript
+            .replace(Transcript::default())
+            .expect("this is the proxy's session")
+            .into_errand(request)
     }
 
     /// When the client connected, on the clock of [`crate::Handovers`].
@@ -84,11 +104,18 @@ impl Session {
             input.clear();
             return None;
         }
-        let step = match self.parser.next(input, self.authenticated).transpose()? {
-            Ok(Parsed::Request(words)) => self.dispatch(words, server),
+        let parsed = self.parser.next(input, self.authenticated).transpose()?;
+        let receipt = self.receipt.take();
+        let step = match parsed {
+            Ok(Parsed::Request(words)) => {
+                self.dispatch(words, server).and_then(|step| attach(receipt, step, server))
+            }
             Ok(Parsed::TooLarge(reason)) => Err(Reply::error(reason)),
             Err(ProtocolError(cause)) => Ok(self.close(Reply::error(format!("ERR Protocol error: {cause}")))),
         };
+        if self.transaction.is_some() {
+            self.receipt = receipt;
+        }
         Some(step.unwrap_or_else(|refusal| {
             if let Some(transaction) = &mut self.transaction {
                 *transaction = Transaction { aborted: true, ..Transaction::default() };
@@ -101,19 +128,19 @@ impl Session {
     fn dispatch(&mut self, mut arguments: Vec<Bytes>, server: &dyn Server) -> Result<Step, Reply> {
         let bytes = parser::weight(&arguments);
         let name = arguments.remove(0);
-        if name == PROBE && arguments.is_empty() && self.transaction.is_none() {
-            self.reach = Reach::Cluster;
-            return Ok(self.reply(if server.is_cut_off() { Reply::Status(CUT_OFF) } else { OK }));
-        }
-        if name == PAGE && self.authenticated && self.transaction.is_none() {
-            let page = Page::from_command(&arguments)?;
-            return Ok(self.run(page.slot, bytes, Work::Page(page)));
+        if name.starts_with(b"EBB.")
+            && let Some(step) = self.internal(&name, &arguments, server)?
+        {
+            return Ok(step);
         }
         let spec = table::look_up(&name, &arguments)?;
         if !self.authenticated && spec.needs_auth() {
             return Err(Reply::error("NOAUTH Authentication required."));
         }
         let slot = common_slot(spec, &arguments)?;
+        if let Some(step) = self.transcribe(spec, &arguments)? {
+            return Ok(step);
+        }
         let command = match spec.kind {
             Kind::Data(data) => Command::parse(data, arguments)?,
             // Their replies are far larger than the requests, so a transaction could hoard memory.
@@ -140,6 +167,45 @@ impl Session {
         })
     }
 
+    /// The commands that Ebb's own processes send to a member.
+    fn internal(
+        &mut self,
+        name: &[u8],
+        arguments: &[Bytes],
+        server: &dyn Server,
+    ) -> Result<Option<Step>, Reply> {
+        if self.transaction.is_some() || self.transcript.is_some() {
+            return Ok(None);
+        }
+        Ok(if name == PROBE.as_bytes() && arguments.is_empty() {
+            self.reach = Reach::Cluster;
+            Some(self.reply(if server.is_cut_off() { Reply::Status(CUT_OFF) } else { OK }))
+        } else if name == PAGE.as_bytes() && self.authenticated {
+            let page = Page::from_command(arguments)?;
+            Some(self.run(page.slot, parser::weight(arguments), Work::Page(page)))
+        } else if name == ONCE.as_bytes() && self.authenticated {
+            self.receipt = Some(Receipt::parse(arguments)?);
+            Some(self.reply(OK))
+        } else {
+            None
+        })
+    }
+
+    /// In the proxy, notes the command. Returns a step if it has no key, and yet needs a member.
+    fn transcribe(&mut self, spec: &Spec, arguments: &[Bytes]) -> Result<Option<Step>, Reply> {
+        let Some(transcript) = &mut self.transcript else { return Ok(None) };
+        let needs_member =
+            matches!(spec.kind, Kind::Control(Control::Scan) | Kind::Query(Query::DbSize | Query::Info));
+        match &self.transaction {
+            None => *transcript = Transcript::default(),
+            Some(_) if needs_member => return Err(not_in_a_transaction(spec)),
+            Some(open) if open.aborted || spec.kind == Kind::Control(Control::Multi) => return Ok(None),
+            Some(_) => {}
+        }
+        transcript.add(spec, arguments);
+        Ok(needs_member.then(|| self.run(0, 0, Work::One(Command::Answered(OK)))))
+    }
+
     fn control(
         &mut self,
         control: Control,
@@ -150,7 +216,7 @@ impl Session {
         let reply = match control {
             Control::Quit => return Ok(self.close(OK)),
             Control::Reset => {
-                *self = Self { reach: self.reach, ..Self::new(self.id) };
+                *self = Self { reach: self.reach, transcript: self.transcript.take(), ..Self::new(self.id) };
                 Reply::Status("RESET")
             }
             Control::Exec => match self.transaction.take() {
@@ -200,7 +266,9 @@ impl Session {
 
     fn log_in(&mut self, user: &[u8], password: &[u8], server: &dyn Server) -> Result<Reply, Reply> {
         // Given `redis://:PASSWORD@HOST`, redis-cli sends an empty user name.
-        if !matches!(user, b"default" | b"") || !bool::from(password.ct_eq(server.password().as_bytes())) {
+        if !matches!(user, b"default" | b"" | PROXY_USER)
+            || !is_same_secret(password, server.password().as_bytes())
+        {
             return Err(Reply::error("WRONGPASS invalid username-password pair or user is disabled."));
         }
         self.authenticated = true;
@@ -291,7 +359,7 @@ impl Session {
     }
 
     fn run(&self, slot: u16, bytes: usize, work: Work) -> Step {
-        Step::Run(Request { slot, protocol: self.protocol, bytes, work })
+        Step::Run(Request { slot, protocol: self.protocol, bytes, work, receipt: None })
     }
 
     fn close(&mut self, reply: Reply) -> Step {
@@ -315,6 +383,22 @@ impl Transaction {
         self.commands.push(command);
         Ok(())
     }
+}
+
+/// Takes the same time wherever they differ.
+pub fn is_same_secret(one: &[u8], other: &[u8]) -> bool {
+    one.ct_eq(other).into()
+}
+
+fn attach(receipt: Option<Receipt>, mut step: Step, server: &dyn Server) -> Result<Step, Reply> {
+    if let (Some(receipt), Step::Run(request)) = (receipt, &mut step) {
+        let topology = server.topology();
+        if topology.shard_of(receipt.slot)? != topology.shard_of(request.slot)? || !request.may_write() {
+            return Err(Reply::error("ERR a receipt is for a write to its own shard"));
+        }
+        request.receipt = Some(receipt);
+    }
+    Ok(step)
 }
 
 /// The slot of all of a command's keys, or `None` if it has no key.

@@ -54,14 +54,21 @@ impl Topology {
         &self.handovers
     }
 
-    pub(crate) fn has_shards(&self) -> bool {
-        !self.primaries.is_empty()
+    /// `Err` until there is a map.
+    pub(crate) fn shard_of(&self, slot: u16) -> Result<ShardId, Reply> {
+        match self.primaries.len() {
+            0 => Err(Reply::error("CLUSTERDOWN this member has not heard from the coordinators yet")),
+            count => Ok(shard_of(slot, count)),
+        }
     }
 
-    /// Each shard with its first slot and its primary, from the one that holds `slot` on.
-    pub(crate) fn shards_from(&self, slot: u16) -> impl Iterator<Item = (ShardId, u16, Option<MemberId>)> {
+    /// Each shard with its first slot and its primary, from `first` on.
+    pub(crate) fn shards_from(
+        &self,
+        first: ShardId,
+    ) -> impl Iterator<Item = (ShardId, u16, Option<MemberId>)> {
         let count = self.primaries.len();
-        (shard_of(slot, count).0..count as u16).map(ShardId).map(move |shard| {
+        (first.0..count as u16).map(ShardId).map(move |shard| {
             (shard, *slots_of(shard, count).start(), self.primaries[usize::from(shard.0)].map(|node| node.id))
         })
     }
@@ -139,7 +146,8 @@ impl Topology {
             "cluster_state:{state}\r\ncluster_slots_assigned:{assigned}\r\ncluster_slots_ok:{assigned}\r\n\
              cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{size}\r\n\
              cluster_size:{size}\r\ncluster_current_epoch:{version}\r\ncluster_my_epoch:{version}\r\n\
-             ebb_cut_off:{cut_off}\r\n"
+             ebb_cut_off:{cut_off}\r\nebb_shards:{}\r\n",
+            self.primaries.len()
         ))
     }
 

@@ -98,6 +98,24 @@ fn scan(connection: &mut Connection, options: &str) -> Vec<String> {
 }
 
 #[test]
+fn a_write_with_a_receipt_runs_once_and_not_after_a_later_one() {
+    let mut connection = Connection::logged_in();
+    let mut once = |number: u32, write: &str| connection.say(&format!("EBB.ONCE 0 1 {number}; {write}"));
+    assert_eq!([once(5, "INCR {b}"), once(5, "INCR {b}")], ["+OK $4 :1"; 2]);
+    assert_eq!(
+        [once(7, "MULTI; INCR {b}; EXEC"), once(7, "MULTI; INCR {b}; EXEC")],
+        ["+OK +OK +QUEUED $8 *1 :2"; 2]
+    );
+    assert_eq!(once(6, "INCR {b}"), "+OK -OVERTAKEN 7");
+    assert!(once(8, "INCR {d}").contains("its own shard"));
+    assert!(
+        once(9, "MULTI; BOGUS; EXEC; GET {b}").ends_with("errors. $1 2"),
+        "the receipt went with its request"
+    );
+    assert_eq!(scan(&mut connection, ""), ["{b}"]);
+}
+
+#[test]
 fn the_map_joins_neighbouring_shards_of_one_primary() {
     let mut connection = Connection::logged_in();
     let [one, two] = [1, 2].map(|member| format!("{:024x}{member:016x}", 0xabc));

@@ -3,6 +3,7 @@
 mod bad_input;
 mod comparison;
 mod pipelining;
+mod proxy;
 mod scanning;
 mod stock;
 #[path = "../support/mod.rs"]

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use ebb_check::{Client, Connection, Endpoint};
+use ebb_check::{Client, Connection, Endpoint, Value};
 use redis::RedisResult;
 use redis::cluster::ClusterClient;
 
@@ -17,7 +17,7 @@ use crate::support::{Ebb, Outcome, PATIENCE, eventually, items, text};
 pub type Round = Box<dyn FnMut(&str) -> String + Send>;
 
 /// A client that runs round after round, each on a new key.
-struct User {
+pub struct User {
     name: &'static str,
     results: Arc<Mutex<Vec<(String, String)>>>,
     stopping: Arc<AtomicBool>,
@@ -25,7 +25,7 @@ struct User {
 }
 
 /// A client in another language, which runs a round for each line.
-struct Script(Child);
+pub struct Script(pub Child);
 
 #[test]
 fn stock_clients_see_no_error_during_a_shrink_and_go_on_after_every_pod_is_deleted() {
@@ -124,7 +124,7 @@ fn stock_clients_connect_while_the_coordinators_have_no_quorum() {
 }
 
 impl User {
-    fn start(name: &'static str, mut round: Round) -> Self {
+    pub fn start(name: &'static str, mut round: Round) -> Self {
         let (results, stopping) = (Arc::new(Mutex::new(Vec::new())), Arc::new(AtomicBool::new(false)));
         let (kept, stop) = (results.clone(), stopping.clone());
         let thread = thread::spawn(move || {
@@ -140,7 +140,7 @@ impl User {
     }
 
     /// Waits for 30 good rounds in a row, which reach most members.
-    fn await_success(&self) {
+    pub fn await_success(&self) {
         let from = self.results.lock().unwrap().len();
         eventually(&format!("{} to work", self.name), || {
             let results = self.results.lock().unwrap();
@@ -149,12 +149,12 @@ impl User {
         });
     }
 
-    fn results_like(&self, start: &str) -> Vec<(String, String)> {
+    pub fn results_like(&self, start: &str) -> Vec<(String, String)> {
         self.results.lock().unwrap().iter().filter(|(_, result)| result.starts_with(start)).cloned().collect()
     }
 
     /// Returns the keys that it wrote, all of which are still there.
-    fn check(mut self, url: &str) -> Vec<String> {
+    pub fn check(mut self, url: &str) -> Vec<String> {
         self.stopping.store(true, Ordering::Relaxed);
         self.thread.take().unwrap().join().unwrap();
         assert_eq!(self.results_like("wrong"), [], "{}", self.name);
@@ -193,10 +193,13 @@ impl Script {
     }
 
     /// Waits until the member behind the endpoint has 2,000 more keys.
-    fn await_writes(&mut self, url: &str) {
+    pub fn await_writes(&mut self, url: &str) {
         let Endpoint { address, password } = Endpoint::parse(url).unwrap();
         let mut connection = Connection::log_in(address, &password, PATIENCE).unwrap();
-        let mut keys = || connection.call(&["DBSIZE"]).unwrap().number().unwrap();
+        let mut keys = || match connection.call(&["DBSIZE"]).unwrap() {
+            Value::Integer(keys) => keys,
+            other => panic!("{other:?}"),
+        };
         let before = keys();
         eventually("more keys", || {
             let has_more = keys() >= before + 2000;
@@ -217,11 +220,11 @@ pub fn redis_py(url: &str, settings: &str) -> Round {
     Script::start("python3", "with_redis_py.py", url, settings)
 }
 
-fn ioredis(url: &str, settings: &str) -> Round {
+pub fn ioredis(url: &str, settings: &str) -> Round {
     Script::start("node", "with_ioredis.js", url, settings)
 }
 
-fn redis_cli(url: &str) -> Round {
+pub fn redis_cli(url: &str) -> Round {
     let url = url.to_owned();
     Box::new(move |key| {
         let run = |words: &[&str]| -> Outcome {
@@ -241,7 +244,7 @@ fn redis_cli(url: &str) -> Round {
     })
 }
 
-fn redis_rs(url: &str) -> Round {
+pub fn redis_rs(url: &str) -> Round {
     use redis::AsyncTypedCommands;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let mut connection = runtime.block_on(ClusterClient::new([url]).unwrap().get_async_connection()).unwrap();
@@ -254,7 +257,7 @@ fn redis_rs(url: &str) -> Round {
     })
 }
 
-fn blocking_redis_rs(url: &str) -> Round {
+pub fn blocking_redis_rs(url: &str) -> Round {
     use redis::TypedCommands;
     let mut connection = ClusterClient::new([url]).unwrap().get_connection().unwrap();
     Box::new(move |key| judge(key, connection.set(key, key).and_then(|()| connection.get(key))))

@@ -3,7 +3,7 @@ const readline = require("node:readline");
 const { Cluster } = require("ioredis");
 
 const url = new URL(process.env.EBB_URL);
-const options = { redisOptions: { password: url.password } };
+const options = { redisOptions: { username: url.username, password: url.password } };
 if (process.argv[2] === "safe") {
   // The settings in docs/clients.md.
   options.retryDelayOnFailover = 0;

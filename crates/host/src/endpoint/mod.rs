@@ -3,6 +3,9 @@
 //! It keeps what it knows in a file, so it serves on, and starts again, while the orchestrator is down.
 
 mod conversation;
+mod courier;
+mod link;
+mod proxy;
 mod relay;
 
 use std::collections::BTreeMap;
@@ -18,8 +21,9 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
+use self::proxy::Proxy;
+use self::relay::Targets;
 pub(crate) use self::relay::ask;
-use self::relay::{Targets, relay};
 use crate::installation::Setup;
 use crate::memory::Memory;
 use crate::ports::Ports;
@@ -153,10 +157,11 @@ fn targets(objects: &Objects, cluster: &str) -> Targets {
 }
 
 async fn accept(listener: TcpListener, mut targets: watch::Receiver<Targets>) {
+    let proxy = Proxy::new(targets.clone());
     loop {
         tokio::select! {
             accepted = listener.accept() => match accepted {
-                Ok((client, _)) => drop(tokio::spawn(relay(client, targets.clone()))),
+                Ok((client, _)) => drop(tokio::spawn(proxy.clone().serve_or_relay(client))),
                 Err(error) => {
                     warn!("cannot accept a client: {:#}", limits::explain(error));
                     sleep(10 * RETRY).await;

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::conversation::Conversation;
 
 /// How long a request waits for any member to come up.
-const HOLD: Duration = Duration::from_secs(5);
+pub(super) const HOLD: Duration = Duration::from_secs(5);
 /// A member that takes longer than this to answer a probe is raced against the next.
 const HEDGE: Duration = Duration::from_millis(100);
 /// A member that was last probed this long ago is probed again before it is trusted with a request.
@@ -26,7 +26,7 @@ const STALE: Duration = Duration::from_secs(1);
 const MOST_SECOND_OPINIONS: usize = 16;
 const SECOND_OPINIONS: Duration = Duration::from_millis(500);
 /// A client that has neither a member nor a password is dropped after this long.
-const SILENCE: Duration = Duration::from_secs(60);
+pub(super) const SILENCE: Duration = Duration::from_secs(60);
 const CHUNK: usize = 64 << 10;
 const NO_MEMBER: &[u8] = b"-CLUSTERDOWN no member of this cluster answers; see `ebb status`\r\n";
 
@@ -148,11 +148,26 @@ async fn exchange(
 }
 
 /// The request was never passed on, so `CLUSTERDOWN` is true of it.
-async fn refuse(mut client: TcpStream) -> io::Result<()> {
+pub(super) async fn refuse(mut client: TcpStream) -> io::Result<()> {
     client.write_all(NO_MEMBER).await?;
     client.shutdown().await?;
     // Closing with the request unread would reset the connection, and lose the reply.
     timeout(STALE, tokio::io::copy(&mut client, &mut tokio::io::sink())).await?.map(drop)
+}
+
+/// Waits for a member that has a map. `None` if the password is wrong.
+pub(super) async fn count_shards(targets: &watch::Receiver<Targets>, password: &str) -> Option<usize> {
+    loop {
+        let mut member = dial(targets, &[command(&["AUTH", password]).into()]).await;
+        if let Ok(reply) = ask(&mut member.stream, &command(&["CLUSTER", "INFO"])).await {
+            let count =
+                str::from_utf8(&reply).ok()?.lines().find_map(|line| line.strip_prefix("ebb_shards:"))?;
+            if count != "0" {
+                return count.parse().ok();
+            }
+        }
+        sleep(HEDGE).await;
+    }
 }
 
 /// Tries members until one answers. A frozen process still accepts connections, so only an answer counts.

@@ -105,15 +105,23 @@ impl Server for Member {
     }
 }
 
+impl Shard<'_> {
+    /// A receipt may be in another slot of the shard.
+    fn has(&self, key: &[u8]) -> bool {
+        let is_in_shard = shard_of_key(key) == usize::from(shard_of(self.slot, PRIMARIES.len()).0);
+        slot_of(key) == self.slot || is_in_shard && key.starts_with(b"\0\xffebb-receipt")
+    }
+}
+
 /// Also holds each request to what it declared: its slot, and whether it writes.
 impl Keys for Shard<'_> {
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damage> {
-        assert_eq!(slot_of(key), self.slot);
+        assert!(self.has(key));
         Ok(self.keys.get(key).cloned())
     }
 
     fn set(&mut self, key: Bytes, value: Option<Bytes>) {
-        assert!(self.writable && slot_of(&key) == self.slot);
+        assert!(self.writable && self.has(&key));
         match value {
             Some(value) => self.keys.insert(key, value),
             None => self.keys.remove(&key),
