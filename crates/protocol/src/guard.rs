@@ -18,10 +18,12 @@ pub enum Guard {
     RestartMarkedMembers,
     Ticket,
     CoordinatorRestartRule,
+    CensusAtRestart,
+    IdsPassedOver,
 }
 
 impl Guard {
-    pub const ALL: [Guard; 15] = [
+    pub const ALL: [Guard; 17] = [
         Guard::TwoRestartedWitnesses,
         Guard::BootIds,
         Guard::ActivationBeforeServing,
@@ -37,6 +39,8 @@ impl Guard {
         Guard::RestartMarkedMembers,
         Guard::Ticket,
         Guard::CoordinatorRestartRule,
+        Guard::CensusAtRestart,
+        Guard::IdsPassedOver,
     ];
 }
 

@@ -37,5 +37,6 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         }
         Guard::RestartMarkedMembers => vec![Fault::Scheme(Scheme::BadRollout)],
         Guard::CoordinatorRestartRule => vec![Fault::Scheme(Scheme::ForgetfulVoter)],
+        Guard::CensusAtRestart | Guard::IdsPassedOver => vec![Fault::Scheme(Scheme::Amnesia)],
     }
 }

@@ -5,6 +5,7 @@
 //! the members have said what they hold and a person's request has picked the best.
 
 use ebb_protocol::admin::Census;
+use ebb_protocol::guard::Guard;
 use ebb_protocol::map::Proposal;
 use ebb_protocol::slots::SLOTS;
 use ebb_protocol::{EpochNumber, MemberId, ShardId};
@@ -21,11 +22,15 @@ impl ClusterMap {
     /// For a quorum that restarts from a log which may lack the last commits, or from no log at all.
     pub fn restart(&mut self, census: Census) {
         self.leap(self.records().map(shards::latest_epoch).max().unwrap_or(0));
-        for spec in census.members.into_iter().filter(|spec| !self.forgotten.contains(&spec.id)) {
+        let is_counted = self.members.is_empty() || Guard::CensusAtRestart.holds();
+        for spec in census.members.into_iter().filter(|spec| is_counted && !self.forgotten.contains(&spec.id))
+        {
             self.members.entry(spec.id).or_insert_with(|| Member::new(spec));
         }
         let last = self.last_member().max(census.last_member);
-        self.forgotten.insert(MemberId(last.0.saturating_add(IDS_PASSED_OVER)));
+        if Guard::IdsPassedOver.holds() {
+            self.forgotten.insert(MemberId(last.0.saturating_add(IDS_PASSED_OVER)));
+        }
         let count =
             if self.shards.is_empty() { SLOTS.min(census.shards as usize) } else { self.shards.len() };
         self.shards = (0..count as u16).map(ShardId).map(Shard::new).collect();

@@ -147,6 +147,22 @@ impl World {
         lost.into_iter().flatten().for_each(|member| self.swap_disk(DiskFault::Empty, member, length));
     }
 
+    /// Leaves only `old_log`, and not always that.
+    pub(super) fn lose_quorum_logs(&mut self, old_log: Option<(MemberId, Vec<u8>)>) {
+        let newest = *self.members.keys().next_back().expect("a cluster has members");
+        if self.env.chance(0.5) {
+            self.destroy_host(newest);
+            self.replace_store(DiskFault::LostStore, millis(1000));
+        }
+        self.stop_everything(End::PowerLost, millis(3000));
+        self.expect_repair_within(millis(3000));
+        self.nemesis.losses.may_be_stuck = true;
+        let mut old_log = old_log.filter(|_| self.env.chance(0.7));
+        for (id, member) in &mut self.members {
+            member.disk.quorum_log = old_log.take_if(|(voter, _)| voter == id).unwrap_or_default().1;
+        }
+    }
+
     /// Only one in a run, and only where the other host of its zone can take its members.
     fn destroy_host(&mut self, member: MemberId) {
         let host = self.env.hosts[&member];

@@ -96,6 +96,7 @@ impl Fault {
         (Fault::Scheme(Scheme::LateMap), 1),
         (Fault::Scheme(Scheme::ForgetfulVoter), 1),
         (Fault::Scheme(Scheme::BadRollout), 1),
+        (Fault::Scheme(Scheme::Amnesia), 1),
         (Fault::Request(UserRequest::Scale), 6),
         (Fault::Request(UserRequest::Zones), 1),
         (Fault::Request(UserRequest::Coordinators), 1),

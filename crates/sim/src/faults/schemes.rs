@@ -25,15 +25,19 @@ pub enum Scheme {
     ForgetfulVoter,
     /// Every pod is deleted early in a deep shrink.
     BadRollout,
+    /// A shard moves to new members. Then every coordinator's log is lost, but for one from before the move.
+    /// The newest member's host and the orchestrator's store may go too.
+    Amnesia,
 }
 
 /// The second step of a scheme.
-#[derive(Clone, Debug)]
 pub struct Sequel {
     scheme: Scheme,
     shard: ShardId,
     /// The shard's replicas or the coordinators' majority, with the leader first.
     cast: Vec<MemberId>,
+    /// A voter's log as it was at the first step.
+    old_log: Option<(MemberId, Vec<u8>)>,
 }
 
 impl World {
@@ -71,18 +75,28 @@ impl World {
                 self.scale(self.scenario.spec.coordinators);
                 self.env.between(millis(10), millis(1000))
             }
+            Scheme::Amnesia => {
+                let moved = if self.env.chance(0.5) { &cast[..] } else { &cast[..1] };
+                moved.iter().for_each(|member| self.replace(*member));
+                self.env.between(millis(50), millis(4000))
+            }
         };
         self.members.entry(cast[cast.len() - 1]).and_modify(|member| member.backup = Some(member.durable()));
-        self.env.after(pause, Event::Sequel(Sequel { scheme, shard, cast }));
+        let voter = self.checks.voters.last().filter(|_| scheme == Scheme::Amnesia);
+        let old_log =
+            voter.and_then(|voter| Some((*voter, self.members.get(voter)?.disk.quorum_log.clone())));
+        self.env.after(pause, Event::Sequel(Sequel { scheme, shard, cast, old_log }));
         self.expect_repair_within(millis(10_000));
     }
 
     pub fn finish_scheme(&mut self, sequel: Sequel) {
-        if !self.story.is_stormy() || !sequel.cast.iter().all(|member| self.members.contains_key(member)) {
+        let Sequel { scheme, shard, cast, old_log } = sequel;
+        let is_cast_gone =
+            scheme != Scheme::Amnesia && !cast.iter().all(|member| self.members.contains_key(member));
+        if !self.story.is_stormy() || is_cast_gone {
             return;
         }
-        info!("FAULT {sequel:?}");
-        let Sequel { scheme, shard, cast } = sequel;
+        info!("FAULT {scheme:?}, its second step, on shard {shard} and {cast:?}");
         let (&last, others) = cast.split_last().expect("a cast has two members or more");
         let (soon, away) = (millis(100), millis(2000) + self.env.up_to(millis(3000)));
         match scheme {
@@ -109,6 +123,7 @@ impl World {
             Scheme::BadRollout => {
                 self.command(Command::DeletePods { pods: PodSelection::All, new_addresses: true });
             }
+            Scheme::Amnesia if self.may_lose_disks(false) => self.lose_quorum_logs(old_log),
             _ => {}
         }
     }
