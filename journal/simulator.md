@@ -54,11 +54,8 @@ A seed means the same only on the same code, so these numbers replay on the comm
 The first four, and 42782, are splits or reuse of identity; all need a disk or a store from the first second of a cluster's
 life. None of the twelve is in the ordinary path of shard replication, where we had expected most.
 
-Three findings were left as they are. With the store lost, a host gone and the quorum restarted from an old log,
-nothing remembers a member that was just created on that host, and its id is used again (seed 50944).
-A sole voter that lost its mark waits for every member, so a power cut during
-creation with one member dead needs `ebb forget` or `ebb recover`. And a quorum restarted from an old log goes on
-from the replicas that that log names, even where a member it doesn't name holds a newer copy (seed 403785).
+A sole voter that lost its mark waits for every member, so a power cut during creation with one member dead needs
+`ebb forget` or `ebb recover`. That was left as it is. The bugs in `ebb recover` are in [recovery](recovery.md).
 
 Seeds 0 to 99,999 were run three times, with fixes in between. The first run failed 50944 and 83648, the second
 42782 and 97469, and the third none. So the clean run is of seeds that had been used to find bugs, and fresh ones
@@ -70,6 +67,22 @@ may well find more at about one in 50,000. The other bugs came from shorter runs
   bound and proofs timed out, which looked like a stuck removal. A real disk's sync covers all that came before.
 - It damaged a tree that had not reached the disk yet. A crash then left damage on a shard with no files, a state
   that no disk can be in, and an assertion failed (seed 97469).
-- The first sweep shrank 10 members to 6, and two of 292 runs ended with another voter: a zone had two candidates,
-  and the usual one was down at the moment of choice. That is allowed. The sweep now shrinks to 5, where the
-  choice is forced, and still demands the very same end.
+
+## The sweep and the choice of a voter
+
+The first sweep shrank 10 members to 6, and two of 292 runs ended with another voter: a zone had two candidates, and
+the usual one was still starting at the moment of choice. We called that allowed, and shrank to 5, where the choice
+is forced. That only hid the question. Going back to 6 didn't bring it back either, because rounding had since moved
+the sixth member to another zone: seven seeds passed with no choice to make.
+
+The sweep now names its zone counts, and the test asserts that the losing candidate exists. Then 5 of 296, 2 of 320
+and 3 of 280 runs (seeds 0 to 2) ended with the other voter, all after a power cut. The operator now ranks a member
+that has been down for under 2 s as if it were up, and waits if that member wins. All runs of seeds 0 to 7 end alike.
+A member that takes longer to return can still lose the seat, to another valid choice.
+
+## Deletes
+
+A deleted value can't carry the count that orders a key's writes, and without it answers would need a search. So each
+key has a twin in the same slot. One entry writes the key and sets or deletes the twin, and the key's value says
+which. A deleted twin that returns, from an overlay, a copy or a replayed log, fails the next read. This also checks
+that an entry's two effects are atomic.
