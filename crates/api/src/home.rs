@@ -12,6 +12,7 @@ use crate::{Error, ErrorKind, Result};
 /// ```text
 /// orchestrator.pid
 /// token                   the API token and the CA; copy it to other machines for `ebb agent --join`
+/// remote                  only after `ebb connect`: the URL of an orchestrator on another machine
 /// viewer-key              opens the web page and metrics, and nothing else
 /// orchestrator/
 ///     address             where the API listens, kept across restarts
@@ -58,6 +59,10 @@ impl Home {
 
     pub fn token_file(&self) -> PathBuf {
         self.root.join("token")
+    }
+
+    pub fn remote_file(&self) -> PathBuf {
+        self.root.join("remote")
     }
 
     pub fn viewer_key_file(&self) -> PathBuf {

@@ -72,6 +72,8 @@ pub enum Install {
     Down,
     /// Make this machine a host of an orchestrator elsewhere
     Agent(ebb_host::JoinOptions),
+    /// Send this home's commands to an orchestrator on another machine
+    Connect(ebb_host::ConnectOptions),
     /// Inject a fault into this home's own processes and disks
     #[command(subcommand)]
     Chaos(ebb_host::chaos::Fault),

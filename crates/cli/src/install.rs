@@ -29,6 +29,10 @@ pub fn run(home: &Home, action: Install, format: Format) -> Result<()> {
             })
         }
         Install::Agent(options) => installation.join(options).map(drop),
+        Install::Connect(options) => {
+            let url = installation.connect(&options)?;
+            format.print(&json!({ "url": url }), |_| format!("commands in this home now go to {url}\n"))
+        }
         Install::Chaos(fault) => {
             let done = chaos::inject(&installation, &fault)?;
             format.print(&json!({ "message": done }), |_| format!("{done}\n"))

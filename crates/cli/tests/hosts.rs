@@ -175,3 +175,24 @@ fn another_home_joins_as_a_host_but_only_with_the_right_token() {
     agent.wait().unwrap();
     assert_eq!(other.processes().len(), 0);
 }
+
+#[test]
+fn a_connected_home_drives_another_homes_orchestrator_and_never_mixes_with_its_own() {
+    let (control, stranger, laptop) = (with_cluster(), Ebb::extra(), Ebb::extra());
+    let connect = |to: &Ebb, token_of: &Ebb| {
+        let url = text(&to.json("up --hosts none")["url"]).replace("127.0.0.1", "localhost");
+        format!("connect {url} --token-file {}", token_of.home().join("token").display())
+    };
+    let (to_stranger, to_control) = (connect(&stranger, &stranger), connect(&control, &control));
+
+    laptop.fails(1, &connect(&control, &stranger));
+    assert!(laptop.fails(1, "status").contains("ebb connect"), "a wrong token leaves nothing behind");
+    laptop.ok(&to_stranger);
+    assert_eq!(laptop.list("get clusters").len(), 0);
+    laptop.ok(&to_control);
+    assert_eq!(laptop.endpoint("db"), control.endpoint("db"));
+
+    assert!(laptop.fails(3, "up").contains("is connected to"));
+    assert!(control.fails(3, &to_stranger).contains("of its own"));
+    assert_eq!(control.list("get clusters").len(), 1);
+}

@@ -18,7 +18,7 @@ mod process;
 use std::path::Path;
 use std::process::ExitCode;
 
-pub use installation::{Guard, Installation, JoinOptions, Layout, UpOptions, UpReport};
+pub use installation::{ConnectOptions, Guard, Installation, JoinOptions, Layout, UpOptions, UpReport};
 pub use ports::PortRange;
 
 /// Of the files that this crate writes.

@@ -41,8 +41,14 @@ macro_rules! expect {
 impl Client {
     /// A client of this home's orchestrator. It connects on first use.
     pub fn for_home(home: &Home) -> Result<Client> {
+        if let Ok(url) = std::fs::read_to_string(home.remote_file()) {
+            return Client::for_url(url.trim(), &home.token_file());
+        }
         if !home.token_file().try_exists().unwrap_or(true) {
-            let message = format!("nothing is set up in {}; run `ebb up`", home.root().display());
+            let message = format!(
+                "nothing is set up in {}; run `ebb up`, or `ebb connect` to use one on another machine",
+                home.root().display()
+            );
             return Err(Error::new(ErrorKind::Unreachable, message));
         }
         let credentials = Credentials::read(&home.token_file())?;

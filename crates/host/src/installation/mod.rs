@@ -1,5 +1,6 @@
 //! A home's processes on this machine, as a whole.
 
+mod connect;
 mod join;
 mod up;
 
@@ -12,6 +13,7 @@ use anyhow::{Context, Result};
 use ebb_api::Home;
 use tokio::time::{Instant, sleep};
 
+pub use self::connect::ConnectOptions;
 pub use self::join::JoinOptions;
 pub(crate) use self::up::Setup;
 pub use self::up::{Layout, UpOptions, UpReport};

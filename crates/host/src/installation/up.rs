@@ -171,6 +171,7 @@ fn take(running: &mut Vec<Found>, role: Role, path: &Path) -> Option<Process> {
 impl Installation {
     /// Blocks, so it must not be called from async code.
     pub fn up(&self, options: &UpOptions) -> Result<UpReport> {
+        self.ensure_local()?;
         files::create_private_dir(&endpoint::folder(&self.home))?;
         self.home.create().map_err(limits::explain)?;
         let _turn = self.take_turn()?;
