@@ -134,7 +134,7 @@ impl Director {
             let Some(session) = member.and_then(|member| member.session.as_mut()) else { continue };
             if !session.pace.is_some_and(is_near) {
                 session.pace = Some(cap);
-                let order = Order::Pace { bytes_per_second: cap };
+                let order = Order::Pace { bytes_per_second: cap, fixed: map.policy.drain_rate.is_some() };
                 self.actions.push(Action::Send { session: session.id, order });
             }
         }

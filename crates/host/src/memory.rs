@@ -5,6 +5,7 @@
 //!     ports/PORT          a link to the folder that the port is reserved for
 //!     marks/HASH/owner    a link to a host's folder
 //!     marks/HASH/MEMBER/  that member's marks
+//!     marks/HASH/copies   where the host's members share out its copy bandwidth
 //! ```
 //!
 //! An entry whose link leads nowhere belongs to a home that was deleted, and is swept away.

@@ -12,6 +12,7 @@ use tokio::time::MissedTickBehavior;
 use tracing::{info, trace};
 
 use crate::member::Member;
+use crate::neighbours::Allowance;
 
 /// A size is reported again once it has changed by one part in this many.
 const SIZE_PRECISION: u64 = 64;
@@ -22,6 +23,7 @@ const HUGE_PAGES_FROM_BYTES: u64 = 8 << 20;
 pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<LinkEvent>) {
     let mut reported_sizes = BTreeMap::new();
     let mut huge_pages = HugePages::default();
+    let mut allowance = Allowance::new(&member.launch);
     let mut heartbeats = tokio::time::interval(HEARTBEAT_INTERVAL);
     heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -34,6 +36,7 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
             None => {
                 member.control.report(Report::Heartbeat(heartbeat(&member, &mut reported_sizes)));
                 huge_pages.suit(reported_sizes.values().map(|size| size.bytes).sum());
+                allowance.review(&member.copies);
             }
             Some(LinkEvent::SessionOpened) => {
                 info!("reached the coordinators");
@@ -42,6 +45,9 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
                 heartbeats.reset_immediately();
             }
             Some(LinkEvent::SessionLost) => info!("lost the coordinators"),
+            Some(LinkEvent::Order(Order::Pace { bytes_per_second, fixed })) => {
+                allowance.set(&member.copies, bytes_per_second, fixed);
+            }
             Some(LinkEvent::Order(order)) => obey(&member, order),
         }
     }
@@ -49,10 +55,8 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
 
 fn obey(member: &Member, order: Order) {
     trace!(?order);
-    match &order {
-        Order::Pace { bytes_per_second } => member.copies.pace(*bytes_per_second),
-        Order::Map(update) => update.peers.iter().for_each(|peer| member.peers.notice(peer)),
-        _ => {}
+    if let Order::Map(update) = &order {
+        update.peers.iter().for_each(|peer| member.peers.notice(peer));
     }
     member.feed().order(order);
 }

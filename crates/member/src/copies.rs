@@ -70,6 +70,10 @@ impl Copies {
         self.intake.bytes.load(Ordering::Relaxed)
     }
 
+    pub fn is_receiving(&self) -> bool {
+        !self.cancelled.borrow().is_empty()
+    }
+
     pub fn pace(&self, bytes_per_second: Option<u64>) {
         self.intake.bytes_per_second.store(bytes_per_second.map_or(0, |rate| rate.max(1)), Ordering::Relaxed);
     }

@@ -12,6 +12,7 @@ mod member;
 mod metrics;
 mod pages;
 mod parting;
+mod neighbours;
 mod peers;
 mod start;
 mod topology;

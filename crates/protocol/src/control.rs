@@ -117,6 +117,8 @@ pub enum Order {
     /// Caps the copy bytes that this member receives each second.
     Pace {
         bytes_per_second: Option<u64>,
+        /// The spec sets it. Otherwise the member takes less while other clusters copy into its host.
+        fixed: bool,
     },
     /// Asks for all standing reports again, and then for [`Report::Present`].
     Muster {

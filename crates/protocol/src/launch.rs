@@ -25,7 +25,8 @@ pub struct MemberLaunch {
     pub address: SocketAddr,
     /// The member locks it, and keeps its state in the subfolders `data` and `coordinator`.
     pub volume: PathBuf,
-    /// A folder for this member alone, in the host's memory: it outlives pods, but not a reboot.
+    /// A folder for this member alone, in the host's memory: it outlives pods, but not a reboot. The folder
+    /// above it is common to the members of this host.
     pub marks: PathBuf,
     /// A [`Directory`] that the host keeps current, replacing it atomically.
     pub directory: PathBuf,

@@ -212,8 +212,8 @@ impl Cluster {
         let (now, Some(&id)) = (self.now, self.sessions.get(&session)) else { return };
         match order {
             Order::Map(update) => self.member(id).learn(now, update),
-            Order::Pace { bytes_per_second } => self.process_mut(id).pace = bytes_per_second,
             Order::Muster { .. } => unreachable!("no story asks for a muster"),
+            Order::Pace { bytes_per_second, .. } => self.process_mut(id).pace = bytes_per_second,
             Order::Prove { nonce, shards } => {
                 for (shard, epoch) in shards {
                     let active = &self.process(id).records[&shard].0.active.as_ref().unwrap().epoch;
