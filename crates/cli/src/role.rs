@@ -10,6 +10,8 @@ use crate::args::Role;
 /// Each role builds the runtime that it needs, so no thread is started before it.
 pub fn play(role: Role, path: &Path) -> ExitCode {
     abort_on_panic();
+    // The allocator would clear 2 MiB for each thread. Pods inherit this, and a member with data undoes it.
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
     let run = match role {
         Role::Member => return ebb_member::run(path, start_logging),
         Role::Orchestrator => ebb_orchestrator::run,

@@ -45,6 +45,7 @@ async fn run_member(launch: MemberLaunch, listener: std::net::TcpListener, has_m
                 LinkEvent::SessionOpened => control.report(Report::Register(registration.clone())),
                 LinkEvent::Order(_) => has_map.store(true, Ordering::SeqCst),
                 LinkEvent::SessionLost => has_map.store(false, Ordering::SeqCst),
+                LinkEvent::Pulse => {}
             },
             _ = heartbeats.tick() => control.report(Report::Heartbeat(Heartbeat::default())),
         }

@@ -7,6 +7,7 @@ use ebb_protocol::admin::{AdminReply, AdminRequest, Change, ShardView, Standing}
 use ebb_protocol::{MemberId, ShardId, Time};
 
 use crate::command::{Outcome, ShardStep, Step};
+use crate::congestion::Congestion;
 use crate::copies::CopyQueue;
 use crate::knowledge::{Attempt, FINDING_LASTS, Fault, Knowledge};
 use crate::laggards::Laggards;
@@ -27,6 +28,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(125);
 const SWEEPS_WHILE_QUEUED: u16 = 16;
 /// A leader that goes this long without running was paused or starved.
 const OWN_PAUSE: Duration = Duration::from_millis(300);
+const EXTENSION: Duration = Duration::from_secs(1);
 const LONGEST_EXTRA_GRACE: Duration = Duration::from_secs(300);
 
 pub struct Director {
@@ -46,6 +48,7 @@ pub struct Director {
     pub(crate) unfinished: BTreeSet<ShardId>,
     pub(crate) planning: Planning,
     pub(crate) copies: CopyQueue,
+    pub(crate) congestion: Congestion,
     pub(crate) laggards: Laggards,
     pub(crate) musters: Musters,
     pub(crate) pace: Pace,
@@ -73,6 +76,7 @@ impl Director {
             unfinished: BTreeSet::new(),
             planning: Planning::default(),
             copies: CopyQueue::default(),
+            congestion: Congestion::new(now),
             laggards: Laggards::default(),
             musters: Musters::default(),
             pace: Pace::new(now, map.calm_micros),
@@ -102,7 +106,12 @@ impl Director {
     pub fn poll(&mut self, now: Time, map: &ClusterMap) -> Vec<Action> {
         self.advance(now);
         self.settle_contests(map);
-        for member in self.roster.end_roll_call(self.now) {
+        let was_calling_roll = self.roster.roll_call_until().is_some();
+        let absent = self.roster.end_roll_call(self.now);
+        if was_calling_roll && self.roster.roll_call_until().is_none() && absent.is_empty() {
+            self.congestion.note_full_roll_call(self.now);
+        }
+        for member in absent {
             // One that has registered is up as soon as its boot is committed.
             if self.roster.is(member, |member| member.session.is_none()) {
                 self.set_liveness(member, Liveness::Down);
@@ -119,7 +128,9 @@ impl Director {
             for shard in std::mem::take(&mut self.dirty) {
                 self.steer(map, shard);
             }
-            self.start_copies(map);
+            if !self.congestion.holds_copies(self.now) {
+                self.start_copies(map);
+            }
         }
         self.advance_proofs(map);
         self.advance_musters(map);
@@ -129,7 +140,7 @@ impl Director {
 
     /// When to poll again if nothing happens before.
     pub fn deadline(&self) -> Time {
-        let timers = [self.roster.roll_call_until(), self.publisher.deadline()];
+        let timers = [self.roster.roll_call_until(), self.publisher.deadline(self.roster.members.len())];
         timers.into_iter().flatten().fold(self.next_sweep, Time::min)
     }
 
@@ -137,13 +148,18 @@ impl Director {
         let gap = now.saturating_sub(self.now);
         if gap >= OWN_PAUSE {
             self.roster.excuse(gap);
+            for shard in &self.unfinished {
+                self.shards[usize::from(shard.0)].attempt.since += gap;
+            }
         }
         self.now += gap;
     }
 
     fn sweep(&mut self, map: &ClusterMap) {
         self.next_sweep = self.now + SWEEP_INTERVAL;
-        for member in self.roster.silent(self.now, self.settings.silence) {
+        self.congestion.review(self.now, &self.roster);
+        let silence = self.congestion.tolerated_silence(self.now, self.settings.silence);
+        for member in self.roster.silent(self.now, silence) {
             self.end_session(member, "it has been silent for too long");
         }
         if self.proposer.has_room() {
@@ -186,6 +202,7 @@ impl Director {
             self.dirty.extend(&self.unfinished);
         }
         if liveness != Liveness::Up {
+            self.congestion.release_copies();
             for shard in self.roster.get(member).iter().flat_map(|member| &member.shards) {
                 self.shards[usize::from(shard.0)].filled.remove(&member);
             }
@@ -194,6 +211,7 @@ impl Director {
 
     fn touch(&mut self, member: MemberId) {
         self.publisher.peers.insert(member);
+        self.publisher.is_urgent = true;
         self.dirty.extend(self.roster.get(member).iter().flat_map(|member| &member.shards));
     }
 
@@ -287,7 +305,11 @@ impl Director {
                 let holder = known.holders.entry(replica.member).or_default();
                 (holder.full, holder.last) = (replica.full, active.activation.start);
             }
-            self.publisher.routes.insert(shard);
+            let replaced = known.routed_to.replace(active.epoch.primary);
+            if replaced != Some(active.epoch.primary) {
+                self.publisher.routes.insert(shard);
+                self.publisher.is_urgent |= !replaced.is_some_and(|member| self.roster.is_up(member));
+            }
             self.proofs.on_new_epoch(shard);
         }
         known.forced |= proposed.is_some_and(|proposal| proposal.forced);
@@ -310,6 +332,7 @@ impl Director {
         if self.known(shard).in_flight {
             return;
         }
+        self.extend_deadline(map, shard);
         let situation = self.situation(map, shard);
         let (step, at_rest, overdue) =
             (situation.epoch_step(), situation.is_at_rest(), situation.is_overdue());
@@ -326,6 +349,15 @@ impl Director {
             self.known_mut(shard).unmark(|_, _| true);
         } else {
             self.unfinished.insert(shard);
+        }
+    }
+
+    /// In a congested cluster, another primary would be no quicker.
+    fn extend_deadline(&mut self, map: &ClusterMap, shard: ShardId) {
+        let Some(proposal) = &map.shard(shard).record.proposed else { return };
+        let primary = proposal.epoch.primary;
+        if self.situation(map, shard).is_overdue() && self.excuses(primary, primary) {
+            self.known_mut(shard).attempt.since += EXTENSION;
         }
     }
 

@@ -27,6 +27,8 @@ pub(crate) struct Knowledge {
     pub epochs: (Option<u64>, Option<u64>),
     /// The member whose `leads` counts this shard.
     pub leader: Option<MemberId>,
+    /// The primary that members have been told of, or soon will be.
+    pub routed_to: Option<MemberId>,
     /// `ebb recover` has given up on finding witnesses.
     pub forced: bool,
     /// A step for it is proposed and not applied, so its record is about to change.

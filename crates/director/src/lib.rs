@@ -16,6 +16,7 @@
 
 mod blockages;
 mod command;
+mod congestion;
 mod copies;
 mod director;
 mod epochs;

@@ -13,6 +13,8 @@ use crate::{Action, ClusterMap, Director};
 
 /// Broadcasts are this far apart for each member, so the messages a second stay the same at any size.
 const BROADCAST_GAP_PER_MEMBER: Duration = Duration::from_micros(200);
+/// A primary that has handed over redirects its clients itself, so that news needn't wake everyone at once.
+const UNHURRIED_GAP: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Publisher {
@@ -22,12 +24,16 @@ pub(crate) struct Publisher {
     /// Changed since the last broadcast.
     pub peers: BTreeSet<MemberId>,
     pub routes: BTreeSet<ShardId>,
-    next_broadcast: Time,
+    /// Without these changes, clients are sent to a member that is gone.
+    pub is_urgent: bool,
+    last_broadcast: Time,
 }
 
 impl Publisher {
-    pub fn deadline(&self) -> Option<Time> {
-        (!self.peers.is_empty() || !self.routes.is_empty()).then_some(self.next_broadcast)
+    pub fn deadline(&self, members: usize) -> Option<Time> {
+        let least = BROADCAST_GAP_PER_MEMBER * members as u32;
+        let gap = if self.is_urgent { least } else { least.max(UNHURRIED_GAP) };
+        (!self.peers.is_empty() || !self.routes.is_empty()).then_some(self.last_broadcast + gap)
     }
 }
 
@@ -73,7 +79,7 @@ impl Director {
             let update = self.common_update(map, peers.iter(), shards.iter().copied());
             self.send_records(map, member, update, &shards);
         }
-        if self.publisher.deadline().is_some_and(|deadline| self.now >= deadline) {
+        if self.publisher.deadline(self.roster.members.len()).is_some_and(|deadline| self.now >= deadline) {
             self.broadcast(map);
         }
     }
@@ -85,7 +91,7 @@ impl Director {
         for session in self.roster.members.values().filter_map(|member| member.live_session()) {
             self.actions.push(Action::Send { session: session.id, order: Order::Map(update.clone()) });
         }
-        self.publisher.next_broadcast = self.now + BROADCAST_GAP_PER_MEMBER * map.members.len() as u32;
+        (self.publisher.last_broadcast, self.publisher.is_urgent) = (self.now, false);
     }
 
     fn common_update<'a>(

@@ -251,7 +251,9 @@ impl Director {
             }
             ShardNews::Stalled(member) if latest.is_some_and(|epoch| epoch.replica(member).is_some()) => {
                 known.attempt.abandoned |= member == from;
-                self.on_stalled(shard, from, member);
+                if member == from || !self.excuses(from, member) {
+                    self.on_stalled(shard, from, member);
+                }
             }
             ShardNews::Filled { member, boot } if active.is_some() => {
                 let is_that_process = self.roster.session(member).is_some_and(|it| it.start.boot == boot);

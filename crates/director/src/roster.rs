@@ -211,6 +211,8 @@ impl Roster {
         }
         if let Some(until) = &mut self.roll_call_until {
             let wait = if restarted { WAIT_AFTER_RESTART } else { WAIT_AFTER_RECONNECT };
+            // Where the first were slow to come, the last will be too.
+            let wait = wait.max(now.saturating_sub(self.elected_at) / 2);
             *until = (*until).max(now + wait).min(self.elected_at + LONGEST_WAIT);
         }
     }

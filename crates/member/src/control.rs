@@ -1,48 +1,50 @@
 //! The member's side of its session with the coordinators: registration, heartbeats and orders.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use ebb_coordinator::LinkEvent;
 use ebb_protocol::ShardId;
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, ReplicaSize, Report};
 use ebb_protocol::store::Store;
 use tokio::sync::mpsc;
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, sleep};
 use tracing::{info, trace};
 
+use crate::huge_pages;
 use crate::member::Member;
 use crate::neighbours::Allowance;
 
 /// A size is reported again once it has changed by one part in this many.
 const SIZE_PRECISION: u64 = 64;
-
-/// Huge pages make a busy member's writes and its exit cheaper, but would multiply an empty one's memory.
-const HUGE_PAGES_FROM_BYTES: u64 = 8 << 20;
+/// A heartbeat waits this much longer for the leader's pulse, so that the two fall into step.
+const PULSE_GRACE: Duration = Duration::from_millis(30);
 
 pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<LinkEvent>) {
     let mut reported_sizes = BTreeMap::new();
-    let mut huge_pages = HugePages::default();
     let mut allowance = Allowance::new(&member.launch);
-    let mut heartbeats = tokio::time::interval(HEARTBEAT_INTERVAL);
-    heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut heartbeat_due = pin!(sleep(Duration::ZERO));
     loop {
         let event = tokio::select! {
             event = events.recv() => Some(event.expect("the link to the coordinators runs as long as the process")),
-            _ = heartbeats.tick() => None,
+            () = &mut heartbeat_due => None,
             () = member.copies.finished.notified() => None,
         };
         match event {
-            None => {
+            Some(LinkEvent::Pulse) if heartbeat_due.deadline() > Instant::now() + HEARTBEAT_INTERVAL / 2 => {}
+            None | Some(LinkEvent::Pulse) => {
+                heartbeat_due.as_mut().reset(Instant::now() + HEARTBEAT_INTERVAL + PULSE_GRACE);
                 member.control.report(Report::Heartbeat(heartbeat(&member, &mut reported_sizes)));
-                huge_pages.suit(reported_sizes.values().map(|size| size.bytes).sum());
+                huge_pages::suit(reported_sizes.values().map(|size| size.bytes).sum());
                 allowance.review(&member.copies);
             }
             Some(LinkEvent::SessionOpened) => {
                 info!("reached the coordinators");
                 reported_sizes.clear();
                 member.control.report(Report::Register(registration(&member)));
-                heartbeats.reset_immediately();
+                heartbeat_due.as_mut().reset(Instant::now());
             }
             Some(LinkEvent::SessionLost) => info!("lost the coordinators"),
             Some(LinkEvent::Order(Order::Pace { bytes_per_second, fixed })) => {
@@ -93,19 +95,4 @@ fn heartbeat(member: &Member, reported: &mut BTreeMap<ShardId, ReplicaSize>) -> 
     let (requests, request_micros) = member.clients.meter.answered();
     let copied_bytes = member.copies.received_bytes();
     Heartbeat { sizes, disk_free_bytes: store.free_bytes(), copied_bytes, requests, request_micros }
-}
-
-#[derive(Default)]
-struct HugePages {
-    /// `None` while the policy is whatever the process inherited.
-    allowed: Option<bool>,
-}
-
-impl HugePages {
-    fn suit(&mut self, data_bytes: u64) {
-        let allow = data_bytes >= HUGE_PAGES_FROM_BYTES;
-        if self.allowed.replace(allow) != Some(allow) {
-            let _ = rustix::thread::disable_transparent_huge_pages(!allow);
-        }
-    }
 }

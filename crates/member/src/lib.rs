@@ -8,13 +8,15 @@ mod clients;
 mod connection;
 mod control;
 mod copies;
+mod huge_pages;
 mod member;
 mod metrics;
+mod neighbours;
 mod pages;
 mod parting;
-mod neighbours;
 mod peers;
 mod start;
+mod ticker;
 mod topology;
 
 pub use start::run;

@@ -23,6 +23,7 @@ use crate::copies::Copies;
 use crate::metrics::DiskMeter;
 use crate::parting::Parting;
 use crate::peers::Peers;
+use crate::ticker;
 use crate::topology::TopologyCache;
 
 pub type Node = ebb_replication::Node<DiskStore, ebb_resp::Request>;
@@ -83,7 +84,7 @@ impl Member {
     pub async fn pump(self: Rc<Self>, cadence: Arc<Cadence>) -> Infallible {
         let mut outputs = Vec::new();
         let mut tick = pin!(sleep(TICK));
-        let mut is_ticking = true;
+        let (mut is_ticking, mut gap, mut wakes) = (true, TICK, 0);
         loop {
             let is_tick = tokio::select! {
                 biased;
@@ -98,9 +99,12 @@ impl Member {
             }
             outputs.extend(node.flush());
             self.topology.follow(&node, self.launch.member);
+            wakes += u32::from(!is_tick);
             if is_tick || !is_ticking {
-                is_ticking = !node.is_idle();
-                tick.as_mut().reset(self.started + now + TICK);
+                let late = (self.started + now).duration_since(tick.deadline());
+                gap = if is_tick { ticker::next_gap(gap, wakes, late) } else { TICK };
+                (is_ticking, wakes) = (!node.is_idle(), 0);
+                tick.as_mut().reset(self.started + now + gap);
             }
             let finished_sync = cadence.note_batch(
                 (self.started + now).into_std(),

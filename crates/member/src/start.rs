@@ -24,7 +24,7 @@ use tracing::{Level, debug, error, info, warn};
 use crate::cadence::Cadence;
 use crate::member::Member;
 use crate::parting::Notice;
-use crate::{clients, control, copies, metrics, parting, peers};
+use crate::{clients, control, copies, huge_pages, metrics, parting, peers};
 
 /// Runs until the process is killed, or fails. The launch file says how much to log.
 pub fn run(launch_file: &Path, start_logging: fn(Level)) -> ExitCode {
@@ -75,6 +75,7 @@ fn serve(launch: MemberLaunch) -> anyhow::Result<std::convert::Infallible> {
     let volume =
         File::open(&launch.volume).with_context(|| format!("cannot open {}", launch.volume.display()))?;
     volume.lock().context("cannot lock the volume")?;
+    huge_pages::suit_folder(&launch.volume.join("data"));
     let boot = BootId(rand::random());
     let (wake, cadence) = (Arc::new(Notify::new()), Arc::new(Cadence::default()));
     let store =

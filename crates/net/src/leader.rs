@@ -69,7 +69,9 @@ pub async fn find_leader(
             Some((from, hint, keep)) = hints.recv() => drop(keep.send(search.heard(from, &hint))),
             Some(Ok((contact, outcome))) = lines.join_next() => match outcome {
                 Ok(line) if line.term >= least_term => return line,
-                _ => search.ended(contact, start.elapsed()),
+                // An old leader hangs up on its sessions before it leads again, so it isn't asked twice.
+                Ok(_) => {}
+                Err(_) => search.ended(contact, start.elapsed()),
             },
             () = sleep_until(start + search.next_wake(start.elapsed())) => {}
         }

@@ -104,7 +104,9 @@ impl Search {
     }
 
     pub fn ended(&mut self, contact: Contact, now: Time) {
-        self.attempts.insert(contact, Attempt { open: false, not_before: now + self.patience(now) });
+        // After a mass restart most addresses are dead for good, and their successors come by the directory.
+        let pause = self.patience(now).max(now / 4).min(SLOWEST_RETRY);
+        self.attempts.insert(contact, Attempt { open: false, not_before: now + pause });
     }
 
     /// When to read the directory and call [`due`](Self::due) again, if nothing happens before.

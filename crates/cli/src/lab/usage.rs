@@ -28,7 +28,7 @@ pub async fn survey(pids: &[u32], duration: Duration) -> Result<Survey> {
     let usage = |(&pid, (used, since)): (&u32, (f64, Instant))| {
         let status = Process::new(pid as i32)?.status()?;
         Ok(Usage {
-            cpu_percent: (cpu_seconds(pid)?.0 - used) / since.elapsed().as_secs_f64() * 100.0,
+            cpu_percent: (cpu_seconds(pid)?.0 - used).max(0.0) / since.elapsed().as_secs_f64() * 100.0,
             private_mib: status.rssanon.unwrap_or(0) as f64 / 1024.0,
             threads: status.threads as f64,
         })
@@ -46,11 +46,13 @@ pub fn mean(all: &[Usage]) -> Usage {
     }
 }
 
-fn cpu_seconds(pid: u32) -> Result<(f64, Instant)> {
-    let stat = Process::new(pid as i32)?.stat()?;
-    Ok(((stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64, Instant::now()))
+/// Of the threads that it has now. A process's own count is in steps of 10 ms, more than an idle member uses.
+pub fn cpu_seconds(pid: u32) -> Result<(f64, Instant)> {
+    let threads = Process::new(pid as i32)?.tasks()?.flatten();
+    let nanos: u64 = threads.filter_map(|thread| thread.schedstat().ok()).map(|it| it.sum_exec_runtime).sum();
+    Ok((nanos as f64 / 1e9, Instant::now()))
 }
 
-fn loopback_bytes() -> Result<u64> {
+pub fn loopback_bytes() -> Result<u64> {
     Ok(procfs::net::dev_status()?.get("lo").map_or(0, |device| device.sent_bytes))
 }

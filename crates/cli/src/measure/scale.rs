@@ -25,8 +25,36 @@ pub async fn control_plane(run: &Run) -> Result<Vec<Figure>> {
         figures.push(Figure::new(format!("{prefix}creation"), creation, "s").at_most(60.0));
         figures.extend(idle(run, &lab, &[status], &prefix).await?);
         figures.extend(command_times(&lab, members, &prefix).await?);
+        figures.extend(restart(&lab, &[NAME.into()], &prefix).await?);
     }
     Ok(figures)
+}
+
+/// Deletes every pod, and finds what it takes until every shard has acknowledged a write.
+async fn restart(lab: &Lab, names: &[String], prefix: &str) -> Result<Vec<Figure>> {
+    let shards = try_join_all(names.iter().map(|name| lab.client.shards(name))).await?;
+    note("Deleting every pod");
+    let (sent, deleted) = (usage::loopback_bytes()?, Timestamp::now());
+    let recovery = async {
+        lab.delete_every_pod(true).await?;
+        try_join_all(names.iter().zip(&shards).map(|(name, shards)| lab.write_to_every_shard(name, shards)))
+            .await
+    };
+    let (_, writable) = timed(recovery).await?;
+    let traffic = (usage::loopback_bytes()? - sent) as f64 / 1e6;
+    note("Every shard takes writes again");
+
+    let pods = lab.client.objects().await?.pods;
+    let starts = pods.values().filter_map(|pod| pod.status.started_at);
+    let last_start = starts.max().context("no pod has started")?.duration_since(deleted).as_secs_f64();
+    // A leaver may have been stopped meanwhile.
+    let used = pods.values().filter_map(|pod| usage::cpu_seconds(pod.status.pid?).ok());
+    Ok(vec![
+        Figure::new(format!("{prefix}deletion until the last pod starts"), last_start, "s"),
+        Figure::new(format!("{prefix}deletion until every shard takes writes"), writable, "s"),
+        Figure::new(format!("{prefix}the pods' CPU time until then"), used.map(|it| it.0).sum(), "s"),
+        Figure::new(format!("{prefix}the machine's loopback traffic until then"), traffic, "MB"),
+    ])
 }
 
 /// What each kind of process uses while nothing happens.
@@ -39,11 +67,12 @@ async fn idle(run: &Run, lab: &Lab, clusters: &[Status], prefix: &str) -> Result
         clusters.iter().any(|status| status.coordinator_health.leader.as_ref() == Some(&pod.name))
     };
     let votes = |pod: &PodRow| clusters.iter().any(|status| status.coordinators.contains(&pod.name));
-    let kinds: [(&str, Vec<u32>); 5] = [
+    let kinds: [(&str, Vec<u32>); 6] = [
         ("orchestrator", vec![lab.client.ping().await?]),
         ("operator", pids(&|pod| pod.cluster.is_none())),
         ("an agent", lab.client.hosts().await?.iter().filter_map(|host| host.pid).collect()),
         ("a coordinators' leader", pids(&leads)),
+        ("another coordinator", pids(&|pod| votes(pod) && !leads(pod))),
         ("an idle member", pids(&|pod| pod.cluster.is_some() && !votes(pod))),
     ];
     tokio::time::sleep(run.seconds(3, 1)).await;
@@ -96,7 +125,6 @@ pub async fn fleet(run: &Run) -> Result<Vec<Figure>> {
     for batch in loads.chunks(4) {
         try_join_all(batch.iter().map(|load| load.preload(None))).await?;
     }
-    let shards = try_join_all(names.iter().map(|name| lab.client.shards(name))).await?;
     loads.iter().for_each(|load| load.start("load"));
 
     note("Shrinking every cluster, with one of them frozen at first");
@@ -104,13 +132,7 @@ pub async fn fleet(run: &Run) -> Result<Vec<Figure>> {
     let slowest_start = request_shrinks(lab, &created, job.to()).await?;
     await_fleet(lab, is_halfway).await?;
 
-    note("Deleting every pod");
-    let recovery = async {
-        lab.delete_every_pod(true).await?;
-        try_join_all(names.iter().zip(&shards).map(|(name, shards)| lab.write_to_every_shard(name, shards)))
-            .await
-    };
-    let (_, recovery) = timed(recovery).await?;
+    figures.extend(restart(lab, &names, "").await?);
     await_fleet(lab, |fleet| fleet.iter().all(|status| status.converged)).await?;
     let shrink = started.elapsed().as_secs_f64();
 
@@ -126,7 +148,6 @@ pub async fn fleet(run: &Run) -> Result<Vec<Figure>> {
     }
     figures.extend([
         Figure::new("request until marked, slowest, with one cluster stuck", slowest_start, "s").at_most(2.0),
-        Figure::new("deletion until every shard of every cluster takes writes", recovery, "s"),
         Figure::new("all shrunk, with the drains capped", shrink, "s"),
     ]);
     Ok(figures)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ebb_net::leader::{Heard, LeaderLine, find_leader, listen};
+use ebb_net::leader::{Heard, LeaderLine, SUSPICION, find_leader, listen};
 use ebb_net::search::Whereabouts;
 use ebb_net::{Channel, FrameWriter, NetError};
 use ebb_protocol::control::Report;
@@ -16,6 +16,11 @@ use super::{LinkEvent, Shared};
 /// A leader hangs up on a member that isn't admitted yet. Each such session adds to the next pause.
 const PAUSE_STEP: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// A search costs the coordinators a handshake each, just when the leader is too busy to speak. So each false
+/// alarm puts the next search off, and each word in time takes a little of that back.
+const DELAY_STEP: Duration = Duration::from_millis(300);
+const LONGEST_DELAY: Duration = Duration::from_millis(1500);
+const DELAY_WEARS_OFF: Duration = Duration::from_millis(25);
 
 struct Link {
     shared: Arc<Shared>,
@@ -69,13 +74,24 @@ impl Link {
         self.shared.believe(|belief| (belief.linked, belief.known) = (true, known.clone()));
         self.emit(LinkEvent::SessionOpened);
         let take_orders = async {
+            let mut delay = Duration::ZERO;
             loop {
-                match listen(&mut reader, &mut known, |known| self.find(known, term + 1)).await {
+                let began = Instant::now();
+                let find_newer = |known| async move {
+                    tokio::time::sleep(delay).await;
+                    self.find(known, term + 1).await
+                };
+                let heard = listen(&mut reader, &mut known, find_newer).await;
+                delay = match began.elapsed() >= SUSPICION {
+                    true => LONGEST_DELAY.min(delay + DELAY_STEP),
+                    false => delay.saturating_sub(DELAY_WEARS_OFF),
+                };
+                match heard {
                     Heard::Item(order) => {
                         *was_served = true;
                         self.emit(LinkEvent::Order(order));
                     }
-                    Heard::Pulse => {}
+                    Heard::Pulse => self.emit(LinkEvent::Pulse),
                     Heard::Moved => self.shared.believe(|belief| belief.known = known.clone()),
                     Heard::Lost => return None,
                     Heard::Superseded(line) => return Some(*line),

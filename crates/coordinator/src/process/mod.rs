@@ -28,6 +28,8 @@ pub enum LinkEvent {
     /// Answer with [`Report::Register`]. Reports before that one are dropped.
     SessionOpened,
     Order(Order),
+    /// The leader is awake and expects heartbeats. One sent now costs neither side a wake-up of its own.
+    Pulse,
     SessionLost,
 }
 

@@ -7,6 +7,7 @@ use ebb_protocol::Time;
 use rand::Rng;
 use rand::rngs::StdRng;
 
+use super::TICK;
 use super::node::Node;
 
 /// Ticks aren't made up for after a pause, so a stalled follower doesn't blame its leader.
@@ -15,6 +16,11 @@ const SILENT_TICKS: u32 = 7;
 /// so many shards.
 const SHARDS_PER_EXTRA_TICK: usize = 1024;
 const NEW_LEADER_TICKS: u32 = 50;
+/// A leader that is heard after this many ticks is overloaded, and a new one would have more to do. Each such
+/// gap, and each leader given up on, earns leaders more patience, which wears off again.
+const LATE_TICKS: u32 = 3;
+const MOST_EARNED_TICKS: u32 = 40;
+const TICKS_TO_WEAR_OFF_ONE: u32 = 5;
 /// Voters stand in turn, so that they rarely split the vote.
 const TURN: Duration = Duration::from_millis(10);
 const QUICKEST_RETRY: Duration = Duration::from_millis(20);
@@ -27,6 +33,7 @@ const MOST_DOUBLINGS: u32 = 5;
 pub(super) struct Election {
     silent_ticks: u32,
     ticks_under_leader: u32,
+    earned_ticks: u32,
     vacancy: Option<Vacancy>,
 }
 
@@ -47,7 +54,14 @@ impl Election {
     }
 
     pub fn heard_leader(&mut self) {
-        self.silent_ticks = 0;
+        let gap = std::mem::take(&mut self.silent_ticks);
+        if gap >= LATE_TICKS {
+            self.earned_ticks = MOST_EARNED_TICKS.min(self.earned_ticks + gap.min(SILENT_TICKS));
+        }
+    }
+
+    pub fn has_just_heard_leader(&self, node: &Node) -> bool {
+        self.silent_ticks == 0 && !node.leads() && node.leader().is_some()
     }
 
     pub fn tick(&mut self, node: &mut Node) {
@@ -58,7 +72,10 @@ impl Election {
             self.ticks_under_leader = self.ticks_under_leader.saturating_add(1);
             let is_new = self.ticks_under_leader <= NEW_LEADER_TICKS;
             let extra_ticks = if is_new { node.map().records().len() / SHARDS_PER_EXTRA_TICK } else { 0 };
-            if self.silent_ticks >= SILENT_TICKS + extra_ticks as u32 {
+            if self.silent_ticks == 1 && self.ticks_under_leader.is_multiple_of(TICKS_TO_WEAR_OFF_ONE) {
+                self.earned_ticks = self.earned_ticks.saturating_sub(1);
+            }
+            if self.silent_ticks >= SILENT_TICKS + extra_ticks as u32 + self.earned_ticks {
                 // Harmless if wrong: voters that still hear the leader ignore a request for their vote.
                 node.stand_back();
             }
@@ -74,7 +91,12 @@ impl Election {
 
     pub fn poll(&mut self, now: Time, node: &mut Node, may_stand: bool, random: &mut StdRng) {
         if node.leader().is_some() {
-            self.vacancy = None;
+            if let Some(vacancy) = self.vacancy.take() {
+                // Whatever made the election slow will slow its winner too.
+                let ticks = now.saturating_sub(vacancy.since).div_duration_f32(TICK) as u32;
+                self.earned_ticks =
+                    self.earned_ticks.max(ticks.saturating_sub(SILENT_TICKS).min(MOST_EARNED_TICKS / 2));
+            }
             return;
         }
         self.ticks_under_leader = 0;

@@ -262,8 +262,10 @@ impl Coordinator {
     }
 
     pub fn poll(&mut self, now: Time) -> Vec<Output> {
-        if now >= self.next_tick {
-            self.next_tick = now + TICK;
+        // A follower ticks when its leader's heartbeat wakes it, rather than wake twice.
+        let is_prompted = self.election.has_just_heard_leader(&self.node) && now + TICK / 2 >= self.next_tick;
+        if now >= self.next_tick || is_prompted {
+            self.next_tick = now + TICK + if is_prompted { TICK / 5 } else { Duration::ZERO };
             self.election.tick(&mut self.node);
         }
         self.advance(now);

@@ -1,5 +1,6 @@
 //! The director's behaviour, against a seeded model of members. All times are simulated.
 
+mod congestion;
 mod failover;
 mod moves;
 mod random;

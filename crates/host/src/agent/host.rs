@@ -98,7 +98,10 @@ impl Host {
         for name in objects.clusters.keys().filter(|name| is_touched(name)) {
             self.write_directory(objects, name);
         }
-        for pod in objects.pods.values().filter(|pod| pod.host == here) {
+        // Members that start before their coordinators spend the host's time looking for them.
+        let pods = objects.pods.values().filter(|pod| pod.host == here);
+        let (first, rest): (Vec<_>, Vec<_>) = pods.partition(|pod| is_coordinator(objects, pod));
+        for pod in first.into_iter().chain(rest) {
             self.keep_pod(objects, pod);
         }
         self.destroy_volumes(objects);
@@ -209,6 +212,11 @@ impl Host {
             agent.reporter.applied(step, cursor, urgent);
         });
     }
+}
+
+fn is_coordinator(objects: &Objects, pod: &Pod) -> bool {
+    let Role::Member { cluster, member, .. } = &pod.role else { return false };
+    objects.clusters.get(cluster).is_some_and(|cluster| cluster.state.coordinators.contains(member))
 }
 
 /// Without what changes at each start of a pod, since a label is synced whenever it changes.

@@ -1,0 +1,69 @@
+//! The whole cluster is short of time, and primaries complain of members that are only late.
+
+use std::time::Duration;
+
+use ebb_protocol::MemberId;
+use ebb_protocol::control::{Report, ShardNews};
+
+use crate::support::{Cluster, MIB, millis, seconds};
+
+/// Each primary keeps reporting a follower that `is_late` for it.
+fn complain(cluster: &mut Cluster, time: Duration, is_late: impl Fn(MemberId, MemberId) -> bool) {
+    let until = cluster.now + time;
+    while cluster.now < until {
+        let complaints = cluster.map.records().filter_map(|record| {
+            let epoch = &record.active.as_ref()?.epoch;
+            let mut members = epoch.replicas.iter().map(|replica| replica.member);
+            let late = members.find(|member| *member != epoch.primary && is_late(epoch.primary, *member))?;
+            let news = ShardNews::Stalled(late);
+            Some((epoch.primary, Report::Shard { shard: record.id, epoch: epoch.number, news }))
+        });
+        for (primary, report) in complaints.collect::<Vec<_>>() {
+            cluster.report(primary, report);
+        }
+        cluster.run_for(millis(200));
+    }
+}
+
+fn cluster() -> Cluster {
+    Cluster::new(&[6; 5], 256, MIB)
+}
+
+#[test]
+fn a_spell_of_overload_changes_few_epochs_and_copies_nothing() {
+    let mut cluster = cluster();
+    complain(&mut cluster, seconds(6), |_, _| true);
+    cluster.settle();
+    // The first complaints come before the overload can be told from a fault.
+    let untouched = cluster.epochs().filter(|epoch| epoch.number == 1).count();
+    assert!(untouched >= 256 * 3 / 4, "only {untouched} shards kept their epochs");
+    assert_eq!(cluster.totals.copied_bytes, 0);
+}
+
+#[test]
+fn a_complaint_that_is_kept_up_is_believed_even_during_overload() {
+    let mut cluster = cluster();
+    complain(&mut cluster, seconds(9), |_, _| true);
+    assert!(cluster.epochs().all(|epoch| epoch.number > 1));
+}
+
+#[test]
+fn complaints_that_all_involve_one_zone_are_believed_at_once() {
+    let mut cluster = cluster();
+    let zone = cluster.in_zone('b');
+    let crosses_the_cut = |first, second| zone.contains(&first) != zone.contains(&second);
+    let is_cut = |epoch: &&ebb_protocol::map::Epoch| {
+        epoch.replicas.iter().any(|replica| crosses_the_cut(epoch.primary, replica.member))
+    };
+    let affected = cluster.epochs().filter(is_cut).count() as u64;
+    complain(&mut cluster, millis(200), crosses_the_cut);
+    assert!(cluster.epoch_changes() >= affected, "{} of {affected}", cluster.epoch_changes());
+}
+
+#[test]
+fn a_crash_during_overload_is_covered_at_once() {
+    let mut cluster = cluster();
+    complain(&mut cluster, seconds(1), |_, _| true);
+    cluster.kill(MemberId(4));
+    assert!(cluster.run_until(Cluster::is_writable) <= millis(50));
+}

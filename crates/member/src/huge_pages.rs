@@ -1,0 +1,26 @@
+//! Huge pages make a busy member's replay, writes and exit cheaper, but would multiply an empty one's memory.
+
+use std::cell::Cell;
+use std::path::Path;
+
+const WORTHWHILE_FROM_BYTES: u64 = 8 << 20;
+
+thread_local! {
+    static ALLOWED: Cell<Option<bool>> = const { Cell::new(None) };
+}
+
+pub fn suit(data_bytes: u64) {
+    let allow = data_bytes >= WORTHWHILE_FROM_BYTES;
+    if ALLOWED.replace(Some(allow)) != Some(allow) {
+        let _ = rustix::thread::disable_transparent_huge_pages(!allow);
+    }
+}
+
+/// For before the store is open, when only its files tell how much it holds.
+pub fn suit_folder(folder: &Path) {
+    let files = std::fs::read_dir(folder).into_iter().flatten().flatten();
+    let mut sizes = files.filter_map(|file| file.metadata().ok()).map(|file| file.len());
+    let small_total =
+        sizes.try_fold(0, |sum, size| Some(sum + size).filter(|sum| *sum < WORTHWHILE_FROM_BYTES));
+    suit(small_total.unwrap_or(WORTHWHILE_FROM_BYTES));
+}
