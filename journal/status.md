@@ -41,3 +41,22 @@ A label can lag, so a cluster adopted from its volumes is presumed to have exist
 Labels alone can't prove the opposite. But a write needs 3 coordinators, so if no label says `initialised`, the roster is whole, and
 every member answers that it has no coordinator's log, there is nothing to lose, and the lowest member is bootstrapped. With a volume
 missing it can't be told from a host that is away, so `status` names the command and leaves it to a person.
+
+## The fixed seconds of a shrink
+
+Taken from the logs and events of `ebb demo`, on disk, while other work kept the 32-core machine at a load of 110 to 140. So they are upper bounds.
+
+| Milliseconds | 15 to 9, two runs | 90 to 54, one run |
+|---|---|---|
+| Request to `marked` | 40, 27 | 203 |
+| Request to the end of the first copy, which the demo slows | 228, 224 | 490 |
+| Request to the new coordinators, alongside the drain | 198, 168 | 814 |
+| Last copy to `drained` | 35, 56 | 82 |
+| Last copy to `verified` | 60, 80 | 159 |
+| Last copy to the last folder gone | 101, 133 | 294 |
+| Last copy to the operation closed | 107, 160 | 309 |
+| Deletion of every pod to the last one started | 81, 76 | 466 |
+
+Each step is a synced write that the next one depends on. The only poll on that path is the operator's look at a running drain, every
+10 ms plus 0.1 ms a member. A watch on the leader would save half of that once, so we left it. `wait` polled every 100 ms for members to
+come back, which no write announces; it now starts at 10 ms.

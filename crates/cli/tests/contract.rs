@@ -236,7 +236,7 @@ fn a_closed_pipe_is_no_error() {
 fn bash_accepts_the_completions() {
     let script = Ebb::extra().ok("completions bash")
         + r#"
-        COMP_WORDS=(ebb scale --dr) COMP_CWORD=2; _ebb ebb --dr scale; echo "${COMPREPLY[@]}""#;
+        COMP_WORDS=(ebb scale --dry) COMP_CWORD=2; _ebb ebb --dry scale; echo "${COMPREPLY[@]}""#;
     let folder = tempfile::tempdir().unwrap();
     std::fs::write(folder.path().join("script"), script).unwrap();
     let outcome = Outcome::from(Command::new("bash").arg(folder.path().join("script")).output().unwrap());

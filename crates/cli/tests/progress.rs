@@ -141,3 +141,17 @@ fn the_count_of_bytes_stands_while_the_database_is_down() {
     assert!(number(&drain["bytesMoved"]) >= moved && number(&drain["bytesLeft"]) > 0, "{moved}, {drain}");
     assert!(number(&drain["bytesPerSecond"]) == 0 && drain["etaSeconds"].is_null(), "{drain}");
 }
+
+#[test]
+fn a_member_that_keeps_stopping_is_shown_with_its_last_words() {
+    let ebb = Ebb::up_with(HOSTS);
+    ebb.create("db", "members: 6, shards: 16");
+    ebb.ok("chaos down db-6");
+    let data = std::path::Path::new(text(&ebb.list("get volumes")[5]["path"])).join("data");
+    std::fs::remove_dir_all(&data).and_then(|()| std::fs::write(&data, "not a folder")).unwrap();
+    ebb.ok("chaos heal");
+    let (blocker, _) = await_blocker(&ebb, "it keeps stopping: exited with code");
+    assert!(blocker["help"] == "ebb logs db-6" && blocker["members"][0] == "db-6", "{blocker}");
+    ebb.ok("replace db db-6");
+    ebb.wait("db");
+}

@@ -26,7 +26,7 @@ pub(crate) fn list_shards(shards: &[ShardId]) -> String {
 }
 
 pub(crate) fn list_members(members: &[MemberId]) -> String {
-    list(members, |member| named(*member))
+    list(&Vec::from_iter(BTreeSet::from_iter(members)), |member| named(**member))
 }
 
 impl Situation<'_> {

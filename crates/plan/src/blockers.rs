@@ -14,6 +14,7 @@ use crate::world::{Member, World, ids};
 
 /// A member or an operator that is away for less may just be restarting.
 pub const RESTART: Duration = Duration::from_secs(3);
+const CRASH_LOOP: u32 = 3;
 const LONG_SILENCE: Duration = Duration::from_secs(10);
 
 /// What the coordinators say is held up. A pause is left to [`pause`].
@@ -142,11 +143,12 @@ pub fn database_down(world: &World) -> Wait {
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Absence<'a> {
+enum Absence {
     Maintenance,
     HostNotReady,
     NoPod,
-    BadConfig(&'a str),
+    BadConfig,
+    Crashing,
     LongSilence,
     Starting,
 }
@@ -162,18 +164,25 @@ pub fn down_members(world: &World) -> Vec<Wait> {
             _ if member.in_maintenance => Absence::Maintenance,
             _ if !member.host_is_ready() => Absence::HostNotReady,
             (None, _) => Absence::NoPod,
-            (_, Some(exit)) if member.rejects_its_config() => Absence::BadConfig(&exit.message),
+            _ if member.rejects_its_config() => Absence::BadConfig,
+            (Some(pod), Some(exit))
+                if exit.code.is_some() && pod.status.restarts >= CRASH_LOOP && !member.is_running() =>
+            {
+                Absence::Crashing
+            }
             _ if member.down_for() >= LONG_SILENCE => Absence::LongSilence,
             _ => Absence::Starting,
         };
         groups.entry(absence).or_default().push(member);
     }
     let wait = |(absence, members): (Absence, Vec<&Member>)| {
+        let why = members[0].exit().map_or("", |exit| &exit.message);
         let (cause, help) = match absence {
             Absence::Maintenance => ("in maintenance".into(), None),
             Absence::HostNotReady => ("the host is not ready".into(), revive(world, &members)),
             Absence::NoPod => ("the pod is being recreated".into(), None),
-            Absence::BadConfig(why) => {
+            Absence::Crashing => (format!("it keeps stopping: {why}"), revive(world, &members)),
+            Absence::BadConfig => {
                 (format!("it can't start with its config: {why}"), Some("ebb apply -f FILE".into()))
             }
             Absence::LongSilence => ("it has been silent for a while".into(), revive(world, &members)),

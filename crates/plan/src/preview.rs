@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use ebb_api::words::bytes;
 use ebb_api::{Cluster, Joiner, Leaver, Preview, Snapshot, ZonePreview, split_member_name};
-use ebb_protocol::admin::{self, AdminRequest, MemberSpec};
+use ebb_protocol::admin::{self, AdminRequest, MemberSpec, Observation};
 use ebb_protocol::{COPIES, MemberId};
 
 use crate::membership::Membership;
@@ -138,7 +138,10 @@ fn copy_rate(world: &World, preview: &Preview) -> u64 {
     let spec = &world.cluster.spec;
     let receivers = if preview.joining.is_empty() { spec.members as usize } else { preview.joining.len() };
     let assumed = drain::assumed_rate(spec, receivers);
-    let running = world.observation.filter(|seen| seen.bytes_left > 0).map(|seen| seen.copy_bytes_per_second);
+    let goes_on = |seen: &&Observation| {
+        seen.bytes_left > 0 && seen.policy.drain_rate == spec.drain_rate.bytes_per_second()
+    };
+    let running = world.observation.filter(goes_on).map(|seen| seen.copy_bytes_per_second);
     running.filter(|&rate| rate > assumed / drain::STANDSTILL).unwrap_or(assumed).max(1)
 }
 

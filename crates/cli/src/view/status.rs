@@ -114,7 +114,11 @@ fn three_answers(status: &Status) -> Facts {
         facts.add(label, format!("{}, asked for by {}; {verb} {elapsed}", operation.what, operation.by));
     }
     let drain = &status.drain;
-    if drain.bytes_left > 0 {
+    let is_repair = status.operation.as_ref().is_some_and(|operation| operation.finished_at.is_some());
+    if drain.bytes_left > 0 && is_repair {
+        // The bytes moved include those of the last change.
+        facts.add("Moving", amount_left(drain));
+    } else if drain.bytes_left > 0 {
         let bar = bar(drain.bytes_moved, drain.bytes_moved + drain.bytes_left);
         facts.add("Moving", format!("{bar}  {} moved, {}", bytes(drain.bytes_moved), amount_left(drain)));
     }
