@@ -1,0 +1,80 @@
+//! Starts each target's corpus with what Ebb itself writes.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::path::Path;
+
+use ebb_coordinator::quorum::{Coordinator, Input, Output, Recovered, Settings};
+use ebb_fuzz::SEPARATOR;
+use ebb_fuzz::storage::{Home, SHARD, TINY, at, put};
+use ebb_protocol::admin::MemberSpec;
+use ebb_protocol::store::Store;
+use ebb_protocol::{MemberId, ShardId, Time};
+use ebb_storage::Limits;
+
+const SPEC: &str = "apiVersion: ebb/v1\nkind: Cluster\nmetadata:\n  name: db\nspec:\n  members: 5\n  \
+    zones: {a: 2, b: 2, c: 1}\n  coordinators: 3\n  volumeSize: 1.5GiB\n  drainRate: 50MB/s\n  \
+    replaceAfter: 1h 30m\n  config: {logLevel: info, cacheSize: 4096}\n";
+
+fn main() {
+    save("spec", "whole", SPEC.as_bytes());
+    let commands = "AUTH secret\r\nMULTI\r\nSET k \"a\\x41\" NX GET\r\nINCRBY k 2\r\nEXEC\r\nSCAN 0 MATCH [a-k]*\r\n";
+    save("resp", "inline", format!("\x03{commands}").as_bytes());
+    save("resp", "framed", b"\x83*3\r\n$4\r\nMSET\r\n$1\r\nk\r\n$1\r\n1\r\n*2\r\n$5\r\nHELLO\r\n$1\r\n3\r\n");
+    let hello = [&[ebb_net::MAGIC, 1, 0][..], &1u64.to_le_bytes(), &2u32.to_le_bytes(), &[7; 28], SEPARATOR];
+    save("handshake", "hello", &hello.concat());
+    save("coordinator_log", "bootstrap", &unsealed(&coordinator_log(), 16, usize::MAX));
+    for writes in [3, 300] {
+        let home = Home::new();
+        let mut running = home.open(Limits { segment_bytes: 1 << 10, ..TINY });
+        running.write(SHARD, 1..=writes);
+        running.store.start_log(ShardId(1), at(2, 5));
+        running.store.append(ShardId(1), &[put(at(3, 6), "gone", None)]);
+        running.sync();
+        let segment = fs::read(home.files("log").last().unwrap()).unwrap();
+        save("log", &writes.to_string(), &unsealed(&segment, 40, usize::MAX));
+
+        let (export, (mut sending, mut receiving)) = (running.store.export(SHARD, 0).unwrap(), ebb_fuzz::storage::socket_pair());
+        let sender = std::thread::spawn(move || export.send(&mut sending).map(|()| sending));
+        receiving.write_all(&[1; 64]).unwrap();
+        let sending = sender.join().unwrap().unwrap();
+        sending.shutdown(std::net::Shutdown::Write).unwrap();
+        let mut stream = Vec::new();
+        receiving.read_to_end(&mut stream).unwrap();
+        // The header, one lot of rows, and the empty lot.
+        save("copy", &writes.to_string(), &unsealed(&stream, 16, 3));
+    }
+}
+
+fn save(target: &str, name: &str, bytes: &[u8]) {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
+    fs::create_dir_all(&folder).and_then(|()| fs::write(folder.join(name), bytes)).unwrap();
+}
+
+/// In all three formats, a header has its body's length in bytes 4 to 8.
+fn unsealed(mut bytes: &[u8], header_bytes: usize, most: usize) -> Vec<u8> {
+    let mut input = Vec::new();
+    for _ in 0..most {
+        let Some((header, rest)) = bytes.split_at_checked(header_bytes) else { break };
+        let length = u32::from_le_bytes(header[4..8].try_into().unwrap()) as usize;
+        let Some((body, rest)) = rest.split_at_checked(length).filter(|_| header[0] != 0) else { return input };
+        input.extend([body, SEPARATOR].concat());
+        bytes = rest;
+    }
+    [&input, bytes].concat()
+}
+
+fn coordinator_log() -> Vec<u8> {
+    let (member, found) = (MemberId(1), Recovered::read(&[], &[]).unwrap());
+    let mut core = Coordinator::new(Time::ZERO, member, 0, found, Settings::default()).unwrap();
+    core.bootstrap(Time::ZERO, MemberSpec { id: member, zone: "a".into(), host: "a-1".into(), capacity_bytes: 1 }, 1);
+    let mut log = Vec::new();
+    for now in (0..100).map(|step| Time::from_millis(10 * step)) {
+        for output in core.poll(now) {
+            let Output::Write(write) = output else { continue };
+            log = if write.replaces_log { write.bytes } else { [log, write.bytes].concat() };
+            core.handle(now, Input::Written(write.id));
+        }
+    }
+    log
+}
