@@ -44,7 +44,7 @@ impl Value {
                 let (ip, port) = words.nth(1)?.rsplit_once(':')?;
                 Some(Setback::Moved(SocketAddr::new(ip.parse().ok()?, port.parse().ok()?)))
             }
-            "TRYAGAIN" | "CLUSTERDOWN" => Some(Setback::Refused),
+            "TRYAGAIN" | "CLUSTERDOWN" | "OOM" => Some(Setback::Refused),
             "UNCERTAIN" => Some(Setback::Uncertain),
             _ => None,
         }

@@ -57,7 +57,8 @@ impl Director {
             let text = "the coordinators have a new leader, and members are still registering";
             return vec![blockage(Hindrance::Registering, text)];
         }
-        let mut blocked = self.blocked_shards(map);
+        let mut blocked = self.blocked_writes(map);
+        blocked.extend(self.blocked_shards(map));
         blocked.extend(self.blocked_drain(map));
         blocked.extend(self.blocked_copies(map));
         blocked

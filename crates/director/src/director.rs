@@ -18,6 +18,7 @@ use crate::proof::Proofs;
 use crate::proposer::{Proposer, Sequel};
 use crate::publisher::{Publisher, mentioned};
 use crate::reports::Contender;
+use crate::room::Rooms;
 use crate::roster::{Liveness, Roster};
 use crate::situation::Situation;
 use crate::{Action, ClusterMap, Event, RequestId, SessionId, Settings};
@@ -52,6 +53,7 @@ pub struct Director {
     pub(crate) laggards: Laggards,
     pub(crate) musters: Musters,
     pub(crate) pace: Pace,
+    pub(crate) rooms: Rooms,
     pub(crate) proofs: Proofs,
     pub(crate) proposer: Proposer,
     pub(crate) publisher: Publisher,
@@ -79,6 +81,7 @@ impl Director {
             congestion: Congestion::new(now),
             laggards: Laggards::default(),
             musters: Musters::default(),
+            rooms: Rooms::default(),
             pace: Pace::new(now, map.calm_micros),
             proofs: Proofs::new(seed),
             proposer: Proposer::new(seed),
@@ -169,6 +172,7 @@ impl Director {
         self.laggards.review(self.now, &receivers, self.pace.expected_rate());
         self.pace.adjust(self.now, !receivers.is_empty(), map.members.len());
         self.send_pace(map);
+        self.review_room(map);
         self.copies.changed = true;
         self.sweeps = self.sweeps.wrapping_add(1);
         let is_due = |shard: &&ShardId| {

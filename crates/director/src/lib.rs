@@ -33,6 +33,7 @@ mod proposer;
 mod publisher;
 mod recover;
 mod reports;
+mod room;
 mod roster;
 mod situation;
 

@@ -1,14 +1,15 @@
 //! Redis clients: their sockets, and their requests' way into the node and back.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::io;
 use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use ebb_protocol::Time;
 use ebb_protocol::operation::{Operation, Outcome};
+use ebb_protocol::{ShardId, Time};
 use ebb_replication::Ticket;
 use ebb_resp::{Protocol, Reply, Request, Session, Step};
 use slab::Slab;
@@ -26,6 +27,8 @@ use crate::parting::Notice;
 pub const TIME_TO_AUTHENTICATE: Duration = Duration::from_secs(60);
 /// Past this many bytes of unanswered requests in all, each client gets one request at a time.
 const BUSY_BYTES: usize = 64 << 20;
+/// How often that is halved when flushes or merges are as far behind as they may get.
+const BUSY_HALVINGS: f64 = 12.0;
 const READ_BYTES: usize = 16 << 10;
 const KEPT_OUTPUT_BYTES: usize = 64 << 10;
 const OVERTAKES: &str = "an earlier request for this slot in the pipeline was refused";
@@ -70,6 +73,10 @@ pub struct Clients {
     pending: RefCell<Slab<Pending>>,
     pending_bytes: Cell<usize>,
     connections: Cell<u64>,
+    /// Shards that take no more data.
+    pub without_room: RefCell<BTreeSet<ShardId>>,
+    /// The store's, from 0 to 1.
+    pub back_pressure: Cell<f64>,
     pub meter: RequestMeter,
 }
 
@@ -88,7 +95,9 @@ impl Clients {
     }
 
     fn admits(&self, connection: &Connection) -> bool {
-        connection.has_room() && (self.pending_bytes.get() < BUSY_BYTES || connection.is_answered())
+        // Slower syncs alone would not slow writers who have megabytes on the way.
+        let busy_bytes = BUSY_BYTES >> (self.back_pressure.get() * BUSY_HALVINGS) as u32;
+        connection.has_room() && (self.pending_bytes.get() < busy_bytes || connection.is_answered())
     }
 }
 
@@ -179,10 +188,15 @@ fn submit(member: &Member, client: &Rc<Client>, request: Request) {
     let mut connection = client.connection.borrow_mut();
     let (slot, protocol, now) = (request.slot(), request.protocol(), node.now());
     let may_write = request.may_write();
-    if connection.would_overtake(slot, now)
-        && node.routing().shard_of(slot).is_some_and(|shard| node.may_serve(shard))
+    let shard = node.routing().shard_of(slot);
+    let is_out_of_room = shard.is_some_and(|shard| member.clients.without_room.borrow().contains(&shard));
+    let refusal = match connection.would_overtake(slot, now) {
+        true => Some(Outcome::TryAgain(OVERTAKES)),
+        false => (is_out_of_room && request.may_add_data()).then_some(Outcome::NoRoom),
+    };
+    if let Some(refusal) = refusal
+        && shard.is_some_and(|shard| node.may_serve(shard))
     {
-        let refusal = Outcome::TryAgain(OVERTAKES);
         member.clients.meter.note_reply(&refusal, may_write, Duration::ZERO);
         connection.answer_next(Answer::Outcome(refusal, protocol));
         return client.changed.notify_one();

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use ebb_coordinator::LinkEvent;
 use ebb_protocol::ShardId;
-use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, ReplicaSize, Report};
+use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, ReplicaSize, Report, Room};
 use ebb_protocol::store::Store;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use tracing::{info, trace};
 
+use crate::allocator::Allocator;
 use crate::huge_pages;
 use crate::member::Member;
 use crate::neighbours::Allowance;
@@ -25,6 +26,7 @@ const PULSE_GRACE: Duration = Duration::from_millis(30);
 pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<LinkEvent>) {
     let mut reported_sizes = BTreeMap::new();
     let mut allowance = Allowance::new(&member.launch);
+    let mut allocator = Allocator::new(member.launch.config.cache_size);
     let mut heartbeat_due = pin!(sleep(Duration::ZERO));
     loop {
         let event = tokio::select! {
@@ -37,12 +39,15 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
             None | Some(LinkEvent::Pulse) => {
                 heartbeat_due.as_mut().reset(Instant::now() + HEARTBEAT_INTERVAL + PULSE_GRACE);
                 member.control.report(Report::Heartbeat(heartbeat(&member, &mut reported_sizes)));
-                huge_pages::suit(reported_sizes.values().map(|size| size.bytes).sum());
+                let data_bytes = reported_sizes.values().map(|size| size.bytes).sum();
+                huge_pages::suit(data_bytes);
+                allocator.suit(member.now(), data_bytes, member.clients.back_pressure.get() > 0.0);
                 allowance.review(&member.copies);
             }
             Some(LinkEvent::SessionOpened) => {
                 info!("reached the coordinators");
                 reported_sizes.clear();
+                note_room(&member, &BTreeMap::new());
                 member.control.report(Report::Register(registration(&member)));
                 heartbeat_due.as_mut().reset(Instant::now());
             }
@@ -50,6 +55,7 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
             Some(LinkEvent::Order(Order::Pace { bytes_per_second, fixed })) => {
                 allowance.set(&member.copies, bytes_per_second, fixed);
             }
+            Some(LinkEvent::Order(Order::Room(shards))) => note_room(&member, &shards),
             Some(LinkEvent::Order(order)) => obey(&member, order),
         }
     }
@@ -61,6 +67,12 @@ fn obey(member: &Member, order: Order) {
         update.peers.iter().for_each(|peer| member.peers.notice(peer));
     }
     member.feed().order(order);
+}
+
+fn note_room(member: &Member, shards: &BTreeMap<ShardId, Room>) {
+    let without_room = shards.iter().filter(|(_, room)| **room == Room::None);
+    member.clients.without_room.replace(without_room.map(|(shard, _)| *shard).collect());
+    member.feed().store_mut().keep_compact(shards.keys().copied().collect());
 }
 
 fn registration(member: &Member) -> Registration {

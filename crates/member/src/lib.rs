@@ -3,6 +3,7 @@
 //! One thread runs every connection as a task. Tasks feed the node and wake the pump, which runs after
 //! them, so all that arrived together shares one log write and one packet to each peer.
 
+mod allocator;
 mod cadence;
 mod clients;
 mod connection;

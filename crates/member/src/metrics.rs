@@ -32,6 +32,7 @@ impl RequestMeter {
             Outcome::TryAgain(_) => requests.try_again += 1,
             Outcome::ClusterDown(_) => requests.cluster_down += 1,
             Outcome::Uncertain => requests.uncertain += 1,
+            Outcome::NoRoom => requests.no_room += 1,
         }
     }
 

@@ -40,6 +40,10 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
             text += "; raise volumeSize, add members or free disk space";
             revive(world, &down).or_else(|| Some(make_room(world)))
         }
+        Hindrance::Full => {
+            text += "; delete keys, raise volumeSize, add members or free disk space";
+            Some(make_room(world))
+        }
         Hindrance::SlowCopies => Some(format!("ebb replace {name} {}", words(world, &concerned))),
         _ => None,
     };

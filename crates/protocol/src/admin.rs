@@ -180,6 +180,8 @@ pub enum Hindrance {
     Awaited,
     Paused,
     SlowCopies,
+    /// Writes that add data are refused.
+    Full,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

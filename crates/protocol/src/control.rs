@@ -4,6 +4,7 @@
 //! [`Report::Register`], and repeats every report about a shard until the map shows its effect, so
 //! the leader keeps nothing that it can't be told again.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -124,4 +125,14 @@ pub enum Order {
     Muster {
         round: u64,
     },
+    /// All of the member's shards that are short of room, on whichever replica. A session starts with none.
+    Room(BTreeMap<ShardId, Room>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Room {
+    /// Its replicas give back the space of overwritten and deleted values promptly.
+    Little,
+    /// They do, and its primary refuses writes that may add data.
+    None,
 }

@@ -25,6 +25,7 @@ pub struct Requests {
     pub try_again: u64,
     pub cluster_down: u64,
     pub uncertain: u64,
+    pub no_room: u64,
     /// On clients' sockets, whatever the command.
     pub received_bytes: u64,
     pub sent_bytes: u64,

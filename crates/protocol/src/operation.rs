@@ -32,4 +32,6 @@ pub enum Outcome<Reply> {
     TryAgain(&'static str),
     ClusterDown(&'static str),
     Uncertain,
+    /// It may add data, and a replica of its shard is full.
+    NoRoom,
 }

@@ -77,6 +77,10 @@ impl Command {
         !matches!(self, Self::Get(_) | Self::Exists(_) | Self::StrLen(_) | Self::MGet(_) | Self::Answered(_))
     }
 
+    pub fn may_add_data(&self) -> bool {
+        self.may_write() && !matches!(self, Self::Del(_) | Self::GetDel(_))
+    }
+
     /// A command that replies with an error has changed nothing.
     pub fn run(&self, keys: &mut dyn Keys, budget: &mut ReplyBudget) -> Result<Reply, Damage> {
         Ok(match self {

@@ -45,6 +45,12 @@ pub fn encode(outcome: &Outcome<Reply>, protocol: Protocol, out: &mut BytesMut) 
         Outcome::Moved { slot, to } => return Reply::moved(*slot, *to).write(protocol, out),
         Outcome::TryAgain(reason) => format!("TRYAGAIN {reason}"),
         Outcome::ClusterDown(reason) => format!("CLUSTERDOWN {reason}"),
+        // Stock clients know this code from Redis's `maxmemory`, and don't retry on it.
+        Outcome::NoRoom => {
+            "OOM the write was refused, as a member that holds this key has reached its volumeSize \
+            or filled its disk; reads and deletions still work, and `ebb status` names the member"
+                .into()
+        }
         Outcome::Uncertain => {
             "UNCERTAIN the write may or may not take effect; read the key before sending it again".into()
         }

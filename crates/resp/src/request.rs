@@ -43,6 +43,15 @@ impl Request {
     pub fn to_fetch(&self) -> Option<Bytes> {
         if let Work::Scan(page) = &self.work { Some(page.to_command()) } else { None }
     }
+
+    /// Whether it may write anything other than deletions.
+    pub fn may_add_data(&self) -> bool {
+        match &self.work {
+            Work::One(command) => command.may_add_data(),
+            Work::Transaction(commands) => commands.iter().any(Command::may_add_data),
+            Work::Scan(_) => false,
+        }
+    }
 }
 
 impl Operation for Request {

@@ -2,6 +2,7 @@
 //!
 //! These are the short scenarios. `scripts/test --test long_faults` runs the rest.
 
+mod capacity;
 #[path = "../support/mod.rs"]
 mod support;
 mod trial;

@@ -1,5 +1,6 @@
 //! Decides what to flush, merge and scrub, and takes in the results.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -24,6 +25,10 @@ const MIN_SCRUB_BYTES: u64 = 4 << 20;
 const SCRUB_TICKS: u64 = 40_000;
 /// Syncs slow down from the first number of runs in one tree, and all but stop at the second.
 const CROWDED_RUNS: (u64, u64) = (40, 56);
+/// A shard that is short of room is flushed this often, since only a flush finds garbage, and is merged at this
+/// little of it.
+const COMPACT_FLUSH_GAP: Duration = Duration::from_secs(2);
+const COMPACT_GARBAGE_PERCENT: u64 = 5;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Activity {
@@ -43,7 +48,12 @@ pub struct Upkeep {
     next_tick: Option<Instant>,
     pub activity: Activity,
     waits_for_space: bool,
+    pressure: f64,
     pub delay: Duration,
+    kept_compact: BTreeSet<ShardId>,
+    /// Those of them whose flush is due, and when the next ones will be.
+    compact_flushes: BTreeSet<ShardId>,
+    next_compact_flushes: Option<Instant>,
     last_warning: Option<Instant>,
     /// Tables are scrubbed in the order of their numbers.
     pub last_scrubbed: u64,
@@ -51,6 +61,17 @@ pub struct Upkeep {
 }
 
 impl DiskStore {
+    /// Has these shards, and no others, give back garbage promptly, at the cost of more merging.
+    pub fn keep_compact(&mut self, shards: BTreeSet<ShardId>) {
+        self.upkeep.kept_compact = shards;
+        self.look_again_soon();
+    }
+
+    /// How far flushes and merges are behind: 0 if they aren't, and 1 if they are as far as they may get.
+    pub fn back_pressure(&self) -> f64 {
+        self.upkeep.pressure
+    }
+
     pub(super) fn keep_up(&mut self) {
         while let Some(report) = self.jobs.next_report() {
             self.take_report(report);
@@ -77,11 +98,13 @@ impl DiskStore {
         let trimmed =
             self.replicas.iter_mut().filter_map(|(&shard, it)| it.trim(held_log_bytes).then_some(shard));
         trimmed.collect::<Vec<_>>().into_iter().for_each(|shard| self.log_manifest(shard));
+        self.schedule_compact_flushes();
         if !self.upkeep.waits_for_space {
             self.start_flushes();
             self.start_merges();
         }
-        self.set_delay(self.back_pressure());
+        self.upkeep.pressure = self.measure_pressure();
+        self.set_delay(self.limits.longest_delay.mul_f64(self.upkeep.pressure.powi(2)));
         let pins = self.replicas.values().filter_map(|replica| replica.oldest);
         self.oldest_pinned_segment = pins.map(|stamp| stamp.segment).min().unwrap_or(self.log.segment);
         self.schedule_tick();
@@ -115,6 +138,17 @@ impl DiskStore {
         xxh3_64_with_seed(&occasion.to_le_bytes(), self.mark.disk.0 ^ u64::from(shard.0)) % 100
     }
 
+    fn schedule_compact_flushes(&mut self) {
+        let (upkeep, now) = (&mut self.upkeep, Instant::now());
+        if upkeep.kept_compact.is_empty() {
+            return upkeep.compact_flushes.clear();
+        }
+        if upkeep.next_compact_flushes.take_if(|time| *time <= now).is_some() {
+            upkeep.compact_flushes.clone_from(&upkeep.kept_compact);
+        }
+        self.log.set_alarm(*upkeep.next_compact_flushes.get_or_insert(now + COMPACT_FLUSH_GAP) - now);
+    }
+
     fn start_flushes(&mut self) {
         while self.jobs.has_room(Lane::Flush) {
             let is_short = self.memory() >= self.limits.window_bytes;
@@ -123,6 +157,7 @@ impl DiskStore {
                 let can_free_memory = replica.unflushed_cost > 0
                     || replica.backlog.first_recent().is_some_and(|first| first <= replica.state.committed);
                 let is_due = replica.must_flush
+                    || replica.unflushed_cost > 0 && self.upkeep.compact_flushes.contains(shard)
                     || self.is_old(**shard, replica)
                     || can_free_memory
                         && (is_short || is_quiet || replica.memory() >= self.limits.window_bytes / 3);
@@ -142,6 +177,7 @@ impl DiskStore {
 
     fn start_flush(&mut self, shard: ShardId) {
         let started = self.now();
+        self.upkeep.compact_flushes.remove(&shard);
         let replica = self.replicas.get_mut(&shard).expect("the shard was just found");
         let committed = replica.state.committed;
         for entry in replica.backlog.recent(committed, u64::MAX) {
@@ -175,7 +211,9 @@ impl DiskStore {
     fn start_merge(&mut self, shard: ShardId) {
         let tree = &self.replicas[&shard].tree;
         let jitter = self.jitter(shard, tree.runs.last().map_or(0, Run::id));
-        let (garbage_percent, fan_in) = (40 + jitter * 3 / 10, 6 + jitter as usize % 3);
+        let is_compact = self.upkeep.kept_compact.contains(&shard);
+        let garbage_percent = if is_compact { COMPACT_GARBAGE_PERCENT } else { 40 + jitter * 3 / 10 };
+        let fan_in = 6 + jitter as usize % 3;
         let choice = tree.runs_to_merge(garbage_percent, fan_in).into_iter().flatten().find_map(|runs| {
             let bytes = tree.runs[runs.clone()].iter().map(|run| run.bytes).sum();
             let lane = if bytes <= 2 * self.limits.table_bytes { Lane::SmallMerge } else { Lane::LargeMerge };
@@ -289,7 +327,7 @@ impl DiskStore {
     }
 
     /// Every write waits for a sync, so slower syncs hold writers to the pace of flushes and merges.
-    fn back_pressure(&self) -> Duration {
+    fn measure_pressure(&self) -> f64 {
         let excess =
             |value: u64, (low, high): (u64, u64)| value.saturating_sub(low) as f64 / (high - low) as f64;
         let window = self.limits.window_bytes;
@@ -301,7 +339,7 @@ impl DiskStore {
         let memory = if is_flushing { self.memory() } else { 0 };
         let pressure = excess(memory, (window, window * 7 / 4)).max(excess(runs, CROWDED_RUNS));
         GOVERNOR.note_behind(pressure > 0.0);
-        self.limits.longest_delay.mul_f64(pressure.min(1.0).powi(2))
+        pressure.min(1.0)
     }
 
     /// An empty store sets no timer.

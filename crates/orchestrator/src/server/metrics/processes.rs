@@ -49,6 +49,7 @@ fn requests(sheet: &mut Sheet, requests: &Requests) {
     let outcomes = [
         ("done", requests.reads.count() + requests.writes.count()),
         ("moved", requests.moved),
+        ("oom", requests.no_room),
         ("tryagain", requests.try_again),
         ("clusterdown", requests.cluster_down),
         ("uncertain", requests.uncertain),

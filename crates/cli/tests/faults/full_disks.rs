@@ -1,0 +1,205 @@
+//! File systems that really fill up. Each test runs again in a mount namespace of its own, which needs no root
+//! and takes its mounts with it. They are tmpfs, or with `EBB_FULL_DISKS=ext4`, as root, ext4 on a loop device.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use ebb_check::{CallError, Client, Value};
+
+use crate::support::{Ebb, PATIENCE, eventually};
+use crate::trial::{HOSTS, TEN_MEMBERS, Trial};
+
+const IN_NAMESPACE: &str = "EBB_TEST_IN_NAMESPACE";
+const THREE_MEMBERS: &str = "members: 3, coordinators: 3, shards: 16";
+
+fn wants_ext4() -> bool {
+    std::env::var("EBB_FULL_DISKS").is_ok_and(|kind| kind == "ext4")
+}
+
+#[track_caller]
+fn run(command: &mut Command) {
+    assert!(command.status().unwrap().success(), "{command:?}");
+}
+
+fn in_namespace(test: impl FnOnce()) {
+    if std::env::var_os(IN_NAMESPACE).is_some() {
+        return test();
+    }
+    let user: &[&str] = if wants_ext4() { &[] } else { &["--map-current-user", "--keep-caps"] };
+    // The homes can be removed only once their mounts have gone.
+    let homes = tempfile::tempdir().unwrap();
+    let mut again = Command::new("unshare");
+    again.arg("--mount").args(user).arg(std::env::current_exe().unwrap());
+    again.args(["--exact", std::thread::current().name().unwrap(), "--nocapture"]);
+    run(again.env(IN_NAMESPACE, "1").env("TMPDIR", homes.path()));
+}
+
+struct Disk(PathBuf);
+
+impl Disk {
+    fn mount(ebb: &Ebb, folder: &str, mebibytes: u64) -> Disk {
+        let path = ebb.home().join(folder);
+        fs::create_dir_all(&path).unwrap();
+        if wants_ext4() {
+            let image = tempfile::NamedTempFile::new().unwrap();
+            image.as_file().set_len(mebibytes << 20).unwrap();
+            run(Command::new("mkfs.ext4").args(["-q", "-m0", "-b4096"]).arg(image.path()));
+            run(Command::new("mount").arg("-oloop").args([image.path(), &path]));
+        } else {
+            run(Command::new("mount").args(["-ttmpfs", &format!("-osize={mebibytes}m"), "disk"]).arg(&path));
+        }
+        Disk(path)
+    }
+
+    /// Takes every free block, as another program might.
+    fn fill(&self) {
+        let mut filler = File::options().create(true).append(true).open(self.filler()).unwrap();
+        for piece in [1 << 20, 1 << 10] {
+            let mut writes = std::iter::repeat_with(|| filler.write_all(&vec![1; piece]));
+            assert_eq!(writes.find_map(Result::err).unwrap().kind(), ErrorKind::StorageFull);
+            filler.sync_all().unwrap();
+        }
+    }
+
+    fn free(&self) {
+        fs::remove_file(self.filler()).unwrap();
+    }
+
+    fn filler(&self) -> PathBuf {
+        self.0.join("filler")
+    }
+}
+
+fn three_small_disks() -> (Ebb, [Disk; 3]) {
+    let ebb = Ebb::new();
+    let disks = ["a", "b", "c"].map(|zone| Disk::mount(&ebb, &format!("hosts/{zone}-1/volumes"), 320));
+    ebb.ok("up --hosts a=1,b=1,c=1");
+    (ebb, disks)
+}
+
+fn await_status(ebb: &Ebb, part: &str) {
+    eventually(&format!("status to say {part:?}"), || ebb.ok("status db").contains(part).then_some(()));
+}
+
+#[test]
+fn clients_are_refused_before_they_fill_the_disks_and_can_delete_their_way_out() {
+    in_namespace(|| {
+        let (ebb, _disks) = three_small_disks();
+        ebb.create("db", THREE_MEMBERS);
+        let connect = |patience| Client::connect(&ebb.endpoint("db")).unwrap().with_patience(patience);
+        let (mut hasty, mut patient) = (connect(Duration::from_secs(5)), connect(PATIENCE));
+        let value = |key: &str| key.repeat((64 << 10) / key.len());
+        let keys = (0..).map(|number: u32| number.to_string());
+        let keys = Vec::from_iter(keys.take_while(|key| match hasty.call(&["SET", key, &value(key)]) {
+            Err(CallError::Refused(error)) if error.contains("OOM") => false,
+            reply => reply.map(|_| true).unwrap(),
+        }));
+        eprintln!("{} MiB fitted", keys.len() / 16);
+        await_status(&ebb, "the disk is nearly full");
+
+        ebb.ok("delete pods --all");
+        for key in &keys {
+            assert_eq!(patient.call(&["GETDEL", key]), Ok(Value::Bulk(value(key).into())));
+        }
+        assert_eq!(patient.call(&["SET", "more", "data"]), Ok(Value::Status("OK".into())));
+    });
+}
+
+#[test]
+fn with_nowhere_else_to_go_a_full_disk_holds_writes_until_there_is_room() {
+    in_namespace(|| {
+        let (ebb, disks) = three_small_disks();
+        let trial = Trial::start_on(ebb, THREE_MEMBERS);
+        let mut client = Client::connect(&trial.url).unwrap().with_patience(PATIENCE);
+        client.call(&["SET", "before", "kept"]).unwrap();
+        for (disk, restarts) in [(&disks[0], false), (&disks[1], true)] {
+            disk.fill();
+            await_status(&trial.ebb, "the disk is nearly full");
+            if restarts {
+                trial.ebb.ok("delete pods --all");
+            }
+            assert_eq!(client.call(&["GET", "before"]), Ok(Value::Bulk("kept".into())));
+            disk.free();
+            trial.serves();
+            trial.ebb.wait("db");
+        }
+        trial.finish(3);
+    });
+}
+
+#[test]
+fn every_disk_is_full_when_every_pod_restarts() {
+    in_namespace(|| {
+        let (ebb, disks) = three_small_disks();
+        let trial = Trial::start_on(ebb, THREE_MEMBERS);
+        for _ in 0..3 {
+            disks.iter().for_each(Disk::fill);
+            trial.ebb.ok("delete pods --all");
+        }
+        eventually("status to name the cause", || {
+            let status = trial.ebb.ok("status db");
+            (status.contains("the disk is nearly full") || status.contains("No space left")).then_some(())
+        });
+        disks.iter().for_each(Disk::free);
+        trial.finish(3);
+    });
+}
+
+/// All of the host's folder fills: its agent's records and its pods' logs too.
+#[test]
+fn a_coordinators_host_fills_up_and_the_others_carry_on() {
+    in_namespace(|| {
+        let ebb = Ebb::new();
+        let disks = ["a-1", "a-2"].map(|host| Disk::mount(&ebb, &format!("hosts/{host}"), 320));
+        ebb.ok(&format!("up --hosts {HOSTS}"));
+        let trial = Trial::start_on(ebb, TEN_MEMBERS);
+        let coordinator = trial.members(|member| member["zone"] == "a" && member["coordinator"] == true);
+        let log = trial.volume(&coordinator[0]).join("coordinator/log");
+        let before = length(&log);
+        disks.iter().for_each(Disk::fill);
+        // The coordinator's log has room set aside, which epochs use up.
+        let others = trial.members(|member| member["zone"] == "b").join(" ");
+        for _ in 0..40 {
+            trial.ebb.ok(&format!("delete pods {others}"));
+            trial.serves();
+            disks.iter().for_each(Disk::fill);
+        }
+        eprintln!("{before} {}\n{}{}", length(&log), trial.ebb.ok("status db"), trial.ebb.ok("get pods"));
+        eprintln!("{}", trial.ebb.ok(&format!("logs {}", coordinator[0])));
+        disks.iter().for_each(Disk::free);
+        trial.finish(10);
+    });
+}
+
+fn length(file: &Path) -> u64 {
+    fs::metadata(file).unwrap().len()
+}
+
+#[test]
+fn the_orchestrators_disk_fills_up_and_no_accepted_request_is_lost() {
+    in_namespace(|| {
+        let ebb = Ebb::new();
+        let disk = Disk::mount(&ebb, "orchestrator", 32);
+        ebb.ok(&format!("up --hosts {HOSTS}"));
+        let trial = Trial::start_on(ebb, TEN_MEMBERS);
+        trial.ebb.ok("pause db");
+        disk.fill();
+        // Its store has some room inside it.
+        let spec = |seconds| format!("{TEN_MEMBERS}, replaceAfter: {seconds}s");
+        let attempts = (1000..3000).map(|seconds| (seconds, trial.ebb.try_apply("db", &spec(seconds))));
+        let (refused, outcome) = attempts.into_iter().find(|(_, it)| it.code != Some(0)).expect("a refusal");
+        eprintln!("{refused} {outcome:?}\n{:?}\n{:?}", trial.ebb.run("status db"), trial.ebb.run("up"));
+        trial.serves();
+
+        disk.free();
+        trial.ebb.ok("up");
+        let stored = trial.ebb.list("get clusters").remove(0);
+        assert!(stored["paused"] == true && stored["generation"].as_u64() > Some(refused - 1000), "{stored}");
+        trial.ebb.ok("resume db");
+        trial.ebb.ok("scale db --members 7");
+        trial.finish(7);
+    });
+}
