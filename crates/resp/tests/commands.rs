@@ -143,6 +143,7 @@ fn outcomes_carry_the_codes_that_clients_act_on() {
         (Outcome::TryAgain("busy"), "-TRYAGAIN busy"),
         (Outcome::ClusterDown("two zones are down"), "-CLUSTERDOWN two zones are down"),
         (Outcome::Uncertain, "-UNCERTAIN "),
+        (Outcome::NoRoom, "-OOM "),
     ] {
         let mut reply = BytesMut::new();
         ebb_resp::encode(&outcome, Protocol::Resp2, &mut reply);

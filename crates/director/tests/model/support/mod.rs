@@ -212,6 +212,7 @@ impl Cluster {
         let (now, Some(&id)) = (self.now, self.sessions.get(&session)) else { return };
         match order {
             Order::Map(update) => self.member(id).learn(now, update),
+            Order::Room(_) => {}
             Order::Muster { .. } => unreachable!("no story asks for a muster"),
             Order::Pace { bytes_per_second, .. } => self.process_mut(id).pace = bytes_per_second,
             Order::Prove { nonce, shards } => {
