@@ -26,7 +26,8 @@ pub fn play(role: Role, path: &Path) -> ExitCode {
 
 fn start_logging(level: Level) {
     let format = tracing_subscriber::fmt().with_ansi(false).with_target(false);
-    format.with_max_level(level).with_writer(std::io::stderr).init();
+    // Otherwise a line that can't be written, as on a full disk, is a panic.
+    format.log_internal_errors(false).with_max_level(level).with_writer(std::io::stderr).init();
 }
 
 /// In any build. A task that panics would otherwise leave a process that looks alive and does half its job.

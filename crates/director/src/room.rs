@@ -15,6 +15,8 @@ use crate::{Action, ClusterMap, Director, SessionId};
 
 /// Beside room to merge a shard: for the log, for flushes, and for what is written before members hear.
 const DISK_RESERVE_BYTES: u64 = 128 << 20;
+/// A member's log grows by a segment at a time.
+const LAST_DISK_BYTES: u64 = 8 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Shortage {
@@ -25,10 +27,18 @@ enum Shortage {
 
 #[derive(Default)]
 pub(crate) struct Rooms {
+    /// The last review found no shortage, and has told everyone.
+    is_at_rest: bool,
     short: BTreeMap<MemberId, Shortage>,
     shards: BTreeMap<ShardId, Room>,
     /// Sessions that have been told of any shard.
     told: BTreeMap<SessionId, BTreeMap<ShardId, Room>>,
+}
+
+/// One that has run out is taken back only once it could receive a copy.
+fn is_out_of_disk(presence: &Presence) -> bool {
+    presence.disk_free_bytes.is_some_and(|free| free < LAST_DISK_BYTES)
+        || presence.is_out_of_disk && !presence.has_disk_for(0)
 }
 
 impl Director {
@@ -36,12 +46,20 @@ impl Director {
         let live = || self.roster.members.iter().filter(|(_, presence)| presence.is_up());
         let mut short: BTreeMap<_, _> =
             live().filter_map(|(&id, presence)| Some((id, self.shortage(map, id, presence)?))).collect();
-        if short.is_empty() && self.rooms.shards.is_empty() {
-            return self.rooms.short.clear();
+        if short.is_empty() && self.rooms.is_at_rest {
+            return;
         }
+        self.rooms.is_at_rest = short.is_empty();
         // A disk that fills is failed over like a dead one, which serves clients better while others have room.
         let roomy = live().filter(|(id, it)| !it.is_leaving() && short.get(id) != Some(&Shortage::Disk));
-        if roomy.map(|(_, presence)| presence.zone).collect::<BTreeSet<_>>().len() >= COPIES {
+        let can_fail_over = roomy.map(|(_, it)| it.zone).collect::<BTreeSet<_>>().len() >= COPIES;
+        for (id, presence) in &mut self.roster.members {
+            let is_out = can_fail_over && short.contains_key(id) && is_out_of_disk(presence);
+            if std::mem::replace(&mut presence.is_out_of_disk, is_out) != is_out {
+                self.dirty.extend(&presence.shards);
+            }
+        }
+        if can_fail_over {
             short.retain(|_, shortage| *shortage != Shortage::Disk);
         }
         let room = |member| match short.get(&member)? {
@@ -71,7 +89,15 @@ impl Director {
         };
         let causes =
             [(Shortage::AtCapacity, "volumeSize is reached"), (Shortage::Disk, "the disk is nearly full")];
-        causes.into_iter().filter_map(blockage).collect()
+        let out_of_disk = self.roster.members.iter().filter(|(_, it)| it.is_out_of_disk);
+        let members: Vec<MemberId> = out_of_disk.map(|(member, _)| *member).collect();
+        let failed_over = (!members.is_empty()).then(|| Blockage {
+            kind: Hindrance::NoRoom,
+            text: format!("the disk is full on {}, and others stand in", list_members(&members)),
+            shards: Vec::new(),
+            members: members.into_iter().collect(),
+        });
+        causes.into_iter().filter_map(blockage).chain(failed_over).collect()
     }
 
     fn shortage(&self, map: &ClusterMap, member: MemberId, presence: &Presence) -> Option<Shortage> {

@@ -58,6 +58,8 @@ pub(crate) struct Presence {
     pub since: Time,
     pub session: Option<Session>,
     pub disk_free_bytes: Option<u64>,
+    /// Its next sync may hang for lack of space, and others can stand in for it.
+    pub is_out_of_disk: bool,
     /// The shards whose records it is sent.
     pub shards: BTreeSet<ShardId>,
     /// How many shards it leads, or is about to.
@@ -139,6 +141,7 @@ impl Roster {
             since: now,
             session: None,
             disk_free_bytes: None,
+            is_out_of_disk: false,
             shards: BTreeSet::new(),
             leads: 0,
             suspect_until: Time::ZERO,

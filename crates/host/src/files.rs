@@ -101,8 +101,17 @@ pub(crate) fn bound_log(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// The last line of a log that says anything, safe to show on a terminal.
+/// The last line of a log that says anything, safe to show on a terminal. On a full disk that may be an old line,
+/// or half of one, so the disk is named too.
 pub(crate) fn last_line(path: &Path) -> Option<String> {
+    let line = last_written_line(path);
+    match rustix::fs::statvfs(path).is_ok_and(|space| space.f_blocks > 0 && space.f_bavail == 0) {
+        true => Some(format!("(the disk is full; free some space) {}", line.unwrap_or_default())),
+        false => line,
+    }
+}
+
+fn last_written_line(path: &Path) -> Option<String> {
     let mut log = File::open(path).ok()?;
     log.seek(SeekFrom::Start(log.metadata().ok()?.len().saturating_sub(1024))).ok()?;
     let mut tail = Vec::new();

@@ -20,9 +20,13 @@ pub struct Store {
 impl Store {
     /// Opens or creates the store, and returns all that it holds.
     pub fn open(path: &Path) -> Result<(Store, Vec<Entry>)> {
-        Self::load(path).with_context(|| {
-            let shown = path.display();
-            format!("cannot open {shown}; if it is damaged, move it aside and run `ebb up`, which adopts the volumes again")
+        Self::load(path).map_err(|error| {
+            // redb's errors don't give the system's as their source.
+            let advice = match format!("{error:#}").contains("No space left") {
+                true => "its disk is full; free some space and run `ebb up`",
+                false => "if it is damaged, move it aside and run `ebb up`, which adopts the volumes again",
+            };
+            error.context(format!("cannot open {}; {advice}", path.display()))
         })
     }
 

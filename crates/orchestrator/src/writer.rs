@@ -11,6 +11,8 @@ use tokio::sync::oneshot;
 use crate::{Core, Now, Observations, feed::Feed, store::Store};
 
 const TICK: Duration = Duration::from_millis(500);
+/// Its log may be on the same full disk, so these replies may be the only word of why it stopped.
+const TIME_FOR_LAST_REPLIES: Duration = Duration::from_millis(250);
 const LARGEST_GROUP: usize = 512;
 
 #[derive(Clone, Copy)]
@@ -99,7 +101,15 @@ fn work(
             sync |= unsynced;
         }
         if sync || !entries.is_empty() {
-            store.write(&entries, sync)?;
+            if let Err(error) = store.write(&entries, sync) {
+                let message = format!(
+                    "the orchestrator cannot write its store, and stops: {error:#}; check its disk, then run \
+                     `ebb up` and see whether this request took effect"
+                );
+                answers.into_iter().for_each(|(answer, _)| drop(answer.send(Err(Error::failed(&message)))));
+                std::thread::sleep(TIME_FOR_LAST_REPLIES);
+                return Err(error);
+            }
             unsynced = !sync;
             feed.publish(entries);
         }

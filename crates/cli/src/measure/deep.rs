@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use ebb_api::{ClusterSpec, Command, Config, Stage};
 use ebb_check::{Pace, Report, Workload};
 use ebb_host::chaos::Fault;
+use futures::FutureExt;
 use procfs::process::Process;
 use tokio::time::sleep;
 
@@ -49,7 +50,7 @@ pub async fn churn(run: &Run) -> Result<Vec<Figure>> {
     let (mut space, mut figures) = (0f64, Vec::new());
     cluster.load.start("1");
     for phase in 1..=CHURN_PHASES {
-        let hold = async { anyhow::Ok(sleep(run.seconds(1800, 10) / CHURN_PHASES).await) };
+        let hold = sleep(run.seconds(1800, 10) / CHURN_PHASES).map(Ok);
         let ((), peaks) = cluster.watched(hold).await?;
         cluster.load.mark(&(phase + 1).to_string());
         // A key that has been written again is live nine times in ten.

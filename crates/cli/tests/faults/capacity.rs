@@ -5,7 +5,7 @@ use ebb_check::{Client, Connection, Endpoint, Value};
 use crate::support::{Ebb, PATIENCE, eventually, text};
 
 const SPEC: &str = "members: 3, coordinators: 3, shards: 1";
-const VALUE: [u8; 32 << 10] = [b'v'; 32 << 10];
+static VALUE: [u8; 32 << 10] = [b'v'; 32 << 10];
 
 fn set(key: usize) -> [Vec<u8>; 3] {
     ["SET".into(), key.to_string().into(), VALUE.into()]

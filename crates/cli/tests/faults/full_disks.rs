@@ -3,13 +3,13 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
 use ebb_check::{CallError, Client, Value};
 
-use crate::support::{Ebb, PATIENCE, eventually};
+use crate::support::{Ebb, PATIENCE, eventually, number};
 use crate::trial::{HOSTS, TEN_MEMBERS, Trial};
 
 const IN_NAMESPACE: &str = "EBB_TEST_IN_NAMESPACE";
@@ -115,9 +115,14 @@ fn with_nowhere_else_to_go_a_full_disk_holds_writes_until_there_is_room() {
         let trial = Trial::start_on(ebb, THREE_MEMBERS);
         let mut client = Client::connect(&trial.url).unwrap().with_patience(PATIENCE);
         client.call(&["SET", "before", "kept"]).unwrap();
-        for (disk, restarts) in [(&disks[0], false), (&disks[1], true)] {
+        for (disk, member, restarts) in [(&disks[0], "db-1", false), (&disks[1], "db-2", true)] {
+            // Deletions are never refused, and those of long keys use up what the log has set aside.
+            let keys = Vec::from_iter((0..200).map(|number| format!("{{k}}{number:0>16000}")));
+            keys.iter().for_each(|key| drop(client.call(&["SET", key, "v"]).unwrap()));
             disk.fill();
             await_status(&trial.ebb, "the disk is nearly full");
+            let _ = Client::connect(&trial.url).unwrap().call(&[&["DEL".into()], &keys[..]].concat());
+            trial.await_log(member, "the disk is full");
             if restarts {
                 trial.ebb.ok("delete pods --all");
             }
@@ -157,25 +162,33 @@ fn a_coordinators_host_fills_up_and_the_others_carry_on() {
         ebb.ok(&format!("up --hosts {HOSTS}"));
         let trial = Trial::start_on(ebb, TEN_MEMBERS);
         let coordinator = trial.members(|member| member["zone"] == "a" && member["coordinator"] == true);
-        let log = trial.volume(&coordinator[0]).join("coordinator/log");
-        let before = length(&log);
-        disks.iter().for_each(Disk::fill);
-        // The coordinator's log has room set aside, which epochs use up.
         let others = trial.members(|member| member["zone"] == "b").join(" ");
-        for _ in 0..40 {
+        let restarts = || {
+            let pods = trial.ebb.list("get pods");
+            pods.iter().filter(|pod| pod["zone"] == "a").map(|pod| number(&pod["restarts"])).sum::<u64>()
+        };
+        disks.iter().for_each(Disk::fill);
+        await_status(&trial.ebb, "the disk is full on");
+        // Enough for everything to have more to log than its last block holds.
+        for _ in 0..10 {
             trial.ebb.ok(&format!("delete pods {others}"));
             trial.serves();
             disks.iter().for_each(Disk::fill);
         }
-        eprintln!("{before} {}\n{}{}", length(&log), trial.ebb.ok("status db"), trial.ebb.ok("get pods"));
-        eprintln!("{}", trial.ebb.ok(&format!("logs {}", coordinator[0])));
+        assert_eq!(restarts(), 0, "a process died of a log line");
+
+        // The coordinator's own log has room set aside, which takes more epochs to use up.
+        let exit = eventually("the coordinator to stop", || {
+            trial.ebb.ok(&format!("delete pods {others}"));
+            disks.iter().for_each(Disk::fill);
+            let pod = trial.ebb.list("get pods").into_iter().find(|pod| pod["name"] == *coordinator[0])?;
+            pod["lastExit"].as_str().map(String::from)
+        });
+        assert!(exit.contains("the disk is full"), "{exit}");
+        trial.serves();
         disks.iter().for_each(Disk::free);
         trial.finish(10);
     });
-}
-
-fn length(file: &Path) -> u64 {
-    fs::metadata(file).unwrap().len()
 }
 
 #[test]
@@ -191,7 +204,10 @@ fn the_orchestrators_disk_fills_up_and_no_accepted_request_is_lost() {
         let spec = |seconds| format!("{TEN_MEMBERS}, replaceAfter: {seconds}s");
         let attempts = (1000..3000).map(|seconds| (seconds, trial.ebb.try_apply("db", &spec(seconds))));
         let (refused, outcome) = attempts.into_iter().find(|(_, it)| it.code != Some(0)).expect("a refusal");
-        eprintln!("{refused} {outcome:?}\n{:?}\n{:?}", trial.ebb.run("status db"), trial.ebb.run("up"));
+        assert!(outcome.stderr.contains("No space left"), "{outcome:?}");
+        eventually("`up` to name the cause", || {
+            trial.ebb.run("up").stderr.contains("the disk is full").then_some(())
+        });
         trial.serves();
 
         disk.free();

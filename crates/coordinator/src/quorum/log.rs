@@ -144,7 +144,8 @@ fn fold(state: Option<Record>, record: Record) -> Option<Record> {
         entries.push(entry);
     }
     let last = entries.last().map_or(checkpoint.at, |entry| entry.at);
-    let is_sound =
-        last == record.promises.last && (checkpoint.at.index..=last.index).contains(&record.commit);
+    let is_sound = last == record.promises.last
+        && (checkpoint.at.index..=last.index).contains(&record.commit)
+        && checkpoint.membership.is_possible();
     is_sound.then_some(Record { checkpoint: Some(checkpoint), entries, ..record })
 }

@@ -35,6 +35,13 @@ impl Membership {
         Self { voters: [voter].into(), ..Self::default() }
     }
 
+    /// Raft panics on any other.
+    pub fn is_possible(&self) -> bool {
+        !self.contains(0)
+            && self.learners.iter().all(|learner| !self.votes(*learner))
+            && (!self.voters.is_empty() || self.nodes().next().is_none())
+    }
+
     pub fn is_joint(&self) -> bool {
         !self.outgoing.is_empty()
     }
