@@ -23,6 +23,7 @@ use crate::member::Member;
 use crate::metrics::RequestMeter;
 use crate::pages::Pages;
 use crate::parting::Notice;
+use crate::turns::Turns;
 
 pub const TIME_TO_AUTHENTICATE: Duration = Duration::from_secs(60);
 /// Past this many bytes of unanswered requests in all, each client gets one request at a time.
@@ -77,6 +78,7 @@ pub struct Clients {
     pub without_room: RefCell<BTreeSet<ShardId>>,
     /// The store's, from 0 to 1.
     pub back_pressure: Cell<f64>,
+    pub turns: Turns,
     pub meter: RequestMeter,
 }
 
@@ -144,7 +146,10 @@ async fn read_requests(member: &Member, client: &Rc<Client>, mut source: ReadHal
         };
         match session.next(&mut input, member) {
             Some(Step::Run(request)) => match request.to_fetch() {
-                None => submit(member, client, request),
+                None => {
+                    clients.turns.wait().await;
+                    submit(member, client, request);
+                }
                 Some(command) => {
                     let page = Box::pin(pages.fetch(member, request.slot(), &command)).await;
                     answer_now(page);
@@ -188,6 +193,7 @@ fn submit(member: &Member, client: &Rc<Client>, request: Request) {
     let mut connection = client.connection.borrow_mut();
     let (slot, protocol, now) = (request.slot(), request.protocol(), node.now());
     let may_write = request.may_write();
+    member.clients.turns.note_request(now);
     let shard = node.routing().shard_of(slot);
     let is_out_of_room = shard.is_some_and(|shard| member.clients.without_room.borrow().contains(&shard));
     let refusal = match connection.would_overtake(slot, now) {

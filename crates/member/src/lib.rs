@@ -19,5 +19,6 @@ mod peers;
 mod start;
 mod ticker;
 mod topology;
+mod turns;
 
 pub use start::run;

@@ -112,6 +112,7 @@ impl Member {
                 node.store().synced(),
             );
             finished_sync.into_iter().for_each(|took| self.meter.note_sync(took));
+            self.clients.turns.note_pump();
             self.clients.back_pressure.set(node.store().back_pressure());
             drop(node);
             outputs.drain(..).for_each(|output| self.carry_out(output, now));

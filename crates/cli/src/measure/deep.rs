@@ -18,7 +18,7 @@ use super::figure::median;
 use super::{Figure, Run};
 use crate::demo::NAME;
 use crate::lab::load::Load;
-use crate::lab::{Lab, timed};
+use crate::lab::{Lab, PATIENCE, timed};
 use crate::output::note;
 
 const VALUE_BYTES: usize = 128;
@@ -32,7 +32,7 @@ const CHURN_PHASES: u32 = 10;
 pub async fn depths(run: &Run) -> Result<Vec<Figure>> {
     let mut figures = Vec::new();
     // A row takes about 165 bytes in a table.
-    for keys in run.sized([6_100_000, 61_000_000], [50_000, 500_000]) {
+    for keys in run.sized([61_000_000, 6_100_000], [500_000, 50_000]) {
         let workload = workload(keys, "set=5,get=1", Pace::Open { rate: 6000 });
         let cluster = Deep::create(run, workload).await?;
         let (steps, peaks) = cluster.watched(cluster.live_through_changes(run)).await?;
@@ -88,7 +88,15 @@ pub async fn churn(run: &Run) -> Result<Vec<Figure>> {
 
 fn workload(keys: u64, mix: &str, pace: Pace) -> Workload {
     let mix = mix.parse().expect("the mix is valid");
-    Workload { keys, value_bytes: VALUE_BYTES, zipf: 0.0, mix, pace, ..Workload::default() }
+    Workload {
+        keys,
+        value_bytes: VALUE_BYTES,
+        zipf: 0.0,
+        mix,
+        pace,
+        give_up_after: PATIENCE,
+        ..Workload::default()
+    }
 }
 
 /// The lab comes before the cap, so that the members have ended when their cgroups are removed.
@@ -130,8 +138,7 @@ impl Deep {
         // Long enough for the merges that the filling left, and that a death isn't taken for a crash loop.
         sleep(run.seconds(15, 1)).await;
         let (status, shards) = (lab.converge(NAME, |_| ()).await?, lab.client.shards(NAME).await?);
-        for file in self.data_folders().await?.iter().flat_map(|folder| files(folder)) {
-            let Ok(file) = File::open(file.path()) else { continue };
+        for file in self.data_files().await? {
             rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
         }
         let names: Vec<_> = status.members.iter().map(|member| member.name.as_str()).collect();
@@ -190,15 +197,24 @@ impl Deep {
         Ok(self.lab.client.volumes().await?.iter().map(|volume| volume.path.join("data")).collect())
     }
 
+    async fn data_files(&self) -> Result<impl Iterator<Item = File>> {
+        let found = self.data_folders().await?.into_iter().flat_map(|folder| files(&folder));
+        Ok(found.filter_map(|file| File::open(file.path()).ok()))
+    }
+
     async fn restarts(&self) -> Result<u32> {
         Ok(self.lab.client.pods().await?.iter().map(|pod| pod.restarts).sum())
     }
 
-    /// Reads back every key. Under the cap each would be a read from the disk, so the cap is lifted.
+    /// Reads back every key. Under the cap each would be a read from the disk, so the cap is lifted,
+    /// and the files are read through first.
     async fn check(&self) -> Result<Report> {
         let started = Instant::now();
         self.load.stop();
         self.cap.iter().try_for_each(Cap::lift)?;
+        for file in self.data_files().await? {
+            std::io::copy(&mut &file, &mut std::io::sink())?;
+        }
         let report = self.load.passed().await?;
         note(&format!("Read back {} keys in {:.0?}", report.read_back.keys, started.elapsed()));
         Ok(report)

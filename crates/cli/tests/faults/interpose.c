@@ -3,6 +3,7 @@
  *
  *   PID.full    that process's writes to its volume fail with ENOSPC
  *   PID.sync    that process's syncs fail with EIO
+ *   PID.slow    that process's reads from its volume take 20 ms each
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -30,6 +31,11 @@ ssize_t write(int fd, const void *bytes, size_t length) {
 
 ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
     return fails(fd, "full", ENOSPC) ? -1 : REAL(pwrite64)(fd, bytes, length, offset);
+}
+
+ssize_t pread64(int fd, void *bytes, size_t length, off64_t offset) {
+    if (fails(fd, "slow", 0)) usleep(20000);
+    return REAL(pread64)(fd, bytes, length, offset);
 }
 
 int fsync(int fd) { return fails(fd, "sync", EIO) ? -1 : REAL(fsync)(fd); }

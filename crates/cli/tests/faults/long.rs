@@ -170,6 +170,23 @@ fn a_full_disk_stalls_no_shard_for_good() {
 }
 
 #[test]
+fn a_pipeline_of_reads_from_a_slow_disk_is_not_taken_for_a_death() {
+    let trial = Trial::start_interposed("members: 5, shards: 10, config: {cacheSize: 1MiB}");
+    let cold = cold_data(&trial.url, 192 << 20);
+    let member = trial.a_primary();
+    let sessions = || trial.ebb.ok(&format!("logs {member}")).matches("reached the coordinators").count();
+    let (before, switch) = (sessions(), trial.switch(&format!("{}.slow", trial.pid(&member).unwrap())));
+    fs::write(&switch, "").unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert!(cold.finish().unwrap().passed()));
+        sleep(Duration::from_secs(8));
+        fs::remove_file(switch).unwrap();
+    });
+    assert_eq!(sessions(), before, "the coordinators gave up on it");
+    trial.finish(5);
+}
+
+#[test]
 fn a_failed_sync_stops_the_process() {
     let trial = Trial::start_interposed(TEN_MEMBERS);
     let member = trial.a_primary();
