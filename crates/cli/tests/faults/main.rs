@@ -3,6 +3,7 @@
 //! These are the short scenarios. `scripts/test --test long_faults` runs the rest.
 
 mod capacity;
+mod secrets;
 #[path = "../support/mod.rs"]
 mod support;
 mod trial;

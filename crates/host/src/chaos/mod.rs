@@ -64,13 +64,9 @@ pub enum Fault {
         #[command(flatten)]
         targets: Targets,
         /// By default the log level is changed instead
-        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+        #[arg(long, value_name = "SIZE")]
         cache_size: Option<Size>,
     },
-}
-
-fn parse_size(text: &str) -> Result<Size, serde_json::Error> {
-    serde_json::from_value(text.into())
 }
 
 /// Returns what it did, in a line or a few. Blocks, so it must not be called from async code.
