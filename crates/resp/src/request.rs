@@ -49,7 +49,7 @@ impl Request {
         match &self.work {
             Work::One(command) => command.may_add_data(),
             Work::Transaction(commands) => commands.iter().any(Command::may_add_data),
-            Work::Scan(_) => false,
+            Work::Scan(_) | Work::Page(_) => false,
         }
     }
 }
