@@ -158,7 +158,7 @@ impl Director {
 
     fn candidates(&self, map: &ClusterMap, must_empty: impl Fn(MemberId) -> bool) -> Candidates {
         let mut candidates = Candidates::default();
-        let creating = map.shards.first().is_some_and(|shard| shard.home.is_empty());
+        let creating = map.epoch_floor == 0 && map.shards.first().is_some_and(|shard| shard.home.is_empty());
         let typical_bytes =
             self.shards.iter().map(|known| known.bytes).sum::<u64>() / self.shards.len().max(1) as u64;
         for (&id, member) in &map.members {

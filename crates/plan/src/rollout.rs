@@ -103,7 +103,10 @@ fn settle(world: &World, draft: &mut Draft) {
     let agrees =
         |member: &Member| member.reported().map_or(member.assigned != wanted, |config| config == wanted);
     let running = world.staying().find_map(Member::reported);
-    if running.is_some() && (world.state.settled_config.is_none() || world.staying().all(agrees)) {
+    if world.state.settled_config.is_none() {
+        // After a lost store, only leavers may be left to show a config that works.
+        draft.state.settled_config = running.or_else(|| world.members().find_map(Member::reported));
+    } else if running.is_some() && world.staying().all(agrees) {
         draft.state.settled_config = running;
     }
 }
