@@ -77,8 +77,7 @@ impl Director {
             Ok(leavers) => leavers,
             Err(refusal) => return self.refuse_proof(request, refusal),
         };
-        let shards: BTreeSet<ShardId> =
-            leavers.iter().flat_map(|leaver| shards_to_prove(map, *leaver)).collect();
+        let shards = shards_to_prove(map, &leavers);
         self.proofs.last_nonce = scramble(self.proofs.last_nonce, request);
         self.proofs.rounds.push(Round {
             request,
@@ -146,13 +145,13 @@ impl Director {
         let stands = |shard| round.proved[&shard].replicas.iter().all(stays) && self.is_provable(map, shard);
         let leavers = sift(map, leavers, stands, "a replica failed during the proof")?;
 
-        let shards: BTreeSet<ShardId> =
-            leavers.iter().flat_map(|leaver| shards_to_prove(map, *leaver)).collect();
+        let shards = shards_to_prove(map, &leavers);
         let replicas = shards.iter().flat_map(|shard| &round.proved[shard].replicas);
+        let count = |leaver| map.known_holdings(leaver).map_or(shards.len(), BTreeSet::len);
         let proof = Proof {
             nonce: round.nonce,
             map_version: map.version(),
-            leavers: leavers.iter().map(|leaver| (*leaver, shards_to_prove(map, *leaver).len())).collect(),
+            leavers: leavers.iter().map(|leaver| (*leaver, count(*leaver))).collect(),
             replicas: replicas.map(|replica| replica.member).collect(),
         };
         let step = Step::Change { fence: round.fence, change: Change::ProveAndRetire(leavers) };
@@ -161,8 +160,13 @@ impl Director {
     }
 }
 
-fn shards_to_prove(map: &ClusterMap, leaver: MemberId) -> Vec<ShardId> {
-    if Guard::FreshProof.holds() { map.shards_to_prove(leaver) } else { Vec::new() }
+fn shards_to_prove(map: &ClusterMap, leavers: &BTreeSet<MemberId>) -> BTreeSet<ShardId> {
+    let holdings: Option<Vec<_>> = leavers.iter().map(|leaver| map.known_holdings(*leaver)).collect();
+    match holdings {
+        _ if !Guard::FreshProof.holds() => BTreeSet::new(),
+        Some(holdings) => holdings.into_iter().flatten().copied().collect(),
+        None => map.records().map(|record| record.id).collect(),
+    }
 }
 
 /// Keeps the leavers that are drained and whose shards all pass. Errs if that leaves none.
@@ -172,17 +176,13 @@ fn sift(
     passes: impl Fn(ShardId) -> bool,
     otherwise: &str,
 ) -> Result<BTreeSet<MemberId>, Refusal> {
-    let (mut verdicts, mut undrained) = (BTreeMap::new(), None);
-    leavers.retain(|&leaver| {
-        if let Err(refusal) = map.check_drained(leaver) {
-            undrained.get_or_insert(refusal);
-            return false;
-        }
-        let shards = shards_to_prove(map, leaver).into_iter();
-        shards.filter(|&shard| !*verdicts.entry(shard).or_insert_with(|| passes(shard))).count() == 0
+    let mut undrained = None;
+    leavers.retain(|leaver| map.check_drained(*leaver).map_err(|why| undrained.replace(why)).is_ok());
+    let failed = Vec::from_iter(shards_to_prove(map, &leavers).into_iter().filter(|shard| !passes(*shard)));
+    leavers.retain(|leaver| {
+        let held = map.known_holdings(*leaver);
+        !failed.iter().any(|shard| held.is_none_or(|held| held.contains(shard)))
     });
-    verdicts.retain(|_, passed| !*passed);
-    let failed = Vec::from_iter(verdicts.into_keys());
     let short =
         (!failed.is_empty()).then(|| Refusal::Waiting(format!("{}: {otherwise}", list_shards(&failed))));
     match short.or(undrained) {

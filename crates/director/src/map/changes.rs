@@ -150,13 +150,10 @@ impl ClusterMap {
         }
     }
 
-    /// What a proof for this member must cover. A quorum that was restarted by force has no full account of
-    /// who held what.
-    pub(crate) fn shards_to_prove(&self, member: MemberId) -> Vec<ShardId> {
-        match self.epoch_floor {
-            0 => self.shards_held(member),
-            _ => self.records().map(|record| record.id).collect(),
-        }
+    /// What a proof for this member must cover. `None` is every shard: the member is forgotten, or the quorum was
+    /// restarted by force and has no full account of who held what.
+    pub(crate) fn known_holdings(&self, member: MemberId) -> Option<&BTreeSet<ShardId>> {
+        self.members.get(&member).filter(|_| self.epoch_floor == 0).map(|member| &member.held)
     }
 
     /// Of a forgotten member, any shard may be on the volume.
