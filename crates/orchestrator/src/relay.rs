@@ -17,6 +17,8 @@ type LogAnswer = std::result::Result<LogChunk, String>;
 pub struct Relay {
     /// For each host that has joined, the version up to which its deleted pods are dead.
     applied: watch::Sender<BTreeMap<String, u64>>,
+    /// How many reports each host has sent.
+    reports: watch::Sender<BTreeMap<String, u64>>,
     /// Log requests that no agent has collected, by id, with their hosts.
     uncollected: watch::Sender<BTreeMap<u64, (String, LogRequest)>>,
     askers: Mutex<BTreeMap<u64, oneshot::Sender<LogAnswer>>>,
@@ -24,7 +26,15 @@ pub struct Relay {
 
 impl Relay {
     pub fn note_applied(&self, host: String, version: u64) {
+        self.reports.send_modify(|reports| *reports.entry(host.clone()).or_default() += 1);
         self.applied.send_if_modified(|applied| applied.insert(host, version) != Some(version));
+    }
+
+    /// Waits for two more reports, since one may have been on its way when the agent died.
+    pub async fn until_proved_alive(&self, host: &str) {
+        let count = |reports: &BTreeMap<String, u64>| reports.get(host).copied().unwrap_or(0);
+        let before = count(&self.reports.borrow());
+        let _ = self.reports.subscribe().wait_for(|reports| count(reports) >= before + 2).await;
     }
 
     pub fn has_joined(&self, host: &str) -> bool {

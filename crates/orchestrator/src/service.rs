@@ -85,7 +85,10 @@ impl Service {
         let kills = !dry_run && matches!(command, Command::DeletePods { .. } | Command::DeleteCluster { .. });
         if let Command::Forget { host } = &command {
             // A host that died a moment ago still counts as ready, and would be refused.
-            let _ = timeout(SILENCE_PATIENCE, self.until_unready(host)).await;
+            tokio::select! {
+                _ = timeout(SILENCE_PATIENCE, self.until_unready(host)) => {}
+                () = self.relay.until_proved_alive(host) => {}
+            }
         }
         let clusters = clusters_to_observe(&self.feed.read().objects, &command);
         let volume_sizes = match &command {

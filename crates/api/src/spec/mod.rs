@@ -35,6 +35,10 @@ pub struct Manifest {
 pub struct ManifestMetadata {
     /// Letters and digits, with `-`, `_` or `.` between them.
     pub name: String,
+    /// Allowed for the sake of Kubernetes tools. Clusters have no namespaces.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schemars(extend("const" = "default"))]
+    pub namespace: Option<String>,
     /// Kept for your own tools; Ebb does not read them.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub labels: BTreeMap<String, String>,
@@ -142,6 +146,10 @@ impl Manifest {
         }
         if !self.kind.eq_ignore_ascii_case("Cluster") {
             return problem("kind", format!("kind is {:?}; the only kind is Cluster", self.kind));
+        }
+        if let Some(namespace) = self.metadata.namespace.as_ref().filter(|name| *name != "default") {
+            let message = format!("namespace is {namespace:?}, but clusters have none; leave it out");
+            return problem("namespace", message);
         }
         match validate_name("cluster", &self.metadata.name) {
             Ok(()) => self.spec.problem(),

@@ -93,6 +93,9 @@ impl FromStr for Period {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
+        if text.trim() == "0" {
+            return Ok(Period(Duration::ZERO));
+        }
         let parsed = text.trim().to_lowercase().parse::<SignedDuration>().ok();
         let period = parsed.and_then(|duration| Duration::try_from(duration).ok()).map(Period);
         period.ok_or_else(|| format!("{text:?} is not a length of time; write one such as 90s, 5m or 2h"))
