@@ -164,7 +164,9 @@ fn the_schema_lists_every_key_and_forbids_others() {
 fn habits_from_kubernetes_are_allowed_where_they_change_nothing() {
     let with = |namespace| {
         let metadata = format!("metadata: {{name: db, namespace: {namespace}}}");
-        parse_manifests(format!("apiVersion: ebb/v1\nkind: Cluster\n{metadata}\nspec: {{members: 5}}").as_bytes())
+        parse_manifests(
+            format!("apiVersion: ebb/v1\nkind: Cluster\n{metadata}\nspec: {{members: 5}}").as_bytes(),
+        )
     };
     assert!(with("default").is_ok());
     assert!(with("prod").unwrap_err().message.starts_with("line 3: namespace"));

@@ -78,7 +78,7 @@ fn open_api() -> Value {
     })
 }
 
-/// Before 1.27, `kubectl` applies nothing without this, and reads it only as protobuf. It has no schemas, and
+/// Debian 12's `kubectl`, 1.20, applies nothing without this, and reads only protobuf. It has no schemas, and
 /// says that clusters and pods take dry runs. The numbers are fields of gnostic's `OpenAPIv2.proto`.
 fn open_api_v2() -> Vec<u8> {
     /// `inner`, inside messages that each have one field, the outermost first.
