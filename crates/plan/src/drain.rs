@@ -115,7 +115,7 @@ fn rate(world: &World, plan: &Membership, seen: &Observation) -> Option<u64> {
         world.has_new_request() || operation.is_some_and(|it| world.since(it.started_at) < WARM_UP);
     let rate = match noted {
         _ if just_asked || leader_age(seen) < WARM_UP => noted.unwrap_or(assumed),
-        _ if present <= assumed / STANDSTILL => return None,
+        _ if present <= noted.unwrap_or(assumed).min(assumed) / STANDSTILL => return None,
         Some(noted) if present < noted * SPEED_UP => noted,
         Some(_) => present,
         // The present rate swings with each shard, which the average since the request doesn't.
