@@ -4,4 +4,4 @@ mod replace;
 pub mod seal;
 
 pub use replace::{open_private, replace, replace_unsynced, sync_folder_of};
-pub use seal::Seal;
+pub use seal::{Broken, Seal};

@@ -72,6 +72,9 @@ pub trait Store {
     /// whole log regardless. A log's base moves only inside `commit`, `install`, `discard` and `maintain`.
     fn hold_log(&mut self, shard: ShardId, hold: bool);
 
+    /// Says that the replica is kept only in case it is needed again, so its files needn't be cached.
+    fn let_cool(&mut self, _shard: ShardId) {}
+
     /// Committed values of a full replica.
     fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage>;
     /// About `limit` live keys at or after a [`crate::slots::rank_of`], never splitting one rank.

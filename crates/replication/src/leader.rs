@@ -142,7 +142,7 @@ impl Leader {
         }
     }
 
-    pub fn serve<S: Store, R>(&mut self, local: &mut Local<S, R>) {
+    fn serve<S: Store, R>(&mut self, local: &mut Local<S, R>) {
         if self.serving_since.is_none() {
             self.serving_since = Some(local.now);
             local.store.commit(self.term.shard, self.activation.start.index);

@@ -172,9 +172,14 @@ impl<O: Operation> Shard<O> {
         let is_staying = local.routing.peer(local.me).is_some_and(|me| !me.leaving);
         let is_fenced = self.promised > active.epoch.number && Guard::FencedDrop.holds();
         let has_data = local.log(self.id).last() != Position::default();
-        if self.record.is_settled() && !self.record.names(local.me) && is_staying && !is_fenced && has_data {
+        if !self.record.is_settled() || self.record.names(local.me) || is_fenced || !has_data {
+            return;
+        }
+        if is_staying {
             local.store.discard(self.id);
             (self.role, self.copying) = (Role::Bystander, Copying::Idle);
+        } else {
+            local.store.let_cool(self.id);
         }
     }
 

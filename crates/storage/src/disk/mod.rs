@@ -6,6 +6,7 @@
 
 mod backlog;
 mod copy;
+mod direct;
 mod entry;
 mod governor;
 mod jobs;

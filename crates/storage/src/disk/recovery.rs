@@ -3,14 +3,13 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use ebb_protocol::log::LogShape;
 use ebb_protocol::{DiskId, ShardId};
 
-use super::backlog;
 use super::entry::{Head, StoredEntry};
 use super::log::frame::{Salt, sound_frames};
 use super::log::record::{self, Manifest, Record};
@@ -18,6 +17,7 @@ use super::replica::{Replica, Stamp};
 use super::sealed::invalid;
 use super::table::Shelf;
 use super::volume::{Kind, Volume};
+use super::{backlog, direct};
 use crate::mark::Reach;
 use crate::rules;
 
@@ -84,9 +84,10 @@ pub fn recover(shelf: &Arc<Shelf>) -> io::Result<Recovered> {
 /// Returns false if the device gave only the start of the segment.
 fn read_segment(volume: &Volume, number: u64, buffer: &mut Vec<u8>) -> io::Result<bool> {
     buffer.clear();
-    match File::open(volume.path(Kind::Segment, number))?.read_to_end(buffer) {
+    let file = File::open(volume.path(Kind::Segment, number)).inspect(direct::bypass_cache)?;
+    match direct::read(file, |piece| buffer.extend_from_slice(piece)) {
         Err(error) if error.raw_os_error() == Some(libc::EIO) => Ok(false),
-        read => read.map(|_| true),
+        read => read.map(|()| true),
     }
 }
 

@@ -2,13 +2,13 @@
 
 use std::io::{self, Read};
 
+use ebb_files::{Broken, Seal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Covers every file in a volume, and the stream that carries a copy.
 pub const FORMAT: u32 = 1;
-const HEADER_BYTES: usize = 16;
+const SEAL: Seal = Seal { tag: FORMAT.to_le_bytes(), seed: FORMAT as u64 };
 const MAX_BYTES: usize = 32 << 20;
 
 pub fn invalid(message: impl Into<String>) -> io::Error {
@@ -16,31 +16,18 @@ pub fn invalid(message: impl Into<String>) -> io::Error {
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = postcard::to_extend(value, vec![0; HEADER_BYTES]).expect("memory takes any value");
-    let (header, body) = bytes.split_at_mut(HEADER_BYTES);
-    header[..4].copy_from_slice(&FORMAT.to_le_bytes());
-    header[4..8].copy_from_slice(&(body.len() as u32).to_le_bytes());
-    header[8..].copy_from_slice(&xxh3_64_with_seed(body, FORMAT.into()).to_le_bytes());
-    bytes
+    SEAL.encode(value)
 }
 
 pub fn read<T: DeserializeOwned>(input: &mut impl Read) -> io::Result<T> {
-    let format = u32::from_le_bytes(read_array(input)?);
-    if format != FORMAT {
-        return Err(invalid(format!(
-            "it is in storage format {format}, and this build reads format {FORMAT}"
-        )));
-    }
-    let length = u32::from_le_bytes(read_array(input)?) as usize;
-    let checksum = u64::from_le_bytes(read_array(input)?);
-    if length > MAX_BYTES {
-        return Err(invalid(format!("it claims to be {length} bytes long")));
-    }
-    let mut body = vec![0; length];
-    input.read_exact(&mut body)?;
-    if xxh3_64_with_seed(&body, FORMAT.into()) != checksum {
-        return Err(invalid("it fails its checksum"));
-    }
+    let body = SEAL.read_body(input, MAX_BYTES).map_err(|broken| match broken {
+        Broken::Io(error) => error,
+        Broken::Tag(tag) => {
+            let format = u32::from_le_bytes(tag);
+            invalid(format!("it is in storage format {format}, and this build reads format {FORMAT}"))
+        }
+        other => invalid(other.to_string()),
+    })?;
     postcard::from_bytes(&body).map_err(|error| invalid(error.to_string()))
 }
 

@@ -11,7 +11,7 @@ use super::replica::Replica;
 use super::table::BadTable;
 use super::tree::Tree;
 use super::upkeep::{Activity, CATCH_UP_SLICE_BYTES};
-use super::volume::Kind;
+use super::volume::{Kind, spawn};
 use super::{DiskCopy, DiskStore};
 use crate::rules;
 
@@ -106,6 +106,13 @@ impl Store for DiskStore {
     fn hold_log(&mut self, shard: ShardId, hold: bool) {
         let was_released = std::mem::replace(&mut self.replica(shard).released, !hold);
         self.upkeep.due |= !hold && !was_released;
+    }
+
+    fn let_cool(&mut self, shard: ShardId) {
+        let tables: Vec<_> = self.replica(shard).tables().cloned().collect();
+        if !tables.is_empty() {
+            spawn("ebb-cool", move || tables.iter().for_each(|table| table.uncache()));
+        }
     }
 
     fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {

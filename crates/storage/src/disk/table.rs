@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,6 +14,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
+use super::direct;
 use super::volume::{Kind, Volume, WRITE_BEHIND_BYTES, stop, write_behind};
 use crate::memtable::Row;
 
@@ -173,44 +174,32 @@ impl Table {
         }
     }
 
-    /// Checks the whole file as the device has it, where the file system lets us past its cache.
+    /// Checks the whole file as the device has it.
     pub fn verify(&self) -> Result<(), BadTable> {
-        let checksum = match self.read_checksum(libc::O_DIRECT) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => self.read_checksum(0),
-            direct => direct,
-        };
-        self.compare(checksum)
+        self.compare(direct::bypass_cache)
     }
 
     pub fn verify_cached(&self) -> Result<(), BadTable> {
-        self.compare(self.read_checksum(0))
+        self.compare(|_| {})
     }
 
-    fn compare(&self, checksum: io::Result<u128>) -> Result<(), BadTable> {
-        match checksum.map_err(|error| self.bad(error))? {
-            checksum if checksum == self.meta.checksum => Ok(()),
-            _ => Err(self.bad(io::Error::other("it fails its checksum"))),
-        }
-    }
-
-    fn read_checksum(&self, flags: i32) -> io::Result<u128> {
-        const ALIGNMENT: usize = 4096;
-        const CHUNK: usize = 256 << 10;
-        let file = File::options().read(true).custom_flags(flags).open(self.path())?;
-        let mut buffer = vec![0u8; CHUNK + ALIGNMENT];
-        let start = buffer.as_ptr().align_offset(ALIGNMENT);
-        let chunk = &mut buffer[start..start + CHUNK];
+    fn compare(&self, prepare: fn(&File)) -> Result<(), BadTable> {
         let mut hasher = Xxh3Default::new();
-        let mut offset = 0;
-        while offset < self.meta.bytes {
-            let read = file.read_at(chunk, offset)?;
-            if read == 0 {
-                break;
+        let file = File::open(self.path()).inspect(prepare);
+        let read = file.and_then(|file| direct::read(file, |piece| hasher.update(piece)));
+        match read.map_err(|error| self.bad(error)) {
+            Ok(()) if hasher.digest128() != self.meta.checksum => {
+                Err(self.bad(io::Error::other("it fails its checksum")))
             }
-            hasher.update(&chunk[..read]);
-            offset += read as u64;
+            read => read,
         }
-        Ok(hasher.digest128())
+    }
+
+    /// Lets the kernel have back the memory in which it caches the file.
+    pub fn uncache(&self) {
+        if let Ok(file) = File::open(self.path()) {
+            let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+        }
     }
 
     /// A process that has run out of files or memory says nothing about the table, which must not be given up.

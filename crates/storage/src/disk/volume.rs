@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::fs::{self, File};
-use std::io::{self, Write};
-
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
@@ -110,13 +109,8 @@ impl Volume {
         }
         let disk = DiskId(rand::random());
         let identity = Identity { cluster: options.cluster, member: options.member, disk };
-        let draft = path.with_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(&sealed::encode(&identity))?;
-        file.sync_all()?;
-        fs::rename(draft, path)?;
-        self.sync_folder()?;
-        File::open(self.dir.parent().unwrap_or(&self.dir))?.sync_all()?;
+        ebb_files::replace(path, &sealed::encode(&identity))?;
+        ebb_files::sync_folder_of(&self.dir)?;
         Ok(identity)
     }
 

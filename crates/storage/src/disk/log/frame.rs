@@ -39,16 +39,16 @@ impl Frame<'_> {
     }
 }
 
-pub fn encode(salt: Salt, offset: u64, reach: Reach, records: &[u8]) -> Vec<u8> {
-    let mut frame = Vec::with_capacity(HEADER_BYTES + records.len());
-    frame.extend(MAGIC);
-    frame.extend(u32::try_from(records.len()).expect("a sync takes under 4 GiB").to_le_bytes());
-    frame.extend(reach.boot.0.to_le_bytes());
-    frame.extend(reach.syncs.to_le_bytes());
-    frame.extend(xxh3_64(records).to_le_bytes());
-    frame.extend(salt.checksum(&frame, offset));
-    frame.extend_from_slice(records);
-    frame
+/// What comes before `records` in a frame at `offset`.
+pub fn header(salt: Salt, offset: u64, reach: Reach, records: &[u8]) -> Vec<u8> {
+    let mut header = Vec::with_capacity(HEADER_BYTES);
+    header.extend(MAGIC);
+    header.extend(u32::try_from(records.len()).expect("a sync takes under 4 GiB").to_le_bytes());
+    header.extend(reach.boot.0.to_le_bytes());
+    header.extend(reach.syncs.to_le_bytes());
+    header.extend(xxh3_64(records).to_le_bytes());
+    header.extend(salt.checksum(&header, offset));
+    header
 }
 
 fn decode(salt: Salt, segment: &[u8], offset: usize) -> Option<Frame<'_>> {

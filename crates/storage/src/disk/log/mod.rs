@@ -2,6 +2,7 @@
 
 pub mod frame;
 pub mod record;
+mod segment;
 pub mod segments;
 
 use std::collections::VecDeque;
@@ -14,7 +15,8 @@ use std::time::{Duration, Instant};
 use ebb_protocol::store::SyncId;
 
 use self::record::Record;
-use self::segments::{FileId, Segments};
+use self::segment::FileId;
+use self::segments::Segments;
 use super::governor::GOVERNOR;
 use super::volume::{is_full, spawn, stop};
 

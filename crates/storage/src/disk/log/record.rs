@@ -121,7 +121,8 @@ mod tests {
         #[test]
         fn a_frame_counts_only_in_its_own_segment_at_its_own_offset(entries in entries(), shift in 1..100usize) {
             let salt = |segment| Salt::new(DiskId(1), segment);
-            let bytes = frame::encode(salt(1), 0, Reach::default(), &encode(&entries));
+            let records = encode(&entries);
+            let bytes = [frame::header(salt(1), 0, Reach::default(), &records), records].concat();
             prop_assert_eq!(frame::sound_frames(salt(1), &bytes).count(), 1);
             prop_assert_eq!(frame::sound_frames(salt(2), &bytes).count(), 0);
             prop_assert_eq!(frame::sound_frames(salt(1), &[vec![0; shift], bytes].concat()).count(), 0);

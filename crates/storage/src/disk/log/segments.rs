@@ -3,69 +3,18 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use super::frame::{self, Salt};
+use super::segment::{FileId, Segment};
 use crate::disk::sealed;
-use crate::disk::volume::{Kind, Volume, in_context, is_full};
+use crate::disk::volume::{Kind, Volume, in_context};
 use crate::mark::{Mark, Reach};
 
-/// A sync that only overwrites blocks needs no change to the file system's own records, so a new segment
-/// is filled with zeros a step ahead of its frames, and old segments are used again.
-const MIN_GROWTH: u64 = 32 << 10;
-const MAX_GROWTH: u64 = 512 << 10;
-const MAX_SPARES: usize = 2;
-
-/// Which file a path led to when it was opened.
-#[derive(Clone, PartialEq, Eq)]
-pub struct FileId {
-    path: PathBuf,
-    device_and_inode: (u64, u64),
-}
-
-impl FileId {
-    pub fn is_still_there(&self) -> bool {
-        fs::metadata(&self.path).is_ok_and(|file| (file.dev(), file.ino()) == self.device_and_inode)
-    }
-}
-
-struct Segment {
-    number: u64,
-    file: File,
-    id: FileId,
-    length: u64,
-    offset: u64,
-}
-
-impl Segment {
-    fn open(volume: &Volume, number: u64, offset: u64) -> io::Result<Self> {
-        let path = volume.path(Kind::Segment, number);
-        let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).open(&path)?;
-        let found = file.metadata()?;
-        let id = FileId { path, device_and_inode: (found.dev(), found.ino()) };
-        Ok(Self { number, file, id, length: found.len(), offset })
-    }
-
-    fn write(&mut self, frame: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(frame, self.offset)?;
-        self.offset += frame.len() as u64;
-        if self.offset > self.length {
-            self.length = self.offset;
-            // After a large frame, zeros would cost more than they save.
-            let growth = self.length.clamp(MIN_GROWTH, MAX_GROWTH);
-            if (frame.len() as u64) < growth / 4 {
-                match self.file.write_all_at(&vec![0; growth as usize], self.length) {
-                    Ok(()) => self.length += growth,
-                    Err(error) if is_full(&error) => {}
-                    Err(error) => return Err(error),
-                }
-            }
-        }
-        Ok(())
-    }
-}
+/// Old segments are written over, which costs less than freeing their blocks and taking new ones.
+const MAX_SPARES: usize = 4;
 
 pub struct MarkFile {
     file: File,
@@ -116,14 +65,9 @@ impl Segments {
         Ok(Self { volume, current: None, live, spares, reach, mark })
     }
 
-    /// Goes on after a segment's last frame, and writes that frame again: if its sync failed, the kernel may
-    /// hold pages that it will serve but never store.
+    /// Goes on after a segment's last frame.
     pub fn resume(&mut self, number: u64, last_frame: std::ops::Range<u64>) -> io::Result<()> {
-        let segment = Segment::open(&self.volume, number, last_frame.end)?;
-        let mut frame = vec![0; (last_frame.end - last_frame.start) as usize];
-        segment.file.read_exact_at(&mut frame, last_frame.start)?;
-        segment.file.write_all_at(&frame, last_frame.start)?;
-        self.current = Some(segment);
+        self.current = Some(Segment::open(self.volume.path(Kind::Segment, number), number, last_frame)?);
         Ok(())
     }
 
@@ -135,19 +79,15 @@ impl Segments {
         }
         let segment = self.current.as_mut().expect("a segment was started");
         let reach = Reach { syncs: self.reach.syncs + 1, ..self.reach };
-        segment.write(&frame::encode(
-            Salt::new(self.volume.first_disk_id, number),
-            segment.offset,
-            reach,
-            records,
-        ))?;
+        let salt = Salt::new(self.volume.first_disk_id, number);
+        segment.append(&frame::header(salt, segment.offset(), reach, records), records)?;
         self.reach = reach;
         Ok(())
     }
 
     pub fn sync(&mut self) -> io::Result<&FileId> {
         let segment = self.current.as_ref().expect("a frame was written");
-        segment.file.sync_data()?;
+        segment.sync()?;
         if !segment.id.is_still_there() {
             return Err(io::Error::other(format!("{} was removed or replaced", segment.id.path.display())));
         }
@@ -163,7 +103,7 @@ impl Segments {
         if let Some(spare) = self.spares.pop_first() {
             fs::rename(self.volume.path(Kind::Spare, spare), self.volume.path(Kind::Segment, number))?;
         }
-        let segment = Segment::open(&self.volume, number, 0)?;
+        let segment = Segment::open(self.volume.path(Kind::Segment, number), number, 0..0)?;
         self.volume.sync_folder().map_err(io::Error::other)?;
         self.live.insert(number);
         self.current = Some(segment);

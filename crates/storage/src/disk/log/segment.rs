@@ -1,0 +1,97 @@
+//! One file of the log, written in whole blocks straight to the device.
+
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+
+use crate::disk::direct::{BLOCK_BYTES, Blocks, bypass_cache};
+use crate::disk::volume::is_full;
+
+/// A sync that only overwrites blocks needs no change to the file system's own records, so a new segment
+/// is filled with zeros a step ahead of its frames.
+const MIN_GROWTH: usize = 32 << 10;
+const MAX_GROWTH: usize = 512 << 10;
+const KEPT_BUFFER_BYTES: usize = 1 << 20;
+
+/// Which file a path led to when it was opened.
+#[derive(Clone, PartialEq, Eq)]
+pub struct FileId {
+    pub path: PathBuf,
+    device_and_inode: (u64, u64),
+}
+
+impl FileId {
+    pub fn is_still_there(&self) -> bool {
+        fs::metadata(&self.path).is_ok_and(|file| (file.dev(), file.ino()) == self.device_and_inode)
+    }
+}
+
+pub struct Segment {
+    pub number: u64,
+    pub id: FileId,
+    file: File,
+    length: u64,
+    /// The log's last bytes, from the start of a block. They are written again with the next frame.
+    tail: Blocks,
+    tail_offset: u64,
+}
+
+impl Segment {
+    /// Goes on after `last_frame`, which is written again: if its sync failed, a cache may hold blocks that
+    /// it will serve but never store.
+    pub fn open(path: PathBuf, number: u64, last_frame: Range<u64>) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+        let found = file.metadata()?;
+        let id = FileId { path, device_and_inode: (found.dev(), found.ino()) };
+        bypass_cache(&file);
+        let tail_offset = last_frame.start - last_frame.start % BLOCK_BYTES as u64;
+        let tail_bytes = (last_frame.end - tail_offset) as usize;
+        let mut tail = Blocks::new(BLOCK_BYTES);
+        tail.resize(tail_bytes.next_multiple_of(BLOCK_BYTES), 0);
+        if file.read_at(&mut tail, tail_offset)? < tail_bytes {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        tail.truncate(tail_bytes);
+        Ok(Self { number, id, file, length: found.len(), tail, tail_offset })
+    }
+
+    /// Where the next frame goes.
+    pub fn offset(&self) -> u64 {
+        self.tail_offset + self.tail.len() as u64
+    }
+
+    /// After a failure the call can be repeated.
+    pub fn append(&mut self, header: &[u8], records: &[u8]) -> io::Result<()> {
+        let kept = self.tail.len();
+        self.tail.extend_from_slice(header);
+        self.tail.extend_from_slice(records);
+        let used = self.tail.len();
+        let growth = (self.length as usize).clamp(MIN_GROWTH, MAX_GROWTH);
+        // After a large frame, zeros would cost more than they save.
+        let zeros = if self.offset() > self.length && records.len() < growth / 4 { growth } else { 0 };
+        let written = match self.write_tail(used + zeros) {
+            Err(error) if is_full(&error) && zeros > 0 => self.write_tail(used),
+            written => written,
+        };
+        written.inspect_err(|_| self.tail.truncate(kept))?;
+        let whole_blocks = used - used % BLOCK_BYTES;
+        self.tail.copy_within(whole_blocks..used, 0);
+        self.tail.truncate(used - whole_blocks);
+        self.tail.shrink_to(KEPT_BUFFER_BYTES);
+        self.tail_offset += whole_blocks as u64;
+        Ok(())
+    }
+
+    fn write_tail(&mut self, bytes: usize) -> io::Result<()> {
+        self.tail.resize(bytes.next_multiple_of(BLOCK_BYTES), 0);
+        self.file.write_all_at(&self.tail, self.tail_offset)?;
+        self.length = self.length.max(self.offset());
+        Ok(())
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+}
