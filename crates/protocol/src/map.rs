@@ -128,6 +128,7 @@ pub struct MapUpdate {
     /// Members that are gone for good.
     pub forgotten: Vec<MemberId>,
     /// Active primaries. Those of shards that don't concern the member may come late, in batches.
+    #[serde(with = "crate::routes")]
     pub routes: Vec<(ShardId, MemberId)>,
     /// Records that name this member or list it as former, and those it may still hold data for
     /// (registered holdings, or named earlier in the session), until one is sent settled.

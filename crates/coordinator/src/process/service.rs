@@ -27,6 +27,8 @@ use crate::quorum::{Coordinator, Input, Output, Settings, Write};
 const UNNEEDED: Duration = Duration::from_secs(5);
 /// Bounds how long a stream of input can put off a poll, and with it the leader's heartbeats.
 const LONGEST_GATHERING: Duration = Duration::from_millis(5);
+/// A leader works for every member, yet on a busy host it gets no more time than any one of them.
+const NICENESS: i32 = -15;
 
 type Arrival = (Handshake, std::net::TcpStream);
 
@@ -90,6 +92,8 @@ fn spawn_vital(name: &str, work: impl FnOnce() -> io::Result<()> + Send + 'stati
 }
 
 fn run(shared: &Arc<Shared>, arrivals: &mut mpsc::UnboundedReceiver<Arrival>) -> io::Result<()> {
+    // Refused unless the limit on niceness allows it. Linux applies it to this thread and those that it starts.
+    let _ = rustix::process::setpriority_process(None, NICENESS);
     let (disk, found) = Disk::open(&shared.launch)?;
     let core =
         Coordinator::new(Duration::ZERO, shared.launch.member, rand::random(), found, Settings::default())
