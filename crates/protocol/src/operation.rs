@@ -28,7 +28,10 @@ pub trait Operation {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome<Reply> {
     Done(Reply),
-    Moved { slot: u16, to: SocketAddr },
+    Moved {
+        slot: u16,
+        to: SocketAddr,
+    },
     TryAgain(&'static str),
     ClusterDown(&'static str),
     Uncertain,

@@ -85,6 +85,8 @@ enum Benchmark {
     ControlPlane,
     /// 40 clusters of 90 members, all shrinking at once
     Fleet,
+    /// One cluster shrinking alone, then three at once on the same hosts. Needs 17 GB of disk
+    Neighbours,
     /// Members of 1 GB and of 10 GB: memory, restart, proof, drain and latency. Needs 42 GB of disk
     Deep,
     /// Members of 4 GB under more overwrites and deletions than they can take, for 30 minutes
@@ -141,6 +143,7 @@ impl Run {
             Benchmark::Thousand => shrinks::thousand(self, name).await,
             Benchmark::ControlPlane => scale::control_plane(self).await,
             Benchmark::Fleet => scale::fleet(self).await,
+            Benchmark::Neighbours => scale::neighbours(self).await,
             Benchmark::Deep => deep::depths(self).await,
             Benchmark::Churn => deep::churn(self).await,
         }

@@ -101,6 +101,45 @@ async fn idle(run: &Run, lab: &Lab, clusters: &[Status], prefix: &str) -> Result
     Ok(figures)
 }
 
+/// Clusters that share their hosts' copy bandwidth together move no more in a second than one does alone.
+pub async fn neighbours(run: &Run) -> Result<Vec<Figure>> {
+    let data = run.sized("1GB", "16MB");
+    let job = options(&format!(
+        "--members 15 --to 9 --data {data} --value-size 1KiB --rate 500 --read-rate 0 --no-deletion"
+    ));
+    let (lab, mut figures) = (&run.lab()?, Vec::new());
+    for (label, names) in [("alone", &["alone"][..]), ("three at once", &["first", "second", "third"])] {
+        let mut loads = Vec::new();
+        for name in names {
+            lab.create(name, job.spec()).await?;
+            let load = lab.load(name, job.workload()).await?;
+            load.preload(None).await?;
+            load.start("before");
+            loads.push(load);
+        }
+        tokio::time::sleep(run.seconds(5, 1)).await;
+        loads.iter().for_each(|load| load.mark("shrink"));
+        let shrink = async |name: &&str| {
+            lab.request(scale(name, job.to())).await?;
+            lab.converge(name, |_| ()).await
+        };
+        let shrunk = try_join_all(names.iter().map(|name| timed(shrink(name)))).await?;
+        let reports = try_join_all(loads.iter().map(|load| load.passed())).await?;
+
+        let times = || shrunk.iter().map(|(_, seconds)| *seconds);
+        let (first, last) = (times().fold(f64::MAX, f64::min), times().fold(0.0, f64::max));
+        let moved: u64 = shrunk.iter().map(|(status, _)| status.drain.bytes_moved).sum();
+        let p99s = reports.iter().map(|report| report.phases[1].interval.writes.p99_ms);
+        figures.extend([
+            Figure::new(format!("{label}: first to finish"), first, "s"),
+            Figure::new(format!("{label}: last to finish"), last, "s"),
+            Figure::new(format!("{label}: drain, in all"), moved as f64 / 1e6 / last, "MB/s"),
+            Figure::new(format!("{label}: worst write p99"), p99s.fold(0.0, f64::max), "ms"),
+        ]);
+    }
+    Ok(figures)
+}
+
 pub async fn fleet(run: &Run) -> Result<Vec<Figure>> {
     let job = options(run.sized(
         "--members 90 --to 54 --data 16MB --rate 50 --drain-rate 16KiB",
