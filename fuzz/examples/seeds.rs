@@ -18,7 +18,8 @@ const SPEC: &str = "apiVersion: ebb/v1\nkind: Cluster\nmetadata:\n  name: db\nsp
 
 fn main() {
     save("spec", "whole", SPEC.as_bytes());
-    let commands = "AUTH secret\r\nMULTI\r\nSET k \"a\\x41\" NX GET\r\nINCRBY k 2\r\nEXEC\r\nSCAN 0 MATCH [a-k]*\r\n";
+    let commands =
+        "AUTH secret\r\nMULTI\r\nSET k \"a\\x41\" NX GET\r\nINCRBY k 2\r\nEXEC\r\nSCAN 0 MATCH [a-k]*\r\n";
     save("resp", "inline", format!("\x03{commands}").as_bytes());
     save("resp", "framed", b"\x83*3\r\n$4\r\nMSET\r\n$1\r\nk\r\n$1\r\n1\r\n*2\r\n$5\r\nHELLO\r\n$1\r\n3\r\n");
     let hello = [&[ebb_net::MAGIC, 1, 0][..], &1u64.to_le_bytes(), &2u32.to_le_bytes(), &[7; 28], SEPARATOR];
@@ -34,7 +35,8 @@ fn main() {
         let segment = fs::read(home.files("log").last().unwrap()).unwrap();
         save("log", &writes.to_string(), &unsealed(&segment, 40, usize::MAX));
 
-        let (export, (mut sending, mut receiving)) = (running.store.export(SHARD, 0).unwrap(), ebb_fuzz::storage::socket_pair());
+        let (export, (mut sending, mut receiving)) =
+            (running.store.export(SHARD, 0).unwrap(), ebb_fuzz::storage::socket_pair());
         let sender = std::thread::spawn(move || export.send(&mut sending).map(|()| sending));
         receiving.write_all(&[1; 64]).unwrap();
         let sending = sender.join().unwrap().unwrap();
@@ -57,7 +59,9 @@ fn unsealed(mut bytes: &[u8], header_bytes: usize, most: usize) -> Vec<u8> {
     for _ in 0..most {
         let Some((header, rest)) = bytes.split_at_checked(header_bytes) else { break };
         let length = u32::from_le_bytes(header[4..8].try_into().unwrap()) as usize;
-        let Some((body, rest)) = rest.split_at_checked(length).filter(|_| header[0] != 0) else { return input };
+        let Some((body, rest)) = rest.split_at_checked(length).filter(|_| header[0] != 0) else {
+            return input;
+        };
         input.extend([body, SEPARATOR].concat());
         bytes = rest;
     }
@@ -67,7 +71,11 @@ fn unsealed(mut bytes: &[u8], header_bytes: usize, most: usize) -> Vec<u8> {
 fn coordinator_log() -> Vec<u8> {
     let (member, found) = (MemberId(1), Recovered::read(&[], &[]).unwrap());
     let mut core = Coordinator::new(Time::ZERO, member, 0, found, Settings::default()).unwrap();
-    core.bootstrap(Time::ZERO, MemberSpec { id: member, zone: "a".into(), host: "a-1".into(), capacity_bytes: 1 }, 1);
+    core.bootstrap(
+        Time::ZERO,
+        MemberSpec { id: member, zone: "a".into(), host: "a-1".into(), capacity_bytes: 1 },
+        1,
+    );
     let mut log = Vec::new();
     for now in (0..100).map(|step| Time::from_millis(10 * step)) {
         for output in core.poll(now) {

@@ -1,9 +1,11 @@
-//! A coordinator's log and mark. They are refused, or a coordinator starts from them.
+//! A coordinator's log and mark. Cutting off what follows the intact records, as a start does, changes nothing
+//! that was read from them.
+//!
+//! The entries are not applied: a well-formed history that no leader could have made ends in an assertion.
 
 #![no_main]
 
-use ebb_coordinator::quorum::{Coordinator, Recovered, Settings};
-use ebb_protocol::{MemberId, Time};
+use ebb_coordinator::quorum::{Memory, Recovered};
 use xxhash_rust::xxh3::xxh3_64;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
@@ -12,10 +14,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     };
     let log = ebb_fuzz::sealed(input, block);
     for mark in [&[], &log[..]] {
-        let Ok(found) = Recovered::read(&log, mark) else { return };
-        assert!(found.intact_bytes <= log.len());
-        if let Ok(coordinator) = Coordinator::new(Time::ZERO, MemberId(1), 0, found, Settings::default()) {
-            coordinator.survivor();
-        }
+        let Ok(mut found) = Recovered::read(&log, mark) else { return };
+        let mut again = Recovered::read(&log[..found.intact_bytes], mark).unwrap();
+        // Only damage that is still there shows that something was lost.
+        (found.memory, again.memory) = (Memory::Whole, Memory::Whole);
+        assert_eq!(found, again);
     }
 });

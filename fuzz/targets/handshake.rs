@@ -14,7 +14,8 @@ use tokio::runtime::{Builder, Runtime};
 
 const KEY: &str = "key";
 
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Builder::new_current_thread().enable_all().build().unwrap());
+static RUNTIME: LazyLock<Runtime> =
+    LazyLock::new(|| Builder::new_current_thread().enable_all().build().unwrap());
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let key = hmac::Key::new(hmac::HMAC_SHA256, KEY.as_bytes());

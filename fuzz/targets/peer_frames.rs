@@ -4,18 +4,20 @@
 
 use ebb_net::admin::{DirectCall, DirectReply};
 use ebb_net::frame::{decode, encode};
+use ebb_net::leader::{FromLeader, Greeting};
 use ebb_protocol::admin::{AdminReply, AdminRequest};
 use ebb_protocol::control::{Order, Report};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const KINDS: [fn(&[u8]); 8] = [
+const KINDS: [fn(&[u8]); 9] = [
     check::<ebb_replication::Message>,
     check::<ebb_coordinator::quorum::PeerMessage>,
     check::<Report>,
-    check::<Order>,
+    check::<FromLeader<Order>>,
     check::<AdminRequest>,
-    check::<AdminReply>,
+    check::<FromLeader<AdminReply>>,
+    check::<Greeting>,
     check::<DirectCall>,
     check::<DirectReply>,
 ];

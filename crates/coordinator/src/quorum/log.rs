@@ -149,3 +149,18 @@ fn fold(state: Option<Record>, record: Record) -> Option<Record> {
         && checkpoint.membership.is_possible();
     is_sound.then_some(Record { checkpoint: Some(checkpoint), entries, ..record })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_membership_that_raft_would_panic_on_is_refused() {
+        let read = |learner| {
+            let membership = Membership { learners: [learner].into(), ..Membership::sole(1) };
+            let checkpoint = Some(Checkpoint { membership, ..Checkpoint::default() });
+            Recovered::read(&seal(&Record { checkpoint, ..Record::default() }), &[]).map(drop)
+        };
+        assert_eq!([2, 1, 0].map(read), [Ok(()), Err(LogError::Senseless), Err(LogError::Senseless)]);
+    }
+}

@@ -1,7 +1,8 @@
 //! The log's recent entries and the state that they led to, in memory, as Raft reads them.
 
 use ebb_director::{ClusterMap, Command, Outcome};
-use raft::eraftpb::{Entry, EntryType, HardState, Snapshot};
+use protobuf::Message as _;
+use raft::eraftpb::{ConfChangeV2, Entry, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
 use super::log::{Checkpoint, LogError, LogPosition, Record, StoredEntry};
@@ -20,6 +21,9 @@ pub(super) struct Store {
 
 impl Store {
     pub fn new(record: Record) -> Result<Self, LogError> {
+        if !record.entries.iter().all(is_readable) {
+            return Err(LogError::Senseless);
+        }
         let Checkpoint { at, membership, map } = record.checkpoint.unwrap_or_default();
         let map = if map.is_empty() { Ok(ClusterMap::default()) } else { postcard::from_bytes(&map) };
         let (term, vote) = (record.promises.term, record.promises.vote);
@@ -99,6 +103,13 @@ pub(super) fn apply_commands(
     }
 }
 
+fn is_readable(entry: &StoredEntry) -> bool {
+    match entry.changes_membership {
+        true => ConfChangeV2::parse_from_bytes(&entry.data).is_ok(),
+        false => entry.data.is_empty() || postcard::from_bytes::<Vec<Command>>(&entry.data).is_ok(),
+    }
+}
+
 impl From<Entry> for StoredEntry {
     fn from(entry: Entry) -> Self {
         Self {
@@ -162,5 +173,19 @@ impl raft::Storage for Store {
         (metadata.term, metadata.index) = (at.term, at.index);
         metadata.set_conf_state((&membership).into());
         Ok(snapshot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_entry_that_cannot_be_read_is_refused_before_any_is_applied() {
+        for changes_membership in [false, true] {
+            let entry = StoredEntry { at: LogPosition::default(), changes_membership, data: vec![1].into() };
+            let refusal = Store::new(Record { entries: vec![entry], ..Record::default() }).err();
+            assert_eq!(refusal, Some(LogError::Senseless));
+        }
     }
 }
