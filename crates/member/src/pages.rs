@@ -4,8 +4,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
-use ebb_resp::{Frames, Server};
+use bytes::Bytes;
+use ebb_resp::{Replies, Server};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -64,14 +64,11 @@ impl Pages {
 
 async fn call(stream: &mut TcpStream, command: &[u8]) -> io::Result<Bytes> {
     stream.write_all(command).await?;
-    let (mut frames, mut reply) = (Frames::default(), BytesMut::with_capacity(4096));
-    loop {
-        let seen = reply.len();
-        if stream.read_buf(&mut reply).await? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        if frames.end_in(&reply[seen..]).is_some() {
-            return Ok(reply.freeze());
+    let mut replies = Replies::default();
+    while stream.read_buf(replies.room()).await? > 0 {
+        if let Some(reply) = replies.take() {
+            return Ok(reply);
         }
     }
+    Err(io::ErrorKind::UnexpectedEof.into())
 }

@@ -1,5 +1,9 @@
 //! For those who pass requests and replies on without reading them.
 
+use bytes::{Bytes, BytesMut};
+
+const READ_BYTES: usize = 4096;
+
 /// Finds the ends of RESP values in a stream, in constant memory.
 #[derive(Debug, Default)]
 pub struct Frames {
@@ -25,6 +29,7 @@ impl Frames {
                 used += 1;
                 if byte == b'\n' {
                     self.lost = self.end_line().is_none();
+                    self.line.clear();
                 } else if self.line.len() < 32 {
                     self.line.push(byte);
                 }
@@ -37,8 +42,7 @@ impl Frames {
     }
 
     fn end_line(&mut self) -> Option<()> {
-        let line = std::mem::take(&mut self.line);
-        let (kind, rest) = line.split_first()?;
+        let (kind, rest) = self.line.split_first()?;
         let length = || std::str::from_utf8(rest).ok()?.trim_end().parse::<i32>().ok();
         self.missing = self.missing.saturating_sub(1);
         match kind {
@@ -53,5 +57,28 @@ impl Frames {
 
     pub fn is_between_frames(&self) -> bool {
         !self.lost && self.missing == 0 && self.skipping == 0 && self.line.is_empty()
+    }
+}
+
+/// Cuts what a member sends into whole replies.
+#[derive(Debug, Default)]
+pub struct Replies {
+    frames: Frames,
+    input: BytesMut,
+    seen: usize,
+}
+
+impl Replies {
+    /// `None` asks for more bytes to be read into [`Replies::room`].
+    pub fn take(&mut self) -> Option<Bytes> {
+        let start = std::mem::replace(&mut self.seen, self.input.len());
+        let end = start + self.frames.end_in(&self.input[start..])?;
+        self.seen = 0;
+        Some(self.input.split_to(end).freeze())
+    }
+
+    pub fn room(&mut self) -> &mut BytesMut {
+        self.input.reserve(READ_BYTES);
+        &mut self.input
     }
 }

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use ebb_protocol::MemberId;
 
 pub use errand::{Errand, proxy_password};
-pub use frames::Frames;
+pub use frames::{Frames, Replies};
 pub use parser::MAX_REQUEST_BYTES;
 pub use receipt::{Fate, Receipt};
 pub use reply::{Protocol, Reply, command, encode, moved_to};

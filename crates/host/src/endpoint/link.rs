@@ -3,17 +3,13 @@
 use std::io;
 use std::net::SocketAddr;
 
-use bytes::{Bytes, BytesMut};
-use ebb_resp::{Frames, PROBE, command};
+use bytes::Bytes;
+use ebb_resp::{PROBE, Replies, command};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
-
-use super::relay::ask;
-
-const READ_BYTES: usize = 64 << 10;
 
 struct Call {
     commands: Bytes,
@@ -93,7 +89,7 @@ async fn send(
 }
 
 async fn receive(mut source: ReadHalf<'_>, mut awaited: mpsc::UnboundedReceiver<Awaited>) -> io::Result<()> {
-    let mut input = BytesMut::new();
+    let mut input = Replies::default();
     loop {
         let mut reply = next_reply(&mut source, &mut input).await?;
         let Awaited { replies, answer } = awaited.try_recv().map_err(|_| io::ErrorKind::InvalidData)?;
@@ -107,17 +103,18 @@ async fn receive(mut source: ReadHalf<'_>, mut awaited: mpsc::UnboundedReceiver<
     }
 }
 
-async fn next_reply(source: &mut ReadHalf<'_>, input: &mut BytesMut) -> io::Result<Bytes> {
-    let (mut frames, mut seen) = (Frames::default(), 0);
+/// Sends a command of the endpoint's own, on a connection that awaits no other reply.
+pub(crate) async fn ask(stream: &mut TcpStream, command: &[u8]) -> io::Result<Bytes> {
+    stream.write_all(command).await?;
+    next_reply(&mut stream.split().0, &mut Replies::default()).await
+}
+
+async fn next_reply(source: &mut ReadHalf<'_>, input: &mut Replies) -> io::Result<Bytes> {
     loop {
-        if let Some(end) = frames.end_in(&input[seen..]) {
-            return Ok(input.split_to(seen + end).freeze());
+        if let Some(reply) = input.take() {
+            return Ok(reply);
         }
-        seen = input.len();
-        if input.capacity() - seen < READ_BYTES / 16 {
-            input.reserve(READ_BYTES);
-        }
-        if source.read_buf(input).await? == 0 {
+        if source.read_buf(input.room()).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }

@@ -21,9 +21,9 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
+pub(crate) use self::link::ask;
 use self::proxy::Proxy;
 use self::relay::Targets;
-pub(crate) use self::relay::ask;
 use crate::installation::Setup;
 use crate::memory::Memory;
 use crate::ports::Ports;

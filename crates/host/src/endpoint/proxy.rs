@@ -17,7 +17,7 @@ use super::courier::Courier;
 use super::relay::{HOLD, SILENCE, Targets, count_shards, refuse, relay};
 
 /// The most that one client has under way.
-const ROUND_REQUESTS: usize = 256;
+const ROUND_REQUESTS: usize = 64;
 const ROUND_BYTES: usize = 8 << 20;
 const LOGIN_BYTES: usize = 2048;
 const READ_BYTES: usize = 16 << 10;

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ebb_resp::{CUT_OFF, Frames, PROBE, command};
+use ebb_resp::{CUT_OFF, PROBE, command};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::conversation::Conversation;
+use super::link::ask;
 
 /// How long a request waits for any member to come up.
 pub(super) const HOLD: Duration = Duration::from_secs(5);
@@ -241,22 +242,6 @@ async fn greet(address: SocketAddr, setup: &[Vec<u8>]) -> io::Result<Member> {
 async fn says_it_is_cut_off(stream: &mut TcpStream) -> io::Result<bool> {
     let reply = ask(stream, &command(&[PROBE])).await?;
     Ok(reply.trim_ascii().strip_prefix(b"+") == Some(CUT_OFF.as_bytes()))
-}
-
-/// Sends a command of the endpoint's own, and returns the start of the reply.
-pub(crate) async fn ask(stream: &mut TcpStream, command: &[u8]) -> io::Result<Vec<u8>> {
-    stream.write_all(command).await?;
-    let (mut frames, mut buffer, mut start) = (Frames::default(), [0; 512], Vec::new());
-    loop {
-        let read = stream.read(&mut buffer).await?;
-        if read == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        start.extend(buffer[..read].iter().take(buffer.len() - start.len()));
-        if frames.end_in(&buffer[..read]).is_some() {
-            return Ok(start);
-        }
-    }
 }
 
 #[cfg(test)]
