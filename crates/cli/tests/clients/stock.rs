@@ -192,10 +192,13 @@ impl Script {
         })
     }
 
-    /// Waits until the member behind the endpoint has 2,000 more keys.
+    /// Waits for 2,000 more keys: in the cluster for the proxy, and otherwise on the member behind the endpoint.
     pub fn await_writes(&mut self, url: &str) {
         let Endpoint { address, password } = Endpoint::parse(url).unwrap();
-        let mut connection = Connection::log_in(address, &password, PATIENCE).unwrap();
+        let mut connection = Connection::open(address, PATIENCE).unwrap();
+        connection
+            .call(&["AUTH", if url.contains("//proxy:") { "proxy" } else { "default" }, &password])
+            .unwrap();
         let mut keys = || match connection.call(&["DBSIZE"]).unwrap() {
             Value::Integer(keys) => keys,
             other => panic!("{other:?}"),
@@ -266,7 +269,8 @@ pub fn blocking_redis_rs(url: &str) -> Round {
 /// The settings in docs/clients.md: no retries, and a new connection after any error.
 fn redis_rs_without_retries(url: &str) -> Round {
     use redis::TypedCommands;
-    let client = ClusterClient::builder([url]).retries(0).build().unwrap();
+    let client =
+        ClusterClient::builder([url]).retries(0).response_timeout(Duration::from_secs(15)).build().unwrap();
     let mut kept = None;
     Box::new(move |key| {
         let read = kept.take().map_or_else(|| client.get_connection(), Ok).and_then(|mut connection| {

@@ -242,7 +242,7 @@ fn member_command(agent: &Agent, dir: &PodDir, plan: &mut MemberPlan) -> Result<
         plan.launch.config = on_disk.config;
     }
     volume::create(&plan.launch.volume)?;
-    let listener = listen(agent, &dir.name(), plan)?;
+    let listener = listen(agent, dir.name(), plan)?;
     plan.new_address = false;
     plan.launch.address = listener.local_addr()?;
     plan.launch.marks = agent.ports.memory.marks(&agent.dir.0, plan.launch.cluster, plan.launch.member)?;
