@@ -45,7 +45,8 @@ Only `UNCERTAIN` or a closed connection is true of it, and redis-benchmark exits
 client's write. What is left is to find out the write's fate, which takes a record in the same log entry: a receipt.
 
 Receipts need a process that outlives the pods in every request's path. Making the endpoint advertise itself to everyone
-would have cost RATIO So it does that only for the user `proxy`,
+would have cost half the unpipelined rate and six sevenths of the pipelined (redis-benchmark `SET` on 15 members, homes in
+memory, busy machine: 25,000/s against 48,000, and 92,000/s against 658,000). So it does that only for the user `proxy`,
 which needs no second port and which every client can put in its URL.
 
 Receipts are kept for each lane of a shard, not for each client, so they are bounded by concurrency and need no
