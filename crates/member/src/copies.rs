@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -18,6 +18,7 @@ use tokio::net::TcpStream;
 use tokio::task::spawn_local;
 use tracing::{debug, info};
 
+use crate::intake::Intake;
 use crate::member::Member;
 
 const SILENCE: Duration = Duration::from_secs(10);
@@ -39,35 +40,9 @@ pub struct Copies {
     pub finished: tokio::sync::Notify,
 }
 
-/// Counts and paces the bytes of all incoming copies.
-#[derive(Default)]
-struct Intake {
-    bytes: AtomicU64,
-    /// 0 is no cap.
-    bytes_per_second: AtomicU64,
-    busy_until: Mutex<Option<Instant>>,
-}
-
-impl Intake {
-    fn take(&self, bytes: u64) {
-        self.bytes.fetch_add(bytes, Ordering::Relaxed);
-        let rate = self.bytes_per_second.load(Ordering::Relaxed);
-        if rate > 0 {
-            let now = Instant::now();
-            let mut busy_until = self.busy_until.lock().unwrap_or_else(PoisonError::into_inner);
-            // The time that these bytes took to arrive and be written counts toward their share.
-            let share = Duration::from_secs_f64(bytes as f64 / rate as f64);
-            let due = busy_until.map_or(now, |until| until + share).max(now);
-            *busy_until = Some(due);
-            drop(busy_until);
-            std::thread::sleep(due - now);
-        }
-    }
-}
-
 impl Copies {
     pub fn received_bytes(&self) -> u64 {
-        self.intake.bytes.load(Ordering::Relaxed)
+        self.intake.bytes()
     }
 
     pub fn is_receiving(&self) -> bool {
@@ -75,7 +50,7 @@ impl Copies {
     }
 
     pub fn pace(&self, bytes_per_second: Option<u64>) {
-        self.intake.bytes_per_second.store(bytes_per_second.map_or(0, |rate| rate.max(1)), Ordering::Relaxed);
+        self.intake.set_rate(bytes_per_second);
     }
 
     pub fn start(&self, member: &Rc<Member>, request: CopyRequest) {
@@ -100,7 +75,7 @@ impl Copies {
 
     pub fn cancel(&self, id: u64) {
         if let Some(cancelled) = self.cancelled.borrow().get(&id) {
-            cancelled.store(true, Ordering::Relaxed);
+            self.intake.cancel(cancelled);
         }
     }
 }
@@ -119,7 +94,7 @@ async fn fetch(
     let import = member.feed().store_mut().import(shard);
     let intake = member.copies.intake.clone();
     let on_bytes = move |bytes| {
-        intake.take(bytes);
+        intake.take(bytes, &cancelled);
         let goes_on = !cancelled.load(Ordering::Relaxed) && gate.reversed().is_open();
         if goes_on { Ok(()) } else { Err(io::Error::other("cancelled")) }
     };

@@ -10,6 +10,7 @@ mod connection;
 mod control;
 mod copies;
 mod huge_pages;
+mod intake;
 mod member;
 mod metrics;
 mod neighbours;
