@@ -207,6 +207,9 @@ impl Director {
         if self.planning.is_outdated() || !std::mem::take(&mut self.copies.changed) {
             return;
         }
+        if !self.copies.by_target.is_empty() {
+            self.size_pace(map);
+        }
         let mut usage = Usage::default();
         for (shard, orders) in &self.copies.running {
             let situation = self.situation(map, *shard);

@@ -170,7 +170,7 @@ impl Director {
         }
         let receivers = self.copies.receivers();
         self.laggards.review(self.now, &receivers, self.pace.expected_rate());
-        self.pace.adjust(self.now, !receivers.is_empty(), map.members.len());
+        self.pace.adjust(self.now, !receivers.is_empty());
         self.send_pace(map);
         self.review_room(map);
         self.copies.changed = true;

@@ -1,23 +1,24 @@
 //! How fast copies may run. Under `auto` they take whatever leaves the clients' latency alone.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ebb_protocol::Time;
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, Order};
 
+use crate::roster::Presence;
 use crate::{Action, ClusterMap, Director};
 
 const MIB: f64 = (1 << 20) as f64;
 /// What one receiver is taken to manage when nothing caps it.
 const USUAL_RATE: f64 = 256.0 * MIB;
-/// A drain starts at this rate for the whole cluster, because its members may share a disk.
-const FIRST_TOTAL: f64 = 1200.0 * MIB;
-/// Latency that copies didn't cause must not stop them.
-const LEAST_TOTAL: f64 = 200.0 * MIB;
+/// For members that share one machine, and so perhaps one disk.
+const ONE_MACHINE: Bounds = Bounds { first: 1200.0 * MIB, least: 200.0 * MIB, least_copies: 6.0 };
+/// For each of many machines, whose disks and links add up.
+const EACH_MACHINE: Bounds = Bounds { first: 160.0 * MIB, least: 64.0 * MIB, least_copies: 2.0 };
 const LEAST_FOR_EACH_MEMBER: f64 = 10.0 * MIB;
-/// The budget is spent on as few copies as this rate allows, but not on so few that a slow one stops all.
+/// The budget is spent on as few copies as this rate allows.
 const RATE_OF_ONE_COPY: f64 = 48.0 * MIB;
-const LEAST_COPIES: f64 = 6.0;
 const LEAST_RATE: f64 = MIB;
 /// Mean latency may rise by this factor, or to this many microseconds if that is more.
 const TOLERATED_FACTOR: f64 = 1.5;
@@ -27,6 +28,27 @@ const SLOW_DOWN: f64 = 0.8;
 /// Fewer requests in a window say nothing about latency.
 const ENOUGH_REQUESTS: u64 = 20;
 const WINDOW: Duration = HEARTBEAT_INTERVAL;
+
+#[derive(Clone, Copy)]
+struct Bounds {
+    /// The budget at which a drain starts.
+    first: f64,
+    /// Latency that copies didn't cause must not stop them.
+    least: f64,
+    /// Nor must one slow copy.
+    least_copies: f64,
+}
+
+impl Bounds {
+    fn new(members: usize, machines: usize) -> Self {
+        let scaled = |bound: fn(Bounds) -> f64| bound(ONE_MACHINE).max(bound(EACH_MACHINE) * machines as f64);
+        Self {
+            first: scaled(|bounds| bounds.first),
+            least: scaled(|bounds| bounds.least).max(LEAST_FOR_EACH_MEMBER * members as f64),
+            least_copies: scaled(|bounds| bounds.least_copies),
+        }
+    }
+}
 
 /// What members reported during one window.
 #[derive(Clone, Copy, Default)]
@@ -43,6 +65,7 @@ pub(crate) struct Pace {
     pub calm_micros: f64,
     /// Bytes a second into all receivers together. `None` while no client would notice.
     budget: Option<f64>,
+    bounds: Bounds,
     /// What each receiver was last allowed.
     cap: Option<u64>,
     pub requests_per_second: f64,
@@ -56,7 +79,8 @@ impl Pace {
             sample: Sample::default(),
             window_start: now,
             calm_micros: calm_micros as f64,
-            budget: Some(FIRST_TOTAL),
+            budget: Some(ONE_MACHINE.first),
+            bounds: ONE_MACHINE,
             cap: None,
             requests_per_second: 0.0,
             mean_request_micros: 0.0,
@@ -64,8 +88,14 @@ impl Pace {
         }
     }
 
+    /// The budget keeps its proportion to the one at which a drain starts.
+    fn resize(&mut self, bounds: Bounds) {
+        self.budget = self.budget.map(|budget| budget * bounds.first / self.bounds.first);
+        self.bounds = bounds;
+    }
+
     /// Ends the window if it is over, and adjusts the budget by what it showed.
-    pub fn adjust(&mut self, now: Time, copying: bool, members: usize) {
+    pub fn adjust(&mut self, now: Time, copying: bool) {
         if now < self.window_start + WINDOW {
             return;
         }
@@ -84,24 +114,23 @@ impl Pace {
             // A burst just before the drain mustn't pass for the usual latency.
             let weight = if latency < self.calm_micros { 0.4 } else { 0.1 };
             smooth(&mut self.calm_micros, latency, weight);
-            self.budget = Some(FIRST_TOTAL);
+            self.budget = Some(self.bounds.first);
             return;
         }
         let tolerated = (self.calm_micros * TOLERATED_FACTOR).max(TOLERATED_MICROS);
         // A budget far above the real rate would take many windows to bite.
-        let ceiling = (3.0 * self.copy_bytes_per_second).max(FIRST_TOTAL);
-        let least = LEAST_TOTAL.max(LEAST_FOR_EACH_MEMBER * members as f64);
+        let ceiling = (3.0 * self.copy_bytes_per_second).max(self.bounds.first);
         let factor = if latency > tolerated { SLOW_DOWN } else { SPEED_UP };
-        self.budget = Some((self.budget() * factor).min(ceiling).max(least));
+        self.budget = Some((self.budget() * factor).min(ceiling).max(self.bounds.least));
     }
 
     /// A few quick copies disturb clients less than many slow ones, hold less log, and lose less in a crash.
     pub fn copies_at_once(&self) -> f64 {
-        self.budget.map_or(f64::INFINITY, |budget| (budget / RATE_OF_ONE_COPY).max(LEAST_COPIES))
+        self.budget.map_or(f64::INFINITY, |budget| (budget / RATE_OF_ONE_COPY).max(self.bounds.least_copies))
     }
 
     fn budget(&self) -> f64 {
-        self.budget.unwrap_or(FIRST_TOTAL)
+        self.budget.unwrap_or(self.bounds.first)
     }
 
     /// A guess at what one receiver takes in a second.
@@ -121,6 +150,14 @@ fn smooth(average: &mut f64, value: f64, weight: f64) {
 }
 
 impl Director {
+    /// Fits the budget to the machines that can receive. Hosts with one address are taken to be one machine.
+    pub(crate) fn size_pace(&mut self, map: &ClusterMap) {
+        let staying = self.roster.members.values().filter(|member| !member.is_leaving());
+        let sessions = staying.filter_map(Presence::live_session);
+        let machines: BTreeSet<_> = sessions.map(|session| session.start.address.ip()).collect();
+        self.pace.resize(Bounds::new(map.members.len(), machines.len()));
+    }
+
     /// Tells each receiver its cap, unless it has nearly that one already.
     pub(crate) fn send_pace(&mut self, map: &ClusterMap) {
         let receivers = self.copies.receivers();

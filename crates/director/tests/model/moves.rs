@@ -208,3 +208,24 @@ fn auto_pace_settles_where_latency_starts_to_suffer() {
         assert!((knee * 7 / 10..knee * 11 / 10).contains(&rate), "{} MiB/s", rate / MIB);
     }
 }
+
+#[test]
+fn auto_pace_grows_with_the_machines_even_when_clients_are_slowed() {
+    let rate_for_each_survivor = |zone_size: usize, on_one_machine: bool| {
+        let mut cluster = Cluster::empty(1, Settings::default());
+        cluster.on_one_machine = on_one_machine;
+        let mut cluster = cluster.create(&[zone_size; 5], 128 * zone_size as u32, 64 * MIB);
+        cluster.latency = Some(|rate| if rate > 0 { 20_000 } else { 4_000 });
+        cluster.run_for(seconds(2));
+        cluster.exclude(&cluster.pick(&[zone_size / 3; 5]));
+        cluster.run_for(seconds(5));
+        let before = cluster.totals.copied_bytes;
+        cluster.run_for(seconds(4));
+        (cluster.totals.copied_bytes - before) / 4 / MIB / (zone_size / 3 * 10) as u64
+    };
+    for zone_size in [3, 18] {
+        let (apart, together) =
+            (rate_for_each_survivor(zone_size, false), rate_for_each_survivor(zone_size, true));
+        assert!((55..70).contains(&apart) && together < 25, "{apart} and {together} MiB/s");
+    }
+}

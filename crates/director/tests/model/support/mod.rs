@@ -30,6 +30,8 @@ pub struct Cluster {
     pub bandwidth: u64,
     /// Clients' latency in microseconds, given the bytes a second that are being copied.
     pub latency: Option<fn(u64) -> u64>,
+    /// Where members that start from now on listen.
+    pub on_one_machine: bool,
     pub leader_paused: bool,
     pub totals: Totals,
     settings: Settings,
@@ -64,6 +66,7 @@ impl Cluster {
             random: StdRng::seed_from_u64(seed),
             bandwidth: 150 * MIB,
             latency: None,
+            on_one_machine: true,
             leader_paused: false,
             totals: Totals::default(),
             settings,
@@ -159,7 +162,8 @@ impl Cluster {
             member,
             boot,
             disk: self.members[&member].disk,
-            address: ([127, 0, 0, 1], boot.0 as u16).into(),
+            address: ([127, 0, 0, if self.on_one_machine { 1 } else { member.0 as u8 }], boot.0 as u16)
+                .into(),
             config: MemberConfig::default(),
             holdings: self.members[&member].holdings(&self.sizes),
         };
