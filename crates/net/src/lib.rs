@@ -9,6 +9,7 @@ pub mod cuts;
 mod endpoint;
 pub mod frame;
 mod handshake;
+mod keepalive;
 pub mod leader;
 pub mod search;
 
@@ -16,6 +17,7 @@ pub use cuts::Gate;
 pub use endpoint::{Endpoint, OPERATOR};
 pub use frame::{FrameError, FrameReader, FrameWriter};
 pub use handshake::{Channel, Handshake, MAGIC};
+pub use keepalive::keep_alive;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NetError {

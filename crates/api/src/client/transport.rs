@@ -8,6 +8,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{Credentials, Error, ErrorKind, Result, SERVER_NAME};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Ends a long poll soon after the orchestrator's machine has rebooted, which closes no connection.
+const KEEPALIVE: Duration = Duration::from_secs(1);
 
 /// Where the orchestrator listens.
 #[derive(Clone, Debug)]
@@ -58,6 +60,9 @@ impl Transport {
                 .dns_resolver(location.clone())
                 .no_proxy()
                 .connect_timeout(CONNECT_TIMEOUT)
+                .tcp_keepalive(KEEPALIVE)
+                .tcp_keepalive_interval(KEEPALIVE)
+                .tcp_keepalive_retries(10)
                 .build()
         };
         let http = build().map_err(|error| {

@@ -8,7 +8,6 @@ use std::time::Duration;
 use ebb_protocol::Time;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
-use rustix::net::sockopt;
 
 use super::checker::Checker;
 use super::request::Request;
@@ -16,7 +15,6 @@ use crate::Value;
 use crate::wire::write_command;
 
 const MAX_UNSENT_BYTES: usize = 256 << 10;
-const KEEPALIVE: Duration = Duration::from_secs(1);
 /// A member this quiet may be frozen. What is held back from it can go elsewhere, instead of ending uncertain.
 pub(super) const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(250);
 
@@ -41,10 +39,7 @@ impl Link {
     ) -> io::Result<Self> {
         let mut stream = TcpStream::connect(address)?;
         stream.set_nodelay(true)?;
-        // A machine that lost its power closes nothing, and once it is back, resets only those who send to it.
-        sockopt::set_socket_keepalive(&stream, true)?;
-        sockopt::set_tcp_keepidle(&stream, KEEPALIVE)?;
-        sockopt::set_tcp_keepintvl(&stream, KEEPALIVE)?;
+        ebb_net::keep_alive(&stream)?;
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         let mut output = Vec::new();
         write_command(&["AUTH", password], &mut output);

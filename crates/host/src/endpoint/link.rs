@@ -60,6 +60,7 @@ impl Link {
 async fn converse(to: SocketAddr, login: &[u8], queue: &mut mpsc::UnboundedReceiver<Call>) -> io::Result<()> {
     let mut stream = TcpStream::connect(to).await?;
     stream.set_nodelay(true)?;
+    ebb_net::keep_alive(&stream)?;
     ask(&mut stream, &command(&[PROBE])).await?;
     if ask(&mut stream, login).await?.starts_with(b"-") {
         return Ok(());

@@ -232,6 +232,7 @@ impl Search<'_> {
 async fn greet(address: SocketAddr, setup: &[Vec<u8>]) -> io::Result<Member> {
     let mut stream = TcpStream::connect(address).await?;
     stream.set_nodelay(true)?;
+    ebb_net::keep_alive(&stream)?;
     let is_cut_off = says_it_is_cut_off(&mut stream).await?;
     for command in setup {
         ask(&mut stream, command).await?;
