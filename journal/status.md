@@ -60,3 +60,11 @@ Taken from the logs and events of `ebb demo`, on disk, while other work kept the
 Each step is a synced write that the next one depends on. The only poll on that path is the operator's look at a running drain, every
 10 ms plus 0.1 ms a member. A watch on the leader would save half of that once, so we left it. `wait` polled every 100 ms for members to
 come back, which no write announces; it now starts at 10 ms.
+
+## Two faults of the operator's timing
+
+- **Uncertain writes in a rolling restart.** Once routes from a live primary were broadcast only every 500 ms, the 250 ms for clients to follow a
+  hand-off ended before their maps changed: 0 to 7 uncertain writes in each 4 rolls at 400 requests/s, against none before. Hand-offs from a resting
+  member are broadcast at once again.
+- **Members that can't start were marked and cancelled again and again** (seed 3167). One that rejects its config is not replaced, but each new
+  pod had no exit yet, so for a moment it looked merely dead. A pod now gets 3 s first.

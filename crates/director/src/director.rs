@@ -312,7 +312,9 @@ impl Director {
             let replaced = known.routed_to.replace(active.epoch.primary);
             if replaced != Some(active.epoch.primary) {
                 self.publisher.routes.insert(shard);
-                self.publisher.is_urgent |= !replaced.is_some_and(|member| self.roster.is_up(member));
+                // One that rests is about to be stopped, and must have lost its clients by then.
+                let redirects = |member| self.roster.is(member, |it| it.is_up() && !it.resting);
+                self.publisher.is_urgent |= !replaced.is_some_and(redirects);
             }
             self.proofs.on_new_epoch(shard);
         }

@@ -114,7 +114,11 @@ impl<'a> Membership<'a> {
         // With its whole zone out there is nowhere to put a replacement.
         let replaceable = |member: &&Member| {
             let has_a_home = hosts_in(world, member.zone()).any(|host| host.ready);
-            is_dead(world, member) && has_a_home && !self.leavers.contains_key(&member.id)
+            // A new pod has yet to show whether it starts, or rejects its config like the last one.
+            let tried = member.pod.map_or(!member.host_is_ready(), |pod| {
+                world.since(pod.metadata.creation_timestamp) > SHORT_OUTAGE
+            });
+            is_dead(world, member) && tried && has_a_home && !self.leavers.contains_key(&member.id)
         };
         let dead = world.staying().filter(replaceable).take(MOST_DEAD_REPLACEMENTS.saturating_sub(under_way));
         let dead: Vec<_> = dead.map(|member| (member.id, Cause::Dead)).collect();

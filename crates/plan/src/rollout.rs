@@ -14,6 +14,8 @@ use crate::world::{Member, World, ids};
 
 /// Lets clients follow the redirects to the new primaries before the old ones hang up.
 const LINGER: Duration = Duration::from_millis(250);
+/// A larger map is broadcast less often, and takes clients longer to fetch.
+const LINGER_PER_MEMBER: Duration = Duration::from_micros(500);
 /// A primary with nowhere to go doesn't hold a restart for longer than this.
 const HANDOFF_LIMIT: Duration = Duration::from_secs(10);
 /// After this a batch is given up and chosen again, so that its members don't stay resting.
@@ -68,11 +70,12 @@ pub fn roll(world: &World, draft: &mut Draft) {
         Starting => members.iter().all(|member| member.reported() == Some(member.assigned)),
         _ => world.cluster.requests.paused || !members.iter().any(|member| is_outdated(world, member)),
     };
+    let linger = LINGER + LINGER_PER_MEMBER * world.members.len() as u32;
     let next_phase = match batch.phase {
         _ if over || waited > BATCH_LIMIT => None,
         HandingOff if have_handed_off(world, &members) || waited > HANDOFF_LIMIT => Some(Lingering),
         // The fresh check before the batch goes down.
-        Lingering if waited > LINGER && world.is_whole() && quorum_survives(world, &ids) => {
+        Lingering if waited > linger && world.is_whole() && quorum_survives(world, &ids) => {
             ids.iter().for_each(|&member| draft.restart_pod(member, world.cluster.spec.config));
             draft.event(
                 "Restarting",

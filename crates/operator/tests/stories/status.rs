@@ -50,3 +50,20 @@ fn a_cancel_says_that_a_retirement_goes_on() {
     model.ask(retire(&["a-1".into()], false));
     assert!(model.ask(cancel()).clusters[0].warnings[0].contains("`ebb retire --undo a-1`"));
 }
+
+#[test]
+fn new_members_that_cannot_start_are_reported_and_not_replaced_over_and_over() {
+    let mut model = Model::cluster("members: 5, replaceAfter: 10s");
+    model.cramped = model.snapshot().hosts.into_keys().collect();
+    model.ask(scale(7));
+    for _ in 0..60 {
+        model.run_for(1);
+        model.ask(ebb_api::Command::DeletePods {
+            pods: ebb_api::PodSelection::Named(vec![format!("{NAME}-{}", model.members().last().unwrap())]),
+            new_addresses: false,
+        });
+    }
+    model.run_for(1);
+    model.assert_waits_on("can't start with its config: too little memory");
+    assert_eq!(model.ledger(), []);
+}

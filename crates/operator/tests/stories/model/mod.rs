@@ -31,6 +31,8 @@ pub struct Model {
     pub dark: BTreeSet<String>,
     /// What a member runs with instead of its pod's config, until the pod is replaced.
     pub drifted: BTreeMap<Uid, MemberConfig>,
+    /// Hosts that lack the memory for any config.
+    pub cramped: BTreeSet<String>,
     pub operator_runs: bool,
     /// Everything that the orchestrator has stored, in order.
     pub saved: Vec<Entry>,
@@ -95,6 +97,7 @@ impl Model {
             frozen: BTreeSet::new(),
             dark: BTreeSet::new(),
             drifted: BTreeMap::new(),
+            cramped: BTreeSet::new(),
             operator_runs: true,
             saved: Vec::new(),
             effects: 0,
@@ -210,8 +213,11 @@ impl Model {
             }
         }
         for pod in objects.pods.values().filter(|pod| pod.status == PodStatus::default()) {
-            let report =
-                PodReport { name: pod.metadata.name.clone(), uid: pod.metadata.uid, status: start(pod) };
+            let report = PodReport {
+                name: pod.metadata.name.clone(),
+                uid: pod.metadata.uid,
+                status: start(pod, self.cramped.contains(&pod.host)),
+            };
             reports.get_mut(&pod.host).into_iter().for_each(|to| to.pods.push(report.clone()));
         }
         for report in reports.into_values().collect::<Vec<_>>() {
@@ -317,8 +323,8 @@ impl Model {
     }
 }
 
-fn start(pod: &Pod) -> PodStatus {
-    if pod.config().is_some_and(|config| config.cache_size.0 > HOST_MEMORY) {
+fn start(pod: &Pod, cramped: bool) -> PodStatus {
+    if pod.config().is_some_and(|config| cramped || config.cache_size.0 > HOST_MEMORY) {
         let exit = Exit {
             at: Default::default(),
             code: Some(BAD_CONFIG_EXIT_CODE),
