@@ -35,7 +35,8 @@ proof of no shards, so after a restart each proof covers all of them.
 
 No survivor need remember an id, so no record can solve this: a counter on every volume's label would lag, and could
 go with the same hosts. The restart skips 10,000 ids instead. That fails only if more were used and wholly forgotten,
-or if every trace of one recovery is lost before the next.
+or if every trace of one recovery is lost before the next. With the quorum intact, the coordinators remember every id
+that they admitted. A volume that was never admitted, and so held nothing, can still lose its number with its host and the store.
 
 Versions and epoch numbers used to leap by 2^32 from the log's own. A second recovery from the same old log, or from
 none, would land on numbers that members had seen. They now leap again past the highest epoch that any member holds.

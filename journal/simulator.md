@@ -50,7 +50,7 @@ A seed means the same only on the same code, so these numbers replay on the comm
 | 42782 | Two quorums again | The seed's disk and the store were both from the cluster's first second, and the store's short list of members replaced the host's | A host's directory only grows while the store may be old |
 | 118145 | `ebb recover` never finished | Every holder had only a log, and such a primary is unfit | A forced primary without files starts empty |
 | 108160 | The same | Damage was reported only against the active epoch, so a restarted primary stayed full in the leader's eyes | It is reported against a proposal too |
-| 3167 | A bad config was never rolled back | The store was lost, every old member was then marked, and only staying members were asked which config works | Leavers are asked too |
+| 3167, 31584 | A bad config was never rolled back | The store was lost, every old member was then marked, and only staying members were asked which config works | Leavers are asked too |
 
 The first four, and 42782, are splits or reuse of identity; all need a disk or a store from the first second of a cluster's
 life. None of these is in the ordinary path of shard replication, where we had expected most.
