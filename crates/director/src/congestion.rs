@@ -22,6 +22,8 @@ const CONFIRMED_AFTER: Duration = Duration::from_secs(8);
 const SILENCE_FACTOR: u32 = 4;
 /// Members that all come, but take this long to, are on hosts where other clusters may still be starting.
 const SLOW_ROLL_CALL: Duration = Duration::from_secs(3);
+/// A roll call looks longer than it was if the clock jumped during it.
+const LONGEST_HOLD: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Congestion {
@@ -41,7 +43,7 @@ impl Congestion {
     pub fn note_full_roll_call(&mut self, now: Time) {
         let took = now.saturating_sub(self.elected_at);
         if took >= SLOW_ROLL_CALL {
-            self.copies_resume_at = now + took;
+            self.copies_resume_at = now + took.min(LONGEST_HOLD);
         }
     }
 

@@ -73,10 +73,18 @@ impl Director {
             return self.refuse_proof(request, refusal);
         }
         let is_provable = |shard| self.is_provable(map, shard);
-        let leavers = match sift(map, leavers, is_provable, TOO_FEW_REPLICAS) {
+        let mut leavers = match sift(map, leavers, is_provable, TOO_FEW_REPLICAS) {
             Ok(leavers) => leavers,
             Err(refusal) => return self.refuse_proof(request, refusal),
         };
+        // A sole voter that restarts must hear from every member, and a retired one's pod is stopped.
+        if map.voters.len() == 1 || (self.quorum_changing && map.shards.is_empty()) {
+            leavers.retain(|leaver| !self.roster.is_up(*leaver));
+            if leavers.is_empty() {
+                return self
+                    .refuse_proof(request, Refusal::Waiting("there is only one coordinator yet".into()));
+            }
+        }
         let shards = shards_to_prove(map, &leavers);
         self.proofs.last_nonce = scramble(self.proofs.last_nonce, request);
         self.proofs.rounds.push(Round {

@@ -41,6 +41,14 @@ identity!(
     ShardId(u16), "{}"
 );
 
+impl MemberId {
+    /// Where numbering goes on after records were lost. The members that they named may have left no trace, so
+    /// many ids are passed over.
+    pub fn past_lost_ids(self) -> Self {
+        Self(self.0.saturating_add(10_000))
+    }
+}
+
 /// Rises with each proposed epoch of a shard. The first is 1.
 pub type EpochNumber = u64;
 

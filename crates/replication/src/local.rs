@@ -10,7 +10,7 @@ use ebb_protocol::operation::Outcome;
 use ebb_protocol::store::{Store, SyncId};
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 
-use crate::message::{Answer, Ask, Body, Message, Testimony};
+use crate::message::{Answer, Ask, BATCH_BYTES, Body, Message, Testimony};
 use crate::routing::Routing;
 
 /// The caller's name for a request.
@@ -144,6 +144,23 @@ impl<S: Store, Reply> Local<S, Reply> {
             self.store.append(shard, fresh);
         }
         true
+    }
+
+    /// With no full copy left, `ebb recover` starts the shard again: from this log if it reaches back to the first
+    /// entry, and otherwise from nothing.
+    pub fn start_again(&mut self, shard: ShardId) {
+        let (is_whole, last) = (self.log(shard).base.index == 0, self.log(shard).last().index);
+        let mut batches = Vec::new();
+        let mut next = 1;
+        while is_whole
+            && next <= last
+            && let Ok(entries) = self.store.entries(shard, next, BATCH_BYTES)
+        {
+            next += entries.len() as u64;
+            batches.push(entries);
+        }
+        self.store.discard(shard);
+        batches.iter().for_each(|entries| self.store.append(shard, entries));
     }
 
     /// Has [`Self::take_synced`] say when the replica, as it is now, is durable up to `index`.

@@ -145,9 +145,8 @@ impl<O: Operation> Shard<O> {
             self.promised = number;
             self.waiters.carry_over(number);
         } else if self.promise(local, number) {
-            // With no full copy left, `ebb recover` starts the shard again from nothing.
             if proposal.forced && !me.full && !local.is_full(self.id) {
-                local.store.discard(self.id);
+                local.start_again(self.id);
             }
             self.role = Role::Candidate(Box::new(Candidate::start(local, record, proposal)));
         }

@@ -65,7 +65,7 @@ pub enum Side {
     Only(Site),
     Host(HostId),
     Zone(Zone),
-    /// One bit for each member id.
+    /// One bit for each member id, modulo 128.
     Members(u128),
     /// Every member.
     Database,
@@ -79,7 +79,7 @@ impl Side {
 }
 
 fn bit(member: MemberId) -> u128 {
-    1u128.checked_shl(member.0).unwrap_or(0)
+    1 << (member.0 % u128::BITS)
 }
 
 /// Nothing passes from one side to the other, unless both sides hold both ends.

@@ -126,6 +126,11 @@ impl ClusterMap {
         self.members.get(&member).map(|member| member.standing)
     }
 
+    /// Whether the id is refused for good.
+    pub fn is_forgotten(&self, member: MemberId) -> bool {
+        self.forgotten.contains(&member)
+    }
+
     pub(crate) fn shard(&self, shard: ShardId) -> &Shard {
         &self.shards[usize::from(shard.0)]
     }

@@ -8,15 +8,13 @@ use ebb_protocol::admin::Census;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::map::Proposal;
 use ebb_protocol::slots::SLOTS;
-use ebb_protocol::{EpochNumber, MemberId, ShardId};
+use ebb_protocol::{EpochNumber, ShardId};
 
 use super::{ClusterMap, Member, Shard, shards};
 use crate::command::{Outcome, Salvage};
 
 /// More than the commits, or a shard's epochs, that a lost log can have held.
 const LEAP: u64 = 1 << 32;
-/// Members that the lost commits admitted may have left no trace, so this many ids are never used.
-const IDS_PASSED_OVER: u32 = 10_000;
 
 impl ClusterMap {
     /// For a quorum that restarts from a log which may lack the last commits, or from no log at all.
@@ -29,7 +27,7 @@ impl ClusterMap {
         }
         let last = self.last_member().max(census.last_member);
         if Guard::IdsPassedOver.holds() {
-            self.forgotten.insert(MemberId(last.0.saturating_add(IDS_PASSED_OVER)));
+            self.forgotten.insert(last.past_lost_ids());
         }
         let count =
             if self.shards.is_empty() { SLOTS.min(census.shards as usize) } else { self.shards.len() };

@@ -103,7 +103,9 @@ fn only_an_excluded_member_with_no_shard_and_no_vote_can_retire() {
     assert_refused(&mut cluster, Change::ProveAndRetire([stayer].into()), "is not excluded");
     assert_refused(&mut cluster, Change::ProveAndRetire([MemberId(99)].into()), "is unknown");
     cluster.map.set_quorum([stayer].into(), leavers.clone());
-    assert_refused(&mut cluster, Change::ProveAndRetire(leavers), "is still a coordinator");
+    assert_refused(&mut cluster, Change::ProveAndRetire(leavers.clone()), "is still a coordinator");
+    cluster.map.set_quorum([stayer].into(), [].into());
+    assert_refused(&mut cluster, Change::ProveAndRetire(leavers), "only one coordinator");
 
     cluster.map.set_quorum([].into(), [].into());
     cluster.bandwidth = MIB;

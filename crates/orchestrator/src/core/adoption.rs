@@ -7,7 +7,6 @@ use ebb_api::{
     Change, Cluster, Error, Host, Metadata, Pod, Result, Stage, Volume, VolumeLabel, member_name,
     validate_name,
 };
-use ebb_protocol::MemberId;
 
 use super::Transaction;
 
@@ -94,8 +93,8 @@ impl Transaction<'_> {
         cluster.state.presumed &= !label.initialised;
         cluster.state.initialised |= label.initialised || !volume_known;
         cluster.endpoint = cluster.endpoint.or(label.endpoint);
-        cluster.state.next_member =
-            cluster.state.next_member.max(MemberId(volume.member.0.saturating_add(1)));
+        // A host that has yet to join may hold members that the coordinators never heard of.
+        cluster.state.next_member = cluster.state.next_member.max(volume.member.past_lost_ids());
         if !volume_known {
             let pod = running.iter().find(|pod| pod.metadata.name == name && !cluster.requests.deleted);
             if let Some(pod) = pod {

@@ -24,7 +24,7 @@ fn a_lost_store_is_rebuilt_from_volumes_and_their_pods_keep_running() {
     let (cluster, old) = (story.cluster(), &before.clusters["db"]);
     assert_eq!((cluster.id, cluster.revision()), (old.id, old.revision()));
     assert!(cluster.requests.adopted && cluster.state.initialised);
-    assert_eq!(cluster.state.next_member, MemberId(11));
+    assert_eq!(cluster.state.next_member, MemberId(10_010));
     assert_eq!(
         (&story.objects().secrets, member_pods(story.objects())),
         (&before.secrets, member_pods(&before))

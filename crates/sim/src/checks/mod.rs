@@ -119,7 +119,9 @@ impl Checks {
 
     fn take_map(&mut self, core: &Coordinator, members: impl Iterator<Item = MemberId>, now: Time) {
         for member in members {
-            match core.map().standing(member) {
+            // One that was never admitted is retired and forgotten in one step.
+            let forgotten = core.map().is_forgotten(member).then_some(Standing::Retired);
+            match core.map().standing(member).or(forgotten) {
                 Some(Standing::Active) => drop(self.excluded_at.remove(&member)),
                 Some(standing) => {
                     self.retired.extend((standing == Standing::Retired).then_some(member));
