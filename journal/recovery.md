@@ -35,8 +35,8 @@ proof of no shards, so after a restart each proof covers all of them.
 
 No survivor need remember an id, so no record can solve this: a counter on every volume's label would lag, and could
 go with the same hosts. The restart skips 10,000 ids instead. That fails only if more were used and wholly forgotten,
-or if every trace of one recovery is lost before the next. With the quorum intact, the coordinators remember every id
-that they admitted. A volume that was never admitted, and so held nothing, can still lose its number with its host and the store.
+or if every trace of one recovery is lost before the next. Adoption after a lost or old store skips as many. One case
+is left: an old store that lacks only a volume that was never admitted, and so is empty, on a host that stays away.
 
 Versions and epoch numbers used to leap by 2^32 from the log's own. A second recovery from the same old log, or from
 none, would land on numbers that members had seen. They now leap again past the highest epoch that any member holds.
@@ -47,6 +47,9 @@ Seeds 205646, 217369, 226446, 240692 and 257360 then never converged: each propo
 that the leader took for a stand-in. Its copy had just come in, and the primary, which alone reported that, was lost
 first. So these shards had waited for `ebb recover` with a current full copy running, and the earlier recovery could
 pass over it. The target of a copy now reports it too, and is believed when there is no primary to confirm it.
+
+Seed 9513 had no full copy left, but a log that reached back to the shard's first entry. Its holder was made primary,
+and threw it away to start empty. It now replays such a log.
 
 ## Checks that can fail
 

@@ -51,6 +51,10 @@ A seed means the same only on the same code, so these numbers replay on the comm
 | 118145 | `ebb recover` never finished | Every holder had only a log, and such a primary is unfit | A forced primary without files starts empty |
 | 108160 | The same | Damage was reported only against the active epoch, so a restarted primary stayed full in the leader's eyes | It is reported against a proposal too |
 | 3167, 31584 | A bad config was never rolled back | The store was lost, every old member was then marked, and only staying members were asked which config works | Leavers are asked too |
+| 21950 | Member id 6 was used twice | It was created and never admitted, the store was lost, and its host rejoined late | Adoption skips 10,000 ids |
+| 8316 | A new cluster's quorum never formed again | Two leavers were retired and stopped. The seed then lost power before it durably knew that it had company, and waited for them | Live leavers aren't retired while there is a sole voter |
+| 10769 | A drain stood still | The leader's clock jumped during its roll call, and copies were held for as long as that seemed to take | The hold is 30 s at most |
+| 34302 | The quorum was lost after a power cut | Five voters became three, one of them dead for 8 s: each new leader had restarted its 15 s of grace | A smaller set waits 2 s for a voter that is down, and then passes it over |
 
 The first four, and 42782, are splits or reuse of identity; all need a disk or a store from the first second of a cluster's
 life. None of these is in the ordinary path of shard replication, where we had expected most.

@@ -27,8 +27,13 @@ pub fn wanted_voters(world: &World, plan: &Membership) -> Option<BTreeSet<Member
     let staying = |member: &Member| plan.keeps(member) && member.standing == Some(Standing::Active);
     let is_expected = |member: &Member| member.down_for() < PATIENCE_WITH_A_LEARNER;
     let wanted = choose(&candidates(world, staying, is_expected), spread_of(&world.cluster.spec))?;
-    let is_up = |id| world.members.get(id).is_some_and(Member::is_up);
-    wanted.difference(&seated(world)).all(|id| is_up(id) || world.voters().contains(id)).then_some(wanted)
+    let seated = seated(world);
+    let is_awaited = |id: &MemberId| {
+        let keeps_its_seat =
+            (seated.contains(id) || world.voters().contains(id)) && wanted.len() >= seated.len();
+        !keeps_its_seat && world.members.get(id).is_some_and(|member| !member.is_up() && is_expected(member))
+    };
+    (!wanted.iter().any(is_awaited)).then_some(wanted)
 }
 
 /// The set that [`wanted_voters`] comes to once the plan is carried out.
@@ -63,8 +68,11 @@ fn candidates<'a>(
     up: impl Fn(&Member<'a>) -> bool,
 ) -> Vec<Candidate<'a>> {
     let (voters, seated) = (world.voters(), seated(world));
+    // A smaller set can ill afford a voter that is down, and there are live ones to choose from.
+    let has_seats_to_spare = seated.len() > world.cluster.spec.coordinators as usize;
     let merit = |id, staying: bool, ready: bool, down_for: Duration| {
-        let patience = if voters.contains(&id) { PATIENCE } else { PATIENCE_WITH_A_LEARNER };
+        let patience =
+            if voters.contains(&id) && !has_seats_to_spare { PATIENCE } else { PATIENCE_WITH_A_LEARNER };
         if staying && seated.contains(&id) && down_for < patience {
             Some(Merit::Incumbent)
         } else if staying && ready {
