@@ -18,7 +18,7 @@ The code had three ways for the leader's view to be behind. We fixed them togeth
 | The orchestrator pings each member | It needs a connection to each of 1,000 members, and learns nothing of stalls between them |
 | **The leader musters its sessions** | One message each way for a member. Sessions are ordered, and a member repeats its standing reports before it answers, so the leader knows of every stall by then |
 
-With the muster, and with pending failovers counted, the same loop relapsed in 0 of 20 rounds. The operator doesn't muster: it polls
+With the muster, and with pending failovers counted, the same loop relapsed in none of 52 rounds, in two runs. The operator doesn't muster: it polls
 often, and what it does on an observation is guarded by proofs. `wait` musters only to confirm.
 
 A frozen operator has a pid and no heartbeat. But it asks for the next change as soon as it has the last, so the orchestrator calls it
