@@ -6,18 +6,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_protocol::{MemberId, Time};
+use ebb_protocol::{COPIES, MemberId, Time};
 
 use crate::Director;
 use crate::roster::Roster;
 
 /// A complaint that isn't repeated for this long is over.
-const LAPSE: Duration = Duration::from_secs(2);
-/// It takes this many complaints with no member in common, and no zone in common, to rule out a local fault.
+const LAPSE: Duration = Duration::from_secs(3);
+/// It takes this many complaints with no member in common to rule out a few faulty members.
 const UNRELATED_COMPLAINTS: usize = 4;
+const MOST_FAULTY_ZONES: usize = 2;
 const LASTS: Duration = Duration::from_secs(10);
 /// During congestion, a complaint is believed only once it has been kept up for this long.
-const CONFIRMED_AFTER: Duration = Duration::from_secs(8);
+const CONFIRMED_AFTER: Duration = Duration::from_secs(30);
 /// During congestion, a member may be silent for this many times as long.
 const SILENCE_FACTOR: u32 = 4;
 /// Members that all come, but take this long to, are on hosts where other clusters may still be starting.
@@ -75,25 +76,35 @@ impl Congestion {
 
     /// Only complaints about members that the leader hears count: the others may really be gone.
     fn is_widespread(&self, now: Time, roster: &Roster) -> bool {
-        let (mut involved, mut unrelated) = (BTreeSet::new(), 0);
-        let mut common_zones: Option<BTreeSet<usize>> = None;
+        let (mut involved, mut unrelated, mut between) = (BTreeSet::new(), 0, BTreeSet::new());
         for &(primary, late) in self.complaints.keys() {
-            if !roster.is(late, |member| member.is_heard(now)) {
+            let (Some(from), Some(about)) = (roster.get(primary), roster.get(late)) else { continue };
+            if !about.is_heard(now) {
                 continue;
             }
-            let zones = [primary, late].into_iter().filter_map(|id| Some(roster.get(id)?.zone));
-            let zones: BTreeSet<usize> = zones.collect();
-            common_zones.get_or_insert_with(|| zones.clone()).retain(|zone| zones.contains(zone));
+            between.insert([from.zone, about.zone]);
             if !involved.contains(&primary) && !involved.contains(&late) {
                 involved.extend([primary, late]);
                 unrelated += 1;
             }
         }
-        unrelated >= UNRELATED_COMPLAINTS && common_zones.is_some_and(|zones| zones.is_empty())
+        let spare_zones = roster.live_zones().saturating_sub(COPIES).clamp(1, MOST_FAULTY_ZONES);
+        unrelated >= UNRELATED_COMPLAINTS && !zones_explain(&Vec::from_iter(between), spare_zones)
     }
 }
 
+/// Whether so many zones can be chosen that each complaint comes from or is about one of them.
+fn zones_explain(complaints: &[[usize; 2]], zones: usize) -> bool {
+    let Some(first) = complaints.first() else { return true };
+    let rest = |zone| Vec::from_iter(complaints.iter().copied().filter(|pair| !pair.contains(zone)));
+    zones > 0 && first.iter().any(|zone| zones_explain(&rest(zone), zones - 1))
+}
+
 impl Director {
+    pub fn is_congested(&self) -> bool {
+        self.congestion.is_on(self.now)
+    }
+
     /// Notes that `late` holds up a shard that `primary` leads, and says whether to let that pass for now.
     pub(crate) fn excuses(&mut self, primary: MemberId, late: MemberId) -> bool {
         let (now, congestion) = (self.now, &mut self.congestion);

@@ -250,8 +250,8 @@ impl Director {
                 known.attempt.obstacle = Some(obstacle);
             }
             ShardNews::Stalled(member) if latest.is_some_and(|epoch| epoch.replica(member).is_some()) => {
-                known.attempt.abandoned |= member == from;
-                if member == from || !self.excuses(from, member) {
+                if !self.excuses(from, member) {
+                    self.known_mut(shard).attempt.abandoned |= member == from;
                     self.on_stalled(shard, from, member);
                 }
             }

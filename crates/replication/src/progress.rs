@@ -108,9 +108,15 @@ impl Progress {
 
     pub fn is_stalled(&self, now: Time) -> bool {
         self.owing_since.is_some_and(|since| {
-            now.saturating_sub(since.max(self.heard)) > timing::SILENCE
+            let unasked = self.probe_gap(since) - timing::RESEND;
+            now.saturating_sub(since.max(self.heard)) > timing::SILENCE + unasked
                 || now.saturating_sub(since) > timing::HUNG_DISK
         })
+    }
+
+    /// Grows only while it answers, so one that was silent from the start is found as soon as ever.
+    fn probe_gap(&self, waiting_since: Time) -> Time {
+        self.heard.saturating_sub(waiting_since).clamp(timing::RESEND, timing::SLOWEST_RESEND)
     }
 
     /// After this process was itself held up, the silence says nothing about the other.
@@ -239,7 +245,7 @@ impl Progress {
         // A stand-in's news that it is full can get lost like any other acknowledgement.
         let awaits_fill = self.copy_source.is_some() && !self.ack.full;
         let waiting_since = self.owing_since.or(awaits_fill.then_some(self.heard));
-        if waiting_since.is_some_and(|since| local.since(since.max(self.probed)) > timing::RESEND) {
+        if waiting_since.is_some_and(|since| local.since(since.max(self.probed)) > self.probe_gap(since)) {
             self.probe(local);
         }
     }

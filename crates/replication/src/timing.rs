@@ -6,6 +6,9 @@ use std::time::Duration;
 pub const TICK: Duration = Duration::from_millis(50);
 /// After this, a message is taken to be lost.
 pub const RESEND: Duration = Duration::from_millis(200);
+/// The longer an acknowledgement has been owed, the less often it is asked for, down to this. Otherwise a slow disk
+/// under many members would cost them all their processor time too.
+pub const SLOWEST_RESEND: Duration = Duration::from_secs(2);
 /// A replica that answers nothing for this long is reported.
 pub const SILENCE: Duration = Duration::from_millis(1000);
 /// A replica that answers, but syncs nothing for this long, is reported. Busy disks get the benefit of the doubt.

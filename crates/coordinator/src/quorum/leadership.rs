@@ -22,6 +22,8 @@ const CLOSE_ENOUGH: u64 = 64;
 const REPEAT_QUESTION: Duration = Duration::from_millis(50);
 /// A leader applies only what its own disk holds, so one whose disk trails the others' hands over.
 const SLOW_DISK: Duration = Duration::from_secs(2);
+/// The heir's disk is likely to be as slow, and every member would have to register again.
+const SLOW_DISK_IN_CONGESTION: Duration = Duration::from_secs(15);
 
 struct ReadRound {
     context: Vec<u8>,
@@ -207,8 +209,8 @@ impl Leadership {
     fn disk_is_slow(&mut self, now: Time, node: &Node) -> bool {
         let log = &node.raw.raft.raft_log;
         self.trailing.take_if(|(index, _)| *index <= log.persisted);
-        log.committed > log.persisted
-            && now >= self.trailing.get_or_insert((log.committed, now)).1 + SLOW_DISK
+        let limit = if self.director.is_congested() { SLOW_DISK_IN_CONGESTION } else { SLOW_DISK };
+        log.committed > log.persisted && now >= self.trailing.get_or_insert((log.committed, now)).1 + limit
     }
 }
 

@@ -32,7 +32,7 @@ fn cluster() -> Cluster {
 #[test]
 fn a_spell_of_overload_changes_few_epochs_and_copies_nothing() {
     let mut cluster = cluster();
-    complain(&mut cluster, seconds(6), |_, _| true);
+    complain(&mut cluster, seconds(25), |_, _| true);
     cluster.settle();
     // The first complaints come before the overload can be told from a fault.
     let untouched = cluster.epochs().filter(|epoch| epoch.number == 1).count();
@@ -43,7 +43,7 @@ fn a_spell_of_overload_changes_few_epochs_and_copies_nothing() {
 #[test]
 fn a_complaint_that_is_kept_up_is_believed_even_during_overload() {
     let mut cluster = cluster();
-    complain(&mut cluster, seconds(9), |_, _| true);
+    complain(&mut cluster, seconds(31), |_, _| true);
     assert!(cluster.epochs().all(|epoch| epoch.number > 1));
 }
 
@@ -58,6 +58,40 @@ fn complaints_that_all_involve_one_zone_are_believed_at_once() {
     let affected = cluster.epochs().filter(is_cut).count() as u64;
     complain(&mut cluster, millis(200), crosses_the_cut);
     assert!(cluster.epoch_changes() >= affected, "{} of {affected}", cluster.epoch_changes());
+}
+
+/// Each primary that `is_slow` reports its own disk.
+fn report_disks(cluster: &mut Cluster, is_slow: impl Fn(MemberId) -> bool) {
+    let epochs = cluster.map.records().filter_map(|record| Some((record.id, record.active.clone()?.epoch)));
+    for (shard, epoch) in epochs.filter(|(_, epoch)| is_slow(epoch.primary)).collect::<Vec<_>>() {
+        let news = ShardNews::Stalled(epoch.primary);
+        cluster.report(epoch.primary, Report::Shard { shard, epoch: epoch.number, news });
+    }
+    cluster.run_for(millis(200));
+}
+
+#[test]
+fn slow_disks_are_left_in_two_zones_and_put_up_with_in_all() {
+    let mut everywhere = cluster();
+    report_disks(&mut everywhere, |_| true);
+    assert!(everywhere.epoch_changes() <= 256 / 4, "{} changes", everywhere.epoch_changes());
+
+    let mut cluster = cluster();
+    let slow = [cluster.in_zone('a'), cluster.in_zone('d')].concat();
+    let before: Vec<_> = cluster.epochs().map(|epoch| epoch.primary).collect();
+    report_disks(&mut cluster, |member| slow.contains(&member));
+    assert!(cluster.epochs().zip(before).all(|(epoch, old)| (epoch.primary != old) == slow.contains(&old)));
+}
+
+#[test]
+fn a_slow_roll_call_holds_the_drain_for_as_long_again() {
+    let mut cluster = Cluster::new(&[6; 5], 256, 64 * MIB);
+    cluster.exclude(&cluster.pick(&[2; 5]));
+    cluster.restart_all(seconds(5));
+    cluster.run_until(Cluster::is_writable);
+    cluster.run_for(seconds(3));
+    assert!(cluster.map.records().all(|record| record.copies.is_empty()));
+    assert!(cluster.run_until(|it| it.map.records().any(|record| !record.copies.is_empty())) <= seconds(3));
 }
 
 #[test]
