@@ -186,14 +186,7 @@ impl Import {
                 self.shard, header.shard
             )));
         }
-        if header
-            .runs
-            .iter()
-            .flat_map(|run| &run.tables)
-            .any(|meta| meta.rows == 0 || meta.deletions > meta.rows)
-        {
-            return Err(invalid("a table's counts of rows are impossible"));
-        }
+        super::sense::check_copy(header.position, header.shadow, &header.runs)?;
         if header.bytes > 0 && !self.shelf.volume.has_room_for(header.bytes) {
             let (needed, free) = (header.bytes, self.shelf.volume.free_bytes());
             let message = format!("shard {} needs {needed} bytes, and the disk has {free} free", self.shard);

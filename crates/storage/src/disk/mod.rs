@@ -15,6 +15,7 @@ mod options;
 mod recovery;
 mod replica;
 mod sealed;
+mod sense;
 mod shadow;
 mod store;
 mod table;

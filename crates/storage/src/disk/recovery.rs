@@ -15,6 +15,7 @@ use super::log::frame::{Salt, sound_frames};
 use super::log::record::{self, Manifest, Record};
 use super::replica::{Replica, Stamp};
 use super::sealed::invalid;
+use super::sense;
 use super::table::Shelf;
 use super::volume::{Kind, Volume};
 use super::{backlog, direct};
@@ -66,6 +67,7 @@ pub fn recover(shelf: &Arc<Shelf>) -> io::Result<Recovered> {
                 if let Record::Append(shard, entry) | Record::Repeat(shard, entry) =
                     record.map_err(unreadable)?
                 {
+                    sense::check_entry(entry)?;
                     found.take(shard, entry, number, &mut recovered.replicas).map_err(unreadable)?;
                 }
             }
@@ -119,10 +121,11 @@ fn replay(
         for record in record::decode(frame.records) {
             match (record.map_err(unreadable)?, &mut manifests) {
                 (Record::Checkpoint(disk, all), _) => {
+                    all.iter().try_for_each(|(_, manifest)| sense::check_manifest(manifest))?;
                     recovered.disk = disk;
                     manifests = Some(BTreeMap::from_iter(all));
                 }
-                (record, Some(manifests)) => change(manifests, record).map_err(unreadable)?,
+                (record, Some(manifests)) => change(manifests, record)?,
                 (_, None) => {}
             }
         }
@@ -130,13 +133,19 @@ fn replay(
     Ok(manifests)
 }
 
-fn change(manifests: &mut BTreeMap<ShardId, Manifest>, record: Record) -> postcard::Result<()> {
+fn change(manifests: &mut BTreeMap<ShardId, Manifest>, record: Record) -> io::Result<()> {
     match record {
         Record::Append(shard, entry) => {
-            rules::append(&mut manifests.entry(shard).or_default().state, Head::of(entry)?.position)
+            let state = &mut manifests.entry(shard).or_default().state;
+            let position = Head::of(entry).map_err(unreadable)?.position;
+            sense::check_append(state, position)?;
+            rules::append(state, position)
         }
         Record::Commit(shard, index) => rules::commit(&mut manifests.entry(shard).or_default().state, index),
-        Record::Manifest(shard, manifest) => drop(manifests.insert(shard, manifest)),
+        Record::Manifest(shard, manifest) => {
+            sense::check_manifest(&manifest)?;
+            manifests.insert(shard, manifest);
+        }
         Record::Repeat(..) | Record::Checkpoint(..) => {}
     }
     Ok(())

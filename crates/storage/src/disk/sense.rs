@@ -1,0 +1,111 @@
+//! Whether what passed its checksum could have been written by this build. What couldn't is refused as it is
+//! read, with a message, and not by an assertion some time later.
+
+use std::io;
+
+use ebb_protocol::log::Position;
+use ebb_protocol::slots::MAX_KEY_BYTES;
+use ebb_protocol::store::ReplicaState;
+
+use super::log::record::Manifest;
+use super::sealed::invalid;
+use super::shadow::Shadow;
+use super::table::TableMeta;
+use super::tree::RunMeta;
+
+/// No count comes near this, and sums of counts below it don't overflow.
+const LARGEST_COUNT: u64 = 1 << 52;
+
+fn require(holds: bool, what: &str) -> io::Result<()> {
+    let refusal =
+        || invalid(format!("{what} passes its checksum but makes no sense; run the build that wrote it"));
+    holds.then_some(()).ok_or_else(refusal)
+}
+
+pub fn check_entry(encoded: &[u8]) -> io::Result<()> {
+    let read = || {
+        let ((_, count), mut rest): ((Position, u32), _) = postcard::take_from_bytes(encoded).ok()?;
+        for _ in 0..count {
+            let ((key, _), after): ((&[u8], Option<&[u8]>), _) = postcard::take_from_bytes(rest).ok()?;
+            rest = (key.len() <= MAX_KEY_BYTES).then_some(after)?;
+        }
+        postcard::from_bytes::<Option<u64>>(rest).ok()
+    };
+    require(read().is_some(), "an entry")
+}
+
+pub fn check_append(state: &ReplicaState, position: Position) -> io::Result<()> {
+    let previous = (position.index > state.committed).then(|| state.log.position_at(position.index - 1));
+    require(previous.flatten().is_some_and(|previous| previous < position), "the order of the log")
+}
+
+pub fn check_manifest(Manifest { state, flushed, runs, spills }: &Manifest) -> io::Result<()> {
+    let (base, last) = (state.log.base, state.log.last());
+    let mut steps = std::iter::once(&base).chain(&state.log.ends).zip(&state.log.ends);
+    let is_spill = |spill: &TableMeta| {
+        is_table(spill) && spill.first_rank.saturating_add(spill.rows - 1) <= state.committed
+    };
+    let is_possible = steps
+        .all(|(earlier, later)| earlier.index < later.index && earlier.epoch <= later.epoch)
+        && last.index < LARGEST_COUNT
+        && (base.index..=last.index).contains(&state.committed)
+        && (state.log_only || (base.index..=state.committed).contains(flushed))
+        && runs.iter().all(is_run)
+        && spills.iter().all(is_spill);
+    require(is_possible, "a shard's manifest")
+}
+
+pub fn check_copy(position: Position, shadow: Shadow, runs: &[RunMeta]) -> io::Result<()> {
+    require(position.index < LARGEST_COUNT && is_shadow(shadow) && runs.iter().all(is_run), "a copy's header")
+}
+
+fn is_run(run: &RunMeta) -> bool {
+    is_shadow(run.shadow) && run.tables.iter().all(is_table)
+}
+
+fn is_shadow(shadow: Shadow) -> bool {
+    shadow.rows.max(shadow.bytes) < LARGEST_COUNT
+}
+
+fn is_table(table: &TableMeta) -> bool {
+    (1..LARGEST_COUNT).contains(&table.rows) && table.deletions <= table.rows && table.bytes < LARGEST_COUNT
+}
+
+#[cfg(test)]
+mod tests {
+    use ebb_protocol::log::{Effect, Entry, LogShape};
+
+    use super::*;
+
+    fn at(epoch: u64, index: u64) -> Position {
+        Position { epoch, index }
+    }
+
+    fn state() -> ReplicaState {
+        ReplicaState { log: LogShape { base: at(1, 2), ends: vec![at(2, 6)] }, committed: 4, log_only: false }
+    }
+
+    #[test]
+    fn an_entry_may_not_replace_a_committed_one_leave_a_gap_or_go_back_an_epoch() {
+        assert!([at(2, 7), at(3, 5)].into_iter().all(|next| check_append(&state(), next).is_ok()));
+        assert!([at(3, 4), at(2, 8), at(1, 7)].into_iter().all(|next| check_append(&state(), next).is_err()));
+    }
+
+    #[test]
+    fn an_entry_that_is_cut_short_is_refused() {
+        let effects = vec![Effect { key: "key".into(), value: Some("value".into()) }];
+        let bytes =
+            postcard::to_stdvec(&Entry { position: at(1, 1), effects, proof_nonce: Some(7) }).unwrap();
+        assert!((0..=bytes.len()).all(|cut| check_entry(&bytes[..cut]).is_ok() == (cut == bytes.len())));
+    }
+
+    #[test]
+    fn a_manifest_whose_tree_or_spill_files_miss_its_log_is_refused() {
+        let sound = Manifest { state: state(), flushed: 3, ..Manifest::default() };
+        assert!(check_manifest(&sound).is_ok());
+        assert!(
+            [1, 5].into_iter().all(|flushed| check_manifest(&Manifest { flushed, ..sound.clone() }).is_err())
+        );
+        assert!(check_manifest(&Manifest { spills: vec![TableMeta::default()], ..sound }).is_err());
+    }
+}
