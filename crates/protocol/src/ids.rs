@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::guard::Guard;
+
 macro_rules! identity {
     ($(#[$doc:meta])* $name:ident($inner:ty), $format:literal) => {
         $(#[$doc])*
@@ -45,7 +47,7 @@ impl MemberId {
     /// Where numbering goes on after records were lost. The members that they named may have left no trace, so
     /// many ids are passed over.
     pub fn past_lost_ids(self) -> Self {
-        Self(self.0.saturating_add(10_000))
+        Self(self.0.saturating_add(if Guard::IdsPassedOver.holds() { 10_000 } else { 1 }))
     }
 }
 

@@ -26,9 +26,7 @@ impl ClusterMap {
             self.members.entry(spec.id).or_insert_with(|| Member::new(spec));
         }
         let last = self.last_member().max(census.last_member);
-        if Guard::IdsPassedOver.holds() {
-            self.forgotten.insert(last.past_lost_ids());
-        }
+        self.forgotten.extend(Guard::IdsPassedOver.holds().then_some(last.past_lost_ids()));
         let count =
             if self.shards.is_empty() { SLOTS.min(census.shards as usize) } else { self.shards.len() };
         self.shards = (0..count as u16).map(ShardId).map(Shard::new).collect();
