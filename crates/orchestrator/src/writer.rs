@@ -12,7 +12,7 @@ use crate::{Core, Now, Observations, feed::Feed, store::Store};
 
 const TICK: Duration = Duration::from_millis(500);
 /// Its log may be on the same full disk, so these replies may be the only word of why it stopped.
-const TIME_FOR_LAST_REPLIES: Duration = Duration::from_millis(250);
+const TIME_FOR_LAST_REPLIES: Duration = Duration::from_secs(1);
 const LARGEST_GROUP: usize = 512;
 
 #[derive(Clone, Copy)]
@@ -28,11 +28,13 @@ impl Clock {
     }
 }
 
+/// The reply, and the store's version after it.
+type Answer = oneshot::Sender<Result<(Reply, u64)>>;
+
 struct Job {
     request: Request,
     observed: Observations,
-    /// The reply, and the store's version after it.
-    answer: oneshot::Sender<Result<(Reply, u64)>>,
+    answer: Answer,
 }
 
 pub struct Writer {
@@ -102,12 +104,7 @@ fn work(
         }
         if sync || !entries.is_empty() {
             if let Err(error) = store.write(&entries, sync) {
-                let message = format!(
-                    "the orchestrator cannot write its store, and stops: {error:#}; check its disk, then run \
-                     `ebb up` and see whether this request took effect"
-                );
-                answers.into_iter().for_each(|(answer, _)| drop(answer.send(Err(Error::failed(&message)))));
-                std::thread::sleep(TIME_FOR_LAST_REPLIES);
+                refuse_for_a_while(&error, answers.into_iter().map(|(answer, _)| answer), queue);
                 return Err(error);
             }
             unsynced = !sync;
@@ -116,5 +113,21 @@ fn work(
         for (answer, result) in answers {
             let _ = answer.send(result);
         }
+    }
+}
+
+fn refuse_for_a_while(
+    error: &anyhow::Error,
+    waiting: impl Iterator<Item = Answer>,
+    queue: &mpsc::Receiver<Job>,
+) {
+    let message = format!(
+        "the orchestrator cannot write its store, and stops: {error:#}; check its disk, then run `ebb up` and see \
+         whether this request took effect"
+    );
+    let end = Instant::now() + TIME_FOR_LAST_REPLIES;
+    let later = std::iter::from_fn(|| queue.recv_timeout(end.checked_duration_since(Instant::now())?).ok());
+    for answer in waiting.chain(later.map(|job| job.answer)) {
+        let _ = answer.send(Err(Error::failed(&message)));
     }
 }

@@ -1,0 +1,55 @@
+# Deep members, and running out of room
+
+Until now depth had been measured on one store, with the page cache uncapped. `ebb measure deep` and `churn` run real
+members in memory cgroups of 512 MiB. All runs here shared the machine and its disk with builds and other clusters, at load
+averages of 50 to 1,000.
+
+## Memory under overload
+
+The first fill reached 455 MiB of private memory, against a budget of 320, with 216 MiB unflushed where the limit was meant to
+be 140. Back-pressure only delayed each sync, by 200 ms at most. Writers with 16 MB in flight still got 80 MB/s through, more
+than the crowded disk flushed. Making the delay unbounded would have had slow members failed over. So the member now also
+admits fewer requests, halving its 64 MiB twelve times over the range of pressure. Unflushed data then stayed under about 120 MiB.
+
+That was not the whole cause: private memory still peaked at 430 MiB. The rest was mimalloc keeping freed memory for a second.
+Three members filled at full speed on tmpfs for 28 s, one run each:
+
+| | Median MiB | Most MiB | CPU seconds for each GiB stored |
+|---|---|---|---|
+| As it was | 265 | 379 | 22 |
+| No huge pages | 246 | 330 | 23 |
+| Purge after 50 ms | 189 | 280 | 25 |
+| Purge at once | 174 | 227 | 27 |
+| Purge at once only when near the budget or under back-pressure (chosen) | 186 | 275 | 24 |
+
+## Cold reads looked like a death
+
+Reading 61 million keys back from cold gave up a quarter of the way through. A connection ran up to 1,024 requests without
+yielding, and each could wait for the disk. With reads slowed to 20 ms, a test showed the coordinators giving up on a healthy
+member. Requests now run in turns of 25 ms. Reading on other threads would be the full cure, since a member has one cold read in
+flight; that needs operations which can be suspended, and was not built.
+
+## What a full member does
+
+`volumeSize` used to limit only placement. Refusing at the primary, on the coordinators' word, was chosen over having each
+replica say so in its acknowledgements: the coordinators already know every size and capacity, `status` then can't disagree
+with what clients see, and a refusal is safe however stale. The price is a lag of up to half a second.
+
+The error is `OOM` because stock clients know it and don't retry it, as they would `TRYAGAIN`. As in Redis, the command decides,
+not the size of its value. A shard's size includes garbage, which normally may reach 70%, so deleting a fifth of the keys would
+have freed nothing. Shards near the limit are therefore kept compact.
+
+## Found on file systems that really fill
+
+Injected errors had covered only the volume. With a host's whole folder full:
+
+- Every role aborted as soon as it logged. The logging library reports a failed write with `eprintln!`, which panics.
+- Shards kept taking the full member back, and stalled for up to 19.8 s. Such a member now counts as stalled before its disk is
+  quite full. The longest stall in the next run was 0.17 s.
+- The orchestrator stopped with no word of why, since its log was on the same disk, and advised moving a sound store aside.
+
+## Found by fuzzing
+
+Nothing on the paths that unauthenticated bytes reach. Behind valid checksums, four inputs reached assertions: a log entry that
+replaces a committed one; and in a coordinator's log, node id 0, an entry that doesn't decode, and an illegal change of
+membership. The first three are now errors. The last still stops the process at its start, which is all that an error would do.
