@@ -50,6 +50,6 @@ Injected errors had covered only the volume. With a host's whole folder full:
 
 ## Found by fuzzing
 
-Nothing on the paths that unauthenticated bytes reach. Behind valid checksums, four inputs reached assertions: a log entry that
-replaces a committed one; and in a coordinator's log, node id 0, an entry that doesn't decode, and an illegal change of
-membership. The first three are now errors. The last still stops the process at its start, which is all that an error would do.
+Nothing on the paths that unauthenticated bytes reach. Behind valid checksums, five inputs reached assertions: a log entry that
+replaces a committed one; a missing spill file wholly below the log's base, which a real store can have; and in a coordinator's log, node id 0, an entry that doesn't decode, and an illegal change of
+membership. The second is now survived, and the other three of the first four are errors. The last still stops the process at its start, which is all that an error would do.

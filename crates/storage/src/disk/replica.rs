@@ -134,7 +134,8 @@ impl Replica {
         if !self.treeless && index > self.tree.flushed {
             self.lose_tree();
         }
-        self.trim_up_to(index);
+        // A spill file lies below the base if the log was released while it was being written.
+        self.trim_up_to(index.max(self.state.log.base.index));
     }
 
     fn start_over(&mut self) {
@@ -173,5 +174,19 @@ impl Replica {
         self.state.log.trim_up_to(index);
         self.backlog.trim_up_to(index);
         self.oldest.take_if(|_| self.backlog.first_recent().is_none());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn losing_entries_that_the_log_has_already_dropped_changes_nothing() {
+        let mut replica = Replica::default();
+        replica.install(Vec::new(), Position { epoch: 1, index: 9 });
+        let before = replica.manifest();
+        replica.lose_entries(4);
+        assert_eq!(replica.manifest(), before);
     }
 }
