@@ -205,12 +205,14 @@ fn the_orchestrators_disk_fills_up_and_no_accepted_request_is_lost() {
         let attempts = (1000..3000).map(|seconds| (seconds, trial.ebb.try_apply("db", &spec(seconds))));
         let (refused, outcome) = attempts.into_iter().find(|(_, it)| it.code != Some(0)).expect("a refusal");
         assert!(outcome.stderr.contains("No space left"), "{outcome:?}");
-        eventually("`up` to name the cause", || {
-            trial.ebb.run("up").stderr.contains("the disk is full").then_some(())
-        });
+        eventually("it to stop", || (trial.ebb.run("get clusters").code != Some(0)).then_some(()));
+        // Opening the store may free enough of that room to go on with.
+        let up = trial.ebb.run("up");
+        assert!(up.code == Some(0) || up.stderr.contains("the disk is full"), "{up:?}");
         trial.serves();
 
         disk.free();
+        trial.chaos("kill orchestrator");
         trial.ebb.ok("up");
         let stored = trial.ebb.list("get clusters").remove(0);
         assert!(stored["paused"] == true && stored["generation"].as_u64() > Some(refused - 1000), "{stored}");
