@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::process::ExitCode;
 
+use ebb_protocol::launch::CONTROL_NICENESS;
 use tracing::Level;
 
 use crate::args::Role;
@@ -12,6 +13,7 @@ pub fn play(role: Role, path: &Path) -> ExitCode {
     abort_on_panic();
     // The allocator would clear 2 MiB for each thread. Pods inherit this, and a member with data undoes it.
     let _ = rustix::thread::disable_transparent_huge_pages(true);
+    set_priority(matches!(role, Role::Orchestrator | Role::Operator | Role::Agent));
     let run = match role {
         Role::Member => return ebb_member::run(path, start_logging),
         Role::Orchestrator => ebb_orchestrator::run,
@@ -22,6 +24,14 @@ pub fn play(role: Role, path: &Path) -> ExitCode {
     };
     start_logging(Level::INFO);
     run(path)
+}
+
+/// Members give up the priority that they inherit from their agent. A niceness that someone chose is left alone.
+fn set_priority(serves_many: bool) {
+    let (from, to) = if serves_many { (0, CONTROL_NICENESS) } else { (CONTROL_NICENESS, 0) };
+    if rustix::process::getpriority_process(None) == Ok(from) {
+        let _ = rustix::process::setpriority_process(None, to);
+    }
 }
 
 fn start_logging(level: Level) {

@@ -13,6 +13,10 @@ pub const LAUNCH_FORMAT: u32 = 1;
 /// A member that can't run with its configuration exits with this code.
 pub const BAD_CONFIG_EXIT_CODE: i32 = 78;
 
+/// For threads that work for many members, where the system allows it. On a busy host they would otherwise get no
+/// more time than any one member.
+pub const CONTROL_NICENESS: i32 = -15;
+
 /// Read by `ebb internal member FILE`. The process's standard input is its listening socket, and its
 /// standard error is its log.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ use ebb_net::{Channel, Handshake, NetError};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::{AdminRequest, Refusal};
 use ebb_protocol::control::Report;
+use ebb_protocol::launch::CONTROL_NICENESS;
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
@@ -27,8 +28,6 @@ use crate::quorum::{Coordinator, Input, Output, Settings, Write};
 const UNNEEDED: Duration = Duration::from_secs(5);
 /// Bounds how long a stream of input can put off a poll, and with it the leader's heartbeats.
 const LONGEST_GATHERING: Duration = Duration::from_millis(5);
-/// A leader works for every member, yet on a busy host it gets no more time than any one of them.
-const NICENESS: i32 = -15;
 
 type Arrival = (Handshake, std::net::TcpStream);
 
@@ -93,7 +92,7 @@ fn spawn_vital(name: &str, work: impl FnOnce() -> io::Result<()> + Send + 'stati
 
 fn run(shared: &Arc<Shared>, arrivals: &mut mpsc::UnboundedReceiver<Arrival>) -> io::Result<()> {
     // Refused unless the limit on niceness allows it. Linux applies it to this thread and those that it starts.
-    let _ = rustix::process::setpriority_process(None, NICENESS);
+    let _ = rustix::process::setpriority_process(None, CONTROL_NICENESS);
     let (disk, found) = Disk::open(&shared.launch)?;
     let core =
         Coordinator::new(Duration::ZERO, shared.launch.member, rand::random(), found, Settings::default())

@@ -1,0 +1,60 @@
+# Overload, and restarting 3,600 members
+
+**Problem.** After every pod of 40 clusters of 90 was deleted, the last shard took writes 32 s later. On a machine busy with other
+work, the same benchmark never got that far: within seconds of the shrinks starting, the load average was 6,000, most clusters
+had no leader, and they stayed so. Every figure here is from one run on 32 cores that other work also kept busy, with the volumes
+on tmpfs unless a disk is named.
+
+## The loop
+
+A member has under 1% of a core there. Once answers were 1 s late, primaries reported their replicas, the leader changed epochs,
+stand-ins added connections, and more answers were late. A starved leader missed its heartbeats, so it was replaced, and every
+member registered again. Members that heard no pulse dialled the coordinators, among them the slow leader, and dialled it again
+every 19 ms. In one cluster's logs of 2 minutes: 757 stall reports acted on, 717 proposals replaced, 232 copies made.
+
+| Option | Verdict |
+| --- | --- |
+| Longer timeouts for everyone | Misses the 2 s failover on a healthy cluster |
+| Scale timeouts by how late heartbeats are | A starved leader can't measure that: it excuses its own pauses |
+| Lower the members' priority | Needs no privilege, but they would lose to every other program |
+| **Judge by the pattern of complaints** | Chosen. A fault involves few members or zones; overload involves all |
+
+Around that, each timer that fed the loop now backs off on evidence of its own: the followers' election timeout, the members'
+search, the ticks, and a primary's probes. The next run finished, and was writable 16.6 s after the deletion.
+
+**A wrong guess:** that a primary which reports *itself* must always be believed. On a crowded disk the fleet collapsed again, with
+9,609 such reports against 407 about others, and probes every 200 ms for syncs that were merely queued took all the cores. Now
+those reports count as congestion too, and complaints must last 30 s, where the first version asked for 8. On the same crowded disk
+the drains then went on steadily. The benchmark still failed there, twice: the request to delete the pods timed out. The second time, the
+orchestrator's sync was seen waiting in the kernel's writeback throttle.
+
+The price: faults in three or more zones that leave the members in touch with the leader look like overload, and wait 30 s.
+
+## Where the time goes
+
+The profile is flat. Members' wake-ups dominate, at about 100 µs each with cold caches.
+
+| Change | Effect |
+| --- | --- |
+| No huge pages until a member has data (clearing them was 5% of the profile) | An idle member: 6.7 to 1.7 MiB. An agent: 44 to 12 MiB |
+| Heartbeats answer the leader's pulse | An idle member: 0.088 to 0.073% of a core. A leader of 90: 2.9 to 2.0% |
+| A route is broadcast only if its primary changed, and routes travel in runs | A restart's traffic at 90, 300 and 1,000 members: 4.6, 26 and 150 MB, to 4.5, 18.5 and 100 MB |
+| Niceness -15 for coordinators, where allowed (these runs were root's) | The slowest `status` or dry run in a 1,000-member shrink: 2.8 s, to 1.0 and 1.5 s |
+
+Restart traffic still has a term of members times shards, because any member must be able to tell a client the whole map. It is
+100 kB a member at 1,000.
+
+Three runs were writable after 16.6, 22.6 and 18.7 s. The pods used about 300 s of processor time until then, much of it on the drains
+that the first clusters had resumed, so about 10 s is the floor as things stand. Holding copies after a slow roll call did little
+for that, since most leaders are elected after their members have started. In the last run, four agents of 15 noted a start up to
+9 s after it happened, which kept two clusters' coordinators from learning each other's addresses. The cause isn't known.
+
+At 90 members the same path takes 160 to 190 ms from the deletion to the last pod's start, and 30 to 90 ms from the last store's
+opening to convergence. The rest is log replay.
+
+## A shrink that destroyed no volume for 50 s
+
+It didn't recur in three 1,000-member shrinks, and no ticket was refused in the two where that was counted. But the first volume went only after 30 to 37 s, of 46
+to 55: a leaver's proof needs every shard that it held to be off *all* leavers. When the drain took 96 s (see
+[drain-pacing.md](drain-pacing.md)), 50 s with none would have been normal. That is an inference; the old run's logs are gone.
+A proof for 400 leavers at once fitted in its ticket on 6 cores.
