@@ -2,7 +2,8 @@
 
 Until now depth had been measured on one store, with the page cache uncapped. `ebb measure deep` and `churn` run real
 members in memory cgroups of 512 MiB. All runs here shared the machine and its disk with builds and other clusters, at load
-averages of 50 to 1,000.
+averages of 50 to 1,000, with spells of several thousand. No run of `deep` finished at full size: the first met the fault
+with cold reads below, and the second was stopped at a load average of 3,300. The one whole `churn` met that fault too, in its read-back.
 
 ## Memory under overload
 
@@ -52,4 +53,4 @@ Injected errors had covered only the volume. With a host's whole folder full:
 
 Nothing on the paths that unauthenticated bytes reach. Behind valid checksums, five inputs reached assertions: a log entry that
 replaces a committed one; a missing spill file wholly below the log's base, which a real store can have; and in a coordinator's log, node id 0, an entry that doesn't decode, and an illegal change of
-membership. The second is now survived, and the other three of the first four are errors. The last still stops the process at its start, which is all that an error would do.
+membership. The spill file's loss is now survived, and three others are errors. The last still stops the process at its start, which is all that an error would do.
