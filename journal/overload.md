@@ -37,7 +37,7 @@ The profile is flat. Members' wake-ups dominate, at about 100 µs each with cold
 | Change | Effect |
 | --- | --- |
 | No huge pages until a member has data (clearing them was 5% of the profile) | An idle member: 6.7 to 1.7 MiB. An agent: 44 to 12 MiB |
-| Heartbeats answer the leader's pulse | An idle member: 0.088 to 0.073% of a core. A leader of 90: 2.9 to 2.0% |
+| Heartbeats answer the leader's pulse | A leader of 90: 2.9% of a core, to between 1.9 and 2.3%. An idle member's gain is within the noise |
 | A route is broadcast only if its primary changed, and routes travel in runs | A restart's traffic at 90, 300 and 1,000 members: 4.6, 26 and 150 MB, to 4.5, 18.5 and 100 MB |
 | Niceness -15 for coordinators, where allowed (these runs were root's) | The slowest `status` or dry run in a 1,000-member shrink: 2.8 s, to 1.0 and 1.5 s |
 
@@ -45,9 +45,9 @@ Restart traffic still has a term of members times shards, because any member mus
 100 kB a member at 1,000.
 
 Three runs were writable after 16.6, 22.6 and 18.7 s. The pods used about 300 s of processor time until then, much of it on the drains
-that the first clusters had resumed, so about 10 s is the floor as things stand. Holding copies after a slow roll call did little
-for that, since most leaders are elected after their members have started. In the last run, four agents of 15 noted a start up to
-9 s after it happened, which kept two clusters' coordinators from learning each other's addresses. The cause isn't known.
+that the first clusters had resumed, so about 10 s is the floor as things stand. Holding copies after a slow roll call was tried
+and taken out: most leaders are elected after their members have started, so it seldom applied. In the last run, four agents of 15 noted a start up to
+10 s after it happened, which probably kept two clusters' coordinators from learning each other's addresses. The cause isn't known.
 
 At 90 members the same path takes 160 to 190 ms from the deletion to the last pod's start, and 30 to 90 ms from the last store's
 opening to convergence. The rest is log replay.

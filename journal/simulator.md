@@ -53,7 +53,7 @@ A seed means the same only on the same code, so these numbers replay on the comm
 | 3167, 31584 | A bad config was never rolled back | The store was lost, every old member was then marked, and only staying members were asked which config works | Leavers are asked too |
 | 21950 | Member id 6 was used twice | It was created and never admitted, the store was lost, and its host rejoined late | Adoption skips 10,000 ids |
 | 8316 | A new cluster's quorum never formed again | Two leavers were retired and stopped. The seed then lost power before it durably knew that it had company, and waited for them | Live leavers aren't retired while there is a sole voter |
-| 10769 | A drain stood still | The leader's clock jumped during its roll call, and copies were held for as long as that seemed to take | The hold is 30 s at most |
+| 10769 | A drain stood still | The leader's clock jumped during its roll call, and copies were held for as long as that seemed to take | The hold was capped, and later removed |
 | 34302 | The quorum was lost after a power cut | Five voters became three, one of them dead for 8 s: each new leader had restarted its 15 s of grace | A smaller set waits 2 s for a voter that is down, and then passes it over |
 
 The first four, and 42782, are splits or reuse of identity; all need a disk or a store from the first second of a cluster's

@@ -21,41 +21,15 @@ const LASTS: Duration = Duration::from_secs(10);
 const CONFIRMED_AFTER: Duration = Duration::from_secs(30);
 /// During congestion, a member may be silent for this many times as long.
 const SILENCE_FACTOR: u32 = 4;
-/// Members that all come, but take this long to, are on hosts where other clusters may still be starting.
-const SLOW_ROLL_CALL: Duration = Duration::from_secs(3);
-/// A roll call looks longer than it was if the clock jumped during it.
-const LONGEST_HOLD: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Congestion {
-    elected_at: Time,
-    copies_resume_at: Time,
     /// For each primary and the member that it finds late, when it first and last did.
     complaints: BTreeMap<(MemberId, MemberId), (Time, Time)>,
     until: Time,
 }
 
 impl Congestion {
-    pub fn new(now: Time) -> Self {
-        Self { elected_at: now, ..Self::default() }
-    }
-
-    /// After a slow roll call, new copies wait as long again. Nobody is missing, so none is an urgent repair.
-    pub fn note_full_roll_call(&mut self, now: Time) {
-        let took = now.saturating_sub(self.elected_at);
-        if took >= SLOW_ROLL_CALL {
-            self.copies_resume_at = now + took.min(LONGEST_HOLD);
-        }
-    }
-
-    pub fn release_copies(&mut self) {
-        self.copies_resume_at = Time::ZERO;
-    }
-
-    pub fn holds_copies(&self, now: Time) -> bool {
-        now < self.copies_resume_at
-    }
-
     pub fn is_on(&self, now: Time) -> bool {
         now < self.until
     }

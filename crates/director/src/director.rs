@@ -78,7 +78,7 @@ impl Director {
             unfinished: BTreeSet::new(),
             planning: Planning::default(),
             copies: CopyQueue::default(),
-            congestion: Congestion::new(now),
+            congestion: Congestion::default(),
             laggards: Laggards::default(),
             musters: Musters::default(),
             rooms: Rooms::default(),
@@ -109,12 +109,7 @@ impl Director {
     pub fn poll(&mut self, now: Time, map: &ClusterMap) -> Vec<Action> {
         self.advance(now);
         self.settle_contests(map);
-        let was_calling_roll = self.roster.roll_call_until().is_some();
-        let absent = self.roster.end_roll_call(self.now);
-        if was_calling_roll && self.roster.roll_call_until().is_none() && absent.is_empty() {
-            self.congestion.note_full_roll_call(self.now);
-        }
-        for member in absent {
+        for member in self.roster.end_roll_call(self.now) {
             // One that has registered is up as soon as its boot is committed.
             if self.roster.is(member, |member| member.session.is_none()) {
                 self.set_liveness(member, Liveness::Down);
@@ -131,9 +126,7 @@ impl Director {
             for shard in std::mem::take(&mut self.dirty) {
                 self.steer(map, shard);
             }
-            if !self.congestion.holds_copies(self.now) {
-                self.start_copies(map);
-            }
+            self.start_copies(map);
         }
         self.advance_proofs(map);
         self.advance_musters(map);
@@ -206,7 +199,6 @@ impl Director {
             self.dirty.extend(&self.unfinished);
         }
         if liveness != Liveness::Up {
-            self.congestion.release_copies();
             for shard in self.roster.get(member).iter().flat_map(|member| &member.shards) {
                 self.shards[usize::from(shard.0)].filled.remove(&member);
             }

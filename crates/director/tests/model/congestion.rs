@@ -84,17 +84,6 @@ fn slow_disks_are_left_in_two_zones_and_put_up_with_in_all() {
 }
 
 #[test]
-fn a_slow_roll_call_holds_the_drain_for_as_long_again() {
-    let mut cluster = Cluster::new(&[6; 5], 256, 64 * MIB);
-    cluster.exclude(&cluster.pick(&[2; 5]));
-    cluster.restart_all(seconds(5));
-    cluster.run_until(Cluster::is_writable);
-    cluster.run_for(seconds(3));
-    assert!(cluster.map.records().all(|record| record.copies.is_empty()));
-    assert!(cluster.run_until(|it| it.map.records().any(|record| !record.copies.is_empty())) <= seconds(3));
-}
-
-#[test]
 fn a_crash_during_overload_is_covered_at_once() {
     let mut cluster = cluster();
     complain(&mut cluster, seconds(1), |_, _| true);
