@@ -250,10 +250,7 @@ impl Director {
                 known.attempt.obstacle = Some(obstacle);
             }
             ShardNews::Stalled(member) if latest.is_some_and(|epoch| epoch.replica(member).is_some()) => {
-                if !self.excuses(from, member) {
-                    self.known_mut(shard).attempt.abandoned |= member == from;
-                    self.on_stalled(shard, from, member);
-                }
+                self.on_stalled(shard, from, member);
             }
             ShardNews::Filled { member, boot } if active.is_some() => {
                 let is_that_process = self.roster.session(member).is_some_and(|it| it.start.boot == boot);
@@ -284,8 +281,12 @@ impl Director {
         }
     }
 
-    /// Believes the primary, unless it has now blamed two members that the leader hears well.
+    /// Believes the primary, unless the cluster is congested, or it has now blamed two members that the leader hears well.
     fn on_stalled(&mut self, shard: ShardId, primary: MemberId, accused: MemberId) {
+        if self.excuses(primary, accused) {
+            return;
+        }
+        self.known_mut(shard).attempt.abandoned |= accused == primary;
         let now = self.now;
         let is_heard = |member: MemberId| self.roster.is(member, |member| member.is_heard(now));
         let blamed_another = self.known(shard).accused_by(primary).any(|it| it != accused && is_heard(it));
