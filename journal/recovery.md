@@ -56,7 +56,7 @@ and threw it away to start empty. It now replays such a log.
 Random faults met the first bug in 4 of 12,000 seeds, too few for the quick set. The `Amnesia` scheme moves a shard
 and then leaves one old log, or none.
 
-| Of its seeds | Broke a promise |
+| Of its seeds, when it was written | Broke a promise |
 |---|---|
 | Without the orchestrator's list of members | 5 of 300 |
 | Without the skipped ids | 121 of 300 |

@@ -66,8 +66,13 @@ Seeds 0 to 99,999 were run three times, with fixes in between. The first run fai
 42782 and 97469, and the third none. So the clean run is of seeds that had been used to find bugs, and fresh ones
 may well find more at about one in 50,000. The other bugs came from shorter runs before it.
 
+After recovery was rebuilt and deletes were added, two more runs of those seeds were stopped partway for fixes. The first
+failed 3167 and 31584, the second 8316, 9513, 10769, 21950, 34302 and 53507, and a third, whole, none. The same caution holds.
+
 ## Mistakes in the simulator itself
 
+- It demanded an exclusion before any destruction. A member that was never admitted has none: the coordinators bar its
+  id as they retire it (seeds 53507, and 21950 once fixed). That commit now counts as its exclusion.
 - It finished one sync at a time while the store began one for each batch. With slow disks the queue grew without
   bound and proofs timed out, which looked like a stuck removal. A real disk's sync covers all that came before.
 - It damaged a tree that had not reached the disk yet. A crash then left damage on a shard with no files, a state
