@@ -68,4 +68,8 @@ The cursor gives up 20 bits of its rank to say from which handover on the scan c
 is random for each process, so a cursor from before a restart is seen to be foreign, and covers every shard. It passes for
 the process's own with a chance of one in a million, plus as much for each handover that the process has made.
 
+A scan's first page has no cursor to give a restart away. A member that restarted before its turn had forgotten what it led, and
+a scan found 544 of 600 keys with no error. A process now counts every shard on its disk as led until it started. That repeats keys up
+to three times for a minute after a mass restart; covering every shard instead would repeat them once for each member.
+
 `redis-cli --scan` at the endpoint used to list one member's keys and exit 0.

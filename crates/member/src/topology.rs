@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ebb_protocol::store::Store;
-use ebb_protocol::{MemberId, ShardId};
+use ebb_protocol::{MemberId, ShardId, Time};
 use ebb_resp::{Handovers, Server, Topology};
 use tokio::sync::Notify;
 
@@ -26,14 +26,14 @@ pub struct TopologyCache {
     changed: Notify,
 }
 
-impl Default for TopologyCache {
-    fn default() -> Self {
-        let handovers = Handovers::new(rand::random()).into();
-        Self { built: None.into(), handovers, changes: 0.into(), changed: Notify::new() }
-    }
-}
-
 impl TopologyCache {
+    /// The process before this one may have led any shard on the disk, so a client's map may still say so.
+    pub fn new(on_disk: Vec<ShardId>) -> Self {
+        let mut handovers = Handovers::new(rand::random());
+        handovers.note(on_disk.into_iter().collect(), Time::ZERO);
+        Self { built: None.into(), handovers: handovers.into(), changes: 0.into(), changed: Notify::new() }
+    }
+
     /// Due after each batch, and before each use.
     pub fn follow(&self, node: &Node, me: MemberId) {
         let routing = node.routing();

@@ -6,7 +6,7 @@ use std::process::Command;
 use ebb_check::{Client, Connection, Endpoint, Value};
 
 use crate::stock::redis_py;
-use crate::support::{Ebb, Outcome, PATIENCE, text};
+use crate::support::{Ebb, Outcome, PATIENCE, eventually, text};
 
 const KEYS: usize = 600;
 
@@ -43,6 +43,33 @@ fn scans_that_a_shrink_interrupts_miss_no_key() {
     ebb.wait("db");
     assert_eq!(sorted(at_endpoint.finish()), Vec::from_iter(keys), "each key once");
     assert_eq!(python("scan 1000000"), KEYS.to_string());
+}
+
+#[test]
+fn a_member_that_restarts_before_its_turn_answers_for_the_shards_that_it_led() {
+    let (ebb, url, keys) = filled_cluster("members: 3");
+    let password = Endpoint::parse(&url).unwrap().password;
+    let pods = ebb.list("get pods");
+    let members = Vec::from_iter(pods.iter().filter(|pod| pod["role"] == "member"));
+    let scan =
+        |pod: &serde_json::Value| Scan::open(text(&pod["address"]).parse().unwrap(), &password).finish();
+    let (last, others) = members.split_last().unwrap();
+    let mut found = BTreeSet::from_iter(others.iter().flat_map(|pod| scan(pod)));
+
+    // In maintenance, it doesn't get its shards back.
+    let name = text(&last["name"]);
+    ebb.ok(&format!("maintenance {} --for 10m", text(&last["host"])));
+    eventually("its hand-offs", || {
+        ebb.list("shards db").iter().all(|shard| shard["primary"] != name).then_some(())
+    });
+    ebb.ok(&format!("delete pods {name}"));
+    eventually("its return", || {
+        let pod = ebb.list("get pods").into_iter().find(|pod| pod["name"] == name)?;
+        (pod["pid"].is_number() && pod["pid"] != last["pid"]).then_some(())
+    });
+    ebb.wait("db");
+    found.extend(scan(last));
+    assert_eq!(found, keys);
 }
 
 #[test]
