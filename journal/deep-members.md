@@ -53,4 +53,4 @@ Injected errors had covered only the volume. With a host's whole folder full:
 
 Nothing on the paths that unauthenticated bytes reach. Behind valid checksums, five inputs reached assertions: a log entry that
 replaces a committed one; a missing spill file wholly below the log's base, which a real store can have; and in a coordinator's log, node id 0, an entry that doesn't decode, and an illegal change of
-membership. The spill file's loss is now survived, and three others are errors. The last still stops the process at its start, which is all that an error would do.
+membership. The spill file's loss is now survived, and the others are errors. For the last, a spare Raft node makes every change of membership in the log before the real one does.

@@ -1,11 +1,10 @@
 //! A coordinator's log and mark. Cutting off what follows the intact records, as a start does, changes nothing
-//! that was read from them.
-//!
-//! The entries are not applied: a well-formed history that no leader could have made ends in an assertion.
+//! that was read from them. A coordinator then replays the log and starts, or refuses it.
 
 #![no_main]
 
-use ebb_coordinator::quorum::{Memory, Recovered};
+use ebb_coordinator::quorum::{Coordinator, Memory, Recovered, Settings};
+use ebb_protocol::{MemberId, Time};
 use xxhash_rust::xxh3::xxh3_64;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
@@ -19,5 +18,6 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         // Only damage that is still there shows that something was lost.
         (found.memory, again.memory) = (Memory::Whole, Memory::Whole);
         assert_eq!(found, again);
+        let _ = Coordinator::new(Time::ZERO, MemberId(1), 0, found, Settings::default());
     }
 });

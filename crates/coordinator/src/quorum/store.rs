@@ -3,10 +3,11 @@
 use ebb_director::{ClusterMap, Command, Outcome};
 use protobuf::Message as _;
 use raft::eraftpb::{ConfChangeV2, Entry, EntryType, HardState, Snapshot};
-use raft::{GetEntriesContext, RaftState, StorageError};
+use raft::storage::MemStorage;
+use raft::{GetEntriesContext, Raft, RaftState, StorageError};
 
 use super::log::{Checkpoint, LogError, LogPosition, Record, StoredEntry};
-use super::membership::{Membership, members_of};
+use super::membership::{Membership, NodeId, members_of};
 
 pub(super) struct Store {
     initial: HardState,
@@ -25,6 +26,7 @@ impl Store {
             return Err(LogError::Senseless);
         }
         let Checkpoint { at, membership, map } = record.checkpoint.unwrap_or_default();
+        rehearse_changes(&membership, &record.entries).ok_or(LogError::Senseless)?;
         let map = if map.is_empty() { Ok(ClusterMap::default()) } else { postcard::from_bytes(&map) };
         let (term, vote) = (record.promises.term, record.promises.vote);
         Ok(Self {
@@ -104,10 +106,20 @@ pub(super) fn apply_commands(
 }
 
 fn is_readable(entry: &StoredEntry) -> bool {
-    match entry.changes_membership {
-        true => ConfChangeV2::parse_from_bytes(&entry.data).is_ok(),
-        false => entry.data.is_empty() || postcard::from_bytes::<Vec<Command>>(&entry.data).is_ok(),
+    entry.changes_membership
+        || entry.data.is_empty()
+        || postcard::from_bytes::<Vec<Command>>(&entry.data).is_ok()
+}
+
+/// Has a spare node make the log's changes of membership, so that none can fail when it is applied.
+fn rehearse_changes(first: &Membership, entries: &[StoredEntry]) -> Option<()> {
+    let storage = MemStorage::new_with_conf_state(first);
+    let quiet = slog::Logger::root(slog::Discard, slog::o!());
+    let mut spare = Raft::new(&raft::Config::new(NodeId::MAX), storage, &quiet).ok()?;
+    for entry in entries.iter().filter(|entry| entry.changes_membership) {
+        spare.apply_conf_change(&ConfChangeV2::parse_from_bytes(&entry.data).ok()?).ok()?;
     }
+    Some(())
 }
 
 impl From<Entry> for StoredEntry {
@@ -178,7 +190,32 @@ impl raft::Storage for Store {
 
 #[cfg(test)]
 mod tests {
+    use raft::eraftpb::{ConfChangeSingle, ConfChangeType};
+
     use super::*;
+
+    #[test]
+    fn a_history_of_members_that_no_leader_could_have_made_is_refused() {
+        let open = |removed: &[NodeId]| {
+            let entries = removed.iter().map(|&node_id| {
+                let removal = ConfChangeSingle {
+                    change_type: ConfChangeType::RemoveNode,
+                    node_id,
+                    ..Default::default()
+                };
+                let change = ConfChangeV2 { changes: vec![removal].into(), ..Default::default() };
+                StoredEntry {
+                    at: LogPosition::default(),
+                    changes_membership: true,
+                    data: change.write_to_bytes().unwrap().into(),
+                }
+            });
+            let membership = Membership { voters: [1, 2].into(), ..Membership::default() };
+            let checkpoint = Some(Checkpoint { membership, ..Checkpoint::default() });
+            Store::new(Record { checkpoint, entries: entries.collect(), ..Record::default() }).err()
+        };
+        assert_eq!([open(&[1]), open(&[1, 2])], [None, Some(LogError::Senseless)]);
+    }
 
     #[test]
     fn an_entry_that_cannot_be_read_is_refused_before_any_is_applied() {
