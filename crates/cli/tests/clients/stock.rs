@@ -1,5 +1,6 @@
 //! Unmodified clients keep working while a cluster shrinks and all its pods are deleted.
 
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -63,9 +64,12 @@ fn stock_clients_see_no_error_during_a_shrink_and_go_on_after_every_pod_is_delet
     benchmark(&url);
 
     let written: Vec<_> = users.into_iter().flat_map(|user| user.check(&url)).collect();
-    let by_redis_py = written.iter().filter(|key| key.starts_with("redis-py")).count();
-    let scanned: usize = redis_py(&url, "2")("scan 1000000").parse().unwrap();
-    assert!(scanned >= by_redis_py, "SCAN found {scanned} of {by_redis_py} keys");
+    let by_redis_py =
+        BTreeSet::from_iter(written.iter().map(String::as_str).filter(|key| key.starts_with("redis-py")));
+    let listing = redis_py(&url, "2")("match redis-py*");
+    let scanned = BTreeSet::from_iter(listing.split(' '));
+    assert_eq!(Vec::from_iter(by_redis_py.difference(&scanned)), [&""; 0], "SCAN missed these");
+    assert!(scanned.iter().all(|key| key.starts_with("redis-py")), "{listing}");
 }
 
 #[test]

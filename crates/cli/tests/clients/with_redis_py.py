@@ -37,6 +37,10 @@ for line in sys.stdin:
         if key.startswith("scan "):
             print(scan(int(key.split()[1])), flush=True)
             continue
+        if key.startswith("match "):
+            names = client.scan_iter(match=key.split()[1], count=100)
+            print(*(name.decode() for name in names), flush=True)
+            continue
         client.set(key, key)
         with client.pipeline(transaction=True) as transaction:
             _, count = transaction.set(f"count:{key}", 1).incr(f"count:{key}").execute()

@@ -199,23 +199,27 @@ fn the_orchestrators_disk_fills_up_and_no_accepted_request_is_lost() {
         ebb.ok(&format!("up --hosts {HOSTS}"));
         let trial = Trial::start_on(ebb, TEN_MEMBERS);
         trial.ebb.ok("pause db");
-        disk.fill();
-        // Its store has some room inside it.
-        let spec = |seconds| format!("{TEN_MEMBERS}, replaceAfter: {seconds}s");
-        let attempts = (1000..3000).map(|seconds| (seconds, trial.ebb.try_apply("db", &spec(seconds))));
-        let (refused, outcome) = attempts.into_iter().find(|(_, it)| it.code != Some(0)).expect("a refusal");
-        assert!(outcome.stderr.contains("No space left"), "{outcome:?}");
-        eventually("it to stop", || (trial.ebb.run("get clusters").code != Some(0)).then_some(()));
-        // Opening the store may free enough of that room to go on with.
-        let up = trial.ebb.run("up");
-        assert!(up.code == Some(0) || up.stderr.contains("the disk is full"), "{up:?}");
+        // Its store has some room inside it, and opening the store may free more. So `up` may succeed at first.
+        let mut accepted = 0;
+        let refusal = eventually("`up` to fail", || {
+            disk.fill();
+            let outcome = (0..2000).find_map(|_| {
+                let outcome =
+                    trial.ebb.try_apply("db", &format!("{TEN_MEMBERS}, replaceAfter: {}s", 1000 + accepted));
+                accepted += u64::from(outcome.code == Some(0));
+                (outcome.code != Some(0)).then_some(outcome)
+            });
+            assert!(outcome.as_ref().is_some_and(|it| it.stderr.contains("No space left")), "{outcome:?}");
+            eventually("it to stop", || (trial.ebb.run("get clusters").code != Some(0)).then_some(()));
+            Some(trial.ebb.run("up")).filter(|up| up.code != Some(0))
+        });
+        assert!(refusal.stderr.contains("the disk is full"), "{refusal:?}");
         trial.serves();
 
         disk.free();
-        trial.chaos("kill orchestrator");
         trial.ebb.ok("up");
         let stored = trial.ebb.list("get clusters").remove(0);
-        assert!(stored["paused"] == true && stored["generation"].as_u64() > Some(refused - 1000), "{stored}");
+        assert!(stored["paused"] == true && stored["generation"].as_u64() > Some(accepted), "{stored}");
         trial.ebb.ok("resume db");
         trial.ebb.ok("scale db --members 7");
         trial.finish(7);
