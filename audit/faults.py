@@ -32,9 +32,9 @@ class Faults:
         pods = [pod for pod in pods if kind == 0 or pod["name"] in voters]
         return self.rng.sample(pods, min(1, len(pods)))
 
-    def freeze(self, pods: list[Event]) -> None:
+    def freeze(self, pods: list[Event], takes: float = 0.1) -> None:
         self.home.signal([pod["pid"] for pod in pods], SIGSTOP)
-        time.sleep(0.1)
+        time.sleep(takes)
         self.frozen += [(pod, now()) for pod in pods if is_stopped(pod["pid"])]
 
     def thaw(self) -> None:
@@ -101,9 +101,23 @@ class Faults:
             self.linger(0.5)
 
     def kill_everything(self) -> None:
+        start = now()
         self.home.signal(self.home.processes(), SIGKILL)
+        self.home.record.add("endpoint-killed", start=start)
         self.linger(1)
         self.home.run("up")
+
+    def kill_endpoint(self) -> None:
+        start = now()
+        self.chaos("kill endpoint")
+        self.home.record.add("endpoint-killed", start=start)
+
+    def freeze_endpoint(self) -> None:
+        """It wakes with writes under way whose members have died since."""
+        self.chaos("freeze endpoint")
+        self.kill_members()
+        self.linger(4)
+        self.chaos("thaw endpoint")
 
     def chaos(self, line: str) -> None:
         # A target may have left the cluster since it was chosen.

@@ -1,5 +1,6 @@
 """The promises about requests, coordinators, convergence and the command line."""
 
+import json
 import re
 from collections import Counter
 from collections.abc import Iterator
@@ -236,6 +237,23 @@ def converged_is_true(record: Record) -> Cases:
                 r["status"]["generation"] >= r["after"][0]["generation"],
                 f"after `{r['line']}`, status spoke of an older spec",
             )
+
+
+def converged_is_fresh(record: Record) -> Cases:
+    """No call that began and ended while a member was frozen says that a cluster with it has converged."""
+    asked = [(view, view["out"]) for view in record.views("status")]
+    for c in record.of("command"):
+        if c["line"].endswith("-o json") and c["out"]:
+            said = json.loads(c["out"])
+            asked.append((c, said[0] if isinstance(said, list) else said))
+    for frozen in record.of("frozen"):
+        for call, status in asked:
+            if frozen["start"] < call["start"] and call["end"] < frozen["end"]:
+                listed = any(m["name"] == frozen["member"] for m in status["members"])
+                yield unless(
+                    not (listed and status["converged"]),
+                    f"converged at {call['end']}, though {frozen['member']} froze at {frozen['start']}",
+                )
 
 
 def converges(record: Record) -> Cases:

@@ -56,7 +56,7 @@ def values_written(op: Event) -> list[str]:
     return [v for c in commands for v in (c[2:3] if c[0] == "SET" else c[2::2])]
 
 
-def refusals_have_no_effect(record: Record) -> Cases:
+def refusals_have_no_effect(record: Record, code: str = "") -> Cases:
     """By value. A refused delete or increment that took effect breaks `linearizable`."""
     for history in histories(record).values():
         seen = {text for op in history for text in strings(op.get("replies"))}
@@ -67,7 +67,8 @@ def refusals_have_no_effect(record: Record) -> Cases:
             for v in values_written(op)
         }
         for op in history:
-            if op["outcome"] == "refused" and (values := values_written(op)):
+            refused = op["outcome"] == "refused" and op["error"].startswith(code)
+            if refused and (values := values_written(op)):
                 yield unless(
                     seen.isdisjoint(values), f"a client read the value of {op}"
                 )

@@ -2,6 +2,7 @@
 
 import re
 from collections import defaultdict
+from collections.abc import Iterator
 from datetime import datetime
 from itertools import pairwise
 
@@ -65,6 +66,16 @@ def whole(shard: Event, without: set[str]) -> bool:
     )
 
 
+def states(maps: list[Event]) -> Iterator[Event]:
+    """Each shard as sampled. For an epoch that came and went between two samples, the replicas of both stand."""
+    for view in maps:
+        yield from view["out"]
+    for one, later in pairwise(maps):
+        for old, new in zip(one["out"], later["out"]):
+            if new["epoch"] > old["epoch"] + 1:
+                yield old | {"replicas": old["replicas"] + new["replicas"]}
+
+
 def destroyed_on_proof(record: Record) -> Cases:
     """In the life of the ticket, each shard that the leaver ever held had 3 full, running copies elsewhere."""
     maps = sorted(record.views("shards"), key=lambda view: view["start"])
@@ -87,7 +98,7 @@ def destroyed_on_proof(record: Record) -> Cases:
             if any(r["member"] == member for r in s["replicas"])
         }
         near = [v for v in maps if v["end"] > since and v["start"] < at + BLIND_SECONDS]
-        short = held - {s["id"] for v in near for s in v["out"] if whole(s, useless)}
+        short = held - {s["id"] for s in states(near) if whole(s, useless)}
         watched = any(at - BLIND_SECONDS < v["start"] < at for v in near) and any(
             v["start"] > at for v in near
         )

@@ -12,16 +12,18 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from record import Event, Record, now
-from resp import Command, Error, Router, slot_of
+from resp import Command, Error, Proxied, Router, slot_of
 from workers import Workers
 
-NO_EFFECT = {"MOVED", "TRYAGAIN", "CLUSTERDOWN"}
+NO_EFFECT = {"MOVED", "TRYAGAIN", "CLUSTERDOWN", "OOM"}
 READ_ALL = ["MGET", "a", "b", "n"]
 LONGEST_RECORDED = 48
 HOT_GROUPS = 10
 # Groups are short-lived, which keeps the search for an order small.
 OPERATIONS_A_GROUP = 250
 UNKNOWNS_A_GROUP = 3
+# Clients by number. Those before the readers write too, and connect to members.
+READERS, PROXIED, COUNTERS = range(11, 16), range(16, 19), range(19, 22)
 
 # The commands of one atomic step: one command, or a transaction. Keys have no tag yet.
 Step = list[list[Any]]
@@ -51,9 +53,8 @@ def on_the_wire(group: str, step: Step) -> list[Command]:
 
 
 class Client:
-    def __init__(self, name: str, url: str, record: Record, timeout: float) -> None:
-        self.name, self.record = name, record
-        self.router = Router(url, timeout)
+    def __init__(self, name: str, router: Router, record: Record) -> None:
+        self.name, self.router, self.record = name, router, record
         self.sent = itertools.count()
 
     def attempt(self, group: str, steps: list[Step], phase: str) -> list[Event]:
@@ -76,6 +77,10 @@ class Client:
             results += [lost] * (len(steps) - len(results))
             self.router.reset()
         shared = {"group": group, "pipeline": pipeline, "start": start, "phase": phase}
+        shared |= {
+            "opened": connection.opened,
+            "proxied": isinstance(self.router, Proxied),
+        }
         return [
             self.record.add("op", step=recorded(step), port=address[1], **shared, **r)
             for step, r in zip(steps, results)
@@ -119,7 +124,7 @@ class Load(Workers):
         self.hot = [self.new_group() for _ in range(HOT_GROUPS)]
         self.wear: Counter[str] = Counter()
         self.last_seen: dict[str, bytes] = {}
-        super().__init__(self.work, [(n,) for n in range(16)])
+        super().__init__(self.work, [(n,) for n in range(COUNTERS.stop)])
 
     def new_group(self, slots: range = range(16384)) -> str:
         names = (f"g{next(self.serial)}" for _ in itertools.count())
@@ -174,24 +179,46 @@ class Load(Workers):
             for _ in range(rng.randint(2, 5))
         ]
 
+    def client(self, name: str, timeout: float) -> Client:
+        return Client(name, Router(self.url, timeout), self.record)
+
     def work(self, number: int) -> None:
         rng = random.Random(f"{self.seed}/client/{number}")
         # Patient clients hear how an epoch change ended; hasty ones move on to the new primary.
         timeout = 15.0 if number % 4 == 0 else 1.0
-        client = Client(f"c{number}", self.url, self.record, timeout)
+        direct = number < PROXIED.start
+        router = Router(self.url, timeout) if direct else Proxied(self.url)
+        client = Client(f"c{number}", router, self.record)
+        if number in COUNTERS:
+            self.count(client, rng)
+        else:
+            self.contend(client, rng, number in READERS)
+        router.reset()
+
+    def count(self, client: Client, rng: random.Random) -> None:
+        """Increments counters of its own, with nearly always a write under way for a fault to hit."""
+        while not self.stopping.is_set():
+            group = self.new_group()
+            for _ in range(OPERATIONS_A_GROUP // 5):
+                ops = client.attempt(
+                    group, [[["INCR", "n"]]] * rng.randint(1, 4), "count"
+                )
+                if self.stopping.wait(0.002) or not ops:
+                    break
+
+    def contend(self, client: Client, rng: random.Random, only_reads: bool) -> None:
         while not self.stopping.wait(rng.uniform(0, 0.02)):
             place = rng.randrange(HOT_GROUPS)
             group = self.hot[place]
             if rng.random() < 0.1:
                 client.attempt(rng.choice(self.groups), [[READ_ALL]], "load")
-            elif number >= 11:
+            elif only_reads:
                 # A client that only reads stays with a deposed primary for as long as it answers.
                 client.attempt(group, [[self.read(rng)]], "load")
             else:
                 self.note(
                     place, client.attempt(group, self.pipeline(rng, group), "load")
                 )
-        client.router.reset()
 
     def note(self, place: int, ops: list[Event]) -> None:
         for op in ops:
@@ -208,7 +235,7 @@ class Load(Workers):
         deadline = now() + seconds
 
         def share(first: int) -> list[str]:
-            client = Client(f"{phase}{next(self.serial)}", self.url, self.record, 5.0)
+            client = self.client(f"{phase}{next(self.serial)}", 5.0)
             missed = [
                 g
                 for g, step in work[first::8]

@@ -3,6 +3,7 @@
 
 import argparse
 import gc
+import json
 import os
 import sys
 from collections.abc import Callable, Iterator
@@ -121,6 +122,93 @@ def a_write_that_was_told_to_try_again_is_applied(record: Record) -> None:
     op |= {"outcome": "refused", "error": "TRYAGAIN"}
 
 
+@breaks("oom")
+def a_write_that_got_oom_is_applied(record: Record) -> None:
+    next(answered(record, "healed")).update(outcome="refused", error="OOM")
+    record.add("cramped", start=0)
+
+
+@breaks("oom")
+def a_deletion_gets_oom(record: Record) -> None:
+    next(answered(record, "unballast")).update(outcome="refused", error="OOM")
+
+
+@breaks("oom")
+def oom_with_room_to_spare(record: Record) -> None:
+    next(
+        op
+        for op in record.of("op")
+        if op.get("error", "").startswith("MOVED") and values_written(op)
+    ).update(error="OOM", start=0, end=0)
+
+
+@breaks("exactly-once")
+def an_increment_is_applied_twice(record: Record) -> None:
+    ops = next(ops for ops in certain(record) if ops and ops[0]["phase"] == "count")
+    for op in ops:
+        if op["phase"] == "count":
+            op["replies"][0] += 1
+
+
+@breaks("exactly-once")
+def the_last_increment_is_applied_again_later(record: Record) -> None:
+    ops = next(ops for ops in certain(record) if ops and ops[0]["phase"] == "count")
+    values = ops[-1]["replies"][0]
+    values[2] = str(int(values[2]) + 1)
+
+
+@breaks("proxy-serves")
+def the_proxy_hangs_up_though_it_lives(record: Record) -> None:
+    next(answered(record, "count")).update(outcome="unknown", error="CLOSED")
+
+
+@breaks("proxy-serves")
+def the_proxy_gives_up_at_once(record: Record) -> None:
+    next(answered(record, "count")).update(outcome="unknown", error="UNCERTAIN")
+
+
+def finished_scan(record: Record, where: str) -> Event:
+    return next(s for s in record.of("scan") if s["where"] == where and not s["error"])
+
+
+@breaks("scan")
+def a_scan_misses_a_key(record: Record) -> None:
+    scan, key = (
+        finished_scan(record, "members"),
+        next(answered(record, "fill"))["group"],
+    )
+    scan["keys"] = [found for found in scan["keys"] if found != f"{{{key}}}a"]
+
+
+@breaks("scan")
+def the_endpoint_repeats_a_key(record: Record) -> None:
+    keys = finished_scan(record, "endpoint")["keys"]
+    keys.append(keys[0])
+
+
+@breaks("scan")
+def a_scan_shows_a_receipt(record: Record) -> None:
+    finished_scan(record, "proxy")["keys"].append("\x00\xffebb-receipt")
+
+
+@breaks("old-addresses")
+def a_removal_closes_a_connection(record: Record) -> None:
+    record.of("knock")[0]["error"] = "CLOSED"
+
+
+@breaks("linearizable")
+def a_removed_member_answers_from_its_old_data(record: Record) -> None:
+    write = next(op for op in answered(record, "outstay") if writes(op))
+    next(
+        op
+        for op in record.of("op")
+        if op["phase"] == "straggle"
+        and op["group"] == write["group"]
+        and op["start"] > write["end"]
+        and op["outcome"] == "refused"
+    ).update(outcome="ok", replies=[[None, None, None]])
+
+
 @breaks("three-zones")
 def two_zones_acknowledge(record: Record) -> None:
     next(op for op in record.of("op") if op["phase"] == "two-zones")["outcome"] = "ok"
@@ -207,6 +295,14 @@ def a_volume_is_leaked(record: Record) -> None:
 @breaks("converged-flag")
 def converged_with_the_old_config(record: Record) -> None:
     converged(record)["members"][0]["config"]["logLevel"] = "trace"
+
+
+@breaks("converged-fresh")
+def converged_goes_by_an_old_heartbeat(record: Record) -> None:
+    call = next(c for c in record.of("command") if c["line"] == "status -o json")
+    call["out"] = json.dumps(
+        [converged(record) | {"members": json.loads(call["out"])[0]["members"]}]
+    )
 
 
 @breaks("rollback")

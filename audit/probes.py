@@ -44,7 +44,7 @@ def protocol(url: str, record: Record) -> None:
     for command, wanted in questions:
         expect(member, command, wanted)
     for target in [address, router.endpoint]:
-        stranger = Connection(target, None, 20)
+        stranger = Connection(target, [], 20)
         expect(stranger, [b"AUTH", b"not the password"], "WRONGPASS")
         expect(stranger, [b"GET", key], "NOAUTH")
         stranger.close()

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Callable
 
+import judge_clients as clients
 import judge_control as control
 import judge_data as data
 import judge_removal as removal
@@ -14,6 +15,11 @@ PROMISES: dict[str, Callable[[Record], Cases]] = {
     "linearizable": data.linearizable,
     "pipeline-order": data.pipeline_order,
     "no-effect": data.refusals_have_no_effect,
+    "oom": clients.out_of_room,
+    "exactly-once": clients.counted_once,
+    "proxy-serves": clients.proxy_hides_faults,
+    "scan": clients.scans_are_whole,
+    "old-addresses": clients.old_addresses_answer,
     "errors": data.documented_errors,
     "serves": data.serves,
     "limits": data.limits,
@@ -28,6 +34,7 @@ PROMISES: dict[str, Callable[[Record], Cases]] = {
     "requests": control.requests_are_kept,
     "converges": control.converges,
     "converged-flag": control.converged_is_true,
+    "converged-fresh": control.converged_is_fresh,
     "rollback": control.rolls_back,
     "map": control.map_is_sound,
     "progress": control.progress_survives,

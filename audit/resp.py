@@ -6,6 +6,8 @@ from dataclasses import dataclass
 from typing import Any
 from urllib.parse import urlparse
 
+from record import now
+
 SLOTS = 16384
 Address = tuple[str, int]
 Command = list[bytes]
@@ -25,11 +27,12 @@ def slot_of(tag: str) -> int:
 
 
 class Connection:
-    def __init__(self, address: Address, password: str | None, timeout: float) -> None:
+    def __init__(self, address: Address, login: Command, timeout: float) -> None:
+        self.opened = now()
         self.socket = socket.create_connection(address, timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.reader = self.socket.makefile("rb")
-        if password is not None and self.call([b"AUTH", password.encode()]) != b"OK":
+        if login and self.call([b"AUTH", *login]) != b"OK":
             raise ConnectionError("the password was refused")
 
     def send(self, commands: list[Command]) -> None:
@@ -77,7 +80,7 @@ class Router:
     def __init__(self, url: str, timeout: float) -> None:
         parts = urlparse(url)
         self.endpoint = (parts.hostname or "", parts.port or 0)
-        self.password = parts.password
+        self.login = [(parts.password or "").encode()]
         self.timeout = timeout
         self.ranges: list[tuple[int, int, Address]] = []
         self.connections: dict[Address, Connection] = {}
@@ -87,18 +90,25 @@ class Router:
             self.discover()
         for first, last, address in self.ranges:
             if first <= slot <= last:
-                if address not in self.connections:
-                    self.connections[address] = self.open(address)
-                return address, self.connections[address]
+                return address, self.connection_to(address)
         raise ConnectionError(f"nobody serves slot {slot}")
+
+    def connection_to(self, address: Address) -> Connection:
+        if address not in self.connections:
+            self.connections[address] = self.open(address)
+        return self.connections[address]
+
+    def addresses(self) -> list[Address]:
+        self.discover()
+        return sorted({address for _, _, address in self.ranges})
 
     def open(self, address: Address) -> Connection:
         if address[0] != self.endpoint[0]:
             raise ConnectionError(f"{address} is not on this machine")
-        return Connection(address, self.password, self.timeout)
+        return Connection(address, self.login, self.timeout)
 
     def discover(self) -> None:
-        front = Connection(self.endpoint, self.password, 1.0)
+        front = Connection(self.endpoint, self.login, 1.0)
         try:
             rows = front.call([b"CLUSTER", b"SLOTS"])
         finally:
@@ -118,3 +128,27 @@ class Router:
         for connection in self.connections.values():
             connection.close()
         self.connections, self.ranges = {}, []
+
+
+class Pinned(Router):
+    """Sends everything to one address, whatever it is told."""
+
+    def __init__(
+        self, url: str, timeout: float, address: Address | None = None
+    ) -> None:
+        super().__init__(url, timeout)
+        self.address = address or self.endpoint
+
+    def discover(self) -> None:
+        self.ranges = [(0, SLOTS - 1, self.address)]
+
+    def follow(self, moved: Error) -> None:
+        pass
+
+
+class Proxied(Pinned):
+    """Logs in at the endpoint as `proxy`, with the timeout that the docs ask for."""
+
+    def __init__(self, url: str) -> None:
+        super().__init__(url, 40.0)
+        self.login = [b"proxy", *self.login]

@@ -23,7 +23,7 @@ def main() -> int:
         "--seconds",
         type=float,
         default=300,
-        help="how long to keep starting new rounds of faults",
+        help="the least time to go on with rounds of faults",
     )
     parser.add_argument(
         "--keep", action="store_true", help="keep the record even if every promise held"

@@ -10,8 +10,10 @@ import probes
 from changes import FIRST_SPEC, LARGEST, SMALLEST, Changes, document
 from faults import Faults
 from home import HOSTS, Home, Watcher
-from load import READ_ALL, Client, Load, at_once
+from load import READ_ALL, Load, Step, at_once
 from record import CLUSTER, now
+from scans import Scanners
+from stragglers import Stragglers
 
 T = TypeVar("T")
 Action = Callable[[], None]
@@ -62,21 +64,23 @@ class Story:
             f.partition,
             f.partition,
             f.drift,
+            f.kill_endpoint,
+            f.freeze_endpoint,
         ]
         self.harms = deck(rng, harms)
         self.disks = deck(rng, [f.old_disk, f.empty_disks, None])
-        self.scenes = deck(
-            rng,
-            [
-                self.ambush_the_proof,
-                self.leave_two_zones,
-                self.ask_a_deposed_primary,
-                self.wipe_two_zones,
-                self.lose_the_control_plane,
-                self.pause_a_shrink,
-                self.roll_out_a_bad_config,
-            ],
-        )
+        self.scenes: list[Action] = [
+            self.ambush_the_proof,
+            self.leave_two_zones,
+            self.ask_a_deposed_primary,
+            self.wipe_two_zones,
+            self.lose_the_control_plane,
+            self.pause_a_shrink,
+            self.roll_out_a_bad_config,
+            self.run_out_of_room,
+            self.outstay_the_members,
+            self.ask_just_after_a_freeze,
+        ]
 
     def do(self, action: Action) -> None:
         print(f"  {action.__name__}", flush=True)
@@ -84,10 +88,13 @@ class Story:
         action()
 
     def play(self, seconds: float) -> None:
-        deadline = now() + seconds
-        while now() < deadline:
-            for scene in [self.mixed_round, self.mixed_round, next(self.scenes)]:
-                print(f"{deadline - now():.0f} s left", flush=True)
+        """Goes on until the time is up and every scene has been played."""
+        start = now()
+        for played, set_scene in enumerate(deck(self.rng, self.scenes)):
+            if played >= len(self.scenes) and now() > start + seconds:
+                return
+            for scene in [self.mixed_round, self.mixed_round, set_scene]:
+                print(f"at {now() - start:.0f} s", flush=True)
                 self.do(scene)
                 self.faults.heal()
                 if not self.changes.settle():
@@ -164,9 +171,7 @@ class Story:
     def leave_two_zones(self) -> None:
         """Every shard gets a write while three zones are frozen. None may be acknowledged."""
         writes = self.load.write_to_each(self.home.view("shards"))
-        clients = [
-            Client(f"two-zones-{g}", self.load.url, self.record, 3) for g, _ in writes
-        ]
+        clients = [self.load.client(f"two-zones-{g}", 3) for g, _ in writes]
         for client in clients:
             client.router.discover()
         pods, zones = self.home.pods("member"), self.faults.some_zones(3)
@@ -182,9 +187,7 @@ class Story:
         shards = self.home.view("shards")
         old = self.rng.choice(shards)["primary"]
         writes = self.load.write_to_each([s for s in shards if s["primary"] == old])
-        clients = [
-            Client(f"stale-{g}", self.load.url, self.record, 2) for g, _ in writes
-        ]
+        clients = [self.load.client(f"stale-{g}", 2) for g, _ in writes]
         for client, (group, _) in zip(clients, writes):
             client.insist(group, [READ_ALL], "deposed", now() + 5)
         self.faults.chaos(f"partition {old}")
@@ -243,6 +246,61 @@ class Story:
         # `wait` reports the rollback until there is a newer request.
         self.changes.configure()
 
+    def run_out_of_room(self) -> None:
+        """The volumes are made small and then filled, and pods die while they are full."""
+        fullest = max(m["bytes"] for m in self.home.view("status")["members"])
+        start, client = now(), self.load.client("ballast", 5)
+        self.changes.apply(volumeSize=f"{(fullest * 5 // 4 >> 20) + 2}MiB")
+        ballast: list[tuple[str, Step]] = []
+        refused = 0
+        while refused < 50 and now() < start + 20:
+            group = self.load.new_group()
+            ballast.append((group, [["DEL", "b"]]))
+            ops = client.attempt(
+                group, [[["SET", "b", self.rng.randbytes(200_000)]]], "ballast"
+            )
+            refused += any(op.get("error", "").startswith("OOM") for op in ops)
+            time.sleep(0.005)
+        client.router.reset()
+        self.do(self.faults.delete_pods)
+        self.faults.linger()
+        # Those that were refused stay, for the last read to find them empty.
+        taken = {
+            o["group"]
+            for o in self.record.of("op")
+            if o["phase"] == "ballast" and o["outcome"] != "refused"
+        }
+        self.load.each([job for job in ballast if job[0] in taken], "unballast", 20)
+        self.changes.apply(volumeSize=None)
+        self.record.add("cramped", start=start)
+
+    def outstay_the_members(self) -> None:
+        """Clients cling to their connections through a shrink, and to addresses that pods have left."""
+        self.full_size()
+        writes = self.load.write_to_each(self.home.view("shards"))
+        stragglers = Stragglers(self.load, [group for group, _ in writes])
+        stragglers.start()
+        self.changes.scale(SMALLEST)
+        self.changes.settle()
+        stragglers.stop()
+        self.load.each(writes, "outstay", 20)
+        stragglers.read_everything("the same connection")
+        stragglers.hang_up()
+        stragglers.read_everything("a new connection")
+        stragglers.hang_up()
+        self.home.run("delete pods --all --new-addresses")
+        self.changes.settle()
+        stragglers.read_everything("an old address")
+        stragglers.hang_up()
+
+    def ask_just_after_a_freeze(self) -> None:
+        """No heartbeat has been missed yet, so only a fresh look can tell."""
+        for line in [f"status {CLUSTER}", "status", f"wait {CLUSTER} --timeout 1s"] * 2:
+            self.faults.freeze([self.rng.choice(self.home.pods("member"))], 0.005)
+            self.home.run(f"{line} -o json", expect=(0, 4))
+            self.faults.thaw()
+            self.changes.settle()
+
 
 def tell(home: Home, seed: int, seconds: float) -> None:
     """One whole run. The caller stops the home, however this ends."""
@@ -250,19 +308,22 @@ def tell(home: Home, seed: int, seconds: float) -> None:
     home.run("apply -f -", document(FIRST_SPEC))
     home.run(f"wait {CLUSTER} --timeout 90s")
     load, watcher = Load(home.view("endpoint")["url"], home.record, seed), Watcher(home)
-    story = Story(home, load, seed)
+    story, scanners = Story(home, load, seed), Scanners(load.url, home.record, seed)
     try:
         watcher.start()
         load.fill(groups=600, size=20_000)
         probes.protocol(load.url, home.record)
         load.start()
+        scanners.start()
         probes.commands(story.changes)
         story.play(seconds)
+        scanners.stop()
         load.stop()
         watcher.stop()
         probes.delete_and_bring_back(story.changes)
         load.read_back()
         watcher.folders()
     finally:
+        scanners.stop()
         load.stop()
         watcher.stop()
