@@ -120,9 +120,8 @@ impl World {
             let label = || VolumeLabel::new(volume, cluster, secret);
             let member =
                 self.members.entry(volume.member).or_insert_with(|| Member::new(label(), id, &mut self.env));
-            let is_same = member.label.volume.metadata.uid == volume.metadata.uid;
-
-            require!(Invariant, is_same, "member id {} is used twice", volume.member);
+            let first = *self.checks.volumes.entry(volume.member).or_insert(volume.metadata.uid);
+            require!(Invariant, first == volume.metadata.uid, "member id {} is used twice", volume.member);
             let addressed = objects.addresses.get(CLUSTER).into_iter().flat_map(|addresses| addresses.keys());
             if cluster.state.initialised && !cluster.requests.adopted {
                 member.directory.clear();

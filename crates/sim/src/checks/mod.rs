@@ -38,6 +38,8 @@ pub struct Checks {
     excluded_at: BTreeMap<MemberId, Time>,
     pub retired: BTreeSet<MemberId>,
     destroyed: BTreeSet<MemberId>,
+    /// The volume of every member that there has been, long gone or not.
+    pub volumes: BTreeMap<MemberId, ebb_api::Uid>,
     /// A person has accepted the loss of data, so what came before binds nobody.
     pub are_waived: bool,
     /// Of the coordinators that count.
@@ -46,7 +48,7 @@ pub struct Checks {
 
 impl Checks {
     pub fn new(scenario: &Scenario) -> Checks {
-        let (history, records, voters, applied, leaders, excluded_at, retired, destroyed) =
+        let (history, records, voters, applied, leaders, excluded_at, retired, destroyed, volumes) =
             Default::default();
         let (logs, coordinator_zones) =
             (Logs::new(scenario.shards()), scenario.spec.required_coordinator_zones());
@@ -61,6 +63,7 @@ impl Checks {
             excluded_at,
             retired,
             destroyed,
+            volumes,
             are_waived: false,
             lineage: 0,
         }
