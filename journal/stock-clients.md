@@ -34,6 +34,10 @@ The first version took the volume's tombstone for the sign of a removal, and nev
 earlier. Looking for a better sign found a bug. The endpoint ranked leavers last by their ledger records, and was never
 sent any.
 
+The audit then saw connections close in 2 runs of 8, always on a member that had outlived its agent: the socket between them had gone
+with the agent. A member now also listens beside its marks, and the next agent connects there. Taking the descriptors with
+`pidfd_getfd` would need the right to trace a process that is no longer the agent's child.
+
 Queueing on a deleted pod's port might have slowed recovery, since peers wait there too. It didn't: over 24 deletions of 54
 pods with new addresses, the median time to converge was 0.24 s, and 0.30 s in an older build without it. Both builds had
 one run of over 1.2 s, whose cause was not found.

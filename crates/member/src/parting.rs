@@ -6,8 +6,8 @@ use std::os::fd::AsFd;
 use std::rc::Rc;
 
 use ebb_net::bequest;
-use tokio::io::Interest;
-use tokio::net::{TcpStream, UnixStream};
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpStream, UnixListener, UnixStream};
 use tokio::sync::watch;
 
 use crate::member::Member;
@@ -39,20 +39,26 @@ impl Notice {
     }
 }
 
-/// Does nothing if standard output is no socket, or the agent dies first.
+/// Does nothing if standard output is no socket.
 pub async fn await_removal(member: Rc<Member>) -> io::Result<()> {
     let output = io::stdout().as_fd().try_clone_to_owned()?;
     rustix::net::sockopt::socket_type(&output)?;
     let agent = std::os::unix::net::UnixStream::from(output);
     agent.set_nonblocking(true)?;
-    let agent = UnixStream::from_std(agent)?;
-    let (parting, mut asked) = (&member.parting, [0]);
-    agent.async_io(Interest::READABLE, || Ok(rustix::io::read(&agent, &mut asked)?)).await?;
-    if asked == [bequest::VERSION] {
-        let agent = parting.agent.get_or_init(|| agent);
-        parting.has_begun.send_replace(true);
-        parting.has_begun.closed().await;
-        rustix::net::shutdown(agent, rustix::net::Shutdown::Write)?;
+    let mut agent = UnixStream::from_std(agent)?;
+
+    let path = member.launch.marks.join(bequest::SOCKET);
+    let _ = std::fs::remove_file(&path);
+    let later_agents = UnixListener::bind(path);
+    while agent.read_u8().await.ok() != Some(bequest::VERSION) {
+        let Ok(later_agents) = &later_agents else { return Ok(()) };
+        (agent, _) = later_agents.accept().await?;
+        let _ = bequest::send(&agent, io::stdin(), 0).await;
     }
-    Ok(())
+
+    let parting = &member.parting;
+    let agent = parting.agent.get_or_init(|| agent);
+    parting.has_begun.send_replace(true);
+    parting.has_begun.closed().await;
+    Ok(rustix::net::shutdown(agent, rustix::net::Shutdown::Write)?)
 }

@@ -1,6 +1,9 @@
 //! Passes a departing member's client connections to its agent, over the socket that is its standard output.
 //!
 //! The agent sends [`VERSION`] to ask for them. The member sends one byte with each, and then hangs up.
+//!
+//! An agent that restarts has lost that socket. It connects to [`SOCKET`] instead, and is first sent the member's
+//! listening socket, as if it were a connection.
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
@@ -14,6 +17,8 @@ use tokio::io::Interest;
 use tokio::net::UnixStream;
 
 pub const VERSION: u8 = 1;
+/// In the member's folder of marks, which is private and has a short path.
+pub const SOCKET: &str = "agent";
 
 /// `login` is the client's version of RESP, or 0 if it hasn't logged in.
 pub async fn send(agent: &UnixStream, connection: impl AsFd, login: u8) -> io::Result<()> {

@@ -4,6 +4,7 @@ mod bad_input;
 mod comparison;
 mod pipelining;
 mod proxy;
+mod removal;
 mod scanning;
 mod stock;
 #[path = "../support/mod.rs"]

@@ -135,7 +135,7 @@ impl Runner {
 
     /// `None` if the pod was deleted, or may not start yet.
     async fn live_once(&mut self, wanted: &mut watch::Receiver<bool>) -> Option<Exit> {
-        let (process, sockets) = match self.process.take() {
+        let (process, mut sockets) = match self.process.take() {
             Some(adopted) => (adopted, None),
             None => match self.start().await {
                 Ok(started) => started?,
@@ -145,7 +145,15 @@ impl Runner {
                 }
             },
         };
+        // A frozen member would never answer, so nothing waits for this.
+        let reclaim = async {
+            if let (None, Some(member)) = (&sockets, &self.plan.member) {
+                sockets = Sockets::reclaim(&member.launch.marks).await.ok();
+            }
+            std::future::pending().await
+        };
         tokio::select! {
+            never = reclaim => never,
             exit = process.ended() => {
                 let last_words = files::last_line(&self.dir.log()).filter(|_| exit != Exit::Signal(9));
                 let message = last_words.map_or(exit.to_string(), |line| format!("{exit}: {line}"));

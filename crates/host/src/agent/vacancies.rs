@@ -9,6 +9,7 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 use std::process::Command;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -42,6 +43,13 @@ impl Sockets {
         let (bequests, members_end) = UnixStream::pair()?;
         member.stdin(OwnedFd::from(listener.try_clone()?)).stdout(OwnedFd::from(members_end));
         Ok(Self { listener, bequests })
+    }
+
+    /// From a member that an earlier agent started.
+    pub async fn reclaim(marks: &Path) -> io::Result<Self> {
+        let member = tokio::net::UnixStream::connect(marks.join(bequest::SOCKET)).await?;
+        let (listener, _) = bequest::receive(&member).await?.ok_or(io::ErrorKind::UnexpectedEof)?;
+        Ok(Self { listener: listener.into(), bequests: member.into_std()? })
     }
 }
 
