@@ -24,6 +24,7 @@ use crate::metrics::RequestMeter;
 use crate::pages::Pages;
 use crate::parting::Notice;
 use crate::turns::Turns;
+use crate::warmers::{Warmed, Warmers};
 
 pub const TIME_TO_AUTHENTICATE: Duration = Duration::from_secs(60);
 /// Past this many bytes of unanswered requests in all, each client gets one request at a time.
@@ -31,6 +32,8 @@ const BUSY_BYTES: usize = 64 << 20;
 /// How often that is halved when flushes or merges are as far behind as they may get.
 const BUSY_HALVINGS: f64 = 12.0;
 const READ_BYTES: usize = 16 << 10;
+/// How many of a connection's requests may wait in line behind one that is being warmed.
+const LINE_LENGTH: usize = 128;
 const KEPT_OUTPUT_BYTES: usize = 64 << 10;
 const OVERTAKES: &str = "an earlier request for this slot in the pipeline was refused";
 
@@ -79,6 +82,7 @@ pub struct Clients {
     /// The store's, from 0 to 1.
     pub back_pressure: Cell<f64>,
     pub turns: Turns,
+    warmers: Warmers,
     pub meter: RequestMeter,
 }
 
@@ -94,6 +98,12 @@ impl Clients {
         let weight = connection.answer(place, Answer::Outcome(outcome, protocol));
         self.pending_bytes.update(|bytes| bytes - weight);
         client.changed.notify_one();
+    }
+
+    async fn await_admission(&self, client: &Client) {
+        while !self.admits(&client.connection.borrow()) {
+            client.has_room.notified().await;
+        }
     }
 
     fn admits(&self, connection: &Connection) -> bool {
@@ -136,19 +146,29 @@ async fn read_requests(member: &Member, client: &Rc<Client>, mut source: ReadHal
     let mut input = BytesMut::new();
     // A short read shows that the client had sent no more for now.
     let mut was_drained = true;
+    // Its requests have all come from one read of the socket, which bounds their size.
+    let mut line = Vec::new();
     loop {
-        while !clients.admits(&client.connection.borrow()) {
-            client.has_room.notified().await;
-        }
+        clients.await_admission(client).await;
         let answer_now = |reply| {
             client.connection.borrow_mut().answer_next(Answer::Encoded(reply));
             client.changed.notify_one();
         };
-        match session.next(&mut input, member) {
+        let step = session.next(&mut input, member);
+        let may_join_line = matches!(&step, Some(Step::Run(request)) if request.to_fetch().is_none());
+        if !line.is_empty() && (!may_join_line || line.len() == LINE_LENGTH) {
+            Box::pin(submit_in_order(member, client, std::mem::take(&mut line))).await;
+        }
+        match step {
             Some(Step::Run(request)) => match request.to_fetch() {
                 None => {
-                    clients.turns.wait().await;
-                    submit(member, client, request);
+                    let warmed = clients.warmers.warm(&member.node.borrow(), &request);
+                    if warmed.is_none() && line.is_empty() {
+                        clients.turns.wait().await;
+                        submit(member, client, request);
+                    } else {
+                        line.push((request, warmed));
+                    }
                 }
                 Some(command) => {
                     let page = Box::pin(pages.fetch(member, request.slot(), &command)).await;
@@ -185,6 +205,17 @@ async fn read_requests(member: &Member, client: &Rc<Client>, mut source: ReadHal
                 was_drained = input.len() < READ_BYTES / 2;
             }
         }
+    }
+}
+
+async fn submit_in_order(member: &Member, client: &Rc<Client>, line: Vec<(Request, Option<Warmed>)>) {
+    for (request, warmed) in line {
+        if let Some(warmed) = warmed {
+            let _ = warmed.await;
+        }
+        member.clients.await_admission(client).await;
+        member.clients.turns.wait().await;
+        submit(member, client, request);
     }
 }
 

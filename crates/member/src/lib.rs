@@ -21,5 +21,6 @@ mod start;
 mod ticker;
 mod topology;
 mod turns;
+mod warmers;
 
 pub use start::run;

@@ -8,7 +8,7 @@ mod memtable;
 mod removal;
 mod rules;
 
-pub use disk::{DISK_FAILURE_EXIT_CODE, DiskCopy, DiskStore, Export, Import, Limits, Options};
+pub use disk::{DISK_FAILURE_EXIT_CODE, DiskCopy, DiskStore, Export, Import, Limits, Options, Warming};
 pub use mark::Mark;
 pub use memory::{MemoryCopy, MemoryDisk, MemoryStore};
 pub use removal::remove_gently;

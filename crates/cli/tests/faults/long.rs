@@ -9,7 +9,7 @@ use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
-use ebb_check::{Bench, Client, Value, Workload};
+use ebb_check::{Bench, Client, Connection, Endpoint, Value, Workload};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -184,6 +184,36 @@ fn a_pipeline_of_reads_from_a_slow_disk_is_not_taken_for_a_death() {
     });
     assert_eq!(sessions(), before, "the coordinators gave up on it");
     trial.finish(5);
+}
+
+#[test]
+fn a_pipeline_keeps_its_order_while_its_reads_wait_for_the_disk_together() {
+    let trial = Trial::start_interposed("members: 3, coordinators: 3, shards: 1, config: {cacheSize: 1MiB}");
+    let endpoint = Endpoint::parse(&trial.url).unwrap();
+    let log_in = |address| Connection::log_in(address, &endpoint.password, PATIENCE).unwrap();
+    let mut connection = log_in(endpoint.address);
+    if let Value::Error(moved) = connection.call(&["GET", "any"]).unwrap() {
+        connection = log_in(moved.rsplit(' ').next().unwrap().parse().unwrap());
+    }
+    let (keys, old) = (Vec::from_iter((0..300).map(|key| format!("cold{key}"))), "x".repeat(4096));
+    let ok = Value::Status("OK".into());
+    keys.iter().for_each(|key| assert_eq!(connection.call(&["SET", key, &old]).unwrap(), ok));
+    let _pushes_them_out_of_memory = cold_data(&trial.url, 192 << 20);
+    let pid = trial.pid(&trial.a_primary()).unwrap();
+    let switch = trial.switch(&format!("{pid}.slow"));
+    fs::write(&switch, "").unwrap();
+
+    // Only the first of each key's commands waits for the disk, so the others could overtake it.
+    let commands = |key| format!("STRLEN {key}\r\nSET {key} 1\r\nINCR {key}\r\n");
+    connection.send_bytes(String::from_iter(keys.iter().map(commands)).as_bytes()).unwrap();
+    for _ in &keys {
+        let replies = [(); 3].map(|()| connection.receive().unwrap());
+        assert_eq!(replies, [Value::Integer(4096), ok.clone(), Value::Integer(2)]);
+    }
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().count();
+    assert!(threads > 16, "the reads had only {threads} threads");
+    fs::remove_file(switch).unwrap();
+    trial.finish(3);
 }
 
 #[test]

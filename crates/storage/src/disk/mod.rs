@@ -22,6 +22,7 @@ mod table;
 mod tree;
 mod upkeep;
 mod volume;
+mod warming;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
@@ -42,6 +43,8 @@ use self::table::{BadTable, Shelf, Table};
 use self::upkeep::Upkeep;
 pub use self::volume::DISK_FAILURE_EXIT_CODE;
 use self::volume::{Kind, Volume, in_context};
+use self::warming::Temperature;
+pub use self::warming::Warming;
 use crate::mark::{Found, Mark, Reach};
 use crate::rules;
 
@@ -52,6 +55,7 @@ pub struct DiskStore {
     limits: Limits,
     replicas: BTreeMap<ShardId, Replica>,
     mark: Mark,
+    temperature: Arc<Temperature>,
 
     synced: SyncId,
     /// The cost of every entry and manifest logged so far.
@@ -110,6 +114,7 @@ impl DiskStore {
             limits,
             replicas: found.replicas,
             mark,
+            temperature: Arc::default(),
 
             synced: 0,
             clock: found.clock,

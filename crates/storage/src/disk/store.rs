@@ -12,6 +12,7 @@ use super::table::BadTable;
 use super::tree::Tree;
 use super::upkeep::{Activity, CATCH_UP_SLICE_BYTES};
 use super::volume::{Kind, spawn};
+use super::warming::Temperature;
 use super::{DiskCopy, DiskStore};
 use crate::rules;
 
@@ -33,13 +34,13 @@ impl DiskStore {
     fn read<T>(
         &mut self,
         shard: ShardId,
-        read: impl FnOnce(&Tree) -> Result<T, BadTable>,
+        read: impl FnOnce(&Tree, &Temperature) -> Result<T, BadTable>,
     ) -> Result<T, Damage> {
-        let replica = self.replica(shard);
+        let replica = self.replicas.entry(shard).or_default();
         if replica.state.log_only {
             return Err(rules::no_tree(shard));
         }
-        read(&replica.tree).map_err(|bad| self.found_damage(shard, bad))
+        read(&replica.tree, &self.temperature).map_err(|bad| self.found_damage(shard, bad))
     }
 }
 
@@ -116,11 +117,11 @@ impl Store for DiskStore {
     }
 
     fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
-        self.read(shard, |tree| tree.get(key))
+        self.read(shard, |tree, temperature| tree.get(key, temperature))
     }
 
     fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
-        self.read(shard, |tree| tree.scan(from_rank, limit))
+        self.read(shard, |tree, _| tree.scan(from_rank, limit))
     }
 
     fn copy_position(copy: &DiskCopy) -> Position {
@@ -144,7 +145,7 @@ impl Store for DiskStore {
     }
 
     fn is_on_disk(&mut self, shard: ShardId) -> bool {
-        let presence = self.read(shard, |tree| tree.tables().try_for_each(|table| table.check_presence()));
+        let presence = self.read(shard, |tree, _| tree.tables().try_for_each(|table| table.check_presence()));
         presence.is_ok() && self.log.is_on_disk() && self.check_segments(shard)
     }
 

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
-use lsm_tree::{Checksum, InternalValue, SeqNo, Slice, ValueType};
+use lsm_tree::{Checksum, DescriptorTable, InternalValue, SeqNo, Slice, ValueType};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
@@ -59,6 +59,8 @@ pub struct Shelf {
     blocks: Arc<lsm_tree::Cache>,
     no_blocks: Arc<lsm_tree::Cache>,
     open: quick_cache::sync::Cache<u64, lsm_tree::Table>,
+    /// The files of open tables, which `lsm-tree` would otherwise open with the kernel's read-ahead on.
+    files: Arc<DescriptorTable>,
     table_bytes: u64,
 }
 
@@ -73,6 +75,7 @@ impl Shelf {
             blocks,
             no_blocks,
             open: quick_cache::sync::Cache::new(open_tables as usize),
+            files: Arc::new(DescriptorTable::new(open_tables as usize)),
             table_bytes,
         }
     }
@@ -88,6 +91,7 @@ pub struct Table {
 impl Drop for Table {
     fn drop(&mut self) {
         self.shelf.open.remove(&self.meta.number);
+        self.shelf.files.remove_for_table(&self.id());
         if !*self.named_in_log.get_mut() {
             self.shelf.volume.remove(self.path());
         }
@@ -110,6 +114,11 @@ impl Table {
 
     pub fn set_named_in_log(&self, named: bool) {
         self.named_in_log.store(named, Ordering::Release);
+    }
+
+    /// To `lsm-tree`, each file is table 0 of a tree of its own.
+    fn id(&self) -> lsm_tree::GlobalTableId {
+        (self.meta.number, 0).into()
     }
 
     pub fn path(&self) -> PathBuf {
@@ -158,13 +167,20 @@ impl Table {
     }
 
     fn open_with(&self, blocks: Arc<lsm_tree::Cache>) -> Result<lsm_tree::Table, BadTable> {
-        let tail = File::open(self.path()).and_then(|file| tail_checksum(&file, self.meta.bytes));
-        if tail.map_err(|error| self.bad(error))? != self.meta.tail_checksum {
+        let file = File::open(self.path()).map_err(|error| self.bad(error))?;
+        // Beside cached blocks, a lookup looks sequential to the kernel, which then reads megabytes for it.
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+        if tail_checksum(&file, self.meta.bytes).map_err(|error| self.bad(error))? != self.meta.tail_checksum
+        {
             return Err(self.bad(io::Error::other("its end fails its checksum")));
         }
         let checksum = Checksum::from_raw(self.meta.checksum);
-        lsm_tree::Table::recover(self.path(), checksum, 0, self.meta.number, blocks, None, false, false)
-            .map_err(|error| self.bad(to_io(error)))
+        let files = Some(self.shelf.files.clone());
+        let table =
+            lsm_tree::Table::recover(self.path(), checksum, 0, self.meta.number, blocks, files, false, false)
+                .map_err(|error| self.bad(to_io(error)))?;
+        self.shelf.files.insert_for_table(self.id(), Arc::new(file));
+        Ok(table)
     }
 
     pub fn check_presence(&self) -> Result<(), BadTable> {

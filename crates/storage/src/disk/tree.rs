@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::entry::StoredEntry;
 use super::shadow::{ROW_OVERHEAD_BYTES, Shadow};
 use super::table::{BadTable, Table, TableKey, TableMeta};
+use super::warming::Temperature;
 use crate::memtable::{self, Memtable, Row};
 
 /// Runs this small all count as one size.
@@ -99,18 +100,17 @@ impl Tree {
         stored.head().cost
     }
 
-    pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, BadTable> {
+    pub fn get(&self, key: &[u8], temperature: &Temperature) -> Result<Option<Bytes>, BadTable> {
         let rank = rank_of(key);
         if let Some(value) = self.memtables.iter().find_map(|memtable| memtable.get(rank, key)) {
             return Ok(value);
         }
-        let key = TableKey::new(rank, key);
-        for run in &self.runs {
-            if let Some(value) = run.tables_from(rank)[0].get(&key)? {
-                return Ok(value);
-            }
-        }
-        Ok(None)
+        temperature.sample(|| newest_value(self.tables_for(rank), &TableKey::new(rank, key)))
+    }
+
+    /// The table of each run that could hold `rank`, newest first.
+    pub fn tables_for(&self, rank: u64) -> impl Iterator<Item = &Arc<Table>> {
+        self.runs.iter().map(move |run| &run.tables_from(rank)[0])
     }
 
     pub fn scan(&self, rank: u64, limit: usize) -> Result<KeyPage, BadTable> {
@@ -156,6 +156,13 @@ impl Tree {
         });
         [all.then_some(0..free), alike]
     }
+}
+
+pub fn newest_value<'a>(
+    newest_first: impl IntoIterator<Item = &'a Arc<Table>>,
+    key: &TableKey,
+) -> Result<Option<Bytes>, BadTable> {
+    newest_first.into_iter().find_map(|table| table.get(key).transpose()).unwrap_or(Ok(None))
 }
 
 pub fn memtable_rows(memtables: &[Arc<Memtable>], rank: u64) -> Vec<Rows<'_>> {

@@ -1,0 +1,122 @@
+//! Threads that wait for the disk so that the event loop doesn't. They run only while the store's reads are cold.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ebb_protocol::operation::{Keys, Operation};
+use ebb_protocol::store::{Damage, KeyPage};
+use ebb_resp::Request;
+use ebb_storage::Warming;
+use tokio::sync::oneshot;
+
+use crate::member::Node;
+
+const THREADS: usize = 16;
+const LINGER: Duration = Duration::from_secs(10);
+/// A request reads any more on the event loop.
+const KEYS_OF_A_REQUEST: usize = 256;
+
+/// Ends when its request's last warming has been dropped.
+pub type Warmed = oneshot::Receiver<()>;
+type Job = (Warming, Arc<oneshot::Sender<()>>);
+
+#[derive(Default)]
+pub struct Warmers(Arc<Pool>);
+
+#[derive(Default)]
+struct Pool {
+    queue: Mutex<Queue>,
+    has_work: Condvar,
+}
+
+#[derive(Default)]
+struct Queue {
+    warmings: VecDeque<Job>,
+    threads: usize,
+    idle_threads: usize,
+}
+
+impl Warmers {
+    /// `None` if the request may as well run at once.
+    pub fn warm(&self, node: &Node, request: &Request) -> Option<Warmed> {
+        if !node.store().reads_are_cold() {
+            return None;
+        }
+        let shard = node.routing().shard_of(request.slot()).filter(|&shard| node.may_serve(shard))?;
+        let mut warmings = Vec::new();
+        let mut note_read = |key: &[u8]| {
+            if warmings.len() < KEYS_OF_A_REQUEST {
+                warmings.extend(node.store().warming(shard, key));
+            }
+        };
+        request.run(&mut Rehearsal(&mut note_read)).ok()?;
+        (!warmings.is_empty()).then(|| self.start(warmings))
+    }
+
+    fn start(&self, warmings: Vec<Warming>) -> Warmed {
+        let (done, warmed) = oneshot::channel();
+        let done = Arc::new(done);
+        for warming in warmings {
+            let mut queue = self.0.queue();
+            queue.warmings.push_back((warming, done.clone()));
+            let (waiting, idle) = (queue.warmings.len(), queue.idle_threads);
+            if waiting > idle && queue.threads < THREADS {
+                let pool = self.0.clone();
+                let started = thread::Builder::new().name("ebb-warm".into()).spawn(move || pool.work());
+                queue.threads += usize::from(started.is_ok());
+            }
+            if queue.threads == 0 {
+                // The request can do without, and must not wait for a thread that never came.
+                queue.warmings.clear();
+            }
+            drop(queue);
+            if waiting <= idle {
+                self.0.has_work.notify_one();
+            }
+        }
+        warmed
+    }
+}
+
+impl Pool {
+    fn work(&self) {
+        while let Some((warming, _done)) = self.next() {
+            warming.run();
+        }
+    }
+
+    /// A thread that gets `None` no longer counts.
+    fn next(&self) -> Option<Job> {
+        let mut queue = self.queue();
+        queue.idle_threads += 1;
+        let waited = self.has_work.wait_timeout_while(queue, LINGER, |queue| queue.warmings.is_empty());
+        let (mut queue, _) = waited.unwrap_or_else(PoisonError::into_inner);
+        let next = queue.warmings.pop_front();
+        queue.idle_threads -= 1;
+        queue.threads -= usize::from(next.is_none());
+        next
+    }
+
+    fn queue(&self) -> MutexGuard<'_, Queue> {
+        self.queue.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// An empty shard that tells which keys a request reads, and forgets what it writes.
+struct Rehearsal<'a>(&'a mut dyn FnMut(&[u8]));
+
+impl Keys for Rehearsal<'_> {
+    fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+        (self.0)(key);
+        Ok(None)
+    }
+
+    fn set(&mut self, _: Bytes, _: Option<Bytes>) {}
+
+    fn scan(&mut self, _: u64, _: usize) -> Result<KeyPage, Damage> {
+        Ok(KeyPage { keys: Vec::new(), next_rank: None })
+    }
+}
