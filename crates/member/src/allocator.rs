@@ -5,6 +5,8 @@ use std::time::Duration;
 use ebb_protocol::Time;
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 
+use crate::huge_pages;
+
 /// A member with less data doesn't spend time on looking at its memory.
 const NOTABLE_DATA_BYTES: u64 = 8 << 20;
 /// A member may use 256 MiB beside its cache. From this much, it gives freed memory back at once.
@@ -34,6 +36,7 @@ impl Allocator {
         } else if self.frugal_until.take_if(|until| now >= *until).is_some() {
             set_purge_delay(USUAL_PURGE_MILLISECONDS);
         }
+        huge_pages::suit(data_bytes, self.frugal_until.is_some());
     }
 }
 

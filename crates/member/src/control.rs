@@ -14,7 +14,6 @@ use tokio::time::{Instant, sleep};
 use tracing::{info, trace};
 
 use crate::allocator::Allocator;
-use crate::huge_pages;
 use crate::member::Member;
 use crate::neighbours::Allowance;
 
@@ -40,7 +39,6 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
                 heartbeat_due.as_mut().reset(Instant::now() + HEARTBEAT_INTERVAL + PULSE_GRACE);
                 member.control.report(Report::Heartbeat(heartbeat(&member, &mut reported_sizes)));
                 let data_bytes = reported_sizes.values().map(|size| size.bytes).sum();
-                huge_pages::suit(data_bytes);
                 allocator.suit(member.now(), data_bytes, member.clients.back_pressure.get() > 0.0);
                 allowance.review(&member.copies);
             }
