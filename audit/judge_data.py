@@ -18,7 +18,10 @@ def histories(record: Record) -> dict[str, list[Event]]:
 
 def explain(history: list[Event], pipelines: bool) -> str | None:
     try:
-        op = unexplained(history, pipelines)
+        # An order that keeps the pipelines' is far quicker to find, and will do for both.
+        op = unexplained(history)
+        if op and not pipelines:
+            op = unexplained(history, False)
     except Undecided:
         return f"the search gave up on group {history[0]['group']}"
     return f"no order explains {op}" if op else None

@@ -89,6 +89,7 @@ def unexplained(history: list[Event], pipelines: bool = True) -> Event | None:
     before = earlier_in_pipeline(ops) if pipelines else [0] * len(ops)
     answered = sum(1 << i for i, op in enumerate(ops) if op["outcome"] == "ok")
     unknown = [i for i, op in enumerate(ops) if op["outcome"] != "ok"]
+    is_read = [not writes(op) for op in ops]
     stack: list[tuple[int, State]] = [(0, (None, None, None))]
     spent: dict[tuple[int, State], list[int]] = defaultdict(list)
     furthest = ops[0] if ops else {}
@@ -109,7 +110,15 @@ def unexplained(history: list[Event], pipelines: bool = True) -> Event | None:
         maybe = [
             i for i in unknown if not done >> i & 1 and ops[i]["start"] <= due["end"]
         ]
-        for i in maybe + ready[::-1]:
+        # A read that fits now can only gain from being placed now.
+        fitting = [
+            i
+            for i in ready
+            if is_read[i]
+            and not before[i] & ~done
+            and perform(state, ops[i])[1] == ops[i]["replies"]
+        ]
+        for i in fitting[:1] or maybe + ready[::-1]:
             if before[i] & answered & ~done:
                 continue
             after, replies = perform(state, ops[i])
