@@ -30,9 +30,19 @@ impl Store {
         })
     }
 
-    fn load(path: &Path) -> Result<(Store, Vec<Entry>)> {
+    /// Under another name until it is whole, since redb refuses a file whose creation was cut short.
+    fn create(path: &Path) -> Result<()> {
+        let draft = path.with_extension("new");
         // It holds the clusters' secrets, so it must not be created with the default mode.
-        ebb_files::open_private(path)?;
+        ebb_files::open_private(&draft)?.set_len(0)?;
+        drop(Database::create(&draft)?);
+        Ok(std::fs::rename(draft, path)?)
+    }
+
+    fn load(path: &Path) -> Result<(Store, Vec<Entry>)> {
+        if !path.try_exists()? {
+            Self::create(path)?;
+        }
         let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
         let transaction = database.begin_write()?;
         let format = transaction.open_table(FORMATS)?.insert((), FORMAT)?.map_or(FORMAT, |old| old.value());

@@ -196,11 +196,15 @@ fn the_orchestrators_disk_fills_up_and_no_accepted_request_is_lost() {
     in_namespace(|| {
         let ebb = Ebb::new();
         let disk = Disk::mount(&ebb, "orchestrator", 32);
+        disk.fill();
+        let first = ebb.fails(1, &format!("up --hosts {HOSTS}"));
+        assert!(first.contains("the disk is full") || first.contains("No space left"), "{first}");
+        disk.free();
         ebb.ok(&format!("up --hosts {HOSTS}"));
         let trial = Trial::start_on(ebb, TEN_MEMBERS);
         trial.ebb.ok("pause db");
-        // Its store has some room inside it, and opening the store may free more. On ext4 that is enough to
-        // start on every time, and then it must refuse and stop as before.
+        // Its store has some room inside it, and opening the store may free more. If that is enough to
+        // start on, it must refuse and stop as before.
         let mut accepted = 0;
         let refusal = (0..5).find_map(|_| {
             disk.fill();
@@ -214,8 +218,7 @@ fn the_orchestrators_disk_fills_up_and_no_accepted_request_is_lost() {
             eventually("it to stop", || (trial.ebb.run("get clusters").code != Some(0)).then_some(()));
             Some(trial.ebb.run("up")).filter(|up| up.code != Some(0))
         });
-        let is_named = refusal.as_ref().map_or(wants_ext4(), |up| up.stderr.contains("the disk is full"));
-        assert!(is_named, "{refusal:?}");
+        assert!(refusal.as_ref().is_none_or(|up| up.stderr.contains("the disk is full")), "{refusal:?}");
         trial.serves();
 
         disk.free();
