@@ -5,26 +5,50 @@ use std::io;
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-/// Below this, a member with a few hundred shards and peers runs out of descriptors.
-const ADVISED_OPEN_FILES: u64 = 4096;
+struct Limit {
+    resource: Resource,
+    counts: &'static str,
+    ulimit_flag: &'static str,
+    systemd_key: &'static str,
+    advised: u64,
+}
 
-/// Raises the soft limits on open files and processes to the hard ones. Children inherit them.
+const LIMITS: [Limit; 2] = [
+    // A member with a few hundred shards and peers.
+    Limit {
+        resource: Resource::Nofile,
+        counts: "open files",
+        ulimit_flag: "-n",
+        systemd_key: "LimitNOFILE",
+        advised: 4096,
+    },
+    // The threads of a default `ebb up`, with one cluster that is copying.
+    Limit {
+        resource: Resource::Nproc,
+        counts: "processes",
+        ulimit_flag: "-u",
+        systemd_key: "LimitNPROC",
+        advised: 512,
+    },
+];
+
+/// Raises the soft limits to the hard ones. Children inherit them.
 pub(crate) fn raise() {
-    for resource in [Resource::Nofile, Resource::Nproc] {
+    for Limit { resource, .. } in LIMITS {
         let maximum = getrlimit(resource).maximum;
         let _ = setrlimit(resource, Rlimit { current: maximum, maximum });
     }
 }
 
 pub(crate) fn warnings() -> Vec<String> {
-    let too_low = getrlimit(Resource::Nofile).current.filter(|&files| files < ADVISED_OPEN_FILES);
-    let warning = |files| {
-        format!(
-            "the limit on open files is {files}, and a member may need {ADVISED_OPEN_FILES}; raise it with \
-             `ulimit -n`, or LimitNOFILE in a systemd unit"
-        )
+    let warning = |Limit { resource, counts, ulimit_flag, systemd_key, advised }| {
+        let now = getrlimit(resource).current.filter(|&now| now < advised)?;
+        Some(format!(
+            "the limit on {counts} is {now}, and Ebb may need {advised}; raise it with `ulimit {ulimit_flag}`, or \
+             {systemd_key} in a systemd unit"
+        ))
     };
-    too_low.map(warning).into_iter().collect()
+    LIMITS.into_iter().filter_map(warning).collect()
 }
 
 /// Adds the name of the limit behind an error, if there is one.

@@ -32,7 +32,9 @@ const RETRY: Duration = Duration::from_millis(50);
 /// The whole of `ebb internal operator LAUNCH_FILE`. It ends only if another operator takes over.
 pub fn run(launch_file: &Path) -> ExitCode {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
-    if let Err(error) = runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(serve(launch_file))) {
+    let runtime =
+        runtime.context("cannot start threads; check the limit on processes (`ulimit -u`, TasksMax)");
+    if let Err(error) = runtime.and_then(|runtime| runtime.block_on(serve(launch_file))) {
         tracing::error!("{error:#}");
     }
     ExitCode::FAILURE

@@ -20,7 +20,9 @@ const TICKET_LIFETIME_VARIABLE: &str = "EBB_TICKET_LIFETIME";
 pub fn run(home: &Path) -> ExitCode {
     let threads = std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 8);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build();
-    let result = runtime.map_err(Into::into).and_then(|runtime| {
+    let runtime =
+        runtime.context("cannot start threads; check the limit on processes (`ulimit -u`, TasksMax)");
+    let result = runtime.and_then(|runtime| {
         runtime.block_on(async { start(&Home::new(home)?, settings_from_environment()?).await?.await })
     });
     if let Err(error) = result {

@@ -178,7 +178,9 @@ impl Installation {
         let running = self.processes()?;
         let setup = self.record_setup(options, !running.is_empty())?;
         Memory::of_this_user().sweep();
-        crate::block_on(self.start_missing(&setup, running))
+        crate::block_on(self.start_missing(&setup, running)).map_err(|error| {
+            limits::warnings().into_iter().fold(error, |error, warning| error.context(warning))
+        })
     }
 
     fn record_setup(&self, options: &UpOptions, is_running: bool) -> Result<Setup> {
