@@ -170,7 +170,7 @@ pub fn down_members(world: &World) -> Vec<Wait> {
             (None, _) => Absence::NoPod,
             _ if member.rejects_its_config() => Absence::BadConfig,
             (Some(pod), Some(exit))
-                if exit.code.is_some() && pod.status.restarts >= CRASH_LOOP && !member.is_running() =>
+                if exit.is_failure() && pod.status.restarts >= CRASH_LOOP && !member.is_running() =>
             {
                 Absence::Crashing
             }

@@ -204,3 +204,13 @@ pub struct Exit {
     /// Why, for people: the signal, the end of its log, or what kept it from starting.
     pub message: String,
 }
+
+impl Exit {
+    /// How the message begins if there never was a process.
+    pub const NOT_STARTED: &str = "could not start";
+
+    /// Whether it stopped by itself or never ran, rather than being killed.
+    pub fn is_failure(&self) -> bool {
+        self.code.is_some() || self.message.starts_with(Self::NOT_STARTED)
+    }
+}

@@ -140,7 +140,7 @@ impl Runner {
             None => match self.start().await {
                 Ok(started) => started?,
                 Err(error) => {
-                    self.note_exit(None, format!("could not start: {error:#}"));
+                    self.note_exit(None, format!("{}: {error:#}", ebb_api::Exit::NOT_STARTED));
                     return Some(Exit::Unknown);
                 }
             },
