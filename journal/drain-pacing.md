@@ -58,4 +58,5 @@ The plan gives every survivor the same share, so one disk at a tenth of the spee
 ten times as long. The leader compares receivers over 5 s, and plans around one that is four times slower
 than the median. In the model (30 to 20 members, one of them at a tenth of the speed) the drain then takes
 25.8 s, against an ideal of 21.8 s with no slow disk. The slow member still finishes the two copies that it
-has begun, so a drain with few, large shards can still end on it. This has not been tried on a real slow disk.
+has begun, so a drain with few, large shards can still end on it. [real-machines.md](real-machines.md) has runs with
+a real slow disk, and why the budget's bounds grow with the number of machines.
