@@ -146,7 +146,9 @@ impl Deep {
         let ((), restart_seconds) = timed(lab.write_to_every_shard(NAME, &shards)).await?;
         lab.converge(NAME, |_| ()).await?;
 
-        load.start("steady");
+        load.start("cold");
+        sleep(run.seconds(20, 1)).await;
+        load.mark("steady");
         sleep(run.seconds(20, 1)).await;
         load.mark("drain");
         let leaver = &status.members[0];
@@ -241,14 +243,17 @@ impl Peaks {
 
 impl Steps {
     fn figures(&self, report: &Report, peaks: &Peaks) -> Result<Vec<Figure>> {
-        let [steady, drain] = &report.phases[..] else { anyhow::bail!("the load did not have two phases") };
-        let (steady, drain) = (steady.interval, drain.interval);
+        let [cold, steady, drain] = &report.phases[..] else {
+            anyhow::bail!("the load did not have three phases")
+        };
+        let (cold, steady, drain) = (cold.interval, steady.interval, drain.interval);
         let name = |what: &str| format!("{:.1} GB: {what}", self.member_bytes as f64 / 1e9);
         Ok(vec![
             peaks.memory(&name("most private memory")),
             Figure::new(name("death until every shard takes writes"), self.restart_seconds, "s"),
             Figure::new(name("proof and deletion"), self.proof_seconds * 1e3, "ms"),
             Figure::new(name("drain"), self.member_bytes as f64 / 1e6 / self.drain_seconds, "MB/s"),
+            Figure::new(name("write p99 just after the restart"), cold.writes.p99_ms, "ms"),
             Figure::new(name("write p50"), steady.writes.p50_ms, "ms"),
             Figure::new(name("write p99"), steady.writes.p99_ms, "ms"),
             Figure::new(name("write p99 in the drain"), drain.writes.p99_ms, "ms"),
