@@ -208,7 +208,7 @@ impl Director {
             return;
         }
         if !self.copies.by_target.is_empty() {
-            self.size_pace(map);
+            self.size_pace();
         }
         let mut usage = Usage::default();
         for (shard, orders) in &self.copies.running {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ebb_protocol::Time;
-use ebb_protocol::control::{HEARTBEAT_INTERVAL, Order};
+use ebb_protocol::control::{Answered, HEARTBEAT_INTERVAL, Order};
 
 use crate::roster::Presence;
 use crate::{Action, ClusterMap, Director};
@@ -13,18 +13,18 @@ const MIB: f64 = (1 << 20) as f64;
 /// What one receiver is taken to manage when nothing caps it.
 const USUAL_RATE: f64 = 256.0 * MIB;
 /// For members that share one machine, and so perhaps one disk.
-const ONE_MACHINE: Bounds = Bounds { first: 1200.0 * MIB, least: 200.0 * MIB, least_copies: 6.0 };
+const ONE_MACHINE: Bounds = Bounds { first: 1200.0 * MIB, least: 240.0 * MIB, least_copies: 6.0 };
 /// For each of many machines, whose disks and links add up.
 const EACH_MACHINE: Bounds = Bounds { first: 160.0 * MIB, least: 64.0 * MIB, least_copies: 2.0 };
-const LEAST_FOR_EACH_MEMBER: f64 = 10.0 * MIB;
 /// The budget is spent on as few copies as this rate allows.
 const RATE_OF_ONE_COPY: f64 = 48.0 * MIB;
 const LEAST_RATE: f64 = MIB;
-/// Mean latency may rise by this factor, or to this many microseconds if that is more.
-const TOLERATED_FACTOR: f64 = 1.5;
-const TOLERATED_MICROS: f64 = 5000.0;
-const SPEED_UP: f64 = 1.15;
-const SLOW_DOWN: f64 = 0.8;
+/// The tail of latency may rise by this factor, or to this many microseconds if that is more.
+const TOLERATED_FACTOR: f64 = 1.8;
+const TOLERATED_MICROS: f64 = 14_000.0;
+/// The most that one window changes the budget.
+const SPEED_UP: f64 = 1.2;
+const SLOW_DOWN: f64 = 0.7;
 /// Fewer requests in a window say nothing about latency.
 const ENOUGH_REQUESTS: u64 = 20;
 const WINDOW: Duration = HEARTBEAT_INTERVAL;
@@ -40,11 +40,11 @@ struct Bounds {
 }
 
 impl Bounds {
-    fn new(members: usize, machines: usize) -> Self {
+    fn new(machines: usize) -> Self {
         let scaled = |bound: fn(Bounds) -> f64| bound(ONE_MACHINE).max(bound(EACH_MACHINE) * machines as f64);
         Self {
             first: scaled(|bounds| bounds.first),
-            least: scaled(|bounds| bounds.least).max(LEAST_FOR_EACH_MEMBER * members as f64),
+            least: scaled(|bounds| bounds.least),
             least_copies: scaled(|bounds| bounds.least_copies),
         }
     }
@@ -53,15 +53,14 @@ impl Bounds {
 /// What members reported during one window.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Sample {
-    pub requests: u64,
-    pub request_micros: u64,
+    pub answered: Answered,
     pub copied_bytes: u64,
 }
 
 pub(crate) struct Pace {
     pub sample: Sample,
     window_start: Time,
-    /// Mean latency while nothing is being copied. 0 until measured.
+    /// The tail of latency while nothing is being copied. 0 until measured.
     pub calm_micros: f64,
     /// Bytes a second into all receivers together. `None` while no client would notice.
     budget: Option<f64>,
@@ -102,14 +101,14 @@ impl Pace {
         let seconds = (now - std::mem::replace(&mut self.window_start, now)).as_secs_f64();
         let sample = std::mem::take(&mut self.sample);
         let copy_rate = sample.copied_bytes as f64 / seconds;
-        smooth(&mut self.requests_per_second, sample.requests as f64 / seconds, 0.3);
+        smooth(&mut self.requests_per_second, sample.answered.requests as f64 / seconds, 0.3);
         smooth(&mut self.copy_bytes_per_second, copy_rate, 0.3);
-        if sample.requests < ENOUGH_REQUESTS {
+        if sample.answered.requests < ENOUGH_REQUESTS {
             self.budget = (self.requests_per_second >= ENOUGH_REQUESTS as f64).then_some(self.budget());
             return;
         }
-        let latency = sample.request_micros as f64 / sample.requests as f64;
-        smooth(&mut self.mean_request_micros, latency, 0.3);
+        smooth(&mut self.mean_request_micros, sample.answered.mean_micros(), 0.3);
+        let latency = sample.answered.tail_micros();
         if !copying || self.calm_micros == 0.0 {
             // A burst just before the drain mustn't pass for the usual latency.
             let weight = if latency < self.calm_micros { 0.4 } else { 0.1 };
@@ -120,7 +119,7 @@ impl Pace {
         let tolerated = (self.calm_micros * TOLERATED_FACTOR).max(TOLERATED_MICROS);
         // A budget far above the real rate would take many windows to bite.
         let ceiling = (3.0 * self.copy_bytes_per_second).max(self.bounds.first);
-        let factor = if latency > tolerated { SLOW_DOWN } else { SPEED_UP };
+        let factor = (tolerated / latency).sqrt().clamp(SLOW_DOWN, SPEED_UP);
         self.budget = Some((self.budget() * factor).min(ceiling).max(self.bounds.least));
     }
 
@@ -151,11 +150,11 @@ fn smooth(average: &mut f64, value: f64, weight: f64) {
 
 impl Director {
     /// Fits the budget to the machines that can receive. Hosts with one address are taken to be one machine.
-    pub(crate) fn size_pace(&mut self, map: &ClusterMap) {
+    pub(crate) fn size_pace(&mut self) {
         let staying = self.roster.members.values().filter(|member| !member.is_leaving());
         let sessions = staying.filter_map(Presence::live_session);
         let machines: BTreeSet<_> = sessions.map(|session| session.start.address.ip()).collect();
-        self.pace.resize(Bounds::new(map.members.len(), machines.len()));
+        self.pace.resize(Bounds::new(machines.len()));
     }
 
     /// Tells each receiver its cap, unless it has nearly that one already.

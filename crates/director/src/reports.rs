@@ -106,7 +106,7 @@ impl Director {
         let (start, committed) = (Start { boot, disk, address }, &map.members[&member]);
         let restarted = committed.start.is_none_or(|committed| committed.boot != boot);
         let session =
-            Session { id, start, config, heard_at: self.now, load: None, copied_bytes: 0, pace: None };
+            Session { id, start, config, heard_at: self.now, answered: None, copied_bytes: 0, pace: None };
         let Some(presence) = self.roster.get_mut(member) else { return };
         let (replaced, was_up) = (presence.session.replace(session), presence.is_up());
         for shard in presence.shards.clone() {
@@ -187,12 +187,9 @@ impl Director {
         let Some(session) = &mut presence.session else { return };
         let copied = heartbeat.copied_bytes.saturating_sub(session.copied_bytes);
         session.copied_bytes = heartbeat.copied_bytes;
-        if let Some((requests, micros)) = session.load.replace((heartbeat.requests, heartbeat.request_micros))
-        {
-            let sample = &mut self.pace.sample;
-            sample.requests += heartbeat.requests.saturating_sub(requests);
-            sample.request_micros += heartbeat.request_micros.saturating_sub(micros);
-            sample.copied_bytes += copied;
+        if let Some(earlier) = session.answered.replace(heartbeat.answered) {
+            self.pace.sample.answered.add_between(earlier, heartbeat.answered);
+            self.pace.sample.copied_bytes += copied;
         }
         if copied > 0 {
             self.proposer.note_copied(member, session.start.boot, heartbeat.copied_bytes);

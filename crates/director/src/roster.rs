@@ -40,8 +40,8 @@ pub(crate) struct Session {
     pub start: Start,
     pub config: MemberConfig,
     pub heard_at: Time,
-    /// Requests answered and the microseconds that they took, as last reported.
-    pub load: Option<(u64, u64)>,
+    /// As last reported.
+    pub answered: Option<ebb_protocol::control::Answered>,
     pub copied_bytes: u64,
     /// The cap last ordered.
     pub pace: Option<Option<u64>>,

@@ -4,7 +4,7 @@
 //! takes milliseconds anyway, a short nap before each wait lets work pile up and costs clients little.
 //! With a quick disk, or nothing to sync, there is no nap.
 
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use ebb_protocol::store::SyncId;
@@ -20,7 +20,10 @@ const LONGEST_TURN: Duration = Duration::from_millis(2);
 const SHORTEST_NAP: Duration = Duration::from_micros(200);
 
 #[derive(Default)]
-pub struct Cadence(Mutex<State>);
+pub struct Cadence {
+    state: Mutex<State>,
+    store_woke: Condvar,
+}
 
 #[derive(Default)]
 struct State {
@@ -30,20 +33,23 @@ struct State {
     /// When the store last woke the loop, which is when it finished a sync.
     store_woke: Option<Instant>,
     turn_began: Option<Instant>,
+    last_batch: Option<Instant>,
 }
 
 impl Cadence {
     fn state(&self) -> std::sync::MutexGuard<'_, State> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn note_store_wake(&self) {
         self.state().store_woke = Some(Instant::now());
+        self.store_woke.notify_one();
     }
 
     /// Called after each batch of work, with the store's state. Returns the time that a sync took, if one ended.
     pub fn note_batch(&self, now: Instant, pending: SyncId, synced: SyncId) -> Option<Duration> {
         let mut state = self.state();
+        state.last_batch = Some(now);
         let mut finished = None;
         if let Some((_, began)) = state.awaited.take_if(|(sync, _)| *sync <= synced) {
             // Counting the nap itself would make each nap longer than the last.
@@ -60,15 +66,15 @@ impl Cadence {
         finished
     }
 
-    /// Called when the loop has nothing left to do.
+    /// Called when the loop has nothing left to do. A finished sync ends the nap, because replies wait for it.
     pub fn nap(&self) {
-        let nap = {
-            let mut state = self.state();
-            let turn = (state.sync_time.saturating_sub(QUICK_SYNC) / TURNS_PER_SYNC).min(LONGEST_TURN);
-            state.turn_began.take().map(|began| turn.saturating_sub(began.elapsed()))
-        };
+        let mut state = self.state();
+        let turn = (state.sync_time.saturating_sub(QUICK_SYNC) / TURNS_PER_SYNC).min(LONGEST_TURN);
+        let nap = state.turn_began.take().map(|began| turn.saturating_sub(began.elapsed()));
         if let Some(nap) = nap.filter(|&nap| nap >= SHORTEST_NAP) {
-            std::thread::sleep(nap);
+            drop(
+                self.store_woke.wait_timeout_while(state, nap, |state| state.store_woke <= state.last_batch),
+            );
         }
     }
 }

@@ -102,7 +102,7 @@ fn heartbeat(member: &Member, reported: &mut BTreeMap<ShardId, ReplicaSize>) -> 
         }
     }
     reported.retain(|&shard, _| store.state(shard).log.last().index > 0);
-    let (requests, request_micros) = member.clients.meter.answered();
+    let answered = member.clients.meter.answered();
     let copied_bytes = member.copies.received_bytes();
-    Heartbeat { sizes, disk_free_bytes: store.free_bytes(), copied_bytes, requests, request_micros }
+    Heartbeat { sizes, disk_free_bytes: store.free_bytes(), copied_bytes, answered }
 }

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use ebb_net::{FrameWriter, Handshake};
+use ebb_protocol::control::Answered;
 use ebb_protocol::metrics::{Copies, Histogram, MemberMetrics, Requests};
 use ebb_protocol::operation::Outcome;
 use ebb_protocol::store::Store;
@@ -12,19 +13,25 @@ use tokio::net::TcpStream;
 use crate::member::Member;
 
 #[derive(Default)]
-pub struct RequestMeter(RefCell<Requests>);
+pub struct RequestMeter {
+    requests: RefCell<Requests>,
+    answered: RefCell<Answered>,
+}
 
 impl RequestMeter {
     pub fn note_received(&self, bytes: usize) {
-        self.0.borrow_mut().received_bytes += bytes as u64;
+        self.requests.borrow_mut().received_bytes += bytes as u64;
     }
 
     pub fn note_sent(&self, bytes: usize) {
-        self.0.borrow_mut().sent_bytes += bytes as u64;
+        self.requests.borrow_mut().sent_bytes += bytes as u64;
     }
 
     pub fn note_reply<Reply>(&self, outcome: &Outcome<Reply>, may_write: bool, took: Duration) {
-        let mut requests = self.0.borrow_mut();
+        let mut requests = self.requests.borrow_mut();
+        if matches!(outcome, Outcome::Done(_)) {
+            self.answered.borrow_mut().record(took);
+        }
         match outcome {
             Outcome::Done(_) if may_write => requests.writes.record(took),
             Outcome::Done(_) => requests.reads.record(took),
@@ -36,10 +43,8 @@ impl RequestMeter {
         }
     }
 
-    /// Requests answered, and the microseconds that they took.
-    pub fn answered(&self) -> (u64, u64) {
-        let Requests { reads, writes, .. } = &*self.0.borrow();
-        (reads.count() + writes.count(), reads.total_micros + writes.total_micros)
+    pub fn answered(&self) -> Answered {
+        *self.answered.borrow()
     }
 }
 
@@ -71,7 +76,7 @@ pub async fn serve(member: &Member, peer: Handshake, stream: TcpStream) {
 
 fn read(member: &Member) -> MemberMetrics {
     let mut metrics = MemberMetrics {
-        requests: member.clients.meter.0.borrow().clone(),
+        requests: member.clients.meter.requests.borrow().clone(),
         syncs: member.meter.syncs.borrow().clone(),
         copies: Copies { received_bytes: member.copies.received_bytes(), ..*member.meter.copies.borrow() },
         ..MemberMetrics::default()

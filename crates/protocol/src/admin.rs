@@ -265,8 +265,9 @@ pub struct ShardAtRisk {
     pub reason: String,
 }
 
-/// The shard count of a cluster whose spec names none. A member then holds 24 to 48 replicas: enough
+/// The shard count of a cluster whose spec names none. A member then holds 12 to 48 replicas: enough
 /// to even out bytes after a shrink, and few enough that each tree gets a useful share of memory.
 pub fn default_shard_count(members: usize) -> u32 {
-    (members * 8).next_power_of_two().clamp(16, crate::slots::SLOTS) as u32
+    let wanted = (members * 8).min(256).max(members * 4);
+    wanted.next_power_of_two().clamp(16, crate::slots::SLOTS) as u32
 }

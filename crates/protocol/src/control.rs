@@ -60,9 +60,45 @@ pub struct Heartbeat {
     pub disk_free_bytes: u64,
     /// Bytes received in shard copies since this boot.
     pub copied_bytes: u64,
-    /// Client requests answered since this boot, and the time that they took in all.
+    /// Since this boot.
+    pub answered: Answered,
+}
+
+/// Client requests, with enough about their times to tell the mean and the tail.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answered {
     pub requests: u64,
-    pub request_micros: u64,
+    micros: u64,
+    square_micros: u128,
+}
+
+impl Answered {
+    /// So that a few requests held by a failover don't pass for a long tail.
+    const LONGEST_SQUARED_MICROS: u64 = 100_000;
+
+    pub fn record(&mut self, took: Duration) {
+        let micros = took.as_micros() as u64;
+        self.requests += 1;
+        self.micros += micros;
+        self.square_micros += u128::from(micros.min(Self::LONGEST_SQUARED_MICROS).pow(2));
+    }
+
+    /// Adds what one member answered between two of its reports.
+    pub fn add_between(&mut self, earlier: Self, later: Self) {
+        self.requests += later.requests.saturating_sub(earlier.requests);
+        self.micros += later.micros.saturating_sub(earlier.micros);
+        self.square_micros += later.square_micros.saturating_sub(earlier.square_micros);
+    }
+
+    pub fn mean_micros(&self) -> f64 {
+        self.micros as f64 / self.requests as f64
+    }
+
+    /// About the 99th percentile: 2.5 standard deviations above the mean.
+    pub fn tail_micros(&self) -> f64 {
+        let variance = self.square_micros as f64 / self.requests as f64 - self.mean_micros().powi(2);
+        self.mean_micros() + 2.5 * variance.max(0.0).sqrt()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

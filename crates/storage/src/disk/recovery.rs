@@ -43,9 +43,10 @@ pub fn recover(shelf: &Arc<Shelf>) -> io::Result<Recovered> {
         highest_segment: segments.last().copied().unwrap_or(0),
         ..Recovered::default()
     };
-    let mut buffer = Vec::new();
+    let (mut buffer, mut buffered) = (Vec::new(), None);
     for &number in segments.iter().rev() {
         recovered.damaged |= !read_segment(volume, number, &mut buffer)?;
+        buffered = Some(number);
         if let Some(manifests) =
             replay(Salt::new(volume.first_disk_id, number), number, &buffer, &mut recovered)?
         {
@@ -60,9 +61,15 @@ pub fn recover(shelf: &Arc<Shelf>) -> io::Result<Recovered> {
     recovered.damaged |= recovered.end.is_none() && !volume.list(Kind::Table)?.is_empty();
 
     let mut found = Contents::default();
+    let mut older = Vec::new();
     for &number in &segments {
-        read_segment(volume, number, &mut buffer)?;
-        for frame in sound_frames(Salt::new(volume.first_disk_id, number), &buffer) {
+        let segment = if buffered == Some(number) {
+            &buffer
+        } else {
+            read_segment(volume, number, &mut older)?;
+            &older
+        };
+        for frame in sound_frames(Salt::new(volume.first_disk_id, number), segment) {
             for record in record::decode(frame.records) {
                 if let Record::Append(shard, entry) | Record::Repeat(shard, entry) =
                     record.map_err(unreadable)?

@@ -23,6 +23,11 @@ const FULL_DISK_RETRY: Duration = Duration::from_secs(1);
 /// Each tick scrubs at least this much, and enough to get through everything in `SCRUB_TICKS`: a week.
 const MIN_SCRUB_BYTES: u64 = 4 << 20;
 const SCRUB_TICKS: u64 = 40_000;
+/// How much of the window the log fills before a sweep of flushes, and during one. The first may come much
+/// sooner, so that members which start together don't go on sweeping together.
+const SWEEP_PERCENT: (u64, u64) = (50, 75);
+const FIRST_SWEEP_PERCENT: (u64, u64) = (12, 75);
+const SWEEP_LENGTH_PERCENT: (u64, u64) = (0, 20);
 /// Syncs slow down from the first number of runs in one tree, and all but stop at the second.
 const CROWDED_RUNS: (u64, u64) = (40, 56);
 /// A shard that is short of room is flushed this often, since only a flush finds garbage, and is merged at this
@@ -44,6 +49,8 @@ pub struct Upkeep {
     /// Something other than an append has happened since the last look at the replicas.
     pub due: bool,
     clock_at_last_look: u64,
+    /// By the clock. Replicas with older entries are yet to be flushed in this sweep.
+    sweep_began: u64,
 
     next_tick: Option<Instant>,
     pub activity: Activity,
@@ -150,6 +157,7 @@ impl DiskStore {
     }
 
     fn start_flushes(&mut self) {
+        self.start_sweep_if_due();
         while self.jobs.has_room(Lane::Flush) {
             let is_short = self.memory() >= self.limits.window_bytes;
             let is_quiet = self.upkeep.activity == Activity::Quiet;
@@ -158,7 +166,7 @@ impl DiskStore {
                     || replica.backlog.first_recent().is_some_and(|first| first <= replica.state.committed);
                 let is_due = replica.must_flush
                     || replica.unflushed_cost > 0 && self.upkeep.compact_flushes.contains(shard)
-                    || self.is_old(**shard, replica)
+                    || self.is_swept_now(**shard, replica)
                     || can_free_memory
                         && (is_short || is_quiet || replica.memory() >= self.limits.window_bytes / 3);
                 is_due && !replica.flushing
@@ -168,11 +176,26 @@ impl DiskStore {
         }
     }
 
-    fn is_old(&self, shard: ShardId, replica: &Replica) -> bool {
-        replica.oldest.is_some_and(|oldest| {
-            let window = self.limits.window_bytes;
-            self.clock - oldest.clock >= window / 2 + window / 200 * self.jitter(shard, oldest.clock)
-        })
+    /// Flushes all shards, one soon after another, once the log is long. If each had a period of its own, the
+    /// log would always be that long, and a restart would read twice as much.
+    fn start_sweep_if_due(&mut self) {
+        let oldest = self.replicas.values().filter_map(|replica| replica.oldest).map(|it| it.clock).min();
+        let Some(oldest) = oldest.filter(|&oldest| oldest >= self.upkeep.sweep_began) else { return };
+        let percents = if self.upkeep.sweep_began == 0 { FIRST_SWEEP_PERCENT } else { SWEEP_PERCENT };
+        if self.clock - oldest >= self.part_of_window(percents, ShardId(0)) {
+            self.upkeep.sweep_began = self.clock;
+        }
+    }
+
+    fn is_swept_now(&self, shard: ShardId, replica: &Replica) -> bool {
+        let began = self.upkeep.sweep_began;
+        replica.oldest.is_some_and(|oldest| oldest.clock < began)
+            && self.clock >= began + self.part_of_window(SWEEP_LENGTH_PERCENT, shard)
+    }
+
+    fn part_of_window(&self, (least, most): (u64, u64), shard: ShardId) -> u64 {
+        let hundredths = least * 100 + (most - least) * self.jitter(shard, self.upkeep.sweep_began);
+        self.limits.window_bytes * hundredths / 10_000
     }
 
     fn start_flush(&mut self, shard: ShardId) {

@@ -50,7 +50,7 @@ pub struct Process {
     pub incoming: BTreeMap<ShardId, (MemberId, u64)>,
     pub copied_bytes: u64,
     pub pace: Option<u64>,
-    pub load: (u64, u64),
+    pub answered: ebb_protocol::control::Answered,
 }
 
 impl Member {

@@ -145,13 +145,12 @@ impl Cluster {
         let (now, disk_free_bytes) = (self.now, self.members[&id].disk_free_bytes);
         let process = self.process_mut(id);
         if let Some(latency) = latency {
-            process.load = (process.load.0 + 1, process.load.1 + latency);
+            process.answered.record(Duration::from_micros(latency));
         }
         if now >= process.heartbeat_at {
             process.heartbeat_at = now + HEARTBEAT_INTERVAL;
-            let ((requests, request_micros), copied_bytes) = (process.load, process.copied_bytes);
-            let heartbeat =
-                Heartbeat { sizes: Vec::new(), disk_free_bytes, copied_bytes, requests, request_micros };
+            let (answered, copied_bytes) = (process.answered, process.copied_bytes);
+            let heartbeat = Heartbeat { sizes: Vec::new(), disk_free_bytes, copied_bytes, answered };
             self.report(id, Report::Heartbeat(heartbeat));
         }
     }

@@ -13,8 +13,9 @@ use crate::disk::sealed;
 use crate::disk::volume::{Kind, Volume, in_context};
 use crate::mark::{Mark, Reach};
 
-/// Old segments are written over, which costs less than freeing their blocks and taking new ones.
-const MAX_SPARES: usize = 4;
+/// Old segments are written over, which costs less than freeing their blocks and taking new ones. This many
+/// cover all that one round of flushes frees.
+const MAX_SPARES: usize = 8;
 
 pub struct MarkFile {
     file: File,
