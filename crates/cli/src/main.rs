@@ -27,6 +27,7 @@ use crate::output::Format;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
+    ebb_host::reserve_descriptors();
     let Cli { home, output: format, action } = Cli::parse();
     let home = || Ok::<_, anyhow::Error>(Home::locate(home)?);
     let result = match action {

@@ -19,6 +19,7 @@ use std::path::Path;
 use std::process::ExitCode;
 
 pub use installation::{ConnectOptions, Guard, Installation, JoinOptions, Layout, UpOptions, UpReport};
+pub use limits::reserve_descriptors;
 pub use ports::PortRange;
 
 /// Of the files that this crate writes.

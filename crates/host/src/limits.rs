@@ -40,6 +40,14 @@ pub(crate) fn raise() {
     }
 }
 
+/// Call this before any thread starts. Later, each doubling of the kernel's table of descriptors makes the
+/// thread that needs it wait for all processors, which takes 10 to 50 ms.
+pub fn reserve_descriptors() {
+    let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let highest = allowed.min(ADVISED_OPEN_FILES).saturating_sub(1);
+    let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest as i32);
+}
+
 pub(crate) fn warnings() -> Vec<String> {
     let warning = |Limit { resource, counts, ulimit_flag, systemd_key, advised }| {
         let now = getrlimit(resource).current.filter(|&now| now < advised)?;
