@@ -13,14 +13,16 @@ const MIB: f64 = (1 << 20) as f64;
 /// What one receiver is taken to manage when nothing caps it.
 const USUAL_RATE: f64 = 256.0 * MIB;
 /// For members that share one machine, and so perhaps one disk.
-const ONE_MACHINE: Bounds = Bounds { first: 1200.0 * MIB, least: 240.0 * MIB, least_copies: 6.0 };
+const ONE_MACHINE: Bounds = Bounds { first: 1200.0 * MIB, least: 240.0 * MIB, least_copies: 10.0 };
 /// For each of many machines, whose disks and links add up.
 const EACH_MACHINE: Bounds = Bounds { first: 160.0 * MIB, least: 64.0 * MIB, least_copies: 2.0 };
 /// The budget is spent on as few copies as this rate allows.
 const RATE_OF_ONE_COPY: f64 = 48.0 * MIB;
+/// More would only queue in front of the receivers' logs.
+const COPIES_FOR_EACH_SURVIVOR: f64 = 1.5;
 const LEAST_RATE: f64 = MIB;
 /// The tail of latency may rise by this factor, or to this many microseconds if that is more.
-const TOLERATED_FACTOR: f64 = 1.8;
+const TOLERATED_FACTOR: f64 = 2.3;
 const TOLERATED_MICROS: f64 = 14_000.0;
 /// The most that one window changes the budget.
 const SPEED_UP: f64 = 1.2;
@@ -65,6 +67,7 @@ pub(crate) struct Pace {
     /// Bytes a second into all receivers together. `None` while no client would notice.
     budget: Option<f64>,
     bounds: Bounds,
+    survivors: usize,
     /// What each receiver was last allowed.
     cap: Option<u64>,
     pub requests_per_second: f64,
@@ -80,6 +83,7 @@ impl Pace {
             calm_micros: calm_micros as f64,
             budget: Some(ONE_MACHINE.first),
             bounds: ONE_MACHINE,
+            survivors: 0,
             cap: None,
             requests_per_second: 0.0,
             mean_request_micros: 0.0,
@@ -125,7 +129,9 @@ impl Pace {
 
     /// A few quick copies disturb clients less than many slow ones, hold less log, and lose less in a crash.
     pub fn copies_at_once(&self) -> f64 {
-        self.budget.map_or(f64::INFINITY, |budget| (budget / RATE_OF_ONE_COPY).max(self.bounds.least_copies))
+        let most = COPIES_FOR_EACH_SURVIVOR * self.survivors as f64;
+        let copies = |budget: f64| (budget / RATE_OF_ONE_COPY).min(most).max(self.bounds.least_copies);
+        self.budget.map_or(f64::INFINITY, copies)
     }
 
     fn budget(&self) -> f64 {
@@ -152,8 +158,9 @@ impl Director {
     /// Fits the budget to the machines that can receive. Hosts with one address are taken to be one machine.
     pub(crate) fn size_pace(&mut self) {
         let staying = self.roster.members.values().filter(|member| !member.is_leaving());
-        let sessions = staying.filter_map(Presence::live_session);
-        let machines: BTreeSet<_> = sessions.map(|session| session.start.address.ip()).collect();
+        let sessions: Vec<_> = staying.filter_map(Presence::live_session).collect();
+        self.pace.survivors = sessions.len();
+        let machines: BTreeSet<_> = sessions.iter().map(|session| session.start.address.ip()).collect();
         self.pace.resize(Bounds::new(machines.len()));
     }
 

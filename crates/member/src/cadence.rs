@@ -15,7 +15,7 @@ const QUICK_SYNC: Duration = Duration::from_millis(2);
 const TURNS_PER_SYNC: u32 = 2;
 /// So that one hiccup doesn't bring a long run of naps.
 const LONGEST_COUNTED_SYNC: Duration = Duration::from_millis(10);
-const LONGEST_TURN: Duration = Duration::from_millis(2);
+const LONGEST_TURN: Duration = Duration::from_micros(1200);
 /// A shorter nap would cost as much as the wake-up that it saves.
 const SHORTEST_NAP: Duration = Duration::from_micros(200);
 

@@ -17,7 +17,7 @@ const HARMLESS_DELAY: Duration = Duration::from_micros(1100);
 const CYCLE_PER_DELAY: u32 = 16;
 /// Only lasting crowding spaces the syncs, not a few slow ones behind a flush.
 const LONGEST_COUNTED_DELAY: Duration = Duration::from_millis(3);
-const LONGEST_CYCLE: Duration = Duration::from_millis(8);
+const LONGEST_CYCLE: Duration = Duration::from_millis(7);
 
 /// What a thread's bulk writes are for.
 #[derive(Clone, Copy, PartialEq, Eq)]
