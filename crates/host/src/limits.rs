@@ -40,11 +40,13 @@ pub(crate) fn raise() {
     }
 }
 
+const RESERVED_DESCRIPTORS: u64 = 4096;
+
 /// Call this before any thread starts. Later, each doubling of the kernel's table of descriptors makes the
 /// thread that needs it wait for all processors, which takes 10 to 50 ms.
 pub fn reserve_descriptors() {
     let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let highest = allowed.min(ADVISED_OPEN_FILES).saturating_sub(1);
+    let highest = allowed.min(RESERVED_DESCRIPTORS).saturating_sub(1);
     let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest as i32);
 }
 
