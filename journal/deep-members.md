@@ -2,8 +2,7 @@
 
 Until now depth had been measured on one store, with the page cache uncapped. `ebb measure deep` and `churn` run real
 members in memory cgroups of 512 MiB. All runs here shared the machine and its disk with builds and other clusters, at load
-averages of 50 to 1,000, with spells of several thousand. No run of `deep` finished at full size: the first met the fault
-with cold reads below, and the second was stopped at a load average of 3,300. The one whole `churn` met that fault too, in its read-back.
+averages of 10 to 1,000, with spells of several thousand. docs/storage.md has the figures of the runs that finished.
 
 ## Memory under overload
 
@@ -27,8 +26,39 @@ Three members filled at full speed on tmpfs for 28 s, one run each:
 
 Reading 61 million keys back from cold gave up a quarter of the way through. A connection ran up to 1,024 requests without
 yielding, and each could wait for the disk. With reads slowed to 20 ms, a test showed the coordinators giving up on a healthy
-member. Requests now run in turns of 25 ms. Reading on other threads would be the full cure, since a member has one cold read in
-flight; that needs operations which can be suspended, and was not built.
+member. Requests now run in turns of 25 ms.
+
+## Warming
+
+That left a member with one cold read in flight. We had thought that the cure needed operations which can be suspended. It
+doesn't: a request is rehearsed against an empty shard to learn its keys, other threads look those up and throw the results away,
+and the request then runs as before. No answer depends on the warming, so the simulator needn't model it.
+
+Random 4 KiB reads by 64 clients from three capped members, one run each, on a busy disk:
+
+| | Reads/s | p99, ms | GB read by each member, merges and read-back included |
+|---|---|---|---|
+| On the event loop | 1,250 (2,810 in an earlier run) | 191 (76) | 6.8 |
+| Warmed on tokio's blocking pool | 8,660 (8,420) | 24 (20) | 6.2 |
+| On 16 threads of our own, and without read-ahead (chosen) | 8,950 | 21 | 5.2 |
+
+The blocking pool grew to 199 threads for 16 jobs at a time. That member also went on warming once nearly all of its data was
+cached, probably because threads short of cores looked slow. So a warming now counts as cold only if its thread slept. We expected
+much from turning read-ahead off, since this disk's is 8 MiB. It saved a sixth of the bytes, and little time.
+
+Warm reads from tables on tmpfs, old and new side by side three times: 179,000, 185,000 and 180,000/s against 171,000, 179,000
+and 180,000. No warmer was running at their end.
+
+## What the whole runs found
+
+- `churn` went from about 40,000 to 149,000 writes/s, on a less crowded machine and with its deletions warmed. Memory then peaked
+  at 349 MiB, with 50 to 110 MiB in huge pages. A member that purges at once now also does without them. Side by side, the medians
+  were 242 and 208 MiB, and the peaks 314 and 228. The 30 minutes were not repeated.
+- Disk use reached 2.17 times the live data while another cluster was being filled. Only memory and the number of runs bring
+  back-pressure. We didn't add garbage as a third cause: after a mass deletion it would hold writes until most of the member had been
+  rewritten. Making large merges urgent when garbage is high is the next thing to try.
+- Write p99 at 10 GB was 80 and 709 ms in a phase that began on emptied caches. Split in two, it was 110 ms for the first 20 s and
+  18 ms after. Writes wait behind cold reads on their connection, which is the likely cause; no run without reads has confirmed it.
 
 ## What a full member does
 
