@@ -93,7 +93,7 @@ pub fn recover(shelf: &Arc<Shelf>) -> io::Result<Recovered> {
 /// Returns false if the device gave only the start of the segment.
 fn read_segment(volume: &Volume, number: u64, buffer: &mut Vec<u8>) -> io::Result<bool> {
     buffer.clear();
-    let file = File::open(volume.path(Kind::Segment, number)).inspect(direct::bypass_cache)?;
+    let file = File::open(volume.path(Kind::Segment, number))?;
     match direct::read(file, |piece| buffer.extend_from_slice(piece)) {
         Err(error) if error.raw_os_error() == Some(libc::EIO) => Ok(false),
         read => read.map(|()| true),

@@ -1,4 +1,4 @@
-//! One file of the log, written in whole blocks straight to the device.
+//! One file of the log, written in whole blocks.
 
 use std::fs::{self, File};
 use std::io;
@@ -6,13 +6,15 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 
-use crate::disk::direct::{BLOCK_BYTES, Blocks, bypass_cache};
+use crate::disk::direct::{BLOCK_BYTES, Blocks};
 use crate::disk::volume::is_full;
 
 /// A sync that only overwrites blocks needs no change to the file system's own records, so a new segment
 /// is filled with zeros a step ahead of its frames.
 const MIN_GROWTH: usize = 32 << 10;
 const MAX_GROWTH: usize = 512 << 10;
+/// The kernel caches a file in pieces as large as the writes that made it, and a sync goes through each that it touches.
+const PIECE_BYTES: usize = 16 << 10;
 const KEPT_BUFFER_BYTES: usize = 1 << 20;
 
 /// Which file a path led to when it was opened.
@@ -45,7 +47,6 @@ impl Segment {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         let found = file.metadata()?;
         let id = FileId { path, device_and_inode: (found.dev(), found.ino()) };
-        bypass_cache(&file);
         let tail_offset = last_frame.start - last_frame.start % BLOCK_BYTES as u64;
         let tail_bytes = (last_frame.end - tail_offset) as usize;
         let mut tail = Blocks::new(BLOCK_BYTES);
@@ -86,7 +87,9 @@ impl Segment {
 
     fn write_tail(&mut self, bytes: usize) -> io::Result<()> {
         self.tail.resize(bytes.next_multiple_of(BLOCK_BYTES), 0);
-        self.file.write_all_at(&self.tail, self.tail_offset)?;
+        for (piece, offset) in self.tail.chunks(PIECE_BYTES).zip((self.tail_offset..).step_by(PIECE_BYTES)) {
+            self.file.write_all_at(piece, offset)?;
+        }
         self.length = self.length.max(self.offset());
         Ok(())
     }
