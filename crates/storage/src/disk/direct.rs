@@ -1,4 +1,4 @@
-//! Reads and writes that go to the device, past the kernel's cache.
+//! Reads of whole files, which can go to the device past the kernel's cache.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -10,7 +10,7 @@ use rustix::fs::OFlags;
 pub const BLOCK_BYTES: usize = 4096;
 const PIECE_BYTES: usize = 256 << 10;
 
-pub type Blocks = AVec<u8, ConstAlign<BLOCK_BYTES>>;
+type Blocks = AVec<u8, ConstAlign<BLOCK_BYTES>>;
 
 /// A file system that has no such path, as tmpfs on older kernels, goes on using the cache.
 pub fn bypass_cache(file: &File) {

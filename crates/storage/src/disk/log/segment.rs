@@ -1,4 +1,4 @@
-//! One file of the log, written in whole blocks.
+//! One file of the log, written in whole blocks so that the kernel never has to read one first.
 
 use std::fs::{self, File};
 use std::io;
@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 
-use crate::disk::direct::{BLOCK_BYTES, Blocks};
+use crate::disk::direct::BLOCK_BYTES;
 use crate::disk::volume::is_full;
 
 /// A sync that only overwrites blocks needs no change to the file system's own records, so a new segment
@@ -36,7 +36,7 @@ pub struct Segment {
     file: File,
     length: u64,
     /// The log's last bytes, from the start of a block. They are written again with the next frame.
-    tail: Blocks,
+    tail: Vec<u8>,
     tail_offset: u64,
 }
 
@@ -49,12 +49,8 @@ impl Segment {
         let id = FileId { path, device_and_inode: (found.dev(), found.ino()) };
         let tail_offset = last_frame.start - last_frame.start % BLOCK_BYTES as u64;
         let tail_bytes = (last_frame.end - tail_offset) as usize;
-        let mut tail = Blocks::new(BLOCK_BYTES);
-        tail.resize(tail_bytes.next_multiple_of(BLOCK_BYTES), 0);
-        if file.read_at(&mut tail, tail_offset)? < tail_bytes {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        tail.truncate(tail_bytes);
+        let mut tail = vec![0; tail_bytes];
+        file.read_exact_at(&mut tail, tail_offset)?;
         Ok(Self { number, id, file, length: found.len(), tail, tail_offset })
     }
 
