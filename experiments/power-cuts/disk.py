@@ -53,7 +53,7 @@ def lose_cache(image, overwritten):
 
 if __name__ == "__main__":
     with open(sys.argv[1], "r+b") as file, mmap.mmap(file.fileno(), 0) as image:
-        overwritten = []
+        overwritten: list[tuple[int, bytes]] = []
         with contextlib.suppress(ConnectionError):
             serve(image, socket.socket(fileno=int(sys.argv[2])), overwritten)
         print(lose_cache(image, overwritten))

@@ -10,7 +10,13 @@ import threading
 from pathlib import Path
 
 NETWORK = "192.0.2"
-MODULES = ["virtio_ring", "virtio", "virtio_pci_modern_dev", "virtio_pci_legacy_dev", "virtio_pci"]
+MODULES = [
+    "virtio_ring",
+    "virtio",
+    "virtio_pci_modern_dev",
+    "virtio_pci_legacy_dev",
+    "virtio_pci",
+]
 MODULES += ["virtio_blk", "failover", "net_failover", "virtio_net"]
 INIT = f"""#!/bin/busybox sh
 /bin/busybox --install -s /bin
@@ -27,21 +33,44 @@ while read -r line; do eval "$line" < /dev/null; done
 
 
 def run(*words, **options):
-    return subprocess.run([str(word) for word in words], check=True, capture_output=True, text=True, **options).stdout
+    return subprocess.run(
+        [str(word) for word in words],
+        check=True,
+        capture_output=True,
+        text=True,
+        **options,
+    ).stdout
 
 
 def make_network():
     """The caller is in a network namespace of its own, so nothing leads out of it."""
     run("ip", "link", "set", "lo", "up")
-    run("ip", "link", "add", "lan", "address", "02:00:00:00:00:01", "up", "type", "bridge")
+    run(
+        "ip",
+        "link",
+        "add",
+        "lan",
+        "address",
+        "02:00:00:00:00:01",
+        "up",
+        "type",
+        "bridge",
+    )
     run("ip", "address", "add", f"{NETWORK}.1/24", "dev", "lan")
 
 
 def make_boot_files(kernel_package, ebb, folder):
     root = folder / "root"
     libraries = re.findall(r"/\S+", run("ldd", ebb))
-    files = {"bin/ebb": ebb, "bin/busybox": shutil.which("busybox"), **{path[1:]: path for path in libraries}}
-    files |= {f"modules/{name}.ko": next(kernel_package.rglob(f"{name}.ko")) for name in MODULES}
+    files = {
+        "bin/ebb": ebb,
+        "bin/busybox": shutil.which("busybox"),
+        **{path[1:]: path for path in libraries},
+    }
+    files |= {
+        f"modules/{name}.ko": next(kernel_package.rglob(f"{name}.ko"))
+        for name in MODULES
+    }
     for name, source in files.items():
         (root / name).parent.mkdir(parents=True, exist_ok=True)
         shutil.copy(source, root / name)
@@ -55,15 +84,34 @@ def make_boot_files(kernel_package, ebb, folder):
 class Machine:
     def __init__(self, name, number, folder):
         self.name, self.zone, self.number, self.folder = name, name[0], number, folder
-        self.address, self.tap, self.image = f"{NETWORK}.{number}", f"tap{number}", folder / f"{name}.img"
+        self.address, self.tap, self.image = (
+            f"{NETWORK}.{number}",
+            f"tap{number}",
+            folder / f"{name}.img",
+        )
         self.qemu = None
         run("ip", "tuntap", "add", self.tap, "mode", "tap")
         run("ip", "link", "set", self.tap, "up", "master", "lan")
-        run("mke2fs", "-t", "ext4", "-b", 4096, "-E", "lazy_itable_init=0", self.image, "1G")
+        run(
+            "mke2fs",
+            "-t",
+            "ext4",
+            "-b",
+            4096,
+            "-E",
+            "lazy_itable_init=0",
+            self.image,
+            "1G",
+        )
 
     def power_on(self):
         ours, theirs = socket.socketpair()
-        disk = [sys.executable, Path(__file__).with_name("disk.py"), self.image, str(ours.fileno())]
+        disk = [
+            sys.executable,
+            Path(__file__).with_name("disk.py"),
+            self.image,
+            str(ours.fileno()),
+        ]
         qemu = f"""qemu-system-x86_64 -accel tcg -cpu max -m 768 -nodefaults -display none -no-reboot
             -serial stdio -kernel kernel -initrd initrd
             -blockdev driver=nbd,node-name=disk,server.type=fd,server.str={theirs.fileno()}
@@ -75,9 +123,15 @@ class Machine:
         with ours, theirs:
             self.disk = subprocess.Popen(disk, pass_fds=[ours.fileno()], **pipes)
             pipes |= {"stdin": subprocess.PIPE, "stderr": subprocess.STDOUT}
-            self.qemu = subprocess.Popen(qemu, pass_fds=[theirs.fileno()], cwd=self.folder, **pipes)
+            self.qemu = subprocess.Popen(
+                qemu, pass_fds=[theirs.fileno()], cwd=self.folder, **pipes
+            )
         self.lines, self.stopped = queue.SimpleQueue(), threading.Event()
-        threading.Thread(target=self.listen, args=[self.qemu.stdout, self.lines, self.stopped], daemon=True).start()
+        threading.Thread(
+            target=self.listen,
+            args=[self.qemu.stdout, self.lines, self.stopped],
+            daemon=True,
+        ).start()
         self.read_until("booted")
 
     @staticmethod
@@ -101,7 +155,9 @@ class Machine:
     def arm(self, step):
         """Sets `stopped` once a process on this machine has stopped at that breakpoint."""
         file = f"$EBB_BREAKPOINTS/{step}"
-        self.sh(f"touch {file}; (while [ -e {file} ]; do usleep 20000; done; echo reached) &")
+        self.sh(
+            f"touch {file}; (while [ -e {file} ]; do usleep 20000; done; echo reached) &"
+        )
 
 
 def cut_power(machines):

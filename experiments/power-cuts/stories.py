@@ -18,7 +18,16 @@ from machine import NETWORK, Machine, cut_power, make_boot_files, make_network, 
 
 ORCHESTRATOR = f"{NETWORK}.2:7400"
 LEDGER = ["marked", "excluded", "drained", "verified", "destroyed"]
-STEPS = ["marked", "excluded", "add-learner", "enter-joint", "leave-joint", "hand-over", "drained", "retired"]
+STEPS = [
+    "marked",
+    "excluded",
+    "add-learner",
+    "enter-joint",
+    "leave-joint",
+    "hand-over",
+    "drained",
+    "retired",
+]
 STEPS += ["verified", "proved-again", "destroyed"]
 STORIES = [*STEPS, "copying", "recovering"]
 PATIENCE = 600
@@ -44,7 +53,9 @@ class Site:
         self.command = [options.ebb, "--home", folder / "home", "-o", "json"]
         self.control = Machine("control", 2, folder)
         names = [f"{zone}-{number}" for zone in "abc" for number in (1, 2)]
-        self.hosts = [Machine(name, number, folder) for number, name in enumerate(names, 3)]
+        self.hosts = [
+            Machine(name, number, folder) for number, name in enumerate(names, 3)
+        ]
         self.machines = [self.control, *self.hosts]
         self.notes, self.load = {}, None
 
@@ -55,11 +66,24 @@ class Site:
         try:
             return self.ebb("status", "demo")
         except subprocess.CalledProcessError:
-            return {"shards": {"total": -1, "writable": 0}, "drain": {"bytesMoved": 0, "bytesLeft": 0}}
+            return {
+                "shards": {"total": -1, "writable": 0},
+                "drain": {"bytesMoved": 0, "bytesLeft": 0},
+            }
 
     def apply(self, members, drain_rate="auto"):
-        spec = {"members": members, "coordinators": 3, "shards": 16, "drainRate": drain_rate}
-        cluster = {"apiVersion": "ebb/v1", "kind": "Cluster", "metadata": {"name": "demo"}, "spec": spec}
+        spec = {
+            "members": members,
+            "coordinators": 3,
+            "shards": 16,
+            "drainRate": drain_rate,
+        }
+        cluster = {
+            "apiVersion": "ebb/v1",
+            "kind": "Cluster",
+            "metadata": {"name": "demo"},
+            "spec": spec,
+        }
         self.ebb("apply", "-f", "-", input=json.dumps(cluster))
 
     def wait(self):
@@ -70,10 +94,14 @@ class Site:
             machine.sh(f"ebb up --hosts none --listen {ORCHESTRATOR} > /tmp/log 2>&1")
         else:
             join = f"--join https://{ORCHESTRATOR} --token-file /data/token"
-            machine.sh(f"ebb agent {join} --zone {machine.zone} --name {machine.name} > /tmp/log 2>&1 &")
+            machine.sh(
+                f"ebb agent {join} --zone {machine.zone} --name {machine.name} > /tmp/log 2>&1 &"
+            )
 
     def install(self, host):
-        host.sh(f"echo {self.token} | base64 -d > /data/token; chmod 600 /data/token; sync")
+        host.sh(
+            f"echo {self.token} | base64 -d > /data/token; chmod 600 /data/token; sync"
+        )
         self.start(host)
 
     def create(self):
@@ -83,10 +111,23 @@ class Site:
         on_each(self.hosts, self.install)
         run("sh", "-c", "base64 -d > token", input=self.token, cwd=self.folder)
         self.ebb("connect", ORCHESTRATOR, "--token-file", self.folder / "token")
-        eventually("every host", lambda: len(self.ebb("get", "hosts")) == len(self.hosts))
+        eventually(
+            "every host", lambda: len(self.ebb("get", "hosts")) == len(self.hosts)
+        )
         self.apply(6)
         self.wait()
-        self.ebb("bench", "demo", "--data", "8MiB", "--value-size", "4KiB", "--duration", "1s", "--rate", "50")
+        self.ebb(
+            "bench",
+            "demo",
+            "--data",
+            "8MiB",
+            "--value-size",
+            "4KiB",
+            "--duration",
+            "1s",
+            "--rate",
+            "50",
+        )
 
     def cut_and_restore(self):
         self.notes.setdefault("sectorsLost", []).append(cut_power(self.machines))
@@ -94,29 +135,43 @@ class Site:
         on_each(self.machines, self.start)
 
     def await_writable(self):
-        eventually("writable shards", lambda: (shards := self.status()["shards"])["writable"] == shards["total"])
+        eventually(
+            "writable shards",
+            lambda: (shards := self.status()["shards"])["writable"] == shards["total"],
+        )
 
     def await_half_the_bytes(self):
-        eventually("copies", lambda: (drain := self.status()["drain"])["bytesMoved"] > drain["bytesLeft"])
+        eventually(
+            "copies",
+            lambda: (
+                (drain := self.status()["drain"])["bytesMoved"] > drain["bytesLeft"]
+            ),
+        )
         self.notes["bytesLeft"] = self.status()["drain"]["bytesLeft"]
 
     def start_load(self):
         # Writes rarely meet on a key, so a lost one can't hide behind a later one.
         load = f"bench demo --duration 1h --rate {self.options.rate} --keys 4000000 --skew 0".split()
-        self.load = subprocess.Popen(self.command + load, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        self.load = subprocess.Popen(
+            self.command + load, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
+        )
         time.sleep(5)
 
     def check_load(self):
         self.load.send_signal(signal.SIGINT)
         report = json.loads(self.load.communicate()[0])
         self.notes |= {key: report[key] for key in ("counts", "readBack", "violations")}
-        assert self.load.returncode == 0 and report["counts"]["writes"] > 0, "the load's check failed"
+        assert self.load.returncode == 0 and report["counts"]["writes"] > 0, (
+            "the load's check failed"
+        )
 
     def shrink(self, drain_rate):
         """Retires the host of the coordinators' leader, so that they have to change."""
         status = self.status()
         leader = status["coordinatorHealth"]["leader"]
-        self.retired = next(member["host"] for member in status["members"] if member["name"] == leader)
+        self.retired = next(
+            member["host"] for member in status["members"] if member["name"] == leader
+        )
         self.ebb("pause", "demo")
         self.ebb("retire", self.retired)
         self.apply(3, drain_rate)
@@ -125,12 +180,19 @@ class Site:
     def check_end_state(self):
         status = self.wait()
         members = {member["name"]: member for member in status["members"]}
-        assert len(members) == 3 and len({members[name]["zone"] for name in status["coordinators"]}) == 3
-        eventually("the leavers' volumes to go", lambda: len(self.ebb("get", "volumes")) == 3)
+        assert (
+            len(members) == 3
+            and len({members[name]["zone"] for name in status["coordinators"]}) == 3
+        )
+        eventually(
+            "the leavers' volumes to go", lambda: len(self.ebb("get", "volumes")) == 3
+        )
         stages = defaultdict(list)
         for record in self.ebb("ledger", "demo"):
             stages[record["member"]].append(record["stage"])
-        assert all(passed == LEDGER for passed in stages.values()), f"a stage was skipped: {dict(stages)}"
+        assert all(passed == LEDGER for passed in stages.values()), (
+            f"a stage was skipped: {dict(stages)}"
+        )
 
     def tell(self, story):
         self.notes = {"story": story}
@@ -165,15 +227,24 @@ class Site:
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--ebb", type=Path, required=True, help="a build with breakpoints")
-    parser.add_argument("--kernel", type=Path, required=True, help="an unpacked Debian kernel package")
+    parser.add_argument(
+        "--ebb", type=Path, required=True, help="a build with breakpoints"
+    )
+    parser.add_argument(
+        "--kernel", type=Path, required=True, help="an unpacked Debian kernel package"
+    )
     parser.add_argument("--rate", type=int, default=200, help="requests a second")
-    parser.add_argument("stories", nargs="*", default=STORIES, help=f"of: {' '.join(STORIES)}")
+    parser.add_argument(
+        "stories", nargs="*", default=STORIES, help=f"of: {' '.join(STORIES)}"
+    )
     options = parser.parse_args()
     if unknown := set(options.stories) - set(STORIES):
         parser.error(f"no such story: {unknown}")
     if len(json.loads(run("ip", "-json", "link"))) > 1:
-        os.execvp("unshare", ["unshare", "--net", "--map-root-user", sys.executable, *sys.argv])
+        os.execvp(
+            "unshare",
+            ["unshare", "--net", "--map-root-user", sys.executable, *sys.argv],
+        )
     signal.signal(signal.SIGTERM, signal.default_int_handler)
 
     folder = Path(tempfile.mkdtemp(prefix="ebb-power-"))
@@ -187,9 +258,14 @@ def main():
             print(json.dumps(site.notes), flush=True)
     except BaseException as error:
         said = [getattr(error, stream, "")[-2000:] for stream in ("stdout", "stderr")]
-        print(json.dumps(site.notes), *said, f"the disks are kept in {folder}", sep="\n")
+        print(
+            json.dumps(site.notes), *said, f"the disks are kept in {folder}", sep="\n"
+        )
         (folder / "status.json").write_text(json.dumps(site.status()))
-        on_each([machine for machine in site.machines if machine.qemu], lambda machine: machine.sh("sync"))
+        on_each(
+            [machine for machine in site.machines if machine.qemu],
+            lambda machine: machine.sh("sync"),
+        )
         raise
     finally:
         if site.load:
