@@ -45,6 +45,23 @@ Beside them, the simulator ran fresh seeds at the same commit: `sim run --first 
 None of the 20,000 broke a promise, in 323 million steps with 4.7 million acknowledged writes and 39,369 removals.
 794 needed `ebb recover`, and 206 of those were beyond it, so they are excused from converging.
 
+## The final code
+
+Each check ran once, side by side on 32 cores. The binaries were built at a5bb129, and the tests ran at a47f4ad, which has the same crates.
+
+| Audit seed, `--seconds 0` | Answered | Volumes destroyed, all judged by `proof` | Checks that held |
+|---|---|---|---|
+| 21 | 315,787 | 41 | 32 of 32 |
+| 22 | 349,590 | 44 | 32 of 32 |
+| 23 | 345,417 | 40 | 32 of 32 |
+
+- `.ci/run` passed its lints and 461 tests, and `long_faults` its 26.
+- `sim run --first 700000 --seeds 10000` broke no promise, with 2.4 million acknowledged writes and 21,298 removals.
+  695 seeds needed `ebb recover`.
+- `experiments/power-cuts` passed all 13 stories with the log written through the kernel's cache: 15 cuts lost 64 sectors
+  from the disks' caches, and none of 48,499 acknowledged writes. With the log's `sync_data` removed, the first cut left
+  all 16 shards refusing to serve, so the check can still fail.
+
 ## What it found
 
 - **`bytesMoved` fell to 0 whenever the database was down** (seeds 1 to 3). Status had no observation, and showed
