@@ -19,6 +19,7 @@ use ebb_net::{MAGIC, bequest};
 use ebb_resp::{PROBE, command};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
@@ -31,6 +32,9 @@ const HAND_OVER_WITHIN: Duration = Duration::from_millis(500);
 const RELAY_FOR: Duration = Duration::from_secs(24 * 3600);
 const MOST_RELAYED_PORTS: usize = 64;
 const FIRST_REQUEST_WITHIN: Duration = Duration::from_secs(60);
+
+/// Closes when the agent stops listening on a port.
+type HeldPort = watch::Receiver<()>;
 
 /// The agent's ends of a running member's sockets.
 pub(super) struct Sockets {
@@ -108,8 +112,8 @@ impl Vacancies {
         let found = self.state().vacancies.get(pod).map(|vacancy| (vacancy.way.clone(), vacancy.is_for_good));
         match found {
             Some((way, true)) => {
-                self.relay_from(pod, listener);
-                let _ = timeout(HAND_OVER_WITHIN, inherit(bequests, way)).await;
+                let port = self.relay_from(pod, listener);
+                let _ = timeout(HAND_OVER_WITHIN, inherit(bequests, way, port)).await;
             }
             Some((_, false)) => self.queue_on(pod, Arc::new(listener)),
             None => {}
@@ -137,7 +141,7 @@ impl Vacancies {
     pub fn give_up(&self, pod: &str, address: Option<SocketAddr>) {
         let bind = || TcpListener::bind(address.filter(|address| address.port() != 0)?).ok();
         match self.take_queue(pod).or_else(bind) {
-            Some(listener) => self.relay_from(pod, listener),
+            Some(listener) => drop(self.relay_from(pod, listener)),
             None => drop(self.state().vacancies.remove(pod)),
         }
     }
@@ -158,38 +162,52 @@ impl Vacancies {
         });
     }
 
-    fn relay_from(&self, pod: &str, listener: TcpListener) {
+    fn relay_from(&self, pod: &str, listener: TcpListener) -> HeldPort {
         let mut state = self.state();
-        let Some(Vacancy { way, .. }) = state.vacancies.remove(pod) else { return };
+        let (holder, port) = watch::channel(());
+        let Some(Vacancy { way, .. }) = state.vacancies.remove(pod) else { return port };
         let address = listener.local_addr().ok();
-        state
-            .relayed
-            .push_back((address, tokio::spawn(timeout(RELAY_FOR, accept(listener, way))).abort_handle()));
+        state.relayed.push_back((
+            address,
+            tokio::spawn(timeout(RELAY_FOR, accept(listener, way, holder))).abort_handle(),
+        ));
         if state.relayed.len() > MOST_RELAYED_PORTS {
             state.relayed.pop_front().inspect(|(_, oldest)| oldest.abort());
         }
+        port
     }
 }
 
-async fn inherit(member: UnixStream, way: Way) -> io::Result<()> {
+async fn inherit(member: UnixStream, way: Way, port: HeldPort) -> io::Result<()> {
     member.set_nonblocking(true)?;
     let mut member = tokio::net::UnixStream::from_std(member)?;
     member.write_u8(bequest::VERSION).await?;
     while let Some((client, login)) = bequest::receive(&member).await? {
-        tokio::spawn(relay(TcpStream::from_std(client.into())?, login, way.clone()));
+        relay_while(port.clone(), TcpStream::from_std(client.into())?, login, way.clone());
     }
     Ok(())
 }
 
-async fn accept(listener: TcpListener, way: Way) -> io::Result<()> {
+async fn accept(listener: TcpListener, way: Way, holder: watch::Sender<()>) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
     loop {
         match listener.accept().await {
-            Ok((client, _)) => drop(tokio::spawn(relay(client, 0, way.clone()))),
+            Ok((client, _)) => relay_while(holder.subscribe(), client, 0, way.clone()),
             Err(_) => sleep(HAND_OVER_WITHIN).await,
         }
     }
+}
+
+/// Once the port is free, a new member may get it. A client that was sent there would use its old connection to
+/// that address, and be sent there again for ever.
+fn relay_while(mut port: HeldPort, client: TcpStream, login: u8, way: Way) {
+    tokio::spawn(async move {
+        tokio::select! {
+            _ = relay(client, login, way) => {}
+            _ = port.changed() => {}
+        }
+    });
 }
 
 async fn relay(mut client: TcpStream, login: u8, way: Way) -> io::Result<()> {
@@ -210,4 +228,28 @@ async fn relay(mut client: TcpStream, login: u8, way: Way) -> io::Result<()> {
         }
     }
     tokio::io::copy_bidirectional(&mut client, &mut endpoint).await.map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_old_port_s_connections_close_when_it_is_given_back() {
+        let endpoint = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let way = Way { endpoint: endpoint.local_addr().unwrap(), password: "".into() };
+        let vacancies = Vacancies::default();
+        vacancies.state().vacancies.insert("gone".into(), Vacancy { way, is_for_good: true, queue: None });
+        let port = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = TcpStream::connect(port.local_addr().unwrap()).await.unwrap();
+        vacancies.relay_from("gone", port);
+        client.write_all(b"PING\r\n").await.unwrap();
+        let (mut relayed, _) = endpoint.accept().await.unwrap();
+        relayed.read_exact(&mut [0; 6]).await.unwrap();
+
+        vacancies.stop_relaying();
+        assert_eq!(timeout(Duration::from_secs(30), client.read(&mut [0])).await.unwrap().unwrap(), 0);
+    }
 }
