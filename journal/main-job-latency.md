@@ -57,5 +57,7 @@ thing to try again, with a way to keep the last window warm.
 
 ## Still open
 
+[what-limits-the-drain.md](what-limits-the-drain.md) takes this further, and corrects what we believed about the disk.
+
 The drain is a third of its target and p99 is not held. One 8 GB run fell seconds behind for its first 10 s, for a reason that we
 haven't found. Fewer shards helped (428 MB/s with 256, against 307 with 1,024), but make each copy and each restart of one larger.

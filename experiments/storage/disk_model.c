@@ -1,5 +1,5 @@
 // Many logs and a few bulk writers on one disk, with nothing else of a cluster around them.
-//   cc -O2 -pthread model.c -o model && log=direct cycle=8 bulk=8 ./model FOLDER
+//   cc -O2 -pthread disk_model.c -o model && log=direct cycle=8 bulk=8 ./model FOLDER
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <pthread.h>
