@@ -28,8 +28,8 @@ So flushes were not the limit, and a grid gains nothing. Block traces of real cl
 
 Probes showed event loops stopping for 30 to 50 ms as a drain or a wave of merges began. We guessed huge pages, then the allocator's
 purges. Neither switch removed them, and they happened on tmpfs too. The cause was the kernel's table of descriptors: in a process with
-threads, each doubling waits for an RCU grace period. Every process now grows it before its first thread. The 15 to 9 shrink's p99 fell
-from 27 to 42 ms to 17 to 23, and to 10 or 11 with at most 1.5 copies for each survivor and the other last changes.
+threads, each doubling waits for an RCU grace period. Every process now grows it before its first thread. The 15 to 9 shrink's p99 was
+27 to 42 ms before and 17 to 23 after. It reached 10 or 11 with at most 1.5 copies for each survivor and the other last changes.
 
 ## Direct or buffered, again
 
