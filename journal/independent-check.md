@@ -96,3 +96,6 @@ Each of the five promises has a check. These parts of them have none in the audi
 - Seed 1 showed a history that was not linearizable. The client had sent a large value's digest as an `IFEQ` operand,
   and the model took the digest for the value.
 - `progress` first compared a finished operation's count with the 0 of a request that had just been accepted.
+
+After one more fix, the audit ran again on `9622f45`. Seeds 31 and 32 each held all 32 promises, over 847,812 operations and 88 destroyed
+volumes. None of its scenes gives an old port to a new member, which is what that fix is about.

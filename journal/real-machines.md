@@ -33,7 +33,7 @@ Every shrink finished by itself, every leaver passed through all five stages, an
 **The check can fail.** With the log's `sync_data` removed from `0e30dd1`, one cut left all 256 shards refusing to serve,
 because no replica could vouch for the latest writes. After `ebb recover`, 15,781 keys read back wrong, of 16,334 writes.
 
-These cuts keep direct writes, which the log uses since `c314e4d`. So the last five rounds on 90 machines ran with
+These cuts keep direct writes, which the log used from `c314e4d` until `b896df1`. So the last five rounds on 90 machines ran with
 `bypass_cache` switched off, and `experiments/power-cuts` was written, whose disks lose and tear whatever wasn't flushed.
 On its six emulated hosts, `f5e2fd6` passed all 13 stories: 15 cuts lost 1,011 sectors, and none of 75,898 acknowledged writes.
 With the direct log's `sync_data` removed, the first cut lost 7 keys.
