@@ -47,6 +47,10 @@ The floor of 10 MiB/s a member meant that at 90 members the controller never act
 watches mean plus 2.5 standard deviations. Tolerating 1.8 times gave about 400 MB/s at a p99 of 45 ms on a fast disk, against 660 to 750
 at 58 to 65 ms unthrottled, so we took 2.3. On a slow disk the floor gives about half the saturated rate at half its p99.
 
+Spacing syncs by 6 ms with naps of 1.2 ms, against 8 and 2, took members' own p50 / p99 before a drain from 11 / 21 to 9 / 15 ms, for
+about 2 more cores. In the model, shorter spacing costs bulk rate, so we took 7 and 1.2, a pair that we didn't time alone. A finished
+sync now also ends the nap; that wasn't timed alone either.
+
 Halving the default shards rests on single runs: 517 MB/s with 256 against 332 with 1,024.
 
 ## What didn't improve
