@@ -55,6 +55,10 @@ impl Backlog {
         (!self.recent.is_empty()).then(|| self.end - self.recent.len() as u64)
     }
 
+    pub fn reserve(&mut self, entries: usize) {
+        self.recent.reserve(entries);
+    }
+
     /// Adds an entry, in place of any at or after its index. Returns its cost.
     pub fn push(&mut self, entry: StoredEntry) -> u64 {
         let head = entry.head();

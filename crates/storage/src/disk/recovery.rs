@@ -3,14 +3,15 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::Arc;
 
-use ebb_protocol::log::LogShape;
+use ebb_protocol::log::{LogShape, Position};
 use ebb_protocol::{DiskId, ShardId};
 
-use super::entry::{Head, StoredEntry};
+use super::backlog;
+use super::entry::{Arena, Head, StoredEntry};
 use super::log::frame::{Salt, sound_frames};
 use super::log::record::{self, Manifest, Record};
 use super::replica::{Replica, Stamp};
@@ -18,7 +19,6 @@ use super::sealed::invalid;
 use super::sense;
 use super::table::Shelf;
 use super::volume::{Kind, Volume};
-use super::{backlog, direct};
 use crate::mark::Reach;
 use crate::rules;
 
@@ -43,7 +43,10 @@ pub fn recover(shelf: &Arc<Shelf>) -> io::Result<Recovered> {
         highest_segment: segments.last().copied().unwrap_or(0),
         ..Recovered::default()
     };
-    let (mut buffer, mut buffered) = (Vec::new(), None);
+    // Touching fresh memory is half of a start's cost, so one buffer serves all segments, and never moves.
+    let lengths = segments.iter().filter_map(|&number| volume.path(Kind::Segment, number).metadata().ok());
+    let mut buffer = Vec::with_capacity(lengths.map(|file| file.len() as usize).max().unwrap_or(0));
+    let mut buffered = None;
     for &number in segments.iter().rev() {
         recovered.damaged |= !read_segment(volume, number, &mut buffer)?;
         buffered = Some(number);
@@ -60,29 +63,19 @@ pub fn recover(shelf: &Arc<Shelf>) -> io::Result<Recovered> {
     }
     recovered.damaged |= recovered.end.is_none() && !volume.list(Kind::Table)?.is_empty();
 
-    let mut found = Contents::default();
-    let mut older = Vec::new();
-    for &number in &segments {
-        let segment = if buffered == Some(number) {
-            &buffer
-        } else {
-            read_segment(volume, number, &mut older)?;
-            &older
-        };
-        for frame in sound_frames(Salt::new(volume.first_disk_id, number), segment) {
-            for record in record::decode(frame.records) {
-                if let Record::Append(shard, entry) | Record::Repeat(shard, entry) =
-                    record.map_err(unreadable)?
-                {
-                    sense::check_entry(entry)?;
-                    found.take(shard, entry, number, &mut recovered.replicas).map_err(unreadable)?;
-                }
-            }
+    let mut found = Contents::wanted_by(&recovered.replicas);
+    for &number in segments.iter().rev() {
+        if found.missing == 0 {
+            break;
         }
+        if buffered.replace(number) != Some(number) {
+            read_segment(volume, number, &mut buffer)?;
+        }
+        found.search(Salt::new(volume.first_disk_id, number), number, &buffer)?;
     }
     recovered.clock = found.clock;
-    for (shard, replica) in &mut recovered.replicas {
-        if !fill(replica, found.entries.remove(shard).unwrap_or_default()) {
+    for ((shard, replica), wanted) in recovered.replicas.iter_mut().zip(found.wanted) {
+        if !fill(replica, wanted) {
             tracing::error!(%shard, "entries are missing from the log, so the shard's log is cut before them");
             recovered.damaged = true;
         }
@@ -93,10 +86,9 @@ pub fn recover(shelf: &Arc<Shelf>) -> io::Result<Recovered> {
 /// Returns false if the device gave only the start of the segment.
 fn read_segment(volume: &Volume, number: u64, buffer: &mut Vec<u8>) -> io::Result<bool> {
     buffer.clear();
-    let file = File::open(volume.path(Kind::Segment, number))?;
-    match direct::read(file, |piece| buffer.extend_from_slice(piece)) {
+    match File::open(volume.path(Kind::Segment, number))?.read_to_end(buffer) {
         Err(error) if error.raw_os_error() == Some(libc::EIO) => Ok(false),
-        read => read.map(|()| true),
+        read => read.map(|_| true),
     }
 }
 
@@ -164,38 +156,84 @@ fn last_not_recent(replica: &Replica) -> u64 {
     spilled.max(replica.state.log.base.index)
 }
 
-#[derive(Default)]
+/// One shard's recent entries, as far as they have been found.
+struct Wanted {
+    shard: ShardId,
+    log: LogShape,
+    first_index: u64,
+    entries: Vec<Option<StoredEntry>>,
+    oldest: Option<Stamp>,
+    arena: Arena,
+}
+
+/// Segments are searched newest first, so that each entry's latest copy counts and old ones needn't be read.
 struct Contents {
-    /// For each shard, a place for each of its recent entries.
-    entries: BTreeMap<ShardId, Vec<Option<(StoredEntry, Stamp)>>>,
+    /// In the order of the shards.
+    wanted: Vec<Wanted>,
+    missing: u64,
+    /// The cost of the entries in the segments searched so far.
     clock: u64,
 }
 
 impl Contents {
-    fn take(
-        &mut self,
-        shard: ShardId,
-        entry: &[u8],
-        segment: u64,
-        replicas: &mut BTreeMap<ShardId, Replica>,
-    ) -> postcard::Result<()> {
-        let Head { position, cost } = Head::of(entry)?;
-        let stamp = Stamp { segment, clock: self.clock };
-        self.clock += cost;
-        if let Some(replica) = replicas.get_mut(&shard)
-            && let Some(place) = position.index.checked_sub(last_not_recent(replica) + 1)
-            && replica.state.log.contains(position)
-        {
-            let entries = self.entries.entry(shard).or_default();
-            entries.resize(entries.len().max(place as usize + 1), None);
-            entries[place as usize] = Some((replica.backlog.arena.copy(entry), stamp));
+    fn wanted_by(replicas: &BTreeMap<ShardId, Replica>) -> Self {
+        let wanted: Vec<_> = (replicas.iter())
+            .map(|(&shard, replica)| Wanted {
+                shard,
+                log: replica.state.log.clone(),
+                first_index: last_not_recent(replica) + 1,
+                entries: Vec::new(),
+                oldest: None,
+                arena: Arena::default(),
+            })
+            .collect();
+        let counts = wanted.iter().map(|it| (it.log.last().index + 1).saturating_sub(it.first_index));
+        Self { missing: counts.fold(0, u64::saturating_add), wanted, clock: 0 }
+    }
+
+    fn search(&mut self, salt: Salt, number: u64, segment: &[u8]) -> io::Result<()> {
+        let mut clock = 0;
+        for frame in sound_frames(salt, segment) {
+            for record in record::decode(frame.records) {
+                if let Record::Append(shard, entry) | Record::Repeat(shard, entry) =
+                    record.map_err(unreadable)?
+                {
+                    let Head { position, cost } = Head::of(entry).map_err(unreadable)?;
+                    self.take(shard, position, entry, Stamp { segment: number, clock })?;
+                    clock += cost;
+                }
+            }
+        }
+        let stamps = self.wanted.iter_mut().flat_map(|wanted| &mut wanted.oldest);
+        stamps.filter(|stamp| stamp.segment > number).for_each(|later| later.clock += clock);
+        self.clock += clock;
+        Ok(())
+    }
+
+    fn take(&mut self, shard: ShardId, position: Position, entry: &[u8], stamp: Stamp) -> io::Result<()> {
+        let Ok(found) = self.wanted.binary_search_by_key(&shard, |wanted| wanted.shard) else {
+            return Ok(());
+        };
+        let wanted = &mut self.wanted[found];
+        if position.index < wanted.first_index || !wanted.log.contains(position) {
+            return Ok(());
+        }
+        let place = (position.index - wanted.first_index) as usize;
+        if place >= wanted.entries.len() {
+            wanted.entries.resize(place + 1, None);
+        }
+        if wanted.entries[place].is_none() {
+            sense::check_entry(entry)?;
+            wanted.entries[place] = Some(wanted.arena.copy(entry));
+            wanted.oldest = Some(wanted.oldest.map_or(stamp, |oldest| oldest.min(stamp)));
+            self.missing -= 1;
         }
         Ok(())
     }
 }
 
 /// Gives a replica its recent entries. Returns false if its log had to be cut at one that is missing.
-fn fill(replica: &mut Replica, mut entries: Vec<Option<(StoredEntry, Stamp)>>) -> bool {
+fn fill(replica: &mut Replica, Wanted { mut entries, oldest, .. }: Wanted) -> bool {
     let mut last = last_not_recent(replica);
     let covered = replica.tree.flushed.saturating_sub(last) as usize;
     let mut whole = true;
@@ -205,10 +243,11 @@ fn fill(replica: &mut Replica, mut entries: Vec<Option<(StoredEntry, Stamp)>>) -
         replica.lose_entries(last);
         whole = false;
     }
-    for (entry, stamp) in entries.into_iter().map_while(|entry| entry) {
+    replica.backlog.reserve(entries.len());
+    for entry in entries.into_iter().map_while(|entry| entry) {
         last += 1;
         replica.backlog.push(entry);
-        replica.oldest = Some(replica.oldest.map_or(stamp, |oldest| oldest.min(stamp)));
+        replica.oldest = oldest;
     }
     let state = &mut replica.state;
     if last == state.log.last().index {
