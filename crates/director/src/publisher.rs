@@ -125,6 +125,11 @@ impl Director {
         shards: &[ShardId],
     ) {
         let Some(session) = self.roster.session(member).map(|session| session.id) else { return };
+        let led = map.led_from_address_of(member);
+        update.led_here = match update.complete {
+            true => led.iter().copied().collect(),
+            false => shards.iter().copied().filter(|shard| led.contains(shard)).collect(),
+        };
         for &shard in shards {
             let record = &map.shard(shard).record;
             update.shards.push(record.clone());

@@ -141,7 +141,7 @@ pub async fn serve(member: Rc<Member>, mut stream: TcpStream, mut removal: Notic
 async fn read_requests(member: &Member, client: &Rc<Client>, mut source: ReadHalf<'_>) -> io::Result<()> {
     let clients = &member.clients;
     clients.connections.update(|count| count + 1);
-    let mut session = Session::new(clients.connections.get()).opened_at(member.now());
+    let mut session = Session::new(clients.connections.get());
     let mut pages = Pages::default();
     let mut input = BytesMut::new();
     // A short read shows that the client had sent no more for now.

@@ -63,6 +63,7 @@ fn obey(member: &Member, order: Order) {
     trace!(?order);
     if let Order::Map(update) = &order {
         update.peers.iter().for_each(|peer| member.peers.notice(peer));
+        member.topology.note_led_here(&update.led_here);
     }
     member.feed().order(order);
 }

@@ -56,7 +56,7 @@ impl Member {
             boot,
             endpoint: Endpoint::for_member(&launch, boot),
             control,
-            topology: TopologyCache::new(store.shards()),
+            topology: TopologyCache::default(),
             node: RefCell::new(Node::new(launch.member, boot, store, Time::ZERO)),
             clients: Clients::default(),
             parting: Parting::default(),
@@ -98,7 +98,7 @@ impl Member {
                 node.tick();
             }
             outputs.extend(node.flush());
-            self.topology.follow(&node, self.launch.member);
+            self.topology.follow(&node);
             wakes += u32::from(!is_tick);
             if is_tick || !is_ticking {
                 let late = (self.started + now).duration_since(tick.deadline());

@@ -1,13 +1,14 @@
 //! What clients are told about the cluster.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ebb_protocol::store::Store;
-use ebb_protocol::{MemberId, ShardId, Time};
-use ebb_resp::{Handovers, Server, Topology};
+use ebb_protocol::{MemberId, ShardId};
+use ebb_resp::{Server, Topology};
 use tokio::sync::Notify;
 
 use crate::member::{Member, Node};
@@ -19,26 +20,26 @@ const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 const FIRST_MAP_WITHIN: Duration = Duration::from_secs(3);
 
 /// Clients ask for the topology on every redirect, so it is built once for each change.
+#[derive(Default)]
 pub struct TopologyCache {
     built: RefCell<Option<Arc<Topology>>>,
-    handovers: RefCell<Handovers>,
+    led_here: RefCell<BTreeSet<ShardId>>,
     changes: Cell<u64>,
     changed: Notify,
 }
 
 impl TopologyCache {
-    /// The process before this one may have led any shard on the disk, so a client's map may still say so.
-    pub fn new(on_disk: Vec<ShardId>) -> Self {
-        let mut handovers = Handovers::new(rand::random());
-        handovers.note(on_disk.into_iter().collect(), Time::ZERO);
-        Self { built: None.into(), handovers: handovers.into(), changes: 0.into(), changed: Notify::new() }
+    pub fn note_led_here(&self, shards: &[ShardId]) {
+        if !shards.is_empty() {
+            self.led_here.borrow_mut().extend(shards);
+            self.built.take();
+        }
     }
 
     /// Due after each batch, and before each use.
-    pub fn follow(&self, node: &Node, me: MemberId) {
+    pub fn follow(&self, node: &Node) {
         let routing = node.routing();
         if self.changes.replace(routing.changes()) != routing.changes() {
-            self.handovers.borrow_mut().note(routing.led_by(me).collect(), node.now());
             self.built.take();
             self.changed.notify_waiters();
         }
@@ -69,14 +70,14 @@ impl Server for Member {
     fn topology(&self) -> Arc<Topology> {
         let node = self.node.borrow();
         let routing = node.routing();
-        self.topology.follow(&node, self.id());
+        self.topology.follow(&node);
         let build = || {
             let primaries = (0..routing.shard_count()).map(|shard| {
                 let primary = routing.primary(ShardId(shard as u16))?;
                 Some(ebb_resp::Node { id: primary.id, address: primary.address? })
             });
             let topology = Topology::new(self.launch.cluster, routing.changes(), primaries.collect());
-            Arc::new(topology.with_handovers(self.topology.handovers.borrow().clone()))
+            Arc::new(topology.with_led_here(self.topology.led_here.borrow().clone()))
         };
         self.topology.built.borrow_mut().get_or_insert_with(build).clone()
     }

@@ -36,11 +36,6 @@ impl Routing {
         self.peer((*self.primaries.get(usize::from(shard.0))?)?)
     }
 
-    pub fn led_by(&self, member: MemberId) -> impl Iterator<Item = ShardId> {
-        let shards = (0..).map(ShardId).zip(&self.primaries);
-        shards.filter(move |(_, primary)| **primary == Some(member)).map(|(shard, _)| shard)
-    }
-
     /// Rises whenever a peer or a primary changes.
     pub fn changes(&self) -> u64 {
         self.changes

@@ -30,7 +30,6 @@ pub use parser::MAX_REQUEST_BYTES;
 pub use receipt::{Fate, Receipt};
 pub use reply::{Protocol, Reply, command, encode, moved_to};
 pub use request::Request;
-pub use scan::Handovers;
 pub use session::{Session, Step, is_same_secret};
 pub use topology::{Node, Topology};
 

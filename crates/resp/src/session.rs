@@ -1,7 +1,6 @@
 //! One connection's state: its place in the stream, its login, its protocol version and its open transaction.
 
 use bytes::{Bytes, BytesMut};
-use ebb_protocol::Time;
 use ebb_protocol::operation::Operation;
 use ebb_protocol::slots::{MAX_KEY_BYTES, slot_of};
 use subtle::ConstantTimeEq;
@@ -74,11 +73,6 @@ impl Session {
             .into_errand(request)
     }
 
-    /// When the client connected, on the clock of [`crate::Handovers`].
-    pub fn opened_at(self, time: Time) -> Self {
-        Self { reach: Reach::Member(time), ..self }
-    }
-
     /// The slot for which the last step told a transaction to go elsewhere.
     pub fn take_redirected_slot(&mut self) -> Option<u16> {
         self.redirected_slot.take()
@@ -91,7 +85,7 @@ impl Session {
     }
 
     pub fn is_relayed(&self) -> bool {
-        matches!(self.reach, Reach::Cluster)
+        self.reach == Reach::Cluster
     }
 
     pub fn is_authenticated(&self) -> bool {
@@ -240,7 +234,7 @@ impl Session {
             Control::Hello => self.hello(arguments, server)?,
             Control::Client => self.client(&arguments[0], &arguments[1..])?,
             Control::Scan => {
-                let page = Page::plan(arguments, &server.topology(), server.id(), self.reach)?;
+                let page = Page::plan(arguments, &server.topology(), self.reach)?;
                 return Ok(self.run(page.slot, parser::weight(arguments), Work::Scan(page)));
             }
         };

@@ -1,6 +1,6 @@
 //! The shard map as Redis Cluster clients see it. They are told of primaries only, since only those answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::net::SocketAddr;
 use std::sync::OnceLock;
@@ -10,7 +10,6 @@ use ebb_protocol::slots::{SLOTS, shard_of, slots_of};
 use ebb_protocol::{ClusterId, MemberId, ShardId};
 
 use crate::reply::{Protocol, Reply};
-use crate::scan::Handovers;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Node {
@@ -24,7 +23,7 @@ pub struct Topology {
     cluster: ClusterId,
     version: u64,
     primaries: Vec<Option<Node>>,
-    handovers: Handovers,
+    led_here: BTreeSet<ShardId>,
     /// Clients ask for this again after each `MOVED`, so during a shrink they ask all the time.
     encoded_slots: OnceLock<Bytes>,
 }
@@ -42,16 +41,17 @@ impl Topology {
         Self { cluster, version, primaries, ..Self::default() }
     }
 
-    pub fn with_handovers(self, handovers: Handovers) -> Self {
-        Self { handovers, ..self }
+    /// The shards that were ever led from this member's address.
+    pub fn with_led_here(self, led_here: BTreeSet<ShardId>) -> Self {
+        Self { led_here, ..self }
     }
 
     pub fn version(&self) -> u64 {
         self.version
     }
 
-    pub(crate) fn handovers(&self) -> &Handovers {
-        &self.handovers
+    pub(crate) fn was_led_here(&self, shard: ShardId) -> bool {
+        self.led_here.contains(&shard)
     }
 
     /// `Err` until there is a map.
@@ -62,15 +62,10 @@ impl Topology {
         }
     }
 
-    /// Each shard with its first slot and its primary, from `first` on.
-    pub(crate) fn shards_from(
-        &self,
-        first: ShardId,
-    ) -> impl Iterator<Item = (ShardId, u16, Option<MemberId>)> {
+    /// Each shard with its first slot, from `first` on.
+    pub(crate) fn shards_from(&self, first: ShardId) -> impl Iterator<Item = (ShardId, u16)> {
         let count = self.primaries.len();
-        (first.0..count as u16).map(ShardId).map(move |shard| {
-            (shard, *slots_of(shard, count).start(), self.primaries[usize::from(shard.0)].map(|node| node.id))
-        })
+        (first.0..count as u16).map(ShardId).map(move |shard| (shard, *slots_of(shard, count).start()))
     }
 
     /// Clients expect 40 hexadecimal digits.

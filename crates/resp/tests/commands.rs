@@ -70,15 +70,12 @@ fn a_scan_returns_each_key_of_the_shards_that_this_member_leads() {
 }
 
 #[test]
-fn a_scan_through_the_endpoint_returns_every_key_once_even_if_their_ranks_are_close() {
+fn a_scan_through_the_endpoint_returns_every_key_once() {
     let mut connection = Connection::logged_in();
     connection.say("EBB.PROBE");
-    // Among this many keys in one slot, some share all the bits of a rank that a cursor keeps.
-    let keys: BTreeSet<_> = (0..1500).map(|number| format!("{{a}}{number}")).chain(["{c}".into()]).collect();
-    let cursors: BTreeSet<_> =
-        keys.iter().map(|key| ebb_protocol::slots::rank_of(key.as_bytes()) >> 20).collect();
-    assert!(cursors.len() < keys.len() && PRIMARIES[shard_of_key(b"{d}")] == 2);
-    let keys: Vec<_> = keys.into_iter().chain(["{d}".into()]).collect();
+    assert_eq!(PRIMARIES[shard_of_key(b"{d}")], 2);
+    let keys = (0..1500).map(|number| format!("{{a}}{number}")).chain(["{c}".into(), "{d}".into()]);
+    let keys = Vec::from_iter(BTreeSet::from_iter(keys));
     keys.iter().for_each(|key| drop(connection.say(&format!("SET {key} v"))));
     assert_eq!(scan(&mut connection, "COUNT 1"), keys);
 }

@@ -6,9 +6,11 @@ use std::process::Command;
 use ebb_check::{Client, Connection, Endpoint, Value};
 
 use crate::stock::redis_py;
-use crate::support::{Ebb, Outcome, PATIENCE, eventually, text};
+use crate::support::{Ebb, Outcome, PATIENCE, eventually, items, text};
 
 const KEYS: usize = 600;
+
+type Pod = serde_json::Value;
 
 /// One connection's scan, a page at a time.
 struct Scan {
@@ -21,10 +23,7 @@ struct Scan {
 fn scans_that_a_shrink_interrupts_miss_no_key() {
     let (ebb, url, keys) = filled_cluster("members: 9");
     let Endpoint { address, password } = Endpoint::parse(&url).unwrap();
-    let pods = ebb.list("get pods");
-    let members = pods.iter().filter(|pod| pod["role"] == "member");
-    let mut at_members: Vec<_> =
-        members.map(|pod| Scan::open(text(&pod["address"]).parse().unwrap(), &password)).collect();
+    let mut at_members = Vec::from_iter(members(&ebb).iter().map(|pod| Scan::at(pod, &url)));
     let mut at_endpoint = Scan::open(address, &password);
     let mut python = redis_py(&url, "3");
 
@@ -47,29 +46,61 @@ fn scans_that_a_shrink_interrupts_miss_no_key() {
 
 #[test]
 fn a_member_that_restarts_before_its_turn_answers_for_the_shards_that_it_led() {
+    scan_with_a_restart_before_the_last_turn("delete pods");
+}
+
+#[test]
+fn a_member_that_returns_on_an_empty_disk_answers_for_the_shards_that_it_led() {
+    scan_with_a_restart_before_the_last_turn("chaos wipe");
+}
+
+#[test]
+fn a_member_that_returns_on_an_old_disk_answers_for_the_shards_that_it_led() {
+    // Each disk has fewer shards than its member will lead.
+    let (ebb, url, keys) = filled_cluster("members: 12");
+    ebb.ok("chaos snapshot a");
+    ebb.ok("scale db --members 3");
+    ebb.wait("db");
+    scan_with_the_last_member_restarted(&ebb, &url, "chaos restore", &keys);
+}
+
+fn scan_with_a_restart_before_the_last_turn(restart: &str) {
     let (ebb, url, keys) = filled_cluster("members: 3");
-    let password = Endpoint::parse(&url).unwrap().password;
-    let pods = ebb.list("get pods");
-    let members = Vec::from_iter(pods.iter().filter(|pod| pod["role"] == "member"));
-    let scan =
-        |pod: &serde_json::Value| Scan::open(text(&pod["address"]).parse().unwrap(), &password).finish();
-    let (last, others) = members.split_last().unwrap();
-    let mut found = BTreeSet::from_iter(others.iter().flat_map(|pod| scan(pod)));
+    scan_with_the_last_member_restarted(&ebb, &url, restart, &keys);
+}
+
+fn scan_with_the_last_member_restarted(ebb: &Ebb, url: &str, restart: &str, keys: &BTreeSet<String>) {
+    let (last, others): (Vec<_>, Vec<_>) = members(ebb).into_iter().partition(|pod| pod["zone"] == "a");
+    let mut found = scan_each(&others, url);
 
     // In maintenance, it doesn't get its shards back.
-    let name = text(&last["name"]);
-    ebb.ok(&format!("maintenance {} --for 10m", text(&last["host"])));
+    let name = text(&last[0]["name"]);
+    ebb.ok(&format!("maintenance {} --for 10m", text(&last[0]["host"])));
     eventually("its hand-offs", || {
         ebb.list("shards db").iter().all(|shard| shard["primary"] != name).then_some(())
     });
-    ebb.ok(&format!("delete pods {name}"));
+    ebb.ok(&format!("{restart} {name}"));
     eventually("its return", || {
-        let pod = ebb.list("get pods").into_iter().find(|pod| pod["name"] == name)?;
-        (pod["pid"].is_number() && pod["pid"] != last["pid"]).then_some(())
+        let pod = members(ebb).into_iter().find(|pod| pod["name"] == name)?;
+        (pod["pid"].is_number() && pod["pid"] != last[0]["pid"]).then_some(())
     });
+    eventually("it to be up", || {
+        items(&ebb.status("db")["members"]).iter().all(|member| member["up"] == true).then_some(())
+    });
+    found.extend(scan_each(&last, url));
+    assert_eq!(&found, keys);
+}
+
+#[test]
+fn a_map_from_before_a_growth_and_a_restart_misses_no_key() {
+    let (ebb, url, keys) = filled_cluster("members: 3");
+    let old_map = members(&ebb);
+    // The old members' disks can't have every shard between them.
+    ebb.ok("scale db --members 12");
     ebb.wait("db");
-    found.extend(scan(last));
-    assert_eq!(found, keys);
+    ebb.ok("delete pods --all");
+    ebb.wait("db");
+    assert_eq!(scan_each(&old_map, &url), keys);
 }
 
 #[test]
@@ -100,12 +131,24 @@ fn filled_cluster(size: &str) -> (Ebb, String, BTreeSet<String>) {
     (ebb, url, keys)
 }
 
+fn members(ebb: &Ebb) -> Vec<Pod> {
+    ebb.list("get pods").into_iter().filter(|pod| pod["role"] == "member").collect()
+}
+
+fn scan_each(pods: &[Pod], url: &str) -> BTreeSet<String> {
+    pods.iter().flat_map(|pod| Scan::at(pod, url).finish()).collect()
+}
+
 fn sorted(mut keys: Vec<String>) -> Vec<String> {
     keys.sort();
     keys
 }
 
 impl Scan {
+    fn at(pod: &Pod, url: &str) -> Self {
+        Self::open(text(&pod["address"]).parse().unwrap(), &Endpoint::parse(url).unwrap().password)
+    }
+
     fn open(address: std::net::SocketAddr, password: &str) -> Self {
         let connection = Connection::log_in(address, password, PATIENCE).unwrap();
         Self { connection, cursor: Some("0".into()), found: Vec::new() }

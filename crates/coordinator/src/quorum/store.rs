@@ -27,7 +27,7 @@ impl Store {
         }
         let Checkpoint { at, membership, map } = record.checkpoint.unwrap_or_default();
         rehearse_changes(&membership, &record.entries).ok_or(LogError::Senseless)?;
-        let map = if map.is_empty() { Ok(ClusterMap::default()) } else { postcard::from_bytes(&map) };
+        let map = if map.is_empty() { Ok(ClusterMap::default()) } else { ClusterMap::decode(&map) };
         let (term, vote) = (record.promises.term, record.promises.vote);
         Ok(Self {
             initial: HardState { term, vote, commit: record.commit, ..HardState::default() },
@@ -44,8 +44,7 @@ impl Store {
         self.base = LogPosition { term: metadata.term, index: metadata.index };
         self.applied = self.base;
         self.entries.clear();
-        self.map =
-            postcard::from_bytes(&snapshot.data).expect("the leader runs a build with the same formats");
+        self.map = ClusterMap::decode(&snapshot.data).expect("the leader runs a build with the same formats");
         self.membership = metadata.get_conf_state().into();
     }
 

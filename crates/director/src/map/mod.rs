@@ -2,6 +2,7 @@
 //! so every rule that safety rests on is checked again here, in log order.
 
 mod changes;
+mod leads;
 mod recovery;
 mod shards;
 
@@ -35,6 +36,8 @@ pub struct ClusterMap {
     /// Mean client latency before the planned moves began, for a leader elected in the middle of them.
     pub(crate) calm_micros: u64,
     pub(crate) copied_bytes: u64,
+    /// Every shard whose primary was ever to be at an address. It comes last, since the first release had none.
+    leads: BTreeMap<SocketAddr, BTreeSet<ShardId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -176,6 +179,7 @@ impl ClusterMap {
     }
 
     fn register(&mut self, member: MemberId, start: Start) -> Result<(), Refusal> {
+        self.carry_leads(member, start.address);
         let member = self.member_mut(member)?;
         if member.start.is_none_or(|earlier| earlier.boot != start.boot) {
             member.copied_bytes = 0;

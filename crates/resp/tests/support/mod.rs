@@ -9,7 +9,7 @@ use bytes::{Bytes, BytesMut};
 use ebb_protocol::operation::{Keys, Operation, Outcome};
 use ebb_protocol::slots::{rank_of, shard_of, slot_of};
 use ebb_protocol::store::{Damage, KeyPage};
-use ebb_protocol::{ClusterId, MemberId};
+use ebb_protocol::{ClusterId, MemberId, ShardId};
 use ebb_resp::{Node, Server, Session, Step, Topology};
 
 /// The primary of each shard. This member is 1.
@@ -97,7 +97,9 @@ impl Server for Member {
 
     fn topology(&self) -> Arc<Topology> {
         let node = |id| Some(Node { id: MemberId(id), address: ([127, 0, 0, 1], 7000 + id as u16).into() });
-        Arc::new(Topology::new(ClusterId(0xabc), 9, PRIMARIES.map(node).into()))
+        let led =
+            (0..).map(ShardId).zip(PRIMARIES).filter(|(_, primary)| *primary == 1).map(|(shard, _)| shard);
+        Arc::new(Topology::new(ClusterId(0xabc), 9, PRIMARIES.map(node).into()).with_led_here(led.collect()))
     }
 
     fn estimated_keys(&self) -> u64 {
