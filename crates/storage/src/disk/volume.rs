@@ -176,13 +176,16 @@ pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> JoinHandle<()>
         .unwrap_or_else(|error| stop("a thread can't start (check the limit on processes, ulimit -u)", error))
 }
 
-/// Sends a file's new pages to the device once the previous lot has arrived. A bulk writer that calls this
-/// after each [`WRITE_BEHIND_BYTES`] never has more than that queued in front of a log sync.
+/// Sends a file's new pages to the device, and waits for them. A bulk writer that calls this after each
+/// [`WRITE_BEHIND_BYTES`] never has more than that queued in front of a log sync.
 #[allow(unsafe_code)]
 pub fn write_behind(file: &File) -> io::Result<()> {
     use std::os::fd::AsRawFd;
     super::governor::GOVERNOR.wait_for_turn();
-    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+    // Without the last flag these are background writes, and the kernel's throttle, while it holds one of
+    // those back, holds back every log's writes behind it.
+    let flags =
+        libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
     // SAFETY: the call takes no pointers, and `file` keeps the descriptor open.
     match unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } {
         0 => Ok(()),
