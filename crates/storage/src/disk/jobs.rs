@@ -1,6 +1,6 @@
 //! Work that waits for the disk. Each job has a thread of its own, so an idle store has none.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
@@ -10,15 +10,16 @@ use super::backlog::spill_row;
 use super::entry::StoredEntry;
 use super::governor::Purpose;
 use super::replica::Stamp;
-use super::shadow::Shadow;
+use super::shadow::{ROW_OVERHEAD_BYTES, Shadow};
 use super::table::{BadTable, Fault, Shelf, Table, TableWriter};
-use super::tree::{Run, memtable_rows, newest_rows};
+use super::tree::{Rows, Run, memtable_rows, newest_rows};
 use super::volume::spawn;
 use crate::memtable::{Memtable, Row};
 
 /// Merges and scrubs give way to clients when cores are short. Flushes don't, because writes wait for
 /// them, and nor do merges that writes may soon wait for.
 const BACKGROUND_NICENESS: i32 = 10;
+const PROGRESS_STEP_BYTES: u64 = 4 << 10;
 
 /// Each lane runs a bounded number of jobs, so that a long merge holds up neither flushes nor short merges.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -92,13 +93,22 @@ pub struct Jobs {
     running: [usize; 4],
     threads: Vec<JoinHandle<()>>,
     closing: Arc<AtomicBool>,
+    merged_bytes: Arc<AtomicU64>,
 }
 
 impl Jobs {
     pub fn new(shelf: Arc<Shelf>, wake: Arc<dyn Fn() + Send + Sync>) -> Self {
         let (sender, reports) = mpsc::channel();
         let reporter = Reporter { reports: sender, wake };
-        Self { shelf, reporter, reports, running: [0; 4], threads: Vec::new(), closing: Arc::default() }
+        Self {
+            shelf,
+            reporter,
+            reports,
+            running: [0; 4],
+            threads: Vec::new(),
+            closing: Arc::default(),
+            merged_bytes: Arc::default(),
+        }
     }
 
     pub fn has_room(&self, lane: Lane) -> bool {
@@ -107,6 +117,15 @@ impl Jobs {
 
     pub fn is_running(&self, lane: Lane) -> bool {
         self.running[lane as usize] > 0
+    }
+
+    pub fn is_merging(&self) -> bool {
+        self.is_running(Lane::SmallMerge) || self.is_running(Lane::LargeMerge)
+    }
+
+    /// How much all merges have read, unfinished ones too.
+    pub fn merged_bytes(&self) -> u64 {
+        self.merged_bytes.load(Ordering::Relaxed)
     }
 
     pub fn next_report(&mut self) -> Option<Report> {
@@ -135,11 +154,13 @@ impl Jobs {
 
     /// `is_oldest` says that no older run exists, so that deletions needn't be kept.
     pub fn merge(&mut self, lane: Lane, subject: Subject, runs: Vec<Run>, is_oldest: bool, is_urgent: bool) {
+        let merged_bytes = self.merged_bytes.clone();
         self.start(lane, "ebb-merge", move |writer| {
             if !is_urgent {
                 give_way();
             }
-            let merged = writer.write(newest_rows(runs.iter().map(Run::all_rows).collect()), is_oldest);
+            let sources = runs.iter().map(|run| counted(run.all_rows(), &merged_bytes));
+            let merged = writer.write(newest_rows(sources.collect()), is_oldest);
             let output = merged.map(|tables| {
                 let mut run = Run::new(tables, Shadow::default())?;
                 if !is_oldest {
@@ -166,6 +187,16 @@ impl Jobs {
             reporter.report(Some(lane), job(&writer));
         }));
     }
+}
+
+fn counted<'a>(rows: Rows<'a>, total: &'a AtomicU64) -> Rows<'a> {
+    let mut uncounted = 0;
+    Box::new(rows.inspect(move |row| {
+        uncounted += ROW_OVERHEAD_BYTES + row.as_ref().map_or(0, Row::bytes);
+        if uncounted >= PROGRESS_STEP_BYTES {
+            total.fetch_add(std::mem::take(&mut uncounted), Ordering::Relaxed);
+        }
+    }))
 }
 
 fn give_way() {

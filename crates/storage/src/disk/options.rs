@@ -41,7 +41,7 @@ impl Default for Limits {
         Self {
             segment_bytes: 8 << 20,
             window_bytes: 80 << 20,
-            table_bytes: 64 << 20,
+            table_bytes: 256 << 20,
             held_log_bytes: 64 << 20,
             tick: Duration::from_secs(15),
             longest_delay: Duration::from_millis(200),

@@ -10,6 +10,7 @@ use ebb_protocol::store::KeyPage;
 use serde::{Deserialize, Serialize};
 
 use super::entry::StoredEntry;
+use super::garbage::Space;
 use super::shadow::{ROW_OVERHEAD_BYTES, Shadow};
 use super::table::{BadTable, Table, TableKey, TableMeta};
 use super::warming::Temperature;
@@ -142,13 +143,17 @@ impl Tree {
             .fold(in_runs, |older, memtable| older.saturating_sub(memtable.deletions) + memtable.live_keys())
     }
 
-    /// The runs that are worth merging now. All are, once garbage has reached `garbage_percent` of the live
+    pub fn space(&self) -> Space {
+        let bytes = self.runs.iter().map(|run| run.bytes).sum();
+        let garbage = self.runs.iter().map(Run::garbage).sum::<u64>().min(bytes);
+        Space { live: bytes - garbage, garbage }
+    }
+
+    /// The runs that are worth merging now. All are, once garbage has reached `garbage_ratio` of the live
     /// data: that bounds the space used. Otherwise `fan_in` runs of about one size are: that bounds reads.
-    pub fn runs_to_merge(&self, garbage_percent: u64, fan_in: usize) -> [Option<Range<usize>>; 2] {
+    pub fn runs_to_merge(&self, garbage_ratio: f64, fan_in: usize) -> [Option<Range<usize>>; 2] {
         let free = self.runs.iter().take_while(|run| !run.merging).count();
-        let garbage: u64 = self.runs.iter().map(Run::garbage).sum();
-        let live = self.runs.iter().map(|run| run.bytes).sum::<u64>().saturating_sub(garbage);
-        let all = free == self.runs.len() && garbage * 100 >= live * garbage_percent;
+        let all = free == self.runs.len() && self.space().garbage_ratio() >= garbage_ratio;
         let alike = (0..free).find_map(|first| {
             let largest = 3 * self.runs[first].bytes.max(SMALL_RUN_BYTES);
             let count = self.runs[first..free].iter().take_while(|run| run.bytes <= largest).count();

@@ -1,4 +1,4 @@
-//! Decides what to flush, merge and scrub, and takes in the results.
+//! Decides what to flush and scrub and when to hold writes back, and takes in the results of jobs.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use ebb_protocol::ShardId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::DiskStore;
+use super::garbage::Debt;
 use super::governor::GOVERNOR;
 use super::jobs::{FlushInput, FlushPlan, Flushed, Lane, Report, Subject};
 use super::log::record::Record;
@@ -30,10 +31,12 @@ const FIRST_SWEEP_PERCENT: (u64, u64) = (12, 75);
 const SWEEP_LENGTH_PERCENT: (u64, u64) = (0, 20);
 /// Syncs slow down from the first number of runs in one tree, and all but stop at the second.
 const CROWDED_RUNS: (u64, u64) = (40, 56);
-/// A shard that is short of room is flushed this often, since only a flush finds garbage, and is merged at this
-/// little of it.
+/// The same for the merging that writes owe, in windows.
+const DEBT_WINDOWS: (u64, u64) = (1, 4);
+/// Merges pay that debt without a report.
+const DEBT_LOOK_GAP: Duration = Duration::from_millis(50);
+/// A shard that is short of room is flushed this often, since only a flush finds garbage.
 const COMPACT_FLUSH_GAP: Duration = Duration::from_secs(2);
-const COMPACT_GARBAGE_PERCENT: u64 = 5;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Activity {
@@ -57,7 +60,8 @@ pub struct Upkeep {
     waits_for_space: bool,
     pressure: f64,
     pub delay: Duration,
-    kept_compact: BTreeSet<ShardId>,
+    pub debt: Debt,
+    pub kept_compact: BTreeSet<ShardId>,
     /// Those of them whose flush is due, and when the next ones will be.
     compact_flushes: BTreeSet<ShardId>,
     next_compact_flushes: Option<Instant>,
@@ -110,6 +114,7 @@ impl DiskStore {
             self.start_flushes();
             self.start_merges();
         }
+        self.update_debt();
         self.upkeep.pressure = self.measure_pressure();
         self.set_delay(self.limits.longest_delay.mul_f64(self.upkeep.pressure.powi(2)));
         let pins = self.replicas.values().filter_map(|replica| replica.oldest);
@@ -141,7 +146,7 @@ impl DiskStore {
 
     /// A number from 0 to 99 that differs between shards and members, and from one time to the next. Under
     /// an even load they would otherwise all flush, and all merge, at the same moment.
-    fn jitter(&self, shard: ShardId, occasion: u64) -> u64 {
+    pub(super) fn jitter(&self, shard: ShardId, occasion: u64) -> u64 {
         xxh3_64_with_seed(&occasion.to_le_bytes(), self.mark.disk.0 ^ u64::from(shard.0)) % 100
     }
 
@@ -217,44 +222,6 @@ impl DiskStore {
         let subject = Subject { shard, incarnation: replica.incarnation };
         let older_runs = if replica.treeless { Vec::new() } else { replica.tree.runs.clone() };
         self.jobs.flush(subject, plan, FlushInput { memtables, older_runs, spilled });
-    }
-
-    fn start_merges(&mut self) {
-        if !self.jobs.has_room(Lane::SmallMerge) && !self.jobs.has_room(Lane::LargeMerge) {
-            return;
-        }
-        let mut crowded: Vec<_> =
-            self.replicas.iter().filter(|(_, it)| !it.treeless && it.tree.runs.len() > 1).collect();
-        crowded.sort_by_key(|(_, replica)| std::cmp::Reverse(replica.tree.runs.len()));
-        for shard in crowded.into_iter().map(|(&shard, _)| shard).collect::<Vec<_>>() {
-            self.start_merge(shard);
-        }
-    }
-
-    fn start_merge(&mut self, shard: ShardId) {
-        let tree = &self.replicas[&shard].tree;
-        let jitter = self.jitter(shard, tree.runs.last().map_or(0, Run::id));
-        let is_compact = self.upkeep.kept_compact.contains(&shard);
-        let garbage_percent = if is_compact { COMPACT_GARBAGE_PERCENT } else { 40 + jitter * 3 / 10 };
-        let fan_in = 6 + jitter as usize % 3;
-        let choice = tree.runs_to_merge(garbage_percent, fan_in).into_iter().flatten().find_map(|runs| {
-            let bytes = tree.runs[runs.clone()].iter().map(|run| run.bytes).sum();
-            let lane = if bytes <= 2 * self.limits.table_bytes { Lane::SmallMerge } else { Lane::LargeMerge };
-            (self.jobs.has_room(lane) && self.shelf.volume.has_room_for(bytes)).then_some((lane, runs))
-        });
-        let Some((lane, chosen)) = choice else { return };
-        let replica = self.replicas.get_mut(&shard).expect("the shard was just found");
-        let is_oldest = chosen.end == replica.tree.runs.len();
-        let is_urgent = replica.tree.runs.len() as u64 >= CROWDED_RUNS.0 / 2;
-        let runs = &mut replica.tree.runs[chosen];
-        runs.iter_mut().for_each(|run| run.merging = true);
-        self.jobs.merge(
-            lane,
-            Subject { shard, incarnation: replica.incarnation },
-            runs.to_vec(),
-            is_oldest,
-            is_urgent,
-        );
     }
 
     fn take_report(&mut self, report: Report) {
@@ -338,15 +305,24 @@ impl DiskStore {
             && self.upkeep.last_warning.is_none_or(|time| time.elapsed() > WARNING_GAP)
         {
             self.upkeep.last_warning = Some(Instant::now());
-            let runs = self.replicas.values().map(|replica| replica.tree.runs.len()).max().unwrap_or(0);
-            let unflushed_mib = self.memory() >> 20;
+            let (unflushed_mib, runs) = (self.memory() >> 20, self.most_runs());
+            let garbage_percent = (self.space().garbage_ratio() * 100.0) as u64;
             tracing::warn!(
                 unflushed_mib,
                 runs,
+                garbage_percent,
                 "flushes or merges are behind, so each sync waits {delay:.0?}"
             );
         }
         self.upkeep.delay = delay;
+    }
+
+    fn update_debt(&mut self) {
+        let price = if self.jobs.is_merging() { self.space().price(self.limits.window_bytes) } else { 0.0 };
+        self.upkeep.debt.update(price, self.clock, self.jobs.merged_bytes());
+        if self.upkeep.debt.bytes > self.limits.window_bytes * DEBT_WINDOWS.0 {
+            self.log.set_alarm(DEBT_LOOK_GAP);
+        }
     }
 
     /// Every write waits for a sync, so slower syncs hold writers to the pace of flushes and merges.
@@ -354,13 +330,13 @@ impl DiskStore {
         let excess =
             |value: u64, (low, high): (u64, u64)| value.saturating_sub(low) as f64 / (high - low) as f64;
         let window = self.limits.window_bytes;
-        let is_merging = self.jobs.is_running(Lane::SmallMerge) || self.jobs.is_running(Lane::LargeMerge);
-        let sound = self.replicas.values().filter(|replica| is_merging && !replica.treeless);
-        let runs = sound.map(|replica| replica.tree.runs.len() as u64).max().unwrap_or(0);
+        let runs = if self.jobs.is_merging() { self.most_runs() } else { 0 };
         // Uncommitted entries can't be flushed, and only a sync gets them committed.
         let is_flushing = self.jobs.is_running(Lane::Flush) || self.upkeep.waits_for_space;
         let memory = if is_flushing { self.memory() } else { 0 };
-        let pressure = excess(memory, (window, window * 7 / 4)).max(excess(runs, CROWDED_RUNS));
+        let pressure = excess(memory, (window, window * 7 / 4))
+            .max(excess(runs, CROWDED_RUNS))
+            .max(excess(self.upkeep.debt.bytes, (window * DEBT_WINDOWS.0, window * DEBT_WINDOWS.1)));
         GOVERNOR.note_behind(pressure > 0.0);
         pressure.min(1.0)
     }

@@ -1,0 +1,79 @@
+//! Bounds the space that overwritten and deleted values take, by making writes pay for merging.
+//!
+//! Writes are held to the pace of merges, and not until the garbage is gone. After a mass deletion that could
+//! take many minutes, in which stopping them would free nothing sooner.
+
+/// Garbage, over live data, at which writes begin to pay, and at which they pay in full. With the tables' own
+/// overhead, the log and a merge's output, the second still leaves a member under twice its live data.
+const PRICED_GARBAGE: (f64, f64) = (0.40, 0.55);
+/// Bytes to merge for each byte written. Keeping the runs of a 10 GB shard few takes up to 5 of them, and the
+/// other 3 free more than the write added.
+const FULL_PRICE: f64 = 8.0;
+
+/// The bytes in tables, as estimated.
+#[derive(Clone, Copy, Default)]
+pub struct Space {
+    pub live: u64,
+    pub garbage: u64,
+}
+
+impl Space {
+    pub fn garbage_ratio(self) -> f64 {
+        self.garbage as f64 / self.live.max(1) as f64
+    }
+
+    /// Garbage below `negligible_bytes` is free, however little is live.
+    pub fn price(self, negligible_bytes: u64) -> f64 {
+        let (free, full) = PRICED_GARBAGE;
+        let share = ((self.garbage_ratio() - free) / (full - free)).clamp(0.0, 1.0);
+        if self.garbage < negligible_bytes { 0.0 } else { share * FULL_PRICE }
+    }
+}
+
+impl std::iter::Sum for Space {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        let add = |a: Self, b: Self| Self { live: a.live + b.live, garbage: a.garbage + b.garbage };
+        parts.fold(Self::default(), add)
+    }
+}
+
+/// The merging that writes have bought and that is still to be done.
+#[derive(Default)]
+pub struct Debt {
+    pub bytes: u64,
+    written: u64,
+    merged: u64,
+}
+
+impl Debt {
+    /// Takes the totals of the bytes written and merged so far. A price of 0 forgives the debt.
+    pub fn update(&mut self, price: f64, written: u64, merged: u64) {
+        let bought = (written - std::mem::replace(&mut self.written, written)) as f64 * price;
+        let paid = merged - std::mem::replace(&mut self.merged, merged);
+        self.bytes = if price > 0.0 { (self.bytes + bought as u64).saturating_sub(paid) } else { 0 };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_garbage_that_is_much_and_a_large_share_has_a_price() {
+        let price = |live, garbage| Space { live, garbage }.price(100);
+        assert_eq!([price(1000, 400), price(10, 99)], [0.0; 2]);
+        assert!(0.0 < price(1000, 450) && price(1000, 450) < FULL_PRICE);
+        assert_eq!([price(1000, 600), price(0, 1 << 40)], [FULL_PRICE; 2]);
+    }
+
+    #[test]
+    fn writes_owe_nothing_while_merges_outpace_them_and_cannot_save_up() {
+        let mut debt = Debt::default();
+        debt.update(8.0, 10, 1000);
+        assert_eq!(debt.bytes, 0);
+        debt.update(8.0, 110, 1300);
+        assert_eq!(debt.bytes, 500);
+        debt.update(0.0, 110, 1300);
+        assert_eq!(debt.bytes, 0);
+    }
+}
