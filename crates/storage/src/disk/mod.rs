@@ -13,6 +13,7 @@ mod governor;
 mod jobs;
 mod log;
 mod merges;
+mod open_tables;
 mod options;
 mod recovery;
 mod replica;

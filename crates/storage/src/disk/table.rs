@@ -15,12 +15,15 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use super::direct;
+use super::open_tables::{self, OpenTables};
 use super::volume::{Kind, Volume, WRITE_BEHIND_BYTES, stop, write_behind};
 use crate::memtable::Row;
 
-const MAX_OPEN_TABLES: u64 = 2048;
 const RANK_BYTES: usize = 8;
 const TAIL_BYTES: u64 = 1024;
+const BLOCK_BYTES: usize = 4096;
+/// A table's index and filter stay in memory until it is finished, so it ends once they are about this large.
+const MAX_INDEX_BYTES: usize = 6 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableMeta {
@@ -58,7 +61,7 @@ pub struct Shelf {
     pub volume: Arc<Volume>,
     blocks: Arc<lsm_tree::Cache>,
     no_blocks: Arc<lsm_tree::Cache>,
-    open: quick_cache::sync::Cache<u64, lsm_tree::Table>,
+    open: OpenTables,
     /// The files of open tables, which `lsm-tree` would otherwise open with the kernel's read-ahead on.
     files: Arc<DescriptorTable>,
     table_bytes: u64,
@@ -66,16 +69,14 @@ pub struct Shelf {
 
 impl Shelf {
     pub fn new(volume: Arc<Volume>, cache_bytes: u64, table_bytes: u64) -> Self {
-        let file_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
-        let open_tables = file_limit.map_or(MAX_OPEN_TABLES, |limit| (limit / 4).clamp(8, MAX_OPEN_TABLES));
         let blocks = Arc::new(lsm_tree::Cache::with_capacity_bytes(cache_bytes));
         let no_blocks = Arc::new(lsm_tree::Cache::with_capacity_bytes(0));
         Self {
             volume,
             blocks,
             no_blocks,
-            open: quick_cache::sync::Cache::new(open_tables as usize),
-            files: Arc::new(DescriptorTable::new(open_tables as usize)),
+            open: open_tables::new(),
+            files: Arc::new(DescriptorTable::new(open_tables::most())),
             table_bytes,
         }
     }
@@ -277,6 +278,7 @@ struct Unfinished {
     table: Table,
     last_rank: u64,
     written_behind: u64,
+    index_bytes: usize,
 }
 
 impl TableWriter {
@@ -285,14 +287,17 @@ impl TableWriter {
     }
 
     pub fn push(&mut self, row: Row) -> io::Result<()> {
-        let is_full = |open: &Unfinished| open.table.meta.bytes >= self.shelf.table_bytes;
+        let is_full = |open: &Unfinished| {
+            open.table.meta.bytes >= self.shelf.table_bytes || open.index_bytes >= MAX_INDEX_BYTES
+        };
         if self.current.as_ref().is_some_and(|open| is_full(open) && open.last_rank != row.rank) {
             self.finish_table()?;
         }
         let open = match &mut self.current {
             Some(open) => open,
-            none => none.insert(Unfinished::start(&self.shelf, row.rank)?),
+            none => none.insert(Unfinished::start(&self.shelf, &row, !self.finished.is_empty())?),
         };
+        open.index_bytes += index_bytes(&row);
         let meta = &mut open.table.meta;
         let kind = if row.value.is_some() { ValueType::Value } else { ValueType::Tombstone };
         let value = row.value.unwrap_or_default();
@@ -328,11 +333,31 @@ impl TableWriter {
     }
 }
 
+/// About what a row adds to the filter, and to the index, which has a key for each block.
+fn index_bytes(row: &Row) -> usize {
+    1 + (row.key.len() + 24) * (RANK_BYTES + row.bytes() as usize).min(BLOCK_BYTES) / BLOCK_BYTES
+}
+
+/// An open table keeps a key in memory for each part of its index and filter. So the parts are larger in a
+/// run of several tables, and with long keys.
+fn index_part_bytes(first: &Row, is_in_long_run: bool) -> u32 {
+    let blocks = (1 + first.key.len() / 128) * if is_in_long_run { 4 } else { 1 };
+    (blocks.min(64) * BLOCK_BYTES) as u32
+}
+
 impl Unfinished {
-    fn start(shelf: &Arc<Shelf>, first_rank: u64) -> io::Result<Self> {
-        let table = Table::new(shelf, TableMeta { first_rank, ..TableMeta::default() });
+    fn start(shelf: &Arc<Shelf>, first: &Row, is_in_long_run: bool) -> io::Result<Self> {
+        let table = Table::new(shelf, TableMeta { first_rank: first.rank, ..TableMeta::default() });
         let writer = lsm_tree::table::Writer::new(table.path(), 0, 0).map_err(to_io)?;
         let writer = writer.use_partitioned_index().use_partitioned_filter();
-        Ok(Self { writer, file: File::open(table.path())?, table, last_rank: first_rank, written_behind: 0 })
+        let writer = writer.use_meta_partition_size(index_part_bytes(first, is_in_long_run));
+        Ok(Self {
+            writer,
+            file: File::open(table.path())?,
+            table,
+            last_rank: first.rank,
+            written_behind: 0,
+            index_bytes: 0,
+        })
     }
 }
