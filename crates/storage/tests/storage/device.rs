@@ -21,6 +21,7 @@ pub struct Device {
     pub is_full: AtomicBool,
     pub refused_writes: AtomicU64,
     pub fails_syncs: AtomicBool,
+    pub stalls_merges: AtomicBool,
     /// How much the test has been told is durable.
     pub acknowledged: AtomicU64,
     synced: Mutex<Synced>,
@@ -46,6 +47,9 @@ impl Device {
     }
 
     fn sync(&self, open_file: &Path) {
+        while self.stalls_merges.load(SeqCst) && std::thread::current().name() == Some("ebb-merge") {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
         let mut synced = self.synced.lock().unwrap();
         let files = fs::read_dir(&self.folder).unwrap().flatten();
         let present: BTreeMap<_, _> = files.map(|file| (file.file_name().into(), file.ino())).collect();

@@ -1,12 +1,14 @@
 //! The log, the tables and memory all stay bounded.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use ebb_protocol::ShardId;
 use ebb_protocol::store::Store;
 use ebb_storage::Limits;
 
-use crate::support::{Home, SHARD, TINY, at, numbered, put};
+use crate::device::Device;
+use crate::support::{Home, Running, SHARD, TINY, at, numbered, put};
 
 fn bytes_in(home: &Home, extension: &str) -> u64 {
     home.files(extension).iter().filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
@@ -74,6 +76,52 @@ fn overwrites_and_deletions_give_their_space_back() {
     }
     running.eventually(|| bytes_in(&home, "table") < KEYS * 1000 / 2);
     assert_eq!(running.store.scan(SHARD, 0, 1000).unwrap().keys.len(), 50);
+}
+
+/// Whether writes are held back after `keys` keys have been written in turn, 800 times, and no merge has ended.
+fn is_held_back_with_merges_stalled(keys: u64) -> bool {
+    let home = Home::in_memory();
+    let device = Device::under(home.data());
+    device.stalls_merges.store(true, SeqCst);
+    let limits = Limits { window_bytes: 128 << 10, segment_bytes: 1 << 20, table_bytes: 1 << 20, ..TINY };
+    let mut running = home.open(limits);
+    running.store.hold_log(SHARD, false);
+    let write = |running: &mut Running, indexes: std::ops::Range<u64>| {
+        let entry =
+            |index| put(at(1, index + 1), format!("key {}", index % keys), Some(vec![0; 1000].into()));
+        running.store.append(SHARD, &indexes.map(entry).collect::<Vec<_>>());
+        running.store.commit(SHARD, u64::MAX);
+        running.until(|store| store.usage(SHARD).backlog_bytes == 0);
+    };
+    // Each batch is flushed as a run, and 16 runs are too few to hold anything back.
+    (0..800).step_by(50).for_each(|first| write(&mut running, first..first + 50));
+    let was_held_back = running.store.back_pressure() == 1.0;
+    device.stalls_merges.store(false, SeqCst);
+    running.until(|store| store.back_pressure() == 0.0 && store.usage(SHARD).bytes < 2 * keys * 1000);
+    was_held_back
+}
+
+#[test]
+fn overwrites_wait_for_the_merges_that_free_their_garbage_and_new_keys_do_not() {
+    assert!(is_held_back_with_merges_stalled(200));
+    assert!(!is_held_back_with_merges_stalled(800));
+}
+
+#[test]
+fn long_keys_and_long_runs_are_read_back_from_tables_with_coarse_indexes() {
+    let key = |index: u64| format!("{index:0>0$}", if index.is_multiple_of(2) { 16 << 10 } else { 8 });
+    let home = Home::in_memory();
+    let limits = Limits { window_bytes: 24 << 20, ..Limits::default() };
+    let mut running = home.open(limits);
+    running.store.hold_log(SHARD, false);
+    let entry = |index| put(at(1, index), key(index), Some(index.to_string().into()));
+    running.store.append(SHARD, &(1..=2000).map(entry).collect::<Vec<_>>());
+    running.store.commit(SHARD, u64::MAX);
+    running.until(|store| store.usage(SHARD).backlog_bytes == 0);
+    assert!(home.files("table").len() > 1, "a table ends once its index is large");
+    for index in 1..=2000 {
+        assert_eq!(running.store.get(SHARD, key(index).as_bytes()).unwrap(), Some(index.to_string().into()));
+    }
 }
 
 #[test]
