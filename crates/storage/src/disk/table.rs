@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use super::direct;
+use super::governor::GOVERNOR;
 use super::open_tables::{self, OpenTables};
 use super::volume::{Kind, Volume, WRITE_BEHIND_BYTES, stop, write_behind};
 use crate::memtable::Row;
@@ -202,8 +203,12 @@ impl Table {
 
     fn compare(&self, prepare: fn(&File)) -> Result<(), BadTable> {
         let mut hasher = Xxh3Default::new();
+        let take = |piece: &[u8]| {
+            hasher.update(piece);
+            GOVERNOR.wait_for_turn();
+        };
         let file = File::open(self.path()).inspect(prepare);
-        let read = file.and_then(|file| direct::read(file, |piece| hasher.update(piece)));
+        let read = file.and_then(|file| direct::read(file, take));
         match read.map_err(|error| self.bad(error)) {
             Ok(()) if hasher.digest128() != self.meta.checksum => {
                 Err(self.bad(io::Error::other("it fails its checksum")))
