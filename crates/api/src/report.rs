@@ -74,6 +74,9 @@ pub struct MemberStatus {
     pub host: String,
     pub zone: String,
     pub up: bool,
+    /// It is slow, so writes no longer wait for it.
+    #[serde(default)]
+    pub sidelined: bool,
     /// Its shard data, without its log.
     pub bytes: u64,
     pub free_bytes: u64,

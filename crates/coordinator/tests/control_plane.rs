@@ -8,7 +8,7 @@ use std::time::Duration;
 use ebb_coordinator::{ControlPlane, LinkEvent};
 use ebb_net::Endpoint;
 use ebb_net::admin::{AdminClient, AdminError};
-use ebb_net::cuts::{CUTS_FORMAT, Cut, Cuts};
+use ebb_net::cuts::{Cut, Cuts};
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, MemberSpec, Observation};
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Registration, Report};
 use ebb_protocol::launch::{Directory, LAUNCH_FORMAT, MemberLaunch};
@@ -34,7 +34,15 @@ async fn run_member(launch: MemberLaunch, listener: std::net::TcpListener, has_m
     let (endpoint, mut heartbeats) =
         (Endpoint::for_member(&launch, boot), tokio::time::interval(HEARTBEAT_INTERVAL));
     let MemberLaunch { member, address, config, .. } = launch;
-    let registration = Registration { member, boot, disk: DiskId(1), address, config, holdings: Vec::new() };
+    let registration = Registration {
+        member,
+        boot,
+        disk: DiskId(1),
+        address,
+        config,
+        holdings: Vec::new(),
+        sidelined: None,
+    };
     loop {
         tokio::select! {
             Ok((stream, _)) = listener.accept() => {
@@ -176,7 +184,7 @@ fn sessions_follow_the_lead_from_a_stopped_coordinator() {
 fn sessions_and_requests_leave_a_leader_that_has_gone_quiet() {
     let mut cluster = Cluster::new();
     let leader = cluster.wait_for_sessions().quorum.leader;
-    let cuts = Cuts { format: CUTS_FORMAT, cuts: vec![Cut { from: [leader].into(), to: ids(0..=MEMBERS) }] };
+    let cuts = Cuts { cuts: vec![Cut { from: [leader].into(), to: ids(0..=MEMBERS) }], ..Cuts::default() };
     let path = Cuts::path_beside(&cluster.folder.path().join("directory.json"));
     cluster.publish(&path, serde_json::to_vec(&cuts).unwrap());
     cluster.wait_for("all others are with a new leader", |_, seen| {

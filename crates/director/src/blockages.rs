@@ -61,6 +61,7 @@ impl Director {
         blocked.extend(self.blocked_shards(map));
         blocked.extend(self.blocked_drain(map));
         blocked.extend(self.blocked_copies(map));
+        blocked.extend(self.blocked_by_slowness());
         blocked
     }
 

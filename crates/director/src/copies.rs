@@ -145,7 +145,7 @@ impl Situation<'_> {
         let primary = self.active()?.primary;
         let sending = |member: &MemberId| busy.get(member).copied().unwrap_or(0);
         let free = self.sources().filter(|member| sending(member) < COPIES_PER_SOURCE);
-        free.min_by_key(|member| (sending(member), !self.is_leaving(*member), *member == primary))
+        free.min_by_key(|&it| (self.is_sidelined(it), sending(&it), !self.is_leaving(it), it == primary))
     }
 
     /// The orders that need no place in the queue: those still wanted, and returning members'.
@@ -272,7 +272,10 @@ impl Director {
         let wanted =
             if (own.bytes as f64) < depth { COPIES_PER_TARGET.end() } else { COPIES_PER_TARGET.start() };
         let is_trickle = own.copies == 0 && self.pace.expected_rate() < TRICKLE_RATE;
-        self.roster.is_up(target) && own.copies < *wanted && (host.copies < COPIES_PER_HOST || is_trickle)
+        self.roster.is_up(target)
+            && own.copies < *wanted
+            && self.trial_allows_copy(target, own.copies)
+            && (host.copies < COPIES_PER_HOST || is_trickle)
     }
 
     /// Members of one host are taken to share a file system.

@@ -20,6 +20,7 @@ use crate::publisher::{Publisher, mentioned};
 use crate::reports::Contender;
 use crate::room::Rooms;
 use crate::roster::{Liveness, Roster};
+use crate::sidelines::Sidelines;
 use crate::situation::Situation;
 use crate::{Action, ClusterMap, Event, RequestId, SessionId, Settings};
 
@@ -51,6 +52,7 @@ pub struct Director {
     pub(crate) copies: CopyQueue,
     pub(crate) congestion: Congestion,
     pub(crate) laggards: Laggards,
+    pub(crate) sidelines: Sidelines,
     pub(crate) musters: Musters,
     pub(crate) pace: Pace,
     pub(crate) rooms: Rooms,
@@ -80,6 +82,7 @@ impl Director {
             copies: CopyQueue::default(),
             congestion: Congestion::default(),
             laggards: Laggards::default(),
+            sidelines: Sidelines::default(),
             musters: Musters::default(),
             rooms: Rooms::default(),
             pace: Pace::new(now, map.calm_micros),
@@ -166,6 +169,7 @@ impl Director {
         self.pace.adjust(self.now, !receivers.is_empty());
         self.send_pace(map);
         self.review_room(map);
+        self.review_sidelines(map);
         self.copies.changed = true;
         self.sweeps = self.sweeps.wrapping_add(1);
         let is_due = |shard: &&ShardId| {

@@ -165,6 +165,11 @@ impl Situation<'_> {
     }
 
     fn claim(&self, member: MemberId) -> Option<Claim> {
+        let claim = self.claim_by_data(member)?;
+        Some(if self.can_spare(member) { Claim::LastResort } else { claim })
+    }
+
+    fn claim_by_data(&self, member: MemberId) -> Option<Claim> {
         let has_caught_up = self.known.filled.contains(&member);
         if self.has_stalled(member) {
             return has_caught_up.then_some(Claim::LastResort);
@@ -211,7 +216,12 @@ impl Situation<'_> {
             let leads_now = self.active().is_some_and(|epoch| epoch.primary == member);
             (
                 (unfit, !current, self.has_stalled(member), Reverse(log)),
-                (presence.resting, presence.is_leaving(), !self.home.contains(&member)),
+                (
+                    presence.resting,
+                    presence.is_sidelined,
+                    presence.is_leaving(),
+                    !self.home.contains(&member),
+                ),
                 (self.home.first() != Some(&member), !leads_now, presence.leads),
             )
         });
@@ -237,6 +247,7 @@ impl Situation<'_> {
             let member = &self.roster.members[&id];
             let ideal = !member.is_leaving()
                 && !member.resting
+                && !member.is_sidelined
                 && self.now >= member.suspect_until
                 && member.is_heard(self.now)
                 && member.has_disk_for(0)

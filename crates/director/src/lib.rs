@@ -35,7 +35,9 @@ mod recover;
 mod reports;
 mod room;
 mod roster;
+mod sidelines;
 mod situation;
+mod slowness;
 
 use std::time::Duration;
 

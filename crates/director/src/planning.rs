@@ -25,6 +25,8 @@ pub(crate) struct Planning {
     /// Whether the members may have changed since the homes were last checked against them.
     pub in_doubt: bool,
     pub in_flight: bool,
+    /// Whether the latest plan found no place for some replica.
+    pub left_some_unplaced: bool,
     reviewed_at: Time,
     planned_at: Time,
     /// Each shard's size at that time.
@@ -73,7 +75,7 @@ impl Director {
         map.policy.awaited.iter().copied().filter(move |member| !has_run(member))
     }
 
-    fn holds_moves(&self, map: &ClusterMap) -> bool {
+    pub(crate) fn holds_moves(&self, map: &ClusterMap) -> bool {
         map.policy.paused || self.awaited(map).next().is_some()
     }
 
@@ -91,8 +93,9 @@ impl Director {
         }
         self.planning.reviewed_at = self.now;
         let held = self.holds_moves(map);
-        let candidates =
-            self.candidates(map, |member| !held && map.standing(member) != Some(Standing::Active));
+        let candidates = self.candidates(map, |member| {
+            self.sidelines.is_emptied(member) || (!held && map.standing(member) != Some(Standing::Active))
+        });
         let basis = candidates.fingerprint(u64::from(held) + u64::from(map.policy.paused));
         let stale = basis != map.plan_basis || self.has_stranded_home(map, &candidates);
         if stale || self.is_time_to_retry(map) {
@@ -126,6 +129,7 @@ impl Director {
 
     fn plan(&mut self, map: &ClusterMap, candidates: &Candidates, basis: u64, rebalance: bool) {
         let placed = self.run_placement(map, candidates, rebalance);
+        self.planning.left_some_unplaced = placed.iter().any(|sites| sites.len() < COPIES);
         let changed = map.shards.iter().zip(placed).filter_map(|(shard, sites)| {
             let mut home: Vec<MemberId> = sites.into_iter().map(|site| candidates.members[site]).collect();
             self.keep_unplaced(self.situation(map, shard.record.id), &mut home);

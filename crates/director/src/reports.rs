@@ -102,7 +102,7 @@ impl Director {
     }
 
     fn open_session(&mut self, map: &ClusterMap, id: SessionId, registration: Registration) {
-        let Registration { member, boot, disk, address, config, holdings } = registration;
+        let Registration { member, boot, disk, address, config, holdings, sidelined } = registration;
         let (start, committed) = (Start { boot, disk, address }, &map.members[&member]);
         let restarted = committed.start.is_none_or(|committed| committed.boot != boot);
         let session =
@@ -127,6 +127,7 @@ impl Director {
         }
         self.sessions.insert(id, member);
         self.roster.note_registration(self.now, restarted);
+        self.recall_sideline(member, sidelined, restarted);
         if restarted {
             self.laggards.pardon(member);
         }
@@ -190,6 +191,10 @@ impl Director {
         if let Some(earlier) = session.answered.replace(heartbeat.answered) {
             self.pace.sample.answered.add_between(earlier, heartbeat.answered);
             self.pace.sample.copied_bytes += copied;
+            let work = self.sidelines.window.work(member);
+            work.requests += heartbeat.answered.requests.saturating_sub(earlier.requests);
+            work.copied_bytes += copied;
+            self.sidelines.window.add(member, heartbeat.waits);
         }
         if copied > 0 {
             self.proposer.note_copied(member, session.start.boot, heartbeat.copied_bytes);

@@ -60,6 +60,8 @@ pub(crate) struct Presence {
     pub disk_free_bytes: Option<u64>,
     /// Its next sync may hang for lack of space, and others can stand in for it.
     pub is_out_of_disk: bool,
+    /// It is slow, and is left out of every epoch that can spare it.
+    pub is_sidelined: bool,
     /// The shards whose records it is sent.
     pub shards: BTreeSet<ShardId>,
     /// How many shards it leads, or is about to.
@@ -142,6 +144,7 @@ impl Roster {
             session: None,
             disk_free_bytes: None,
             is_out_of_disk: false,
+            is_sidelined: false,
             shards: BTreeSet::new(),
             leads: 0,
             suspect_until: Time::ZERO,

@@ -41,6 +41,7 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
                 let data_bytes = reported_sizes.values().map(|size| size.bytes).sum();
                 allocator.suit(member.now(), data_bytes, member.clients.back_pressure.get() > 0.0);
                 allowance.review(&member.copies);
+                member.node.borrow_mut().store_mut().sync_drag = member.endpoint.disk_drag();
             }
             Some(LinkEvent::SessionOpened) => {
                 info!("reached the coordinators");
@@ -83,10 +84,12 @@ fn registration(member: &Member) -> Registration {
         address: member.launch.address,
         config: member.launch.config,
         holdings: node.open_session(),
+        sidelined: node.sidelined(),
     }
 }
 
 fn heartbeat(member: &Member, reported: &mut BTreeMap<ShardId, ReplicaSize>) -> Heartbeat {
+    let waits = member.node.borrow_mut().take_waits();
     let node = member.node.borrow();
     let store = node.store();
     let differs = |old: u64, new: u64| old.abs_diff(new) > old / SIZE_PRECISION;
@@ -105,5 +108,5 @@ fn heartbeat(member: &Member, reported: &mut BTreeMap<ShardId, ReplicaSize>) -> 
     reported.retain(|&shard, _| store.state(shard).log.last().index > 0);
     let answered = member.clients.meter.answered();
     let copied_bytes = member.copies.received_bytes();
-    Heartbeat { sizes, disk_free_bytes: store.free_bytes(), copied_bytes, answered }
+    Heartbeat { sizes, disk_free_bytes: store.free_bytes(), copied_bytes, answered, waits }
 }

@@ -1,8 +1,9 @@
 //! Network partitions for `ebb chaos`, without root: a file names who may not send to whom.
 //!
-//! A cut holds a sender's bytes back, as a real one does, and they flow again once it heals.
+//! A cut holds a sender's bytes back, as a real one does, and they flow again once it heals. The same file
+//! names members that are to act slow.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
@@ -14,12 +15,37 @@ pub const CUTS_FORMAT: u32 = 1;
 
 /// The file is looked for at most this often, and only by a process that is sending.
 const RECHECK: Duration = Duration::from_millis(200);
+/// What a lost packet costs on Linux, when nothing follows it.
+const RETRANSMISSION: Duration = Duration::from_millis(200);
 
 /// The content of the file, as JSON. Replace it atomically, and remove it to heal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cuts {
     pub format: u32,
     pub cuts: Vec<Cut>,
+    #[serde(default)]
+    pub drags: BTreeMap<MemberId, Drag>,
+}
+
+impl Default for Cuts {
+    fn default() -> Self {
+        Self { format: CUTS_FORMAT, cuts: Vec::new(), drags: BTreeMap::new() }
+    }
+}
+
+/// How much slower than it could be a member is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Drag {
+    pub disk: Duration,
+    pub link: Duration,
+    pub loss_percent: u32,
+}
+
+impl Drag {
+    fn delay_of_a_packet(&self) -> Duration {
+        let is_lost = self.loss_percent > 0 && rand::random_range(0..100) < self.loss_percent;
+        self.link.saturating_add(RETRANSMISSION * is_lost.into())
+    }
 }
 
 /// Nothing that one of `from` sends reaches one of `to`. [`OPERATOR`](crate::OPERATOR) may be in either.
@@ -39,7 +65,7 @@ impl Cuts {
 #[derive(Debug)]
 pub(crate) struct CutsFile {
     path: PathBuf,
-    seen: Mutex<Option<(Instant, Vec<Cut>)>>,
+    seen: Mutex<Option<(Instant, Cuts)>>,
 }
 
 impl CutsFile {
@@ -47,16 +73,16 @@ impl CutsFile {
         Self { path: Cuts::path_beside(directory), seen: Mutex::new(None) }
     }
 
-    fn cuts(&self, from: MemberId, to: MemberId) -> bool {
+    fn consult<T>(&self, look: impl FnOnce(&Cuts) -> T) -> T {
         let mut seen = self.seen.lock().unwrap_or_else(PoisonError::into_inner);
         seen.take_if(|(at, _)| at.elapsed() >= RECHECK);
         let (_, cuts) = seen.get_or_insert_with(|| (Instant::now(), self.read()));
-        cuts.iter().any(|cut| cut.from.contains(&from) && cut.to.contains(&to))
+        look(cuts)
     }
 
-    fn read(&self) -> Vec<Cut> {
+    fn read(&self) -> Cuts {
         let file = std::fs::read(&self.path).ok().and_then(|json| serde_json::from_slice::<Cuts>(&json).ok());
-        file.filter(|file| file.format == CUTS_FORMAT).map(|file| file.cuts).unwrap_or_default()
+        file.filter(|file| file.format == CUTS_FORMAT).unwrap_or_default()
     }
 }
 
@@ -71,7 +97,25 @@ pub struct Gate {
 
 impl Gate {
     pub fn is_open(&self) -> bool {
-        !self.file.as_ref().is_some_and(|file| file.cuts(self.from, self.to))
+        let is_between = |cut: &Cut| cut.from.contains(&self.from) && cut.to.contains(&self.to);
+        !self.consult(|file| file.cuts.iter().any(is_between))
+    }
+
+    /// How long to hold the next packet back.
+    pub fn delay(&self) -> Duration {
+        self.consult(|file| {
+            let drags = [self.from, self.to].into_iter().filter_map(|member| file.drags.get(&member));
+            drags.map(Drag::delay_of_a_packet).max().unwrap_or_default()
+        })
+    }
+
+    /// What to add to each of the sender's syncs.
+    pub(crate) fn disk_drag(&self) -> Duration {
+        self.consult(|file| file.drags.get(&self.from).map(|drag| drag.disk).unwrap_or_default())
+    }
+
+    fn consult<T: Default>(&self, look: impl FnOnce(&Cuts) -> T) -> T {
+        self.file.as_ref().map(|file| file.consult(look)).unwrap_or_default()
     }
 
     pub async fn opened(&self) {

@@ -72,6 +72,11 @@ impl Endpoint {
         Gate { file: self.cuts.clone(), from: self.member(), to }
     }
 
+    /// What `ebb chaos slow` adds to each of this member's syncs.
+    pub fn disk_drag(&self) -> Duration {
+        self.gate(self.member()).disk_drag()
+    }
+
     pub fn framed(
         &self,
         peer: MemberId,

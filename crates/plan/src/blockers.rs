@@ -44,7 +44,9 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
             text += "; delete keys, raise volumeSize, add members or free disk space";
             Some(make_room(world))
         }
-        Hindrance::SlowCopies => Some(format!("ebb replace {name} {}", words(world, &concerned))),
+        Hindrance::SlowCopies | Hindrance::Sidelined | Hindrance::SlowMember => {
+            Some(format!("ebb replace {name} {}", words(world, &concerned)))
+        }
         _ => None,
     };
     Wait { text, members: members.clone(), shards: shards.clone(), help }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ebb_api::{Host, Stage};
 use ebb_protocol::MemberId;
-use ebb_protocol::admin::Standing;
+use ebb_protocol::admin::{Hindrance, Standing};
 
 use crate::target::Target;
 use crate::world::{Member, World};
@@ -218,11 +218,15 @@ fn may_return(world: &World, member: &Member) -> bool {
 fn worth(world: &World, member: &Member, voters: &BTreeSet<MemberId>) -> impl Ord + use<> {
     let undone = member.stage.is_some() && world.state.displaced.contains(&member.id);
     let newcomer = world.is_newcomer(member);
+    let is_slow = [Hindrance::Sidelined, Hindrance::SlowMember]
+        .into_iter()
+        .any(|kind| world.reported(kind, member.id).is_some());
     let included = member.standing != Some(Standing::Excluded);
     (
         undone,
         included,
         !is_out(member),
+        !is_slow,
         !newcomer,
         voters.contains(&member.id),
         member.bytes(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ebb_api::words::{bytes, list};
 use ebb_api::{Blocker, CoordinatorHealth, Load, MemberStatus, ShardCounts, Snapshot, Status, ZoneStatus};
-use ebb_protocol::admin::Observation;
+use ebb_protocol::admin::{Hindrance, Observation};
 use jiff::Timestamp;
 
 use crate::membership::Membership;
@@ -118,6 +118,7 @@ fn member_rows(world: &World) -> Vec<MemberStatus> {
         host: member.volume.host.clone(),
         zone: member.zone().into(),
         up: member.is_up(),
+        sidelined: world.reported(Hindrance::Sidelined, member.id).is_some(),
         bytes: member.bytes(),
         free_bytes: member
             .view

@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_api::{Config, Operation, OperatorState, ProofSummary, Snapshot, Stage, Write};
-use ebb_protocol::admin::{Change, MemberSpec, MemberView, Observation, Policy, Proof, Standing};
+use ebb_protocol::admin::{Change, Hindrance, MemberSpec, MemberView, Observation, Policy, Proof, Standing};
 use ebb_protocol::{COPIES, MemberId};
 use jiff::Timestamp;
 
 use crate::membership::{Cause, Membership};
+use crate::names::name_members;
 use crate::removal::{self, Next, Seen};
 use crate::world::{Member, World, ids};
 use crate::{drain, quorum, rollout, waits};
@@ -169,6 +170,7 @@ fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> S
 
     take_up_request(world, &mut draft);
     keep_books(world, &mut draft);
+    announce_sidelined(world, seen, &mut draft);
     if !paused {
         mark_leavers(world, &plan, &mut draft);
         add_joiners(world, &plan, &mut draft);
@@ -226,6 +228,23 @@ fn finish_operation(world: &World, draft: &mut Draft) {
     }
     if world.running_operation().is_some() || world.cluster.requests.origin.is_some() {
         draft.writes.push(Write::Finish);
+    }
+}
+
+fn announce_sidelined(world: &World, seen: &Observation, draft: &mut Draft) {
+    draft.state.sidelined.retain(|member| world.members.contains_key(member));
+    // The coordinators say nothing of a member that is down or retired, or that a new leader hasn't heard yet.
+    for member in world.members().filter(|it| it.is_up() && !it.is_retired() && !seen.is_registering()) {
+        match world.reported(Hindrance::Sidelined, member.id) {
+            Some(blockage) if draft.state.sidelined.insert(member.id) => {
+                let message = name_members(world.cluster.name(), &blockage.text);
+                draft.writes.push(Write::Event { warning: true, reason: "Sidelined".into(), message });
+            }
+            None if draft.state.sidelined.remove(&member.id) => {
+                draft.event("Reinstated", format!("{} is no longer sidelined", world.name(member.id)));
+            }
+            _ => {}
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ebb_api::words;
 use ebb_api::{Cluster, Config, Exit, Host, Operation, OperatorState, Pod, Snapshot, Stage, Volume};
 use ebb_protocol::MemberId;
-use ebb_protocol::admin::{MemberSpec, MemberView, Observation, Standing};
+use ebb_protocol::admin::{Blockage, Hindrance, MemberSpec, MemberView, Observation, Standing};
 use ebb_protocol::launch::BAD_CONFIG_EXIT_CODE;
 use jiff::Timestamp;
 
@@ -85,6 +85,11 @@ impl<'a> World<'a> {
 
     pub fn list(&self, members: impl IntoIterator<Item = MemberId>) -> String {
         words::list(self.names(members))
+    }
+
+    /// What the coordinators have to say of this kind about the member.
+    pub fn reported(&self, kind: Hindrance, member: MemberId) -> Option<&Blockage> {
+        self.observation?.blocked.iter().find(|it| it.kind == kind && it.members.contains(&member))
     }
 
     /// As observed now, or else as last recorded.

@@ -182,6 +182,10 @@ pub enum Hindrance {
     SlowCopies,
     /// Writes that add data are refused.
     Full,
+    /// A slow member is kept out of the epochs.
+    Sidelined,
+    /// A slow member has to stay in them.
+    SlowMember,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

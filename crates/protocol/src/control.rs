@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::Position;
 use crate::map::{Activation, MapUpdate};
+use crate::waits::{Sidelined, Waits};
 use crate::{BootId, DiskId, EpochNumber, MemberConfig, MemberId, ShardId};
 
 /// Sent by the member's main loop, so that a wedged loop looks dead.
@@ -42,6 +43,8 @@ pub struct Registration {
     pub config: MemberConfig,
     /// Every shard that it has any data for.
     pub holdings: Vec<Holding>,
+    /// The latest [`Order::Sidelined`], from any leader.
+    pub sidelined: Option<Sidelined>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +65,7 @@ pub struct Heartbeat {
     pub copied_bytes: u64,
     /// Since this boot.
     pub answered: Answered,
+    pub waits: Waits,
 }
 
 /// Client requests, with enough about their times to tell the mean and the tail.
@@ -163,6 +167,8 @@ pub enum Order {
     },
     /// All of the member's shards that are short of room, on whichever replica. A session starts with none.
     Room(BTreeMap<ShardId, Room>),
+    /// Only to be kept, and given back at each registration.
+    Sidelined(Option<Sidelined>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

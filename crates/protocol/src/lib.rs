@@ -13,6 +13,7 @@ pub mod operation;
 mod routes;
 pub mod slots;
 pub mod store;
+pub mod waits;
 
 pub use ids::{BootId, ClusterId, DiskId, EpochNumber, MemberId, ShardId, Time};
 pub use launch::{LogLevel, MemberConfig};

@@ -34,6 +34,7 @@ mod proof;
 mod requests;
 mod routing;
 mod shard;
+mod stopwatch;
 mod timing;
 
 pub use local::{CopyRequest, Output, Ticket};

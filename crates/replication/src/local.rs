@@ -8,10 +8,12 @@ use ebb_protocol::log::{Entry, LogShape, Position};
 use ebb_protocol::map::{Epoch, Replica};
 use ebb_protocol::operation::Outcome;
 use ebb_protocol::store::{Store, SyncId};
+use ebb_protocol::waits::Waits;
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 
 use crate::message::{Answer, Ask, BATCH_BYTES, Body, Message, Testimony};
 use crate::routing::Routing;
+use crate::stopwatch::Stopwatch;
 
 /// The caller's name for a request.
 pub type Ticket = u64;
@@ -60,7 +62,9 @@ pub(crate) struct Local<S, Reply> {
     pub outputs: Vec<Output<Reply>>,
     pub copies_started: u64,
     pub value_bytes_read: usize,
+    pub waits: Waits,
     syncing: VecDeque<(SyncId, Durable)>,
+    stopwatch: Stopwatch<SyncId>,
 }
 
 impl<S: Store, Reply> Local<S, Reply> {
@@ -75,7 +79,9 @@ impl<S: Store, Reply> Local<S, Reply> {
             outputs: Vec::new(),
             copies_started: 0,
             value_bytes_read: 0,
+            waits: Waits::default(),
             syncing: VecDeque::new(),
+            stopwatch: Stopwatch::default(),
         }
     }
 
@@ -166,11 +172,15 @@ impl<S: Store, Reply> Local<S, Reply> {
     /// Has [`Self::take_synced`] say when the replica, as it is now, is durable up to `index`.
     pub fn await_sync(&mut self, term: Term, index: u64) {
         let sync = if Guard::SyncBeforeAck.holds() { self.store.pending_sync() } else { 0 };
+        self.stopwatch.start(self.now, sync);
         self.syncing.push_back((sync, Durable { term, index, full: self.is_full(term.shard) }));
     }
 
     pub fn take_synced(&mut self) -> Option<Durable> {
         let synced = self.store.synced();
+        if let Some(took) = self.stopwatch.stop_if(self.now, |sync| *sync <= synced) {
+            self.waits.disk.record(took, 0);
+        }
         self.syncing.pop_front_if(|(sync, _)| *sync <= synced).map(|(_, durable)| durable)
     }
 }

@@ -6,6 +6,7 @@ use ebb_protocol::control::{Holding, Order, Report};
 use ebb_protocol::map::MapUpdate;
 use ebb_protocol::operation::{Operation, Outcome};
 use ebb_protocol::store::Store;
+use ebb_protocol::waits::{Sidelined, Waits};
 use ebb_protocol::{BootId, MemberId, ShardId, Time};
 
 use crate::local::{CopyRequest, Local, Output, Term, Ticket};
@@ -27,6 +28,7 @@ pub struct Node<S, O: Operation> {
     ticked: Time,
     /// The leader's latest muster, until it is answered.
     muster: Option<u64>,
+    sidelined: Option<Sidelined>,
 }
 
 struct Shards<O: Operation> {
@@ -61,6 +63,7 @@ impl<S: Store, O: Operation> Node<S, O> {
             requests: 0,
             ticked: now,
             muster: None,
+            sidelined: None,
         }
     }
 
@@ -133,6 +136,16 @@ impl<S: Store, O: Operation> Node<S, O> {
         self.local.store.shards().into_iter().map(holding).collect()
     }
 
+    /// For the registration.
+    pub fn sidelined(&self) -> Option<Sidelined> {
+        self.sidelined
+    }
+
+    /// For the next heartbeat.
+    pub fn take_waits(&mut self) -> Waits {
+        std::mem::take(&mut self.local.waits)
+    }
+
     /// Pacing is the business of whoever moves the bytes, and is ignored here.
     pub fn order(&mut self, order: Order) {
         match order {
@@ -146,6 +159,7 @@ impl<S: Store, O: Operation> Node<S, O> {
                 self.shards.touch_each(|shard| !shard.is_idle(), Shard::forget_reports);
                 self.muster = Some(round);
             }
+            Order::Sidelined(sidelined) => self.sidelined = sidelined,
             _ => {}
         }
     }

@@ -8,6 +8,7 @@ use ebb_protocol::{BootId, MemberId, Time};
 
 use crate::local::{Local, Term};
 use crate::message::{Ack, Answer, Append, Ask, BATCH_BYTES, CopyCall, Testimony};
+use crate::stopwatch::Stopwatch;
 use crate::timing;
 
 /// Unsynced bytes that may be in flight to a replica. A learner gets less, as no client waits for it.
@@ -56,6 +57,10 @@ pub(crate) struct Progress {
     heard: Time,
     /// Since when it has owed an acknowledgement without making progress.
     owing_since: Option<Time>,
+    /// Runs until this index and round are acknowledged.
+    stopwatch: Stopwatch<(u64, u64)>,
+    /// Acknowledged since it last stopped.
+    untimed_bytes: usize,
 }
 
 impl Progress {
@@ -77,6 +82,8 @@ impl Progress {
             probed: now,
             heard: now,
             owing_since: None,
+            stopwatch: Stopwatch::default(),
+            untimed_bytes: 0,
         }
     }
 
@@ -138,7 +145,10 @@ impl Progress {
         match answer {
             Answer::Sealed(testimony) if !flowing => self.connect(local, &testimony),
             Answer::Gap if flowing => self.probe(local),
-            Answer::Ack(ack) => self.acknowledge(ack),
+            Answer::Ack(ack) => {
+                self.acknowledge(ack);
+                self.note_wait(local);
+            }
             _ => {}
         }
     }
@@ -175,6 +185,15 @@ impl Progress {
         self.ack.round = self.ack.round.max(ack.round);
         while let Some((_, bytes)) = self.in_flight.pop_front_if(|(index, _)| *index <= ack.durable) {
             self.in_flight_bytes -= bytes;
+            self.untimed_bytes += bytes;
+        }
+    }
+
+    fn note_wait<S: Store, R>(&mut self, local: &mut Local<S, R>) {
+        let is_reached = |&(index, round): &(u64, u64)| self.ack.durable >= index && self.ack.round >= round;
+        if let Some(took) = self.stopwatch.stop_if(local.now, is_reached) {
+            let bytes = std::mem::take(&mut self.untimed_bytes) as u64;
+            local.waits.followers.entry(self.member).or_default().record(took, bytes);
         }
     }
 
@@ -215,6 +234,9 @@ impl Progress {
             let bytes = entries.iter().map(Entry::size).sum();
             self.in_flight.push_back((sent.index, bytes));
             self.in_flight_bytes += bytes;
+            self.stopwatch.start(local.now, (sent.index, round));
+        } else if round > self.ack.round {
+            self.stopwatch.start(local.now, (0, round));
         }
         // After a probe, its last acknowledgement may have been lost.
         let wants_ack = self.sent_round == u64::MAX;

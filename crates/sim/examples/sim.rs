@@ -35,16 +35,14 @@ enum Command {
         seeds: u64,
         #[arg(long, default_value_t = 0)]
         first: u64,
-        /// Draw only the faults under which this guard matters
-        #[arg(long, value_name = "GUARD", value_parser = parse_guard)]
-        stress: Option<Guard>,
+        #[command(flatten)]
+        kind: Kind,
     },
     /// Run one seed, and print its trace
     Replay {
         seed: u64,
-        /// As for `run`
-        #[arg(long, value_name = "GUARD", value_parser = parse_guard)]
-        stress: Option<Guard>,
+        #[command(flatten)]
+        kind: Kind,
     },
     /// Crash the operator, and then everything, before and after each effect of a shrink
     Sweep {
@@ -56,6 +54,17 @@ enum Command {
         #[arg(long, requires = "before")]
         victim: Option<Victim>,
     },
+}
+
+#[derive(Clone, Copy, clap::Args)]
+#[group(multiple = false)]
+struct Kind {
+    /// Draw only the faults under which this guard matters
+    #[arg(long, value_name = "GUARD", value_parser = parse_guard)]
+    stress: Option<Guard>,
+    /// Make one replica slow for good, and nothing else go wrong
+    #[arg(long)]
+    limp: bool,
 }
 
 fn parse_guard(name: &str) -> Result<Guard, String> {
@@ -71,8 +80,8 @@ fn main() -> ExitCode {
     Guard::switch_off(without);
     let level = [Level::INFO, Level::DEBUG, Level::TRACE][usize::from(verbose.min(2))];
     let held = match command {
-        Command::Run { seeds, first, stress } => run(first..first.saturating_add(seeds), stress),
-        Command::Replay { seed, stress } => replay(level, || run_seed(seed, stress)),
+        Command::Run { seeds, first, kind } => run(first..first.saturating_add(seeds), kind),
+        Command::Replay { seed, kind } => replay(level, || run_seed(seed, kind)),
         Command::Sweep { seed, before: Some(before_step), victim: Some(victim) } => {
             replay(level, || sweep::shrink(seed, Some(Crash { before_step, victim })))
         }
@@ -91,13 +100,17 @@ fn replay(level: Level, run: impl FnOnce() -> Result<Summary, Broken>) -> bool {
     outcome.is_ok()
 }
 
-fn run_seed(seed: u64, stress: Option<Guard>) -> Result<Summary, Broken> {
-    stress.map_or_else(|| ebb_sim::run(seed), |guard| ebb_sim::guards::stress(guard, seed))
+fn run_seed(seed: u64, kind: Kind) -> Result<Summary, Broken> {
+    match kind.stress {
+        Some(guard) => ebb_sim::guards::stress(guard, seed),
+        None if kind.limp => ebb_sim::limp(seed),
+        None => ebb_sim::run(seed),
+    }
 }
 
-fn run(seeds: std::ops::Range<u64>, stress: Option<Guard>) -> bool {
+fn run(seeds: std::ops::Range<u64>, kind: Kind) -> bool {
     let (began, count) = (Instant::now(), seeds.end - seeds.start);
-    let run_one = |seed| run_seed(seed, stress).inspect_err(|broken| println!("seed {seed}: {broken}")).ok();
+    let run_one = |seed| run_seed(seed, kind).inspect_err(|broken| println!("seed {seed}: {broken}")).ok();
     let passed: Vec<Summary> = seeds.par_bridge().filter_map(run_one).collect();
     let total = |figure: fn(&Summary) -> u64| passed.iter().map(figure).sum::<u64>();
     println!(

@@ -8,6 +8,7 @@ use std::time::Duration;
 use ebb_protocol::{BootId, MemberId, Time};
 use rand::{Rng, SeedableRng};
 
+use crate::faults::Slowness;
 use crate::member::Input;
 use crate::scenario::Conditions;
 use crate::world::Event;
@@ -91,6 +92,14 @@ pub struct Cut {
     pub holds: bool,
 }
 
+/// What makes a member slow.
+#[derive(Clone, Copy, Debug)]
+pub struct Drag {
+    pub slowness: Slowness,
+    pub by: Duration,
+    pub until: Time,
+}
+
 /// One direction of a connection, on which order is kept and nothing is lost.
 pub type Stream = (u64, bool);
 
@@ -106,6 +115,7 @@ pub struct Environment {
     pub random: Random,
     pub conditions: Conditions,
     pub hosts: BTreeMap<MemberId, HostId>,
+    pub drags: BTreeMap<MemberId, Drag>,
     /// When, the order of scheduling, and the place in `events`.
     agenda: BinaryHeap<Reverse<(Time, u64, usize)>>,
     events: Vec<Option<Event>>,
@@ -118,9 +128,22 @@ pub struct Environment {
 
 impl Environment {
     pub fn new(seed: u64, conditions: Conditions) -> Self {
-        let (hosts, agenda, events, vacant, cuts, held, last_arrivals) = Default::default();
+        let (hosts, drags, agenda, events, vacant, cuts, held, last_arrivals) = Default::default();
         let (now, random) = (Time::ZERO, Random::seed_from_u64(seed));
-        Self { now, random, conditions, hosts, agenda, events, vacant, last_id: 0, cuts, held, last_arrivals }
+        Self {
+            now,
+            random,
+            conditions,
+            hosts,
+            drags,
+            agenda,
+            events,
+            vacant,
+            last_id: 0,
+            cuts,
+            held,
+            last_arrivals,
+        }
     }
 
     pub fn new_id(&mut self) -> u64 {
@@ -175,6 +198,11 @@ impl Environment {
         self.up_to(self.conditions.latency)
     }
 
+    pub fn drag(&self, member: MemberId, slowness: Slowness) -> Duration {
+        let drag = self.drags.get(&member).filter(|drag| drag.slowness == slowness && self.now < drag.until);
+        drag.map_or(Duration::ZERO, |drag| drag.by)
+    }
+
     /// The message may be lost, repeated or overtaken, and reaches whichever process start is there by then.
     pub fn send(&mut self, from: MemberId, to: MemberId, input: impl Fn() -> Input) {
         let mishap = self.conditions.mishap;
@@ -201,6 +229,12 @@ impl Environment {
         }
         let is_late = self.chance(self.conditions.mishap / if parcel.stream.is_some() { 4.0 } else { 1.0 });
         let mut delay = if is_late { self.between(millis(5), millis(3000)) } else { self.latency() };
+        if let (Site::Member(from), Site::Member(to)) = (parcel.from, parcel.to) {
+            let drag = self.drag(from, Slowness::Link).max(self.drag(to, Slowness::Link));
+            if !drag.is_zero() && from != to && self.chance(0.3) {
+                delay += drag;
+            }
+        }
         if let Some(stream) = parcel.stream {
             let last = self.last_arrivals.entry(stream).or_default();
             *last = (self.now + delay).max(*last);

@@ -24,6 +24,11 @@ mod world;
 pub use story::Summary;
 pub use verdict::{Broken, Promise};
 
+/// A run in which one replica turns slow for good. It, and no other member, must be taken out of every epoch.
+pub fn limp(seed: u64) -> Result<Summary, Broken> {
+    verdict::catch(|| world::World::new(scenario::Scenario::limp(seed)).run())
+}
+
 /// Runs one seed to its end, or to the first broken promise.
 pub fn run(seed: u64) -> Result<Summary, Broken> {
     verdict::catch(|| world::World::new(scenario::Scenario::random(seed)).run())

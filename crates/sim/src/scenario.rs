@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::environment::{Random, millis};
-use crate::faults::Fault;
+use crate::faults::{Fault, Slowness};
 use crate::sweep::Crash;
 
 pub const CLUSTER: &str = "db";
@@ -28,6 +28,8 @@ pub enum Plot {
     Storm { faults: Vec<Fault>, length: Duration, mean_gap: Duration, during_creation: bool },
     /// One shrink that moves a coordinator, and at most one crash.
     Shrink { crash: Option<Crash> },
+    /// One replica turns slow for good, in a cluster that may be shrinking, and nothing else goes wrong.
+    Limp { slowness: Slowness, shrinks: bool },
 }
 
 /// Upper bounds, and chances.
@@ -103,6 +105,16 @@ impl Scenario {
     pub fn shrink(seed: u64, crash: Option<Crash>) -> Scenario {
         let plot = Plot::Shrink { crash };
         Scenario { seed, zones: 5, spec: spec(10, 5, 5, 6), conditions: Conditions::GOOD, plot }
+    }
+
+    pub fn limp(seed: u64) -> Scenario {
+        let random = &mut Random::seed_from_u64(!seed);
+        let plot = Plot::Limp {
+            slowness: pick(random, &[Slowness::Disk, Slowness::Link]),
+            shrinks: random.random(),
+        };
+        let conditions = Conditions { client_gap: millis(10), ..Conditions::GOOD };
+        Scenario { seed, zones: 5, spec: spec(10, 5, 5, 20), conditions, plot }
     }
 
     pub fn shards(&self) -> usize {

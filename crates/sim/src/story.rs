@@ -164,6 +164,7 @@ impl World {
     }
 
     pub fn take_observation(&mut self, seen: &Observation) {
+        self.check_that_no_other_is_blamed(seen);
         self.story.observation = Some((self.env.now, seen.clone()));
     }
 
@@ -193,6 +194,14 @@ impl World {
                 self.story.effects = Some(Vec::new());
                 self.begin_shrink();
                 self.calm_down();
+            }
+            Plot::Limp { slowness, shrinks } => {
+                self.cripple_a_replica(slowness);
+                if shrinks {
+                    self.scale(7);
+                }
+                self.calm_down();
+                self.env.conditions = self.scenario.conditions;
             }
         }
     }
@@ -263,6 +272,9 @@ impl World {
     fn convergence(&mut self) -> Result<(), String> {
         if !self.attend() {
             return Err("the cluster is missing, paused or adopted".into());
+        }
+        if self.waits_for_a_crippled_member() {
+            return Err("a shard still has its slow replica".into());
         }
         self.scrub();
         let snapshot = self.orchestrator.snapshot().expect("it was just attended to");

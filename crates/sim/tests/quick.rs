@@ -13,6 +13,18 @@ fn every_promise_holds_under_faults() {
 }
 
 #[test]
+fn a_slow_replica_and_no_other_is_sidelined_within_a_minute() {
+    (0..24).into_par_iter().for_each(|seed| {
+        let summary = ebb_sim::limp(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+        assert!(
+            summary.length.as_secs() < 60,
+            "seed {seed} took {:?} on the simulated clock",
+            summary.length
+        );
+    });
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..5 {
         assert_eq!(ebb_sim::run(seed), ebb_sim::run(seed));

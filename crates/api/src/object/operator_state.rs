@@ -32,6 +32,9 @@ pub struct OperatorState {
     pub restart: Option<Restart>,
     /// Leavers that go because of `ebb retire` or `ebb replace`, and so come back if that is undone.
     pub displaced: BTreeSet<MemberId>,
+    /// Slow members that the coordinators keep out of the epochs, as last announced in an event.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub sidelined: BTreeSet<MemberId>,
 }
 
 impl Default for OperatorState {
@@ -48,6 +51,7 @@ impl Default for OperatorState {
             settled_config: None,
             restart: None,
             displaced: BTreeSet::new(),
+            sidelined: BTreeSet::new(),
         }
     }
 }

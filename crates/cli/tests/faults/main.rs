@@ -4,6 +4,7 @@
 
 mod capacity;
 mod secrets;
+mod slow;
 #[path = "../support/mod.rs"]
 mod support;
 mod trial;

@@ -7,4 +7,5 @@ mod random;
 mod recovery;
 mod removal;
 mod scale;
+mod slow;
 mod support;

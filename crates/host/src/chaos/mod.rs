@@ -4,6 +4,7 @@
 
 mod disk;
 mod partition;
+mod slow;
 mod target;
 
 use std::fs;
@@ -14,6 +15,7 @@ use ebb_protocol::LogLevel;
 use rustix::process::Signal;
 
 pub use self::disk::FileKind;
+pub use self::slow::Slowdown;
 pub use self::target::Targets;
 use self::target::{Member, Selection};
 use crate::host_dir::HELD_DOWN;
@@ -42,7 +44,14 @@ pub enum Fault {
         #[arg(long)]
         one_way: bool,
     },
-    /// End every partition, thaw every process, and revive whatever is held down
+    /// Make members' disks or links slow
+    Slow {
+        #[command(flatten)]
+        targets: Targets,
+        #[command(flatten)]
+        slowdown: Slowdown,
+    },
+    /// End every partition and slowdown, thaw every process, and revive whatever is held down
     Heal,
     /// Copy members' volumes aside, as they are at one instant
     Snapshot(Targets),
@@ -85,6 +94,7 @@ pub fn inject(installation: &Installation, fault: &Fault) -> Result<String> {
             let other = if from.is_empty() { None } else { Some(select(&other)?) };
             partition::cut(&select(targets)?, other.as_ref(), *one_way)
         }
+        Fault::Slow { targets, slowdown } => slow::slow_down(&select(targets)?, slowdown),
         Fault::Heal => heal(&Selection::everything(installation)),
         Fault::Snapshot(targets) => each(&select(targets)?, disk::snapshot),
         Fault::Restore(targets) => disk::restore(&select(targets)?),
@@ -142,7 +152,11 @@ fn heal(everything: &Selection) -> Result<String> {
     let cuts = partition::heal(everything.installation)?;
     let frozen = everything.processes()?.iter().filter(|found| found.process.is_frozen()).count();
     signal(everything, Signal::CONT)?;
-    Ok(format!("ended {cuts} partitions, thawed {}, and revived {}", processes(frozen), revive(everything)?))
+    Ok(format!(
+        "ended {cuts} partitions or slowdowns, thawed {}, and revived {}",
+        processes(frozen),
+        revive(everything)?
+    ))
 }
 
 fn each(selection: &Selection, act: impl Fn(&Member) -> Result<String>) -> Result<String> {

@@ -5,7 +5,7 @@ use std::fs;
 
 use anyhow::{Result, ensure};
 use ebb_net::OPERATOR;
-use ebb_net::cuts::{CUTS_FORMAT, Cut, Cuts};
+use ebb_net::cuts::{Cut, Cuts};
 use ebb_protocol::{ClusterId, MemberId};
 
 use super::target::{Member, Selection};
@@ -29,15 +29,25 @@ pub(super) fn cut(side: &Selection, other: Option<&Selection>, one_way: bool) ->
         parted += inside.len();
         let mut added = vec![Cut { from: inside.clone(), to: outside.clone() }];
         added.extend((!one_way).then_some(Cut { from: outside, to: inside }));
-        for host in &everything.hosts {
-            let path = Cuts::path_beside(&host.directory(cluster));
-            let mut cuts = files::read_json(&path).unwrap_or(Cuts { format: CUTS_FORMAT, cuts: Vec::new() });
-            cuts.cuts.extend_from_slice(&added);
-            files::write_json(&path, &cuts)?;
-        }
+        edit(side.installation, cluster, |cuts| cuts.cuts.extend_from_slice(&added))?;
     }
     ensure!(parted > 0, "a partition needs members or the operator on both sides");
     Ok(format!("cut off {parted}; it takes effect within a second, and lasts until `ebb chaos heal`"))
+}
+
+/// Changes the cluster's file on every host.
+pub(super) fn edit(
+    installation: &Installation,
+    cluster: ClusterId,
+    change: impl Fn(&mut Cuts),
+) -> Result<()> {
+    for host in &Selection::everything(installation).hosts {
+        let path = Cuts::path_beside(&host.directory(cluster));
+        let mut cuts = files::read_json(&path).unwrap_or_default();
+        change(&mut cuts);
+        files::write_json(&path, &cuts)?;
+    }
+    Ok(())
 }
 
 fn ids(selection: &Selection, cluster: ClusterId) -> BTreeSet<MemberId> {
@@ -46,7 +56,7 @@ fn ids(selection: &Selection, cluster: ClusterId) -> BTreeSet<MemberId> {
     ids.chain(selection.has_operator().then_some(OPERATOR)).collect()
 }
 
-/// Returns how many clusters were partitioned.
+/// Returns how many clusters were partitioned or slowed down.
 pub(super) fn heal(installation: &Installation) -> Result<usize> {
     let mut healed = BTreeSet::new();
     for path in installation.hosts().flat_map(|host| children(&host.clusters())) {

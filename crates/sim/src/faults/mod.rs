@@ -3,6 +3,7 @@
 mod disks;
 mod requests;
 mod schemes;
+mod slowness;
 
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use tracing::info;
 pub use self::disks::DiskFault;
 pub use self::requests::UserRequest;
 pub use self::schemes::{Scheme, Sequel};
+pub use self::slowness::Slowness;
 use crate::environment::{Cut, HostId, Random, Side, Site, millis};
 use crate::member::End;
 use crate::scenario::Plot;
@@ -28,6 +30,7 @@ pub enum Fault {
     Pause(Reach),
     Partition(Reach),
     HangDisk,
+    Slow(Slowness),
     BreakSession,
     LateOrders(Reach),
     ClockJump,
@@ -71,6 +74,8 @@ impl Fault {
         (Fault::Partition(Reach::Shard), 3),
         (Fault::Partition(Reach::Zone), 2),
         (Fault::HangDisk, 2),
+        (Fault::Slow(Slowness::Disk), 3),
+        (Fault::Slow(Slowness::Link), 2),
         (Fault::BreakSession, 2),
         (Fault::LateOrders(Reach::Member), 2),
         (Fault::LateOrders(Reach::Shard), 1),
@@ -154,6 +159,7 @@ pub struct Nemesis {
     /// When the last fault so far will have been repaired.
     pub repaired_at: Time,
     pub losses: disks::Losses,
+    pub crippled: Option<MemberId>,
     ambushes: Vec<(Moment, Fault)>,
     delays_destruction: bool,
 }
@@ -208,6 +214,8 @@ impl World {
         }
         let length = self.env.between(millis(20), millis(8000));
         let length = if self.env.chance(0.03) { length + millis(20_000) } else { length };
+        // It takes seconds to be noticed.
+        let length = if matches!(fault, Fault::Slow(_)) { 2 * length + millis(5000) } else { length };
         info!("FAULT {fault:?} near member {member}, for {length:.3?}");
         self.nemesis.count += 1;
         self.expect_repair_within(length);
@@ -233,6 +241,7 @@ impl World {
             Fault::HangDisk => {
                 self.members.get_mut(&member).expect("it exists").disk_hangs_until = self.env.now + length
             }
+            Fault::Slow(slowness) => self.slow_down(slowness, member, length),
             Fault::BreakSession => self.break_session(member),
             Fault::LateOrders(reach) => {
                 self.within(reach, member).into_iter().for_each(|it| self.hold_orders(it, length))

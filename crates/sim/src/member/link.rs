@@ -43,7 +43,8 @@ impl Process {
         self.link = None;
     }
 
-    fn send_heartbeat(&self, env: &mut Environment) {
+    fn send_heartbeat(&mut self, env: &mut Environment) {
+        let waits = self.node.take_waits();
         let store = self.node.store();
         let size = |shard| {
             let usage = store.usage(shard);
@@ -52,6 +53,7 @@ impl Process {
         let heartbeat = Heartbeat {
             sizes: store.shards().into_iter().map(size).collect(),
             disk_free_bytes: 1 << 40,
+            waits,
             copied_bytes: self.copied_bytes,
             ..Heartbeat::default()
         };
@@ -99,6 +101,7 @@ impl World {
             address: process.address,
             config: process.config,
             holdings: process.node.open_session(),
+            sidelined: process.node.sidelined(),
         };
         process.report(Report::Register(registration), env);
         process.send_heartbeat(env);

@@ -25,7 +25,7 @@ pub use self::seat::Seat;
 use crate::checks::Progress;
 use crate::clients::Access;
 use crate::environment::{Clock, Environment, HostId, millis};
-use crate::faults::Moment;
+use crate::faults::{Moment, Slowness};
 use crate::operator::Caller;
 use crate::world::World;
 
@@ -122,8 +122,10 @@ impl Member {
         Disk { data: data.clone(), quorum_log: self.disk.quorum_log.clone() }
     }
 
-    fn sync_time(&self, env: &mut Environment) -> Time {
-        self.disk_hangs_until.saturating_sub(env.now) + env.up_to(env.conditions.sync)
+    fn sync_time(&self, id: MemberId, env: &mut Environment) -> Time {
+        self.disk_hangs_until.saturating_sub(env.now)
+            + env.drag(id, Slowness::Disk)
+            + env.up_to(env.conditions.sync)
     }
 }
 
@@ -308,7 +310,7 @@ impl World {
 
         let (env, member) = (&mut self.env, self.members.get_mut(&id).expect("it runs"));
         let starts_sync = |process: &Process| process.node.store().is_syncing() && !process.is_syncing;
-        let sync_time = member.process.as_deref().is_some_and(starts_sync).then(|| member.sync_time(env));
+        let sync_time = member.process.as_deref().is_some_and(starts_sync).then(|| member.sync_time(id, env));
         let (process, env) = self.running(id);
         if let Some(sync_time) = sync_time {
             process.is_syncing = true;

@@ -198,7 +198,7 @@ impl World {
         }
         if seat.writing == 0 && !seat.unwritten.is_empty() {
             seat.writing = seat.unwritten.len();
-            let sync_time = self.members[&id].sync_time(&mut self.env);
+            let sync_time = self.members[&id].sync_time(id, &mut self.env);
             self.env.remind(me, sync_time, Input::LogWritten);
             self.notice(Moment::CoordinatorWrites, id);
         }

@@ -52,6 +52,8 @@ use crate::mark::{Found, Mark, Reach};
 use crate::rules;
 
 pub struct DiskStore {
+    /// Added to each sync, to act a slow disk.
+    pub sync_drag: std::time::Duration,
     log: Log,
     jobs: Jobs,
     shelf: Arc<Shelf>,
@@ -111,6 +113,7 @@ impl DiskStore {
         let mut upkeep = Upkeep::default();
         upkeep.last_scrubbed = rand::random();
         Ok(Self {
+            sync_drag: Default::default(),
             log: start_log(segments, &found, mark.disk, options)?,
             jobs: Jobs::new(shelf.clone(), options.wake.clone()),
             shelf,
@@ -193,7 +196,7 @@ impl DiskStore {
         }
         // The segment before this one stands in if this one's checkpoint is damaged.
         let oldest_segment = self.oldest_pinned_segment.min(self.log.segment - 1);
-        self.log.submit(Orders { oldest_segment, delay: self.upkeep.delay });
+        self.log.submit(Orders { oldest_segment, delay: self.upkeep.delay.saturating_add(self.sync_drag) });
     }
 
     fn catch_up(&mut self, shard: ShardId, max_bytes: usize) {

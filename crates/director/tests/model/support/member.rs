@@ -50,6 +50,7 @@ pub struct Process {
     pub incoming: BTreeMap<ShardId, (MemberId, u64)>,
     pub copied_bytes: u64,
     pub pace: Option<u64>,
+    pub sidelined: Option<ebb_protocol::waits::Sidelined>,
     pub answered: ebb_protocol::control::Answered,
 }
 

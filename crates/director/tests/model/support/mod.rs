@@ -3,6 +3,7 @@
 
 mod member;
 mod story;
+mod timing;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -16,6 +17,7 @@ use rand::{Rng, SeedableRng};
 
 use self::member::{Member, Process};
 pub use self::story::{GIB, MIB, millis, seconds};
+pub use self::timing::Timing;
 
 pub const STEP: Duration = Duration::from_millis(5);
 
@@ -30,6 +32,8 @@ pub struct Cluster {
     pub bandwidth: u64,
     /// Clients' latency in microseconds, given the bytes a second that are being copied.
     pub latency: Option<fn(u64) -> u64>,
+    /// How long members wait for each other, once clients write.
+    pub timing: Option<Timing>,
     /// Where members that start from now on listen.
     pub on_one_machine: bool,
     pub leader_paused: bool,
@@ -66,6 +70,7 @@ impl Cluster {
             random: StdRng::seed_from_u64(seed),
             bandwidth: 150 * MIB,
             latency: None,
+            timing: None,
             on_one_machine: true,
             leader_paused: false,
             totals: Totals::default(),
@@ -150,7 +155,8 @@ impl Cluster {
         if now >= process.heartbeat_at {
             process.heartbeat_at = now + HEARTBEAT_INTERVAL;
             let (answered, copied_bytes) = (process.answered, process.copied_bytes);
-            let heartbeat = Heartbeat { sizes: Vec::new(), disk_free_bytes, copied_bytes, answered };
+            let waits = self.waits(id);
+            let heartbeat = Heartbeat { sizes: Vec::new(), disk_free_bytes, copied_bytes, answered, waits };
             self.report(id, Report::Heartbeat(heartbeat));
         }
     }
@@ -165,6 +171,7 @@ impl Cluster {
                 .into(),
             config: MemberConfig::default(),
             holdings: self.members[&member].holdings(&self.sizes),
+            sidelined: self.members[&member].process.as_ref().and_then(|process| process.sidelined),
         };
         self.next_id += 1;
         self.events.push(Event::Report {
@@ -216,6 +223,7 @@ impl Cluster {
         match order {
             Order::Map(update) => self.member(id).learn(now, update),
             Order::Room(_) => {}
+            Order::Sidelined(sidelined) => self.process_mut(id).sidelined = sidelined,
             Order::Muster { .. } => unreachable!("no story asks for a muster"),
             Order::Pace { bytes_per_second, .. } => self.process_mut(id).pace = bytes_per_second,
             Order::Prove { nonce, shards } => {

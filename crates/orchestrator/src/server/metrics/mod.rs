@@ -132,6 +132,11 @@ fn member(sheet: &mut Sheet, objects: &Objects, member: &MemberStatus, is_known:
             return;
         }
         sheet.gauge("member_up", "Whether the coordinators hear from the member", member.up);
+        sheet.gauge(
+            "member_sidelined",
+            "Whether it is kept out of the epochs for being slow",
+            member.sidelined,
+        );
         sheet.gauge("member_coordinator", "Whether it is a voter", member.coordinator);
         sheet.gauge("member_data_bytes", "Its shard data, without its log", member.bytes as f64);
         sheet.gauge("member_free_bytes", "Room left on its volume", member.free_bytes as f64);

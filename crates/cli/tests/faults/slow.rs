@@ -1,0 +1,50 @@
+//! One member that answers, but late.
+
+use crate::support::{eventually, number};
+use crate::trial::{TEN_MEMBERS, Trial};
+
+fn await_event(trial: &Trial, reason: &str, parts: [&str; 2]) {
+    eventually(&format!("an event {reason}"), || {
+        let events = trial.ebb.ok("events db");
+        let is_it = |line: &str| line.contains(reason) && parts.iter().all(|part| line.contains(part));
+        events.lines().any(is_it).then_some(())
+    });
+}
+
+/// Returns the member, once every shard is whole without it.
+fn sideline_one(trial: &Trial, slowdown: &str, cause: &str) -> String {
+    let slow = trial.a_primary();
+    trial.chaos(&format!("slow {slow} {slowdown}"));
+    eventually("its shards to be rebuilt elsewhere", || {
+        let emptied = trial.members(|member| member["sidelined"] == true && number(&member["replicas"]) == 0);
+        emptied.contains(&slow).then_some(())
+    });
+    trial
+        .await_status("every shard to be whole", |status| number(&status["shards"]["fullyReplicated"]) == 20);
+    assert!(trial.ebb.ok("status db").contains(&format!("{slow} is sidelined")));
+    await_event(trial, "Sidelined", [&format!("{slow} "), cause]);
+    slow
+}
+
+#[test]
+fn a_slow_disk_is_sidelined_and_let_back_in_once_a_restart_has_cured_it() {
+    let trial = Trial::start(TEN_MEMBERS);
+    let slow = sideline_one(&trial, "--disk 400ms", "syncs took");
+    trial.chaos("heal");
+    trial.chaos(&format!("kill {slow}"));
+    await_event(&trial, "Reinstated", [&format!("{slow} "), "no longer"]);
+    eventually("it to lead again", || {
+        trial.members(|member| number(&member["primaries"]) > 0).contains(&slow).then_some(())
+    });
+    trial.finish(10);
+}
+
+#[test]
+fn a_member_on_a_lossy_link_is_sidelined_and_is_the_first_to_leave() {
+    let trial = Trial::start(TEN_MEMBERS);
+    let slow = sideline_one(&trial, "--loss 30", "answers to other members took");
+    trial.ebb.ok("scale db --members 5");
+    trial.ebb.wait("db");
+    assert!(!trial.members(|_| true).contains(&slow));
+    trial.finish(5);
+}

@@ -1,0 +1,194 @@
+//! Judges, from one window of members' waits, who is much slower than the others.
+//!
+//! Every comparison is with members that were about as busy, and leaves out the distance between zones. So a
+//! crowded machine, a hot shard, a drain and a distant zone make nobody look slow.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ebb_protocol::waits::{Samples, SlowPart, Slowness, Waits};
+use ebb_protocol::{COPIES, MemberId};
+
+use crate::roster::Roster;
+
+/// A slow member takes this many times as long as the others, and this much longer.
+const SLOW_BY: u32 = 4;
+const LEAST_EXCESS: Duration = Duration::from_millis(20);
+/// "The others" is this percentile of them, so a trouble that many share is nobody's fault.
+const OTHERS_PERCENTILE: usize = 80;
+/// It takes this many members to compare with, and this many partners to blame one's answers.
+const WITNESSES: usize = 2;
+/// Less than this in a window slows no sound member down.
+const LIGHT_BYTES: u64 = 1 << 20;
+const LIGHT_REQUESTS: u64 = 1000;
+/// A member with this many times the mean of requests may be behind with its own work.
+const HOT_BY: u64 = 3;
+
+/// What a member did during the window.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Work {
+    pub requests: u64,
+    pub copied_bytes: u64,
+    pub copies_sent: u64,
+    logged_bytes: u64,
+}
+
+impl Work {
+    fn is_at_least_half_of(&self, other: &Work) -> bool {
+        let matches = |own: u64, others: u64| others < LIGHT_BYTES || own >= others / 2;
+        matches(self.logged_bytes, other.logged_bytes)
+            && matches(self.copied_bytes, other.copied_bytes)
+            && self.copies_sent >= other.copies_sent.div_ceil(2)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    Quick,
+    Slow(Slowness),
+    /// Slow, but busier than those that were quick.
+    Excused,
+}
+
+#[derive(Default)]
+pub(crate) struct Window {
+    disks: BTreeMap<MemberId, Samples>,
+    /// By primary and follower.
+    links: BTreeMap<(MemberId, MemberId), Samples>,
+    work: BTreeMap<MemberId, Work>,
+}
+
+type Delays = BTreeMap<MemberId, Duration>;
+
+impl Window {
+    pub fn work(&mut self, member: MemberId) -> &mut Work {
+        self.work.entry(member).or_default()
+    }
+
+    pub fn add(&mut self, member: MemberId, waits: Waits) {
+        if waits.disk != Samples::default() {
+            self.disks.entry(member).or_default().add(waits.disk);
+        }
+        for (follower, samples) in waits.followers {
+            self.links.entry((member, follower)).or_default().add(samples);
+            self.work(follower).logged_bytes += samples.bytes;
+            self.work(member).logged_bytes += samples.bytes / (COPIES as u64 - 1);
+        }
+    }
+
+    /// A verdict on each member that anyone waited for. Those that are slow come worst first.
+    pub fn judge(mut self, length: Duration, roster: &Roster) -> Vec<(MemberId, Verdict)> {
+        self.disks.retain(|member, _| roster.is_up(*member));
+        self.links.retain(|(primary, follower), _| roster.is_up(*primary) && roster.is_up(*follower));
+        let links = self.link_delays(length, roster);
+        let is_sidelined = |member| roster.is(member, |it| it.is_sidelined);
+        let court = Court { work: &self.work, own_delays: self.own_delays(&links), roster };
+
+        let disks = self.disks.iter().filter_map(|(member, it)| Some((*member, it.typical(length)?)));
+        let mut verdicts = court.compare(SlowPart::Disk, &disks.collect());
+        let is_sound = |it| !is_sidelined(it) && verdicts.get(&it).is_none_or(|it| *it == Verdict::Quick);
+        let partners = partners(&links, is_sound);
+        let answers = partners.iter().filter_map(|(&member, delays)| {
+            // One on trial has few partners, and the burden of proof.
+            let witnesses = if is_sidelined(member) { 1 } else { WITNESSES };
+            Some((member, *delays.get(delays.len().div_ceil(2).max(witnesses) - 1)?))
+        });
+        for (member, verdict) in court.compare(SlowPart::Answers, &answers.collect()) {
+            let earlier = verdicts.entry(member).or_insert(verdict);
+            if *earlier == Verdict::Quick {
+                *earlier = verdict;
+            }
+        }
+        // Between two bad links, a sound member looks slow too, but to fewer of its partners.
+        let harm = |member| partners.get(&member).map(|delays| delays.iter().sum::<Duration>());
+        let mut verdicts = Vec::from_iter(verdicts);
+        verdicts.sort_by_cached_key(|(member, _)| std::cmp::Reverse(harm(*member)));
+        verdicts
+    }
+
+    /// Each link's wait, less twice the quickest answer between its zones: a long way also varies more.
+    fn link_delays(&self, length: Duration, roster: &Roster) -> BTreeMap<(MemberId, MemberId), Duration> {
+        let zones = |&(primary, follower): &(MemberId, MemberId)| {
+            BTreeSet::from([primary, follower].map(|member| roster.members[&member].zone))
+        };
+        let mut distances = BTreeMap::new();
+        for (link, shortest) in self.links.iter().filter_map(|(link, it)| Some((link, it.shortest()?))) {
+            let distance = distances.entry(zones(link)).or_insert(shortest);
+            *distance = shortest.min(*distance);
+        }
+        let delay = |link, samples: &Samples| {
+            Some(samples.typical(length)?.saturating_sub(2 * *distances.get(&zones(link))?))
+        };
+        self.links.iter().filter_map(|(link, samples)| Some((*link, delay(link, samples)?))).collect()
+    }
+
+    /// For members with far more requests than others: the part of every wait that may be their own backlog.
+    fn own_delays(&self, links: &BTreeMap<(MemberId, MemberId), Duration>) -> Delays {
+        let mean = self.work.values().map(|work| work.requests).sum::<u64>() / self.work.len().max(1) as u64;
+        let hot = self.work.iter().filter(|(_, work)| work.requests >= LIGHT_REQUESTS.max(HOT_BY * mean));
+        let least = |member| {
+            links.range((member, MemberId(0))..=(member, MemberId(u32::MAX))).map(|(_, delay)| *delay).min()
+        };
+        hot.filter_map(|(&member, _)| Some((member, least(member)?))).collect()
+    }
+}
+
+/// For each member, the delay between it and each sound partner, whichever of them leads, longest first.
+fn partners(
+    links: &BTreeMap<(MemberId, MemberId), Duration>,
+    is_sound: impl Fn(MemberId) -> bool,
+) -> BTreeMap<MemberId, Vec<Duration>> {
+    let mut partners: BTreeMap<MemberId, Delays> = BTreeMap::new();
+    for (&(primary, follower), &delay) in links {
+        for (member, partner) in [(primary, follower), (follower, primary)] {
+            if is_sound(partner) {
+                let longest = partners.entry(member).or_default().entry(partner).or_default();
+                *longest = delay.max(*longest);
+            }
+        }
+    }
+    let sorted = |delays: Delays| {
+        let mut delays = Vec::from_iter(delays.into_values());
+        delays.sort_unstable_by(|first, second| second.cmp(first));
+        delays
+    };
+    partners.into_iter().map(|(member, delays)| (member, sorted(delays))).collect()
+}
+
+struct Court<'a> {
+    work: &'a BTreeMap<MemberId, Work>,
+    own_delays: Delays,
+    roster: &'a Roster,
+}
+
+impl Court<'_> {
+    fn compare(&self, part: SlowPart, delays: &Delays) -> BTreeMap<MemberId, Verdict> {
+        let mut ranked = Vec::from_iter(delays.iter().map(|(member, delay)| (*delay, *member)));
+        ranked.retain(|(_, member)| !self.roster.members[member].is_sidelined);
+        ranked.sort_unstable();
+        let verdict = |member: MemberId, takes: Duration| {
+            let is_far_above = |others: Duration| takes >= (others * SLOW_BY).max(others + LEAST_EXCESS);
+            let others = || ranked.iter().filter(|(_, other)| *other != member);
+            let median = ranked.get(ranked.len().saturating_sub(1) / 2).map(|(delay, _)| *delay);
+            // The median is only a shortcut, which spares most members a pass over all the others.
+            if !median.is_some_and(is_far_above) || !percentile(others()).is_some_and(is_far_above) {
+                return Verdict::Quick;
+            }
+            let work = |member: &MemberId| self.work.get(member).copied().unwrap_or_default();
+            let as_busy = others().filter(|(_, other)| work(other).is_at_least_half_of(&work(&member)));
+            let own_delay = self.own_delays.get(&member).copied().unwrap_or_default();
+            match percentile(as_busy) {
+                Some(others_take) if is_far_above(others_take.max(own_delay)) => {
+                    Verdict::Slow(Slowness { part, takes, others_take })
+                }
+                _ => Verdict::Excused,
+            }
+        };
+        delays.iter().map(|(&member, &takes)| (member, verdict(member, takes))).collect()
+    }
+}
+
+fn percentile<'a>(ranked: impl Iterator<Item = &'a (Duration, MemberId)>) -> Option<Duration> {
+    let delays = Vec::from_iter(ranked.map(|(delay, _)| *delay));
+    (delays.len() >= WITNESSES).then(|| delays[delays.len() * OTHERS_PERCENTILE / 100])
+}

@@ -1,0 +1,201 @@
+//! Members that answer, but much later than the others.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ebb_protocol::admin::{Change, Hindrance, MemberSpec};
+use ebb_protocol::{MemberId, ShardId};
+
+use crate::support::{Cluster, MIB, Timing, millis, seconds};
+
+const SLOW: MemberId = MemberId(2);
+
+fn loaded(zones: &[usize], shard_bytes: u64) -> Cluster {
+    let mut cluster = Cluster::new(zones, 64, shard_bytes);
+    cluster.timing = Some(Timing::default());
+    cluster
+}
+
+fn timing(cluster: &mut Cluster) -> &mut Timing {
+    cluster.timing.as_mut().unwrap()
+}
+
+fn slow_disks(cluster: &mut Cluster, members: impl IntoIterator<Item = MemberId>) {
+    timing(cluster).disks.extend(members.into_iter().map(|member| (member, millis(80))));
+}
+
+fn serves(cluster: &Cluster, member: MemberId) -> bool {
+    cluster.epochs().any(|epoch| epoch.replica(member).is_some())
+}
+
+fn named_as(cluster: &mut Cluster, kind: Hindrance) -> BTreeSet<MemberId> {
+    cluster.observe().blocked.into_iter().filter(|it| it.kind == kind).flat_map(|it| it.members).collect()
+}
+
+/// Every shard must keep three zones and two full copies, and `holds` must hold throughout.
+#[track_caller]
+fn watch(cluster: &mut Cluster, time: Duration, holds: impl Fn(&Cluster) -> bool) {
+    let until = cluster.now + time;
+    cluster.run_until(|cluster| {
+        assert!(cluster.epochs().all(|epoch| epoch.takes_writes() && epoch.full_copies() >= 2));
+        assert!(holds(cluster), "at {:?}", cluster.now);
+        cluster.now >= until
+    });
+}
+
+#[test]
+fn a_slow_disk_or_link_leaves_the_epochs_within_seconds_and_its_shards_are_made_whole() {
+    for cause in ["its disk's syncs", "its answers to other members"] {
+        let mut cluster = loaded(&[3; 5], 10 * MIB);
+        let Timing { disks, links, .. } = timing(&mut cluster);
+        if cause.contains("disk") { disks } else { links }.insert(SLOW, millis(80));
+        assert!(cluster.run_until(|cluster| !serves(cluster, SLOW)) <= seconds(6));
+        assert_eq!(named_as(&mut cluster, Hindrance::Sidelined), [SLOW].into());
+        cluster.assert_blocked_by(cause);
+        watch(&mut cluster, seconds(15), |cluster| !serves(cluster, SLOW));
+        assert!(cluster.is_whole() && cluster.observe().balanced);
+    }
+}
+
+#[test]
+fn a_trouble_that_passes_costs_no_copy() {
+    let mut cluster = loaded(&[3; 5], 10 * MIB);
+    slow_disks(&mut cluster, [SLOW]);
+    cluster.run_until(|cluster| !serves(cluster, SLOW));
+    timing(&mut cluster).disks.clear();
+    cluster.settle();
+    assert!(serves(&cluster, SLOW));
+    assert_eq!(cluster.totals.copied_bytes, 0);
+}
+
+#[test]
+fn trials_grow_rarer_hold_up_no_write_and_end_once_it_is_quick() {
+    let mut cluster = loaded(&[2; 5], 10 * MIB);
+    slow_disks(&mut cluster, [SLOW]);
+    let is_tried = |cluster: &Cluster| {
+        assert!(!serves(cluster, SLOW));
+        cluster.map.records().any(|record| record.names(SLOW))
+    };
+    cluster.run_until(|cluster| !serves(cluster, SLOW));
+    cluster.run_for(seconds(1));
+    let gaps = [(); 2].map(|()| {
+        cluster.run_until(|cluster| !is_tried(cluster));
+        cluster.run_until(is_tried)
+    });
+    assert!(gaps[0] >= seconds(29) && gaps[1] >= seconds(59), "{gaps:?}");
+    cluster.run_until(|cluster| !is_tried(cluster));
+
+    timing(&mut cluster).disks.clear();
+    cluster.run_until(|cluster| serves(cluster, SLOW));
+    cluster.settle();
+    assert!(cluster.skew().0 < 1.2 && cluster.observe().blocked.is_empty());
+}
+
+#[test]
+fn a_new_leader_keeps_it_out() {
+    let mut cluster = loaded(&[3; 5], 10 * MIB);
+    slow_disks(&mut cluster, [SLOW]);
+    cluster.run_until(|cluster| !serves(cluster, SLOW));
+    for _ in 0..3 {
+        cluster.change_leader();
+        watch(&mut cluster, seconds(5), |cluster| !serves(cluster, SLOW));
+    }
+}
+
+#[test]
+fn a_crowded_disk_a_distant_zone_a_hot_shard_and_a_hiccup_change_no_epoch() {
+    let stories: [fn(&mut Cluster); 5] = [
+        |cluster| slow_disks(cluster, cluster.ids()),
+        |cluster| slow_disks(cluster, cluster.ids().into_iter().step_by(3)),
+        |cluster| {
+            timing(cluster).links = cluster.in_zone('e').into_iter().map(|it| (it, millis(150))).collect()
+        },
+        |cluster| {
+            timing(cluster).hot_shard = Some(ShardId(0));
+            let replicas = cluster.epochs().next().unwrap().replicas.clone();
+            slow_disks(cluster, replicas.iter().map(|replica| replica.member));
+        },
+        |cluster| {
+            slow_disks(cluster, [SLOW]);
+            cluster.run_for(seconds(2));
+            timing(cluster).disks.clear();
+        },
+    ];
+    for story in stories {
+        let mut cluster = loaded(&[6, 6, 6, 6, 1], MIB);
+        story(&mut cluster);
+        watch(&mut cluster, seconds(10), |cluster| cluster.epoch_changes() == 0);
+    }
+}
+
+#[test]
+fn a_member_is_not_blamed_for_the_copies_that_it_receives() {
+    let mut cluster = loaded(&[3; 5], 200 * MIB);
+    timing(&mut cluster).receiving = millis(80);
+    let newcomer = cluster.grow(&[1])[0];
+    cluster.run_until(|cluster| serves(cluster, newcomer));
+    watch(&mut cluster, seconds(10), |cluster| cluster.process(newcomer).sidelined.is_none());
+    assert!(!cluster.observe().balanced, "the copies must outlast the watch");
+}
+
+#[test]
+fn a_slow_member_stays_if_its_data_has_no_other_zone_or_no_room() {
+    let mut alone_in_its_zone = loaded(&[1, 3, 3], MIB);
+    slow_disks(&mut alone_in_its_zone, [MemberId(1)]);
+
+    let mut nearly_full = loaded(&[2; 3], 10 * MIB);
+    let specs =
+        nearly_full.members.values().map(|it| MemberSpec { capacity_bytes: 700 * MIB, ..it.spec.clone() });
+    nearly_full.change(Change::Admit(specs.collect()));
+    slow_disks(&mut nearly_full, [MemberId(1)]);
+
+    for mut cluster in [alone_in_its_zone, nearly_full] {
+        watch(&mut cluster, seconds(10), |cluster| cluster.epoch_changes() == 0);
+        assert_eq!(named_as(&mut cluster, Hindrance::SlowMember), [MemberId(1)].into());
+    }
+}
+
+#[test]
+fn a_tenth_of_the_members_at_most_are_sidelined_and_no_shard_loses_two_at_once() {
+    let mut cluster = loaded(&[4; 5], 100 * MIB);
+    let replicas = cluster.epochs().next().unwrap().replicas.clone();
+    slow_disks(&mut cluster, replicas.iter().map(|replica| replica.member));
+    watch(&mut cluster, seconds(25), |_| true);
+    let sidelined = named_as(&mut cluster, Hindrance::Sidelined);
+    assert_eq!((sidelined.len(), named_as(&mut cluster, Hindrance::SlowMember).len()), (2, 1));
+    assert!(cluster.is_whole() && sidelined.iter().all(|member| !serves(&cluster, *member)));
+}
+
+#[test]
+fn a_shrink_that_needs_the_sidelined_member_takes_it_back() {
+    let mut cluster = loaded(&[2; 3], MIB);
+    slow_disks(&mut cluster, [MemberId(1)]);
+    cluster.run_for(seconds(15));
+    assert!(!serves(&cluster, MemberId(1)));
+    let leavers = cluster.pick(&[1, 1, 1]);
+    cluster.exclude(&leavers);
+    cluster.run_until(|cluster| cluster.is_whole() && cluster.bytes_on(&leavers) == 0);
+}
+
+#[test]
+fn a_slow_leaver_or_survivor_does_not_hold_a_drain() {
+    for slow in [SLOW, MemberId(3)] {
+        let mut cluster = loaded(&[3; 5], 400 * MIB);
+        slow_disks(&mut cluster, [slow]);
+        cluster.member(slow).slow_disk = Some(MIB);
+        let leavers = cluster.pick(&[1; 5]);
+        cluster.exclude(&leavers);
+        let is_drained = |it: &Cluster| it.is_whole() && it.bytes_on(&leavers) == 0 && !serves(it, slow);
+        assert!(cluster.run_until(is_drained) < seconds(40));
+    }
+}
+
+#[test]
+fn it_serves_again_where_a_zone_is_otherwise_missing() {
+    let mut cluster = loaded(&[2; 3], MIB);
+    slow_disks(&mut cluster, [MemberId(1)]);
+    cluster.run_for(seconds(15));
+    cluster.kill(MemberId(2));
+    assert!(cluster.run_until(Cluster::is_writable) <= millis(100));
+    cluster.settle();
+}

@@ -1,0 +1,58 @@
+//! The waits that model members report.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ebb_protocol::control::HEARTBEAT_INTERVAL;
+use ebb_protocol::waits::{Samples, Waits};
+use ebb_protocol::{MemberId, ShardId};
+
+use super::{Cluster, millis};
+
+#[derive(Default)]
+pub struct Timing {
+    /// Added to the millisecond that a sync takes.
+    pub disks: BTreeMap<MemberId, Duration>,
+    /// Added to every round trip with the member.
+    pub links: BTreeMap<MemberId, Duration>,
+    /// Added to a member's syncs while it receives a copy.
+    pub receiving: Duration,
+    /// It takes 20 MiB a second, and the others next to nothing.
+    pub hot_shard: Option<ShardId>,
+}
+
+fn samples(each: Duration, bytes: u64) -> Samples {
+    let mut samples = Samples::default();
+    let count = HEARTBEAT_INTERVAL.div_duration_f64(each).clamp(1.0, 10.0) as u64;
+    (0..count).for_each(|_| samples.record(each, bytes / count));
+    samples
+}
+
+impl Cluster {
+    pub(super) fn waits(&self, me: MemberId) -> Waits {
+        let (mut waits, Some(timing)) = (Waits::default(), &self.timing) else { return Waits::default() };
+        let sync = |member| {
+            let receives = self.members[&member].process.as_ref().is_some_and(|it| !it.incoming.is_empty());
+            millis(1)
+                + timing.disks.get(&member).copied().unwrap_or_default()
+                + timing.receiving * receives.into()
+        };
+        let link = |member| timing.links.get(&member).copied().unwrap_or_default();
+        for record in self.map.records().filter(|record| record.names(me)) {
+            waits.disk = samples(sync(me), 0);
+            let Some(active) = record.active.as_ref().filter(|it| it.epoch.primary == me) else { continue };
+            let bytes = if timing.hot_shard == Some(record.id) { 5 << 20 } else { 100 };
+            let replicas = active.epoch.replicas.iter().map(|replica| replica.member);
+            for other in replicas.chain(record.copies.iter().map(|copy| copy.to)) {
+                if other != me
+                    && self.members[&other].runs()
+                    && self.members[&other].data.contains_key(&record.id)
+                {
+                    let took = sync(other) + link(other) + link(me);
+                    waits.followers.entry(other).or_default().add(samples(took, bytes));
+                }
+            }
+        }
+        waits
+    }
+}

@@ -1,0 +1,38 @@
+//! Slow disks and links, which members put on for themselves as the partitions' file tells them.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use ebb_api::Period;
+use ebb_net::cuts::Drag;
+
+use super::partition;
+use super::target::Selection;
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "slowdown", required = true, multiple = true)]
+pub struct Slowdown {
+    /// Add this to each sync of the log, such as 50ms
+    #[arg(long, value_name = "TIME")]
+    pub disk: Option<Period>,
+    /// Hold each packet to or from another member back for this long
+    #[arg(long, value_name = "TIME")]
+    pub link: Option<Period>,
+    /// Hold this share of those packets back for 200 ms, as TCP does after a loss
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u32).range(..=100))]
+    pub loss: Option<u32>,
+}
+
+/// Replaces any earlier slowdown of these members.
+pub(super) fn slow_down(selection: &Selection, slowdown: &Slowdown) -> Result<String> {
+    let members = selection.members()?;
+    ensure!(!members.is_empty(), "only members can be slowed down");
+    let [disk, link] = [slowdown.disk, slowdown.link].map(|time| time.map_or(Duration::ZERO, |time| time.0));
+    let drag = Drag { disk, link, loss_percent: slowdown.loss.unwrap_or(0) };
+    for launch in members.iter().map(|member| &member.launch) {
+        partition::edit(selection.installation, launch.cluster, |cuts| {
+            cuts.drags.insert(launch.member, drag);
+        })?;
+    }
+    Ok(format!("slowed {}; it takes effect within a second, and lasts until `ebb chaos heal`", members.len()))
+}
