@@ -13,7 +13,7 @@ use crate::{ClusterMap, Director};
 /// Any more causes that concern single shards are summed up by their kind.
 const CAUSES_AT_MOST: usize = 8;
 
-fn blockage(kind: Hindrance, text: impl Into<String>) -> Blockage {
+pub(crate) fn blockage(kind: Hindrance, text: impl Into<String>) -> Blockage {
     Blockage { kind, text: text.into(), shards: Vec::new(), members: BTreeSet::new() }
 }
 

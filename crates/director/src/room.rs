@@ -9,6 +9,7 @@ use ebb_protocol::admin::{Blockage, Hindrance};
 use ebb_protocol::control::{Order, Room};
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
+use crate::blockages::blockage;
 use crate::observe::list_members;
 use crate::roster::Presence;
 use crate::{Action, ClusterMap, Director, SessionId};
@@ -76,7 +77,7 @@ impl Director {
     }
 
     pub(crate) fn blocked_writes(&self, map: &ClusterMap) -> Vec<Blockage> {
-        let blockage = |(shortage, cause): (Shortage, &str)| {
+        let refused = |(shortage, cause): (Shortage, &str)| {
             let short = self.rooms.short.iter().filter(|(_, it)| **it == shortage);
             let members: Vec<MemberId> = short.map(|(member, _)| *member).collect();
             let is_on_one = |shard: &ShardId| {
@@ -85,19 +86,17 @@ impl Director {
             let shards: Vec<ShardId> = self.rooms.shards.keys().copied().filter(is_on_one).collect();
             let text = format!("writes that add data are refused: {cause} on {}", list_members(&members));
             let members = members.into_iter().collect();
-            (!shards.is_empty()).then_some(Blockage { kind: Hindrance::Full, text, shards, members })
+            (!shards.is_empty()).then_some(Blockage { shards, members, ..blockage(Hindrance::Full, text) })
         };
         let causes =
             [(Shortage::AtCapacity, "volumeSize is reached"), (Shortage::Disk, "the disk is nearly full")];
         let out_of_disk = self.roster.members.iter().filter(|(_, it)| it.is_out_of_disk);
         let members: Vec<MemberId> = out_of_disk.map(|(member, _)| *member).collect();
-        let failed_over = (!members.is_empty()).then(|| Blockage {
-            kind: Hindrance::NoRoom,
-            text: format!("the disk is full on {}, and others stand in", list_members(&members)),
-            shards: Vec::new(),
-            members: members.into_iter().collect(),
+        let failed_over = (!members.is_empty()).then(|| {
+            let text = format!("the disk is full on {}, and others stand in", list_members(&members));
+            Blockage { members: members.into_iter().collect(), ..blockage(Hindrance::NoRoom, text) }
         });
-        causes.into_iter().filter_map(blockage).chain(failed_over).collect()
+        causes.into_iter().filter_map(refused).chain(failed_over).collect()
     }
 
     fn shortage(&self, map: &ClusterMap, member: MemberId, presence: &Presence) -> Option<Shortage> {

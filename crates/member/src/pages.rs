@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ebb_resp::{Replies, Server};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use ebb_net::redis::ask;
+use ebb_resp::Server;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
@@ -30,7 +30,7 @@ impl Pages {
             loop {
                 let is_second_try = redirected.is_some();
                 let to = redirected.take().or(member.redirect(slot)).unwrap_or(member.launch.address);
-                if let Ok(Ok(reply)) = timeout(ATTEMPT, self.ask(to, member.password(), command)).await {
+                if let Ok(Ok(reply)) = timeout(ATTEMPT, self.attempt(to, member.password(), command)).await {
                     match ebb_resp::moved_to(&reply) {
                         Some(to) => redirected = Some(to),
                         None => return reply,
@@ -44,31 +44,20 @@ impl Pages {
         timeout(PATIENCE, ask_until_answered).await.unwrap_or(Bytes::from_static(NO_PAGE))
     }
 
-    async fn ask(&mut self, to: SocketAddr, password: &str, command: &[u8]) -> io::Result<Bytes> {
+    async fn attempt(&mut self, to: SocketAddr, password: &str, command: &[u8]) -> io::Result<Bytes> {
         let mut stream = match self.0.take() {
             Some((address, stream)) if address == to => stream,
             _ => {
                 let mut stream = TcpStream::connect(to).await?;
                 stream.set_nodelay(true)?;
-                if call(&mut stream, &ebb_resp::command(&["AUTH", password])).await?.starts_with(b"-") {
+                if ask(&mut stream, &ebb_resp::command(&["AUTH", password])).await?.starts_with(b"-") {
                     return Err(io::ErrorKind::PermissionDenied.into());
                 }
                 stream
             }
         };
-        let reply = call(&mut stream, command).await?;
+        let reply = ask(&mut stream, command).await?;
         self.0 = Some((to, stream));
         Ok(reply)
     }
-}
-
-async fn call(stream: &mut TcpStream, command: &[u8]) -> io::Result<Bytes> {
-    stream.write_all(command).await?;
-    let mut replies = Replies::default();
-    while stream.read_buf(replies.room()).await? > 0 {
-        if let Some(reply) = replies.take() {
-            return Ok(reply);
-        }
-    }
-    Err(io::ErrorKind::UnexpectedEof.into())
 }

@@ -11,6 +11,7 @@ pub mod frame;
 mod handshake;
 mod keepalive;
 pub mod leader;
+pub mod redis;
 pub mod search;
 
 pub use cuts::Gate;

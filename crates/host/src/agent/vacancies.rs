@@ -15,6 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use ebb_api::{Objects, Pod, Record, Stage};
+use ebb_net::redis::ask;
 use ebb_net::{MAGIC, bequest};
 use ebb_resp::{PROBE, command};
 use tokio::io::AsyncWriteExt;
@@ -22,8 +23,6 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
-
-use crate::endpoint::ask;
 
 /// How long a deleted pod's port queues connections before it refuses them.
 const QUEUE_FOR: Duration = Duration::from_secs(2);

@@ -4,8 +4,9 @@ use std::io;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
+use ebb_net::redis::{ask, next_reply};
 use ebb_resp::{PROBE, Replies, command};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::{mpsc, oneshot};
@@ -101,22 +102,5 @@ async fn receive(mut source: ReadHalf<'_>, mut awaited: mpsc::UnboundedReceiver<
             }
         }
         let _ = answer.send(Ok(reply));
-    }
-}
-
-/// Sends a command of the endpoint's own, on a connection that awaits no other reply.
-pub(crate) async fn ask(stream: &mut TcpStream, command: &[u8]) -> io::Result<Bytes> {
-    stream.write_all(command).await?;
-    next_reply(&mut stream.split().0, &mut Replies::default()).await
-}
-
-async fn next_reply(source: &mut ReadHalf<'_>, input: &mut Replies) -> io::Result<Bytes> {
-    loop {
-        if let Some(reply) = input.take() {
-            return Ok(reply);
-        }
-        if source.read_buf(input.room()).await? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
     }
 }

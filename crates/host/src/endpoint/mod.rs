@@ -21,7 +21,6 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-pub(crate) use self::link::ask;
 use self::proxy::Proxy;
 use self::relay::Targets;
 use crate::installation::Setup;

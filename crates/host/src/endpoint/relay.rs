@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ebb_net::redis::ask;
 use ebb_resp::{CUT_OFF, PROBE, command};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -15,7 +16,6 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::conversation::Conversation;
-use super::link::ask;
 
 /// How long a request waits for any member to come up.
 pub(super) const HOLD: Duration = Duration::from_secs(5);
