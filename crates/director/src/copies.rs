@@ -68,7 +68,12 @@ struct Inflow {
 
 impl CopyQueue {
     pub fn receivers(&self) -> BTreeSet<MemberId> {
-        self.running.values().flatten().map(|copy| copy.to).collect()
+        self.receivers_of(|_| true)
+    }
+
+    pub fn receivers_of(&self, wanted: impl Fn(ShardId) -> bool) -> BTreeSet<MemberId> {
+        let orders = self.running.iter().filter(|(shard, _)| wanted(**shard)).flat_map(|(_, orders)| orders);
+        orders.map(|copy| copy.to).collect()
     }
 
     pub fn is_queued(&self, shard: ShardId) -> bool {

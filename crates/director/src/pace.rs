@@ -168,16 +168,19 @@ impl Director {
     pub(crate) fn send_pace(&mut self, map: &ClusterMap) {
         let receivers = self.copies.receivers();
         let cap = self.pace.share_out(map.policy.drain_rate, receivers.len());
-        let is_near = |told: Option<u64>| match (told, cap, map.policy.drain_rate) {
-            (Some(told), Some(cap), None) => told.abs_diff(cap) < cap / 10,
-            _ => told == cap,
-        };
+        let hurried = self.copies.receivers_of(|shard| self.known(shard).outruns_its_copy());
         for member in receivers {
+            let (cap, fixed) =
+                if hurried.contains(&member) { (None, true) } else { (cap, map.policy.drain_rate.is_some()) };
+            let is_near = |&(told, was_fixed): &(Option<u64>, bool)| match (told, cap) {
+                (Some(told), Some(cap)) if !fixed && !was_fixed => told.abs_diff(cap) < cap / 10,
+                _ => (told, was_fixed) == (cap, fixed),
+            };
             let member = self.roster.get_mut(member).filter(|member| member.is_up());
             let Some(session) = member.and_then(|member| member.session.as_mut()) else { continue };
-            if !session.pace.is_some_and(is_near) {
-                session.pace = Some(cap);
-                let order = Order::Pace { bytes_per_second: cap, fixed: map.policy.drain_rate.is_some() };
+            if !session.pace.as_ref().is_some_and(is_near) {
+                session.pace = Some((cap, fixed));
+                let order = Order::Pace { bytes_per_second: cap, fixed };
                 self.actions.push(Action::Send { session: session.id, order });
             }
         }

@@ -202,8 +202,8 @@ impl Director {
         }
         for size in heartbeat.sizes.iter().filter(|size| usize::from(size.shard.0) < map.shards.len()) {
             if self.known(size.shard).watchers.contains(&member) {
-                self.known_mut(size.shard).holders.entry(member).or_default().backlog_bytes =
-                    size.backlog_bytes;
+                let record = &map.shard(size.shard).record;
+                self.known_mut(size.shard).note_backlog(record, member, size.backlog_bytes);
                 self.note_size(map, member, size.shard, size.bytes);
             }
         }

@@ -8,6 +8,7 @@ use ebb_api::{OPERATOR_POD, Size};
 use ebb_protocol::admin::{Blockage, Hindrance};
 use ebb_protocol::{MemberId, ShardId};
 
+use crate::drain;
 use crate::names::name_members;
 use crate::waits::Wait;
 use crate::world::{Member, World, ids};
@@ -107,6 +108,13 @@ pub fn unprovable(world: &World, wait: Wait) -> Wait {
     let is_away = |member: &&Member| missed.contains(&member.id) && member.down_for() >= RESTART;
     let help = revive(world, &Vec::from_iter(world.members().filter(is_away)));
     Wait { shards: short().map(|(shard, _)| *shard).collect(), help, ..wait }
+}
+
+pub fn outgrown_drain(world: &World) -> Option<Wait> {
+    let (name, members) = (world.cluster.name(), world.cluster.spec.members);
+    let wait = Wait::on("the drain falls behind: clients add data faster than drainRate lets it be copied");
+    drain::is_outgrown(world)
+        .then(|| wait.helped_by(format!("ebb scale {name} --members {members} --drain-rate auto")))
 }
 
 pub fn absent_operator(world: &World, away: Duration) -> Option<Wait> {

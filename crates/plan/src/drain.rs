@@ -19,6 +19,10 @@ const WARM_UP: Duration = Duration::from_millis(1500);
 pub const STANDSTILL: u64 = 1000;
 /// At this many times the milestone's rate, the present one is believed instead.
 const SPEED_UP: u64 = 3;
+/// Growth is averaged over this long, since merges make it uneven.
+const GROWTH_WINDOW: Duration = Duration::from_secs(60);
+/// Here a drain takes three times as long as without writes, and beyond it soon hundreds of times.
+const HOPELESS_HEADWIND: f64 = 2.0;
 
 pub fn assumed_rate(spec: &ClusterSpec, receivers: usize) -> u64 {
     spec.drain_rate.bytes_per_second().unwrap_or(u64::MAX).min(ASSUMED_COPY_RATE) * receivers.max(1) as u64
@@ -39,7 +43,13 @@ pub fn next_milestone(world: &World) -> Option<Milestone> {
     }
     let undisturbed = stretch < MILESTONE_INTERVAL * 3 / 2 && stretch < leader_age(seen) && !is_held(world);
     let measured = (copied as f64 / stretch.as_secs_f64()) as u64;
+    let bytes_stored = world.members().map(Member::bytes).sum::<u64>();
+    let grown = if last.bytes_stored == 0 { 0.0 } else { bytes_stored as f64 - last.bytes_stored as f64 };
+    let window = world.since(operation.started_at).saturating_sub(MILESTONE_INTERVAL).min(GROWTH_WINDOW);
+    let surprise = grown - last.growth_per_second as f64 * stretch.as_secs_f64();
     Some(Milestone {
+        bytes_stored,
+        growth_per_second: last.growth_per_second + (surprise / window.max(stretch).as_secs_f64()) as i64,
         at: world.now,
         bytes_copied: seen.copied_bytes,
         bytes_left: seen.bytes_left,
@@ -65,8 +75,8 @@ pub fn drain(world: &World, plan: &Membership, last_seen: Option<&Observation>) 
         Some(seen) if bytes_left == 0 => {
             (plan.joiners.is_empty() && seen.policy.awaited.is_empty()).then_some(0.0)
         }
-        Some(_) if is_held(world) || plan.obstacle.is_some() => None,
-        Some(seen) => rate(world, plan, seen).map(|rate| bytes_left as f64 / rate as f64),
+        Some(_) if is_held(world) || plan.obstacle.is_some() || is_outgrown(world) => None,
+        Some(seen) => rate(world, plan, seen).map(|rate| seconds_for(world, bytes_left, rate)),
     };
     let since_it_began = |operation: &Operation| copied.saturating_sub(operation.bytes_moved_before);
     Drain {
@@ -75,6 +85,23 @@ pub fn drain(world: &World, plan: &Membership, last_seen: Option<&Observation>) 
         bytes_per_second: world.observation.map_or(0, |seen| seen.copy_bytes_per_second),
         eta_seconds,
     }
+}
+
+/// Under a fixed `drainRate`, the bytes that clients add to what is left for each byte that is copied.
+fn headwind(world: &World) -> Option<f64> {
+    world.cluster.spec.drain_rate.bytes_per_second()?;
+    let noted = world.running_operation()?.milestone.filter(|noted| noted.bytes_per_second > 0)?;
+    let share = (world.observation?.bytes_left as f64 / noted.bytes_stored.max(1) as f64).min(1.0);
+    Some(noted.growth_per_second as f64 * share / noted.bytes_per_second as f64).filter(|ratio| *ratio > 0.0)
+}
+
+pub fn is_outgrown(world: &World) -> bool {
+    !is_held(world) && headwind(world).is_some_and(|ratio| ratio >= HOPELESS_HEADWIND)
+}
+
+/// Shards grow while they wait for their turn, so each copy makes the later ones longer, and that compounds.
+fn seconds_for(world: &World, bytes_left: u64, rate: u64) -> f64 {
+    bytes_left as f64 / rate as f64 * headwind(world).map_or(1.0, |ratio| ratio.exp_m1() / ratio)
 }
 
 /// The coordinators count a leaver's data only once it is excluded.

@@ -39,6 +39,7 @@ pub fn status_with(
     if waits.is_empty() {
         waits.extend(open_operation(&world));
     }
+    waits.extend(blockers::outgrown_drain(&world).filter(|_| !waits.is_empty()));
     let mut warnings = warnings(&world, waits.is_empty());
     match blockers::absent_operator(&world, hindsight.operator_away) {
         Some(absent) if waits.is_empty() => warnings.push(absent.text),

@@ -5,6 +5,13 @@ use bytes::Bytes;
 use crate::log::{Entry, LogShape, Position};
 use crate::{BootId, DiskId, ShardId};
 
+pub const HELD_LOG_BYTES: u64 = 64 << 20;
+
+/// How much log a full replica keeps for others to catch up from, where `least` is usually [`HELD_LOG_BYTES`].
+pub fn held_log_room(least: u64, tree_bytes: u64) -> u64 {
+    least.max(tree_bytes / 2)
+}
+
 /// Stored bytes failed a checksum or couldn't be read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("shard {shard} is damaged on this disk: {cause}")]

@@ -103,6 +103,10 @@ pub struct Milestone {
     pub bytes_left: u64,
     /// Over the last stretch without a restart or a halt. 0 if there has been none.
     pub bytes_per_second: u64,
+    /// All members' data.
+    pub bytes_stored: u64,
+    /// How fast that has grown, over about a minute.
+    pub growth_per_second: i64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -42,7 +42,7 @@ impl Default for Limits {
             segment_bytes: 8 << 20,
             window_bytes: 80 << 20,
             table_bytes: 256 << 20,
-            held_log_bytes: 64 << 20,
+            held_log_bytes: ebb_protocol::store::HELD_LOG_BYTES,
             tick: Duration::from_secs(15),
             longest_delay: Duration::from_millis(200),
         }

@@ -155,7 +155,7 @@ impl Replica {
         }
         let mut up_to = self.tree.flushed;
         if !self.released {
-            let cap = held_log_bytes.max(self.tree.bytes() / 2);
+            let cap = ebb_protocol::store::held_log_room(held_log_bytes, self.tree.bytes());
             let mut kept = 0;
             let newest_over_cap = self.backlog.spills.iter().rev().find(|spill| {
                 kept += spill.meta.bytes;
