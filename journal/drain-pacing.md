@@ -41,6 +41,23 @@ runs of each, with two copies running into every receiver. Write p99 before the 
 receiving, so it has no slow tail, which explains the time; two runs are too few to trust the p99. No
 setting gave both 1.5 s and a p99 of 15 ms.
 
+## A cap below the write rate
+
+A drain under a low cap never ended, while `status` gave a time left. We took it for data growing faster than it moved. That happens, but
+ends eventually. What never ends is a copy whose log overflows: the primary keeps only so much for it, and the copy then starts again.
+With two shards of 16 MiB, a cap of 2 MiB/s and 45 MB/s of overwrites, 125 MB had been copied after 60 s, and all 32 MB were still left.
+
+| Option | Why not, or why |
+| --- | --- |
+| Keep all the log, on the primary or on the receiver | A low cap could then fill a disk |
+| Raise the cap by a multiple of the write rate, always | The cap would never be what was asked for |
+| **Lift it for a receiver once half the log's room is used** | It holds until it must yield, and disk use stays bounded. That drain now takes 2 s |
+
+The leader counts the growth of the primary's log since the copy began. Its size alone would count unflushed writes from before.
+
+For growth, the cap stays. With `x` bytes added to what is left for each byte copied, a drain takes `(e^x - 1) / x` times as long, and
+the time left now says so. From `x = 2` on, `status` names the cause instead.
+
 ## How many copies at once
 
 A copy that a crash cuts starts again, so each one in flight is half a shard wasted, on average. One at a

@@ -22,7 +22,9 @@ With the muster, and with pending failovers counted, the same loop relapsed in n
 often, and what it does on an observation is guarded by proofs. `wait` musters only to confirm.
 
 A frozen operator has a pid and no heartbeat. But it asks for the next change as soon as it has the last, so the orchestrator calls it
-absent when no such request has been open for 3 s.
+absent when no such request has been open for 3 s. After 30 s it deletes the pod, which takes the lease too. It counts its own
+checks and not the time, so a pause of the whole machine restarts nothing. The agent could have done this, but it can't tell a hung operator
+from an idle one, nor fence it.
 
 ## Time left
 

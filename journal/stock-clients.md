@@ -66,14 +66,15 @@ that has not been asked yet for one that has finished.
 | Fail a scan that a move crosses | To catch moves between two members' scans, it must also fail scans that begin just after a shrink |
 | One member scans everything | The client's map may lack it, and tools expect a member's own keys |
 | Remember each scan on the server | Cursors of different scans collide, and pooled clients change connections |
-| Answer for every shard led since the connection opened | Chosen. It costs repeats, which Redis allows |
+| Answer for every shard led since the connection opened | Built first. It missed keys when the map was older than the connection by over a minute, and when a member lost its disk |
+| Answer for every shard ever led from this address | Chosen. It costs repeats, which Redis allows |
 
-The cursor gives up 20 bits of its rank to say from which handover on the scan counts. They are shifted by a number that
-is random for each process, so a cursor from before a restart is seen to be foreign, and covers every shard. It passes for
-the process's own with a chance of one in a million, plus as much for each handover that the process has made.
+The first version kept that history in the process, and marked each cursor with where in it the scan began. A member that restarted
+before its turn had forgotten what it led, and a scan found 544 of 600 keys with no error. Counting every shard on its disk mended that,
+but not an empty or old disk.
 
-A scan's first page has no cursor to give a restart away. A member that restarted before its turn had forgotten what it led, and
-a scan found 544 of 600 keys with no error. A process now counts every shard on its disk as led until it started. That repeats keys up
-to three times for a minute after a mass restart; covering every shard instead would repeat them once for each member.
+The fault was in bounding the map's age. Nothing in a `SCAN` tells it, so no member can even know when to fail. So the coordinators keep the whole
+history, and cursors are plain ranks again. It is by address, since a port can pass to another member. The repeats no longer fade, and the endpoint
+is the place for a scan without them.
 
 `redis-cli --scan` at the endpoint used to list one member's keys and exit 0.

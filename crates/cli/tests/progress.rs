@@ -2,9 +2,12 @@
 
 mod support;
 
+use std::time::Duration;
+
+use ebb_check::{Bench, Pace, Workload};
 use rustix::process::Signal;
 use serde_json::Value;
-use support::{Ebb, eventually, items, number, signal, text};
+use support::{Ebb, PATIENCE, eventually, items, number, signal, text};
 
 const HOSTS: &str = "a=1,b=1,c=1,d=1,e=1";
 
@@ -46,7 +49,7 @@ fn convergence_after_a_thaw_is_not_followed_by_a_failover() {
     for round in 0..rounds {
         let zones = ["a b c", "c d e", "b", "d e a"][round % 4];
         ebb.ok(&format!("chaos freeze {zones}"));
-        std::thread::sleep(std::time::Duration::from_millis(1200 + 130 * (round as u64 % 5)));
+        std::thread::sleep(Duration::from_millis(1200 + 130 * (round as u64 % 5)));
         ebb.ok(&format!("chaos thaw {zones}"));
         ebb.wait("db");
         for _ in 0..10 {
@@ -73,6 +76,67 @@ fn a_frozen_operator_and_a_dead_agent_are_named_with_what_helps() {
     });
     assert!(host["pid"].is_null(), "{host}");
     assert!(ebb.ok("status db").contains("no agent reports from e-1"));
+}
+
+#[test]
+fn an_operator_that_hangs_is_restarted_and_an_idle_one_is_not() {
+    let ebb = Ebb::new();
+    let up = ebb.command(&format!("up --hosts {HOSTS}")).env("EBB_OPERATOR_TIMEOUT", "2s").output();
+    assert!(up.unwrap().status.success());
+    ebb.create("db", "members: 6, shards: 16");
+    let first = pid(&ebb, "ebb-operator");
+    std::thread::sleep(Duration::from_secs(3));
+    assert_eq!(pid(&ebb, "ebb-operator"), first);
+
+    signal(first, Signal::STOP);
+    ebb.ok("scale db --members 5");
+    ebb.wait("db");
+    assert!(!ebb.processes().contains(&first));
+    assert!(ebb.ok("events").contains("deleted pod ebb-operator, by the orchestrator"));
+}
+
+#[test]
+fn a_copy_that_its_shards_writes_outrun_is_let_past_the_cap() {
+    let ebb = Ebb::up_with("a=2,b=1,c=1");
+    ebb.create("db", "members: 4, coordinators: 3, shards: 2, drainRate: 1KiB");
+    let workload = Workload {
+        value_bytes: 64 << 10,
+        zipf: 0.0,
+        pace: Pace::Open { rate: 400 },
+        give_up_after: PATIENCE,
+        ..Workload::default()
+    };
+    let load = Bench::connect(&ebb.endpoint("db"), workload.with_data(8 << 20)).unwrap();
+    load.preload().unwrap();
+    load.start("test");
+    // At the cap, the copy would take an hour.
+    ebb.ok("scale db --members 3");
+    ebb.wait("db");
+    assert!(number(&ebb.status("db")["drain"]["bytesMoved"]) > 2 << 20);
+    support::check(load);
+}
+
+#[test]
+fn a_drain_that_new_keys_outgrow_gives_no_time_left_and_names_what_helps() {
+    let ebb = Ebb::up_with("a=2,b=2,c=2");
+    ebb.create("db", "members: 6, coordinators: 3, shards: 64, drainRate: 8KiB");
+    ebb.ok("bench db --data 4MiB --value-size 4KiB --rate 10 --duration 100ms");
+    let workload = Workload {
+        keys: 1 << 20,
+        value_bytes: 1 << 10,
+        zipf: 0.0,
+        pace: Pace::Open { rate: 300 },
+        give_up_after: PATIENCE,
+        ..Workload::default()
+    };
+    let load = Bench::connect(&ebb.endpoint("db"), workload).unwrap();
+    load.start("test");
+    ebb.ok("scale db --members 3");
+    let (blocker, status) = await_blocker(&ebb, "the drain falls behind");
+    assert!(status["drain"]["etaSeconds"].is_null(), "{status}");
+    ebb.ok(text(&blocker["help"]).strip_prefix("ebb ").unwrap());
+    ebb.wait("db");
+    support::check(load);
 }
 
 #[test]

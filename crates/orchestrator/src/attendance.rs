@@ -3,6 +3,12 @@
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use ebb_api::{Command, OPERATOR_POD, Period, PodSelection};
+
+use crate::service::Service;
+
+const CHECKS: u32 = 30;
+
 /// How many watches of everything are open, and when the last one ended.
 pub struct Attendance(Mutex<(usize, Instant)>);
 
@@ -32,5 +38,28 @@ impl Drop for Visit<'_> {
     fn drop(&mut self) {
         let mut state = self.0.state();
         *state = (state.0 - 1, Instant::now());
+    }
+}
+
+impl Service {
+    /// Deletes the operator's pod whenever one process has run for `limit` without following changes. That also
+    /// takes its lease, so it is harmless if it wakes before its agent has killed it.
+    pub async fn restart_hung_operators(&self, limit: Duration) -> ! {
+        let (gap, mut suspect, mut absences) = (limit / CHECKS, None, 0);
+        loop {
+            // Checks are counted, not time, so that a pause of this process or its machine is not held against it.
+            tokio::time::sleep(gap).await;
+            let pod = self.feed.read().objects.pods.get(OPERATOR_POD).cloned();
+            let process = pod.and_then(|pod| Some((pod.metadata.uid, pod.status.pid?)));
+            let absent = process.filter(|_| self.operator.away_for() >= gap);
+            absences = if absent.is_some() && absent == suspect { absences + 1 } else { 0 };
+            suspect = absent;
+            if absences >= CHECKS {
+                absences = 0;
+                let pods = PodSelection::Named(vec![OPERATOR_POD.into()]);
+                let by = format!("the orchestrator, which had not heard from it for {}", Period(limit));
+                let _ = self.command(Command::DeletePods { pods, new_addresses: false }, by, false).await;
+            }
+        }
     }
 }

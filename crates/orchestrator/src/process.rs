@@ -2,7 +2,7 @@
 
 use std::{fs::File, path::Path, process::ExitCode, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use ebb_api::{Home, Period};
 
 use crate::{
@@ -13,8 +13,6 @@ use crate::{
     store::Store,
     writer::{Clock, Writer},
 };
-
-const TICKET_LIFETIME_VARIABLE: &str = "EBB_TICKET_LIFETIME";
 
 /// The whole process. It has no shutdown but a signal, since every reply is already on disk.
 pub fn run(home: &Path) -> ExitCode {
@@ -33,10 +31,15 @@ pub fn run(home: &Path) -> ExitCode {
 
 fn settings_from_environment() -> Result<Settings> {
     let mut settings = Settings::default();
-    if let Ok(text) = std::env::var(TICKET_LIFETIME_VARIABLE) {
-        settings.ticket_lifetime =
-            text.parse::<Period>().map_err(|why| anyhow!("{TICKET_LIFETIME_VARIABLE}: {why}"))?.0;
+    for (variable, setting) in [
+        ("EBB_TICKET_LIFETIME", &mut settings.ticket_lifetime),
+        ("EBB_OPERATOR_TIMEOUT", &mut settings.operator_timeout),
+    ] {
+        if let Ok(text) = std::env::var(variable) {
+            *setting = text.parse::<Period>().map_err(|why| anyhow!("{variable}: {why}"))?.0;
+        }
     }
+    ensure!(settings.operator_timeout.as_secs() >= 1, "EBB_OPERATOR_TIMEOUT must be 1s or more");
     Ok(settings)
 }
 
@@ -50,14 +53,17 @@ pub async fn start(home: &Home, settings: Settings) -> Result<impl Future<Output
         .iter()
         .filter_map(|entry| if let Entry::Event(event) = entry { Some(event.clone()) } else { None });
     let (events, clock) = (events.collect(), Clock::start());
+    let operator_timeout = settings.operator_timeout;
     let core = Core::restore(saved, settings, rand::random(), clock.now());
     let feed = Arc::new(Feed::new(core.objects().clone(), events, rand::random_range(1..u64::MAX)));
     let (writer, failure) = Writer::spawn(core, store, feed.clone(), clock);
-    let serving = server::bind(home, Service::new(feed, writer))?;
+    let service = Arc::new(Service::new(feed, writer));
+    let serving = server::bind(home, service.clone())?;
     Ok(async move {
         let _lock = lock;
         tokio::select! {
             () = serving => Ok(()),
+            never = service.restart_hung_operators(operator_timeout) => never,
             error = failure => Err(error.unwrap_or_else(|_| anyhow!("the store's thread ended"))),
         }
     })

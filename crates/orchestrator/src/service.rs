@@ -41,7 +41,7 @@ pub struct Service {
     pub relay: Relay,
     pub observer: Observer,
     pub survey: Survey,
-    operator: Attendance,
+    pub operator: Attendance,
     writer: Writer,
 }
 

@@ -37,11 +37,17 @@ pub struct Settings {
     pub ticket_lifetime: Duration,
     /// A host is not ready once its agent has been silent for this long.
     pub host_timeout: Duration,
+    /// The operator is restarted once it has run for this long without following changes.
+    pub operator_timeout: Duration,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Settings { ticket_lifetime: Duration::from_secs(3), host_timeout: Duration::from_secs(5) }
+        Settings {
+            ticket_lifetime: Duration::from_secs(3),
+            host_timeout: Duration::from_secs(5),
+            operator_timeout: Duration::from_secs(30),
+        }
     }
 }
 

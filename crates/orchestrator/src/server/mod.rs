@@ -33,7 +33,7 @@ struct App {
 }
 
 /// Binds the API's port, and returns the future that serves it.
-pub fn bind(home: &Home, service: Service) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+pub fn bind(home: &Home, service: Arc<Service>) -> anyhow::Result<impl Future<Output = ()> + use<>> {
     let Identity { token, viewer_key, tls } = Identity::load_or_create(home)?;
     let listener = listen::bind_remembered(&home.address_file())?;
     let mut address = listener.local_addr()?;
@@ -41,8 +41,7 @@ pub fn bind(home: &Home, service: Service) -> anyhow::Result<impl Future<Output 
     if address.ip().is_unspecified() {
         address.set_ip(std::net::Ipv4Addr::LOCALHOST.into());
     }
-    let app =
-        App { service: Arc::new(service), ui_link: format!("http://{address}/?key={viewer_key}").into() };
+    let app = App { service, ui_link: format!("http://{address}/?key={viewer_key}").into() };
     let guarded = |routes: Router<App>, keys: Vec<String>| {
         routes.layer(middleware::from_fn_with_state(Arc::from(keys), require_key)).with_state(app.clone())
     };
