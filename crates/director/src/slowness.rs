@@ -1,9 +1,9 @@
 //! Judges, from one window of members' waits, who is much slower than the others.
 //!
-//! Every comparison is with members that were about as busy, and leaves out the distance between zones. So a
-//! crowded machine, a hot shard, a drain and a distant zone make nobody look slow.
+//! A member is compared with those that were about as busy and with its own zone, and a link with others between
+//! the same zones. So a crowded machine, a hot shard, a drain and a distant zone make nobody look slow.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ebb_protocol::waits::{Samples, SlowPart, Slowness, Waits};
@@ -53,12 +53,14 @@ pub(crate) enum Verdict {
 #[derive(Default)]
 pub(crate) struct Window {
     disks: BTreeMap<MemberId, Samples>,
-    /// By primary and follower.
-    links: BTreeMap<(MemberId, MemberId), Samples>,
+    links: BTreeMap<Link, Samples>,
     work: BTreeMap<MemberId, Work>,
 }
 
 type Delays = BTreeMap<MemberId, Duration>;
+type Links = BTreeMap<Link, Duration>;
+/// A primary and a follower.
+type Link = (MemberId, MemberId);
 
 impl Window {
     pub fn work(&mut self, member: MemberId) -> &mut Work {
@@ -84,46 +86,47 @@ impl Window {
         let is_sidelined = |member| roster.is(member, |it| it.is_sidelined);
         let court = Court { work: &self.work, own_delays: self.own_delays(&links), roster };
 
-        let disks = self.disks.iter().filter_map(|(member, it)| Some((*member, it.typical(length)?)));
-        let mut verdicts = court.compare(SlowPart::Disk, &disks.collect());
+        let disks =
+            self.disks.iter().filter_map(|(member, it)| Some((*member, it.typical(length)?))).collect();
+        let mut verdicts = court.compare(SlowPart::Disk, &disks, &disks);
         let is_sound = |it| !is_sidelined(it) && verdicts.get(&it).is_none_or(|it| *it == Verdict::Quick);
-        let partners = partners(&links, is_sound);
-        let answers = partners.iter().filter_map(|(&member, delays)| {
-            // One on trial has few partners, and the burden of proof.
-            let witnesses = if is_sidelined(member) { 1 } else { WITNESSES };
-            Some((member, *delays.get(delays.len().div_ceil(2).max(witnesses) - 1)?))
-        });
-        for (member, verdict) in court.compare(SlowPart::Answers, &answers.collect()) {
+        let (usual, unusual) = (partners(&links, is_sound), partners(&unusual(&links, roster), is_sound));
+        // What half of its partners waited. One on trial has few of them, and the burden of proof.
+        let by_half = |partners: &BTreeMap<MemberId, Vec<Duration>>| {
+            let delay = |(&member, delays): (&MemberId, &Vec<Duration>)| {
+                let witnesses = if is_sidelined(member) { 1 } else { WITNESSES };
+                Some((member, *delays.get(delays.len().div_ceil(2).max(witnesses) - 1)?))
+            };
+            partners.iter().filter_map(delay).collect()
+        };
+        for (member, verdict) in court.compare(SlowPart::Answers, &by_half(&unusual), &by_half(&usual)) {
             let earlier = verdicts.entry(member).or_insert(verdict);
             if *earlier == Verdict::Quick {
                 *earlier = verdict;
             }
         }
         // Between two bad links, a sound member looks slow too, but to fewer of its partners.
-        let harm = |member| partners.get(&member).map(|delays| delays.iter().sum::<Duration>());
+        let harm = |member| unusual.get(&member).map(|delays| delays.iter().sum::<Duration>());
         let mut verdicts = Vec::from_iter(verdicts);
         verdicts.sort_by_cached_key(|(member, _)| std::cmp::Reverse(harm(*member)));
         verdicts
     }
 
     /// Each link's wait, less twice the quickest answer between its zones: a long way also varies more.
-    fn link_delays(&self, length: Duration, roster: &Roster) -> BTreeMap<(MemberId, MemberId), Duration> {
-        let zones = |&(primary, follower): &(MemberId, MemberId)| {
-            BTreeSet::from([primary, follower].map(|member| roster.members[&member].zone))
-        };
+    fn link_delays(&self, length: Duration, roster: &Roster) -> Links {
         let mut distances = BTreeMap::new();
         for (link, shortest) in self.links.iter().filter_map(|(link, it)| Some((link, it.shortest()?))) {
-            let distance = distances.entry(zones(link)).or_insert(shortest);
+            let distance = distances.entry(zones(*link, roster)).or_insert(shortest);
             *distance = shortest.min(*distance);
         }
         let delay = |link, samples: &Samples| {
-            Some(samples.typical(length)?.saturating_sub(2 * *distances.get(&zones(link))?))
+            Some(samples.typical(length)?.saturating_sub(2 * *distances.get(&zones(link, roster))?))
         };
-        self.links.iter().filter_map(|(link, samples)| Some((*link, delay(link, samples)?))).collect()
+        self.links.iter().filter_map(|(link, samples)| Some((*link, delay(*link, samples)?))).collect()
     }
 
     /// For members with far more requests than others: the part of every wait that may be their own backlog.
-    fn own_delays(&self, links: &BTreeMap<(MemberId, MemberId), Duration>) -> Delays {
+    fn own_delays(&self, links: &Links) -> Delays {
         let mean = self.work.values().map(|work| work.requests).sum::<u64>() / self.work.len().max(1) as u64;
         let hot = self.work.iter().filter(|(_, work)| work.requests >= LIGHT_REQUESTS.max(HOT_BY * mean));
         let least = |member| {
@@ -133,11 +136,37 @@ impl Window {
     }
 }
 
+fn zones((primary, follower): Link, roster: &Roster) -> (usize, usize) {
+    let [first, second] = [primary, follower].map(|member| roster.members[&member].zone);
+    (first.min(second), first.max(second))
+}
+
+/// The same links, with no delay on those that are not far above the like of them between other members.
+fn unusual(links: &Links, roster: &Roster) -> Links {
+    let mut routes: BTreeMap<_, Vec<(Duration, Link)>> = BTreeMap::new();
+    for (&link, &delay) in links {
+        routes.entry(zones(link, roster)).or_default().push((delay, link));
+    }
+    let mut unusual = Links::new();
+    for mut route in routes.into_values() {
+        route.sort_unstable();
+        let (quicker, slower) = route.split_at(route.len().div_ceil(2));
+        for &(delay, link) in &route {
+            let is_apart = |other: &Link| [other.0, other.1].iter().all(|it| ![link.0, link.1].contains(it));
+            let middling = quicker.iter().rev().chain(slower).find(|(_, other)| is_apart(other));
+            let stands_out = middling.is_none_or(|(usual, _)| is_far_above(delay, *usual));
+            unusual.insert(link, if stands_out { delay } else { Duration::ZERO });
+        }
+    }
+    unusual
+}
+
+fn is_far_above(delay: Duration, others: Duration) -> bool {
+    delay >= (others * SLOW_BY).max(others + LEAST_EXCESS)
+}
+
 /// For each member, the delay between it and each sound partner, whichever of them leads, longest first.
-fn partners(
-    links: &BTreeMap<(MemberId, MemberId), Duration>,
-    is_sound: impl Fn(MemberId) -> bool,
-) -> BTreeMap<MemberId, Vec<Duration>> {
+fn partners(links: &Links, is_sound: impl Fn(MemberId) -> bool) -> BTreeMap<MemberId, Vec<Duration>> {
     let mut partners: BTreeMap<MemberId, Delays> = BTreeMap::new();
     for (&(primary, follower), &delay) in links {
         for (member, partner) in [(primary, follower), (follower, primary)] {
@@ -162,30 +191,40 @@ struct Court<'a> {
 }
 
 impl Court<'_> {
-    fn compare(&self, part: SlowPart, delays: &Delays) -> BTreeMap<MemberId, Verdict> {
+    /// Judges each member by its entry in `charges`, against the others' in `delays`.
+    fn compare(&self, part: SlowPart, charges: &Delays, delays: &Delays) -> BTreeMap<MemberId, Verdict> {
         let mut ranked = Vec::from_iter(delays.iter().map(|(member, delay)| (*delay, *member)));
         ranked.retain(|(_, member)| !self.roster.members[member].is_sidelined);
         ranked.sort_unstable();
         let verdict = |member: MemberId, takes: Duration| {
-            let is_far_above = |others: Duration| takes >= (others * SLOW_BY).max(others + LEAST_EXCESS);
+            let exceeds = |others| is_far_above(takes, others);
             let others = || ranked.iter().filter(|(_, other)| *other != member);
-            let median = ranked.get(ranked.len().saturating_sub(1) / 2).map(|(delay, _)| *delay);
+            let zone = |member| self.roster.members[member].zone;
+            let own_zone = self.roster.members[&member].zone;
             // The median is only a shortcut, which spares most members a pass over all the others.
-            if !median.is_some_and(is_far_above) || !percentile(others()).is_some_and(is_far_above) {
+            if !median(&ranked).is_some_and(exceeds)
+                || !percentile(others()).is_some_and(exceeds)
+                || !median(&Vec::from_iter(others().filter(|(_, it)| zone(it) == own_zone).copied()))
+                    .is_none_or(exceeds)
+            {
                 return Verdict::Quick;
             }
             let work = |member: &MemberId| self.work.get(member).copied().unwrap_or_default();
             let as_busy = others().filter(|(_, other)| work(other).is_at_least_half_of(&work(&member)));
             let own_delay = self.own_delays.get(&member).copied().unwrap_or_default();
             match percentile(as_busy) {
-                Some(others_take) if is_far_above(others_take.max(own_delay)) => {
+                Some(others_take) if exceeds(others_take.max(own_delay)) => {
                     Verdict::Slow(Slowness { part, takes, others_take })
                 }
                 _ => Verdict::Excused,
             }
         };
-        delays.iter().map(|(&member, &takes)| (member, verdict(member, takes))).collect()
+        charges.iter().map(|(&member, &takes)| (member, verdict(member, takes))).collect()
     }
+}
+
+fn median(ranked: &[(Duration, MemberId)]) -> Option<Duration> {
+    ranked.get(ranked.len().saturating_sub(1) / 2).map(|(delay, _)| *delay)
 }
 
 fn percentile<'a>(ranked: impl Iterator<Item = &'a (Duration, MemberId)>) -> Option<Duration> {

@@ -129,6 +129,18 @@ fn a_crowded_disk_a_distant_zone_a_hot_shard_and_a_hiccup_change_no_epoch() {
 }
 
 #[test]
+fn nobody_is_blamed_for_a_whole_zone_with_an_uneven_link_or_slow_disks() {
+    for has_slow_disks in [false, true] {
+        let mut cluster = loaded(&[6, 6, 6, 6, 3], MIB);
+        let zone = cluster.in_zone('e').into_iter().map(|member| (member, millis(150)));
+        let Timing { disks, links, jitter, .. } = timing(&mut cluster);
+        *jitter = true;
+        if has_slow_disks { disks } else { links }.extend(zone);
+        watch(&mut cluster, seconds(10), |cluster| cluster.epoch_changes() == 0);
+    }
+}
+
+#[test]
 fn a_member_is_not_blamed_for_the_copies_that_it_receives() {
     let mut cluster = loaded(&[3; 5], 200 * MIB);
     timing(&mut cluster).receiving = millis(80);

@@ -15,6 +15,8 @@ pub struct Timing {
     pub disks: BTreeMap<MemberId, Duration>,
     /// Added to every round trip with the member.
     pub links: BTreeMap<MemberId, Duration>,
+    /// Whether one round trip in each heartbeat is spared that.
+    pub jitter: bool,
     /// Added to a member's syncs while it receives a copy.
     pub receiving: Duration,
     /// It takes 20 MiB a second, and the others next to nothing.
@@ -49,7 +51,11 @@ impl Cluster {
                     && self.members[&other].data.contains_key(&record.id)
                 {
                     let took = sync(other) + link(other) + link(me);
-                    waits.followers.entry(other).or_default().add(samples(took, bytes));
+                    let waited = waits.followers.entry(other).or_default();
+                    waited.add(samples(took, bytes));
+                    if timing.jitter {
+                        waited.record(sync(other), 0);
+                    }
                 }
             }
         }
