@@ -14,6 +14,7 @@ mod limits;
 mod memory;
 mod ports;
 mod process;
+mod saver;
 
 use std::path::Path;
 use std::process::ExitCode;

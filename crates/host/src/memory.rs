@@ -6,6 +6,7 @@
 //!     marks/HASH/owner    a link to a host's folder
 //!     marks/HASH/MEMBER/  that member's marks
 //!     marks/HASH/copies   where the host's members share out its copy bandwidth
+//!     marks/HASH/ID.json  where a cluster's members listen
 //! ```
 //!
 //! An entry whose link leads nowhere belongs to a home that was deleted, and is swept away.
@@ -71,16 +72,20 @@ impl Memory {
         }
     }
 
-    /// Creates a member's folder of marks if it is missing.
-    pub fn marks(&self, host_dir: &Path, cluster: ClusterId, member: MemberId) -> Result<PathBuf> {
+    /// Creates a host's folder if it is missing.
+    pub fn of_host(&self, host_dir: &Path) -> Result<PathBuf> {
         let hash = xxhash_rust::xxh3::xxh3_64(host_dir.as_os_str().as_bytes());
         let host = self.folder("marks")?.join(format!("{hash:016x}"));
         create_private_dir(&host)?;
         match symlink(host_dir, host.join("owner")) {
-            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error.into()),
-            _ => {}
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error.into()),
+            _ => Ok(host),
         }
-        let marks = host.join(format!("{cluster}-{member}"));
+    }
+
+    /// Creates a member's folder of marks if it is missing.
+    pub fn marks(&self, host_dir: &Path, cluster: ClusterId, member: MemberId) -> Result<PathBuf> {
+        let marks = self.of_host(host_dir)?.join(format!("{cluster}-{member}"));
         create_private_dir(&marks)?;
         Ok(marks)
     }

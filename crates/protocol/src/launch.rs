@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +32,8 @@ pub struct MemberLaunch {
     /// A folder for this member alone, in the host's memory: it outlives pods, but not a reboot. The folder
     /// above it is common to the members of this host.
     pub marks: PathBuf,
-    /// A [`Directory`] that the host keeps current, replacing it atomically.
+    /// A [`Directory`] that the host keeps current, replacing it atomically. If the folder above `marks` has a
+    /// [copy](Directory::copy_in), that one is newer.
     pub directory: PathBuf,
     pub config: MemberConfig,
     pub password: String,
@@ -46,6 +47,13 @@ pub struct Directory {
     pub members: BTreeMap<MemberId, SocketAddr>,
     /// The members to ask first.
     pub coordinators: Vec<MemberId>,
+}
+
+impl Directory {
+    /// Where a host's folder in memory has its copy of this file.
+    pub fn copy_in(memory: &Path, file: &Path) -> PathBuf {
+        memory.join(file.file_name().unwrap_or_default())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -57,7 +57,7 @@ pub(super) async fn run(
 
 impl Link {
     async fn find(&self, known: Whereabouts, least_term: u64) -> LeaderLine {
-        let mut directory = DirectoryFile::new(&self.shared.launch.directory);
+        let mut directory = DirectoryFile::new(&self.shared.launch);
         let new_directory = || directory.read_if_changed();
         find_leader(&self.shared.endpoint, Channel::Session, &known, least_term, new_directory).await
     }

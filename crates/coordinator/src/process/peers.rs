@@ -43,7 +43,7 @@ pub(super) struct Peers {
 
 impl Peers {
     pub fn new(shared: Arc<Shared>, events: Events) -> Self {
-        let mut file = DirectoryFile::new(&shared.launch.directory);
+        let mut file = DirectoryFile::new(&shared.launch);
         Self {
             directory: file.read_if_changed().unwrap_or_default(),
             announced: [(shared.launch.member, shared.launch.address)].into(),

@@ -5,15 +5,13 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use ebb_api::{Cursor, Objects, Pod, Role, Touched, Uid, Volume, VolumeLabel};
-use ebb_protocol::launch::{Directory, LAUNCH_FORMAT};
 use rustix::process::Signal;
 use tokio::sync::watch;
-use tracing::warn;
 
+use super::directories::Directories;
 use super::pod::{MemberPlan, Plan, Runner};
 use super::volume::{self, Folder};
 use super::{Agent, is_pod_name};
-use crate::files;
 use crate::process::{self, Process};
 
 /// Closes when a task has ended.
@@ -53,7 +51,7 @@ pub(super) struct Host {
     dying: BTreeMap<String, Ended>,
     folders: BTreeMap<Uid, Folder>,
     destroying: BTreeMap<Uid, Ended>,
-    directories: BTreeMap<ebb_protocol::ClusterId, Directory>,
+    directories: Directories,
     step: u64,
 }
 
@@ -61,11 +59,11 @@ impl Host {
     /// Takes over the pods that an earlier agent of this host left, running or not.
     pub fn resume(agent: Arc<Agent>) -> Result<Host> {
         volume::create_root(&agent.dir)?;
-        files::create_private_dir(&agent.dir.clusters())?;
+        let directories = Directories::start(agent.dir.clone(), agent.ports.memory.clone())?;
         let is_pod = |role| matches!(role, process::Role::Member | process::Role::Operator);
         let found = process::find(|role, path| is_pod(role) && path.starts_with(&agent.dir.0))?;
         let mut found: BTreeMap<_, _> = found.into_iter().map(|one| (one.path, one.process)).collect();
-        let (pods, dying, folders, destroying, directories) = Default::default();
+        let (pods, dying, folders, destroying) = Default::default();
         let mut host = Host { agent: agent.clone(), pods, dying, folders, destroying, directories, step: 0 };
         for dir in agent.dir.pods() {
             if let Some(plan) = Plan::left_in(&dir) {
@@ -95,8 +93,8 @@ impl Host {
                 self.keep_folder(objects, volume);
             }
         }
-        for name in objects.clusters.keys().filter(|name| is_touched(name)) {
-            self.write_directory(objects, name);
+        for cluster in objects.clusters.values().filter(|cluster| is_touched(cluster.name())) {
+            self.directories.follow(objects, cluster);
         }
         // Members that start before their coordinators spend the host's time looking for them.
         let pods = objects.pods.values().filter(|pod| pod.host == here);
@@ -124,35 +122,7 @@ impl Host {
         let Some(label) = label(objects, volume) else { return };
         match self.folders.get(&volume.metadata.uid) {
             Some(folder) => folder.relabel(label),
-            None => drop(self.folders.insert(volume.metadata.uid, Folder::keep(&self.agent.dir, label))),
-        }
-    }
-
-    fn write_directory(&mut self, objects: &Objects, name: &str) {
-        let cluster = &objects.clusters[name];
-        if objects.volumes_of(name).next().is_none() {
-            if self.directories.remove(&cluster.id).is_some() {
-                let _ = std::fs::remove_file(self.agent.dir.directory(cluster.id));
-            }
-            return;
-        }
-        let voters = &cluster.state.coordinators;
-        let mut directory = Directory {
-            format: LAUNCH_FORMAT,
-            members: objects.addresses.get(name).cloned().unwrap_or_default(),
-            coordinators: if voters.is_empty() { Vec::from_iter(cluster.state.seed) } else { voters.clone() },
-        };
-        // An old store may not know every member yet, and a sole voter in doubt must hear from them all.
-        if cluster.requests.adopted || !cluster.state.initialised {
-            let known =
-                files::read_json::<Directory>(&self.agent.dir.directory(cluster.id)).unwrap_or_default();
-            directory.members = known.members.into_iter().chain(directory.members).collect();
-        }
-        if self.directories.get(&cluster.id) != Some(&directory) {
-            match files::write_json(&self.agent.dir.directory(cluster.id), &directory) {
-                Ok(()) => drop(self.directories.insert(cluster.id, directory)),
-                Err(error) => warn!("{error:#}"),
-            }
+            None => drop(self.folders.insert(volume.metadata.uid, Folder::keep(self.agent.clone(), label))),
         }
     }
 

@@ -3,6 +3,7 @@
 //! Each pod and each volume has a task of its own, so nothing waits for anything else. They work on from
 //! their last instructions while the orchestrator is away.
 
+mod directories;
 mod host;
 mod pod;
 mod reporter;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use ebb_api::{Client, ErrorKind, Filter, Home, Join, validate_name};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
@@ -32,6 +34,9 @@ use crate::{Installation, files, limits, off_thread};
 
 const RECONNECT: Duration = Duration::from_millis(100);
 const TIDY_EVERY: Duration = Duration::from_secs(5);
+/// A new spec changes every label of its cluster. Synced all at once, they would take the disk from the members, and
+/// the agent's threads from pods that are to start.
+const LABELS_AT_ONCE: usize = 2;
 
 /// The file that `ebb internal agent` is given. It lies in the host's folder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +59,7 @@ struct Agent {
     executable: PathBuf,
     ports: Ports,
     client: Client,
+    labelling: Semaphore,
     reporter: Reporter,
     trash: Trash,
     vacancies: Vacancies,
@@ -76,6 +82,7 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
     let agent = Arc::new(Agent {
         ports: Ports { ip: settings.ip, range: settings.ports, memory: Memory::of_this_user() },
         executable: installation.executable().into(),
+        labelling: Semaphore::new(LABELS_AT_ONCE),
         reporter: Reporter::default(),
         trash: Trash::start(dir.trash())?,
         vacancies: Vacancies::default(),

@@ -129,7 +129,8 @@ impl Runner {
             }
         }
         self.agent.vacancies.note_ended(&self.plan.pod.metadata.name, self.plan.pod.status.address);
-        let _ = std::fs::remove_file(self.dir.record());
+        let record = self.dir.record();
+        let _ = off_thread(move || Ok(std::fs::remove_file(record)?)).await;
         self.agent.reporter.forget(self.plan.pod.metadata.uid);
     }
 

@@ -37,15 +37,17 @@ pub(super) struct Folder {
 }
 
 impl Folder {
-    pub fn keep(host: &HostDir, label: VolumeLabel) -> Folder {
-        let path = host.volumes().join(label.volume.folder_name());
+    pub fn keep(agent: Arc<Agent>, label: VolumeLabel) -> Folder {
+        let path = agent.dir.volumes().join(label.volume.folder_name());
         let (label, mut labels) = watch::channel(label);
         let ended = Ended::spawn(async move {
             loop {
+                let turn = agent.labelling.acquire().await;
                 let (path, label) = (path.clone(), labels.borrow_and_update().clone());
                 if let Err(error) = off_thread(move || write_label(&path, label)).await {
                     warn!("{error:#}");
                 }
+                drop(turn);
                 if let Ok(Err(_stopped)) = timeout(RECHECK, labels.changed()).await {
                     return;
                 }

@@ -26,6 +26,7 @@ use self::relay::Targets;
 use crate::installation::Setup;
 use crate::memory::Memory;
 use crate::ports::Ports;
+use crate::saver::Saver;
 use crate::{FORMAT, files, limits};
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -51,13 +52,14 @@ struct Front {
     folder: PathBuf,
     ports: Ports,
     doors: BTreeMap<String, Door>,
+    saver: Saver<Remembered>,
 }
 
 pub(crate) async fn run(home: &Path) -> Result<()> {
     let home = Home::new(home)?;
     let setup = Setup::read(&home)?.context("this home has never been started; run `ebb up`")?;
     let ports = Ports { ip: setup.ip, range: setup.ports, memory: Memory::of_this_user() };
-    let mut front = Front { folder: folder(&home), ports, doors: BTreeMap::new() };
+    let mut front = Front { folder: folder(&home), ports, doors: BTreeMap::new(), saver: Saver::start()? };
     files::create_private_dir(&front.folder)?;
     let _lock = files::lock_soon(&front.folder.join("lock"))?.context("the endpoint is already running")?;
 
@@ -115,7 +117,8 @@ impl Front {
         let door =
             |(name, door): (&String, &Door)| (name.clone(), (door.address, door.targets.borrow().clone()));
         let clusters = self.doors.iter().map(door).collect();
-        files::write_json(&self.memory_file(), &Remembered { format: FORMAT, clusters }).and(outcome)
+        self.saver.save(self.memory_file(), Some(Remembered { format: FORMAT, clusters }));
+        outcome
     }
 
     fn open(&mut self, cluster: &str, address: Option<SocketAddr>, targets: Targets) -> Result<()> {

@@ -1,0 +1,80 @@
+//! Keeps files current from a thread of its own, for callers that can't wait for a disk.
+//!
+//! Replacing a file takes seconds on a crowded disk, even with no sync: ext4 writes the new one out at the rename.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use tracing::warn;
+
+use crate::files;
+
+/// Pauses are this many times as long as the saves, so a slow disk gets fewer of them.
+const PATIENCE: u32 = 4;
+
+/// `None` removes the file.
+type Save<T> = (PathBuf, Option<T>);
+
+pub(crate) struct Saver<T>(Sender<Save<T>>);
+
+impl<T: Serialize + Send + 'static> Saver<T> {
+    pub fn start() -> Result<Self> {
+        let (saves, unsaved) = mpsc::channel();
+        let thread = std::thread::Builder::new().name("saver".into());
+        thread.spawn(move || keep_saving(&unsaved)).context("cannot start a thread")?;
+        Ok(Saver(saves))
+    }
+
+    /// Of several contents that wait for one path, only the last is written.
+    pub fn save(&self, path: PathBuf, content: Option<T>) {
+        self.0.send((path, content)).expect("the thread outlives the sender");
+    }
+}
+
+/// A file that can't be written is tried again with the next change to any.
+fn keep_saving<T: Serialize>(unsaved: &Receiver<Save<T>>) {
+    let (mut due, mut last_error) = (BTreeMap::new(), String::new());
+    while let Ok(first) = unsaved.recv() {
+        due.extend([first].into_iter().chain(unsaved.try_iter()));
+        let began = Instant::now();
+        due.retain(|path, content| {
+            let Some(content) = content else {
+                let _ = std::fs::remove_file(path);
+                return false;
+            };
+            let Err(error) = files::write_json(path, content) else { return false };
+            if last_error != error.root_cause().to_string() {
+                warn!("{error:#}");
+                last_error = error.root_cause().to_string();
+            }
+            true
+        });
+        std::thread::sleep(began.elapsed() * PATIENCE);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_file_ends_as_it_was_last_saved_whatever_becomes_of_the_others() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [unwritable, kept, removed] = ["a/b", "kept", "removed"].map(|name| scratch.path().join(name));
+        std::fs::write(&removed, "0").unwrap();
+        let (saves, unsaved) = mpsc::channel();
+        for (path, content) in [(&unwritable, Some(1)), (&kept, Some(2)), (&removed, None), (&kept, Some(3))]
+        {
+            saves.send((path.clone(), content)).unwrap();
+        }
+        drop(saves);
+
+        keep_saving(&unsaved);
+        assert_eq!(files::read_json::<u32>(&kept).unwrap(), 3);
+        assert!(!removed.exists());
+    }
+}
