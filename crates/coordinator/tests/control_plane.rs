@@ -209,6 +209,17 @@ fn everyone_finds_the_quorum_again_on_new_addresses_with_or_without_marks() {
 }
 
 #[test]
+fn a_request_made_with_dead_addresses_goes_on_with_new_ones() {
+    let (mut cluster, all) = (Cluster::new(), ids(1..=MEMBERS));
+    let mut admin = AdminClient::new(CLUSTER, KEY, cluster.directory.clone());
+    admin.set_timeout(Duration::from_secs(30));
+    cluster.stop(&all);
+    cluster.start(all);
+    let request = admin.request_following(&AdminRequest::Observe, || Some(cluster.directory.clone()));
+    assert!(matches!(cluster.runtime.block_on(request), Ok(AdminReply::Observation(_))));
+}
+
+#[test]
 fn a_member_that_slept_through_a_move_of_all_five_finds_the_new_set() {
     let mut cluster = Cluster::new();
     cluster.stop(&ids([MEMBERS]));

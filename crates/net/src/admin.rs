@@ -91,19 +91,33 @@ impl AdminClient {
     /// Follows the leader, so the reply is never [`Refusal::NotLeader`]. Safe to cancel.
     /// [`Change::Bootstrap`] goes to its seed alone.
     pub async fn request(&mut self, request: &AdminRequest) -> Result<AdminReply, AdminError> {
+        self.request_following(request, || None).await
+    }
+
+    /// Like [`request`](Self::request), for a caller that may learn of new addresses meanwhile. The search for the
+    /// leader polls `latest`.
+    pub async fn request_following(
+        &mut self,
+        request: &AdminRequest,
+        latest: impl Fn() -> Option<Directory>,
+    ) -> Result<AdminReply, AdminError> {
         if let AdminRequest::Change { change: Change::Bootstrap { seed }, fence } = request {
             return self.order(seed.id, DirectCall::Bootstrap { seed: seed.clone(), fence: *fence }).await;
         }
         let limit = self.timeout;
-        timeout(limit, self.ask_leader(request)).await.map_err(|_| AdminError::NoLeader(limit))
+        timeout(limit, self.ask_leader(request, &latest)).await.map_err(|_| AdminError::NoLeader(limit))
     }
 
-    async fn ask_leader(&mut self, request: &AdminRequest) -> AdminReply {
+    async fn ask_leader(
+        &mut self,
+        request: &AdminRequest,
+        latest: &impl Fn() -> Option<Directory>,
+    ) -> AdminReply {
         let Self { endpoint, directory, known, line: kept, .. } = self;
         let (endpoint, directory) = (&*endpoint, &*directory);
         let find = |known: Whereabouts, least_term| async move {
             let mut unread = Some(directory.clone());
-            find_leader(endpoint, Channel::Admin, &known, least_term, || unread.take()).await
+            find_leader(endpoint, Channel::Admin, &known, least_term, || unread.take().or_else(latest)).await
         };
         loop {
             // Taken while in use, so that a cancelled request's reply can't answer the next one.

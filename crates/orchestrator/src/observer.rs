@@ -99,7 +99,7 @@ impl Observer {
         line.client.set_directory(contact.directory);
         let asked = Instant::now();
         let seen = tokio::select! {
-            reply = line.client.request(&request) => match reply {
+            reply = line.client.request_following(&request, || self.directory(cluster)) => match reply {
                 Ok(AdminReply::Observation(observation)) => Some(Arc::from(observation)),
                 _ => None,
             },
@@ -126,7 +126,12 @@ impl Observer {
     }
 
     pub async fn ask(&self, cluster: &str, request: &AdminRequest) -> Result<AdminReply> {
-        answered(cluster, self.client(cluster)?.request(request).await)
+        answered(cluster, self.client(cluster)?.request_following(request, || self.directory(cluster)).await)
+    }
+
+    /// While pods restart, a search that kept its first addresses might know no live one.
+    fn directory(&self, cluster: &str) -> Option<Directory> {
+        Some(self.feed.read().objects.directory(cluster))
     }
 
     fn contact(&self, name: &str) -> Result<Contact> {

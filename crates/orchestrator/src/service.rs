@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -12,11 +13,11 @@ use ebb_api::{
 };
 use ebb_protocol::{
     ShardId,
-    admin::{AdminReply, AdminRequest, ShardView},
+    admin::{AdminReply, AdminRequest, Observation, ShardView},
     slots::slots_of,
 };
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::{
     Observations,
@@ -34,7 +35,11 @@ use crate::{
 /// How long a reply waits for something that an agent or the front process does within milliseconds.
 const PATIENCE: Duration = Duration::from_secs(10);
 const SILENCE_PATIENCE: Duration = Duration::from_secs(6);
-const REFINE_TIMEOUT: Duration = Duration::from_secs(2);
+/// `ebb status` and a dry run answer within a second, so the coordinators get this long. Their own followers give up
+/// on a leader sooner.
+const QUESTION_PATIENCE: Duration = Duration::from_millis(750);
+/// A muster that takes longer is waiting for a member.
+const QUICK_MUSTER: Duration = Duration::from_millis(250);
 
 pub struct Service {
     pub feed: Arc<Feed>,
@@ -101,15 +106,19 @@ impl Service {
             }
             _ => BTreeMap::new(),
         };
+        let deadline = Instant::now() + if dry_run { QUESTION_PATIENCE } else { PATIENCE };
         let observe = async |name: String| {
-            let observation = self.observer.observe(&name).await?;
+            let observation = timeout_at(deadline, self.observer.observe(&name)).await.ok()??;
             Some((name, Arc::unwrap_or_clone(observation)))
         };
-        let observed = join_all(clusters.into_iter().map(observe)).await.into_iter().flatten().collect();
+        let observed: Observations =
+            join_all(clusters.into_iter().map(observe)).await.into_iter().flatten().collect();
+        let answering: BTreeSet<String> = observed.keys().cloned().collect();
         let (reply, version) = self.writer.submit(Request::User { by, dry_run, command }, observed).await?;
         let Reply::Outcome(mut outcome) = reply else { unreachable!("a command gets an outcome") };
         if dry_run {
-            join_all(outcome.clusters.iter_mut().map(|preview| self.refine(preview, &volume_sizes))).await;
+            let previews = outcome.clusters.iter_mut().filter(|preview| answering.contains(&preview.name));
+            join_all(previews.map(|preview| self.refine(preview, &volume_sizes, deadline))).await;
         }
         if kills {
             outcome.warnings.extend(self.await_kills(version).await);
@@ -118,18 +127,27 @@ impl Service {
     }
 
     /// Replaces the planner's estimates by what the coordinators' real placement would do, if they answer soon.
-    async fn refine(&self, preview: &mut Preview, new_volume_sizes: &BTreeMap<String, Size>) {
+    async fn refine(
+        &self,
+        preview: &mut Preview,
+        new_volume_sizes: &BTreeMap<String, Size>,
+        deadline: Instant,
+    ) {
         let moves_data = !(preview.leaving.is_empty() && preview.joining.is_empty());
         let Some(snapshot) = self.feed.read().objects.snapshot(&preview.name).filter(|_| moves_data) else {
             return;
         };
         let question = ebb_plan::placement_question(&snapshot, preview);
         if let Ok(Ok(AdminReply::Preview(placed))) =
-            timeout(REFINE_TIMEOUT, self.observer.ask(&preview.name, &question)).await
+            timeout_at(deadline, self.observer.ask(&preview.name, &question)).await
         {
             let volume_size =
                 new_volume_sizes.get(&preview.name).unwrap_or(&snapshot.cluster.spec.volume_size);
             ebb_plan::refine_preview(preview, &snapshot, volume_size.0, &placed);
+        } else {
+            preview
+                .warnings
+                .push("the coordinators did not answer in time, so the sizes are estimates".into());
         }
     }
 
@@ -181,6 +199,24 @@ impl Service {
         self.status_by(Evidence::Muster, name).await
     }
 
+    /// For a person. It waits out a slow muster only if nothing else keeps the cluster from being converged.
+    pub async fn prompt_status(&self, name: &str) -> Result<Status> {
+        let deadline = Instant::now() + QUESTION_PATIENCE;
+        let mut mustered = pin!(self.status(name));
+        let unmustered = async {
+            sleep(QUICK_MUSTER).await;
+            let observed = timeout_at(deadline, self.observer.observe(name)).await.ok().flatten();
+            sleep_until(deadline).await;
+            self.status_from(observed.as_deref(), name)
+        };
+        let status = tokio::select! {
+            biased;
+            status = &mut mustered => return status,
+            status = unmustered => status?,
+        };
+        if status.converged { mustered.await } else { Ok(status) }
+    }
+
     /// For callers that ask again and again. It troubles the members only to confirm that all is well.
     async fn glance(&self, name: &str) -> Result<Status> {
         let status = self.status_by(Evidence::Heartbeats, name).await?;
@@ -188,7 +224,10 @@ impl Service {
     }
 
     async fn status_by(&self, evidence: Evidence, name: &str) -> Result<Status> {
-        let observed = self.observer.observe_by(evidence, name).await;
+        self.status_from(self.observer.observe_by(evidence, name).await.as_deref(), name)
+    }
+
+    fn status_from(&self, observed: Option<&Observation>, name: &str) -> Result<Status> {
         let (snapshot, version) = {
             let objects = &self.feed.read().objects;
             (objects.snapshot_with(lookup::cluster(objects, name)?.clone()), objects.version)
@@ -196,7 +235,7 @@ impl Service {
         let last_seen = self.observer.last_seen(snapshot.cluster.id);
         let hindsight =
             ebb_plan::Hindsight { last_seen: last_seen.as_deref(), operator_away: self.operator.away_for() };
-        let status = ebb_plan::status_with(&snapshot, observed.as_deref(), hindsight, jiff::Timestamp::now());
+        let status = ebb_plan::status_with(&snapshot, observed, hindsight, jiff::Timestamp::now());
         Ok(Status { version, ..status })
     }
 

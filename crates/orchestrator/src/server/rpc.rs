@@ -55,7 +55,7 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
             json(objects.ledger(lookup::cluster(objects, &cluster)?.id))
         }
         Query::Changes { filter, after, wait } => json(service.changes(&filter, after, wait).await?),
-        Query::Status { cluster } => json(service.status(&cluster).await?),
+        Query::Status { cluster } => json(service.prompt_status(&cluster).await?),
         Query::NextStatus { cluster, after, patience } => {
             json(service.next_status(&cluster, after, patience).await?)
         }
