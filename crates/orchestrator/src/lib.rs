@@ -1,6 +1,6 @@
 //! The API process: it stores specs, pods, volumes and the ledger, admits requests, and feeds watches.
 //!
-//! [`Core`] decides, with no I/O. One thread (`writer`) runs it and commits its entries to the `store`; only then
+//! [`Core`] decides, with no I/O. The `writer` runs it and commits its entries to the `store`; only then
 //! does the `feed` show them to readers. The `service` adds what the coordinators say right now, and the `server`
 //! speaks HTTP to `ebb`, `kubectl`, browsers and Prometheus.
 
@@ -15,6 +15,7 @@ mod relay;
 mod server;
 mod service;
 mod store;
+mod store_file;
 mod survey;
 mod writer;
 

@@ -1,17 +1,20 @@
 //! The core's entries on disk, in redb.
 
-use std::path::Path;
+use std::{collections::BTreeMap, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use redb::{Database, Durability, ReadableTable, TableDefinition};
+use redb::{Database, ReadableTable, TableDefinition};
 
-use crate::Entry;
+use crate::{Entry, store_file::StoreFile};
 
 const ENTRIES: TableDefinition<&str, &[u8]> = TableDefinition::new("entries");
 const FORMATS: TableDefinition<(), u32> = TableDefinition::new("format");
 const FORMAT: u32 = 1;
-/// The store is read once, at the start, so it needs little cache.
-const CACHE_BYTES: usize = 8 << 20;
+/// Enough for a whole fleet, since the kernel keeps no copy of what is written.
+const CACHE_BYTES: usize = 32 << 20;
+
+/// The newest entry for each [`Entry::key`].
+pub type Unsaved = BTreeMap<String, Entry>;
 
 pub struct Store {
     database: Database,
@@ -43,7 +46,8 @@ impl Store {
         if !path.try_exists()? {
             Self::create(path)?;
         }
-        let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
+        let database =
+            Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(StoreFile::open(path)?)?;
         let transaction = database.begin_write()?;
         let format = transaction.open_table(FORMATS)?.insert((), FORMAT)?.map_or(FORMAT, |old| old.value());
         ensure!(format == FORMAT, "its format is {format}, and this version of ebb reads {FORMAT}");
@@ -59,16 +63,15 @@ impl Store {
         Ok((Store { database }, entries))
     }
 
-    /// Writes the entries atomically. Without `sync` they are lost in a crash, unless a later write syncs.
-    pub fn write(&self, entries: &[Entry], sync: bool) -> Result<()> {
-        let mut transaction = self.database.begin_write()?;
-        transaction.set_durability(if sync { Durability::Immediate } else { Durability::None })?;
+    /// Writes the entries atomically and durably.
+    pub fn write(&self, entries: &Unsaved) -> Result<()> {
+        let transaction = self.database.begin_write()?;
         let mut table = transaction.open_table(ENTRIES)?;
-        for entry in entries {
+        for (key, entry) in entries {
             if entry.is_removal() {
-                table.remove(entry.key().as_str())?;
+                table.remove(key.as_str())?;
             } else {
-                table.insert(entry.key().as_str(), serde_json::to_vec(entry)?.as_slice())?;
+                table.insert(key.as_str(), serde_json::to_vec(entry)?.as_slice())?;
             }
         }
         drop(table);

@@ -1,4 +1,5 @@
-//! The thread that owns the core and the store. Requests that queue up during one sync share the next.
+//! The threads that own the core and the store. The core goes on while the store syncs, and whatever it decides
+//! meanwhile shares the next sync.
 
 use std::{
     sync::{Arc, mpsc},
@@ -8,12 +9,20 @@ use std::{
 use ebb_api::{Error, Reply, Request, Result};
 use tokio::sync::oneshot;
 
-use crate::{Core, Now, Observations, feed::Feed, store::Store};
+use crate::{
+    Core, Entry, Now, Observations,
+    feed::Feed,
+    store::{Store, Unsaved},
+};
 
 const TICK: Duration = Duration::from_millis(500);
 /// Its log may be on the same full disk, so these replies may be the only word of why it stopped.
 const TIME_FOR_LAST_REPLIES: Duration = Duration::from_secs(1);
 const LARGEST_GROUP: usize = 512;
+/// What nobody was promised is saved at a tick, once this many times the last write's duration has passed. A slow
+/// disk then seldom holds up the news of pods.
+const UNPROMISED_PATIENCE: u32 = 20;
+const SLOW_WRITE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub struct Clock(Instant);
@@ -37,6 +46,12 @@ struct Job {
     answer: Answer,
 }
 
+struct Decision {
+    entries: Vec<Entry>,
+    /// Due once the entries, and all that were promised before, are on disk.
+    reply: Option<(Answer, Result<(Reply, u64)>)>,
+}
+
 pub struct Writer {
     jobs: mpsc::Sender<Job>,
 }
@@ -51,9 +66,11 @@ impl Writer {
         clock: Clock,
     ) -> (Writer, oneshot::Receiver<anyhow::Error>) {
         let (jobs, queue) = mpsc::channel();
+        let (decisions, unstored) = mpsc::channel();
         let (stopped, failure) = oneshot::channel();
+        std::thread::spawn(move || decide(core, clock, &queue, &decisions));
         std::thread::spawn(move || {
-            if let Err(error) = work(core, &store, &feed, clock, &queue) {
+            if let Err(error) = persist(&store, &feed, &unstored) {
                 let _ =
                     stopped.send(error.context("cannot write the store; check its disk, then run `ebb up`"));
             }
@@ -61,7 +78,7 @@ impl Writer {
         (Writer { jobs }, failure)
     }
 
-    /// Returns once the writes are stored and visible to watches.
+    /// Returns once the writes are stored and visible to watches, unless the request is one that promises nothing.
     pub async fn submit(&self, request: Request, observed: Observations) -> Result<(Reply, u64)> {
         let (answer, answered) = oneshot::channel();
         let _ = self.jobs.send(Job { request, observed, answer });
@@ -71,63 +88,85 @@ impl Writer {
     }
 }
 
-fn work(
-    mut core: Core,
-    store: &Store,
-    feed: &Feed,
-    clock: Clock,
-    queue: &mpsc::Receiver<Job>,
-) -> anyhow::Result<()> {
+/// Nobody hears of a decision before it is stored, with three exceptions that promise nothing: a dry run, a ticket,
+/// which no restart outlives, and an agent's report, which it repeats when it joins a restarted orchestrator.
+fn decide(mut core: Core, clock: Clock, queue: &mpsc::Receiver<Job>, decisions: &mpsc::Sender<Decision>) {
     let mut next_tick = Instant::now();
-    let mut unsynced = false;
     loop {
-        let first = match queue.recv_timeout(next_tick.saturating_duration_since(Instant::now())) {
-            Err(mpsc::RecvTimeoutError::Disconnected) => return Ok(()),
-            received => received.ok(),
+        let decision = match queue.recv_timeout(next_tick.saturating_duration_since(Instant::now())) {
+            Err(mpsc::RecvTimeoutError::Disconnected) => return,
+            Err(mpsc::RecvTimeoutError::Timeout) => None,
+            Ok(Job { request, observed, answer }) => {
+                let is_promise = !matches!(
+                    request,
+                    Request::Report(_) | Request::TakeTicket { .. } | Request::User { dry_run: true, .. }
+                );
+                let (result, entries) = match core.handle(request, &observed, clock.now()) {
+                    Ok((reply, entries)) => (Ok((reply, core.objects().version)), entries),
+                    Err(error) => (Err(error), Vec::new()),
+                };
+                if is_promise {
+                    Some(Decision { entries, reply: Some((answer, result)) })
+                } else {
+                    let _ = answer.send(result);
+                    (!entries.is_empty()).then_some(Decision { entries, reply: None })
+                }
+            }
         };
-        let (mut entries, mut answers, mut sync) = (Vec::new(), Vec::new(), false);
-        for Job { request, observed, answer } in first.into_iter().chain(queue.try_iter()).take(LARGEST_GROUP)
-        {
-            // An agent says all of its report again when it joins a restarted orchestrator.
-            let repeatable = matches!(request, Request::Report(_));
-            let result = core.handle(request, &observed, clock.now()).map(|(reply, written)| {
-                sync |= !repeatable && !written.is_empty();
-                entries.extend(written);
-                (reply, core.objects().version)
-            });
-            answers.push((answer, result));
-        }
-        if Instant::now() >= next_tick {
+        let tick = (Instant::now() >= next_tick).then(|| {
             next_tick = Instant::now() + TICK;
-            entries.extend(core.tick(clock.now()));
-            sync |= unsynced;
+            Decision { entries: core.tick(clock.now()), reply: None }
+        });
+        if decision.into_iter().chain(tick).any(|decision| decisions.send(decision).is_err()) {
+            return;
         }
-        if sync || !entries.is_empty() {
-            if let Err(error) = store.write(&entries, sync) {
-                refuse_for_a_while(&error, answers.into_iter().map(|(answer, _)| answer), queue);
+    }
+}
+
+fn persist(store: &Store, feed: &Feed, decisions: &mpsc::Receiver<Decision>) -> anyhow::Result<()> {
+    let (mut unsaved, mut save_by) = (Unsaved::default(), Instant::now());
+    while let Ok(first) = decisions.recv() {
+        let (mut entries, mut replies, mut is_promised) = (Vec::new(), Vec::new(), false);
+        for decision in [first].into_iter().chain(decisions.try_iter()).take(LARGEST_GROUP) {
+            is_promised |= decision.reply.is_some() && !decision.entries.is_empty();
+            entries.extend(decision.entries);
+            replies.extend(decision.reply);
+        }
+        unsaved.extend(entries.iter().map(|entry| (entry.key(), entry.clone())));
+        if is_promised || (entries.is_empty() && !unsaved.is_empty() && Instant::now() >= save_by) {
+            let began = Instant::now();
+            if let Err(error) = store.write(&std::mem::take(&mut unsaved)) {
+                refuse_for_a_while(&error, replies.into_iter().map(|(answer, _)| answer), decisions);
                 return Err(error);
             }
-            unsynced = !sync;
+            if began.elapsed() >= SLOW_WRITE {
+                tracing::warn!("the store's disk is slow: a write took {:.1?}", began.elapsed());
+            }
+            save_by = Instant::now() + began.elapsed() * UNPROMISED_PATIENCE;
+        }
+        if !entries.is_empty() {
             feed.publish(entries);
         }
-        for (answer, result) in answers {
+        for (answer, result) in replies {
             let _ = answer.send(result);
         }
     }
+    Ok(())
 }
 
 fn refuse_for_a_while(
     error: &anyhow::Error,
     waiting: impl Iterator<Item = Answer>,
-    queue: &mpsc::Receiver<Job>,
+    decisions: &mpsc::Receiver<Decision>,
 ) {
     let message = format!(
         "the orchestrator cannot write its store, and stops: {error:#}; check its disk, then run `ebb up` and see \
          whether this request took effect"
     );
     let end = Instant::now() + TIME_FOR_LAST_REPLIES;
-    let later = std::iter::from_fn(|| queue.recv_timeout(end.checked_duration_since(Instant::now())?).ok());
-    for answer in waiting.chain(later.map(|job| job.answer)) {
+    let later =
+        std::iter::from_fn(|| decisions.recv_timeout(end.checked_duration_since(Instant::now())?).ok());
+    for answer in waiting.chain(later.filter_map(|decision| Some(decision.reply?.0))) {
         let _ = answer.send(Err(Error::failed(&message)));
     }
 }
