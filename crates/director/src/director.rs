@@ -139,7 +139,11 @@ impl Director {
 
     /// When to poll again if nothing happens before.
     pub fn deadline(&self) -> Time {
-        let timers = [self.roster.roll_call_until(), self.publisher.deadline(self.roster.members.len())];
+        let timers = [
+            self.roster.roll_call_until(),
+            self.musters.deadline(),
+            self.publisher.deadline(self.roster.members.len()),
+        ];
         timers.into_iter().flatten().fold(self.next_sweep, Time::min)
     }
 
@@ -210,8 +214,7 @@ impl Director {
     }
 
     fn touch(&mut self, member: MemberId) {
-        self.publisher.peers.insert(member);
-        self.publisher.is_urgent = true;
+        self.publisher.note_change(member);
         self.dirty.extend(self.roster.get(member).iter().flat_map(|member| &member.shards));
     }
 

@@ -24,6 +24,10 @@ struct Round {
 }
 
 impl Musters {
+    pub fn deadline(&self) -> Option<Time> {
+        self.rounds.values().next().map(|round| round.deadline)
+    }
+
     pub fn on_present(&mut self, member: MemberId, round: u64) {
         for (_, round) in self.rounds.range_mut(..=round) {
             round.unanswered.remove(&member);

@@ -22,14 +22,34 @@ pub(crate) struct Publisher {
     pub newcomers: BTreeSet<MemberId>,
     pub records: BTreeSet<ShardId>,
     /// Changed since the last broadcast.
-    pub peers: BTreeSet<MemberId>,
+    peers: BTreeMap<MemberId, Tally>,
     pub routes: BTreeSet<ShardId>,
     /// Without these changes, clients are sent to a member that is gone.
     pub is_urgent: bool,
     last_broadcast: Time,
+    peer_changes: Tally,
+    audience: BTreeMap<MemberId, Listener>,
+}
+
+/// A count of changes to peers, which dates each change.
+type Tally = u64;
+
+/// What a member has been told in its present session.
+struct Listener {
+    /// Its complete update had the changes up to this one.
+    complete_at: Tally,
+    /// The peers that its records have mentioned, each with the changes that it was then sent up to. It is told
+    /// only their boots, which are most of a peer's bytes.
+    partners: BTreeMap<MemberId, Tally>,
 }
 
 impl Publisher {
+    pub fn note_change(&mut self, peer: MemberId) {
+        self.peer_changes += 1;
+        self.peers.insert(peer, self.peer_changes);
+        self.is_urgent = true;
+    }
+
     pub fn deadline(&self, members: usize) -> Option<Time> {
         let least = BROADCAST_GAP_PER_MEMBER * members as u32;
         let gap = if self.is_urgent { least } else { least.max(UNHURRIED_GAP) };
@@ -50,8 +70,17 @@ fn route(record: &ShardRecord) -> Option<(ShardId, MemberId)> {
     record.active.as_ref().map(|active| (record.id, active.epoch.primary))
 }
 
-fn empty_update(map: &ClusterMap) -> MapUpdate {
-    MapUpdate { version: map.version(), shard_count: map.shards.len() as u32, ..MapUpdate::default() }
+fn with_routes(map: &ClusterMap, shards: impl Iterator<Item = ShardId>) -> MapUpdate {
+    MapUpdate {
+        version: map.version(),
+        shard_count: map.shards.len() as u32,
+        routes: shards.filter_map(|shard| route(&map.shard(shard).record)).collect(),
+        ..MapUpdate::default()
+    }
+}
+
+fn as_stranger(peer: Peer) -> Peer {
+    Peer { boot: None, ..peer }
 }
 
 impl Director {
@@ -64,20 +93,21 @@ impl Director {
             }
         }
         if !newcomers.is_empty() {
-            let all = map.records().map(|record| record.id);
-            let complete = MapUpdate { complete: true, ..self.common_update(map, map.members.keys(), all) };
+            let complete = MapUpdate {
+                complete: true,
+                peers: map.members.keys().filter_map(|id| self.peer(map, *id)).map(as_stranger).collect(),
+                ..with_routes(map, map.records().map(|record| record.id))
+            };
             for member in newcomers {
+                let listener =
+                    Listener { complete_at: self.publisher.peer_changes, partners: BTreeMap::new() };
+                self.publisher.audience.insert(member, listener);
                 let shards = self.roster.get(member).map(|it| Vec::from_iter(it.shards.iter().copied()));
                 self.send_records(map, member, complete.clone(), &shards.unwrap_or_default());
             }
         }
         for (member, shards) in records {
-            // The peers that these records mention can't wait for the next broadcast.
-            let named = shards.iter().flat_map(|shard| mentioned(&map.shard(*shard).record)).chain([member]);
-            let peers: BTreeSet<MemberId> =
-                named.filter(|peer| self.publisher.peers.contains(peer)).collect();
-            let update = self.common_update(map, peers.iter(), shards.iter().copied());
-            self.send_records(map, member, update, &shards);
+            self.send_records(map, member, with_routes(map, shards.iter().copied()), &shards);
         }
         if self.publisher.deadline(self.roster.members.len()).is_some_and(|deadline| self.now >= deadline) {
             self.broadcast(map);
@@ -85,36 +115,59 @@ impl Director {
     }
 
     fn broadcast(&mut self, map: &ClusterMap) {
-        let (peers, routes) =
-            (std::mem::take(&mut self.publisher.peers), std::mem::take(&mut self.publisher.routes));
-        let update = self.common_update(map, peers.iter(), routes.into_iter());
-        for session in self.roster.members.values().filter_map(|member| member.live_session()) {
-            self.actions.push(Action::Send { session: session.id, order: Order::Map(update.clone()) });
+        let mut common = with_routes(map, std::mem::take(&mut self.publisher.routes).into_iter());
+        let mut changed = Vec::new();
+        for (id, at) in std::mem::take(&mut self.publisher.peers) {
+            match self.peer(map, id) {
+                Some(peer) => changed.push((peer, at)),
+                None => common.forgotten.push(id),
+            }
+        }
+        self.publisher.audience.retain(|member, _| self.roster.is_up(*member));
+        for (member, listener) in &self.publisher.audience {
+            let Some(session) = self.roster.session(*member) else { continue };
+            let news = changed.iter().filter_map(|(peer, at)| match listener.partners.get(&peer.id) {
+                Some(told) => (at > told).then(|| peer.clone()),
+                None => (*at > listener.complete_at).then(|| as_stranger(peer.clone())),
+            });
+            let update = MapUpdate { peers: news.collect(), ..common.clone() };
+            if !(update.peers.is_empty() && update.routes.is_empty() && update.forgotten.is_empty()) {
+                self.actions.push(Action::Send { session: session.id, order: Order::Map(update) });
+            }
         }
         (self.publisher.last_broadcast, self.publisher.is_urgent) = (self.now, false);
     }
 
-    fn common_update<'a>(
-        &self,
-        map: &ClusterMap,
-        members: impl Iterator<Item = &'a MemberId>,
-        routes: impl Iterator<Item = ShardId>,
-    ) -> MapUpdate {
-        let mut update = empty_update(map);
-        update.routes = routes.filter_map(|shard| route(&map.shard(shard).record)).collect();
-        for &id in members {
-            match map.members.get(&id) {
-                Some(member) => update.peers.push(Peer {
-                    id,
-                    address: member.start.map(|start| start.address),
-                    boot: member.start.map(|start| start.boot),
-                    up: self.roster.is(id, |it| it.liveness != crate::roster::Liveness::Down),
-                    leaving: member.standing != Standing::Active,
-                }),
-                None => update.forgotten.push(id),
+    fn peer(&self, map: &ClusterMap, id: MemberId) -> Option<Peer> {
+        let member = map.members.get(&id)?;
+        Some(Peer {
+            id,
+            address: member.start.map(|start| start.address),
+            boot: member.start.map(|start| start.boot),
+            up: self.roster.is(id, |it| it.liveness != crate::roster::Liveness::Down),
+            leaving: member.standing != Standing::Active,
+        })
+    }
+
+    /// The peers that a record mentions can't wait for the next broadcast.
+    fn introduce(&mut self, map: &ClusterMap, member: MemberId, shards: &[ShardId], update: &mut MapUpdate) {
+        let Publisher { audience, peers: changed, peer_changes, .. } = &mut self.publisher;
+        let Some(listener) = audience.get_mut(&member) else { return };
+        let named = shards.iter().flat_map(|shard| mentioned(&map.shard(*shard).record)).chain([member]);
+        let is_news = |peer: &MemberId| {
+            let told = listener.partners.insert(*peer, *peer_changes);
+            told.is_none_or(|told| changed.get(peer).is_some_and(|at| *at > told))
+        };
+        for id in Vec::from_iter(named.filter(is_news)) {
+            let Some(peer) = self.peer(map, id) else {
+                update.forgotten.push(id);
+                continue;
+            };
+            match update.peers.binary_search_by_key(&id, |listed| listed.id) {
+                Ok(place) => update.peers[place] = peer,
+                Err(place) => update.peers.insert(place, peer),
             }
         }
-        update
     }
 
     fn send_records(
@@ -130,6 +183,7 @@ impl Director {
             true => led.iter().copied().collect(),
             false => shards.iter().copied().filter(|shard| led.contains(shard)).collect(),
         };
+        self.introduce(map, member, shards, &mut update);
         for &shard in shards {
             let record = &map.shard(shard).record;
             update.shards.push(record.clone());

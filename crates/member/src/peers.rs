@@ -66,7 +66,9 @@ impl Peers {
     /// Drops the link to a process that the map has replaced: its machine may never say goodbye.
     pub fn notice(&self, peer: &Peer) {
         let mut links = self.0.borrow_mut();
-        if links.get(&peer.id).is_some_and(|link| peer.up && link.boot.get() != peer.boot)
+        if links
+            .get(&peer.id)
+            .is_some_and(|link| peer.up && peer.boot.is_some() && link.boot.get() != peer.boot)
             && let Some(link) = links.remove(&peer.id)
         {
             link.close.notify_one();

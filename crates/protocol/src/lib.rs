@@ -10,6 +10,7 @@ pub mod log;
 pub mod map;
 pub mod metrics;
 pub mod operation;
+mod peers;
 mod routes;
 pub mod slots;
 pub mod store;

@@ -108,6 +108,7 @@ pub struct Peer {
     pub id: MemberId,
     /// One port serves clients and peers. `None` until the member first registers.
     pub address: Option<SocketAddr>,
+    /// Only for a peer that one of the recipient's records has mentioned.
     pub boot: Option<BootId>,
     pub up: bool,
     /// Excluded or retired. A leaver keeps its files until its volume goes.
@@ -124,6 +125,7 @@ pub struct MapUpdate {
     pub complete: bool,
     /// 0 until the cluster has shards.
     pub shard_count: u32,
+    #[serde(with = "crate::peers")]
     pub peers: Vec<Peer>,
     /// Members that are gone for good.
     pub forgotten: Vec<MemberId>,

@@ -46,3 +46,19 @@ fn messages_grow_no_faster_than_the_cluster() {
     let orders: Vec<u64> = sizes.split(',').map(|size| orders_per_shard(size.parse().unwrap())).collect();
     assert!(orders.iter().all(|larger| *larger <= orders[0]), "{orders:?}");
 }
+
+#[test]
+fn a_mass_restart_costs_each_member_few_bytes_for_each_of_the_others() {
+    let bytes_a_member = |members: usize| {
+        let mut cluster = Cluster::new(&[members / 5; 5], 4 * members as u32, 8 * MIB);
+        cluster.totals = Totals::default();
+        let restart = measure(&mut cluster, "mass restart", |cluster| {
+            cluster.restart_all(millis(1000));
+            cluster.settle();
+        });
+        restart.order_bytes as usize / members
+    };
+    // Its address and the routes to its four shards take 10, and the roll call may repeat the address.
+    let for_each_other = bytes_a_member(200).saturating_sub(bytes_a_member(50)) / 150;
+    assert!(for_each_other <= 16, "{for_each_other}");
+}
