@@ -53,6 +53,10 @@ impl Situation<'_> {
 }
 
 impl Director {
+    pub fn has_clients(&self) -> bool {
+        self.pace.requests_per_second >= 1.0
+    }
+
     /// `silent` members count as down.
     pub(crate) fn observe(&self, map: &ClusterMap, silent: &BTreeSet<MemberId>) -> Observation {
         let mut short_shards = BTreeMap::new();

@@ -19,8 +19,9 @@ use crate::neighbours::Allowance;
 
 /// A size is reported again once it has changed by one part in this many.
 const SIZE_PRECISION: u64 = 64;
-/// A heartbeat waits this much longer for the leader's pulse, so that the two fall into step.
-const PULSE_GRACE: Duration = Duration::from_millis(30);
+/// A heartbeat waits this much longer for the leader's pulse, so that the two fall into step. The runtime wakes up to
+/// 64 ms before a timer is due, and with less grace would often do so before the pulse.
+const PULSE_GRACE: Duration = Duration::from_millis(70);
 
 pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<LinkEvent>) {
     let mut reported_sizes = BTreeMap::new();
@@ -36,7 +37,8 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
         match event {
             Some(LinkEvent::Pulse) if heartbeat_due.deadline() > Instant::now() + HEARTBEAT_INTERVAL / 2 => {}
             None | Some(LinkEvent::Pulse) => {
-                heartbeat_due.as_mut().reset(Instant::now() + HEARTBEAT_INTERVAL + PULSE_GRACE);
+                // A timer that is only put off still wakes the thread at its old time.
+                heartbeat_due.set(sleep(HEARTBEAT_INTERVAL + PULSE_GRACE));
                 member.control.report(Report::Heartbeat(heartbeat(&member, &mut reported_sizes)));
                 let data_bytes = reported_sizes.values().map(|size| size.bytes).sum();
                 allocator.suit(member.now(), data_bytes, member.clients.back_pressure.get() > 0.0);

@@ -14,8 +14,9 @@ use super::Task;
 use super::service::{Event, Events};
 use crate::quorum::Input;
 
-/// Pulses go out in this many groups, so that the leader wakes for a group and not for each.
+/// Pulses go out in up to this many groups, so that the leader wakes for a group and not for each.
 const PULSE_GROUPS: u32 = 5;
+const NEIGHBOURS_IN_A_GROUP: u32 = 100;
 
 /// Names a connection, and the session on it.
 pub(super) type CallerId = u64;
@@ -53,7 +54,7 @@ impl Callers {
         let inward = self.endpoint.gate(peer.member).reversed();
         let (reader, mut writer) = self.endpoint.framed(peer.member, stream);
         writer.push(greeting).expect("a greeting is small");
-        let group = peer.member.0 % PULSE_GROUPS;
+        let group = peer.member.0 / NEIGHBOURS_IN_A_GROUP % PULSE_GROUPS;
         let pulses = interval_at(self.first_pulse + PULSE_INTERVAL * group / PULSE_GROUPS, PULSE_INTERVAL);
         let (frames, outgoing) = mpsc::unbounded_channel();
         let task = Task::spawn(async move {

@@ -7,9 +7,13 @@ use ebb_protocol::Time;
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use super::TICK;
 use super::node::Node;
 
+/// The leader's heartbeat interval.
+const TICK: Duration = Duration::from_millis(100);
+/// An idle cluster's is this many ticks, since wake-ups are all that its followers cost. They accept no longer a
+/// silence for that.
+const IDLE_TICKS: u32 = 3;
 /// Ticks aren't made up for after a pause, so a stalled follower doesn't blame its leader.
 const SILENT_TICKS: u32 = 7;
 /// A new leader sends every member the whole map. Meanwhile it may be silent for one more tick for each
@@ -31,6 +35,9 @@ const MOST_DOUBLINGS: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct Election {
+    next_tick: Time,
+    /// How many ticks are slept through until then, and count with it.
+    skipped_ticks: u32,
     silent_ticks: u32,
     ticks_under_leader: u32,
     earned_ticks: u32,
@@ -49,26 +56,50 @@ impl Election {
     pub fn at_start(now: Time, node: &Node) -> Self {
         Self {
             vacancy: Some(Vacancy { voted_in: node.term(), ..Vacancy::new(now, node) }),
+            next_tick: now,
             ..Self::default()
         }
     }
 
-    pub fn heard_leader(&mut self) {
+    pub fn heard_leader(&mut self, now: Time, is_idle: bool) {
         let gap = std::mem::take(&mut self.silent_ticks);
         if gap >= LATE_TICKS {
             self.earned_ticks = MOST_EARNED_TICKS.min(self.earned_ticks + gap.min(SILENT_TICKS));
         }
+        if is_idle {
+            self.earned_ticks = self.earned_ticks.saturating_sub(1);
+            self.ticks_under_leader = self.ticks_under_leader.saturating_add(IDLE_TICKS);
+            self.skip(now, IDLE_TICKS);
+        } else if self.skipped_ticks > 0 {
+            self.skip(now, 0);
+        }
     }
 
-    pub fn has_just_heard_leader(&self, node: &Node) -> bool {
-        self.silent_ticks == 0 && !node.leads() && node.leader().is_some()
+    fn skip(&mut self, now: Time, ticks: u32) {
+        (self.next_tick, self.skipped_ticks) = (now + TICK * (1 + ticks), ticks);
     }
 
-    pub fn tick(&mut self, node: &mut Node) {
+    /// Ticks, if it is time to.
+    pub fn keep_time(&mut self, now: Time, node: &mut Node) {
+        if node.leads() && !node.is_idle {
+            self.next_tick = self.next_tick.saturating_sub(TICK * std::mem::take(&mut self.skipped_ticks));
+        }
+        // A follower ticks when its leader's heartbeat wakes it, rather than wake twice.
+        let has_just_heard = self.silent_ticks == 0 && !node.leads() && node.leader().is_some();
+        let is_prompted = has_just_heard && self.skipped_ticks == 0 && now + TICK / 2 >= self.next_tick;
+        if now >= self.next_tick || is_prompted {
+            self.tick(node);
+            self.skip(now, if node.leads() && node.is_idle { IDLE_TICKS - 1 } else { 0 });
+            self.next_tick += if is_prompted { TICK / 5 } else { Duration::ZERO };
+        }
+    }
+
+    fn tick(&mut self, node: &mut Node) {
         if node.leads() {
+            node.raw.raft.election_elapsed += self.skipped_ticks as usize;
             node.raw.tick();
         } else if node.leader().is_some() {
-            self.silent_ticks += 1;
+            self.silent_ticks += 1 + self.skipped_ticks;
             self.ticks_under_leader = self.ticks_under_leader.saturating_add(1);
             let is_new = self.ticks_under_leader <= NEW_LEADER_TICKS;
             let extra_ticks = if is_new { node.map().records().len() / SHARDS_PER_EXTRA_TICK } else { 0 };
@@ -120,7 +151,7 @@ impl Election {
     }
 
     pub fn deadline(&self) -> Time {
-        self.vacancy.as_ref().map_or(Time::MAX, |vacancy| vacancy.stand_at)
+        self.vacancy.as_ref().map_or(Time::MAX, |vacancy| vacancy.stand_at).min(self.next_tick)
     }
 }
 

@@ -20,9 +20,10 @@ impl Coordinator {
                 Promises { node: self.draw_node_id(), lineage: message.lineage, ..Promises::default() };
             self.start_over(now, Record { promises, ..Record::default() });
         }
+        let is_idle = matches!(message.body, Body::IdleRaft(_));
         match (message.body, &mut self.doubt, &mut self.leadership) {
-            (Body::Raft(bytes), ..) => match Message::parse_from_bytes(&bytes) {
-                Ok(message) if member_of(message.from) == from => self.receive_raft(now, message),
+            (Body::Raft(bytes) | Body::IdleRaft(bytes), ..) => match Message::parse_from_bytes(&bytes) {
+                Ok(message) if member_of(message.from) == from => self.receive_raft(now, message, is_idle),
                 _ => tracing::warn!(%from, "dropped a malformed message from a coordinator"),
             },
             (Body::WhoAreYou, ..) => self.node.tell(from, Body::IAm(self.node.id())),
@@ -54,7 +55,7 @@ impl Coordinator {
         self.askers.insert(from, question.nonce);
     }
 
-    fn receive_raft(&mut self, now: Time, mut message: Message) {
+    fn receive_raft(&mut self, now: Time, mut message: Message, is_idle: bool) {
         let from = message.from;
         if message.to != self.node.id() {
             return self.node.tell(member_of(from), Body::IAm(self.node.id()));
@@ -74,7 +75,7 @@ impl Coordinator {
         // The library refuses only answers from nodes that have left, which nobody waits for.
         let _ = self.node.raw.step(message);
         if acts_as_leader {
-            self.election.heard_leader();
+            self.election.heard_leader(now, is_idle);
         }
         if let Some(leadership) = &mut self.leadership {
             leadership.heard_from(now, from);

@@ -24,6 +24,8 @@ const REPEAT_QUESTION: Duration = Duration::from_millis(50);
 const SLOW_DISK: Duration = Duration::from_secs(2);
 /// The heir's disk is likely to be as slow, and every member would have to register again.
 const SLOW_DISK_IN_CONGESTION: Duration = Duration::from_secs(15);
+/// With no entry in the log and no client request for this long, a cluster is idle.
+const IDLE_AFTER: Duration = Duration::from_secs(2);
 
 struct ReadRound {
     context: Vec<u8>,
@@ -48,6 +50,8 @@ pub(super) struct Leadership {
     vouching: BTreeMap<MemberId, (u64, LogPosition)>,
     /// A committed index that the own disk lacked, and when.
     trailing: Option<(u64, Time)>,
+    /// The log's last index, and when the cluster was last seen at work.
+    last_work: (u64, Time),
 }
 
 impl Leadership {
@@ -65,6 +69,7 @@ impl Leadership {
             was_changing: None,
             vouching: BTreeMap::new(),
             trailing: None,
+            last_work: (0, Time::ZERO),
         }
     }
 
@@ -98,6 +103,14 @@ impl Leadership {
 
     pub fn is_settled(&self) -> bool {
         self.was_changing == Some(false)
+    }
+
+    pub fn is_idle(&mut self, now: Time, node: &Node) -> bool {
+        let last = node.last().index;
+        if last != self.last_work.0 || !self.is_settled() || self.director.has_clients() {
+            self.last_work = (last, now);
+        }
+        now >= self.last_work.1 + IDLE_AFTER
     }
 
     pub fn deadline(&self) -> Time {

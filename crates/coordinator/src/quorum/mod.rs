@@ -18,7 +18,6 @@ mod straggler;
 mod voters;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use ebb_director::{ClusterMap, Command, Director, Event, RequestId, SessionId};
 use ebb_net::admin::Survivor;
@@ -38,9 +37,6 @@ use membership::{Membership, NodeId, member_of, members_of, node_id};
 pub use message::PeerMessage;
 use message::{Body, Notes};
 use node::Node;
-
-/// The leader's heartbeat interval.
-const TICK: Duration = Duration::from_millis(100);
 
 pub type WriteId = u64;
 
@@ -128,7 +124,6 @@ pub struct Coordinator {
     /// Who waits for this node's notes, and their nonces.
     askers: BTreeMap<MemberId, u64>,
     asked_for_news: Time,
-    next_tick: Time,
 }
 
 impl Coordinator {
@@ -157,7 +152,6 @@ impl Coordinator {
             leadership: None,
             askers: BTreeMap::new(),
             asked_for_news: now,
-            next_tick: now,
             member,
             settings,
             random,
@@ -262,12 +256,8 @@ impl Coordinator {
     }
 
     pub fn poll(&mut self, now: Time) -> Vec<Output> {
-        // A follower ticks when its leader's heartbeat wakes it, rather than wake twice.
-        let is_prompted = self.election.has_just_heard_leader(&self.node) && now + TICK / 2 >= self.next_tick;
-        if now >= self.next_tick || is_prompted {
-            self.next_tick = now + TICK + if is_prompted { TICK / 5 } else { Duration::ZERO };
-            self.election.tick(&mut self.node);
-        }
+        self.node.is_idle = self.leadership.as_mut().is_some_and(|held| held.is_idle(now, &self.node));
+        self.election.keep_time(now, &mut self.node);
         self.advance(now);
         self.pursue_doubt(now);
         self.ask_for_news(now);
@@ -286,7 +276,7 @@ impl Coordinator {
     pub fn deadline(&self) -> Time {
         let doubt = self.doubt.as_ref().map(Doubt::deadline);
         let leadership = self.leadership.as_ref().map(Leadership::deadline);
-        doubt.into_iter().chain(leadership).fold(self.next_tick.min(self.election.deadline()), Time::min)
+        doubt.into_iter().chain(leadership).fold(self.election.deadline(), Time::min)
     }
 
     fn advance(&mut self, now: Time) {

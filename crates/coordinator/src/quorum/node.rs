@@ -46,6 +46,8 @@ pub(super) struct Node {
     pub lineage: u64,
     /// Off while the node can't vouch for its own log.
     pub keeps_mark: bool,
+    /// It leads an idle cluster.
+    pub is_idle: bool,
     pub last_checksum: u64,
     pub outputs: Vec<Output>,
     pub confirmed_reads: Vec<ReadState>,
@@ -76,6 +78,7 @@ impl Node {
             raw: RawNode::new(&config, store, &quiet).map_err(|_| LogError::Senseless)?,
             lineage,
             keeps_mark: true,
+            is_idle: false,
             last_checksum: 0,
             outputs: Vec::new(),
             confirmed_reads: Vec::new(),
@@ -274,6 +277,7 @@ impl Node {
 
     fn transmit(&mut self, message: &Message) {
         let bytes = message.write_to_bytes().expect("the library's messages always encode");
-        self.tell(member_of(message.to), Body::Raft(bytes.into()));
+        let body = if self.is_idle && self.leads() { Body::IdleRaft } else { Body::Raft };
+        self.tell(member_of(message.to), body(bytes.into()));
     }
 }

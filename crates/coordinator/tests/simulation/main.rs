@@ -47,6 +47,23 @@ fn a_frozen_leader_is_replaced_and_answers_nothing_stale_when_it_wakes() {
 }
 
 #[test]
+fn an_idle_quorum_talks_less_and_replaces_a_frozen_leader_no_later() {
+    for phase in 0..15 {
+        let (mut world, leader, _) = working_quorum();
+        let terms = world.leaders.len();
+        world.run_for(millis(3000 + 20 * phase));
+        let before = world.messages_sent;
+        world.run_for(millis(9000));
+        let round_trips_a_second = (world.messages_sent - before) / (2 * 4 * 9);
+        assert_eq!((round_trips_a_second, world.leaders.len()), (3, terms));
+
+        world.machine(leader).frozen_until = world.now + millis(2000);
+        assert!(wait_for_successor(&mut world, leader) < millis(800));
+        world.write_and_read();
+    }
+}
+
+#[test]
 fn a_leader_whose_disk_hangs_hands_over() {
     let (mut world, leader, _) = working_quorum();
     world.machine(leader).disk_hangs_until = world.now + millis(60_000);

@@ -64,6 +64,7 @@ pub struct World {
     /// A write admits one more member.
     pub acknowledged: BTreeSet<MemberId>,
     pub reads_answered: usize,
+    pub messages_sent: usize,
     pub leaders: BTreeMap<u64, MemberId>,
     /// By lineage and index.
     history: BTreeMap<(u64, u64), (LogPosition, ClusterMap)>,
@@ -83,6 +84,7 @@ impl World {
             mishap: 0.0,
             acknowledged: BTreeSet::new(),
             reads_answered: 0,
+            messages_sent: 0,
             leaders: BTreeMap::new(),
             history: BTreeMap::new(),
             in_flight: BTreeMap::new(),
@@ -305,6 +307,7 @@ impl World {
         for output in self.core(member).poll(now) {
             match output {
                 Output::Send { to, message } if !self.cuts.contains(&(member, to)) => {
+                    self.messages_sent += 1;
                     let copies = 1 + self.has_mishap() as u32 - self.has_mishap() as u32;
                     for _ in 0..copies {
                         let longest = if self.has_mishap() { 3_000_000 } else { 1_000 };
