@@ -7,6 +7,7 @@ mod disk;
 mod faults;
 mod figure;
 mod operations;
+mod questions;
 mod scale;
 mod shrinks;
 mod traffic;

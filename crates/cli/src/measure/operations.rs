@@ -1,14 +1,11 @@
 //! The other things that an operator waits for.
 
-use std::process::Stdio;
-use std::time::Instant;
-
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use ebb_api::{ClusterSpec, Size};
-use tokio::process::Command;
 
 use super::faults::loaded_cluster;
 use super::figure::median;
+use super::questions::ask;
 use super::{Figure, Run};
 use crate::demo::NAME;
 use crate::lab::{Lab, scale, timed};
@@ -60,11 +57,7 @@ pub async fn command_times(lab: &Lab, members: u32, prefix: &str) -> Result<Vec<
     for (what, line) in [("status", format!("status {NAME} -o json")), ("dry run", dry_run)] {
         let mut times = Vec::new();
         for _ in 0..5 {
-            let mut command = Command::new(std::env::current_exe()?);
-            command.args(line.split(' ')).env("EBB_HOME", lab.home.root()).stdout(Stdio::null());
-            let started = Instant::now();
-            ensure!(command.status().await?.success(), "`ebb {line}` failed");
-            times.push(started.elapsed().as_secs_f64() * 1e3);
+            times.push(ask(lab, &line).await?.1);
         }
         figures
             .push(Figure::new(format!("{prefix}{what}, median of 5"), median(times), "ms").at_most(1000.0));

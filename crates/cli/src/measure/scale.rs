@@ -67,6 +67,7 @@ async fn idle(run: &Run, lab: &Lab, clusters: &[Status], prefix: &str) -> Result
         clusters.iter().any(|status| status.coordinator_health.leader.as_ref() == Some(&pod.name))
     };
     let votes = |pod: &PodRow| clusters.iter().any(|status| status.coordinators.contains(&pod.name));
+    const FIRST_MEMBER_KIND: usize = 3;
     let kinds: [(&str, Vec<u32>); 6] = [
         ("orchestrator", vec![lab.client.ping().await?]),
         ("operator", pids(&|pod| pod.cluster.is_none())),
@@ -79,20 +80,23 @@ async fn idle(run: &Run, lab: &Lab, clusters: &[Status], prefix: &str) -> Result
     let all: Vec<_> = kinds.iter().flat_map(|(_, pids)| pids).copied().collect();
     let survey = usage::survey(&all, run.seconds(15, 2)).await?;
 
-    let mut figures = Vec::new();
+    let (mut figures, mut members) = (Vec::new(), Vec::new());
     let mut rest = &survey.processes[..];
-    for (kind, pids) in kinds {
-        let Usage { cpu_percent, private_mib, threads } =
-            usage::mean(rest.split_off(..pids.len()).expect("one for each pid"));
+    for (place, (kind, pids)) in kinds.into_iter().enumerate() {
+        let each = rest.split_off(..pids.len()).expect("one for each pid");
+        let Usage { cpu_percent, private_mib, threads } = usage::mean(each);
         let cpu = Figure::new(format!("{prefix}{kind}, CPU"), cpu_percent, "% of a core");
         let memory = Figure::new(format!("{prefix}{kind}, private memory"), private_mib, "MiB");
-        if kind == "an idle member" {
+        if place >= FIRST_MEMBER_KIND {
+            members.extend(each);
             let threads = Figure::new(format!("{prefix}{kind}, threads"), threads, "");
             figures.extend([cpu.at_most(0.2), memory.at_most(16.0), threads.at_most(6.0)]);
         } else {
             figures.extend([cpu, memory]);
         }
     }
+    let mean = usage::mean(&members).cpu_percent;
+    figures.push(Figure::new(format!("{prefix}mean of all members, CPU"), mean, "% of a core").at_most(0.2));
     figures.push(Figure::new(
         format!("{prefix}the machine's loopback traffic"),
         survey.loopback_kb_per_second,

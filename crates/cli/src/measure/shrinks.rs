@@ -3,8 +3,10 @@
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
+use super::questions::while_asking;
 use super::{Figure, Run, disk};
 use crate::demo::{self, Report};
+use crate::lab::Lab;
 use crate::output::note;
 
 pub fn options(flags: &str) -> demo::Options {
@@ -17,8 +19,12 @@ pub fn main_job_flags(run: &Run) -> &'static str {
 }
 
 async fn shrink(run: &Run, name: &str, flags: &str) -> Result<Report> {
+    shrink_in(&run.lab()?, run, name, flags).await
+}
+
+async fn shrink_in(lab: &Lab, run: &Run, name: &str, flags: &str) -> Result<Report> {
     note(&format!("ebb demo {flags}"));
-    let report = demo::tell(&run.lab()?, &options(flags)).await?;
+    let report = demo::tell(lab, &options(flags)).await?;
     if let Some(out) = &run.out {
         std::fs::write(out.join(format!("{name}.json")), serde_json::to_vec_pretty(&report)?)?;
         std::fs::write(out.join(format!("{name}.svg")), demo::plot::svg(&report)?)?;
@@ -123,17 +129,20 @@ pub async fn thousand(run: &Run, name: &str) -> Result<Vec<Figure>> {
         "--members 1000 --to 600 --zones a=300,b=250,c=200,d=150,e=100 --data 1GB --rate 10000 --drain-rate 64KiB",
         "--members 50 --to 30 --zones a=15,b=12,c=10,d=8,e=5 --data 32MB --rate 500 --drain-rate 96KiB",
     );
-    let report = shrink(run, name, &format!("{size} --lose-zone d")).await?;
+    let (lab, flags) = (run.lab()?, format!("{size} --lose-zone d"));
+    let (report, answers) =
+        while_asking(&lab, options(size).to(), shrink_in(&lab, run, name, &flags)).await?;
     let deletion = report.deletion.as_ref().context("the pods were not deleted")?;
     let after_last_start = deletion.writable_seconds - deletion.last_pod_started_seconds;
-    Ok(vec![
+    let figures = [
         Figure::new("creation", report.create_seconds, "s").at_most(60.0),
         Figure::new("shrink time, with the drain capped", report.shrink_seconds, "s"),
         Figure::new("deletion until every shard takes writes", deletion.writable_seconds, "s").at_most(15.0),
         Figure::new("last pod's start until then", after_last_start, "s").at_most(5.0),
         Figure::new("coordinators moved (one host retired)", report.coordinators_moved as f64, ""),
         Figure::new("fullest survivor over its zone's mean", report.balance, "x"),
-    ])
+    ];
+    Ok(figures.into_iter().chain(answers).collect())
 }
 
 #[cfg(test)]
