@@ -3,6 +3,7 @@
 
 pub mod admin;
 pub mod control;
+mod entry;
 pub mod guard;
 mod ids;
 pub mod launch;

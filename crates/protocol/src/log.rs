@@ -1,9 +1,9 @@
 //! A shard's log: entries, positions, and how two logs are compared.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::EpochNumber;
+pub use crate::entry::{Effect, Entry};
 
 /// Names one entry. Two logs that hold the same position agree on everything up to it.
 /// The greater position belongs to the better log. The default is the empty log's.
@@ -11,31 +11,6 @@ use crate::EpochNumber;
 pub struct Position {
     pub epoch: EpochNumber,
     pub index: u64,
-}
-
-/// A key's new value, or its deletion.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Effect {
-    pub key: Bytes,
-    pub value: Option<Bytes>,
-}
-
-/// One atomic write. It names each key once.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
-    pub position: Position,
-    /// Empty in the entry that opens an epoch, and in a proof's.
-    pub effects: Vec<Effect>,
-    pub proof_nonce: Option<u64>,
-}
-
-impl Entry {
-    /// About what the entry takes on disk or on the wire.
-    pub fn size(&self) -> usize {
-        let effect_size =
-            |effect: &Effect| 4 + effect.key.len() + effect.value.as_ref().map_or(0, Bytes::len);
-        12 + self.effects.iter().map(effect_size).sum::<usize>()
-    }
 }
 
 /// Which entries a log holds, without their contents.

@@ -206,8 +206,8 @@ impl Leader {
         proof_nonce: Option<u64>,
     ) -> u64 {
         let index = local.log(self.term.shard).last().index + 1;
-        let entry = Entry { position: Position { epoch: self.term.epoch, index }, effects, proof_nonce };
-        self.overlay.add(&entry);
+        let entry = Entry::new(Position { epoch: self.term.epoch, index }, &effects, proof_nonce);
+        self.overlay.add(index, effects);
         local.store.append(self.term.shard, &[entry]);
         index
     }

@@ -1,10 +1,11 @@
 //! A primary's uncommitted writes, layered over its tree so that a hot key still pipelines.
 
+use std::collections::hash_map::Entry::Occupied;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use bytes::Bytes;
 use ebb_protocol::ShardId;
-use ebb_protocol::log::{Effect, Entry};
+use ebb_protocol::log::Effect;
 use ebb_protocol::operation::Keys;
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{Damage, KeyPage, Store};
@@ -17,19 +18,20 @@ pub(crate) struct Overlay {
 }
 
 impl Overlay {
-    pub fn add(&mut self, entry: &Entry) {
-        let index = entry.position.index;
-        for Effect { key, value } in &entry.effects {
-            self.latest.insert(key.clone(), (index, value.clone()));
+    pub fn add(&mut self, index: u64, effects: Vec<Effect>) {
+        for Effect { key, value } in effects {
             self.written.push_back((index, key.clone()));
+            self.latest.insert(key, (index, value));
         }
     }
 
     /// Forgets what the tree now holds.
     pub fn release(&mut self, committed: u64) {
         while let Some((index, key)) = self.written.pop_front_if(|(index, _)| *index <= committed) {
-            if self.latest.get(&key).is_some_and(|(latest, _)| *latest == index) {
-                self.latest.remove(&key);
+            if let Occupied(latest) = self.latest.entry(key)
+                && latest.get().0 == index
+            {
+                latest.remove();
             }
         }
     }

@@ -84,7 +84,7 @@ impl Replica {
     fn apply_after(&mut self, index: u64) {
         if !self.state.log_only {
             let committed = self.offset(index)..self.offset(self.state.committed);
-            self.entries.range(committed).for_each(|entry| self.tree.apply(entry.effects.clone()));
+            self.entries.range(committed).for_each(|entry| self.tree.apply(entry.effects()));
         }
     }
 

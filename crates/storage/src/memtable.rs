@@ -50,7 +50,7 @@ pub struct Memtable {
 }
 
 impl Memtable {
-    pub fn apply(&mut self, effects: Vec<Effect>) {
+    pub fn apply(&mut self, effects: impl Iterator<Item = Effect>) {
         for Effect { key, value } in effects {
             let row = Row { rank: rank_of(&key), key, value };
             self.bytes += row.bytes();

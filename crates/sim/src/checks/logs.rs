@@ -71,10 +71,10 @@ impl Logs {
     fn track(&mut self, shard: ShardId, entry: &Entry, now: Time) {
         let tracked =
             || Tracked { shard, position: entry.position, written_at: now, holders: BTreeMap::new() };
-        for effect in entry.effects.iter().filter(|effect| effect.value.is_some()) {
-            self.unanswered.insert(Version::decode(effect.value.clone()).writer, tracked());
+        for effect in entry.effects().filter(|effect| effect.value.is_some()) {
+            self.unanswered.insert(Version::decode(effect.value).writer, tracked());
         }
-        if entry.proof_nonce.is_some() {
+        if entry.proof_nonce().is_some() {
             self.proofs.retain(|proof| now < proof.written_at + PROOFS_KEPT);
             self.proofs.push(tracked());
         }

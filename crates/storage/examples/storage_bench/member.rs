@@ -52,7 +52,7 @@ impl Member {
         let position = Position { epoch: 1, index: self.store.state(shard).log.last().index + 1 };
         let effects = vec![Effect { key: key_named(key).into(), value }];
         self.store.hold_log(shard, false);
-        self.store.append(shard, &[Entry { position, effects, proof_nonce: None }]);
+        self.store.append(shard, &[Entry::new(position, &effects, None)]);
         self.unsynced.push_back((self.store.pending_sync(), shard, position.index, due));
     }
 

@@ -1,9 +1,10 @@
 //! Log entries as the log, spill files and memory all hold them: encoded, in one piece.
 
 use bytes::{Bytes, BytesMut};
-use ebb_protocol::log::{Effect, Entry, Position};
+use ebb_protocol::log::{Entry, Position};
 
 const ARENA_BYTES: usize = 16 << 10;
+const LARGEST_PACKED: usize = ARENA_BYTES / 8;
 const CHECKED: &str = "entries are encoded here, or pass a checksum";
 
 /// The start of an encoded entry.
@@ -33,23 +34,9 @@ impl StoredEntry {
         self.0.len()
     }
 
-    /// Keys and values are slices of this entry, not copies.
-    pub fn decode(&self) -> Entry {
-        let mut rest = &self.0[..];
-        let (position, count): (Position, u32) = take(&mut rest);
-        let effect = |(key, value): (&[u8], Option<&[u8]>)| Effect {
-            key: self.0.slice_ref(key),
-            value: value.map(|value| self.0.slice_ref(value)),
-        };
-        let effects = (0..count).map(|_| effect(take(&mut rest))).collect();
-        Entry { position, effects, proof_nonce: take(&mut rest) }
+    pub fn entry(&self) -> Entry {
+        Entry::parse(self.0.clone()).expect(CHECKED)
     }
-}
-
-fn take<'a, T: serde::Deserialize<'a>>(bytes: &mut &'a [u8]) -> T {
-    let (value, rest) = postcard::take_from_bytes(bytes).expect(CHECKED);
-    *bytes = rest;
-    value
 }
 
 /// Packs one shard's entries together, so that they cost no allocation each and are freed together.
@@ -57,28 +44,22 @@ fn take<'a, T: serde::Deserialize<'a>>(bytes: &mut &'a [u8]) -> T {
 pub struct Arena(BytesMut);
 
 impl Arena {
-    pub fn encode(&mut self, entry: &Entry) -> StoredEntry {
-        // `Entry::size` leaves out only the longest forms of some numbers.
-        self.store(entry.size() + 32 + 8 * entry.effects.len(), |room| {
-            postcard::to_io(entry, bytes::BufMut::writer(room)).expect("memory takes any entry");
-        })
+    pub fn keep(&mut self, entry: &Entry) -> StoredEntry {
+        if entry.size() > LARGEST_PACKED {
+            StoredEntry(entry.encoded().clone())
+        } else {
+            self.copy(entry.encoded())
+        }
     }
 
     pub fn copy(&mut self, encoded: &[u8]) -> StoredEntry {
-        self.store(encoded.len(), |room| room.extend_from_slice(encoded))
-    }
-
-    fn store(&mut self, max_bytes: usize, write: impl FnOnce(&mut BytesMut)) -> StoredEntry {
-        if self.0.capacity() < max_bytes {
-            self.0 =
-                BytesMut::with_capacity(if max_bytes > ARENA_BYTES / 8 { max_bytes } else { ARENA_BYTES });
+        if encoded.len() > LARGEST_PACKED {
+            return StoredEntry(Bytes::copy_from_slice(encoded));
         }
-        write(&mut self.0);
-        let entry = StoredEntry(self.0.split().freeze());
-        if max_bytes > ARENA_BYTES {
-            // Or the arena would keep a large entry alive for the sake of the few bytes after it.
-            self.0 = BytesMut::new();
+        if self.0.capacity() < encoded.len() {
+            self.0 = BytesMut::with_capacity(ARENA_BYTES);
         }
-        entry
+        self.0.extend_from_slice(encoded);
+        StoredEntry(self.0.split().freeze())
     }
 }

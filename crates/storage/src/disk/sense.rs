@@ -3,8 +3,7 @@
 
 use std::io;
 
-use ebb_protocol::log::Position;
-use ebb_protocol::slots::MAX_KEY_BYTES;
+use ebb_protocol::log::{Entry, Position};
 use ebb_protocol::store::ReplicaState;
 
 use super::log::record::Manifest;
@@ -23,15 +22,7 @@ fn require(holds: bool, what: &str) -> io::Result<()> {
 }
 
 pub fn check_entry(encoded: &[u8]) -> io::Result<()> {
-    let read = || {
-        let ((_, count), mut rest): ((Position, u32), _) = postcard::take_from_bytes(encoded).ok()?;
-        for _ in 0..count {
-            let ((key, _), after): ((&[u8], Option<&[u8]>), _) = postcard::take_from_bytes(rest).ok()?;
-            rest = (key.len() <= MAX_KEY_BYTES).then_some(after)?;
-        }
-        postcard::from_bytes::<Option<u64>>(rest).ok()
-    };
-    require(read().is_some(), "an entry")
+    require(Entry::is_sound(encoded), "an entry")
 }
 
 pub fn check_append(state: &ReplicaState, position: Position) -> io::Result<()> {
@@ -94,8 +85,7 @@ mod tests {
     #[test]
     fn an_entry_that_is_cut_short_is_refused() {
         let effects = vec![Effect { key: "key".into(), value: Some("value".into()) }];
-        let bytes =
-            postcard::to_stdvec(&Entry { position: at(1, 1), effects, proof_nonce: Some(7) }).unwrap();
+        let bytes = Entry::new(at(1, 1), &effects, Some(7)).encoded().clone();
         assert!((0..=bytes.len()).all(|cut| check_entry(&bytes[..cut]).is_ok() == (cut == bytes.len())));
     }
 

@@ -75,7 +75,7 @@ impl Store for DiskStore {
         let replica = self.replicas.entry(shard).or_default();
         for entry in entries {
             rules::append(&mut replica.state, entry.position);
-            let stored = replica.backlog.arena.encode(entry);
+            let stored = replica.backlog.arena.keep(entry);
             self.log.push(&Record::Append(shard, &stored.0));
             self.clock += replica.backlog.push(stored);
             replica.oldest.get_or_insert(now);
@@ -86,7 +86,7 @@ impl Store for DiskStore {
         let replica = self.replica(shard);
         assert!(from > replica.state.log.base.index, "entries are read above the log's base");
         let stored = replica.backlog.read(from, max_bytes).map_err(|bad| self.found_damage(shard, bad))?;
-        Ok(stored.iter().map(StoredEntry::decode).collect())
+        Ok(stored.iter().map(StoredEntry::entry).collect())
     }
 
     fn commit(&mut self, shard: ShardId, index: u64) {

@@ -91,13 +91,13 @@ impl Tree {
 
     /// Returns the entry's cost.
     pub fn apply(&mut self, stored: &StoredEntry) -> u64 {
-        let entry = stored.decode();
+        let entry = stored.entry();
         assert_eq!(entry.position.index, self.applied + 1, "a tree takes each entry once, in order");
         self.applied += 1;
         if self.memtables.first().is_none_or(|newest| Arc::strong_count(newest) > 1) {
             self.memtables.insert(0, Arc::default());
         }
-        Arc::make_mut(&mut self.memtables[0]).apply(entry.effects);
+        Arc::make_mut(&mut self.memtables[0]).apply(entry.effects());
         stored.head().cost
     }
 

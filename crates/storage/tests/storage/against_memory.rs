@@ -101,10 +101,10 @@ impl<'a> Pair<'a> {
                     value: self.rng.random_ratio(4, 5).then(|| value.into()),
                 }
             });
-            let effects = effects.collect();
+            let effects: Vec<_> = effects.collect();
             let position = at(self.epoch, self.history(shard).len() as u64 + 1);
             let proof_nonce = self.rng.random_ratio(1, 20).then(|| self.rng.random());
-            self.history(shard).push(Entry { position, effects, proof_nonce });
+            self.history(shard).push(Entry::new(position, &effects, proof_nonce));
         }
         let agreed = self.agreed(shard) as usize;
         let entries = self.history(shard)[agreed..].to_vec();

@@ -103,8 +103,9 @@ fn whatever_is_damaged_the_store_is_right_or_says_what_it_lost() {
         running.store.commit(SHARD, LAST);
         for index in 1..=log.last().index {
             let entry = numbered(index);
-            match running.store.get(SHARD, &entry.effects[0].key) {
-                Ok(value) => assert_eq!(value, entry.effects[0].value),
+            let effect = entry.effects().next().unwrap();
+            match running.store.get(SHARD, &effect.key) {
+                Ok(value) => assert_eq!(value, effect.value),
                 Err(_) => assert!(running.store.state(SHARD).log_only),
             }
             if index > log.base.index
@@ -139,7 +140,7 @@ fn a_flipped_bit_anywhere_in_a_table_is_never_served() {
         home.lose_mark();
         flip_bit(&home.files("table")[0], offset, 7);
         let mut running = home.open(TINY);
-        let mut effects = (1..=60).flat_map(|index| numbered(index).effects);
+        let mut effects = (1..=60).flat_map(|index| numbered(index).effects().next());
         let read = effects
             .try_for_each(|it| running.store.get(SHARD, &it.key).map(|value| assert_eq!(value, it.value)));
         if read.is_ok() {

@@ -162,7 +162,7 @@ impl Running {
 
     #[track_caller]
     pub fn assert_holds(&mut self, shard: ShardId, indexes: std::ops::RangeInclusive<u64>) {
-        for Effect { key, value } in indexes.flat_map(|index| numbered(index).effects) {
+        for Effect { key, value } in indexes.flat_map(|index| numbered(index).effects().next()) {
             assert_eq!(self.store.get(shard, &key).unwrap(), value, "{key:?}");
         }
     }
@@ -173,7 +173,7 @@ pub fn at(epoch: u64, index: u64) -> Position {
 }
 
 pub fn put(position: Position, key: impl Into<Bytes>, value: Option<Bytes>) -> Entry {
-    Entry { position, effects: vec![Effect { key: key.into(), value }], proof_nonce: None }
+    Entry::new(position, &[Effect { key: key.into(), value }], None)
 }
 
 /// An entry of epoch 1 that sets a key of its own.

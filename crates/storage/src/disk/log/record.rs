@@ -78,19 +78,15 @@ mod tests {
         let bytes = || vec(any::<u8>(), 0..40).prop_map(bytes::Bytes::from);
         let effect = (bytes(), proptest::option::of(bytes())).prop_map(|(key, value)| Effect { key, value });
         let entry = (any::<(u64, u64, Option<u64>)>(), vec(effect, 0..4));
-        let entry = entry.prop_map(|((epoch, index, proof_nonce), effects)| Entry {
-            position: Position { epoch, index },
-            effects,
-            proof_nonce,
+        let entry = entry.prop_map(|((epoch, index, proof_nonce), effects)| {
+            Entry::new(Position { epoch, index }, &effects, proof_nonce)
         });
         vec(entry, 0..4)
     }
 
     fn encode(entries: &[Entry]) -> Vec<u8> {
         let mut bytes = Vec::new();
-        entries.iter().for_each(|entry| {
-            Record::Append(ShardId(1), &Arena::default().encode(entry).0).encode(&mut bytes)
-        });
+        entries.iter().for_each(|entry| Record::Append(ShardId(1), entry.encoded()).encode(&mut bytes));
         bytes
     }
 
@@ -99,7 +95,7 @@ mod tests {
         fn entries_are_read_as_they_were_written(entries in entries()) {
             let bytes = encode(&entries);
             let read = decode(&bytes).map(|record| match record {
-                Ok(Record::Append(ShardId(1), encoded)) => Arena::default().copy(encoded).decode(),
+                Ok(Record::Append(ShardId(1), encoded)) => Arena::default().copy(encoded).entry(),
                 other => panic!("{other:?}"),
             });
             prop_assert_eq!(read.collect::<Vec<_>>(), entries);
