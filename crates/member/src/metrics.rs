@@ -1,6 +1,6 @@
 //! Counting, and answering whoever holds the peer key and asks. Nothing runs while nobody does.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use ebb_net::{FrameWriter, Handshake};
@@ -15,7 +15,7 @@ use crate::member::Member;
 #[derive(Default)]
 pub struct RequestMeter {
     requests: RefCell<Requests>,
-    answered: RefCell<Answered>,
+    square_micros: Cell<u128>,
 }
 
 impl RequestMeter {
@@ -30,7 +30,7 @@ impl RequestMeter {
     pub fn note_reply<Reply>(&self, outcome: &Outcome<Reply>, may_write: bool, took: Duration) {
         let mut requests = self.requests.borrow_mut();
         if matches!(outcome, Outcome::Done(_)) {
-            self.answered.borrow_mut().record(took);
+            self.square_micros.update(|sum| sum + Answered::square_of(took));
         }
         match outcome {
             Outcome::Done(_) if may_write => requests.writes.record(took),
@@ -44,7 +44,9 @@ impl RequestMeter {
     }
 
     pub fn answered(&self) -> Answered {
-        *self.answered.borrow()
+        let Requests { reads, writes, .. } = &*self.requests.borrow();
+        let micros = reads.total_micros + writes.total_micros;
+        Answered::new(reads.count() + writes.count(), micros, self.square_micros.get())
     }
 }
 

@@ -78,13 +78,15 @@ pub struct Answered {
 
 impl Answered {
     /// So that a few requests held by a failover don't pass for a long tail.
-    const LONGEST_SQUARED_MICROS: u64 = 100_000;
+    const LONGEST_SQUARED_MICROS: u128 = 100_000;
 
-    pub fn record(&mut self, took: Duration) {
-        let micros = took.as_micros() as u64;
-        self.requests += 1;
-        self.micros += micros;
-        self.square_micros += u128::from(micros.min(Self::LONGEST_SQUARED_MICROS).pow(2));
+    /// `square_micros` is the sum of each request's [`Answered::square_of`].
+    pub fn new(requests: u64, micros: u64, square_micros: u128) -> Self {
+        Self { requests, micros, square_micros }
+    }
+
+    pub fn square_of(took: Duration) -> u128 {
+        took.as_micros().min(Self::LONGEST_SQUARED_MICROS).pow(2)
     }
 
     /// Adds what one member answered between two of its reports.

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use ebb_director::{Action, ClusterMap, Command, Director, Event, RequestId, SessionId, Settings};
 use ebb_protocol::admin::AdminReply;
-use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, Report, ShardNews};
+use ebb_protocol::control::{
+    Answered, HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, Report, ShardNews,
+};
 use ebb_protocol::{MemberConfig, MemberId, Time};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -150,7 +152,8 @@ impl Cluster {
         let (now, disk_free_bytes) = (self.now, self.members[&id].disk_free_bytes);
         let process = self.process_mut(id);
         if let Some(latency) = latency {
-            process.answered.record(Duration::from_micros(latency));
+            let one = Answered::new(1, latency, Answered::square_of(Duration::from_micros(latency)));
+            process.answered.add_between(Answered::default(), one);
         }
         if now >= process.heartbeat_at {
             process.heartbeat_at = now + HEARTBEAT_INTERVAL;
