@@ -1,23 +1,32 @@
-//! Batches the event loop's work while the disk is what clients wait for.
+//! Batches the event loop's work while clients wait for the disk or the network anyway.
 //!
-//! A loop that wakes for each packet spends most of its time on wake-ups and tiny sends. When a sync
-//! takes milliseconds anyway, a short nap before each wait lets work pile up and costs clients little.
-//! With a quick disk, or nothing to sync, there is no nap.
+//! A loop that wakes for each packet spends most of its time on wake-ups and tiny sends. When a request
+//! takes milliseconds, a short nap before each wait, and between syncs, lets work pile up and costs clients little.
+//! With quick answers, or nothing to sync, there is no nap.
 
 use std::sync::{Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use ebb_protocol::store::SyncId;
+use ebb_protocol::control::Answered;
+use ebb_protocol::store::{Store, SyncId};
+use ebb_storage::DiskStore;
 
-/// Clients of a disk this quick would notice any nap.
-const QUICK_SYNC: Duration = Duration::from_millis(2);
-/// The loop comes round this many times during the rest of a slower sync.
-const TURNS_PER_SYNC: u32 = 2;
+/// Clients who wait no longer than this would notice any nap.
+const QUICK_WAIT: Duration = Duration::from_millis(3);
+/// The loop comes round this many times during the rest of a longer wait.
+const TURNS_PER_WAIT: u32 = 4;
 /// So that one hiccup doesn't bring a long run of naps.
 const LONGEST_COUNTED_SYNC: Duration = Duration::from_millis(10);
-const LONGEST_TURN: Duration = Duration::from_micros(1200);
+const LONGEST_TURN: Duration = Duration::from_millis(2);
 /// A shorter nap would cost as much as the wake-up that it saves.
 const SHORTEST_NAP: Duration = Duration::from_micros(200);
+/// The time that a turn needs, waking included, to get what has arrived into the next sync.
+const LEAD: Duration = Duration::from_micros(500);
+const ANSWERS_WINDOW: Duration = Duration::from_millis(100);
+/// With fewer requests in a window, there is too little to batch.
+const BUSY_REQUESTS: f64 = 50.0;
+/// A sync costs more than a turn, so a busy member has fewer of them, however quick its disk.
+const TURNS_PER_SYNC: f64 = 1.5;
 
 #[derive(Default)]
 pub struct Cadence {
@@ -27,13 +36,42 @@ pub struct Cadence {
 
 #[derive(Default)]
 struct State {
-    /// How long a sync has lately taken.
+    /// How long a sync, and a client's request, have lately taken.
     sync_time: Duration,
+    answer_time: Duration,
+    answers_counted: Option<(Instant, Answered)>,
     awaited: Option<(SyncId, Instant)>,
+    next_sync: Option<Instant>,
     /// When the store last woke the loop, which is when it finished a sync.
     store_woke: Option<Instant>,
     turn_began: Option<Instant>,
     last_batch: Option<Instant>,
+}
+
+fn turn_for(wait: Duration) -> Duration {
+    (wait.saturating_sub(QUICK_WAIT) / TURNS_PER_WAIT).min(LONGEST_TURN)
+}
+
+impl State {
+    /// The turns before a sync are of one length, and the last ends just ahead of it. What other members sent
+    /// meanwhile then loses no time by the nap.
+    fn turn_from(&self, began: Instant) -> Duration {
+        let turn = turn_for(self.sync_time.max(self.answer_time));
+        let left = self.next_sync.map(|sync| sync.saturating_duration_since(began + LEAD));
+        match left.filter(|&left| left.min(turn) >= SHORTEST_NAP) {
+            Some(left) => left.div_f64(left.div_duration_f64(turn).round().max(1.0)),
+            None => turn,
+        }
+    }
+
+    fn note_answers(&mut self, now: Instant, all: Answered) {
+        let Some((counted, earlier)) = self.answers_counted.replace((now, all)) else { return };
+        let mut recent = Answered::default();
+        recent.add_between(earlier, all);
+        let is_busy =
+            recent.requests as f64 >= BUSY_REQUESTS * (now - counted).div_duration_f64(ANSWERS_WINDOW);
+        self.answer_time = Duration::from_micros(if is_busy { recent.mean_micros() as u64 } else { 0 });
+    }
 }
 
 impl Cadence {
@@ -46,10 +84,20 @@ impl Cadence {
         self.store_woke.notify_one();
     }
 
-    /// Called after each batch of work, with the store's state. Returns the time that a sync took, if one ended.
-    pub fn note_batch(&self, now: Instant, pending: SyncId, synced: SyncId) -> Option<Duration> {
+    /// Called after each batch of work. Returns the time that a sync took, if one ended.
+    pub fn note_batch(
+        &self,
+        now: Instant,
+        store: &mut DiskStore,
+        answered: impl Fn() -> Answered,
+    ) -> Option<Duration> {
+        let (pending, synced) = (store.pending_sync(), store.synced());
         let mut state = self.state();
-        state.last_batch = Some(now);
+        (state.last_batch, state.next_sync) = (Some(now), store.next_sync());
+        if state.answers_counted.is_none_or(|(counted, _)| now >= counted + ANSWERS_WINDOW) {
+            state.note_answers(now, answered());
+            store.least_sync_cycle = turn_for(state.answer_time).mul_f64(TURNS_PER_SYNC);
+        }
         let mut finished = None;
         if let Some((_, began)) = state.awaited.take_if(|(sync, _)| *sync <= synced) {
             // Counting the nap itself would make each nap longer than the last.
@@ -69,12 +117,44 @@ impl Cadence {
     /// Called when the loop has nothing left to do. A finished sync ends the nap, because replies wait for it.
     pub fn nap(&self) {
         let mut state = self.state();
-        let turn = (state.sync_time.saturating_sub(QUICK_SYNC) / TURNS_PER_SYNC).min(LONGEST_TURN);
-        let nap = state.turn_began.take().map(|began| turn.saturating_sub(began.elapsed()));
+        let nap = state.turn_began.take().map(|began| state.turn_from(began).saturating_sub(began.elapsed()));
         if let Some(nap) = nap.filter(|&nap| nap >= SHORTEST_NAP) {
             drop(
                 self.store_woke.wait_timeout_while(state, nap, |state| state.store_woke <= state.last_batch),
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    /// After this many requests in a window, each of which took `millis`.
+    fn after(requests: u64, millis: u64, now: Instant) -> State {
+        let mut state = State::default();
+        state.note_answers(now - ANSWERS_WINDOW, Answered::default());
+        state.note_answers(now, Answered::new(requests, requests * millis * 1000, 0));
+        state
+    }
+
+    #[test]
+    fn only_many_clients_who_wait_long_anyway_are_batched() {
+        let now = Instant::now();
+        assert_eq!(after(200, 7, now).turn_from(now), MILLISECOND);
+        assert_eq!(after(200, 900, now).turn_from(now), LONGEST_TURN);
+        assert_eq!(after(200, 2, now).turn_from(now), Duration::ZERO);
+        assert_eq!(after(10, 7, now).turn_from(now), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_turn_ends_just_ahead_of_a_sync() {
+        let now = Instant::now();
+        let turn = |sync| State { next_sync: Some(sync), ..after(200, 11, now) }.turn_from(now);
+        assert_eq!(turn(now + LEAD + 5 * MILLISECOND / 2), 5 * MILLISECOND / 2);
+        assert_eq!(turn(now + LEAD + 3 * MILLISECOND), 3 * MILLISECOND / 2);
+        assert_eq!(turn(now), LONGEST_TURN);
     }
 }

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use ebb_coordinator::ControlPlane;
 use ebb_net::Endpoint;
 use ebb_protocol::launch::MemberLaunch;
-use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, Time};
 use ebb_replication::{Output, TICK};
 use ebb_storage::DiskStore;
@@ -106,11 +105,9 @@ impl Member {
                 (is_ticking, wakes) = (!node.is_idle(), 0);
                 tick.as_mut().reset(self.started + now + gap);
             }
-            let finished_sync = cadence.note_batch(
-                (self.started + now).into_std(),
-                node.store().pending_sync(),
-                node.store().synced(),
-            );
+            let answered = || self.clients.meter.answered();
+            let finished_sync =
+                cadence.note_batch((self.started + now).into_std(), node.store_mut(), answered);
             finished_sync.into_iter().for_each(|took| self.meter.note_sync(took));
             self.clients.turns.note_pump();
             self.clients.back_pressure.set(node.store().back_pressure());

@@ -54,6 +54,8 @@ use crate::rules;
 pub struct DiskStore {
     /// Added to each sync, to act a slow disk.
     pub sync_drag: std::time::Duration,
+    /// The least time between the starts of two syncs.
+    pub least_sync_cycle: std::time::Duration,
     log: Log,
     jobs: Jobs,
     shelf: Arc<Shelf>,
@@ -114,6 +116,7 @@ impl DiskStore {
         upkeep.last_scrubbed = rand::random();
         Ok(Self {
             sync_drag: Default::default(),
+            least_sync_cycle: Default::default(),
             log: start_log(segments, &found, mark.disk, options)?,
             jobs: Jobs::new(shelf.clone(), options.wake.clone()),
             shelf,
@@ -150,6 +153,11 @@ impl DiskStore {
     /// Free space on the file system that holds the volume.
     pub fn free_bytes(&self) -> u64 {
         self.shelf.volume.free_bytes()
+    }
+
+    /// No sync starts before this.
+    pub fn next_sync(&self) -> Option<std::time::Instant> {
+        self.log.next_sync()
     }
 
     /// Takes a full replica as it is at its commit point, which must have reached `min_index`.
@@ -196,7 +204,8 @@ impl DiskStore {
         }
         // The segment before this one stands in if this one's checkpoint is damaged.
         let oldest_segment = self.oldest_pinned_segment.min(self.log.segment - 1);
-        self.log.submit(Orders { oldest_segment, delay: self.upkeep.delay.saturating_add(self.sync_drag) });
+        let delay = self.upkeep.delay.saturating_add(self.sync_drag);
+        self.log.submit(Orders { oldest_segment, delay, least_cycle: self.least_sync_cycle });
     }
 
     fn catch_up(&mut self, shard: ShardId, max_bytes: usize) {

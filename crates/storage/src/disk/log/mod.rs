@@ -39,12 +39,15 @@ pub struct Orders {
     pub oldest_segment: u64,
     /// Back-pressure: how long to wait before the sync.
     pub delay: Duration,
+    /// The least time from this sync's start to the next one's.
+    pub least_cycle: Duration,
 }
 
 #[derive(Default)]
 struct Queue {
     batches: VecDeque<Batch>,
     alarm: Option<Instant>,
+    next_sync: Option<Instant>,
     closed: bool,
     current_file: Option<FileId>,
 }
@@ -109,6 +112,10 @@ impl Log {
 
     pub fn synced(&self) -> SyncId {
         self.shared.synced.load(Ordering::Acquire)
+    }
+
+    pub fn next_sync(&self) -> Option<Instant> {
+        self.shared.queue.lock().unwrap().next_sync
     }
 
     /// What the segment holds after its first batch, which may be large because of the checkpoint.
@@ -193,12 +200,13 @@ impl Syncer {
             if std::mem::replace(&mut self.segment, batch.segment) != batch.segment {
                 self.shared.queue.lock().unwrap().current_file = Some(file.clone());
             }
+            let cycle = if batch.record_count >= BUSY_RECORDS { cycle } else { Duration::ZERO };
+            let next_sync = began + cycle.max(batch.orders.least_cycle);
+            self.shared.queue.lock().unwrap().next_sync = Some(next_sync);
             self.shared.synced.store(batch.sync, Ordering::Release);
             (self.wake)();
             self.segments.retire_below(batch.orders.oldest_segment);
-            if batch.record_count >= BUSY_RECORDS {
-                std::thread::sleep(cycle.saturating_sub(began.elapsed()));
-            }
+            std::thread::sleep(next_sync.saturating_duration_since(Instant::now()));
         }
     }
 
