@@ -33,16 +33,16 @@ pub fn check_append(state: &ReplicaState, position: Position) -> io::Result<()> 
 pub fn check_manifest(Manifest { state, flushed, runs, spills }: &Manifest) -> io::Result<()> {
     let (base, last) = (state.log.base, state.log.last());
     let mut steps = std::iter::once(&base).chain(&state.log.ends).zip(&state.log.ends);
-    let is_spill = |spill: &TableMeta| {
-        is_table(spill) && spill.first_rank.saturating_add(spill.rows - 1) <= state.committed
-    };
+    let backlog_end = |spill: &TableMeta| spill.first_rank.saturating_add(spill.rows - 1);
+    let is_spill = |spill: &TableMeta| is_table(spill) && backlog_end(spill) <= state.committed;
     let is_possible = steps
         .all(|(earlier, later)| earlier.index < later.index && earlier.epoch <= later.epoch)
         && last.index < LARGEST_COUNT
         && (base.index..=last.index).contains(&state.committed)
         && (state.log_only || (base.index..=state.committed).contains(flushed))
         && runs.iter().all(is_run)
-        && spills.iter().all(is_spill);
+        && spills.iter().all(is_spill)
+        && spills.is_sorted_by_key(backlog_end);
     require(is_possible, "a shard's manifest")
 }
 
@@ -96,6 +96,11 @@ mod tests {
         assert!(
             [1, 5].into_iter().all(|flushed| check_manifest(&Manifest { flushed, ..sound.clone() }).is_err())
         );
+        let spills = |ends: [u64; 2]| Manifest {
+            spills: ends.map(|first_rank| TableMeta { first_rank, rows: 1, ..TableMeta::default() }).into(),
+            ..sound.clone()
+        };
+        assert!(check_manifest(&spills([3, 4])).is_ok() && check_manifest(&spills([4, 3])).is_err());
         assert!(check_manifest(&Manifest { spills: vec![TableMeta::default()], ..sound }).is_err());
     }
 }
