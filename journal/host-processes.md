@@ -39,3 +39,10 @@ now always the same member.
 | `delete pods --all`: first pod killed to last pod started | 136 ms |
 | `ebb down` | 64 ms |
 | An idle agent with 6 pods | 1.9 MiB private, 0.1% of a core |
+
+## Under systemd
+
+The units were run in an emulated Debian 12 guest with systemd 252: one control unit and three agents, through an agent's restart,
+`kill -9` of an agent, the orchestrator and the endpoint, a shrink with every pod deleted, a hard reset and a reboot. The cluster
+converged each time with its keys. The first control unit ran `ebb up` under `Restart=always`. That worked, but the unit was never
+`active`, and logged ten lines about left-over processes every five seconds. It is now a loop in a shell, and stopping it stops what it started.

@@ -56,6 +56,19 @@ which needs no second port and which every client can put in its URL.
 Receipts are kept for each lane of a shard, not for each client, so they are bounded by concurrency and need no
 collection. A pipeline's requests on one key run one after another, since a retry could otherwise overtake.
 
+We looked again for a way to carry redis-benchmark through a deletion without `--user proxy`. It needs its sockets to stay open and each write
+under way to get its true reply, and it always has one under way on every connection. Against Redis Cluster 8.8 it exits too when a node is killed.
+
+| Option | Why not |
+|---|---|
+| The proxy for everyone | A third of the rate on one machine, one machine's worth on many, and every request then needs the control machine |
+| The proxy for whoever asks the endpoint for `CLUSTER NODES`, as redis-benchmark does | Its figures would be the proxy's and not the cluster's, unannounced. `redis-cli` would be shown a false cluster |
+| The agent keeps a copy of each socket, and answers for the dead member | The requests that the member had read die with it. They would have to be mirrored in shared memory, and every direct write would need a receipt |
+| Let a deleted pod finish its requests | A deletion is defined as SIGKILL, and a crash would still end the run |
+
+The docs said that ioredis only waits through a deletion. The first test of that failed in 12 of 30 runs: ioredis won't resend the rest of a
+transaction whose first replies have come. Single commands failed in none of 40 runs of three deletions, nor did anything in redis-py.
+
 ## Scans
 
 A cluster client's scan is several scans, begun at different moments, from a map of any age. A shard can leave a member

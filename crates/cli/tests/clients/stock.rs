@@ -73,6 +73,32 @@ fn stock_clients_see_no_error_during_a_shrink_and_go_on_after_every_pod_is_delet
 }
 
 #[test]
+fn default_redis_py_and_ioredis_wait_out_the_deletion_of_every_pod() {
+    let ebb = Ebb::up_with("a=2,b=2,c=2");
+    ebb.create("db", "members: 6, coordinators: 3, shards: 24");
+    let url = ebb.endpoint("db");
+    let users = [
+        User::start("redis-py-2", redis_py(&url, "2")),
+        User::start("redis-py-3", redis_py(&url, "3")),
+        User::start("ioredis", ioredis(&url, "default")),
+    ];
+    let deletions = ["", "--new-addresses", ""];
+    for flags in deletions {
+        users.iter().for_each(User::await_success);
+        ebb.ok(&format!("delete pods --all {flags}"));
+        ebb.wait("db");
+    }
+    users.iter().for_each(User::await_success);
+    for user in users {
+        // ioredis doesn't resend a transaction that was under way. Only its script names the step that failed.
+        let transactions = user.results_like("failed: MULTI:");
+        assert_eq!(user.results_like("failed"), transactions);
+        assert!(transactions.len() <= deletions.len(), "{transactions:?}");
+        user.check(&url);
+    }
+}
+
+#[test]
 fn redis_benchmark_runs_on_while_the_members_that_it_is_connected_to_are_removed() {
     let ebb = Ebb::up_with("a=2,b=2,c=2");
     ebb.create("db", "members: 6, coordinators: 3, shards: 12");

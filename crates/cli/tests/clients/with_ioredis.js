@@ -16,13 +16,16 @@ client.on("error", () => {});
 
 (async () => {
   for await (const key of readline.createInterface({ input: process.stdin })) {
+    let step = "SET";
     try {
       await client.set(key, key);
+      step = "MULTI";
       const [, [, count]] = await client.multi().set(`count:${key}`, 1).incr(`count:${key}`).exec();
+      step = "GET";
       const value = await client.get(key);
       console.log(value === key && count === 2 ? "ok" : `wrong: ${value} ${count}`);
     } catch (error) {
-      console.log(`failed: ${error.message}`);
+      console.log(`failed: ${step}: ${error.message}`);
     }
   }
   client.disconnect();
