@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::map::CopyOrder;
-use ebb_protocol::{COPIES, MemberId, ShardId};
+use ebb_protocol::{COPIES, MemberId, ShardId, Time};
 
 use crate::command::ShardStep;
 use crate::planning::usable_capacity;
@@ -27,6 +27,8 @@ const COPIES_PER_SOURCE: usize = 8;
 const COPIES_PER_HOST: usize = 24;
 /// Copies capped below this hardly load a host, so its limit leaves no receiver idle.
 const TRICKLE_RATE: u64 = 1 << 20;
+/// No copy starts while a new plan is being committed, so hand-overs are gathered.
+const HAND_OVER_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A copy that waits to start. Those that sort first start first: repairs, then the largest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,6 +50,7 @@ pub(crate) struct CopyQueue {
     pub short_of_space: BTreeSet<MemberId>,
     /// Whether anything happened that may let a copy start.
     pub changed: bool,
+    handed_over_at: Time,
 }
 
 /// What the running copies take up.
@@ -253,6 +256,26 @@ impl Director {
             self.propose_for_shard(shard, ShardStep::SetCopies(orders));
         }
         self.send_pace(map);
+        if usage.copies < most_copies && self.now >= self.copies.handed_over_at + HAND_OVER_INTERVAL {
+            self.use_idle_members(map, &usage);
+        }
+    }
+
+    fn use_idle_members(&mut self, map: &ClusterMap, usage: &Usage) {
+        self.copies.handed_over_at = self.now;
+        let busy = self.copies.by_target.iter().filter(|(to, _)| !self.has_slot(usage, **to));
+        let queued: Vec<_> =
+            busy.flat_map(|(to, queue)| queue.iter().map(|next| (*to, next.shard))).collect();
+        if !queued.is_empty() {
+            let members =
+                self.roster.members.keys().map(|member| (*member, self.inflows(usage, *member).0.copies));
+            let idle = members.filter(|(member, running)| {
+                !self.copies.by_target.contains_key(member)
+                    && running < COPIES_PER_TARGET.start()
+                    && self.has_slot(usage, *member)
+            });
+            self.hand_over_copies(map, queued, idle.collect());
+        }
     }
 
     fn count(&self, usage: &mut Usage, shard: ShardId, order: &CopyOrder) {

@@ -20,6 +20,7 @@ mod congestion;
 mod copies;
 mod director;
 mod epochs;
+mod hand_over;
 mod knowledge;
 mod laggards;
 mod map;

@@ -41,10 +41,10 @@ impl Planning {
 
 /// The members that may hold replicas, as placement is to see them.
 #[derive(Default)]
-struct Candidates {
+pub(crate) struct Candidates {
     members: Vec<MemberId>,
-    sites: Vec<Site>,
-    index: BTreeMap<MemberId, usize>,
+    pub sites: Vec<Site>,
+    pub index: BTreeMap<MemberId, usize>,
     zones: BTreeMap<String, usize>,
 }
 
@@ -93,9 +93,7 @@ impl Director {
         }
         self.planning.reviewed_at = self.now;
         let held = self.holds_moves(map);
-        let candidates = self.candidates(map, |member| {
-            self.sidelines.is_emptied(member) || (!held && map.standing(member) != Some(Standing::Active))
-        });
+        let candidates = self.present_candidates(map);
         let basis = candidates.fingerprint(u64::from(held) + u64::from(map.policy.paused));
         let stale = basis != map.plan_basis || self.has_stranded_home(map, &candidates);
         if stale || self.is_time_to_retry(map) {
@@ -130,6 +128,18 @@ impl Director {
     fn plan(&mut self, map: &ClusterMap, candidates: &Candidates, basis: u64, rebalance: bool) {
         let placed = self.run_placement(map, candidates, rebalance);
         self.planning.left_some_unplaced = placed.iter().any(|sites| sites.len() < COPIES);
+        self.planning.planned_at = self.now;
+        self.planning.planned_bytes = self.shards.iter().map(|known| known.bytes).collect();
+        self.propose_homes(map, candidates, basis, placed);
+    }
+
+    pub(crate) fn propose_homes(
+        &mut self,
+        map: &ClusterMap,
+        candidates: &Candidates,
+        basis: u64,
+        placed: Vec<Vec<usize>>,
+    ) {
         let changed = map.shards.iter().zip(placed).filter_map(|(shard, sites)| {
             let mut home: Vec<MemberId> = sites.into_iter().map(|site| candidates.members[site]).collect();
             self.keep_unplaced(self.situation(map, shard.record.id), &mut home);
@@ -139,8 +149,6 @@ impl Director {
             (!same).then_some((shard.record.id, home))
         });
         let homes: Vec<_> = changed.collect();
-        self.planning.planned_at = self.now;
-        self.planning.planned_bytes = self.shards.iter().map(|known| known.bytes).collect();
         if basis != map.plan_basis || !homes.is_empty() {
             tracing::info!(shards = homes.len(), "planned new homes");
             self.planning.in_flight = true;
@@ -158,6 +166,13 @@ impl Director {
                 home.push(member);
             }
         }
+    }
+
+    pub(crate) fn present_candidates(&self, map: &ClusterMap) -> Candidates {
+        let held = self.holds_moves(map);
+        self.candidates(map, |member| {
+            self.sidelines.is_emptied(member) || (!held && map.standing(member) != Some(Standing::Active))
+        })
     }
 
     fn candidates(&self, map: &ClusterMap, must_empty: impl Fn(MemberId) -> bool) -> Candidates {

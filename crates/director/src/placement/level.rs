@@ -1,8 +1,7 @@
 //! Evens sites out. Every move brings two sites closer together, so it comes to an end, and running
 //! it again moves nothing.
 
-use super::quota::sum_by_zone;
-use super::{Layout, SLACK_PERCENT, Tie};
+use super::{Layout, Load, SLACK_PERCENT, Tie};
 
 /// A site's load, in percent of its quota, outside which data is copied just to even things out.
 const TOLERATED_PERCENT: std::ops::RangeInclusive<i64> = 75..=115;
@@ -25,17 +24,12 @@ impl Layout<'_> {
     }
 
     fn uneven_sites(&self, movable: Tie) -> Vec<usize> {
-        let zone_quota = sum_by_zone(self.sites, |site| self.quota[site]);
-        let percent = |excess: i64, quota: i64| 100 + (100.0 * excess as f64 / quota.max(1) as f64) as i64;
-        let is_uneven = |site: usize| {
-            let (own, zone) = (percent(self.excess[site], self.quota[site]), self.sites[site].zone);
-            let of_zone = 100 * own / percent(self.zone_excess[zone], zone_quota[zone]).max(1);
-            match movable {
-                Tie::Planned => (own - 100).abs() > 2 * SLACK_PERCENT,
-                _ => !TOLERATED_PERCENT.contains(&own) || of_zone > *TOLERATED_PERCENT.end(),
-            }
+        let is_uneven = |Load { of_quota, of_zone }| match movable {
+            Tie::Planned => (of_quota - 100).abs() > 2 * SLACK_PERCENT,
+            _ => !TOLERATED_PERCENT.contains(&of_quota) || of_zone > *TOLERATED_PERCENT.end(),
         };
-        (0..self.sites.len()).filter(|site| self.sites[*site].takes && is_uneven(*site)).collect()
+        let loads = self.loads().enumerate();
+        loads.filter_map(|(site, load)| (self.sites[site].takes && is_uneven(load)).then_some(site)).collect()
     }
 
     /// Moves replicas between the site and those at the other extreme, and returns how many.

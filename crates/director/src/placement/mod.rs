@@ -5,11 +5,14 @@
 //! their replicas are placed together, which keeps each member's set of peers small.
 
 mod fill;
+mod hand_over;
 mod level;
 mod primaries;
 mod quota;
 
 use ebb_protocol::COPIES;
+
+pub(crate) use hand_over::hand_over;
 
 /// Added to each shard's size, so that empty shards are spread by count.
 const BASE_WEIGHT: u64 = 64 << 10;
@@ -89,6 +92,17 @@ struct Layout<'a> {
     zone_excess: Vec<i64>,
 }
 
+/// A site's load, in percent.
+struct Load {
+    of_quota: i64,
+    /// Against the mean of its zone.
+    of_zone: i64,
+}
+
+fn percent(excess: i64, quota: i64) -> i64 {
+    100 + (100.0 * excess as f64 / quota.max(1) as f64) as i64
+}
+
 impl Item {
     fn weight(&self) -> i64 {
         (self.bytes + BASE_WEIGHT) as i64
@@ -126,6 +140,17 @@ impl<'a> Layout<'a> {
         let excess: Vec<i64> = load.iter().zip(&quota).map(|(load, quota)| load - quota).collect();
         let zone_excess = quota::sum_by_zone(sites, |site| excess[site]);
         Self { sites, items, contents, bytes, quota, excess, zone_excess }
+    }
+
+    fn loads(&self) -> impl Iterator<Item = Load> {
+        let zone_quota = quota::sum_by_zone(self.sites, |site| self.quota[site]);
+        self.sites.iter().enumerate().map(move |(site, &Site { zone, .. })| {
+            let of_quota = percent(self.excess[site], self.quota[site]);
+            Load {
+                of_quota,
+                of_zone: 100 * of_quota / percent(self.zone_excess[zone], zone_quota[zone]).max(1),
+            }
+        })
     }
 
     /// Whether the site can take the item, once the replica on `instead_of` is gone.

@@ -192,6 +192,27 @@ fn one_slow_disk_does_not_hold_the_drain_up() {
 }
 
 #[test]
+fn quick_survivors_take_over_from_those_at_half_their_speed() {
+    let mut cluster = Cluster::new(&[9; 5], 512, 128 * MIB);
+    let leavers = cluster.pick(&[3, 3, 4, 4, 4]);
+    let (least, slow_rate) = (cluster.bytes_on(&leavers), cluster.bandwidth / 2);
+    for zone in ['a', 'b', 'c'] {
+        let slow = cluster.in_zone(zone)[0];
+        cluster.member(slow).slow_disk = Some(slow_rate);
+    }
+    cluster.exclude(&leavers);
+    let took = cluster.run_until(|cluster| cluster.bytes_on(&leavers) == 0).as_secs_f64();
+    let with_equal_shares = least as f64 / (27 * slow_rate) as f64;
+    assert!(took < 0.75 * with_equal_shares, "{took} s against {with_equal_shares} s");
+    assert_even(&mut cluster);
+
+    cluster.set_policy(Policy { paused: true, ..Policy::default() });
+    cluster.set_policy(Policy::default());
+    cluster.settle();
+    assert_eq!(cluster.totals.copied_bytes, least, "a new plan moved data back");
+}
+
+#[test]
 fn auto_pace_settles_where_latency_starts_to_suffer() {
     for knee in [500 * MIB, 1000 * MIB] {
         let mut cluster = Cluster::new(&[3; 5], 256, 64 * MIB);
