@@ -24,6 +24,8 @@ const PIPELINE_DEPTH: Duration = Duration::from_millis(100);
 const FULL_COPY_BYTES: f64 = (4 << 20) as f64;
 const LIGHTEST_COPY: f64 = 1.0 / 64.0;
 const COPIES_PER_SOURCE: usize = 8;
+/// A survivor is busy receiving and serving clients, so a leaver sends this many copies for each of its one.
+const COST_OF_A_SURVIVOR: usize = 4;
 const COPIES_PER_HOST: usize = 24;
 /// Copies capped below this hardly load a host, so its limit leaves no receiver idle.
 const TRICKLE_RATE: u64 = 1 << 20;
@@ -153,7 +155,10 @@ impl Situation<'_> {
         let primary = self.active()?.primary;
         let sending = |member: &MemberId| busy.get(member).copied().unwrap_or(0);
         let free = self.sources().filter(|member| sending(member) < COPIES_PER_SOURCE);
-        free.min_by_key(|&it| (self.is_sidelined(it), sending(&it), !self.is_leaving(it), it == primary))
+        free.min_by_key(|&it| {
+            let cost = (sending(&it) + 1) * if self.is_leaving(it) { 1 } else { COST_OF_A_SURVIVOR };
+            (self.is_sidelined(it), cost, !self.is_leaving(it), it == primary)
+        })
     }
 
     /// The orders that need no place in the queue: those still wanted, and returning members'.
