@@ -12,13 +12,13 @@ use ebb_protocol::slots::{MAX_KEY_BYTES, rank_of};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use super::direct;
 use super::governor::Purpose;
 use super::jobs::{Report, Reporter};
 use super::sealed::{self, invalid, read_array};
 use super::shadow::Shadow;
 use super::table::{BadTable, Shelf, Table, TableWriter};
 use super::tree::{Run, RunMeta, memtable_rows, newest_rows};
-use super::volume::{WRITE_BEHIND_BYTES, write_behind};
 use crate::memtable::{Memtable, Row};
 use crate::rules::take_bytes;
 
@@ -238,21 +238,13 @@ fn receive_table(
     stream: &mut TcpStream,
     on_bytes: &mut impl FnMut(u64) -> io::Result<()>,
 ) -> io::Result<File> {
-    let mut file = File::create_new(table.path())?;
-    let mut buffer = vec![0; CHUNK_BYTES];
+    let file = File::create_new(table.path())?;
     let mut hasher = Xxh3Default::new();
-    let mut received = 0;
-    while received < table.meta.bytes {
-        let chunk = &mut buffer[..(table.meta.bytes - received).min(CHUNK_BYTES as u64) as usize];
-        stream.read_exact(chunk)?;
-        hasher.update(chunk);
-        file.write_all(chunk)?;
-        received += chunk.len() as u64;
-        if received % WRITE_BEHIND_BYTES == 0 || received == table.meta.bytes {
-            write_behind(&file)?;
-        }
-        on_bytes(chunk.len() as u64)?;
-    }
+    direct::write(&file, table.meta.bytes, |piece| {
+        stream.read_exact(piece)?;
+        hasher.update(piece);
+        on_bytes(piece.len() as u64)
+    })?;
     if hasher.digest128() != table.meta.checksum {
         stream.write_all(&[FAILED_CHECKSUM])?;
         return Err(invalid("a table of the copy fails its checksum"));
