@@ -22,6 +22,7 @@ mod sense;
 mod shadow;
 mod store;
 mod table;
+mod trash;
 mod tree;
 mod upkeep;
 mod volume;

@@ -35,6 +35,7 @@ const CROWDED_RUNS: (u64, u64) = (40, 56);
 const DEBT_WINDOWS: (u64, u64) = (1, 4);
 /// Merges pay that debt without a report.
 const DEBT_LOOK_GAP: Duration = Duration::from_millis(50);
+const LIVE_BYTES_PER_TRASH_BYTE: u64 = 12;
 /// A shard that is short of room is flushed this often, since only a flush finds garbage.
 const COMPACT_FLUSH_GAP: Duration = Duration::from_secs(2);
 
@@ -114,7 +115,7 @@ impl DiskStore {
             self.start_flushes();
             self.start_merges();
         }
-        self.update_debt();
+        self.bound_space();
         self.upkeep.pressure = self.measure_pressure();
         self.set_delay(self.limits.longest_delay.mul_f64(self.upkeep.pressure.powi(2)));
         let pins = self.replicas.values().filter_map(|replica| replica.oldest);
@@ -317,10 +318,12 @@ impl DiskStore {
         self.upkeep.delay = delay;
     }
 
-    fn update_debt(&mut self) {
-        let price = if self.jobs.is_merging() { self.space().price(self.limits.window_bytes) } else { 0.0 };
+    fn bound_space(&mut self) {
+        let (space, window) = (self.space(), self.limits.window_bytes);
+        self.shelf.volume.trash.tolerate(window.max(space.live / LIVE_BYTES_PER_TRASH_BYTE));
+        let price = if self.jobs.is_merging() { space.price(window) } else { 0.0 };
         self.upkeep.debt.update(price, self.clock, self.jobs.merged_bytes());
-        if self.upkeep.debt.bytes > self.limits.window_bytes * DEBT_WINDOWS.0 {
+        if self.upkeep.debt.bytes > window * DEBT_WINDOWS.0 {
             self.log.set_alarm(DEBT_LOOK_GAP);
         }
     }

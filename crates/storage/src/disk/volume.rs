@@ -5,22 +5,20 @@ use std::fmt::Display;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 
 use ebb_protocol::{ClusterId, DiskId, MemberId};
 use serde::{Deserialize, Serialize};
 
+use super::trash::Trash;
 use super::{Options, sealed};
-use crate::removal::{free_bytes, remove_gently};
+use crate::removal::free_bytes;
 
 /// A process exits with this code when it can no longer vouch for its disk.
 pub const DISK_FAILURE_EXIT_CODE: i32 = 74;
 
 /// Copies and merges leave this much free, for the log and for flushes.
 const RESERVE_BYTES: u64 = 32 << 20;
-/// Low enough for removal to keep ahead of merges.
-const REMOVAL_PATIENCE: u32 = 2;
 
 /// After a failed sync nothing is known about what the disk holds. Only a new process, which reads it
 /// again, may answer for it.
@@ -67,9 +65,7 @@ pub struct Volume {
     folder: File,
     /// Checkpoints hold the present id.
     pub first_disk_id: DiskId,
-    /// Files to remove. `Some` while a thread is at it.
-    trash: Arc<Mutex<Option<Vec<PathBuf>>>>,
-    remover: Mutex<Option<JoinHandle<()>>>,
+    pub trash: Trash,
 }
 
 impl Volume {
@@ -78,13 +74,8 @@ impl Volume {
         if !dir.exists() {
             fs::create_dir(&dir)?;
         }
-        let mut volume = Self {
-            folder: File::open(&dir)?,
-            dir,
-            first_disk_id: DiskId(0),
-            trash: Arc::default(),
-            remover: Mutex::default(),
-        };
+        let mut volume =
+            Self { folder: File::open(&dir)?, dir, first_disk_id: DiskId(0), trash: Trash::default() };
         let path = volume.dir.join("identity");
         let identity = match File::open(&path) {
             Ok(mut file) => sealed::read(&mut file).map_err(|error| {
@@ -141,33 +132,9 @@ impl Volume {
         self.free_bytes() >= bytes.saturating_add(RESERVE_BYTES)
     }
 
-    /// Removes a file on another thread, since freeing its blocks can wait for the device.
     pub fn remove(&self, path: PathBuf) {
-        let mut trash = self.trash.lock().unwrap();
-        if trash.is_none() {
-            let trash = self.trash.clone();
-            *self.remover.lock().unwrap() = Some(spawn("ebb-remove", move || {
-                while let Some(path) = next_to_remove(&trash) {
-                    // What stays is removed at the next start.
-                    let _ = remove_gently(&path, REMOVAL_PATIENCE);
-                }
-            }));
-        }
-        trash.get_or_insert_default().push(path);
+        self.trash.add(path);
     }
-}
-
-impl Drop for Volume {
-    fn drop(&mut self) {
-        let _ = self.remover.get_mut().unwrap().take().map(JoinHandle::join);
-    }
-}
-
-fn next_to_remove(trash: &Mutex<Option<Vec<PathBuf>>>) -> Option<PathBuf> {
-    let mut trash = trash.lock().unwrap();
-    let path = trash.as_mut()?.pop();
-    trash.take_if(|_| path.is_none());
-    path
 }
 
 pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {

@@ -1,0 +1,77 @@
+//! Removes files on another thread, since freeing their blocks can wait for the device.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
+
+use super::volume::spawn;
+use crate::removal::remove_gently;
+
+const PATIENCE: u32 = 2;
+
+#[derive(Default)]
+pub struct Trash {
+    queue: Arc<Mutex<Queue>>,
+    remover: Mutex<Option<JoinHandle<()>>>,
+}
+
+#[derive(Default)]
+struct Queue {
+    files: Vec<(PathBuf, u64)>,
+    bytes: u64,
+    tolerated_bytes: Option<u64>,
+    has_remover: bool,
+}
+
+impl Trash {
+    /// While more than this waits, removal makes no pauses. On a busy disk they would leave it behind the merges.
+    pub fn tolerate(&self, bytes: u64) {
+        self.queue.lock().unwrap().tolerated_bytes = Some(bytes);
+    }
+
+    pub fn add(&self, path: PathBuf) {
+        let bytes = path.metadata().map_or(0, |file| file.len());
+        let mut queue = self.queue.lock().unwrap();
+        queue.files.push((path, bytes));
+        queue.bytes += bytes;
+        if !std::mem::replace(&mut queue.has_remover, true) {
+            let queue = self.queue.clone();
+            *self.remover.lock().unwrap() = Some(spawn("ebb-remove", move || {
+                let next = || queue.lock().unwrap().next();
+                while let Some((path, patience)) = next() {
+                    // What stays is removed at the next start.
+                    let _ = remove_gently(&path, patience);
+                }
+            }));
+        }
+    }
+}
+
+impl Queue {
+    fn next(&mut self) -> Option<(PathBuf, u32)> {
+        let is_behind = self.tolerated_bytes.is_some_and(|tolerated| self.bytes > tolerated);
+        self.has_remover = !self.files.is_empty();
+        let (path, bytes) = self.files.pop()?;
+        self.bytes -= bytes;
+        Some((path, if is_behind { 0 } else { PATIENCE }))
+    }
+}
+
+impl Drop for Trash {
+    fn drop(&mut self) {
+        let _ = self.remover.get_mut().unwrap().take().map(JoinHandle::join);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn removal_hurries_only_until_what_waits_is_tolerable() {
+        let files = vec![(PathBuf::new(), 10); 4];
+        let mut queue = Queue { files, bytes: 40, tolerated_bytes: Some(20), has_remover: true };
+        let patiences: Vec<_> = std::iter::from_fn(|| queue.next()).map(|(_, patience)| patience).collect();
+        assert_eq!((patiences, queue.has_remover), (vec![0, 0, PATIENCE, PATIENCE], false));
+    }
+}
