@@ -2,11 +2,10 @@
 
 mod support;
 
-use std::io::{BufRead, BufReader, Write};
-use std::net::TcpStream;
 use std::path::Path;
 
-use ebb_check::Endpoint;
+use ebb_check::Value::Status;
+use ebb_check::{Connection, Endpoint};
 use rustix::process::Signal;
 use serde_json::Value;
 use support::{Ebb, PATIENCE, eventually, number, signal, text};
@@ -14,15 +13,8 @@ use support::{Ebb, PATIENCE, eventually, number, signal, text};
 const HOSTS: &str = "a=1,b=1,c=1";
 const SPEC: &str = "members: 3, coordinators: 3, shards: 4";
 
-fn with_cluster() -> Ebb {
-    let ebb = Ebb::up_with(HOSTS);
-    ebb.create("db", SPEC);
-    ebb
-}
-
 fn members(ebb: &Ebb, field: &str) -> Vec<Value> {
-    let pods = ebb.list("get pods");
-    pods.iter().filter(|pod| pod["role"] == "member").map(|pod| pod[field].clone()).collect()
+    ebb.member_pods().iter().map(|pod| pod[field].clone()).collect()
 }
 
 fn kill(pid: &Value) {
@@ -30,24 +22,11 @@ fn kill(pid: &Value) {
 }
 
 /// One connection to the endpoint, which never reconnects.
-struct Connection(BufReader<TcpStream>);
-
-impl Connection {
-    fn open(endpoint: &str) -> Connection {
-        let (password, address) = endpoint.trim_start_matches("redis://:").split_once('@').unwrap();
-        let stream = eventually("the endpoint to listen", || TcpStream::connect(address).ok());
-        let mut connection = Connection(BufReader::new(stream));
-        assert_eq!(connection.call(&["AUTH", password]), "+OK");
-        connection
-    }
-
-    fn call(&mut self, words: &[&str]) -> String {
-        let arguments: String = words.iter().map(|word| format!("${}\r\n{word}\r\n", word.len())).collect();
-        self.0.get_mut().write_all(format!("*{}\r\n{arguments}", words.len()).as_bytes()).unwrap();
-        let mut reply = String::new();
-        self.0.read_line(&mut reply).unwrap();
-        reply.trim().into()
-    }
+fn connect(url: &str) -> Connection {
+    let Endpoint { address, password } = Endpoint::parse(url).unwrap();
+    let mut connection = eventually("the endpoint to listen", || Connection::open(address, PATIENCE).ok());
+    assert_eq!(connection.call(&["AUTH", &password]).unwrap(), Status("OK".into()));
+    connection
 }
 
 #[test]
@@ -67,7 +46,7 @@ fn ups_at_the_same_time_start_one_of_everything_and_down_stops_even_frozen_proce
 
 #[test]
 fn a_new_agent_takes_over_running_members_and_restarts_them_without_the_orchestrator() {
-    let ebb = with_cluster();
+    let ebb = Ebb::with_three_members(4);
     let (pids, addresses) = (members(&ebb, "pid"), members(&ebb, "address"));
     ebb.list("get hosts").iter().for_each(|host| kill(&host["pid"]));
     ebb.ok("up");
@@ -84,17 +63,17 @@ fn a_new_agent_takes_over_running_members_and_restarts_them_without_the_orchestr
 
 #[test]
 fn the_endpoint_keeps_its_address_and_its_connections_whatever_happens_to_pods() {
-    let ebb = with_cluster();
+    let ebb = Ebb::with_three_members(4);
     let (endpoint, addresses) = (ebb.endpoint("db"), members(&ebb, "address"));
-    let mut connection = Connection::open(&endpoint);
+    let mut connection = connect(&endpoint);
 
     ebb.ok("delete pods --all --new-addresses");
     ebb.wait("db");
     assert!(members(&ebb, "address").iter().zip(&addresses).all(|(new, old)| new != old));
-    assert_eq!(connection.call(&["PING"]), "+PONG");
+    assert_eq!(connection.call(&["PING"]).unwrap(), Status("PONG".into()));
 
     ebb.ok("chaos kill orchestrator endpoint");
-    assert_eq!(Connection::open(&endpoint).call(&["PING"]), "+PONG");
+    assert_eq!(connect(&endpoint).call(&["PING"]).unwrap(), Status("PONG".into()));
 
     ebb.ok("down");
     ebb.ok("up");
@@ -103,13 +82,12 @@ fn the_endpoint_keeps_its_address_and_its_connections_whatever_happens_to_pods()
 
 #[test]
 fn the_endpoint_leads_old_and_new_connections_away_from_a_member_that_is_cut_off() {
-    let ebb = with_cluster();
-    let Endpoint { address, password } = Endpoint::parse(&ebb.endpoint("db")).unwrap();
-    let connect = || ebb_check::Connection::log_in(address, &password, PATIENCE).unwrap();
-    let nodes = |connection: &mut ebb_check::Connection| {
+    let ebb = Ebb::with_three_members(4);
+    let url = ebb.endpoint("db");
+    let nodes = |connection: &mut Connection| {
         connection.call(&["CLUSTER", "NODES"]).unwrap().text().unwrap().to_owned()
     };
-    let mut old = connect();
+    let mut old = connect(&url);
     let before = nodes(&mut old);
     let own_line = before.lines().find(|line| line.contains("myself")).unwrap();
     let is_chosen = |address: &Value| own_line.contains(&format!(" {}@", text(address)));
@@ -122,13 +100,13 @@ fn the_endpoint_leads_old_and_new_connections_away_from_a_member_that_is_cut_off
     assert!(gives_it_slots(before.clone()));
     eventually("the old connection to see the new map", || (!gives_it_slots(nodes(&mut old))).then_some(()));
     eventually("a new connection to see the new map", || {
-        (!gives_it_slots(nodes(&mut connect()))).then_some(())
+        (!gives_it_slots(nodes(&mut connect(&url)))).then_some(())
     });
 }
 
 #[test]
 fn volumes_are_registered_again_when_the_orchestrators_store_is_lost() {
-    let ebb = with_cluster();
+    let ebb = Ebb::with_three_members(4);
     let (volumes, endpoint) = (ebb.list("get volumes"), ebb.endpoint("db"));
     ebb.ok("down");
     std::fs::remove_file(ebb.home().join("orchestrator/store.redb")).unwrap();
@@ -141,7 +119,7 @@ fn volumes_are_registered_again_when_the_orchestrators_store_is_lost() {
 
 #[test]
 fn a_zone_that_is_held_down_stays_down_until_it_is_healed() {
-    let ebb = with_cluster();
+    let ebb = Ebb::with_three_members(4);
     ebb.ok("chaos down c");
     ebb.ok("up");
     assert!(support::processes_under(&ebb.home().join("hosts/c-1")).is_empty());
@@ -178,7 +156,7 @@ fn another_home_joins_as_a_host_but_only_with_the_right_token() {
 
 #[test]
 fn a_connected_home_drives_another_homes_orchestrator_and_never_mixes_with_its_own() {
-    let (control, stranger, laptop) = (with_cluster(), Ebb::extra(), Ebb::extra());
+    let (control, stranger, laptop) = (Ebb::with_three_members(4), Ebb::extra(), Ebb::extra());
     let connect = |to: &Ebb, token_of: &Ebb| {
         let url = text(&to.json("up --hosts none")["url"]).replace("127.0.0.1", "localhost");
         format!("connect {url} --token-file {}", token_of.home().join("token").display())

@@ -4,10 +4,10 @@ mod support;
 
 use std::{
     fs::{self, File},
-    process::{Child, Command},
+    process::Command,
 };
 
-use support::{Ebb, Outcome, document, eventually, number, text};
+use support::{Ebb, Outcome, Tool, document, eventually, number, text};
 
 struct Kubectl<'a>(&'a Ebb);
 
@@ -49,12 +49,12 @@ impl<'a> Kubectl<'a> {
     fn follow(&self, line: &str) -> Following {
         let output = tempfile::NamedTempFile::new().unwrap();
         let child = self.command(line).stdout(File::create(&output).unwrap()).spawn().unwrap();
-        Following { child, output }
+        Following { _kubectl: Tool(child), output }
     }
 }
 
 struct Following {
-    child: Child,
+    _kubectl: Tool,
     output: tempfile::NamedTempFile,
 }
 
@@ -65,13 +65,6 @@ impl Following {
             let printed = fs::read_to_string(&self.output).unwrap();
             printed.lines().any(|line| words.iter().all(|word| line.contains(word))).then_some(())
         });
-    }
-}
-
-impl Drop for Following {
-    fn drop(&mut self) {
-        let _ = self.child.kill();
-        let _ = self.child.wait();
     }
 }
 

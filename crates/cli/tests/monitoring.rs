@@ -7,10 +7,10 @@ use std::{
     fs::{self, File},
     io::{Read, Write},
     net::{TcpListener, TcpStream},
-    process::{Child, Command, Stdio},
+    process::{Command, Stdio},
 };
 
-use support::{Ebb, Outcome, eventually, number};
+use support::{Ebb, Outcome, Tool, eventually, number};
 
 const RULES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../monitoring");
 
@@ -88,7 +88,7 @@ fn the_page_shows_the_fleet_and_a_cluster_with_its_leavers() {
 
 #[test]
 fn the_page_plots_p50_and_p99_under_load() {
-    let ebb = small_cluster();
+    let ebb = Ebb::with_three_members(4);
     let load = ebb.load("db", 1);
     let latency = eventually("a window with requests", || {
         let answer: serde_json::Value = serde_json::from_str(&get(&ebb, "/ui/v1/clusters/db")).unwrap();
@@ -100,12 +100,6 @@ fn the_page_plots_p50_and_p99_under_load() {
     });
     assert!(page.contains(r#"<polyline class="tail""#) && page.contains(">p99 "), "{page}");
     support::check(load);
-}
-
-fn small_cluster() -> Ebb {
-    let ebb = Ebb::up_with("a=1,b=1,c=1");
-    ebb.create("db", "members: 3, shards: 4, coordinators: 3, coordinatorZones: 3");
-    ebb
 }
 
 fn address_and_key(ebb: &Ebb) -> (String, String) {
@@ -142,7 +136,7 @@ fn sum(metrics: &str, name: &str, label: &str) -> f64 {
 
 #[test]
 fn members_count_requests_syncs_and_copies() {
-    let ebb = small_cluster();
+    let ebb = Ebb::with_three_members(4);
     let client = redis::cluster::ClusterClient::new([ebb.endpoint("db")]).unwrap();
     let mut connection = client.get_connection().unwrap();
     for key in 0..30 {
@@ -170,7 +164,7 @@ fn members_count_requests_syncs_and_copies() {
 
 #[test]
 fn without_coordinators_a_member_still_answers_and_the_operator_counts_its_errors() {
-    let ebb = small_cluster();
+    let ebb = Ebb::with_three_members(4);
     ebb.ok("chaos freeze db-1 db-2");
     let metrics = eventually("a pass to fail", || {
         let metrics = scrape(&ebb, 1);
@@ -181,17 +175,9 @@ fn without_coordinators_a_member_still_answers_and_the_operator_counts_its_error
     assert!(metrics.contains("ebb_member_requests_total{") && !metrics.contains("ebb_member_up{"));
 }
 
-struct Prometheus(Child);
-
-impl Drop for Prometheus {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
-}
-
 #[test]
 fn prometheus_scrapes_with_the_viewer_key_and_not_without() {
-    let ebb = small_cluster();
+    let ebb = Ebb::with_three_members(4);
     let load = ebb.load("db", 1);
     let (target, folder) = (address_and_key(&ebb).0, ebb.home());
     let token = fs::read_to_string(folder.join("token")).unwrap();
@@ -211,8 +197,7 @@ fn prometheus_scrapes_with_the_viewer_key_and_not_without() {
         "--web.listen-address",
         &address,
     ]);
-    let _server =
-        Prometheus(server.current_dir(folder).stderr(Stdio::null()).spawn().expect("run prometheus"));
+    let _server = Tool(server.current_dir(folder).stderr(Stdio::null()).spawn().expect("run prometheus"));
     for expression in [
         r#"up{job="keyless"} == 0"#,
         r#"ebb_operator_passes_total{job="tls", result="converged"} > 0"#,

@@ -4,15 +4,15 @@ mod support;
 
 use std::time::Duration;
 
-use ebb_check::{Bench, Pace, Workload};
+use ebb_check::{Bench, Workload};
 use rustix::process::Signal;
 use serde_json::Value;
-use support::{Ebb, PATIENCE, eventually, items, number, signal, text};
+use support::{Ebb, eventually, items, number, setting, signal, steady, text};
 
 const HOSTS: &str = "a=1,b=1,c=1,d=1,e=1";
 
 fn pid(ebb: &Ebb, pod: &str) -> i32 {
-    number(&ebb.list("get pods").iter().find(|row| row["name"] == pod).expect("the pod exists")["pid"]) as i32
+    number(&ebb.pod(pod)["pid"]) as i32
 }
 
 fn await_blocker(ebb: &Ebb, words: &str) -> (Value, Value) {
@@ -45,8 +45,7 @@ fn convergence_after_a_thaw_is_not_followed_by_a_failover() {
     let ebb = Ebb::up_with(HOSTS);
     ebb.create("db", "members: 10, shards: 64");
     let load = ebb.load("db", 1);
-    let rounds = std::env::var("EBB_THAWS").map_or(2, |rounds| rounds.parse().unwrap());
-    for round in 0..rounds {
+    for round in 0..setting("EBB_THAWS", 2) as usize {
         let zones = ["a b c", "c d e", "b", "d e a"][round % 4];
         ebb.ok(&format!("chaos freeze {zones}"));
         std::thread::sleep(Duration::from_millis(1200 + 130 * (round as u64 % 5)));
@@ -99,13 +98,7 @@ fn an_operator_that_hangs_is_restarted_and_an_idle_one_is_not() {
 fn a_copy_that_its_shards_writes_outrun_is_let_past_the_cap() {
     let ebb = Ebb::up_with("a=2,b=1,c=1");
     ebb.create("db", "members: 4, coordinators: 3, shards: 2, drainRate: 1KiB");
-    let workload = Workload {
-        value_bytes: 64 << 10,
-        zipf: 0.0,
-        pace: Pace::Open { rate: 400 },
-        give_up_after: PATIENCE,
-        ..Workload::default()
-    };
+    let workload = Workload { value_bytes: 64 << 10, zipf: 0.0, ..steady(400) };
     let load = Bench::connect(&ebb.endpoint("db"), workload.with_data(8 << 20)).unwrap();
     load.preload().unwrap();
     load.start("test");
@@ -121,14 +114,7 @@ fn a_drain_that_new_keys_outgrow_gives_no_time_left_and_names_what_helps() {
     let ebb = Ebb::up_with("a=2,b=2,c=2");
     ebb.create("db", "members: 6, coordinators: 3, shards: 64, drainRate: 8KiB");
     ebb.ok("bench db --data 4MiB --value-size 4KiB --rate 10 --duration 100ms");
-    let workload = Workload {
-        keys: 1 << 20,
-        value_bytes: 1 << 10,
-        zipf: 0.0,
-        pace: Pace::Open { rate: 300 },
-        give_up_after: PATIENCE,
-        ..Workload::default()
-    };
+    let workload = Workload { keys: 1 << 20, value_bytes: 1 << 10, zipf: 0.0, ..steady(300) };
     let load = Bench::connect(&ebb.endpoint("db"), workload).unwrap();
     load.start("test");
     ebb.ok("scale db --members 3");

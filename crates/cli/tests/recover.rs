@@ -5,7 +5,7 @@ mod support;
 use std::collections::BTreeSet;
 
 use ebb_check::{Client, Value};
-use support::{Ebb, PATIENCE, eventually, items, text};
+use support::{Ebb, PATIENCE, eventually, items, shard_of, text};
 
 #[test]
 fn with_every_coordinators_log_lost_the_map_is_rebuilt_from_what_members_hold() {
@@ -18,8 +18,7 @@ fn with_every_coordinators_log_lost_the_map_is_rebuilt_from_what_members_hold() 
     let (status, shards) = (ebb.status("db"), ebb.list("shards db"));
     let lost = BTreeSet::from_iter(items(&status["coordinators"]).iter().map(text));
     let survives = |key: &str| {
-        let slot = u64::from(ebb_protocol::slots::slot_of(key.as_bytes()));
-        let shard = shards.iter().find(|shard| slot <= support::number(&shard["slots"][1])).unwrap();
+        let shard = shard_of(&shards, key);
         items(&shard["replicas"]).iter().any(|replica| !lost.contains(text(&replica["member"])))
     };
     assert!(keys.iter().filter(|key| survives(key)).count() > 100);

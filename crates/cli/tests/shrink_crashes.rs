@@ -116,7 +116,7 @@ fn marked_and_half_drained_members_come_back_on_their_own_volumes_and_finish() {
     shrink.request();
     ebb.await_break();
     let addresses = || -> BTreeMap<_, _> {
-        let members = ebb.list("get pods").into_iter().filter(|pod| pod["role"] == "member");
+        let members = ebb.member_pods().into_iter();
         members.map(|pod| (text(&pod["name"]).to_owned(), pod["address"].clone())).collect()
     };
     let all_up =

@@ -4,20 +4,20 @@ use std::net::SocketAddr;
 
 use ebb_check::{Client, Connection, Endpoint, Value};
 
-use crate::support::{PATIENCE, number, text};
+use crate::support::{PATIENCE, log_in_at, number, text};
 
 #[test]
 fn bad_input_gets_an_error_in_bounded_memory_and_harms_nobody_else() {
     let (ebb, url) = crate::small_cluster();
     let Endpoint { address: endpoint, password } = Endpoint::parse(&url).unwrap();
-    let members: Vec<_> = ebb.list("get pods").into_iter().filter(|pod| pod["role"] == "member").collect();
+    let members = ebb.member_pods();
 
     for address in [endpoint, text(&members[0]["address"]).parse().unwrap()] {
         nothing_is_answered_without_the_password(address);
         an_oversized_value_leaves_the_connection_usable(address, &password);
         an_endless_request_is_cut_off(address, &password);
     }
-    members.iter().for_each(|pod| ask_for_gigabytes_and_read_none(text(&pod["address"]), &url));
+    members.iter().for_each(|pod| ask_for_gigabytes_and_read_none(pod, &url));
     for member in &members {
         let peak = peak_memory(number(&member["pid"]));
         assert!(peak < 400 << 20, "{} took {peak} bytes", member["name"]);
@@ -54,11 +54,10 @@ fn an_endless_request_is_cut_off(address: SocketAddr, password: &str) {
 }
 
 /// One of the members leads the key, and is asked for it 500 times.
-fn ask_for_gigabytes_and_read_none(address: &str, url: &str) {
+fn ask_for_gigabytes_and_read_none(pod: &serde_json::Value, url: &str) {
     let mut client = Client::connect(url).unwrap();
     client.call(&[b"SET".as_slice(), b"large", &vec![1; 4 << 20]]).unwrap();
-    let password = Endpoint::parse(url).unwrap().password;
-    let mut connection = Connection::log_in(address.parse().unwrap(), &password, PATIENCE).unwrap();
+    let mut connection = log_in_at(pod, url);
     connection.send_bytes(&b"GET large\r\n".repeat(500)).unwrap();
     connection.receive().unwrap();
     assert_eq!(client.call(&["STRLEN", "large"]), Ok(Value::Integer(4 << 20)));

@@ -2,7 +2,7 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 use ebb_check::Endpoint;
 use rand::rngs::SmallRng;
@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
-use crate::support::{PATIENCE, eventually, items, number, text};
+use crate::support::{PATIENCE, Tool, eventually, number, setting, shard_of, text};
 
 const COMMANDS_IN_A_SEQUENCE: usize = 200;
 const END: &str = "end-of-the-sequence";
@@ -25,7 +25,7 @@ const VALUES: &str = "0 1 7 -3 10 007 +1 -0 1.5 1e3 word '' '1 ' \"\\x00\\xff\\r
     -9223372036854775808 9223372036854775808";
 
 struct Redis {
-    process: Child,
+    _process: Tool,
     address: String,
     bus_port: String,
     _folder: TempDir,
@@ -48,9 +48,8 @@ fn generated_commands_get_the_replies_that_redis_gives() {
     let password = Endpoint::parse(&url).unwrap().password;
     let (shards, pods) = (ebb.list("shards db"), ebb.list("get pods"));
 
-    for seed in 0..std::env::var("EBB_SEEDS").map_or(100, |seeds| seeds.parse().unwrap()) {
-        let slot = u64::from(ebb_protocol::slots::slot_of(seed.to_string().as_bytes()));
-        let shard = shards.iter().find(|shard| slot <= number(&items(&shard["slots"])[1])).unwrap();
+    for seed in 0..setting("EBB_SEEDS", 100) {
+        let shard = shard_of(&shards, &seed.to_string());
         let primary = pods.iter().find(|pod| pod["name"] == shard["primary"]).unwrap();
         let (mut ours, mut theirs) =
             (Peer::connect(text(&primary["address"])), Peer::connect(&redis.address));
@@ -165,14 +164,7 @@ impl Redis {
             .stdout(Stdio::null())
             .spawn()
             .expect("redis-server is on PATH; scripts/test installs it");
-        Self { process, address: format!("127.0.0.1:{port}"), bus_port, _folder: folder }
-    }
-}
-
-impl Drop for Redis {
-    fn drop(&mut self) {
-        let _ = self.process.kill();
-        let _ = self.process.wait();
+        Self { _process: Tool(process), address: format!("127.0.0.1:{port}"), bus_port, _folder: folder }
     }
 }
 

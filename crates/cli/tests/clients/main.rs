@@ -12,8 +12,7 @@ mod support;
 
 /// The smallest cluster, for tests of the protocol alone.
 fn small_cluster() -> (support::Ebb, String) {
-    let ebb = support::Ebb::up_with("a=1,b=1,c=1");
-    ebb.create("db", "members: 3, coordinators: 3, shards: 6");
+    let ebb = support::Ebb::with_three_members(6);
     let url = ebb.endpoint("db");
     (ebb, url)
 }

@@ -6,10 +6,8 @@ use std::thread;
 
 use ebb_check::{Connection, Endpoint, Value};
 
-use crate::stock::{
-    Script, User, benchmark_command, blocking_redis_rs, ioredis, redis_cli, redis_py, redis_rs,
-};
-use crate::support::{Ebb, PATIENCE, eventually};
+use crate::stock::{User, benchmark_command, blocking_redis_rs, ioredis, redis_cli, redis_py, redis_rs};
+use crate::support::{Ebb, PATIENCE, Tool, eventually};
 
 const WRITERS: usize = 8;
 const COUNTERS: usize = 12;
@@ -25,7 +23,7 @@ fn proxied_clients_notice_neither_a_shrink_nor_the_deletion_of_every_pod() {
         User::start("ioredis", ioredis(&url, "safe")),
     ];
     let mut command = benchmark_command(&url, "--user proxy -t set -P 4 -n 2000000000");
-    let mut benchmark = Script(command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
+    let mut benchmark = Tool(command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
     disturb(&ebb, || {
         users.iter().for_each(User::await_success);
         benchmark.await_writes(&url);

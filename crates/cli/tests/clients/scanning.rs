@@ -6,7 +6,7 @@ use std::process::Command;
 use ebb_check::{Client, Connection, Endpoint, Value};
 
 use crate::stock::redis_py;
-use crate::support::{Ebb, Outcome, PATIENCE, eventually, items, text};
+use crate::support::{Ebb, Outcome, PATIENCE, eventually, items, log_in_at, text};
 
 const KEYS: usize = 600;
 
@@ -23,8 +23,8 @@ struct Scan {
 fn scans_that_a_shrink_interrupts_miss_no_key() {
     let (ebb, url, keys) = filled_cluster("members: 9");
     let Endpoint { address, password } = Endpoint::parse(&url).unwrap();
-    let mut at_members = Vec::from_iter(members(&ebb).iter().map(|pod| Scan::at(pod, &url)));
-    let mut at_endpoint = Scan::open(address, &password);
+    let mut at_members = Vec::from_iter(ebb.member_pods().iter().map(|pod| Scan::on(log_in_at(pod, &url))));
+    let mut at_endpoint = Scan::on(Connection::log_in(address, &password, PATIENCE).unwrap());
     let mut python = redis_py(&url, "3");
 
     // A third of the members are done before anything moves, a third under way, and a third not begun.
@@ -70,7 +70,7 @@ fn scan_with_a_restart_before_the_last_turn(restart: &str) {
 }
 
 fn scan_with_the_last_member_restarted(ebb: &Ebb, url: &str, restart: &str, keys: &BTreeSet<String>) {
-    let (last, others): (Vec<_>, Vec<_>) = members(ebb).into_iter().partition(|pod| pod["zone"] == "a");
+    let (last, others): (Vec<_>, Vec<_>) = ebb.member_pods().into_iter().partition(|pod| pod["zone"] == "a");
     let mut found = scan_each(&others, url);
 
     // In maintenance, it doesn't get its shards back.
@@ -81,7 +81,7 @@ fn scan_with_the_last_member_restarted(ebb: &Ebb, url: &str, restart: &str, keys
     });
     ebb.ok(&format!("{restart} {name}"));
     eventually("its return", || {
-        let pod = members(ebb).into_iter().find(|pod| pod["name"] == name)?;
+        let pod = ebb.pod(name);
         (pod["pid"].is_number() && pod["pid"] != last[0]["pid"]).then_some(())
     });
     eventually("it to be up", || {
@@ -94,7 +94,7 @@ fn scan_with_the_last_member_restarted(ebb: &Ebb, url: &str, restart: &str, keys
 #[test]
 fn a_map_from_before_a_growth_and_a_restart_misses_no_key() {
     let (ebb, url, keys) = filled_cluster("members: 3");
-    let old_map = members(&ebb);
+    let old_map = ebb.member_pods();
     // The old members' disks can't have every shard between them.
     ebb.ok("scale db --members 12");
     ebb.wait("db");
@@ -131,12 +131,8 @@ fn filled_cluster(size: &str) -> (Ebb, String, BTreeSet<String>) {
     (ebb, url, keys)
 }
 
-fn members(ebb: &Ebb) -> Vec<Pod> {
-    ebb.list("get pods").into_iter().filter(|pod| pod["role"] == "member").collect()
-}
-
 fn scan_each(pods: &[Pod], url: &str) -> BTreeSet<String> {
-    pods.iter().flat_map(|pod| Scan::at(pod, url).finish()).collect()
+    pods.iter().flat_map(|pod| Scan::on(log_in_at(pod, url)).finish()).collect()
 }
 
 fn sorted(mut keys: Vec<String>) -> Vec<String> {
@@ -145,12 +141,7 @@ fn sorted(mut keys: Vec<String>) -> Vec<String> {
 }
 
 impl Scan {
-    fn at(pod: &Pod, url: &str) -> Self {
-        Self::open(text(&pod["address"]).parse().unwrap(), &Endpoint::parse(url).unwrap().password)
-    }
-
-    fn open(address: std::net::SocketAddr, password: &str) -> Self {
-        let connection = Connection::log_in(address, password, PATIENCE).unwrap();
+    fn on(connection: Connection) -> Self {
         Self { connection, cursor: Some("0".into()), found: Vec::new() }
     }
 

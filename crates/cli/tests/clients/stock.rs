@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Write};
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
@@ -12,7 +12,7 @@ use ebb_check::{Client, Connection, Endpoint, Value};
 use redis::RedisResult;
 use redis::cluster::ClusterClient;
 
-use crate::support::{Ebb, Outcome, PATIENCE, eventually, items, text};
+use crate::support::{Ebb, Outcome, PATIENCE, Tool, eventually, items, text};
 
 /// Sets a key to its own name and reads it back. Returns `ok`, `wrong: ...` or `failed: ...`.
 pub type Round = Box<dyn FnMut(&str) -> String + Send>;
@@ -24,9 +24,6 @@ pub struct User {
     stopping: Arc<AtomicBool>,
     thread: Option<JoinHandle<()>>,
 }
-
-/// A client in another language, which runs a round for each line.
-pub struct Script(pub Child);
 
 #[test]
 fn stock_clients_see_no_error_during_a_shrink_and_go_on_after_every_pod_is_deleted() {
@@ -104,7 +101,7 @@ fn redis_benchmark_runs_on_while_the_members_that_it_is_connected_to_are_removed
     ebb.create("db", "members: 6, coordinators: 3, shards: 12");
     let url = ebb.endpoint("db");
     let mut command = benchmark_command(&url, "-t set -P 4 -n 2000000000");
-    let mut benchmark = Script(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    let mut benchmark = Tool(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
     benchmark.await_writes(&url);
     ebb.ok("scale db --members 3");
     ebb.wait("db");
@@ -209,8 +206,9 @@ impl Drop for User {
     }
 }
 
-impl Script {
-    fn start(program: &str, file: &str, url: &str, settings: &str) -> Round {
+impl Tool {
+    /// A client in another language, which runs a round for each line.
+    fn script(program: &str, file: &str, url: &str, settings: &str) -> Round {
         let mut command = Command::new(program);
         command.arg(format!("{}/tests/clients/{file}", env!("CARGO_MANIFEST_DIR"))).arg(settings);
         command.env("EBB_URL", url).stdin(Stdio::piped()).stdout(Stdio::piped());
@@ -242,19 +240,12 @@ impl Script {
     }
 }
 
-impl Drop for Script {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
-
 pub fn redis_py(url: &str, settings: &str) -> Round {
-    Script::start("python3", "with_redis_py.py", url, settings)
+    Tool::script("python3", "with_redis_py.py", url, settings)
 }
 
 pub fn ioredis(url: &str, settings: &str) -> Round {
-    Script::start("node", "with_ioredis.js", url, settings)
+    Tool::script("node", "with_ioredis.js", url, settings)
 }
 
 pub fn redis_cli(url: &str) -> Round {

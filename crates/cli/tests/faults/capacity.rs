@@ -1,8 +1,8 @@
 //! A cluster that has reached its `volumeSize`.
 
-use ebb_check::{Client, Connection, Endpoint, Value};
+use ebb_check::{Client, Connection, Value};
 
-use crate::support::{Ebb, PATIENCE, eventually, text};
+use crate::support::{Ebb, PATIENCE, eventually, log_in_at, text};
 
 const SPEC: &str = "members: 3, coordinators: 3, shards: 1";
 static VALUE: [u8; 32 << 10] = [b'v'; 32 << 10];
@@ -17,10 +17,7 @@ fn is_refusal(reply: &Value) -> bool {
 
 /// Unlike a [`Client`], it retries nothing.
 fn connect_to_primary(ebb: &Ebb) -> Connection {
-    let primary = ebb.list("shards db").remove(0)["primary"].take();
-    let pod = ebb.list("get pods").into_iter().find(|pod| pod["name"] == primary).unwrap();
-    let password = Endpoint::parse(&ebb.endpoint("db")).unwrap().password;
-    Connection::log_in(text(&pod["address"]).parse().unwrap(), &password, PATIENCE).unwrap()
+    log_in_at(&ebb.pod(text(&ebb.list("shards db")[0]["primary"])), &ebb.endpoint("db"))
 }
 
 /// Writes new keys from `next` on, and returns the first that is refused.

@@ -181,8 +181,7 @@ fn a_coordinators_host_fills_up_and_the_others_carry_on() {
         let exit = eventually("the coordinator to stop", || {
             trial.ebb.ok(&format!("delete pods {others}"));
             disks.iter().for_each(Disk::fill);
-            let pod = trial.ebb.list("get pods").into_iter().find(|pod| pod["name"] == *coordinator[0])?;
-            pod["lastExit"].as_str().map(String::from)
+            trial.ebb.pod(&coordinator[0])["lastExit"].as_str().map(String::from)
         });
         assert!(exit.contains("the disk is full"), "{exit}");
         trial.serves();

@@ -13,7 +13,7 @@ use ebb_check::{Bench, Client, Connection, Endpoint, Value, Workload};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use support::{Ebb, PATIENCE, eventually, items, number, text};
+use support::{Ebb, PATIENCE, eventually, items, setting, shard_of, text};
 use trial::{HOSTS, TEN_MEMBERS, TEN_SLOW_MEMBERS, Trial};
 
 const ZONES: [&str; 5] = ["a", "b", "c", "d", "e"];
@@ -296,8 +296,7 @@ fn with_too_few_disks_ebb_waits_until_a_person_accepts_the_loss() {
     let lost_members: Vec<_> =
         items(&shards[0]["replicas"]).iter().map(|replica| text(&replica["member"])).collect();
     let is_lost = |key: &str| {
-        let slot = u64::from(ebb_protocol::slots::slot_of(key.as_bytes()));
-        let shard = shards.iter().find(|shard| slot <= number(&shard["slots"][1])).unwrap();
+        let shard = shard_of(&shards, key);
         items(&shard["replicas"]).iter().all(|replica| lost_members.contains(&text(&replica["member"])))
     };
 
@@ -321,7 +320,6 @@ fn with_too_few_disks_ebb_waits_until_a_person_accepts_the_loss() {
 /// `EBB_SEEDS=20` runs more, and `EBB_FIRST_SEED` picks which. A seed fixes the faults, not their timing.
 #[test]
 fn random_faults_during_changes_of_size() {
-    let setting = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     for seed in (setting("EBB_FIRST_SEED", 0)..).take(setting("EBB_SEEDS", 2) as usize) {
         eprintln!("seed {seed}");
         let random = &mut SmallRng::seed_from_u64(seed);

@@ -6,11 +6,11 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
+use ebb_check::Bench;
 use ebb_check::history::Recorder;
-use ebb_check::{Bench, Pace, Workload};
 use serde_json::Value;
 
-use crate::support::{Ebb, Outcome, PATIENCE, STAGES, eventually, items, number, text};
+use crate::support::{Ebb, Outcome, PATIENCE, STAGES, eventually, items, number, steady, text};
 
 pub const HOSTS: &str = "a=2,b=2,c=2,d=2,e=2";
 pub const TEN_MEMBERS: &str = "members: 10, shards: 20";
@@ -50,9 +50,7 @@ impl Trial {
     pub fn start_on(ebb: Ebb, spec: &str) -> Self {
         ebb.create("db", spec);
         let url = ebb.endpoint("db");
-        let workload =
-            Workload { pace: Pace::Open { rate: 500 }, give_up_after: PATIENCE, ..Workload::default() };
-        let bench = Bench::connect(&url, workload.with_data(8 << 20)).unwrap();
+        let bench = Bench::connect(&url, steady(500).with_data(8 << 20)).unwrap();
         bench.preload().unwrap();
         bench.start("faults");
         let recorder = Recorder::start(&url, 1).unwrap();
@@ -127,7 +125,7 @@ impl Trial {
     }
 
     pub fn pid(&self, pod: &str) -> Option<u64> {
-        self.ebb.list("get pods").iter().find(|row| row["name"] == pod)?["pid"].as_u64()
+        self.ebb.pod(pod)["pid"].as_u64()
     }
 
     pub fn volume(&self, member: &str) -> PathBuf {

@@ -9,16 +9,12 @@ use std::time::Duration;
 use rand::prelude::*;
 
 use crate::loaded::{Loaded, words};
-use crate::support::{Outcome, number};
+use crate::support::{Outcome, number, setting};
 
 const ZONES: [char; 6] = ['a', 'b', 'c', 'd', 'e', 'f'];
 const REQUESTS: usize = 8;
 /// A drain then takes about as long as a few of the pauses between requests.
 const DRAIN_RATE: &str = "drainRate: 1MiB";
-
-fn setting(name: &str, default: u64) -> u64 {
-    std::env::var(name).map_or(default, |value| value.parse().expect("a whole number"))
-}
 
 #[test]
 fn chains_of_random_requests_end_converged_on_the_last_accepted_spec() {

@@ -10,10 +10,10 @@ mod slots;
 
 use std::io::Write;
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use ebb_check::{Bench, Pace, Report, Workload};
+use ebb_check::{Bench, Connection, Endpoint, Pace, Report, Workload};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -31,6 +31,9 @@ pub struct Ebb {
     home: TempDir,
     _slot: Option<slots::Slot>,
 }
+
+/// An outside program, which is killed when this is dropped.
+pub struct Tool(pub Child);
 
 #[derive(Debug)]
 pub struct Outcome {
@@ -62,6 +65,13 @@ impl Ebb {
         ebb
     }
 
+    /// The smallest installation, with the cluster `db`.
+    pub fn with_three_members(shards: u32) -> Self {
+        let ebb = Self::up_with("a=1,b=1,c=1");
+        ebb.create("db", &format!("members: 3, coordinators: 3, shards: {shards}"));
+        ebb
+    }
+
     pub fn home(&self) -> &Path {
         self.home.path()
     }
@@ -71,6 +81,8 @@ impl Ebb {
         let mut command = Command::new(BINARY);
         command.args(line.split_whitespace()).env("EBB_HOME", self.home()).stdin(Stdio::null());
         command.env(ebb_breakpoint::FOLDER_VARIABLE, self.home().join(BREAKPOINTS));
+        // Tests hold the operator for as long as they need, and a restart would hide a real hang.
+        command.env("EBB_OPERATOR_TIMEOUT", "1h");
         command
     }
 
@@ -141,6 +153,17 @@ impl Ebb {
         self.ok(&format!("endpoint {name}")).trim().to_owned()
     }
 
+    #[track_caller]
+    pub fn member_pods(&self) -> Vec<Value> {
+        self.list("get pods").into_iter().filter(|pod| pod["role"] == "member").collect()
+    }
+
+    /// Null if there is no such pod.
+    #[track_caller]
+    pub fn pod(&self, name: &str) -> Value {
+        self.list("get pods").into_iter().find(|pod| pod["name"] == name).unwrap_or_default()
+    }
+
     /// Each member in the ledger, with the stages recorded for it, oldest first.
     #[track_caller]
     pub fn stages(&self, name: &str) -> std::collections::BTreeMap<String, Vec<String>> {
@@ -180,10 +203,8 @@ impl Ebb {
     /// Writes `mebibytes` of values, then keeps up a light checked load until [`check`] ends it.
     #[track_caller]
     pub fn load(&self, name: &str, mebibytes: u64) -> Bench {
-        let workload =
-            Workload { pace: Pace::Open { rate: 300 }, give_up_after: PATIENCE, ..Workload::default() };
-        let load =
-            Bench::connect(&self.endpoint(name), workload.with_data(mebibytes << 20)).expect("connect");
+        let workload = steady(300).with_data(mebibytes << 20);
+        let load = Bench::connect(&self.endpoint(name), workload).expect("connect");
         load.preload().expect("write the data");
         load.start("test");
         load
@@ -212,6 +233,13 @@ impl Drop for Ebb {
     }
 }
 
+impl Drop for Tool {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
 impl Outcome {
     #[track_caller]
     pub fn exited(self, code: i32, what: &str) -> Self {
@@ -228,6 +256,30 @@ impl From<std::process::Output> for Outcome {
             stderr: String::from_utf8_lossy(&output.stderr).into_owned(),
         }
     }
+}
+
+/// This many requests a second, none of which is given up on before the test is.
+pub fn steady(rate: u64) -> Workload {
+    Workload { pace: Pace::Open { rate }, give_up_after: PATIENCE, ..Workload::default() }
+}
+
+/// A connection straight to a member, which retries nothing.
+#[track_caller]
+pub fn log_in_at(pod: &Value, url: &str) -> Connection {
+    let password = Endpoint::parse(url).expect("a URL from `ebb endpoint`").password;
+    let address = text(&pod["address"]).parse().expect("an address");
+    Connection::log_in(address, &password, PATIENCE).expect("log in")
+}
+
+/// The row of `ebb shards` that holds the key.
+pub fn shard_of<'a>(shards: &'a [Value], key: &str) -> &'a Value {
+    let slot = u64::from(ebb_protocol::slots::slot_of(key.as_bytes()));
+    shards.iter().find(|shard| slot <= number(&shard["slots"][1])).expect("shards cover every slot")
+}
+
+/// A number from the environment, for longer runs.
+pub fn setting(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |value| value.parse().expect("a whole number"))
 }
 
 /// Ends a load, and fails unless every answer was right and every acknowledged write reads back.
