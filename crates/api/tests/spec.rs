@@ -78,6 +78,9 @@ fn an_unknown_key_is_named_with_its_line_and_the_likely_fix() {
         document("db", "  members: 9\n  config:\n    loglevel: info"),
         &["line 8", "did you mean `logLevel`"],
     );
+    assert_rejected(document("db", "  replicas: 9"), &["line 6", "did you mean `members`"]);
+    assert_rejected(document("db", "  members: 9\n  logLevel: info"), &["line 7", "under `config:`"]);
+    assert_rejected(document("db", "  shards: 9").replace("spec:", "members: 9\nspec:"), &["under `spec:`"]);
 }
 
 #[test]

@@ -82,13 +82,21 @@ async fn show<T: Serialize>(
             let mut text = as_text(&value) + "\n";
             if let Some(terminal) = &terminal {
                 terminal.clear_screen()?;
-                let rows = usize::from(terminal.size().0).saturating_sub(1);
-                text = text.split_inclusive('\n').take(rows).collect();
+                text = top_of(&text, terminal.size()).collect();
             }
             format.print_next(&value, |_| text)?;
         }
         sleep(WATCH_INTERVAL).await;
     }
+}
+
+/// The lines that fit a screen once they have wrapped, so that the first ones don't scroll away.
+fn top_of(text: &str, (rows, columns): (u16, u16)) -> impl Iterator<Item = &str> {
+    let mut used = 0;
+    text.split_inclusive('\n').take_while(move |line| {
+        used += console::measure_text_width(line.trim_end()).div_ceil(columns.max(1).into()).max(1);
+        used < usize::from(rows)
+    })
 }
 
 async fn follow_events(client: &Client, cluster: Option<&str>, format: Format) -> Result<()> {
@@ -151,4 +159,9 @@ impl Outage {
             }
         }
     }
+}
+
+#[test]
+fn a_watch_counts_the_rows_that_long_lines_wrap_into() {
+    assert_eq!(String::from_iter(top_of("123456789\n\n1234\nlast\n", (6, 4))), "123456789\n\n1234\n");
 }

@@ -84,6 +84,11 @@ fn every_command_that_reads_prints_its_shape() {
 
     let status = ebb.status("payments");
     assert_eq!(status["members"][0]["config"], json!({"logLevel": "warn", "cacheSize": "32MiB"}));
+    let disk = rustix::fs::statvfs(ebb.home()).unwrap();
+    assert!(
+        (1..=disk.f_blocks * disk.f_frsize).contains(&number(&status["freeBytes"])),
+        "one disk counts once"
+    );
     assert_eq!(ebb.list("get clusters")[0]["generation"], 2);
     let volumes = ebb.list("get volumes");
     assert!(

@@ -66,7 +66,8 @@ fn a_frozen_operator_and_a_dead_agent_are_named_with_what_helps() {
     signal(pid(&ebb, "ebb-operator"), Signal::STOP);
     signal(number(&ebb.list("get hosts")[4]["pid"]) as i32, Signal::KILL);
     ebb.ok("scale db --members 5");
-    let (blocker, _) = await_blocker(&ebb, "the operator has not been heard");
+    let (blocker, status) = await_blocker(&ebb, "the operator has not been heard");
+    assert!(status["drain"]["etaSeconds"].is_null(), "{status}");
     ebb.ok(text(&blocker["help"]).strip_prefix("ebb ").unwrap());
     ebb.wait("db");
 

@@ -38,7 +38,7 @@ pub fn run(launch_file: &Path, start_logging: fn(Level)) -> ExitCode {
     start_logging(log_level(launch.config.log_level));
     let (cache, memory) = (launch.config.cache_size, host_memory());
     if cache > memory {
-        error!("cacheSize is {cache} bytes, and this host has only {memory} bytes of memory");
+        error!("cacheSize is {} MiB, and this host has only {} MiB of memory", cache >> 20, memory >> 20);
         return ExitCode::from(BAD_CONFIG_EXIT_CODE as u8);
     }
     let Err(error) = serve(launch);

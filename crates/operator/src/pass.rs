@@ -237,11 +237,11 @@ impl<O: Orchestrator, D: Database> Pass<'_, O, D> {
             unproved(self.snapshot, &members)
         };
         let members: BTreeSet<MemberId> = proof.leavers.iter().map(|(member, _)| *member).collect();
-        let count = members.len();
-        tracing::info!("proved that {count} volumes can be destroyed");
+        let volumes = ebb_api::words::count(members.len(), "volume");
+        tracing::info!("proved that {volumes} can be destroyed");
         reach("proved-again");
         self.orchestrator.request(Request::Destroy { cluster, members, ticket, proof }).await?;
-        tracing::info!("destroyed {count} volumes");
+        tracing::info!("destroyed {volumes}");
         reach("destroyed");
         Ok(())
     }

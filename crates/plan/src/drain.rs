@@ -43,6 +43,9 @@ pub fn next_milestone(world: &World) -> Option<Milestone> {
     }
     let undisturbed = stretch < MILESTONE_INTERVAL * 3 / 2 && stretch < leader_age(seen) && !is_held(world);
     let measured = (copied as f64 / stretch.as_secs_f64()) as u64;
+    // Copies arrive in bursts, so a stretch is believed alone only if the pace has plainly changed.
+    let is_steady = measured.max(last.bytes_per_second) < measured.min(last.bytes_per_second) * SPEED_UP;
+    let measured = if is_steady { measured.midpoint(last.bytes_per_second) } else { measured };
     let bytes_stored = world.members().map(Member::bytes).sum::<u64>();
     let grown = if last.bytes_stored == 0 { 0.0 } else { bytes_stored as f64 - last.bytes_stored as f64 };
     let window = world.since(operation.started_at).saturating_sub(MILESTONE_INTERVAL).min(GROWTH_WINDOW);

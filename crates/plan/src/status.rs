@@ -41,7 +41,11 @@ pub fn status_with(
     }
     waits.extend(blockers::outgrown_drain(&world).filter(|_| !waits.is_empty()));
     let mut warnings = warnings(&world, waits.is_empty());
-    match blockers::absent_operator(&world, hindsight.operator_away) {
+    let mut drain = drain::drain(&world, &plan, hindsight.last_seen);
+    let absent = blockers::absent_operator(&world, hindsight.operator_away);
+    // The coordinators go on with a drain that has begun, but only the operator begins one.
+    drain.eta_seconds.take_if(|_| absent.is_some() && world.has_new_request());
+    match absent {
         Some(absent) if waits.is_empty() => warnings.push(absent.text),
         absent => drop(waits.splice(..0, absent)),
     }
@@ -76,11 +80,7 @@ pub fn status_with(
         coordinators: world.names(world.voters()),
         coordinator_health: coordinator_health(&world),
         zones: zone_rows(&world, &members),
-        free_bytes: members
-            .iter()
-            .filter(|member| member.stage.is_none())
-            .map(|member| member.free_bytes)
-            .sum(),
+        free_bytes: free_bytes(&world, |_| true),
         members,
         survives_zone_losses: shards
             .by_copies
@@ -89,7 +89,7 @@ pub fn status_with(
             .unwrap_or(0)
             .saturating_sub(1) as u32,
         shards,
-        drain: drain::drain(&world, &plan, hindsight.last_seen),
+        drain,
         load: observation.map_or_else(Load::default, |seen| Load {
             requests_per_second: seen.requests_per_second,
             mean_request_micros: seen.mean_request_micros,
@@ -144,9 +144,25 @@ fn zone_rows(world: &World, members: &[MemberStatus]) -> Vec<ZoneStatus> {
         zone.up += u32::from(member.up);
         zone.leaving += u32::from(member.stage.is_some());
         zone.bytes += member.bytes;
-        zone.free_bytes += if member.stage.is_none() { member.free_bytes } else { 0 };
     }
-    zones.into_iter().map(|(name, zone)| ZoneStatus { name: name.into(), ..zone }).collect()
+    let finish = |(name, zone): (&str, ZoneStatus)| ZoneStatus {
+        name: name.into(),
+        free_bytes: free_bytes(world, |member| member.zone() == name),
+        ..zone
+    };
+    zones.into_iter().map(finish).collect()
+}
+
+/// The room on staying members' volumes. Those at one address are taken to share a disk, which counts once.
+fn free_bytes(world: &World, counts: impl Fn(&Member) -> bool) -> u64 {
+    let mut machines: BTreeMap<_, (u64, u64)> = BTreeMap::new();
+    for member in world.members().filter(|member| member.stage.is_none() && counts(member)) {
+        let Some(view) = member.view else { continue };
+        let (on_volumes, on_disk) = machines.entry(member.host.map(|host| host.ip)).or_default();
+        *on_volumes = on_volumes.saturating_add(member.volume.size.saturating_sub(view.bytes));
+        *on_disk = view.disk_free_bytes.max(*on_disk);
+    }
+    machines.into_values().map(|(on_volumes, on_disk)| on_volumes.min(on_disk)).fold(0, u64::saturating_add)
 }
 
 fn shard_counts(seen: &Observation) -> ShardCounts {

@@ -44,9 +44,14 @@ fn explain(error: &serde_saphyr::Error) -> Error {
 fn likely_fix(error: &serde_saphyr::Error) -> Option<String> {
     use serde_saphyr::Error::*;
     Some(match error {
-        SerdeUnknownField { field, expected, .. } => {
-            format!("did you mean `{}`?", closest(field, expected.iter().copied())?)
-        }
+        SerdeUnknownField { field, expected, .. } => match field.as_str() {
+            "replicas" | "size" | "nodes" if expected.contains(&"members") => {
+                "did you mean `members`?".into()
+            }
+            "logLevel" | "cacheSize" => "put it under `config:`, in `spec:`".into(),
+            "members" if expected.contains(&"spec") => "indent it under `spec:`".into(),
+            _ => format!("did you mean `{}`?", closest(field, expected.iter().copied())?),
+        },
         SerdeMissingField { field, .. } => format!("add `{field}:`, and check the indentation"),
         InvalidScalar { .. } => {
             "write a whole number that is not negative, without quotes, such as 15".into()
