@@ -13,16 +13,17 @@ const MIB: f64 = (1 << 20) as f64;
 /// What one receiver is taken to manage when nothing caps it.
 const USUAL_RATE: f64 = 256.0 * MIB;
 /// For members that share one machine, and so perhaps one disk.
-const ONE_MACHINE: Bounds = Bounds { first: 1200.0 * MIB, least: 240.0 * MIB, least_copies: 10.0 };
+const ONE_MACHINE: Bounds = Bounds { first: 1400.0 * MIB, least: 240.0 * MIB, least_copies: 6.0 };
 /// For each of many machines, whose disks and links add up.
 const EACH_MACHINE: Bounds = Bounds { first: 160.0 * MIB, least: 64.0 * MIB, least_copies: 2.0 };
-/// The budget is spent on as few copies as this rate allows.
-const RATE_OF_ONE_COPY: f64 = 48.0 * MIB;
+/// The budget is spent on as few copies as this rate allows. Each waits for the disk after every piece, and so
+/// seldom reaches it on a busy one: their number then bounds what is queued in front of the logs.
+const RATE_OF_ONE_COPY: f64 = 96.0 * MIB;
 /// More would only queue in front of the receivers' logs.
 const COPIES_FOR_EACH_SURVIVOR: f64 = 1.5;
 const LEAST_RATE: f64 = MIB;
 /// The tail of latency may rise by this factor, or to this many microseconds if that is more.
-const TOLERATED_FACTOR: f64 = 2.3;
+const TOLERATED_FACTOR: f64 = 1.8;
 const TOLERATED_MICROS: f64 = 14_000.0;
 /// The most that one window changes the budget.
 const SPEED_UP: f64 = 1.2;

@@ -43,7 +43,7 @@ impl Purpose {
         let [tolerated, gap_there, longest] = match self {
             Self::Flush => [6, 12, 40],
             Self::Copy => [20, 12, 50],
-            Self::Merge => [4, 48, 500],
+            Self::Merge => [2, 48, 500],
         }
         .map(Duration::from_millis);
         gap_there.mul_f64(delay.div_duration_f64(tolerated).min(10.0).powi(3)).min(longest)
