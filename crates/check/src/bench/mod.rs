@@ -35,6 +35,8 @@ use crate::Endpoint;
 
 const REQUESTS_A_SECOND_FOR_A_THREAD: u64 = 50_000;
 const OPEN_REQUESTS_FOR_A_THREAD: usize = 64;
+/// Making and checking large values takes more time than the cluster does.
+const OPEN_BYTES_FOR_A_THREAD: usize = 256 << 10;
 const SKEW_OF_A_FEW_KEYS: f64 = 2.0;
 const KEYS_FOR_A_THREAD: u64 = 4_000_000;
 
@@ -218,7 +220,9 @@ fn thread_count(workload: &Workload, keyspace: &Keyspace) -> u32 {
     let (for_the_pace, clients) = match workload.pace {
         Pace::Open { rate } => (rate.div_ceil(REQUESTS_A_SECOND_FOR_A_THREAD) as usize, usize::MAX),
         Pace::Closed { clients, pipeline } => {
-            ((clients * pipeline).div_ceil(OPEN_REQUESTS_FOR_A_THREAD), clients)
+            let for_a_thread =
+                (OPEN_BYTES_FOR_A_THREAD / workload.value_bytes).clamp(1, OPEN_REQUESTS_FOR_A_THREAD);
+            ((clients * pipeline).div_ceil(for_a_thread), clients)
         }
     };
     let for_the_data = workload.keys.div_ceil(KEYS_FOR_A_THREAD).min(4) as usize;
