@@ -12,9 +12,9 @@ use ebb_protocol::store::{Store, SyncId};
 use ebb_storage::DiskStore;
 
 /// Clients who wait no longer than this would notice any nap.
-const QUICK_WAIT: Duration = Duration::from_millis(3);
+const QUICK_WAIT: Duration = Duration::from_millis(4);
 /// The loop comes round this many times during the rest of a longer wait.
-const TURNS_PER_WAIT: u32 = 4;
+const TURNS_PER_WAIT: u32 = 3;
 /// So that one hiccup doesn't bring a long run of naps.
 const LONGEST_COUNTED_SYNC: Duration = Duration::from_millis(10);
 const LONGEST_TURN: Duration = Duration::from_millis(2);
@@ -23,8 +23,10 @@ const SHORTEST_NAP: Duration = Duration::from_micros(200);
 /// The time that a turn needs, waking included, to get what has arrived into the next sync.
 const LEAD: Duration = Duration::from_micros(500);
 const ANSWERS_WINDOW: Duration = Duration::from_millis(100);
-/// With fewer requests in a window, there is too little to batch.
-const BUSY_REQUESTS: f64 = 50.0;
+/// With this long between requests, there is too little to batch.
+const SPARSE_REQUESTS: Duration = Duration::from_millis(2);
+/// A turn with more would save little, and clients who send one request at a time would lose throughput.
+const REQUESTS_PER_TURN: u32 = 6;
 /// A sync costs more than a turn, so a busy member has fewer of them, however quick its disk.
 const TURNS_PER_SYNC: f64 = 1.5;
 
@@ -36,9 +38,10 @@ pub struct Cadence {
 
 #[derive(Default)]
 struct State {
-    /// How long a sync, and a client's request, have lately taken.
+    /// How long a sync has lately taken.
     sync_time: Duration,
-    answer_time: Duration,
+    /// The turn that suits the clients of the last window.
+    clients_turn: Duration,
     answers_counted: Option<(Instant, Answered)>,
     awaited: Option<(SyncId, Instant)>,
     next_sync: Option<Instant>,
@@ -56,7 +59,7 @@ impl State {
     /// The turns before a sync are of one length, and the last ends just ahead of it. What other members sent
     /// meanwhile then loses no time by the nap.
     fn turn_from(&self, began: Instant) -> Duration {
-        let turn = turn_for(self.sync_time.max(self.answer_time));
+        let turn = turn_for(self.sync_time).max(self.clients_turn);
         let left = self.next_sync.map(|sync| sync.saturating_duration_since(began + LEAD));
         match left.filter(|&left| left.min(turn) >= SHORTEST_NAP) {
             Some(left) => left.div_f64(left.div_duration_f64(turn).round().max(1.0)),
@@ -68,9 +71,9 @@ impl State {
         let Some((counted, earlier)) = self.answers_counted.replace((now, all)) else { return };
         let mut recent = Answered::default();
         recent.add_between(earlier, all);
-        let is_busy =
-            recent.requests as f64 >= BUSY_REQUESTS * (now - counted).div_duration_f64(ANSWERS_WINDOW);
-        self.answer_time = Duration::from_micros(if is_busy { recent.mean_micros() as u64 } else { 0 });
+        let gap = (now - counted).checked_div(recent.requests as u32).filter(|&gap| gap < SPARSE_REQUESTS);
+        let turn = turn_for(Duration::from_micros(recent.mean_micros() as u64));
+        self.clients_turn = turn.min(gap.unwrap_or_default() * REQUESTS_PER_TURN);
     }
 }
 
@@ -96,7 +99,7 @@ impl Cadence {
         (state.last_batch, state.next_sync) = (Some(now), store.next_sync());
         if state.answers_counted.is_none_or(|(counted, _)| now >= counted + ANSWERS_WINDOW) {
             state.note_answers(now, answered());
-            store.least_sync_cycle = turn_for(state.answer_time).mul_f64(TURNS_PER_SYNC);
+            store.least_sync_cycle = state.clients_turn.mul_f64(TURNS_PER_SYNC);
         }
         let mut finished = None;
         if let Some((_, began)) = state.awaited.take_if(|(sync, _)| *sync <= synced) {
@@ -146,6 +149,8 @@ mod tests {
         assert_eq!(after(200, 7, now).turn_from(now), MILLISECOND);
         assert_eq!(after(200, 900, now).turn_from(now), LONGEST_TURN);
         assert_eq!(after(200, 2, now).turn_from(now), Duration::ZERO);
+        assert_eq!(after(1000, 900, now).turn_from(now), 6 * MILLISECOND / 10);
+        assert_eq!(after(0, 0, now).turn_from(now), Duration::ZERO);
         assert_eq!(after(10, 7, now).turn_from(now), Duration::ZERO);
     }
 
