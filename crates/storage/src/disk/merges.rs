@@ -8,6 +8,7 @@ use super::DiskStore;
 use super::garbage::Space;
 use super::jobs::{Lane, Subject};
 use super::tree::{Run, Tree};
+use super::upkeep::Activity;
 
 /// A tree with this many runs is half way to holding writes back.
 const URGENT_RUNS: usize = 20;
@@ -48,12 +49,19 @@ impl DiskStore {
         }
     }
 
+    /// A small member under overwrites would otherwise write all its data again after every other flush, to free
+    /// less than its log takes.
+    fn lets_garbage_gather(&self) -> bool {
+        self.upkeep.activity == Activity::Writing && self.space().garbage < self.limits.window_bytes * 3 / 4
+    }
+
     /// No tree waits for more garbage than `priced_ratio`, the member's. So writes never pay with nothing to merge.
     fn choose_merge(&self, shard: ShardId, priced_ratio: Option<f64>) -> Option<(Lane, Range<usize>)> {
         let tree = &self.replicas[&shard].tree;
         let jitter = self.jitter(shard, tree.runs.last().map_or(0, Run::id));
         let garbage_ratio = match self.upkeep.kept_compact.contains(&shard) {
             true => COMPACT_GARBAGE_RATIO,
+            false if self.lets_garbage_gather() => f64::INFINITY,
             false => (0.4 + jitter as f64 * 0.003).min(priced_ratio.unwrap_or(f64::MAX)),
         };
         let fan_in = 6 + jitter as usize % 3;

@@ -108,6 +108,26 @@ fn overwrites_wait_for_the_merges_that_free_their_garbage_and_new_keys_do_not() 
 }
 
 #[test]
+fn a_little_garbage_is_merged_only_once_writes_pause() {
+    const KEYS: u64 = 20;
+    let home = Home::in_memory();
+    let limits = Limits { window_bytes: 128 << 10, segment_bytes: 1 << 20, table_bytes: 1 << 20, ..TINY };
+    let mut running = home.open(limits);
+    running.store.hold_log(SHARD, false);
+    let entry = |index| put(at(1, index + 1), format!("key {}", index % KEYS), Some(vec![0; 1000].into()));
+    for first in (0..200).step_by(50) {
+        running.store.append(SHARD, &(first..first + 50).map(entry).collect::<Vec<_>>());
+        running.store.commit(SHARD, u64::MAX);
+        running.until(|store| store.usage(SHARD).backlog_bytes == 0);
+    }
+    running.sync();
+    assert!(running.store.usage(SHARD).bytes > 4 * KEYS * 1000);
+    drop(running);
+    let mut running = home.open(Limits { tick: Duration::from_millis(10), ..limits });
+    running.until(|store| store.usage(SHARD).bytes < 2 * KEYS * 1000);
+}
+
+#[test]
 fn long_keys_and_long_runs_are_read_back_from_tables_with_coarse_indexes() {
     let key = |index: u64| format!("{index:0>0$}", if index.is_multiple_of(2) { 16 << 10 } else { 8 });
     let home = Home::in_memory();
