@@ -80,7 +80,7 @@ impl Director {
             unfinished: BTreeSet::new(),
             planning: Planning::default(),
             copies: CopyQueue::default(),
-            congestion: Congestion::default(),
+            congestion: Congestion::new(now),
             laggards: Laggards::default(),
             sidelines: Sidelines::default(),
             musters: Musters::default(),
@@ -151,6 +151,7 @@ impl Director {
         let gap = now.saturating_sub(self.now);
         if gap >= OWN_PAUSE {
             self.roster.excuse(gap);
+            self.congestion.note_own_pause(now);
             for shard in &self.unfinished {
                 self.shards[usize::from(shard.0)].attempt.since += gap;
             }

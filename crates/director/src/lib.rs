@@ -21,6 +21,7 @@ mod copies;
 mod director;
 mod epochs;
 mod hand_over;
+mod hung;
 mod knowledge;
 mod laggards;
 mod map;

@@ -171,7 +171,9 @@ impl Director {
     pub(crate) fn present_candidates(&self, map: &ClusterMap) -> Candidates {
         let held = self.holds_moves(map);
         self.candidates(map, |member| {
-            self.sidelines.is_emptied(member) || (!held && map.standing(member) != Some(Standing::Active))
+            self.sidelines.is_emptied(member)
+                || self.has_hung_for_long(member)
+                || (!held && map.standing(member) != Some(Standing::Active))
         })
     }
 

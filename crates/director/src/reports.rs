@@ -183,6 +183,7 @@ impl Director {
     }
 
     fn on_heartbeat(&mut self, map: &ClusterMap, member: MemberId, heartbeat: Heartbeat) {
+        self.note_running_sync(member, heartbeat.waits.syncing_for);
         let Some(presence) = self.roster.get_mut(member) else { return };
         self.copies.changed |= presence.disk_free_bytes.replace(heartbeat.disk_free_bytes).is_none();
         let Some(session) = &mut presence.session else { return };
@@ -283,16 +284,17 @@ impl Director {
         }
     }
 
-    /// Believes the primary, unless the cluster is congested, or it has now blamed two members that the leader hears well.
+    /// Believes the primary, unless the cluster is congested, or it has now blamed two members that seem well.
     fn on_stalled(&mut self, shard: ShardId, primary: MemberId, accused: MemberId) {
         if self.excuses(primary, accused) {
             return;
         }
         self.known_mut(shard).attempt.abandoned |= accused == primary;
         let now = self.now;
-        let is_heard = |member: MemberId| self.roster.is(member, |member| member.is_heard(now));
-        let blamed_another = self.known(shard).accused_by(primary).any(|it| it != accused && is_heard(it));
-        let culprit = if blamed_another && is_heard(accused) { primary } else { accused };
+        let is_well =
+            |member| self.roster.is(member, |member| member.is_heard(now) && !member.waits_for_its_disk());
+        let blamed_another = self.known(shard).accused_by(primary).any(|it| it != accused && is_well(it));
+        let culprit = if blamed_another && is_well(accused) { primary } else { accused };
         let Some(presence) = self.roster.get_mut(culprit) else { return };
         if now >= presence.suspect_until {
             let again = now < presence.suspect_until + *SUSPECT_FOR.end();

@@ -60,6 +60,9 @@ pub(crate) struct Presence {
     pub disk_free_bytes: Option<u64>,
     /// Its next sync may hang for lack of space, and others can stand in for it.
     pub is_out_of_disk: bool,
+    /// Its present sync, as last reported, and whether it is given up on for that.
+    pub syncing_for: Duration,
+    pub is_hung: bool,
     /// It is slow, and is left out of every epoch that can spare it.
     pub is_sidelined: bool,
     /// The shards whose records it is sent.
@@ -144,6 +147,8 @@ impl Roster {
             session: None,
             disk_free_bytes: None,
             is_out_of_disk: false,
+            syncing_for: Duration::ZERO,
+            is_hung: false,
             is_sidelined: false,
             shards: BTreeSet::new(),
             leads: 0,

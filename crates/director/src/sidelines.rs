@@ -32,7 +32,8 @@ const SHARDS_ON_TRIAL: usize = 2;
 /// It doubles with each offence, this many times at most.
 const HOLD_DOWN: Duration = Duration::from_secs(30);
 const MOST_DOUBLINGS: u32 = 7;
-const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
+/// Slow again within this time, it is emptied with no trial. The shorter is for one that has never been emptied.
+const PROBATION: [Duration; 2] = [Duration::from_secs(60), Duration::from_secs(600)];
 /// One member in this many may be sidelined at a time, rounded up.
 const ONE_IN: usize = 10;
 /// How full the others may become, in percent: for a member to be sidelined, and for it to stay so.
@@ -139,6 +140,7 @@ impl Director {
         let mut window = std::mem::take(&mut sidelines.window);
         sidelines.strikes.retain(|_, (_, latest)| now < *latest + STRIKES_LAPSE);
         sidelines.cases.retain(|member, _| map.members.contains_key(member));
+        self.congestion.note_waits(now, window.typical_waits(length));
         if self.roster.roll_call_until().is_some() || self.is_congested() {
             return;
         }
@@ -156,7 +158,7 @@ impl Director {
         }
         // One at a time, as the others may only have looked slow beside it.
         let mut worst = None;
-        for (member, verdict) in verdicts {
+        for (member, verdict) in verdicts.into_iter().filter(|(it, _)| !self.roster.members[it].is_hung) {
             if self.sidelines.cases.get(&member).is_none_or(|it| matches!(it.phase, Phase::Back { .. })) {
                 worst = worst.or(self.sidelines.strike(now, member, verdict).map(|why| (member, why)));
             }
@@ -212,7 +214,7 @@ impl Director {
                 }
             }
             Phase::Needed { until } if now >= until => self.enter(member, record, Phase::Back { since: now }),
-            Phase::Back { since } if now >= since + FORGIVEN_AFTER => {
+            Phase::Back { since } if now >= since + PROBATION[usize::from(record.offences > 0)] => {
                 self.sidelines.cases.remove(&member);
             }
             Phase::Needed { .. } | Phase::Back { .. } => {}

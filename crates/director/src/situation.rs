@@ -81,7 +81,7 @@ impl<'a> Situation<'a> {
     pub fn has_stalled(&self, member: MemberId) -> bool {
         let mut faults = self.known.faults(self.now);
         faults.any(|(marked, fault)| marked == member && matches!(fault, Fault::Stalled { .. }))
-            || self.roster.is(member, |member| member.is_out_of_disk)
+            || self.roster.is(member, |member| member.is_out_of_disk || member.is_hung)
     }
 
     pub fn is_leaving(&self, member: MemberId) -> bool {

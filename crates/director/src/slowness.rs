@@ -78,6 +78,15 @@ impl Window {
         }
     }
 
+    /// For each disk and each link, who was waited for and how long.
+    pub fn typical_waits(&self, length: Duration) -> impl Iterator<Item = (MemberId, Duration)> {
+        let followers = self.links.iter().map(|((_, follower), samples)| (follower, samples));
+        self.disks
+            .iter()
+            .chain(followers)
+            .filter_map(move |(member, it)| Some((*member, it.typical(length)?)))
+    }
+
     /// A verdict on each member that anyone waited for. Those that are slow come worst first.
     pub fn judge(mut self, length: Duration, roster: &Roster) -> Vec<(MemberId, Verdict)> {
         self.disks.retain(|member, _| roster.is_up(*member));

@@ -91,7 +91,7 @@ fn registration(member: &Member) -> Registration {
 }
 
 fn heartbeat(member: &Member, reported: &mut BTreeMap<ShardId, ReplicaSize>) -> Heartbeat {
-    let waits = member.node.borrow_mut().take_waits();
+    let waits = member.node.borrow_mut().take_waits(member.now());
     let node = member.node.borrow();
     let store = node.store();
     let differs = |old: u64, new: u64| old.abs_diff(new) > old / SIZE_PRECISION;

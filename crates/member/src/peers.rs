@@ -143,11 +143,11 @@ async fn write_messages(member: &Member, to: MemberId, mut sink: WriteHalf<'_>, 
     loop {
         link.has_queued.notified().await;
         gate.opened().await;
+        std::mem::swap(&mut sending, &mut link.queued.borrow_mut());
         let delay = gate.delay();
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }
-        std::mem::swap(&mut sending, &mut link.queued.borrow_mut());
         sink.write_all(&sending).await?;
         sending.clear();
         sending.shrink_to(KEPT_BUFFER_BYTES);

@@ -13,11 +13,13 @@ use crate::MemberId;
 pub struct Waits {
     /// From asking for a sync of its log until that is done.
     pub disk: Samples,
+    /// How long the present sync has taken so far.
+    pub syncing_for: Duration,
     /// As a primary: from sending to a replica or learner until that has acknowledged.
     pub followers: BTreeMap<MemberId, Samples>,
 }
 
-/// Waits that were timed one after another, so that none overlap.
+/// Waits that were timed one after another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Samples {
     count: u64,

@@ -142,8 +142,8 @@ impl<S: Store, O: Operation> Node<S, O> {
     }
 
     /// For the next heartbeat.
-    pub fn take_waits(&mut self) -> Waits {
-        std::mem::take(&mut self.local.waits)
+    pub fn take_waits(&mut self, now: Time) -> Waits {
+        self.local.take_waits(now)
     }
 
     /// Pacing is the business of whoever moves the bytes, and is ignored here.

@@ -14,6 +14,10 @@ impl<Goal> Stopwatch<Goal> {
         self.0.get_or_insert((goal, now));
     }
 
+    pub fn elapsed(&self, now: Time) -> Option<Duration> {
+        self.0.as_ref().map(|(_, started)| now.saturating_sub(*started))
+    }
+
     pub fn stop_if(&mut self, now: Time, is_reached: impl FnOnce(&Goal) -> bool) -> Option<Duration> {
         self.0.take_if(|(goal, _)| is_reached(goal)).map(|(_, started)| now.saturating_sub(started))
     }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+pub use ebb_protocol::control::HUNG_DISK;
+
 /// How often a node that isn't idle wants [`crate::Node::tick`].
 pub const TICK: Duration = Duration::from_millis(50);
 /// After this, a message is taken to be lost.
@@ -11,8 +13,6 @@ pub const RESEND: Duration = Duration::from_millis(200);
 pub const SLOWEST_RESEND: Duration = Duration::from_secs(2);
 /// A replica that answers nothing for this long is reported.
 pub const SILENCE: Duration = Duration::from_millis(1000);
-/// A replica that answers, but syncs nothing for this long, is reported. Busy disks get the benefit of the doubt.
-pub const HUNG_DISK: Duration = Duration::from_secs(5);
 /// How long a request waits for its shard to have a primary.
 pub const HOLD: Duration = Duration::from_secs(3);
 /// How long a write waits to learn its fate.

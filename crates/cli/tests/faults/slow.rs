@@ -1,6 +1,6 @@
 //! One member that answers, but late.
 
-use crate::support::{eventually, number};
+use crate::support::{eventually, items, number, text};
 use crate::trial::{TEN_MEMBERS, Trial};
 
 fn await_event(trial: &Trial, reason: &str, parts: [&str; 2]) {
@@ -36,6 +36,24 @@ fn a_slow_disk_is_sidelined_and_let_back_in_once_a_restart_has_cured_it() {
     eventually("it to lead again", || {
         trial.members(|member| number(&member["primaries"]) > 0).contains(&slow).then_some(())
     });
+    trial.finish(10);
+}
+
+#[test]
+fn a_shard_whose_followers_both_hang_goes_on_with_its_primary() {
+    let trial = Trial::start(TEN_MEMBERS);
+    let shard = &trial.ebb.list("shards db")[0];
+    let replicas = items(&shard["replicas"]).iter().map(|replica| text(&replica["member"]));
+    let followers = Vec::from_iter(replicas.filter(|member| shard["primary"] != *member));
+    trial.chaos(&format!("slow {} --disk 1h", followers.join(" ")));
+    trial.await_status("them to be missed", |status| number(&status["shards"]["fullyReplicated"]) < 20);
+    trial.serves();
+    assert_eq!(trial.ebb.list("shards db")[0]["primary"], shard["primary"]);
+    trial.await_status("their shards to be rebuilt", |status| {
+        number(&status["shards"]["fullyReplicated"]) == 20
+    });
+    trial.chaos("heal");
+    trial.chaos(&format!("kill {}", followers.join(" ")));
     trial.finish(10);
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ebb_protocol::MemberId;
 use ebb_protocol::control::{Report, ShardNews};
 
-use crate::support::{Cluster, MIB, millis, seconds};
+use crate::support::{Cluster, MIB, Timing, millis, seconds};
 
 /// Each primary keeps reporting a follower that `is_late` for it.
 fn complain(cluster: &mut Cluster, time: Duration, is_late: impl Fn(MemberId, MemberId) -> bool) {
@@ -81,6 +81,40 @@ fn slow_disks_are_left_in_two_zones_and_put_up_with_in_all() {
     let before: Vec<_> = cluster.epochs().map(|epoch| epoch.primary).collect();
     report_disks(&mut cluster, |member| slow.contains(&member));
     assert!(cluster.epochs().zip(before).all(|(epoch, old)| (epoch.primary != old) == slow.contains(&old)));
+}
+
+/// Five members in five zones are late for all their primaries. Returns how many shards still have their first
+/// epoch and such a follower, after 1 s and after 5.
+fn stalled_by_scattered_faults(bystanders_sync_in: Duration) -> [usize; 2] {
+    let mut cluster = cluster();
+    let disks = cluster.ids().into_iter().map(|member| (member, bystanders_sync_in)).collect();
+    cluster.timing = Some(Timing { disks, ..Timing::default() });
+    cluster.run_for(seconds(11));
+    let faulty = cluster.pick(&[1; 5]);
+    let follows = |epoch: &&ebb_protocol::map::Epoch| {
+        epoch.number == 1
+            && epoch.replicas.iter().any(|it| it.member != epoch.primary && faulty.contains(&it.member))
+    };
+    [seconds(1), seconds(4)].map(|time| {
+        complain(&mut cluster, time, |_, late| faulty.contains(&late));
+        cluster.epochs().filter(follows).count()
+    })
+}
+
+#[test]
+fn faults_in_every_zone_are_soon_believed_only_if_the_other_members_are_prompt() {
+    let [at_first, later] = stalled_by_scattered_faults(millis(1));
+    assert!(at_first > 0 && later == 0, "{at_first}, then {later}");
+    let [at_first, later] = stalled_by_scattered_faults(millis(300));
+    assert!(at_first > 0 && later == at_first, "{at_first}, then {later}");
+}
+
+#[test]
+fn complaints_about_everyone_are_not_soon_believed_however_prompt_the_heartbeats() {
+    let mut cluster = cluster();
+    cluster.run_for(seconds(11));
+    complain(&mut cluster, seconds(25), |_, _| true);
+    assert!(cluster.epochs().filter(|epoch| epoch.number > 1).count() <= 256 / 4);
 }
 
 #[test]

@@ -203,6 +203,20 @@ fn a_slow_leaver_or_survivor_does_not_hold_a_drain() {
 }
 
 #[test]
+fn a_few_hung_disks_are_replaced_and_rebuilt_but_one_that_all_share_is_waited_for() {
+    let mut cluster = loaded(&[6; 5], MIB);
+    cluster.run_for(seconds(11));
+    let (hung, now) = (cluster.pick(&[1; 5]), cluster.now);
+    timing(&mut cluster).hung = hung.iter().map(|member| (*member, now)).collect();
+    assert!(cluster.run_until(|cluster| hung.iter().all(|member| !serves(cluster, *member))) < seconds(9));
+    assert!(cluster.run_until(Cluster::is_whole) < seconds(15));
+
+    let mut cluster = loaded(&[6; 5], MIB);
+    timing(&mut cluster).hung = cluster.ids().into_iter().map(|member| (member, cluster.now)).collect();
+    watch(&mut cluster, seconds(40), |cluster| cluster.epoch_changes() == 0);
+}
+
+#[test]
 fn it_serves_again_where_a_zone_is_otherwise_missing() {
     let mut cluster = loaded(&[2; 3], MIB);
     slow_disks(&mut cluster, [MemberId(1)]);

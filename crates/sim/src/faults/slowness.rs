@@ -19,7 +19,8 @@ pub enum Slowness {
 
 impl World {
     pub(super) fn slow_down(&mut self, slowness: Slowness, member: MemberId, length: Duration) {
-        let (until, by) = (self.env.now.saturating_add(length), self.env.between(millis(200), millis(800)));
+        let most = if slowness == Slowness::Disk { millis(3000) } else { millis(800) };
+        let (until, by) = (self.env.now.saturating_add(length), self.env.between(millis(200), most));
         info!("member {member} has a slow {slowness:?}: {by:.3?}");
         self.env.drags.insert(member, Drag { slowness, by, until });
     }

@@ -44,7 +44,7 @@ impl Process {
     }
 
     fn send_heartbeat(&mut self, env: &mut Environment) {
-        let waits = self.node.take_waits();
+        let waits = self.node.take_waits(self.clock.read(env.now));
         let store = self.node.store();
         let size = |shard| {
             let usage = store.usage(shard);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ebb_protocol::control::HEARTBEAT_INTERVAL;
 use ebb_protocol::waits::{Samples, Waits};
-use ebb_protocol::{MemberId, ShardId};
+use ebb_protocol::{MemberId, ShardId, Time};
 
 use super::{Cluster, millis};
 
@@ -13,6 +13,8 @@ use super::{Cluster, millis};
 pub struct Timing {
     /// Added to the millisecond that a sync takes.
     pub disks: BTreeMap<MemberId, Duration>,
+    /// Since when the sync of each of these members has been running.
+    pub hung: BTreeMap<MemberId, Time>,
     /// Added to every round trip with the member.
     pub links: BTreeMap<MemberId, Duration>,
     /// Whether one round trip in each heartbeat is spared that.
@@ -40,6 +42,7 @@ impl Cluster {
                 + timing.receiving * receives.into()
         };
         let link = |member| timing.links.get(&member).copied().unwrap_or_default();
+        waits.syncing_for = timing.hung.get(&me).map_or(Duration::ZERO, |since| self.now - *since);
         for record in self.map.records().filter(|record| record.names(me)) {
             waits.disk = samples(sync(me), 0);
             let Some(active) = record.active.as_ref().filter(|it| it.epoch.primary == me) else { continue };
