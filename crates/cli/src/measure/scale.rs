@@ -9,6 +9,7 @@ use ebb_host::chaos::Fault;
 use futures::future::try_join_all;
 use jiff::Timestamp;
 
+use super::figure::median;
 use super::operations::command_times;
 use super::shrinks::options;
 use super::{Figure, Run};
@@ -27,7 +28,39 @@ pub async fn control_plane(run: &Run) -> Result<Vec<Figure>> {
         figures.extend(command_times(&lab, members, &prefix).await?);
         figures.extend(restart(&lab, &[NAME.into()], &prefix).await?);
     }
+    figures.extend(repeated_restarts(run).await?);
     Ok(figures)
+}
+
+/// A restart is a race between many processes, and one run doesn't show what it costs to lose it.
+async fn repeated_restarts(run: &Run) -> Result<[Figure; 3]> {
+    let job =
+        options(run.sized("--members 90 --data 16MB --rate 2000", "--members 10 --data 1MB --rate 200"));
+    let (lab, rounds) = (run.lab()?, run.sized(40, 2));
+    lab.create(NAME, job.spec()).await?;
+    let shards = lab.client.shards(NAME).await?;
+    let load = lab.load(NAME, job.workload()).await?;
+    load.preload(None).await?;
+    load.start("load");
+    let (mut writable, mut converged) = (Vec::new(), Vec::new());
+    for _ in 0..rounds {
+        let ((), deletion) = timed(lab.delete_every_pod(true)).await?;
+        let (written, waited) = tokio::try_join!(
+            timed(lab.write_to_every_shard(NAME, &shards)),
+            timed(lab.converge(NAME, |_| ()))
+        )?;
+        writable.push(deletion + written.1);
+        converged.push(deletion + waited.1);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    load.passed().await?;
+    let name = |what| format!("{} members, {rounds} deletions under load: {what}", job.members);
+    let slowest = |times: &[f64]| times.iter().copied().fold(0.0, f64::max);
+    Ok([
+        Figure::new(name("until converged, slowest"), slowest(&converged), "s"),
+        Figure::new(name("until every shard takes writes, slowest"), slowest(&writable), "s").at_most(2.0),
+        Figure::new(name("until every shard takes writes, median"), median(writable), "s"),
+    ])
 }
 
 /// Deletes every pod, and finds what it takes until every shard has acknowledged a write.
