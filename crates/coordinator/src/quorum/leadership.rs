@@ -24,6 +24,8 @@ const REPEAT_QUESTION: Duration = Duration::from_millis(50);
 const SLOW_DISK: Duration = Duration::from_secs(2);
 /// The heir's disk is likely to be as slow, and every member would have to register again.
 const SLOW_DISK_IN_CONGESTION: Duration = Duration::from_secs(15);
+/// Where the followers' disks are slow too, it is given this many times what their last commit took besides.
+const SLOW_COMMITS: u32 = 20;
 /// With no entry in the log and no client request for this long, a cluster is idle.
 const IDLE_AFTER: Duration = Duration::from_secs(2);
 
@@ -50,6 +52,9 @@ pub(super) struct Leadership {
     vouching: BTreeMap<MemberId, (u64, LogPosition)>,
     /// A committed index that the own disk lacked, and when.
     trailing: Option<(u64, Time)>,
+    /// An index that wasn't committed yet, and when.
+    uncommitted: Option<(u64, Time)>,
+    commit_time: Duration,
     /// The log's last index, and when the cluster was last seen at work.
     last_work: (u64, Time),
 }
@@ -69,6 +74,8 @@ impl Leadership {
             was_changing: None,
             vouching: BTreeMap::new(),
             trailing: None,
+            uncommitted: None,
+            commit_time: Duration::ZERO,
             last_work: (0, Time::ZERO),
         }
     }
@@ -222,7 +229,16 @@ impl Leadership {
     fn disk_is_slow(&mut self, now: Time, node: &Node) -> bool {
         let log = &node.raw.raft.raft_log;
         self.trailing.take_if(|(index, _)| *index <= log.persisted);
-        let limit = if self.director.is_congested() { SLOW_DISK_IN_CONGESTION } else { SLOW_DISK };
+        if let Some((_, since)) = self.uncommitted.take_if(|(index, _)| *index <= log.committed) {
+            self.commit_time = now - since;
+        }
+        if log.last_index() > log.committed {
+            self.uncommitted.get_or_insert((log.last_index(), now));
+        }
+        let limit = match self.director.is_congested() {
+            true => SLOW_DISK_IN_CONGESTION,
+            false => SLOW_DISK_IN_CONGESTION.min(SLOW_DISK + self.commit_time * SLOW_COMMITS),
+        };
         log.committed > log.persisted && now >= self.trailing.get_or_insert((log.committed, now)).1 + limit
     }
 }

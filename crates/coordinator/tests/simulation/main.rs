@@ -73,6 +73,18 @@ fn a_leader_whose_disk_hangs_hands_over() {
 }
 
 #[test]
+fn a_leader_does_not_hand_over_to_followers_whose_disks_are_slow_too() {
+    let (mut world, leader, _) = working_quorum();
+    let now = world.now;
+    world.machines.values_mut().for_each(|machine| machine.disk_hangs_until = now + millis(600));
+    world.machine(leader).disk_hangs_until = now + millis(5000);
+    world.write();
+    world.run_for(millis(6000));
+    assert_eq!(world.leader(), Some(leader));
+    world.write_and_read();
+}
+
+#[test]
 fn stalls_and_flapping_followers_cause_no_election() {
     let (mut world, _, followers) = working_quorum();
     let terms = world.leaders.len();
