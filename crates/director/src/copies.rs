@@ -238,7 +238,8 @@ impl Director {
         let most_copies = map.policy.drain_rate.map_or(self.pace.copies_at_once(), |_| f64::INFINITY);
         for (&to, queue) in targets {
             for &Waiting { shard, copies, .. } in queue {
-                if usage.copies >= most_copies || !self.has_slot(&usage, to) {
+                let is_held = copies >= COPIES && self.restart.holds_drains(self.now);
+                if is_held || usage.copies >= most_copies || !self.has_slot(&usage, to) {
                     break;
                 }
                 // One repair may be all that the shard needs. It is ranked again once that has started.

@@ -18,6 +18,7 @@ use crate::proof::Proofs;
 use crate::proposer::{Proposer, Sequel};
 use crate::publisher::{Publisher, mentioned};
 use crate::reports::Contender;
+use crate::restart::Restart;
 use crate::room::Rooms;
 use crate::roster::{Liveness, Roster};
 use crate::sidelines::Sidelines;
@@ -55,6 +56,7 @@ pub struct Director {
     pub(crate) sidelines: Sidelines,
     pub(crate) musters: Musters,
     pub(crate) pace: Pace,
+    pub(crate) restart: Restart,
     pub(crate) rooms: Rooms,
     pub(crate) proofs: Proofs,
     pub(crate) proposer: Proposer,
@@ -84,6 +86,7 @@ impl Director {
             laggards: Laggards::default(),
             sidelines: Sidelines::default(),
             musters: Musters::default(),
+            restart: Restart::new(now),
             rooms: Rooms::default(),
             pace: Pace::new(now, map.calm_micros),
             proofs: Proofs::new(seed),
@@ -174,6 +177,7 @@ impl Director {
         self.pace.adjust(self.now, !receivers.is_empty());
         self.send_pace(map);
         self.review_room(map);
+        self.review_restart(map);
         self.review_sidelines(map);
         self.copies.changed = true;
         self.sweeps = self.sweeps.wrapping_add(1);

@@ -35,6 +35,7 @@ mod proposer;
 mod publisher;
 mod recover;
 mod reports;
+mod restart;
 mod room;
 mod roster;
 mod sidelines;

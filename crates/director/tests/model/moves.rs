@@ -250,3 +250,17 @@ fn auto_pace_grows_with_the_machines_even_when_clients_are_slowed() {
         assert!((55..70).contains(&apart) && together < 25, "{apart} and {together} MiB/s");
     }
 }
+
+#[test]
+fn a_drain_waits_for_a_while_only_after_a_slow_return_from_a_mass_restart() {
+    for (spread, wait) in [(millis(500), seconds(0)..seconds(1)), (seconds(3), seconds(5)..seconds(12))] {
+        let mut cluster = Cluster::new(&[6; 5], 128, MIB);
+        cluster.restart_all(spread);
+        cluster.run_until(Cluster::is_writable);
+        let (leavers, before) = (cluster.pick(&[1; 5]), cluster.totals.copied_bytes);
+        cluster.exclude(&leavers);
+        let waited = cluster.run_until(|cluster| cluster.totals.copied_bytes > before);
+        assert!(wait.contains(&waited), "{waited:?}");
+        cluster.settle();
+    }
+}
