@@ -16,7 +16,7 @@ const URGENT_RUNS: usize = 20;
 const COMPACT_GARBAGE_RATIO: f64 = 0.05;
 
 impl DiskStore {
-    fn sound_trees(&self) -> impl Iterator<Item = (ShardId, &Tree)> {
+    pub(super) fn sound_trees(&self) -> impl Iterator<Item = (ShardId, &Tree)> {
         self.replicas.iter().filter(|(_, replica)| !replica.treeless).map(|(&shard, it)| (shard, &it.tree))
     }
 

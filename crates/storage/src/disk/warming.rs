@@ -2,18 +2,19 @@
 //!
 //! A warming's result is thrown away. The real read follows, and is the one that finds damage.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use ebb_protocol::ShardId;
 use ebb_protocol::slots::rank_of;
 
-use super::DiskStore;
 use super::table::{BadTable, Table, TableKey};
 use super::tree::newest_value;
+use super::volume::spawn;
+use super::{DiskStore, open_tables};
 
 /// The caches answer in less than this, plus a nanosecond for each byte of the value.
 const COLD_READ: Duration = Duration::from_micros(60);
@@ -25,6 +26,9 @@ const COLD_FROM: u32 = ALL / 16;
 const WARM_FROM: u32 = ALL / 64;
 /// Warm reads are so quick that looking at the clock for each would show.
 const READS_PER_TIMED_READ: u32 = 4;
+/// A store with this many times its cache is unlikely to find its files in memory when it starts.
+const DEEP_CACHES: u64 = 8;
+const OPENERS: usize = 4;
 
 type Read = Result<Option<Bytes>, BadTable>;
 
@@ -95,6 +99,21 @@ fn sleeps_of_this_thread() -> libc::c_long {
 }
 
 impl DiskStore {
+    /// Opening a table takes several reads from the disk, and a key's way leads through a dozen tables. So a
+    /// deep store opens them ahead of its first reads, and has those warmed.
+    pub(super) fn start_cold_if_deep(&self, cache_bytes: u64) {
+        if self.space().live < DEEP_CACHES * cache_bytes {
+            return;
+        }
+        self.temperature.cold_share.store(ALL, Relaxed);
+        self.temperature.is_cold.store(true, Relaxed);
+        let tables = self.sound_trees().flat_map(|(_, tree)| tree.tables()).take(open_tables::most());
+        let tables: Vec<_> = tables.map(Arc::downgrade).collect();
+        for share in tables.chunks(tables.len().div_ceil(OPENERS).max(1)).map(<[_]>::to_vec) {
+            spawn("ebb-open", move || share.iter().filter_map(Weak::upgrade).for_each(|it| drop(it.open())));
+        }
+    }
+
     /// Whether so many reads wait for the disk that warming them is worth its cost.
     pub fn reads_are_cold(&self) -> bool {
         self.temperature.is_cold.load(Relaxed)
