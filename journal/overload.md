@@ -28,7 +28,8 @@ those reports count as congestion too, and complaints must last 30 s, where the 
 the drains then went on steadily. The benchmark still failed there, twice: the request to delete the pods timed out. The second time, the
 orchestrator's sync was seen waiting in the kernel's writeback throttle.
 
-The price: faults in three or more zones that leave the members in touch with the leader look like overload, and wait 30 s.
+The price: faults in three or more zones that leave the members in touch with the leader look like overload, and waited 30 s.
+[slow-replicas.md](slow-replicas.md#scattered-faults) narrows that.
 
 ## Where the time goes
 

@@ -78,6 +78,13 @@ groups:
         annotations:
           summary: "Syncs of {{ $labels.member }} on {{ $labels.host }} are slow, and the writes of its shards wait for them."
 
+      - alert: EbbMemberSidelined
+        expr: ebb_member_sidelined == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.member }} on {{ $labels.host }} is slow, and others hold its data. Run: ebb status {{ $labels.cluster }}"
+
       - alert: EbbOrchestratorDown
         expr: absent(ebb_operator_up)
         for: 2m
