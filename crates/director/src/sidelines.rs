@@ -186,6 +186,9 @@ impl Director {
         let (now, record, presence) = (self.now, case.record, &self.roster.members[&member]);
         match case.phase {
             Phase::OnTrial { .. } if presence.is_leaving() => self.empty(member, record),
+            Phase::OnTrial { .. } if record.offences > 0 && self.has_pressing_moves(map) => {
+                self.enter(member, record, Phase::Emptied { until: now });
+            }
             Phase::OnTrial { quick, slow } => {
                 let is_catching_up = !presence.is_up() || self.copies.receivers().contains(&member);
                 let (quick, slow, slowness) = match verdict {
@@ -219,6 +222,14 @@ impl Director {
             }
             Phase::Needed { .. } | Phase::Back { .. } => {}
         }
+    }
+
+    /// Repairs and drains, which must not wait for copies to a member that may still be slow.
+    fn has_pressing_moves(&self, map: &ClusterMap) -> bool {
+        self.unfinished
+            .iter()
+            .map(|shard| self.situation(map, *shard))
+            .any(|it| !it.is_fully_replicated() || it.full_replicas().any(|member| it.is_leaving(member)))
     }
 
     fn empty(&mut self, member: MemberId, record: Sidelined) {

@@ -92,6 +92,20 @@ fn trials_grow_rarer_hold_up_no_write_and_end_once_it_is_quick() {
 }
 
 #[test]
+fn a_trial_gives_way_to_a_drain() {
+    let mut cluster = loaded(&[3; 5], 100 * MIB);
+    slow_disks(&mut cluster, [SLOW]);
+    cluster.member(SLOW).slow_disk = Some(MIB);
+    cluster.run_for(seconds(20));
+    // Only its copies are still slow, so the trial would last as long as they do.
+    timing(&mut cluster).disks.clear();
+    cluster.run_until(|cluster| cluster.map.records().any(|record| record.names(SLOW)));
+    let leavers = cluster.pick(&[1; 5]);
+    cluster.exclude(&leavers);
+    assert!(cluster.run_until(|it| it.is_whole() && it.bytes_on(&leavers) == 0) < seconds(10));
+}
+
+#[test]
 fn a_new_leader_keeps_it_out() {
     let mut cluster = loaded(&[3; 5], 10 * MIB);
     slow_disks(&mut cluster, [SLOW]);
