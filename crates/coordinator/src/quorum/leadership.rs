@@ -57,6 +57,8 @@ pub(super) struct Leadership {
     commit_time: Duration,
     /// The log's last index, and when the cluster was last seen at work.
     last_work: (u64, Time),
+    /// Proposals wait during a hand-over, so one that isn't needed is tried only once.
+    has_offered_lead: bool,
 }
 
 impl Leadership {
@@ -77,6 +79,7 @@ impl Leadership {
             uncommitted: None,
             commit_time: Duration::ZERO,
             last_work: (0, Time::ZERO),
+            has_offered_lead: false,
         }
     }
 
@@ -210,7 +213,17 @@ impl Leadership {
                     .propose_conf_change(Vec::new(), change)
                     .expect("a leader that stays takes every proposal");
             }
-            None => {}
+            None => self.hand_over_before_rest(node, &keeping_up),
+        }
+    }
+
+    /// If the leader went down with its batch, their shards' writes would wait for an election too.
+    fn hand_over_before_rest(&mut self, node: &mut Node, keeping_up: &BTreeSet<NodeId>) {
+        let rests = |id: NodeId| node.map().resting().contains(&member_of(id));
+        if !self.has_offered_lead && rests(node.id()) {
+            let heirs = keeping_up.iter().copied().filter(|&heir| !rests(heir)).collect();
+            hand_over(node, &heirs);
+            self.has_offered_lead = is_handing_over(node);
         }
     }
 

@@ -85,6 +85,20 @@ fn a_leader_does_not_hand_over_to_followers_whose_disks_are_slow_too() {
 }
 
 #[test]
+fn a_leader_that_is_to_be_restarted_hands_over_to_one_that_is_not() {
+    let (mut world, leader, followers) = working_quorum();
+    let terms = world.leaders.len();
+    world.rest(five());
+    world.run_for(millis(2000));
+    assert_eq!(world.leader(), Some(leader));
+    world.rest(five().into_iter().filter(|member| *member != followers[1]).collect());
+    assert!(wait_for_successor(&mut world, leader) < millis(100));
+    world.run_for(millis(2000));
+    assert_eq!((world.leader(), world.leaders.len()), (Some(followers[1]), terms + 1));
+    world.write_and_read();
+}
+
+#[test]
 fn stalls_and_flapping_followers_cause_no_election() {
     let (mut world, _, followers) = working_quorum();
     let terms = world.leaders.len();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ebb_coordinator::quorum::{Coordinator, Input, LogPosition, Output, Recovered, Settings, Write};
 use ebb_director::ClusterMap;
-use ebb_protocol::admin::{AdminReply, AdminRequest, Change, MemberSpec};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change, MemberSpec, Policy};
 use ebb_protocol::{MemberId, Time};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -202,6 +202,10 @@ impl World {
 
     pub fn ask_for_voters(&mut self, voters: &BTreeSet<MemberId>) {
         self.change(Change::SetVoters { voters: voters.clone(), zones: 3 }, Pending::Other);
+    }
+
+    pub fn rest(&mut self, resting: BTreeSet<MemberId>) {
+        self.change(Change::SetPolicy(Policy { resting, ..Policy::default() }), Pending::Other);
     }
 
     /// Waits until a write is acknowledged and then read back.

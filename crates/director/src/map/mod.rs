@@ -106,6 +106,10 @@ impl ClusterMap {
         self.voter_target.as_ref()
     }
 
+    pub fn resting(&self) -> &BTreeSet<MemberId> {
+        &self.policy.resting
+    }
+
     /// Where the member last registered.
     pub fn address(&self, member: MemberId) -> Option<SocketAddr> {
         Some(self.members.get(&member)?.start?.address)
