@@ -95,10 +95,13 @@ impl Coordinator {
                 return message.reject || message.term == self.node.term() + 1;
             }
             MessageType::MsgTimeoutNow => {
-                // The library won't campaign with a membership change or a snapshot still to apply.
+                // The library won't campaign with a membership change or a snapshot still to apply. Nor may
+                // it win with entries still to sync, which it has if the call comes late.
                 self.advance(now);
+                let log = &self.node.raw.raft.raft_log;
                 return self.doubt.is_none()
-                    && self.node.raw.raft.raft_log.applied == self.node.store().applied.index;
+                    && log.applied == self.node.store().applied.index
+                    && log.persisted == log.last_index();
             }
             // The leader may credit this node with entries that an old disk doesn't have.
             MessageType::MsgHeartbeat => {

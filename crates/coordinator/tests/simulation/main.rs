@@ -99,6 +99,24 @@ fn a_leader_that_is_to_be_restarted_hands_over_to_one_that_is_not() {
 }
 
 #[test]
+fn a_call_to_take_over_that_comes_late_finds_entries_unsynced_and_does_no_harm() {
+    for seed in 0..40 {
+        let mut world = World::new(seed);
+        world.write_and_read();
+        world.mishap = 0.2;
+        for step in 0..100 {
+            if let Some(leader) = world.leader().filter(|_| step % 10 == 0) {
+                world.rest([leader].into());
+            }
+            world.write();
+            world.run_for(millis(100));
+        }
+        world.mishap = 0.0;
+        world.write_and_read();
+    }
+}
+
+#[test]
 fn stalls_and_flapping_followers_cause_no_election() {
     let (mut world, _, followers) = working_quorum();
     let terms = world.leaders.len();
