@@ -16,9 +16,9 @@ pub struct PeerMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Body {
     /// The library's own encoding.
+    Raft(Bytes),
     /// Like `Raft`, from a leader that has nothing to do, and so sends heartbeats less often.
     IdleRaft(Bytes),
-    Raft(Bytes),
     WhoAreYou,
     /// Also the answer to a message that was meant for another incarnation or lineage.
     IAm(NodeId),
