@@ -1,5 +1,7 @@
 //! Bytes left and client latency through a shrink, as an SVG picture.
 
+use std::ops::Range;
+
 use anyhow::Result;
 use ebb_check::{Interval, Latency};
 use plotters::coord::Shift;
@@ -27,8 +29,9 @@ fn draw(report: &Report, page: &Area) -> Result<()> {
     let title = format!("{} to {} members under {} writes/s", setup.members, setup.to, setup.write_rate);
     let (upper, lower) = page.titled(&title, ("sans-serif", 22))?.split_vertically(240);
     let end = report.timeline.latency.last().map_or(1.0, |last| last.at_seconds + last.seconds);
-    bytes_left(report, &upper, end)?;
-    latency(report, &lower, end)?;
+    let seconds = report.latency.before.at_seconds..end;
+    bytes_left(report, &upper, seconds.clone())?;
+    latency(report, &lower, seconds)?;
     Ok(page.present()?)
 }
 
@@ -38,12 +41,12 @@ fn panel<'a, 'b>(area: &'a Area<'b>) -> ChartBuilder<'a, 'a, SVGBackend<'b>> {
     builder
 }
 
-fn bytes_left(report: &Report, area: &Area, end: f64) -> Result<()> {
+fn bytes_left(report: &Report, area: &Area, seconds: Range<f64>) -> Result<()> {
     // Until the exclusion is committed, nothing counts as left to move.
     let points = report.timeline.drain.iter().skip_while(|point| point.bytes_left == 0);
     let points: Vec<_> = points.map(|point| (point.at_seconds, point.bytes_left as f64 / 1e6)).collect();
     let top = points.iter().map(|point| point.1).fold(1.0, f64::max) * 1.15;
-    let mut chart = panel(area).build_cartesian_2d(0.0..end, 0.0..top)?;
+    let mut chart = panel(area).build_cartesian_2d(seconds, 0.0..top)?;
     chart
         .configure_mesh()
         .max_light_lines(0)
@@ -64,10 +67,11 @@ fn bytes_left(report: &Report, area: &Area, end: f64) -> Result<()> {
     Ok(())
 }
 
-fn latency(report: &Report, area: &Area, end: f64) -> Result<()> {
+fn latency(report: &Report, area: &Area, seconds: Range<f64>) -> Result<()> {
     let timeline = &report.timeline.latency;
+    let timeline = &timeline[timeline.partition_point(|interval| interval.at_seconds < seconds.start)..];
     let top = timeline.iter().map(|all| all.writes.p99_ms.max(all.reads.p99_ms)).fold(10.0, f64::max) * 2.0;
-    let mut chart = panel(area).build_cartesian_2d(0.0..end, (0.1..top).log_scale())?;
+    let mut chart = panel(area).build_cartesian_2d(seconds, (0.1..top).log_scale())?;
     let mut mesh = chart.configure_mesh();
     mesh.max_light_lines(0).label_style(FONT).x_desc("seconds").y_desc("p99 in each 250 ms, ms").draw()?;
     let kinds: [(_, _, Pick); 2] =

@@ -82,8 +82,10 @@ pub async fn tell(lab: &Lab, options: &Options) -> Result<Report> {
     let refusal = ask_the_impossible(lab, options.members).await?;
 
     note(&format!("Starting {} writes and {} reads a second", options.rate, options.read_rate()));
-    load.start("before");
+    load.start("warm-up");
     let story = Story { lab, options, load, started: Instant::now() };
+    sleep(options.warm_up.0).await;
+    story.load.mark("before");
     sleep(options.before.0).await;
     let before = State::of(lab).await?;
 

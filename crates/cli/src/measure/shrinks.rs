@@ -18,6 +18,11 @@ pub fn main_job_flags(run: &Run) -> &'static str {
     run.sized("--members 90 --to 54 --rate 150000 --read-rate 30000", "--members 15 --to 9 --rate 2000")
 }
 
+/// Without the warm-up, what is left of loading the data would double the latency that the shrink's is compared with.
+fn main_job_data(run: &Run) -> &'static str {
+    run.sized("--data 8GB --warm-up 25s", "--data 64MB --warm-up 1s --before 2s")
+}
+
 async fn shrink(run: &Run, name: &str, flags: &str) -> Result<Report> {
     shrink_in(&run.lab()?, run, name, flags).await
 }
@@ -52,7 +57,7 @@ fn p99s(report: &Report) -> [(&'static str, f64, f64); 2] {
 
 pub async fn main_job(run: &Run, name: &str) -> Result<Vec<Figure>> {
     let disk = disk::mb_per_second(run).await?;
-    let data = run.sized("--data 8GB --before 10s", "--data 64MB --before 2s");
+    let data = main_job_data(run);
     let report = shrink(run, name, &format!("{} {data} --no-deletion", main_job_flags(run))).await?;
     let mut figures = vec![
         shrink_time(&report),
@@ -69,7 +74,7 @@ pub async fn main_job(run: &Run, name: &str) -> Result<Vec<Figure>> {
 }
 
 pub async fn main_job_with_deletion(run: &Run, name: &str) -> Result<Vec<Figure>> {
-    let data = run.sized("--data 8GB --before 10s", "--data 64MB --before 2s");
+    let data = main_job_data(run);
     let report = shrink(run, name, &format!("{} {data}", main_job_flags(run))).await?;
     let deletion = report.deletion.as_ref().context("the pods were not deleted")?;
     Ok(vec![
