@@ -24,6 +24,8 @@ use crate::rules::take_bytes;
 
 const FILES_IN_A_SYNC: usize = 8;
 const CHUNK_BYTES: usize = 256 << 10;
+/// Clients' packets queue behind these in the network.
+const BYTES_IN_FLIGHT: usize = 512 << 10;
 /// The receiver's answer to each table.
 const SOUND: u8 = 1;
 const FAILED_CHECKSUM: u8 = 2;
@@ -64,6 +66,10 @@ impl Export {
     /// Blocks until the receiver has checked everything. It reads from `stream` as well as writing to it.
     pub fn send(mut self, stream: &mut TcpStream) -> io::Result<()> {
         stream.set_nodelay(true)?;
+        if !stream.peer_addr()?.ip().is_loopback() {
+            // The kernel doubles it.
+            rustix::net::sockopt::set_socket_send_buffer_size(&*stream, BYTES_IN_FLIGHT / 2)?;
+        }
         let runs = self.runs.iter().map(Run::meta).collect();
         let shadow = Shadow::cast_by(&self.memtables, &self.runs).map_err(|bad| self.damaged(bad))?;
         let header = Header { shard: self.shard, position: self.position, bytes: self.bytes, shadow, runs };
