@@ -47,6 +47,8 @@ pub(crate) struct CopyQueue {
     by_shard: BTreeMap<ShardId, Vec<(MemberId, Waiting)>>,
     /// Orders, committed or proposed, that are at work.
     running: BTreeMap<ShardId, Vec<CopyOrder>>,
+    /// When each of those shards was first seen there.
+    running_since: BTreeMap<ShardId, Time>,
 
     /// Targets whose next copy doesn't fit.
     pub short_of_space: BTreeSet<MemberId>,
@@ -62,7 +64,15 @@ struct Usage {
     copies: f64,
     targets: BTreeMap<MemberId, Inflow>,
     hosts: BTreeMap<usize, Inflow>,
-    sources: BTreeMap<MemberId, usize>,
+    sources: BTreeMap<MemberId, Outflow>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Outflow {
+    copies: usize,
+    /// The same, but a copy that has run for some multiple of the mean time counts that many times. Its
+    /// source may be slow, and would hold up each receiver that it is given.
+    load: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -91,6 +101,14 @@ impl CopyQueue {
             self.running.remove(&shard);
             self.running.extend((!orders.is_empty()).then_some((shard, orders)));
         }
+    }
+
+    /// Notes which copies have begun and ended, and returns how long the rest have run on average.
+    fn review_ages(&mut self, now: Time) -> Duration {
+        let since = |shard: &ShardId| self.running_since.get(shard).copied().unwrap_or(now);
+        self.running_since = self.running.keys().map(|shard| (*shard, since(shard))).collect();
+        let total: Duration = self.running_since.values().map(|since| now - *since).sum();
+        (total / self.running.len().max(1) as u32).max(PIPELINE_DEPTH)
     }
 
     fn set_waiting(&mut self, shard: ShardId, copies: Vec<(MemberId, Waiting)>) {
@@ -151,12 +169,12 @@ impl Situation<'_> {
     }
 
     /// Leavers and followers have the fewest clients to disturb.
-    fn best_source(&self, busy: &BTreeMap<MemberId, usize>) -> Option<MemberId> {
+    fn best_source(&self, busy: &BTreeMap<MemberId, Outflow>) -> Option<MemberId> {
         let primary = self.active()?.primary;
-        let sending = |member: &MemberId| busy.get(member).copied().unwrap_or(0);
-        let free = self.sources().filter(|member| sending(member) < COPIES_PER_SOURCE);
+        let sending = |member: &MemberId| busy.get(member).copied().unwrap_or_default();
+        let free = self.sources().filter(|member| sending(member).copies < COPIES_PER_SOURCE);
         free.min_by_key(|&it| {
-            let cost = (sending(&it) + 1) * if self.is_leaving(it) { 1 } else { COST_OF_A_SURVIVOR };
+            let cost = (sending(&it).load + 1) * if self.is_leaving(it) { 1 } else { COST_OF_A_SURVIVOR };
             (self.is_sidelined(it), cost, !self.is_leaving(it), it == primary)
         })
     }
@@ -224,11 +242,14 @@ impl Director {
             self.size_pace();
         }
         let mut usage = Usage::default();
+        let mean_age = self.copies.review_ages(self.now);
         for (shard, orders) in &self.copies.running {
+            let load =
+                (self.now - self.copies.running_since[shard]).div_duration_f64(mean_age).max(1.0) as usize;
             let situation = self.situation(map, *shard);
             let moves_files =
                 |order: &&CopyOrder| situation.is_running(order) && !situation.is_returning(order.to);
-            orders.iter().filter(moves_files).for_each(|order| self.count(&mut usage, *shard, order));
+            orders.iter().filter(moves_files).for_each(|order| self.count(&mut usage, *shard, order, load));
         }
         // Whoever has most left to receive decides when the drain ends, so it goes first.
         let mut targets: Vec<_> = self.copies.by_target.iter().collect();
@@ -250,7 +271,7 @@ impl Director {
                 if !self.has_space(map, &usage, to, situation.known.bytes) {
                     short_of_space.insert(to);
                 } else if let Some(from) = situation.best_source(&usage.sources) {
-                    self.count(&mut usage, shard, &CopyOrder { to, from });
+                    self.count(&mut usage, shard, &CopyOrder { to, from }, 1);
                     started.entry(shard).or_default().push(CopyOrder { to, from });
                 }
             }
@@ -284,14 +305,16 @@ impl Director {
         }
     }
 
-    fn count(&self, usage: &mut Usage, shard: ShardId, order: &CopyOrder) {
+    fn count(&self, usage: &mut Usage, shard: ShardId, order: &CopyOrder, load: usize) {
         let host = self.roster.members[&order.to].host;
         for inflow in [usage.targets.entry(order.to).or_default(), usage.hosts.entry(host).or_default()] {
             inflow.copies += 1;
             inflow.bytes += self.known(shard).bytes;
         }
         usage.copies += (self.known(shard).bytes as f64 / FULL_COPY_BYTES).clamp(LIGHTEST_COPY, 1.0);
-        *usage.sources.entry(order.from).or_default() += 1;
+        let outflow = usage.sources.entry(order.from).or_default();
+        outflow.copies += 1;
+        outflow.load += load;
     }
 
     fn inflows(&self, usage: &Usage, target: MemberId) -> (Inflow, Inflow) {
