@@ -16,8 +16,8 @@ use crate::{ClusterMap, Director};
 const WAIT_WITH_ONE_COPY: Duration = Duration::from_secs(2);
 /// Past this, a log held for an absent replica costs more than a new copy.
 const LARGE_BACKLOG_BYTES: u64 = 128 << 20;
-/// Two at a time, so that one transfers while the other starts or ends. Short copies may be more.
-const COPIES_PER_TARGET: std::ops::RangeInclusive<usize> = 2..=8;
+/// Into one member, while they are short. Of long ones, `Pace::copies_for_each` says how many.
+const MOST_COPIES_PER_TARGET: usize = 8;
 /// More than the least number of copies run only while they hold less than this much work.
 const PIPELINE_DEPTH: Duration = Duration::from_millis(100);
 /// A smaller copy spends its time on round trips rather than on the disk, so more may run at once.
@@ -298,7 +298,7 @@ impl Director {
                 self.roster.members.keys().map(|member| (*member, self.inflows(usage, *member).0.copies));
             let idle = members.filter(|(member, running)| {
                 !self.copies.by_target.contains_key(member)
-                    && running < COPIES_PER_TARGET.start()
+                    && *running < self.pace.copies_for_each()
                     && self.has_slot(usage, *member)
             });
             self.hand_over_copies(map, queued, idle.collect());
@@ -327,10 +327,10 @@ impl Director {
         let (own, host) = self.inflows(usage, target);
         let depth = self.pace.expected_rate() as f64 * PIPELINE_DEPTH.as_secs_f64();
         let wanted =
-            if (own.bytes as f64) < depth { COPIES_PER_TARGET.end() } else { COPIES_PER_TARGET.start() };
+            if (own.bytes as f64) < depth { MOST_COPIES_PER_TARGET } else { self.pace.copies_for_each() };
         let is_trickle = own.copies == 0 && self.pace.expected_rate() < TRICKLE_RATE;
         self.roster.is_up(target)
-            && own.copies < *wanted
+            && own.copies < wanted
             && self.trial_allows_copy(target, own.copies)
             && (host.copies < COPIES_PER_HOST || is_trickle)
     }

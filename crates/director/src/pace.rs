@@ -15,12 +15,14 @@ const USUAL_RATE: f64 = 256.0 * MIB;
 /// For members that share one machine, and so perhaps one disk.
 const ONE_MACHINE: Bounds = Bounds { first: 1400.0 * MIB, least: 240.0 * MIB, least_copies: 6.0 };
 /// For each of many machines, whose disks and links add up.
-const EACH_MACHINE: Bounds = Bounds { first: 160.0 * MIB, least: 64.0 * MIB, least_copies: 2.0 };
+const EACH_MACHINE: Bounds = Bounds { first: 160.0 * MIB, least: 64.0 * MIB, least_copies: 3.0 };
 /// The budget is spent on as few copies as this rate allows. Each waits for the disk after every piece, and so
 /// seldom reaches it on a busy one: their number then bounds what is queued in front of the logs.
 const RATE_OF_ONE_COPY: f64 = 96.0 * MIB;
 /// More would only queue in front of the receivers' logs.
 const COPIES_FOR_EACH_SURVIVOR: f64 = 1.5;
+/// Between machines, where a copy also waits for the network, two seldom reach more than this together.
+const RATE_OF_TWO_COPIES: u64 = 80 << 20;
 const LEAST_RATE: f64 = MIB;
 /// The tail of latency may rise by this factor, or to this many microseconds if that is more.
 const TOLERATED_FACTOR: f64 = 1.8;
@@ -69,6 +71,7 @@ pub(crate) struct Pace {
     budget: Option<f64>,
     bounds: Bounds,
     survivors: usize,
+    spans_machines: bool,
     /// What each receiver was last allowed.
     cap: Option<u64>,
     pub requests_per_second: f64,
@@ -85,6 +88,7 @@ impl Pace {
             budget: Some(ONE_MACHINE.first),
             bounds: ONE_MACHINE,
             survivors: 0,
+            spans_machines: false,
             cap: None,
             requests_per_second: 0.0,
             mean_request_micros: 0.0,
@@ -135,6 +139,11 @@ impl Pace {
         self.budget.map_or(f64::INFINITY, copies)
     }
 
+    /// Into one receiver. With two, one transfers while the other starts or ends.
+    pub fn copies_for_each(&self) -> usize {
+        if self.spans_machines && self.expected_rate() > RATE_OF_TWO_COPIES { 3 } else { 2 }
+    }
+
     fn budget(&self) -> f64 {
         self.budget.unwrap_or(self.bounds.first)
     }
@@ -162,6 +171,7 @@ impl Director {
         let sessions: Vec<_> = staying.filter_map(Presence::live_session).collect();
         self.pace.survivors = sessions.len();
         let machines: BTreeSet<_> = sessions.iter().map(|session| session.start.address.ip()).collect();
+        self.pace.spans_machines = machines.len() > 1;
         self.pace.resize(Bounds::new(machines.len()));
     }
 
