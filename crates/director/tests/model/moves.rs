@@ -192,6 +192,18 @@ fn one_slow_disk_does_not_hold_the_drain_up() {
 }
 
 #[test]
+fn a_leaver_that_sends_slowly_is_left_few_of_its_copies() {
+    let mut cluster = Cluster::new(&[3; 5], 256, 64 * MIB);
+    let leavers = cluster.pick(&[1, 1, 1, 1, 2]);
+    let least = cluster.bytes_on(&leavers);
+    cluster.member(*leavers.first().unwrap()).slow_to_send = Some(cluster.bandwidth / 8);
+    cluster.exclude(&leavers);
+    let took = cluster.run_until(|cluster| cluster.bytes_on(&leavers) == 0).as_secs_f64();
+    let ideal = least as f64 / (9 * cluster.bandwidth) as f64;
+    assert!(took < 2.2 * ideal, "{took} s, against {ideal} s");
+}
+
+#[test]
 fn quick_survivors_take_over_from_those_at_half_their_speed() {
     let mut cluster = Cluster::new(&[9; 5], 512, 128 * MIB);
     let leavers = cluster.pick(&[3, 3, 4, 4, 4]);

@@ -30,6 +30,8 @@ pub struct Member {
     pub frozen: bool,
     /// Bytes a second, if its disk is slower than the others.
     pub slow_disk: Option<u64>,
+    /// Bytes a second, if that limits the copies out of it.
+    pub slow_to_send: Option<u64>,
     /// It reaches the coordinators, and no other member.
     pub cut_off: bool,
 }
@@ -212,13 +214,26 @@ impl Cluster {
         reports
     }
 
+    /// For each of the member's outgoing copies, if it is slow to send.
+    fn sent_in_a_step(&self, source: MemberId) -> Option<u64> {
+        let rate = self.members[&source].slow_to_send?;
+        let processes = self.members.values().filter_map(|member| member.process.as_ref());
+        let copies =
+            processes.flat_map(|it| it.incoming.values()).filter(|(from, _)| *from == source).count();
+        Some(rate / super::steps_per_second() / copies as u64)
+    }
+
     /// Shares `bytes` among the member's unfinished copies, and returns how many it used.
     pub(super) fn receive(&mut self, me: MemberId, bytes: u64) -> u64 {
+        let sources = self.process(me).incoming.values().map(|(from, _)| *from);
+        let limits: BTreeMap<_, _> =
+            sources.filter_map(|from| Some((from, self.sent_in_a_step(from)?))).collect();
         let (sizes, Some(process)) = (&self.sizes, &mut self.members.get_mut(&me).unwrap().process) else {
             return 0;
         };
         let (share, before) = (bytes / process.incoming.len().max(1) as u64, process.copied_bytes);
-        for (shard, (_, received)) in &mut process.incoming {
+        for (shard, (from, received)) in &mut process.incoming {
+            let share = limits.get(from).map_or(share, |limit| share.min(*limit));
             let taken = share.min(sizes[usize::from(shard.0)] - *received);
             *received += taken;
             process.copied_bytes += taken;

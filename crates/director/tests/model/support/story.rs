@@ -63,6 +63,7 @@ impl Cluster {
                     process: None,
                     frozen: false,
                     slow_disk: None,
+                    slow_to_send: None,
                     cut_off: false,
                 };
                 self.members.insert(id, member);
