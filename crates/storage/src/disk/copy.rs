@@ -24,8 +24,12 @@ use crate::rules::take_bytes;
 
 const FILES_IN_A_SYNC: usize = 8;
 const CHUNK_BYTES: usize = 256 << 10;
-/// Clients' packets queue behind these in the network.
+/// Between machines. Clients' packets queue behind these in the network.
 const BYTES_IN_FLIGHT: usize = 512 << 10;
+/// Of a table from another machine, only this much is cached: its index and filter, or all of a small table,
+/// whose rows are the newest. New pages for the rest would cost more processor time than the copy itself.
+/// On one machine the source frees as many pages, and later reads would crowd the disk that all share.
+const CACHED_END_BYTES: u64 = 2 << 20;
 /// The receiver's answer to each table.
 const SOUND: u8 = 1;
 const FAILED_CHECKSUM: u8 = 2;
@@ -66,7 +70,7 @@ impl Export {
     /// Blocks until the receiver has checked everything. It reads from `stream` as well as writing to it.
     pub fn send(mut self, stream: &mut TcpStream) -> io::Result<()> {
         stream.set_nodelay(true)?;
-        if !stream.peer_addr()?.ip().is_loopback() {
+        if joins_two_machines(stream)? {
             // The kernel doubles it.
             rustix::net::sockopt::set_socket_send_buffer_size(&*stream, BYTES_IN_FLIGHT / 2)?;
         }
@@ -100,6 +104,11 @@ impl Export {
         self.reporter.report(None, Report::Damaged(bad));
         error
     }
+}
+
+fn joins_two_machines(stream: &TcpStream) -> io::Result<bool> {
+    let peer = stream.peer_addr()?.ip();
+    Ok(!peer.is_loopback() && peer != stream.local_addr()?.ip())
 }
 
 fn send_rows(memtables: &[Arc<Memtable>], stream: &mut TcpStream) -> io::Result<()> {
@@ -246,7 +255,8 @@ fn receive_table(
 ) -> io::Result<File> {
     let file = File::create_new(table.path())?;
     let mut hasher = Xxh3Default::new();
-    direct::write(&file, table.meta.bytes, |piece| {
+    let cached_end = if joins_two_machines(stream)? { CACHED_END_BYTES } else { u64::MAX };
+    direct::write(&file, table.meta.bytes, cached_end, |piece| {
         stream.read_exact(piece)?;
         hasher.update(piece);
         on_bytes(piece.len() as u64)

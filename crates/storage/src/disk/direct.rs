@@ -11,15 +11,14 @@ use super::volume::{WRITE_BEHIND_BYTES, write_behind};
 
 /// Offsets, lengths and addresses are multiples of this, which suits every device.
 pub const BLOCK_BYTES: usize = 4096;
-const PIECE_BYTES: usize = WRITE_BEHIND_BYTES as usize;
-/// A written file keeps this much of its end in the cache. That is where a table has its index and filter,
-/// and all of a small table, whose rows are the newest.
-const CACHED_END_BYTES: u64 = 2 << 20;
+const READ_BYTES: usize = 256 << 10;
+/// A direct write waits for the device, so smaller ones leave it idle between them.
+const DIRECT_WRITE_BYTES: usize = 1 << 20;
 
 type Blocks = AVec<u8, ConstAlign<BLOCK_BYTES>>;
 
-fn empty_piece() -> Blocks {
-    Blocks::from_iter(BLOCK_BYTES, std::iter::repeat_n(0, PIECE_BYTES))
+fn zeroed(bytes: usize) -> Blocks {
+    Blocks::from_iter(BLOCK_BYTES, std::iter::repeat_n(0, bytes))
 }
 
 /// A file system that has no such path, as tmpfs on older kernels, goes on using the cache.
@@ -29,7 +28,7 @@ pub fn bypass_cache(file: &File) {
 
 /// Passes all of a file to `take`, or as much as comes before an error.
 pub fn read(mut file: File, mut take: impl FnMut(&[u8])) -> io::Result<()> {
-    let mut piece = empty_piece();
+    let mut piece = zeroed(READ_BYTES);
     let mut left = file.metadata()?.len();
     while left > 0 {
         let read = file.read(&mut piece)?;
@@ -40,26 +39,30 @@ pub fn read(mut file: File, mut take: impl FnMut(&[u8])) -> io::Result<()> {
 }
 
 /// Writes `bytes` that `fill` supplies piece by piece, at the governor's pace, and doesn't sync them.
-/// New pages for the cache would cost more processor time than all the rest of a copy.
+/// Only about the last `cached_end` bytes go through the cache.
 pub fn write(
     mut file: &File,
     bytes: u64,
+    cached_end: u64,
     mut fill: impl FnMut(&mut [u8]) -> io::Result<()>,
 ) -> io::Result<()> {
-    let mut piece = empty_piece();
-    let mut left = bytes;
-    bypass_cache(file);
-    while left > CACHED_END_BYTES {
-        fill(&mut piece)?;
-        GOVERNOR.wait_for_turn();
-        file.write_all(&piece)?;
-        left -= piece.len() as u64;
+    let direct_writes = bytes.saturating_sub(cached_end) / DIRECT_WRITE_BYTES as u64;
+    if direct_writes > 0 {
+        let mut pieces = zeroed(DIRECT_WRITE_BYTES);
+        bypass_cache(file);
+        for _ in 0..direct_writes {
+            pieces.chunks_mut(WRITE_BEHIND_BYTES as usize).try_for_each(&mut fill)?;
+            GOVERNOR.wait_for_turn();
+            file.write_all(&pieces)?;
+        }
+        rustix::fs::fcntl_setfl(file, OFlags::empty())?;
     }
-    rustix::fs::fcntl_setfl(file, OFlags::empty())?;
+    let mut left = bytes - direct_writes * DIRECT_WRITE_BYTES as u64;
+    let mut piece = vec![0; left.min(WRITE_BEHIND_BYTES) as usize];
     while left > 0 {
-        let piece = &mut piece[..PIECE_BYTES.min(left as usize)];
-        fill(piece)?;
-        file.write_all(piece)?;
+        piece.truncate(left as usize);
+        fill(&mut piece)?;
+        file.write_all(&piece)?;
         write_behind(file)?;
         left -= piece.len() as u64;
     }
@@ -73,14 +76,15 @@ mod tests {
     #[test]
     fn a_file_of_any_length_reads_back_as_written() {
         let folder = tempfile::tempdir().unwrap();
-        let end = CACHED_END_BYTES as usize;
-        for length in [0, 1, BLOCK_BYTES, end, end + 1, end + PIECE_BYTES, end + 3 * PIECE_BYTES + 17] {
-            let path = folder.path().join(length.to_string());
+        let direct = DIRECT_WRITE_BYTES;
+        for length in [0, 1, BLOCK_BYTES, direct - 1, direct, direct + 1, 3 * direct + 17] {
             let bytes: Vec<u8> = (0..length).map(|at| (at % 251) as u8).collect();
-            let mut source = &bytes[..];
-            write(&File::create_new(&path).unwrap(), length as u64, |piece| source.read_exact(piece))
-                .unwrap();
-            assert!(std::fs::read(&path).unwrap() == bytes, "{length} bytes");
+            for cached_end in [0, 1, direct as u64, u64::MAX] {
+                let path = folder.path().join(format!("{length}-{cached_end}"));
+                let (file, mut source) = (File::create_new(&path).unwrap(), &bytes[..]);
+                write(&file, length as u64, cached_end, |piece| source.read_exact(piece)).unwrap();
+                assert!(std::fs::read(&path).unwrap() == bytes, "{length} bytes, {cached_end} cached");
+            }
         }
     }
 }
