@@ -26,7 +26,9 @@ impl SlotMap {
     pub fn first(endpoint: &Endpoint) -> anyhow::Result<Self> {
         let started = Instant::now();
         loop {
-            match Self::fetch(endpoint.address, &endpoint.password) {
+            // The longer this takes, the likelier it is that every member is slow.
+            let timeout = FETCH_TIMEOUT.max(started.elapsed() / 2);
+            match Self::fetch(endpoint.address, &endpoint.password, timeout) {
                 Err(error)
                     if error.kind() != ErrorKind::PermissionDenied
                         && started.elapsed() < FIRST_FETCH_PATIENCE =>
@@ -47,14 +49,14 @@ impl SlotMap {
 
     /// Asks the endpoint first, because every member may have changed its address.
     pub fn newer(&self, endpoint: &Endpoint) -> io::Result<Self> {
-        Self::fetch(endpoint.address, &endpoint.password).or_else(|error| {
+        Self::fetch(endpoint.address, &endpoint.password, FETCH_TIMEOUT).or_else(|error| {
             let (_, member) = self.0.choose(&mut rand::rng()).ok_or(error)?;
-            Self::fetch(*member, &endpoint.password)
+            Self::fetch(*member, &endpoint.password, FETCH_TIMEOUT)
         })
     }
 
-    fn fetch(address: SocketAddr, password: &str) -> io::Result<Self> {
-        let reply = Connection::log_in(address, password, FETCH_TIMEOUT)?.call(&["CLUSTER", "SLOTS"])?;
+    fn fetch(address: SocketAddr, password: &str, timeout: Duration) -> io::Result<Self> {
+        let reply = Connection::log_in(address, password, timeout)?.call(&["CLUSTER", "SLOTS"])?;
         let ranges = match &reply {
             Value::Array(ranges) if !ranges.is_empty() => ranges.iter().map(parse_range).collect(),
             _ => None,
