@@ -20,6 +20,10 @@ use crate::{feed::Feed, lookup};
 const OBSERVE_TIMEOUT: Duration = Duration::from_millis(900);
 /// A muster waits for silent members besides.
 const MUSTER_TIMEOUT: Duration = Duration::from_millis(1300);
+/// Coordinators that take this long to answer are overloaded.
+const SLOW_ANSWER: Duration = Duration::from_millis(200);
+/// For this long after that, their silence is more likely to be a late answer than an outage.
+const OVERLOAD_LASTS: Duration = Duration::from_secs(5);
 
 /// What it takes for a member to count as up.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,7 +40,29 @@ pub struct Observer {
     feed: Arc<Feed>,
     lines: Mutex<BTreeMap<(ClusterId, Evidence), SharedLine>>,
     /// What each cluster said when it last answered.
-    last_words: Mutex<BTreeMap<ClusterId, Arc<Observation>>>,
+    last_words: Mutex<BTreeMap<ClusterId, LastWord>>,
+}
+
+type LastWord = (Arc<Observation>, Hearing);
+
+#[derive(Clone, Copy)]
+struct Hearing {
+    at: Instant,
+    /// When an answer last came late.
+    was_slow: Option<Instant>,
+}
+
+impl Hearing {
+    fn after(earlier: Option<Hearing>, at: Instant, is_late: bool) -> Self {
+        Hearing {
+            at,
+            was_slow: if is_late { Some(at) } else { earlier.and_then(|earlier| earlier.was_slow) },
+        }
+    }
+
+    fn age_if_overloaded(self, now: Instant) -> Option<Duration> {
+        self.was_slow.is_some_and(|at| now < at + OVERLOAD_LASTS).then(|| now - self.at)
+    }
 }
 
 struct Line {
@@ -106,17 +132,32 @@ impl Observer {
             () = tokio::time::sleep(limit) => None,
         };
         line.last = Some((asked, seen.clone()));
-        self.last_words()
-            .extend(seen.clone().filter(|seen| !seen.is_registering()).map(|seen| (contact.id, seen)));
+        if let Some(observation) = seen.clone().filter(|seen| !seen.is_registering()) {
+            // A muster that waited for a silent member says nothing of the leader's speed.
+            let has_waited =
+                evidence == Evidence::Muster && observation.members.iter().any(|member| !member.up);
+            let mut words = self.last_words();
+            let earlier = words.get(&contact.id).map(|(_, hearing)| *hearing);
+            let hearing =
+                Hearing::after(earlier, Instant::now(), asked.elapsed() >= SLOW_ANSWER && !has_waited);
+            words.insert(contact.id, (observation, hearing));
+        }
         seen
     }
 
     /// The newest observation that had every figure, however old. It is for showing, never for deciding.
     pub fn last_seen(&self, cluster: ClusterId) -> Option<Arc<Observation>> {
-        self.last_words().get(&cluster).cloned()
+        self.last_words().get(&cluster).map(|(observation, _)| observation.clone())
     }
 
-    fn last_words(&self) -> MutexGuard<'_, BTreeMap<ClusterId, Arc<Observation>>> {
+    /// That observation and its age, if the coordinators have just shown that they are alive but slow.
+    pub fn last_seen_if_overloaded(&self, cluster: &str) -> Option<(Arc<Observation>, Duration)> {
+        let id = self.contact(cluster).ok()?.id;
+        let (observation, hearing) = self.last_words().get(&id)?.clone();
+        Some((observation, hearing.age_if_overloaded(Instant::now())?))
+    }
+
+    fn last_words(&self) -> MutexGuard<'_, BTreeMap<ClusterId, LastWord>> {
         self.last_words.lock().expect("a panic ends the process")
     }
 
@@ -154,5 +195,22 @@ impl Observer {
         }
         let connect = || Arc::new(Line { client: contact.client(), last: None }.into());
         lines.entry((contact.id, evidence)).or_insert_with(connect).clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn silence_passes_for_overload_only_soon_after_a_late_answer() {
+        let (start, second) = (Instant::now(), Duration::from_secs(1));
+        let prompt = Hearing::after(None, start, false);
+        assert_eq!(prompt.age_if_overloaded(start + second), None);
+
+        let late = Hearing::after(Some(prompt), start, true);
+        let prompt_again = Hearing::after(Some(late), start + second, false);
+        assert_eq!(prompt_again.age_if_overloaded(start + 3 * second), Some(2 * second));
+        assert_eq!(prompt_again.age_if_overloaded(start + OVERLOAD_LASTS), None);
     }
 }

@@ -35,9 +35,9 @@ use crate::{
 /// How long a reply waits for something that an agent or the front process does within milliseconds.
 const PATIENCE: Duration = Duration::from_secs(10);
 const SILENCE_PATIENCE: Duration = Duration::from_secs(6);
-/// `ebb status` and a dry run answer within a second, so the coordinators get this long. Their own followers give up
-/// on a leader sooner.
-const QUESTION_PATIENCE: Duration = Duration::from_millis(750);
+/// `ebb status` and a dry run answer within a second, so the coordinators get this long. Their own followers give a
+/// leader no longer.
+const QUESTION_PATIENCE: Duration = Duration::from_millis(700);
 /// A muster that takes longer is waiting for a member.
 const QUICK_MUSTER: Duration = Duration::from_millis(250);
 
@@ -207,7 +207,10 @@ impl Service {
             sleep(QUICK_MUSTER).await;
             let observed = timeout_at(deadline, self.observer.observe(name)).await.ok().flatten();
             sleep_until(deadline).await;
-            self.status_from(observed.as_deref(), name)
+            match self.observer.last_seen_if_overloaded(name).filter(|_| observed.is_none()) {
+                Some((old, age)) => Ok(dated(self.status_from(Some(&old), name)?, age)),
+                None => self.status_from(observed.as_deref(), name),
+            }
         };
         let status = tokio::select! {
             biased;
@@ -321,6 +324,14 @@ impl Service {
         };
         self.relay.ask_log(&host, pod, from).await
     }
+}
+
+/// An overloaded cluster is not down, and old figures must not pass for new.
+fn dated(mut status: Status, age: Duration) -> Status {
+    let seconds = age.as_secs_f64();
+    let wait = format!("the coordinators, which are slow to answer (these figures are {seconds:.1} s old)");
+    status.waiting_on.insert(0, wait);
+    Status { converged: false, observed_at: status.observed_at - age, ..status }
 }
 
 pub fn slot_range(shard: ShardId, shard_count: usize) -> [u16; 2] {

@@ -20,6 +20,7 @@ struct Answers {
     dry_run_millis: Vec<f64>,
     /// As when every pod has been deleted. A quick answer that says nothing must not pass for a good one.
     without_database: u32,
+    with_old_figures: u32,
 }
 
 /// Runs the two commands in turn, from when the first leaver is marked until `shrink` ends.
@@ -27,18 +28,19 @@ pub async fn while_asking<T>(
     lab: &Lab,
     members: u32,
     shrink: impl Future<Output = Result<T>>,
-) -> Result<(T, [Figure; 6])> {
+) -> Result<(T, [Figure; 7])> {
     let mut answers = Answers::default();
     let outcome = tokio::select! {
         outcome = shrink => outcome?,
         Err(error) = keep_asking(lab, members, &mut answers) => return Err(error),
     };
-    let Answers { status_millis, dry_run_millis, without_database } = answers;
+    let Answers { status_millis, dry_run_millis, without_database, with_old_figures } = answers;
     ensure!(!dry_run_millis.is_empty(), "the shrink ended before a dry run did");
     let slowest = |times: &[f64]| times.iter().copied().fold(0.0, f64::max);
     let figures = [
         Figure::new("calls of status meanwhile", status_millis.len() as f64, ""),
         Figure::new("those that found the database down", without_database.into(), ""),
+        Figure::new("those that showed an earlier call's figures", with_old_figures.into(), ""),
         Figure::new("status, slowest", slowest(&status_millis), "ms").at_most(1000.0),
         Figure::new("dry run, slowest", slowest(&dry_run_millis), "ms").at_most(1000.0),
         Figure::new("status, median", median(status_millis), "ms"),
@@ -56,6 +58,8 @@ async fn keep_asking(lab: &Lab, members: u32, answers: &mut Answers) -> Result<(
         let status: Status = serde_json::from_slice(&json)?;
         answers.status_millis.push(millis);
         answers.without_database += u32::from(!status.database_up);
+        answers.with_old_figures +=
+            u32::from(status.waiting_on.iter().any(|it| it.contains("slow to answer")));
         sleep(GAP).await;
         let further = format!("scale {NAME} --members {} --dry-run", members * 9 / 10);
         answers.dry_run_millis.push(ask(lab, &further).await?.1);
