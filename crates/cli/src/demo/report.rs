@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::Options;
 use super::checks::{self, Check};
-use super::story::Evidence;
+use super::story::{Evidence, Sample};
 use crate::view::units::{bytes, seconds};
 use crate::view::{self, Facts, indent, table};
 
@@ -32,6 +32,10 @@ pub struct Report {
     /// The fullest survivor's bytes over the mean of its zone.
     pub balance: f64,
     pub coordinators_moved: usize,
+    /// How often a member was seen to take a seat, even if it lost it again.
+    pub coordinators_seated: usize,
+    /// Those on the retired host, which had to move.
+    pub coordinators_retired: usize,
     pub deletion: Option<Deletion>,
     pub zone_lost_at_seconds: Option<f64>,
     pub latency: Latency,
@@ -123,6 +127,8 @@ impl Report {
                 .iter()
                 .filter(|old| !after.coordinators.contains(old))
                 .count(),
+            coordinators_seated: seats_taken(&before.coordinators, &seen.samples),
+            coordinators_retired: coordinators_beside_leader(before),
             deletion: seen.deletion.map(|deletion| Deletion {
                 at_seconds: deletion.at,
                 bytes_moved: deletion.sample.bytes_moved,
@@ -142,6 +148,19 @@ impl Report {
         let failed = self.checks.iter().filter(|check| !check.held);
         failed.map(|check| format!("{}: {}", check.name, check.detail)).collect::<Vec<_>>().join("\n")
     }
+}
+
+fn seats_taken(first: &[String], samples: &[Sample]) -> usize {
+    let sets = || samples.iter().map(|sample| &sample.coordinators[..]);
+    let changes = std::iter::once(first).chain(sets()).zip(sets());
+    changes.map(|(old, new)| new.iter().filter(|member| !old.contains(member)).count()).sum()
+}
+
+/// The demo retires the leader's host.
+fn coordinators_beside_leader(status: &Status) -> usize {
+    let voters = || status.members.iter().filter(|member| status.coordinators.contains(&member.name));
+    let leader = voters().find(|member| status.coordinator_health.leader.as_ref() == Some(&member.name));
+    voters().filter(|member| leader.is_some_and(|leader| leader.host == member.host)).count()
 }
 
 impl Setup {

@@ -47,11 +47,12 @@ pub struct State {
 }
 
 /// One look at a database that is up.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Sample {
     pub at: f64,
     pub bytes_moved: u64,
     pub bytes_left: u64,
+    pub coordinators: Vec<String>,
     pub coordinator_zones: usize,
 }
 
@@ -155,7 +156,7 @@ impl Story<'_> {
             let observe = |status: &Status| {
                 if status.database_up {
                     let sample = self.sample(status);
-                    latest.send_replace(sample);
+                    latest.send_replace(sample.clone());
                     samples.push(sample);
                 }
             };
@@ -212,7 +213,8 @@ impl Story<'_> {
         let voters = status.members.iter().filter(|member| status.coordinators.contains(&member.name));
         let zones: std::collections::BTreeSet<_> = voters.map(|member| &member.zone).collect();
         let (bytes_moved, bytes_left) = (status.drain.bytes_moved, status.drain.bytes_left);
-        Sample { at: self.now(), bytes_moved, bytes_left, coordinator_zones: zones.len() }
+        let coordinators = status.coordinators.clone();
+        Sample { at: self.now(), bytes_moved, bytes_left, coordinators, coordinator_zones: zones.len() }
     }
 
     async fn lose_zone(&self, before: &State, progress: watch::Receiver<Sample>) -> Result<Option<f64>> {
@@ -266,5 +268,5 @@ async fn reach(mut progress: watch::Receiver<Sample>, share: f64) -> Option<Samp
         sample.bytes_left > 0
             && sample.bytes_moved as f64 >= share * (sample.bytes_moved + sample.bytes_left) as f64
     };
-    progress.wait_for(reached).await.ok().map(|sample| *sample)
+    progress.wait_for(reached).await.ok().map(|sample| sample.clone())
 }

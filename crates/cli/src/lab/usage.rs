@@ -38,11 +38,19 @@ pub async fn survey(pids: &[u32], duration: Duration) -> Result<Survey> {
 }
 
 pub fn mean(all: &[Usage]) -> Usage {
-    let mean = |pick: fn(&Usage) -> f64| all.iter().map(pick).sum::<f64>() / all.len().max(1) as f64;
+    summarise(|pick| all.iter().map(pick).sum::<f64>() / all.len().max(1) as f64)
+}
+
+/// Each field may be another process's.
+pub fn most(all: &[Usage]) -> Usage {
+    summarise(|pick| all.iter().map(pick).fold(0.0, f64::max))
+}
+
+fn summarise(fold: impl Fn(fn(&Usage) -> f64) -> f64) -> Usage {
     Usage {
-        cpu_percent: mean(|usage| usage.cpu_percent),
-        private_mib: mean(|usage| usage.private_mib),
-        threads: mean(|usage| usage.threads),
+        cpu_percent: fold(|usage| usage.cpu_percent),
+        private_mib: fold(|usage| usage.private_mib),
+        threads: fold(|usage| usage.threads),
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use ebb_api::{ClusterSpec, PodRow, Status};
-use ebb_check::Workload;
+use ebb_check::{Counts, Workload};
 use ebb_host::chaos::Fault;
 use futures::future::try_join_all;
 use jiff::Timestamp;
@@ -19,15 +19,27 @@ use crate::lab::{Lab, PATIENCE, scale, timed};
 use crate::output::{Progress, note};
 
 pub async fn control_plane(run: &Run) -> Result<Vec<Figure>> {
-    let mut figures = Vec::new();
+    let (mut figures, mut costs) = (Vec::new(), Vec::new());
     for members in run.sized([90, 300, 1000], [10, 20, 40]) {
         let (lab, prefix) = (run.lab()?, format!("{members} members: "));
         let (status, creation) = timed(lab.create(NAME, ClusterSpec::new(members))).await?;
         figures.push(Figure::new(format!("{prefix}creation"), creation, "s").at_most(60.0));
-        figures.extend(idle(run, &lab, &[status], &prefix).await?);
+        let (at_rest, cost) = idle(run, &lab, &[status], &prefix).await?;
+        figures.extend(at_rest);
         figures.extend(command_times(&lab, members, &prefix).await?);
-        figures.extend(restart(&lab, &[NAME.into()], &prefix).await?);
+        let (restarting, restart_mb) = restart(&lab, &[NAME.into()], &prefix).await?;
+        figures.extend(restarting);
+        costs.push((members, cost, restart_mb));
     }
+    let ((few, small, small_restart), (many, large, large_restart)) = (costs[0], costs[costs.len() - 1]);
+    let growths = [
+        ("members", f64::from(many) / f64::from(few)),
+        ("the control plane's CPU", large.cpu_percent / small.cpu_percent),
+        ("the control plane's memory", large.private_mib / small.private_mib),
+        ("idle traffic", large.kb_per_second / small.kb_per_second),
+        ("a restart's traffic", large_restart / small_restart),
+    ];
+    figures.extend(growths.map(|(what, times)| Figure::new(format!("{few} to {many}: {what}"), times, "x")));
     figures.extend(repeated_restarts(run).await?);
     Ok(figures)
 }
@@ -63,8 +75,9 @@ async fn repeated_restarts(run: &Run) -> Result<[Figure; 3]> {
     ])
 }
 
-/// Deletes every pod, and finds what it takes until every shard has acknowledged a write.
-async fn restart(lab: &Lab, names: &[String], prefix: &str) -> Result<Vec<Figure>> {
+/// Deletes every pod, and finds what it takes until every shard has acknowledged a write. Also returns the
+/// megabytes sent.
+async fn restart(lab: &Lab, names: &[String], prefix: &str) -> Result<(Vec<Figure>, f64)> {
     let shards = try_join_all(names.iter().map(|name| lab.client.shards(name))).await?;
     note("Deleting every pod");
     let (sent, deleted) = (usage::loopback_bytes()?, Timestamp::now());
@@ -82,16 +95,25 @@ async fn restart(lab: &Lab, names: &[String], prefix: &str) -> Result<Vec<Figure
     let last_start = starts.max().context("no pod has started")?.duration_since(deleted).as_secs_f64();
     // A leaver may have been stopped meanwhile.
     let used = pods.values().filter_map(|pod| usage::cpu_seconds(pod.status.pid?).ok());
-    Ok(vec![
+    let figures = vec![
         Figure::new(format!("{prefix}deletion until the last pod starts"), last_start, "s"),
         Figure::new(format!("{prefix}deletion until every shard takes writes"), writable, "s"),
         Figure::new(format!("{prefix}the pods' CPU time until then"), used.map(|it| it.0).sum(), "s"),
         Figure::new(format!("{prefix}the machine's loopback traffic until then"), traffic, "MB"),
-    ])
+    ];
+    Ok((figures, traffic))
+}
+
+/// Of the orchestrator, the operator, the agents and the coordinators together, while nothing happens.
+#[derive(Clone, Copy, Default)]
+struct ControlCost {
+    cpu_percent: f64,
+    private_mib: f64,
+    kb_per_second: f64,
 }
 
 /// What each kind of process uses while nothing happens.
-async fn idle(run: &Run, lab: &Lab, clusters: &[Status], prefix: &str) -> Result<Vec<Figure>> {
+async fn idle(run: &Run, lab: &Lab, clusters: &[Status], prefix: &str) -> Result<(Vec<Figure>, ControlCost)> {
     let pods = lab.client.pods().await?;
     let pids = |wanted: &dyn Fn(&PodRow) -> bool| {
         pods.iter().filter(|pod| wanted(pod)).filter_map(|pod| pod.pid).collect()
@@ -101,6 +123,7 @@ async fn idle(run: &Run, lab: &Lab, clusters: &[Status], prefix: &str) -> Result
     };
     let votes = |pod: &PodRow| clusters.iter().any(|status| status.coordinators.contains(&pod.name));
     const FIRST_MEMBER_KIND: usize = 3;
+    const PLAIN_MEMBER_KIND: usize = 5;
     let kinds: [(&str, Vec<u32>); 6] = [
         ("orchestrator", vec![lab.client.ping().await?]),
         ("operator", pids(&|pod| pod.cluster.is_none())),
@@ -114,28 +137,41 @@ async fn idle(run: &Run, lab: &Lab, clusters: &[Status], prefix: &str) -> Result
     let survey = usage::survey(&all, run.seconds(15, 2)).await?;
 
     let (mut figures, mut members) = (Vec::new(), Vec::new());
+    let mut cost = ControlCost { kb_per_second: survey.loopback_kb_per_second, ..ControlCost::default() };
     let mut rest = &survey.processes[..];
     for (place, (kind, pids)) in kinds.into_iter().enumerate() {
         let each = rest.split_off(..pids.len()).expect("one for each pid");
-        let Usage { cpu_percent, private_mib, threads } = usage::mean(each);
-        let cpu = Figure::new(format!("{prefix}{kind}, CPU"), cpu_percent, "% of a core");
-        let memory = Figure::new(format!("{prefix}{kind}, private memory"), private_mib, "MiB");
-        if place >= FIRST_MEMBER_KIND {
+        let (name, is_member) = (format!("{prefix}{kind}"), place >= FIRST_MEMBER_KIND);
+        figures.extend(usage_figures(&name, usage::mean(each), is_member));
+        if is_member {
             members.extend(each);
-            let threads = Figure::new(format!("{prefix}{kind}, threads"), threads, "");
-            figures.extend([cpu.at_most(0.2), memory.at_most(16.0), threads.at_most(6.0)]);
+        }
+        if place == PLAIN_MEMBER_KIND {
+            figures.extend(usage_figures(&format!("{name} at most"), usage::most(each), is_member));
         } else {
-            figures.extend([cpu, memory]);
+            cost.cpu_percent += each.iter().map(|usage| usage.cpu_percent).sum::<f64>();
+            cost.private_mib += each.iter().map(|usage| usage.private_mib).sum::<f64>();
         }
     }
     let mean = usage::mean(&members).cpu_percent;
-    figures.push(Figure::new(format!("{prefix}mean of all members, CPU"), mean, "% of a core").at_most(0.2));
-    figures.push(Figure::new(
-        format!("{prefix}the machine's loopback traffic"),
-        survey.loopback_kb_per_second,
-        "kB/s",
-    ));
-    Ok(figures)
+    figures.extend([
+        Figure::new(format!("{prefix}mean of all members, CPU"), mean, "% of a core").at_most(0.2),
+        Figure::new(format!("{prefix}the control plane in all, CPU"), cost.cpu_percent, "% of a core"),
+        Figure::new(format!("{prefix}the control plane in all, private memory"), cost.private_mib, "MiB"),
+        Figure::new(format!("{prefix}the machine's loopback traffic"), cost.kb_per_second, "kB/s"),
+    ]);
+    Ok((figures, cost))
+}
+
+fn usage_figures(name: &str, usage: Usage, is_member: bool) -> Vec<Figure> {
+    let cpu = Figure::new(format!("{name}, CPU"), usage.cpu_percent, "% of a core");
+    let memory = Figure::new(format!("{name}, private memory"), usage.private_mib, "MiB");
+    let threads = Figure::new(format!("{name}, threads"), usage.threads, "");
+    if is_member {
+        vec![cpu.at_most(0.2), memory.at_most(16.0), threads.at_most(6.0)]
+    } else {
+        vec![cpu, memory]
+    }
 }
 
 /// Clusters that share their hosts' copy bandwidth together move no more in a second than one does alone.
@@ -191,7 +227,7 @@ pub async fn fleet(run: &Run) -> Result<Vec<Figure>> {
     let (created, creation) = timed(creation).await?;
     let mut figures =
         vec![Figure::new(format!("creation of {} clusters of {}", names.len(), job.members), creation, "s")];
-    figures.extend(idle(run, lab, &created, "").await?);
+    figures.extend(idle(run, lab, &created, "").await?.0);
 
     note("Writing data, and starting the load");
     let loads = try_join_all(
@@ -208,12 +244,12 @@ pub async fn fleet(run: &Run) -> Result<Vec<Figure>> {
     let slowest_start = request_shrinks(lab, &created, job.to()).await?;
     await_fleet(lab, is_halfway).await?;
 
-    figures.extend(restart(lab, &names, "").await?);
-    await_fleet(lab, |fleet| fleet.iter().all(|status| status.converged)).await?;
+    figures.extend(restart(lab, &names, "").await?.0);
+    let shrunk = await_fleet(lab, |fleet| fleet.iter().all(|status| status.converged)).await?;
     let shrink = started.elapsed().as_secs_f64();
 
     note("Reading back every acknowledged write");
-    try_join_all(loads.iter().map(|load| load.passed())).await?;
+    let reports = try_join_all(loads.iter().map(|load| load.passed())).await?;
     for name in &names {
         let ledger = lab.client.ledger(name).await?;
         let whole = ledger.len() == 5 * (job.members - job.to()) as usize;
@@ -222,7 +258,15 @@ pub async fn fleet(run: &Run) -> Result<Vec<Figure>> {
             "{name}'s ledger is out of order"
         );
     }
+    let at_size = shrunk.iter().filter(|status| status.members.len() == job.to() as usize).count();
+    let total =
+        |pick: fn(&Counts) -> u64| reports.iter().map(|report| pick(&report.counts)).sum::<u64>() as f64;
     figures.extend([
+        Figure::new(format!("clusters converged on {}", job.to()), at_size as f64, "")
+            .at_least(names.len() as f64),
+        Figure::new("requests checked", total(|counts| counts.reads + counts.writes), ""),
+        Figure::new("requests failed", total(|counts| counts.failed), ""),
+        Figure::new("writes of unknown fate", total(|counts| counts.uncertain), ""),
         Figure::new("request until marked, slowest, with one cluster stuck", slowest_start, "s").at_most(2.0),
         Figure::new("all shrunk, with the drains capped", shrink, "s"),
     ]);

@@ -144,7 +144,10 @@ pub async fn thousand(run: &Run, name: &str) -> Result<Vec<Figure>> {
         Figure::new("shrink time, with the drain capped", report.shrink_seconds, "s"),
         Figure::new("deletion until every shard takes writes", deletion.writable_seconds, "s").at_most(15.0),
         Figure::new("last pod's start until then", after_last_start, "s").at_most(5.0),
-        Figure::new("coordinators moved (one host retired)", report.coordinators_moved as f64, ""),
+        Figure::new("coordinators on the retired host", report.coordinators_retired as f64, ""),
+        Figure::new("seats that changed hands", report.coordinators_seated as f64, "")
+            .at_most(report.coordinators_retired as f64),
+        Figure::new("requests checked", (report.requests.reads + report.requests.writes) as f64, ""),
         Figure::new("fullest survivor over its zone's mean", report.balance, "x"),
     ];
     Ok(figures.into_iter().chain(answers).collect())
