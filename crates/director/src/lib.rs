@@ -41,6 +41,7 @@ mod roster;
 mod sidelines;
 mod situation;
 mod slowness;
+mod stalls;
 
 use std::time::Duration;
 

@@ -12,21 +12,23 @@ use std::time::Duration;
 
 use ebb_protocol::admin::{Blockage, Hindrance, Standing};
 use ebb_protocol::control::Order;
-use ebb_protocol::waits::{Sidelined, Slowness};
+use ebb_protocol::waits::{Sidelined, SlowPart, Slowness};
 use ebb_protocol::{COPIES, MemberId, Time};
 
 use crate::map::named;
 use crate::situation::Situation;
-use crate::slowness::{Verdict, Window};
+use crate::slowness::{Verdict, WINDOW, Window};
+use crate::stalls::Stalls;
 use crate::{Action, ClusterMap, Director};
 
-const WINDOW: Duration = Duration::from_secs(1);
 /// A slow window adds a strike, and a quick one takes one away.
 const STRIKES: u32 = 4;
 const STRIKES_LAPSE: Duration = Duration::from_secs(10);
 /// A trial is passed by this many quick windows in a row, and failed by this many slow ones in all.
 const WINDOWS_TO_PASS: u32 = 5;
 const WINDOWS_TO_FAIL: u32 = 4;
+/// A lossy network shows only now and then, and more rarely still on the few links of a member that was emptied.
+const WINDOWS_TO_CLEAR_A_NETWORK: [u32; 2] = [10, 30];
 /// A trial of an emptied member gives it this many shards.
 const SHARDS_ON_TRIAL: usize = 2;
 /// It doubles with each offence, this many times at most.
@@ -76,6 +78,7 @@ impl Case {
 pub(crate) struct Sidelines {
     pub window: Window,
     window_start: Time,
+    stalls: Stalls,
     /// Each with when the latest was given.
     strikes: BTreeMap<MemberId, (u32, Time)>,
     cases: BTreeMap<MemberId, Case>,
@@ -105,6 +108,13 @@ impl Sidelines {
                 (count == STRIKES).then_some(slowness)
             }
         }
+    }
+}
+
+fn windows_to_pass(record: Sidelined) -> u32 {
+    match record.slowness.part {
+        SlowPart::Disk => WINDOWS_TO_PASS,
+        SlowPart::Answers | SlowPart::Stalls => WINDOWS_TO_CLEAR_A_NETWORK[usize::from(record.offences > 0)],
     }
 }
 
@@ -142,12 +152,13 @@ impl Director {
         sidelines.cases.retain(|member, _| map.members.contains_key(member));
         self.congestion.note_waits(now, window.typical_waits(length));
         if self.roster.roll_call_until().is_some() || self.is_congested() {
+            self.sidelines.stalls = Stalls::default();
             return;
         }
         for record in self.unfinished.iter().map(|shard| &map.shard(*shard).record) {
             record.copies.iter().for_each(|copy| window.work(copy.from).copies_sent += 1);
         }
-        let verdicts = window.judge(length, &self.roster);
+        let verdicts = window.judge(length, &self.roster, &mut self.sidelines.stalls);
         let is_cramped = self.sidelines.sidelined().next().is_some() && self.is_cramped(map);
         for (member, case) in self.sidelines.cases.clone() {
             let verdict = verdicts.iter().find(|(judged, _)| *judged == member).map(|(_, verdict)| *verdict);
@@ -199,7 +210,7 @@ impl Director {
                 let record = Sidelined { slowness, ..record };
                 if slow >= WINDOWS_TO_FAIL {
                     self.empty(member, record);
-                } else if quick >= WINDOWS_TO_PASS {
+                } else if quick >= windows_to_pass(record) {
                     tracing::warn!(%member, "a sidelined member is quick again, and is let back in");
                     self.enter(member, record, Phase::Back { since: now });
                 } else {

@@ -10,7 +10,9 @@ use ebb_protocol::waits::{Samples, SlowPart, Slowness, Waits};
 use ebb_protocol::{COPIES, MemberId};
 
 use crate::roster::Roster;
+use crate::stalls::{STALL, Stalls, is_far_more_often};
 
+pub(crate) const WINDOW: Duration = Duration::from_secs(1);
 /// A slow member takes this many times as long as the others, and this much longer.
 const SLOW_BY: u32 = 4;
 const LEAST_EXCESS: Duration = Duration::from_millis(20);
@@ -46,7 +48,7 @@ impl Work {
 pub(crate) enum Verdict {
     Quick,
     Slow(Slowness),
-    /// Slow, but busier than those that were quick.
+    /// Slow, but busier than those that were quick; or between two stalls.
     Excused,
 }
 
@@ -57,8 +59,8 @@ pub(crate) struct Window {
     work: BTreeMap<MemberId, Work>,
 }
 
-type Delays = BTreeMap<MemberId, Duration>;
-type Links = BTreeMap<Link, Duration>;
+pub(crate) type Delays = BTreeMap<MemberId, Duration>;
+pub(crate) type Links = BTreeMap<Link, Duration>;
 /// A primary and a follower.
 type Link = (MemberId, MemberId);
 
@@ -88,10 +90,16 @@ impl Window {
     }
 
     /// A verdict on each member that anyone waited for. Those that are slow come worst first.
-    pub fn judge(mut self, length: Duration, roster: &Roster) -> Vec<(MemberId, Verdict)> {
+    pub fn judge(
+        mut self,
+        length: Duration,
+        roster: &Roster,
+        stalls: &mut Stalls,
+    ) -> Vec<(MemberId, Verdict)> {
         self.disks.retain(|member, _| roster.is_up(*member));
         self.links.retain(|(primary, follower), _| roster.is_up(*primary) && roster.is_up(*follower));
-        let links = self.link_delays(length, roster);
+        let links = self.link_delays(roster, |samples| samples.typical(length));
+        self.note_stalls(roster, stalls);
         let is_sidelined = |member| roster.is(member, |it| it.is_sidelined);
         let court = Court { work: &self.work, own_delays: self.own_delays(&links), roster };
 
@@ -99,7 +107,8 @@ impl Window {
             self.disks.iter().filter_map(|(member, it)| Some((*member, it.typical(length)?))).collect();
         let mut verdicts = court.compare(SlowPart::Disk, &disks, &disks);
         let is_sound = |it| !is_sidelined(it) && verdicts.get(&it).is_none_or(|it| *it == Verdict::Quick);
-        let (usual, unusual) = (partners(&links, is_sound), partners(&unusual(&links, roster), is_sound));
+        let (usual, unusual) =
+            (partners(&links, is_sound), partners(&unusual(&links, roster, is_far_above), is_sound));
         // What half of its partners waited. One on trial has few of them, and the burden of proof.
         let by_half = |partners: &BTreeMap<MemberId, Vec<Duration>>| {
             let delay = |(&member, delays): (&MemberId, &Vec<Duration>)| {
@@ -108,30 +117,56 @@ impl Window {
             };
             partners.iter().filter_map(delay).collect()
         };
-        for (member, verdict) in court.compare(SlowPart::Answers, &by_half(&unusual), &by_half(&usual)) {
+        let tally = stalls.tally(usual.keys().copied(), roster);
+        // Where everyone stalls now and then, a few stalls at once are only bad luck.
+        let mut others: Delays = by_half(&usual);
+        others.iter_mut().for_each(|(member, delay)| *delay = tally.mean_delay(*member).max(*delay));
+        let answers = court.compare(SlowPart::Answers, &by_half(&unusual), &others);
+        let mut stalling = court.compare(SlowPart::Stalls, &tally.charges, &tally.all);
+        for (member, verdict) in &mut stalling {
+            if *verdict != Verdict::Quick && !stalls.has_just_stalled(*member) {
+                *verdict = Verdict::Excused;
+            }
+        }
+        for (member, verdict) in answers.into_iter().chain(stalling) {
             let earlier = verdicts.entry(member).or_insert(verdict);
             if *earlier == Verdict::Quick {
                 *earlier = verdict;
             }
         }
         // Between two bad links, a sound member looks slow too, but to fewer of its partners.
-        let harm = |member| unusual.get(&member).map(|delays| delays.iter().sum::<Duration>());
+        let harm = |member| {
+            let delays = unusual.get(&member).into_iter().flatten();
+            delays.chain(tally.all.get(&member)).sum::<Duration>()
+        };
         let mut verdicts = Vec::from_iter(verdicts);
         verdicts.sort_by_cached_key(|(member, _)| std::cmp::Reverse(harm(*member)));
         verdicts
     }
 
     /// Each link's wait, less twice the quickest answer between its zones: a long way also varies more.
-    fn link_delays(&self, length: Duration, roster: &Roster) -> Links {
+    fn link_delays(&self, roster: &Roster, wait: impl Fn(&Samples) -> Option<Duration>) -> Links {
         let mut distances = BTreeMap::new();
         for (link, shortest) in self.links.iter().filter_map(|(link, it)| Some((link, it.shortest()?))) {
             let distance = distances.entry(zones(*link, roster)).or_insert(shortest);
             *distance = shortest.min(*distance);
         }
         let delay = |link, samples: &Samples| {
-            Some(samples.typical(length)?.saturating_sub(2 * *distances.get(&zones(link, roster))?))
+            Some(wait(samples)?.saturating_sub(2 * *distances.get(&zones(link, roster))?))
         };
         self.links.iter().filter_map(|(link, samples)| Some((*link, delay(*link, samples)?))).collect()
+    }
+
+    fn note_stalls(&self, roster: &Roster, stalls: &mut Stalls) {
+        let longest = self.link_delays(roster, |samples| Some(samples.longest()));
+        let mut stalled = unusual(&longest, roster, |wait, usual| wait >= 2 * usual);
+        stalled.retain(|_, wait| *wait >= STALL);
+        let mut held_up = self.own_delays(&longest);
+        for (member, disk) in &self.disks {
+            let held = held_up.entry(*member).or_default();
+            *held = disk.longest().max(*held);
+        }
+        stalls.push(stalled, held_up);
     }
 
     /// For members with far more requests than others: the part of every wait that may be their own backlog.
@@ -150,8 +185,8 @@ fn zones((primary, follower): Link, roster: &Roster) -> (usize, usize) {
     (first.min(second), first.max(second))
 }
 
-/// The same links, with no delay on those that are not far above the like of them between other members.
-fn unusual(links: &Links, roster: &Roster) -> Links {
+/// The same links, with no delay on those that don't exceed the like of them between other members.
+fn unusual(links: &Links, roster: &Roster, exceeds: fn(Duration, Duration) -> bool) -> Links {
     let mut routes: BTreeMap<_, Vec<(Duration, Link)>> = BTreeMap::new();
     for (&link, &delay) in links {
         routes.entry(zones(link, roster)).or_default().push((delay, link));
@@ -163,7 +198,7 @@ fn unusual(links: &Links, roster: &Roster) -> Links {
         for &(delay, link) in &route {
             let is_apart = |other: &Link| [other.0, other.1].iter().all(|it| ![link.0, link.1].contains(it));
             let middling = quicker.iter().rev().chain(slower).find(|(_, other)| is_apart(other));
-            let stands_out = middling.is_none_or(|(usual, _)| is_far_above(delay, *usual));
+            let stands_out = middling.is_none_or(|(usual, _)| exceeds(delay, *usual));
             unusual.insert(link, if stands_out { delay } else { Duration::ZERO });
         }
     }
@@ -206,7 +241,12 @@ impl Court<'_> {
         ranked.retain(|(_, member)| !self.roster.members[member].is_sidelined);
         ranked.sort_unstable();
         let verdict = |member: MemberId, takes: Duration| {
-            let exceeds = |others| is_far_above(takes, others);
+            let exceeds = |others| match part {
+                SlowPart::Disk | SlowPart::Answers => is_far_above(takes, others),
+                SlowPart::Stalls => {
+                    is_far_more_often(takes, others, self.roster.members[&member].is_sidelined)
+                }
+            };
             let others = || ranked.iter().filter(|(_, other)| *other != member);
             let zone = |member| self.roster.members[member].zone;
             let own_zone = self.roster.members[&member].zone;
@@ -222,7 +262,7 @@ impl Court<'_> {
             let as_busy = others().filter(|(_, other)| work(other).is_at_least_half_of(&work(&member)));
             let own_delay = self.own_delays.get(&member).copied().unwrap_or_default();
             match percentile(as_busy) {
-                Some(others_take) if exceeds(others_take.max(own_delay)) => {
+                Some(others_take) if exceeds(others_take) && is_far_above(takes, own_delay) => {
                     Verdict::Slow(Slowness { part, takes, others_take })
                 }
                 _ => Verdict::Excused,

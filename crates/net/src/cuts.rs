@@ -9,17 +9,16 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use ebb_protocol::MemberId;
+use ebb_protocol::waits::RETRANSMISSION;
 use serde::{Deserialize, Serialize};
 
 pub const CUTS_FORMAT: u32 = 1;
 
 /// The file is looked for at most this often, and only by a process that is sending.
 const RECHECK: Duration = Duration::from_millis(200);
-/// What a lost packet costs on Linux, when nothing follows it.
-const RETRANSMISSION: Duration = Duration::from_millis(200);
 
 /// The content of the file, as JSON. Replace it atomically, and remove it to heal.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cuts {
     pub format: u32,
     pub cuts: Vec<Cut>,
@@ -34,16 +33,16 @@ impl Default for Cuts {
 }
 
 /// How much slower than it could be a member is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Drag {
     pub disk: Duration,
     pub link: Duration,
-    pub loss_percent: u32,
+    pub loss_percent: f64,
 }
 
 impl Drag {
     fn delay_of_a_packet(&self) -> Duration {
-        let is_lost = self.loss_percent > 0 && rand::random_range(0..100) < self.loss_percent;
+        let is_lost = rand::random_range(0.0..100.0) < self.loss_percent;
         self.link.saturating_add(RETRANSMISSION * is_lost.into())
     }
 }

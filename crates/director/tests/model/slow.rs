@@ -58,6 +58,35 @@ fn a_slow_disk_or_link_leaves_the_epochs_within_seconds_and_its_shards_are_made_
 }
 
 #[test]
+fn stalls_on_one_link_or_another_are_pinned_on_the_members_that_they_share() {
+    for lossy in [vec![SLOW], vec![SLOW, MemberId(7)]] {
+        let mut cluster = loaded(&[3; 5], MIB);
+        timing(&mut cluster).stalls = lossy.iter().map(|member| (*member, 0.03)).collect();
+        let is_out = |cluster: &Cluster| lossy.iter().all(|member| !serves(cluster, *member));
+        assert!(cluster.run_until(is_out) <= seconds(20));
+        cluster.assert_blocked_by("its connections stalled in");
+        watch(&mut cluster, seconds(90), is_out);
+        assert_eq!(Vec::from_iter(named_as(&mut cluster, Hindrance::Sidelined)), lossy);
+
+        timing(&mut cluster).stalls.clear();
+        cluster.run_until(|cluster| lossy.iter().all(|member| serves(cluster, *member)));
+    }
+}
+
+#[test]
+fn nobody_is_blamed_for_stalls_all_over_the_network_or_all_over_a_zone() {
+    // Among 45, each member has so few partners that half of them often stall at once.
+    for (in_a_zone, chance) in [(3, 0.0003), (3, 0.001), (3, 0.003), (3, 0.01), (9, 0.01)] {
+        let mut cluster = loaded(&[in_a_zone; 5], MIB);
+        timing(&mut cluster).stalls = cluster.ids().into_iter().map(|member| (member, chance)).collect();
+        watch(&mut cluster, seconds(180), |cluster| cluster.epoch_changes() == 0);
+    }
+    let mut cluster = loaded(&[6, 6, 6, 6, 3], MIB);
+    timing(&mut cluster).stalls = cluster.in_zone('e').into_iter().map(|member| (member, 0.03)).collect();
+    watch(&mut cluster, seconds(120), |cluster| cluster.epoch_changes() == 0);
+}
+
+#[test]
 fn a_trouble_that_passes_costs_no_copy() {
     let mut cluster = loaded(&[3; 5], 10 * MIB);
     slow_disks(&mut cluster, [SLOW]);

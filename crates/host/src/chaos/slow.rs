@@ -19,8 +19,12 @@ pub struct Slowdown {
     #[arg(long, value_name = "TIME")]
     pub link: Option<Period>,
     /// Hold this share of those packets back for 200 ms, as TCP does after a loss
-    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u32).range(..=100))]
-    pub loss: Option<u32>,
+    #[arg(long, value_name = "PERCENT", value_parser = percentage)]
+    pub loss: Option<f64>,
+}
+
+fn percentage(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|percent| (0.0..=100.0).contains(percent)).ok_or("write a number from 0 to 100")
 }
 
 /// Replaces any earlier slowdown of these members.
@@ -28,7 +32,7 @@ pub(super) fn slow_down(selection: &Selection, slowdown: &Slowdown) -> Result<St
     let members = selection.members()?;
     ensure!(!members.is_empty(), "only members can be slowed down");
     let [disk, link] = [slowdown.disk, slowdown.link].map(|time| time.map_or(Duration::ZERO, |time| time.0));
-    let drag = Drag { disk, link, loss_percent: slowdown.loss.unwrap_or(0) };
+    let drag = Drag { disk, link, loss_percent: slowdown.loss.unwrap_or(0.0) };
     for launch in members.iter().map(|member| &member.launch) {
         partition::edit(selection.installation, launch.cluster, |cuts| {
             cuts.drags.insert(launch.member, drag);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use ebb_protocol::control::HEARTBEAT_INTERVAL;
 use ebb_protocol::waits::{Samples, Waits};
 use ebb_protocol::{MemberId, ShardId, Time};
+use rand::Rng;
 
 use super::{Cluster, millis};
 
@@ -21,6 +22,8 @@ pub struct Timing {
     pub jitter: bool,
     /// Added to a member's syncs while it receives a copy.
     pub receiving: Duration,
+    /// The chance that each of the member's links stalls for 200 ms during a heartbeat.
+    pub stalls: BTreeMap<MemberId, f64>,
     /// It takes 20 MiB a second, and the others next to nothing.
     pub hot_shard: Option<ShardId>,
 }
@@ -33,7 +36,7 @@ fn samples(each: Duration, bytes: u64) -> Samples {
 }
 
 impl Cluster {
-    pub(super) fn waits(&self, me: MemberId) -> Waits {
+    pub(super) fn waits(&mut self, me: MemberId) -> Waits {
         let (mut waits, Some(timing)) = (Waits::default(), &self.timing) else { return Waits::default() };
         let sync = |member| {
             let receives = self.members[&member].process.as_ref().is_some_and(|it| !it.incoming.is_empty());
@@ -60,6 +63,12 @@ impl Cluster {
                         waited.record(sync(other), 0);
                     }
                 }
+            }
+        }
+        for (other, waited) in &mut waits.followers {
+            let chance: f64 = [me, *other].iter().filter_map(|end| timing.stalls.get(end)).sum();
+            if chance > 0.0 && self.random.random_bool(chance) {
+                waited.record(millis(204), 0);
             }
         }
         waits
