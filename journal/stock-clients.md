@@ -56,6 +56,10 @@ which needs no second port and which every client can put in its URL.
 Receipts are kept for each lane of a shard, not for each client, so they are bounded by concurrency and need no
 collection. A pipeline's requests on one key run one after another, since a retry could otherwise overtake.
 
+The independent check found `UNCERTAIN` within a second when pods were deleted in a full cluster: the second copy got `OOM` before its receipt was
+read. Reading the receipt first would not do, since the first copy may still be on its way, and run once there is room. Storing every refusal would
+have a full disk log an entry for each. So only a write that is both in doubt and refused has its receipt voided, by a write that a full shard accepts.
+
 We looked again for a way to carry redis-benchmark through a deletion without `--user proxy`. It needs its sockets to stay open and each write
 under way to get its true reply, and it always has one under way on every connection. Against Redis Cluster 8.8 it exits too when a node is killed.
 

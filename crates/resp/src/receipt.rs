@@ -3,6 +3,7 @@
 //! The proxy numbers each write, and lends it one of the shard's lanes. The primary stores the number and the
 //! reply under the lane's key, in the same log entry as the write. So a second copy of the write gets the stored
 //! reply and changes nothing, and a copy that arrives after the lane has gone to a later write is refused.
+//! If the second copy is refused before it runs, as by a full shard, the proxy voids the receipt instead.
 
 use std::sync::LazyLock;
 
@@ -16,6 +17,10 @@ use crate::reply::{Protocol, Reply, SYNTAX_ERROR, command};
 
 /// Has the connection's next request run at most once: a slot of its shard, a lane and a number.
 pub(crate) const ONCE: &str = "EBB.ONCE";
+/// With the same arguments: gets the write's stored reply if it has run, and otherwise keeps it from ever running.
+pub(crate) const VOID: &str = "EBB.VOID";
+/// Stored as the reply of a write that was voided.
+pub(crate) const VOIDED: &str = "VOIDED";
 /// Begins the keys of receipts, which `SCAN` leaves out. The last byte is the version of their format.
 pub(crate) const PREFIX: &[u8] = b"\0\xffebb-receipt\x01";
 const MAX_KEPT_REPLY_BYTES: usize = 4096;
@@ -46,6 +51,8 @@ pub struct Receipt {
 pub enum Fate {
     /// It ran once, now or earlier, with this reply.
     Ran(Bytes),
+    /// It has not run, and never will.
+    Voided,
     /// The lane's last number is this higher one.
     Overtaken(i64),
     /// This copy didn't run, which says nothing of earlier copies.
@@ -54,7 +61,15 @@ pub enum Fate {
 
 impl Receipt {
     pub fn to_command(self) -> Bytes {
-        command(&[ONCE.into(), self.slot.to_string(), self.lane.to_string(), self.number.to_string()])
+        self.after(ONCE)
+    }
+
+    pub fn to_void_command(self) -> Bytes {
+        self.after(VOID)
+    }
+
+    fn after(self, name: &str) -> Bytes {
+        command(&[name.into(), self.slot.to_string(), self.lane.to_string(), self.number.to_string()])
     }
 
     pub(crate) fn parse(arguments: &[Bytes]) -> Result<Self, Reply> {
@@ -100,7 +115,9 @@ impl Fate {
     pub fn of(reply: &Bytes) -> Self {
         let ran = || {
             let start = reply.strip_prefix(b"$")?.iter().position(|&byte| byte == b'\n')? + 2;
-            reply.get(start..reply.len() - 2).map(|inner| Self::Ran(reply.slice_ref(inner)))
+            let inner = reply.get(start..reply.len() - 2)?;
+            let is_void = inner.strip_prefix(b"-").is_some_and(|error| error.starts_with(VOIDED.as_bytes()));
+            Some(if is_void { Self::Voided } else { Self::Ran(reply.slice_ref(inner)) })
         };
         let overtaken = || {
             let last = reply.strip_prefix(b"-")?.strip_prefix(OVERTAKEN.as_bytes())?;

@@ -5,7 +5,7 @@ use ebb_protocol::operation::{Keys, Operation};
 use ebb_protocol::store::Damage;
 
 use crate::command::{Command, ReplyBudget};
-use crate::receipt::Receipt;
+use crate::receipt::{Receipt, VOIDED};
 use crate::reply::{Protocol, Reply};
 use crate::scan::Page;
 
@@ -26,6 +26,8 @@ pub(crate) enum Work {
     Scan(Page),
     /// For a member that has a client's scan.
     Page(Page),
+    /// Takes the place of the write that the request's receipt is for.
+    Void,
 }
 
 impl Request {
@@ -49,7 +51,7 @@ impl Request {
         match &self.work {
             Work::One(command) => command.may_add_data(),
             Work::Transaction(commands) => commands.iter().any(Command::may_add_data),
-            Work::Scan(_) | Work::Page(_) => false,
+            Work::Scan(_) | Work::Page(_) | Work::Void => false,
         }
     }
 }
@@ -65,6 +67,7 @@ impl Operation for Request {
         match &self.work {
             Work::One(command) => command.may_write(),
             Work::Transaction(commands) => commands.iter().any(Command::may_write),
+            Work::Void => true,
             Work::Scan(_) | Work::Page(_) => false,
         }
     }
@@ -87,6 +90,7 @@ impl Work {
                 replies.collect::<Result<_, _>>().map(Reply::Array)
             }
             Work::Scan(page) | Work::Page(page) => page.run(keys),
+            Work::Void => Ok(Reply::error(VOIDED)),
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::command::Command;
 use crate::discovery::{self, REDIS_VERSION};
 use crate::errand::{Errand, PROXY_USER, Transcript};
 use crate::parser::{self, MAX_REQUEST_BYTES, Parsed, Parser, ProtocolError, REQUEST_TOO_LARGE};
-use crate::receipt::{ONCE, Receipt};
+use crate::receipt::{ONCE, Receipt, VOID};
 use crate::reply::{CROSS_SLOT, OK, Protocol, Reply, SYNTAX_ERROR, excerpt};
 use crate::request::{Request, Work};
 use crate::scan::{PAGE, Page, Reach};
@@ -180,6 +180,13 @@ impl Session {
         } else if name == ONCE.as_bytes() && self.authenticated {
             self.receipt = Some(Receipt::parse(arguments)?);
             Some(self.reply(OK))
+        } else if name == VOID.as_bytes() && self.authenticated {
+            let receipt = Receipt::parse(arguments)?;
+            Some(attach(
+                Some(receipt),
+                self.run(receipt.slot, parser::weight(arguments), Work::Void),
+                server,
+            )?)
         } else {
             None
         })

@@ -113,6 +113,15 @@ fn a_write_with_a_receipt_runs_once_and_not_after_a_later_one() {
 }
 
 #[test]
+fn voiding_a_receipt_gives_its_reply_or_keeps_its_write_from_running() {
+    let mut connection = Connection::logged_in();
+    assert_eq!(connection.say("EBB.ONCE 0 1 5; INCR {b}; EBB.VOID 0 1 5"), "+OK $4 :1  $4 :1");
+    assert_eq!(connection.say("EBB.VOID 0 1 6"), "$9 -VOIDED");
+    assert_eq!(connection.say("EBB.ONCE 0 1 6; INCR {b}"), "+OK $9 -VOIDED");
+    assert_eq!(connection.say("GET {b}"), "$1 1");
+}
+
+#[test]
 fn the_map_joins_neighbouring_shards_of_one_primary() {
     let mut connection = Connection::logged_in();
     let [one, two] = [1, 2].map(|member| format!("{:024x}{member:016x}", 0xabc));

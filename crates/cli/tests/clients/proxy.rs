@@ -7,7 +7,7 @@ use std::thread;
 use ebb_check::{Connection, Endpoint, Value};
 
 use crate::stock::{User, benchmark_command, blocking_redis_rs, ioredis, redis_cli, redis_py, redis_rs};
-use crate::support::{Ebb, PATIENCE, Tool, eventually};
+use crate::support::{Ebb, PATIENCE, Tool, eventually, text};
 
 const WRITERS: usize = 8;
 const COUNTERS: usize = 12;
@@ -60,6 +60,32 @@ fn each_proxied_increment_counts_once_and_in_order_while_pods_are_killed_under_i
         stopping.store(true, Ordering::Relaxed);
         disturbed.unwrap();
     });
+}
+
+#[test]
+fn a_write_that_is_cut_off_in_a_full_cluster_is_refused_or_counted() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1,d=1");
+    ebb.create("db", "members: 4, coordinators: 3, shards: 1, volumeSize: 1KiB");
+    let mut connection = log_in(&ebb.endpoint("db"));
+    let mut count = 0;
+    let mut is_refused = |reply| match reply {
+        Value::Error(error) if error.starts_with("OOM ") => true,
+        reply => {
+            count += 1;
+            assert_eq!(reply, Value::Integer(count));
+            false
+        }
+    };
+    connection.call(&["SET", "ballast", &"v".repeat(4096)]).unwrap();
+    eventually("a refusal", || is_refused(connection.call(&["INCR", "count"]).unwrap()).then_some(()));
+
+    // By the time that the proxy gives up on this primary, another serves and knows that it is full.
+    ebb.ok(&format!("chaos freeze {}", text(&ebb.list("shards db")[0]["primary"])));
+    is_refused(connection.call(&["INCR", "count"]).unwrap());
+    ebb.ok("chaos heal");
+    ebb.ok("scale db --members 4 --volume-size 1GiB");
+    ebb.wait("db");
+    assert_eq!(connection.call(&["GET", "count"]).unwrap().number().unwrap_or(0), count);
 }
 
 #[test]

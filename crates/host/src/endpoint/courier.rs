@@ -70,17 +70,25 @@ impl Courier {
             return self.count_keys(&errand).await;
         }
         let shard = shard_of(errand.slot, self.state().shards.len());
+        let deadline = Instant::now() + PATIENCE;
         if !errand.may_write {
-            return self.insist(shard, &errand).await.0;
+            return self.insist(shard, &errand, deadline).await.0;
         }
         let receipt = self.state().issue_receipt(shard);
         let commands = [receipt.to_command(), errand.commands.clone()].concat().into();
-        let (reply, is_in_doubt) =
-            self.insist(shard, &Errand { commands, count: errand.count + 1, ..errand }).await;
+        let errand = Errand { commands, count: errand.count + 1, ..errand };
+        let (reply, is_in_doubt) = self.insist(shard, &errand, deadline).await;
+        let mut fate = Fate::of(&reply);
+        if fate == Fate::Refused && is_in_doubt {
+            // An earlier copy may have run, or may still be on its way.
+            let void = Errand { commands: receipt.to_void_command(), count: 1, ..errand };
+            fate = Fate::of(&self.insist(shard, &void, deadline).await.0);
+        }
         let mut state = self.state();
         state.shards[usize::from(shard.0)].free_lanes.push(receipt.lane);
-        match Fate::of(&reply) {
+        match fate {
             Fate::Ran(reply) => reply,
+            Fate::Voided => reply,
             Fate::Refused if !is_in_doubt => reply,
             Fate::Refused => Bytes::from_static(UNKNOWN_FATE),
             Fate::Overtaken(last) => {
@@ -91,10 +99,10 @@ impl Courier {
     }
 
     /// Returns the last reply, and whether an earlier attempt may have run.
-    async fn insist(&self, shard: ShardId, errand: &Errand) -> (Bytes, bool) {
-        let (started, shard) = (Instant::now(), usize::from(shard.0));
+    async fn insist(&self, shard: ShardId, errand: &Errand, deadline: Instant) -> (Bytes, bool) {
+        let shard = usize::from(shard.0);
         let (mut is_in_doubt, mut was_moved) = (false, false);
-        while started.elapsed() < PATIENCE {
+        while Instant::now() < deadline {
             let known = self.state().shards[shard].primary;
             let to = known.or_else(|| self.any_member());
             let mut primary = None;
