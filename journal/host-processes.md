@@ -20,6 +20,9 @@ choosing a port and listening on it. It then closes its copy, so that a dead mem
 That leaves the port free between two starts. Holding it with a second socket would last only as long as the
 agent, so a reservation is a link in `/dev/shm` to the volume, valid for as long as the volume exists.
 
+An agent that ran out of ports used to free only those that it relayed from itself. With several hosts on one machine and a narrow range, a
+growth then waited for a day on another agent's. Now whoever runs out leaves a request for each port in `/dev/shm`, and every agent looks there.
+
 **The endpoint** could splice bytes blindly, but then each removal of a member would close some clients'
 connections to the one address that is meant to be stable. It counts requests and replies instead, and moves a
 connection only when none is outstanding. A frozen process still completes TCP handshakes, so a member counts as

@@ -105,6 +105,23 @@ fn the_endpoint_leads_old_and_new_connections_away_from_a_member_that_is_cut_off
 }
 
 #[test]
+fn a_removed_members_port_goes_to_another_host_that_has_no_other() {
+    // One for the endpoint and four for members, below the ranges that the other tests use.
+    let first = rand::random_range(8000..9990);
+    let ebb = Ebb::up_with(&format!("{HOSTS},d=1 --ports {first}-{}", first + 4));
+    ebb.create("db", &format!("{SPEC}, zones: {{a: 1, b: 1, c: 1}}"));
+    for zones in [
+        "4 --zones a=2,b=1,c=1",
+        "3 --zones a=1,b=1,c=1",
+        "4 --zones a=1,b=1,c=1,d=1",
+        "3 --zones a=1,b=1,c=1",
+    ] {
+        ebb.ok(&format!("scale db --members {zones}"));
+        ebb.wait("db");
+    }
+}
+
+#[test]
 fn volumes_are_registered_again_when_the_orchestrators_store_is_lost() {
     let ebb = Ebb::with_three_members(4);
     let (volumes, endpoint) = (ebb.list("get volumes"), ebb.endpoint("db"));

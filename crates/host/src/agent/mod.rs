@@ -95,6 +95,7 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
     if agent.settings.url.is_none() {
         tokio::spawn(installation.keep_endpoint_running());
     }
+    tokio::spawn(agent.vacancies.clone().yield_wanted_ports(agent.ports.memory.clone()));
     tokio::spawn(tidy(agent.dir.clone()));
     let log_of = |pod: &str| agent.dir.pod(if is_pod_name(pod) { pod } else { "-" }).log();
     tokio::select! {

@@ -273,7 +273,7 @@ fn listen(agent: &Agent, pod: &str, plan: &MemberPlan) -> Result<TcpListener> {
     {
         return Ok(listener);
     }
-    let listener = ports.bind_any(owner, Some(old)).inspect_err(|_| agent.vacancies.stop_relaying())?;
+    let listener = ports.bind_any(owner, Some(old))?;
     agent.vacancies.give_up(pod, Some(plan.launch.address));
     ports.memory.release(old, owner);
     Ok(listener)

@@ -24,12 +24,15 @@ use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
+use crate::memory::Memory;
+
 /// How long a deleted pod's port queues connections before it refuses them.
 const QUEUE_FOR: Duration = Duration::from_secs(2);
 /// How long a removed member gets to hand over its connections.
 const HAND_OVER_WITHIN: Duration = Duration::from_millis(500);
 const RELAY_FOR: Duration = Duration::from_secs(24 * 3600);
 const MOST_RELAYED_PORTS: usize = 64;
+const YIELD_EVERY: Duration = Duration::from_millis(500);
 const FIRST_REQUEST_WITHIN: Duration = Duration::from_secs(60);
 
 /// Closes when the agent stops listening on a port.
@@ -128,7 +131,7 @@ impl Vacancies {
 
     /// The member's port if it still queues connections. Otherwise it is free in a moment.
     pub fn take_back(&self, pod: &str, address: SocketAddr) -> Option<TcpListener> {
-        self.state().relayed.iter().filter(|(at, _)| *at == Some(address)).for_each(|(_, task)| task.abort());
+        self.stop_relaying(|relayed| relayed == address);
         self.take_queue(pod).filter(|queue| queue.local_addr().is_ok_and(|queued| queued == address))
     }
 
@@ -145,9 +148,23 @@ impl Vacancies {
         }
     }
 
-    /// Frees their ports, in a moment, for members that need them.
-    pub fn stop_relaying(&self) {
-        self.state().relayed.drain(..).for_each(|(_, task)| task.abort());
+    /// Frees the ports that a member or an endpoint on this machine has asked for, having found no other.
+    pub async fn yield_wanted_ports(self, memory: Memory) {
+        loop {
+            sleep(YIELD_EVERY).await;
+            self.stop_relaying(|address| memory.is_wanted(address.port()));
+        }
+    }
+
+    /// Their ports are free in a moment.
+    fn stop_relaying(&self, is_chosen: impl Fn(SocketAddr) -> bool) {
+        self.state().relayed.retain(|(address, task)| {
+            let stops = address.is_some_and(&is_chosen);
+            if stops {
+                task.abort();
+            }
+            !stops
+        });
     }
 
     fn queue_on(&self, pod: &str, listener: Arc<TcpListener>) {
@@ -248,7 +265,7 @@ mod tests {
         let (mut relayed, _) = endpoint.accept().await.unwrap();
         relayed.read_exact(&mut [0; 6]).await.unwrap();
 
-        vacancies.stop_relaying();
+        vacancies.stop_relaying(|_| true);
         assert_eq!(timeout(Duration::from_secs(30), client.read(&mut [0])).await.unwrap().unwrap(), 0);
     }
 }
