@@ -75,7 +75,8 @@ fn scan_with_the_last_member_restarted(ebb: &Ebb, url: &str, restart: &str, keys
 
     // In maintenance, it doesn't get its shards back.
     let name = text(&last[0]["name"]);
-    ebb.ok(&format!("maintenance {} --for 10m", text(&last[0]["host"])));
+    let host = text(&last[0]["host"]);
+    ebb.ok(&format!("maintenance {host} --for 10m"));
     eventually("its hand-offs", || {
         ebb.list("shards db").iter().all(|shard| shard["primary"] != name).then_some(())
     });
@@ -89,6 +90,12 @@ fn scan_with_the_last_member_restarted(ebb: &Ebb, url: &str, restart: &str, keys
     });
     found.extend(scan_each(&last, url));
     assert_eq!(&found, keys);
+
+    // A lost disk is filled again only once the maintenance is over.
+    if restart != "delete pods" {
+        ebb.ok(&format!("maintenance {host} --for 0s"));
+    }
+    ebb.wait("db");
 }
 
 #[test]
