@@ -8,7 +8,7 @@ use tokio::process::Command;
 use tokio::time::sleep;
 
 use super::Figure;
-use super::figure::median;
+use super::figure::{median, slowest};
 use crate::demo::NAME;
 use crate::lab::{Lab, timed};
 
@@ -36,7 +36,6 @@ pub async fn while_asking<T>(
     };
     let Answers { status_millis, dry_run_millis, without_database, with_old_figures } = answers;
     ensure!(!dry_run_millis.is_empty(), "the shrink ended before a dry run did");
-    let slowest = |times: &[f64]| times.iter().copied().fold(0.0, f64::max);
     let figures = [
         Figure::new("calls of status meanwhile", status_millis.len() as f64, ""),
         Figure::new("those that found the database down", without_database.into(), ""),

@@ -9,7 +9,7 @@ use ebb_host::chaos::Fault;
 use futures::future::try_join_all;
 use jiff::Timestamp;
 
-use super::figure::median;
+use super::figure::{median, slowest};
 use super::operations::command_times;
 use super::shrinks::options;
 use super::{Figure, Run};
@@ -67,7 +67,6 @@ async fn repeated_restarts(run: &Run) -> Result<[Figure; 3]> {
     }
     load.passed().await?;
     let name = |what| format!("{} members, {rounds} deletions under load: {what}", job.members);
-    let slowest = |times: &[f64]| times.iter().copied().fold(0.0, f64::max);
     Ok([
         Figure::new(name("until converged, slowest"), slowest(&converged), "s"),
         Figure::new(name("until every shard takes writes, slowest"), slowest(&writable), "s").at_most(2.0),
