@@ -34,6 +34,7 @@ stopped building.
 | Lets a leader lead on after losing its vote | It hands over during the joint change, or steps down. |
 | Sends a sole voter's entries before its term is on disk | They wait. |
 | Holds heartbeat replies behind the follower's sync | They go at once, so a slow disk doesn't depose a leader. |
+| Panics if a candidate wins with entries still unsynced | A call to take over is ignored until they are synced. |
 
 ## The log
 
@@ -56,6 +57,13 @@ The first version synced the log and its folder at start, then the candidate's v
 and the leader's first entry, one after another. Now a log that ends at its mark is known to be synced,
 and voters sync alongside the candidate. No run in either column had a second election.
 
+## Handing over before a restart
+
+In a rolling change of config, the batch that held the leader stalled its shards' writes for an election as well as an epoch
+change. A leader that is about to be restarted now hands over first, to a voter that keeps up and isn't in the batch. At the main job's load,
+the rollout's write p99 fell from between 340 and 470 ms to about 110 ms (ad5957a). It tries only once, since proposals wait during a hand-over
+and the restart is safe without one.
+
 ## Bugs
 
 - **A deposed leader blocked every election** (seeds 2, 5, 9, 15, 18 and 19 of the first 24). Our timer
@@ -65,6 +73,8 @@ and voters sync alongside the candidate. No run in either column had a second el
   gathered input for up to 64 rounds before each poll, and a thousand members registering kept it from its
   heartbeats, as far as its log shows. Gathering now stops after 5 ms, and followers give a new leader of a
   large cluster longer. The next 12 changes had no second election.
+- **A panic after a late call to take over** (fixed in 4a7d47e). Our candidates ask for votes before their own sync ends, so one could
+  win with entries still unwritten. Ordinary campaigns already waited for those entries; one that a hand-over began did not.
 
 ## The idle leader
 

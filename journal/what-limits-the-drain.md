@@ -49,7 +49,7 @@ at 58 to 65 ms unthrottled, so we took 2.3. On a slow disk the floor gives about
 
 Spacing syncs by 6 ms with naps of 1.2 ms, against 8 and 2, took members' own p50 / p99 before a drain from 11 / 21 to 9 / 15 ms, for
 about 2 more cores. In the model, shorter spacing costs bulk rate, so we took 7 and 1.2, a pair that we didn't time alone. A finished
-sync now also ends the nap; that wasn't timed alone either.
+sync now also ends the nap; that wasn't timed alone either. [cost-of-a-write.md](cost-of-a-write.md) has what became of the nap.
 
 Halving the default shards rests on single runs: 517 MB/s with 256 against 332 with 1,024.
 
