@@ -7,7 +7,8 @@ use ebb_api::{Command, OPERATOR_POD, Period, PodSelection};
 
 use crate::service::Service;
 
-const CHECKS: u32 = 30;
+/// Within the limit. The restart comes at most one of their gaps late.
+const CHECKS: u32 = 120;
 
 /// How many watches of everything are open, and when the last one ended.
 pub struct Attendance(Mutex<(usize, Instant)>);
@@ -52,7 +53,7 @@ impl Service {
             let pod = self.feed.read().objects.pods.get(OPERATOR_POD).cloned();
             let process = pod.and_then(|pod| Some((pod.metadata.uid, pod.status.pid?)));
             let absent = process.filter(|_| self.operator.away_for() >= gap);
-            absences = if absent.is_some() && absent == suspect { absences + 1 } else { 0 };
+            absences = u32::from(absent.is_some()) + if absent == suspect { absences } else { 0 };
             suspect = absent;
             if absences >= CHECKS {
                 absences = 0;
