@@ -1,12 +1,12 @@
 //! Members that hold far more than their memory. Each cluster has three, so that every member holds every key.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs::{self, DirEntry, File};
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use ebb_api::{ClusterSpec, Command, Config, Stage};
 use ebb_check::{Pace, Report, Workload};
 use ebb_host::chaos::Fault;
@@ -15,6 +15,7 @@ use procfs::process::Process;
 use tokio::time::sleep;
 
 use super::figure::median;
+use super::memory_cap::Cap;
 use super::{Figure, Run};
 use crate::demo::NAME;
 use crate::lab::load::Load;
@@ -24,19 +25,21 @@ use crate::output::note;
 const VALUE_BYTES: usize = 128;
 /// The load generator's keys have 19 bytes.
 const ROW_BYTES: f64 = VALUE_BYTES as f64 + 19.0;
-/// Each member's, page cache included.
-const MEMORY_CAP_BYTES: u64 = 512 << 20;
+/// A row takes about 164 bytes in a table.
+const KEYS_IN_A_GB: u64 = 6_100_000;
 const CHURN_PHASES: u32 = 10;
 
 /// The same steps on members of two depths.
 pub async fn depths(run: &Run) -> Result<Vec<Figure>> {
     let mut figures = Vec::new();
-    // A row takes about 165 bytes in a table.
-    for keys in run.sized([61_000_000, 6_100_000], [500_000, 50_000]) {
-        let workload = workload(keys, "set=5,get=1", Pace::Open { rate: 6000 });
-        let cluster = Deep::create(run, workload).await?;
-        let (steps, peaks) = cluster.watched(cluster.live_through_changes(run)).await?;
-        figures.extend(steps.figures(&cluster.check().await?, &peaks)?);
+    for keys in run.sized([u64::from(run.depth_gb) * KEYS_IN_A_GB, KEYS_IN_A_GB], [500_000, 50_000]) {
+        let cluster = Deep::create(run, workload(keys, "set=5,get=1", Pace::Open { rate: 6000 })).await?;
+        // Replies come in order, so the first load's writes also wait for its reads from the disk.
+        let writer = cluster.lab.load(NAME, workload(50_000, "set=1", Pace::Open { rate: 1000 })).await?;
+        let (steps, peaks) = cluster.watched(cluster.live_through_changes(run, &writer)).await?;
+        writer.stop();
+        let mixed = cluster.check().await?;
+        figures.extend(steps.figures(&mixed, &writer.passed().await?, &peaks));
     }
     Ok(figures)
 }
@@ -48,6 +51,7 @@ pub async fn churn(run: &Run) -> Result<Vec<Figure>> {
     let cluster = Deep::create(run, workload).await?;
     let ((), mut most) = cluster.watched(cluster.load.preload(None)).await?;
     let (mut space, mut figures) = (0f64, Vec::new());
+    let written_by_the_fill = cluster.bytes_written().await?;
     cluster.load.start("1");
     for phase in 1..=CHURN_PHASES {
         let hold = sleep(run.seconds(1800, 10) / CHURN_PHASES).map(Ok);
@@ -62,7 +66,9 @@ pub async fn churn(run: &Run) -> Result<Vec<Figure>> {
         ));
         (space, most) = (space.max(ratio), most.max(peaks));
     }
+    let written = cluster.bytes_written().await?.saturating_sub(written_by_the_fill);
     let report = cluster.check().await?;
+    let replicated = 3.0 * report.counts.writes as f64 * ROW_BYTES;
     let rates: Vec<_> = (report.phases.iter().take(CHURN_PHASES as usize))
         .map(|phase| phase.interval.writes.per_second)
         .collect();
@@ -80,6 +86,7 @@ pub async fn churn(run: &Run) -> Result<Vec<Figure>> {
             "",
         ),
         Figure::new("most disk use over the live data", space, "x").at_most(2.0),
+        Figure::new("bytes to the disk for each byte written", written as f64 / replicated, "x"),
         most.memory("most private memory"),
         Figure::new("restarts", cluster.restarts().await?.into(), "").at_most(0.0),
     ]);
@@ -118,6 +125,7 @@ struct Steps {
     restart_seconds: f64,
     drain_seconds: f64,
     proof_seconds: f64,
+    deletion_seconds: f64,
 }
 
 impl Deep {
@@ -132,7 +140,7 @@ impl Deep {
     }
 
     /// Fills the members, restarts them all, and replaces one under load.
-    async fn live_through_changes(&self, run: &Run) -> Result<Steps> {
+    async fn live_through_changes(&self, run: &Run, writer: &Load) -> Result<Steps> {
         let Deep { lab, load, .. } = self;
         load.preload(None).await?;
         // Long enough for the merges that the filling left, and that a death isn't taken for a crash loop.
@@ -146,11 +154,12 @@ impl Deep {
         let ((), restart_seconds) = timed(lab.write_to_every_shard(NAME, &shards)).await?;
         lab.converge(NAME, |_| ()).await?;
 
-        load.start("cold");
-        sleep(run.seconds(20, 1)).await;
-        load.mark("steady");
-        sleep(run.seconds(20, 1)).await;
-        load.mark("drain");
+        let loads = [load, writer];
+        loads.iter().for_each(|load| load.start("just after the restart"));
+        for next_phase in ["later", "in the drain"] {
+            sleep(run.seconds(20, 1)).await;
+            loads.iter().for_each(|load| load.mark(next_phase));
+        }
         let leaver = &status.members[0];
         lab.request(Command::Replace { cluster: NAME.into(), members: vec![leaver.name.clone()] }).await?;
         lab.converge(NAME, |_| ()).await?;
@@ -163,7 +172,8 @@ impl Deep {
             member_bytes: leaver.bytes,
             restart_seconds,
             drain_seconds: at(Stage::Drained)?.duration_since(at(Stage::Excluded)?).as_secs_f64(),
-            proof_seconds: at(Stage::Destroyed)?.duration_since(at(Stage::Verified)?).as_secs_f64(),
+            proof_seconds: at(Stage::Verified)?.duration_since(at(Stage::Drained)?).as_secs_f64(),
+            deletion_seconds: at(Stage::Destroyed)?.duration_since(at(Stage::Verified)?).as_secs_f64(),
         })
     }
 
@@ -181,27 +191,30 @@ impl Deep {
     }
 
     async fn look(&self) -> Result<Peaks> {
-        let mut peaks = Peaks::default();
+        let (mut peaks, volumes) = (Peaks::default(), self.lab.client.volumes().await?);
         for pod in self.lab.client.pods().await?.iter().filter(|pod| pod.cluster.is_some()) {
             let Some(pid) = pod.pid else { continue };
             let Ok(status) = Process::new(pid as i32).and_then(|process| process.status()) else { continue };
             peaks.private_mib = peaks.private_mib.max(status.rssanon.unwrap_or(0) as f64 / 1024.0);
             self.cap.iter().try_for_each(|cap| cap.hold(&pod.name, pid))?;
-        }
-        for folder in self.data_folders().await? {
-            let bytes = files(&folder).filter_map(|file| Some(file.metadata().ok()?.blocks() * 512)).sum();
-            peaks.disk_bytes = peaks.disk_bytes.max(bytes);
+            if let Some(volume) = volumes.iter().find(|volume| volume.member == pod.name) {
+                peaks.disk_bytes = peaks.disk_bytes.max(disk_bytes(&volume.path.join("data"), pid));
+            }
         }
         Ok(peaks)
     }
 
-    async fn data_folders(&self) -> Result<Vec<PathBuf>> {
-        Ok(self.lab.client.volumes().await?.iter().map(|volume| volume.path.join("data")).collect())
+    async fn data_files(&self) -> Result<impl Iterator<Item = File>> {
+        let found = self.lab.client.volumes().await?.into_iter().flat_map(|it| files(&it.path.join("data")));
+        Ok(found.filter_map(|file| File::open(file.path()).ok()))
     }
 
-    async fn data_files(&self) -> Result<impl Iterator<Item = File>> {
-        let found = self.data_folders().await?.into_iter().flat_map(|folder| files(&folder));
-        Ok(found.filter_map(|file| File::open(file.path()).ok()))
+    async fn bytes_written(&self) -> Result<u64> {
+        let pods = self.lab.client.pods().await?;
+        let pids = pods.iter().filter(|pod| pod.cluster.is_some()).filter_map(|pod| pod.pid);
+        // A kernel that doesn't count them gives 0.
+        let counts = pids.filter_map(|pid| Process::new(pid as i32).and_then(|process| process.io()).ok());
+        Ok(counts.map(|io| io.write_bytes).sum())
     }
 
     async fn restarts(&self) -> Result<u32> {
@@ -227,6 +240,14 @@ fn files(folder: &Path) -> impl Iterator<Item = DirEntry> + use<> {
     fs::read_dir(folder).into_iter().flatten().flatten()
 }
 
+/// With the files that the process has removed but still holds open.
+fn disk_bytes(folder: &Path, pid: u32) -> u64 {
+    let metadata = |file: DirEntry| fs::metadata(file.path()).ok();
+    let open = files(Path::new(&format!("/proc/{pid}/fd"))).filter_map(metadata);
+    let all = files(folder).filter_map(metadata).chain(open.filter(|file| file.nlink() == 0));
+    all.map(|file| (file.ino(), file.blocks() * 512)).collect::<BTreeMap<_, _>>().values().sum()
+}
+
 impl Peaks {
     fn max(self, other: Peaks) -> Peaks {
         Peaks {
@@ -242,71 +263,26 @@ impl Peaks {
 }
 
 impl Steps {
-    fn figures(&self, report: &Report, peaks: &Peaks) -> Result<Vec<Figure>> {
-        let [cold, steady, drain] = &report.phases[..] else {
-            anyhow::bail!("the load did not have three phases")
-        };
-        let (cold, steady, drain) = (cold.interval, steady.interval, drain.interval);
+    fn figures(&self, mixed: &Report, writes_alone: &Report, peaks: &Peaks) -> Vec<Figure> {
         let name = |what: &str| format!("{:.1} GB: {what}", self.member_bytes as f64 / 1e9);
-        Ok(vec![
+        let mut figures = vec![
             peaks.memory(&name("most private memory")),
             Figure::new(name("death until every shard takes writes"), self.restart_seconds, "s"),
-            Figure::new(name("proof and deletion"), self.proof_seconds * 1e3, "ms"),
+            Figure::new(name("proof"), self.proof_seconds * 1e3, "ms"),
+            Figure::new(name("second proof and deletion"), self.deletion_seconds * 1e3, "ms"),
             Figure::new(name("drain"), self.member_bytes as f64 / 1e6 / self.drain_seconds, "MB/s"),
-            Figure::new(name("write p99 just after the restart"), cold.writes.p99_ms, "ms"),
-            Figure::new(name("write p50"), steady.writes.p50_ms, "ms"),
-            Figure::new(name("write p99"), steady.writes.p99_ms, "ms"),
-            Figure::new(name("write p99 in the drain"), drain.writes.p99_ms, "ms"),
-            Figure::new(name("read p50"), steady.reads.p50_ms, "ms"),
-            Figure::new(name("read p99"), steady.reads.p99_ms, "ms"),
-        ])
-    }
-}
-
-/// A memory cgroup for each member, of either version, in a folder that the user has handed over.
-struct Cap {
-    parent: PathBuf,
-    /// The file that holds the limit, and what it holds for none.
-    limit: (&'static str, &'static str),
-    groups: std::cell::RefCell<BTreeSet<PathBuf>>,
-}
-
-impl Cap {
-    fn under(parent: &Path) -> Result<Cap> {
-        ensure!(parent.join("cgroup.procs").exists(), "{} is not a cgroup", parent.display());
-        let is_first_version = parent.join("memory.limit_in_bytes").exists();
-        let limit = if is_first_version { ("memory.limit_in_bytes", "-1") } else { ("memory.max", "max") };
-        Ok(Cap { parent: parent.into(), limit, groups: Default::default() })
-    }
-
-    fn hold(&self, member: &str, pid: u32) -> Result<()> {
-        let group = self.parent.join(format!("ebb-{}-{member}", std::process::id()));
-        let failed = || format!("cannot cap {}; it needs the memory controller", group.display());
-        if self.groups.borrow_mut().insert(group.clone()) {
-            fs::create_dir(&group).with_context(failed)?;
-            fs::write(group.join(self.limit.0), MEMORY_CAP_BYTES.to_string()).with_context(failed)?;
+        ];
+        for (mixed, alone) in mixed.phases.iter().zip(&writes_alone.phases) {
+            for (what, latency) in [
+                ("writes alone", alone.interval.writes),
+                ("writes among reads", mixed.interval.writes),
+                ("reads", mixed.interval.reads),
+            ] {
+                let name = |percentile| name(&format!("{what}, {percentile} {}", mixed.name));
+                figures.push(Figure::new(name("p50"), latency.p50_ms, "ms"));
+                figures.push(Figure::new(name("p99"), latency.p99_ms, "ms"));
+            }
         }
-        let (processes, pid) = (group.join("cgroup.procs"), pid.to_string());
-        if fs::read_to_string(&processes)?.lines().any(|held| held == pid) {
-            return Ok(());
-        }
-        match fs::write(&processes, pid) {
-            Err(error) if error.raw_os_error() == Some(rustix::io::Errno::SRCH.raw_os_error()) => Ok(()),
-            result => result.with_context(failed),
-        }
-    }
-
-    fn lift(&self) -> Result<()> {
-        Ok(self
-            .groups
-            .borrow()
-            .iter()
-            .try_for_each(|group| fs::write(group.join(self.limit.0), self.limit.1))?)
-    }
-}
-
-impl Drop for Cap {
-    fn drop(&mut self) {
-        self.groups.get_mut().iter().for_each(|group| drop(fs::remove_dir(group)));
+        figures
     }
 }

@@ -6,6 +6,7 @@ mod deep;
 mod disk;
 mod faults;
 mod figure;
+mod memory_cap;
 mod operations;
 mod questions;
 mod scale;
@@ -45,6 +46,9 @@ pub struct Options {
     /// A memory cgroup that you may write to, in which deep and churn cap each member at 512 MiB
     #[arg(long, value_name = "DIR")]
     cgroup: Option<PathBuf>,
+    /// How many GB the larger members of deep hold. It needs 4.2 times as much disk
+    #[arg(long, value_name = "GB", default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..=700))]
+    depth: u16,
 }
 
 #[derive(Clone, Copy, PartialEq, PartialOrd, ValueEnum)]
@@ -90,7 +94,7 @@ enum Benchmark {
     Neighbours,
     /// Members of 1 GB and of 10 GB: memory, restart, proof, drain and latency. Needs 42 GB of disk
     Deep,
-    /// Members of 4 GB under more overwrites and deletions than they can take, for 30 minutes
+    /// Members of 4 GB under more overwrites and deletions than they can take, for 30 minutes. Needs 20 GB of disk
     Churn,
 }
 
@@ -107,6 +111,7 @@ struct Run {
     quick: bool,
     parent: PathBuf,
     cgroup: Option<PathBuf>,
+    depth_gb: u16,
     out: Option<PathBuf>,
     disk_mb_per_second: OnceCell<f64>,
 }
@@ -152,7 +157,7 @@ impl Run {
 }
 
 pub async fn run(options: Options, format: Format) -> Result<()> {
-    let Options { mut names, all, quick, out, dir, cgroup } = options;
+    let Options { mut names, all, quick, out, dir, cgroup, depth } = options;
     if names.is_empty() {
         names.extend(Benchmark::value_variants().iter().filter(|name| all || **name < Benchmark::Steady));
     }
@@ -160,7 +165,7 @@ pub async fn run(options: Options, format: Format) -> Result<()> {
         std::fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
     }
     let parent = dir.unwrap_or_else(std::env::temp_dir);
-    let run = Run { quick, parent, cgroup, out, disk_mb_per_second: OnceCell::new() };
+    let run = Run { quick, parent, cgroup, depth_gb: depth, out, disk_mb_per_second: OnceCell::new() };
     let mut outcomes = Vec::new();
     for benchmark in names {
         let name = benchmark.to_possible_value().expect("none is skipped").get_name().to_owned();
