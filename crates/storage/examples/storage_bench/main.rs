@@ -1,7 +1,6 @@
 //! Measures the store without the rest of a cluster: `cargo run --release -p ebb-storage --example
 //! storage_bench -- --help`.
 
-mod deep;
 mod drain;
 mod measure;
 mod member;
@@ -23,8 +22,6 @@ struct Arguments {
 enum Work {
     /// Many stores on one disk take writes, while some send all their shards to the others.
     Drain(drain::Settings),
-    /// One store is filled, restarted, read, copied, and then overwritten as fast as it allows.
-    Deep(deep::Settings),
 }
 
 fn main() {
@@ -34,6 +31,5 @@ fn main() {
     let place = member::Place { volumes: folder.path(), marks: marks.path() };
     match arguments.work {
         Work::Drain(settings) => drain::run(place, &settings),
-        Work::Deep(settings) => deep::run(place, &settings),
     }
 }

@@ -45,10 +45,9 @@ impl Member {
         (Self { store, unsynced: VecDeque::new(), latencies: Vec::new(), noise: noise.into() }, wakes)
     }
 
-    /// Deletes the key if `value_bytes` is 0.
     pub fn write(&mut self, shard: ShardId, key: u64, value_bytes: usize, due: Instant) {
         let start = rand::rng().random_range(0..self.noise.len() - value_bytes);
-        let value = (value_bytes > 0).then(|| self.noise.slice(start..start + value_bytes));
+        let value = Some(self.noise.slice(start..start + value_bytes));
         let position = Position { epoch: 1, index: self.store.state(shard).log.last().index + 1 };
         let effects = vec![Effect { key: key_named(key).into(), value }];
         self.store.hold_log(shard, false);
