@@ -91,6 +91,13 @@ class Changes:
     def reseat(self) -> None:
         self.apply(coordinators=8 - self.spec()["coordinators"], coordinatorZones=None)
 
+    def leavers(self) -> list[str]:
+        return [
+            m["name"]
+            for m in self.home.view("status")["members"]
+            if m["stage"] == "excluded"
+        ]
+
     def staying_coordinators(self) -> list[Event]:
         status = self.home.view("status")
         return [

@@ -7,6 +7,8 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 from home import ZONES, Home, is_stopped
 from record import Event, now
 
+SLOWDOWNS = ["--disk 400ms", "--link 150ms", "--loss 30"]
+
 
 class Faults:
     def __init__(self, home: Home, rng: random.Random) -> None:
@@ -139,6 +141,11 @@ class Faults:
             )
         )
         self.linger(4)
+
+    def slow_down(self) -> None:
+        names = " ".join(pod["name"] for pod in self.victims())
+        self.chaos(f"slow {names} {self.rng.choice(SLOWDOWNS)}")
+        self.linger(6)
 
     def drift(self) -> None:
         for pod in self.victims()[:1]:

@@ -13,8 +13,6 @@ ROOM_SECONDS = 5.0
 PROXY_PATIENCE = 29.0
 # A killed process takes a moment to go, and may accept a connection meanwhile.
 DYING_SECONDS = 0.5
-# From a swap of disks until the member is up again.
-SWAP_SECONDS = 1.0
 OUR_KEY = re.compile(r"\{g\d+\}[abn]|\{probe\}k*")
 
 
@@ -88,23 +86,16 @@ def lasting_keys(record: Record) -> dict[str, float]:
 
 def scans_are_whole(record: Record) -> Cases:
     lasting = lasting_keys(record)
-    swaps = [
-        c for c in record.of("command") if re.match("chaos (wipe|restore)", c["line"])
-    ]
     for scan in record.of("scan"):
-        # The documented exception: a member whose disk is swapped before it has given its first page.
-        swapped = any(
-            scan["start"] < c["end"] + SWAP_SECONDS and c["start"] < scan["all_asked"]
-            for c in swaps
-        )
-        if scan["error"] or (swapped and scan["where"] == "members"):
+        if scan["error"]:
             continue
         found: Counter[str] = Counter(scan["keys"])
         missed = [
             k for k, at in lasting.items() if at < scan["start"] and k not in found
         ]
         strange = [key for key in found if not OUR_KEY.fullmatch(key)]
-        twice = [k for k, n in found.items() if n > 1 and scan["where"] != "members"]
+        once = scan["where"] in ("endpoint", "proxy")
+        twice = [k for k, n in found.items() if n > 1 and once]
         yield unless(
             not (missed or strange or twice),
             f"a scan at the {scan['where']} from {scan['start']} to {scan['end']} "
@@ -120,3 +111,11 @@ def old_addresses_answer(record: Record) -> Cases:
             f":{knock['port']}"
         )
         yield unless(not error or elsewhere, str(knock))
+
+
+def reused_ports_serve(record: Record) -> Cases:
+    for reuse in record.of("reused"):
+        yield unless(
+            not reuse["unanswered"],
+            f"{reuse['heirs']} got an old port, and at {reuse['start']} its client couldn't write {reuse['unanswered']}",
+        )

@@ -10,6 +10,8 @@ from typing import Any
 from judge_removal import whole
 from record import Cases, Event, Record, unless
 
+# "After 30 to 40 s", and a second for the next one to start.
+OPERATOR_SECONDS = 41.0
 TEXT, NUMBER, NULL = str, (int, float), type(None)
 PLACED = {"name": TEXT, "host": TEXT, "zone": TEXT}
 STAGE = re.compile("marked|excluded|drained|verified|destroyed|cancelled")
@@ -280,6 +282,45 @@ def converges(record: Record) -> Cases:
         ]
         yield unless(
             not short, f"`wait` exited 0 before {s['end']}, but short in {short}"
+        )
+
+
+def hung_operators_are_replaced(record: Record) -> Cases:
+    for hung in record.of("hung"):
+        late = hung["start"] + OPERATOR_SECONDS
+        succeeded = [
+            (
+                view["start"],
+                any(
+                    p["role"] == "operator" and p["pid"] not in (None, hung["pid"])
+                    for p in view["out"]
+                ),
+            )
+            for view in record.views("get pods")
+            if hung["start"] < view["start"] < hung["end"]
+        ]
+        # A sample that comes late says nothing, unless it still shows no successor.
+        replaced = any(seen for _, seen in succeeded) and all(
+            seen for at, seen in succeeded if at > late
+        )
+        yield unless(
+            replaced and not hung["left"],
+            f"the operator froze at {hung['start']}: {replaced=}, still there: {hung['left']}",
+        )
+    for woken in record.of("woken"):
+        added = woken["after"][len(woken["before"]) :]
+        yield unless(
+            woken["lived"] and not added,
+            f"a replaced operator was to wake before {woken['end']}: it lived: {woken['lived']}, the ledger gained {added}",
+        )
+
+
+def shrinks_outlive_the_store(record: Record) -> Cases:
+    for adopted in record.of("adopted"):
+        names = [member["name"] for member in adopted["members"]]
+        yield unless(
+            len(names) == adopted["wanted"],
+            f"a shrink to {adopted['wanted']} lost its store, and ended with {names}",
         )
 
 

@@ -16,8 +16,27 @@ def histories(record: Record) -> dict[str, list[Event]]:
     return groups
 
 
+def values_read(history: list[Event]) -> set[str]:
+    return {text for op in history for text in strings(op.get("replies"))}
+
+
+def without_traceless(history: list[Event]) -> list[Event]:
+    """Takes it that a write of unknown fate never happened, if it only sets values that nobody read."""
+    seen = values_read(history)
+    return [
+        op
+        for op in history
+        if op["outcome"] != "unknown"
+        or any("SET" not in command[0] for command in op["step"])
+        or not seen.isdisjoint(values_written(op))
+    ]
+
+
 def explain(history: list[Event], pipelines: bool) -> str | None:
     try:
+        # Each write of unknown fate doubles the search, so try first with few.
+        if not unexplained(without_traceless(history)):
+            return None
         # An order that keeps the pipelines' is far quicker to find, and will do for both.
         op = unexplained(history)
         if op and not pipelines:
@@ -62,8 +81,7 @@ def values_written(op: Event) -> list[str]:
 def refusals_have_no_effect(record: Record, code: str = "") -> Cases:
     """By value. A refused delete or increment that took effect breaks `linearizable`."""
     for history in histories(record).values():
-        seen = {text for op in history for text in strings(op.get("replies"))}
-        seen -= {
+        seen = values_read(history) - {
             v
             for op in history
             if op["outcome"] != "refused"

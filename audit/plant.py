@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plants faults in a kept record, one at a time, and shows that the right promise breaks."""
+"""Plants faults in kept records, one at a time, and shows that the right promise breaks."""
 
 import argparse
 import gc
@@ -7,6 +7,7 @@ import json
 import os
 import sys
 from collections.abc import Callable, Iterator
+from functools import cache
 from itertools import pairwise
 from pathlib import Path
 
@@ -19,11 +20,11 @@ from record import Event, Record
 # An exit code that no crash gives.
 CAUGHT = 42
 Plant = Callable[[Record], None]
-PLANTS: list[tuple[str, Plant]] = []
+PLANTS: list[tuple[str, str, Plant]] = []
 
 
-def breaks(promise: str) -> Callable[[Plant], None]:
-    return lambda plant: PLANTS.append((promise, plant))
+def breaks(promise: str, story: str = "main") -> Callable[[Plant], None]:
+    return lambda plant: PLANTS.append((story, promise, plant))
 
 
 def answered(record: Record, phase: str) -> Iterator[Event]:
@@ -341,6 +342,81 @@ def a_process_outlives_down(record: Record) -> None:
     record.of("down")[0]["left"] = [1]
 
 
+@breaks("scan", "maps")
+def an_old_map_misses_a_key(record: Record) -> None:
+    scan, key = (
+        finished_scan(record, "old map"),
+        next(answered(record, "fill"))["group"],
+    )
+    scan["keys"] = [found for found in scan["keys"] if found != f"{{{key}}}a"]
+
+
+@breaks("reused-port", "ports")
+def an_old_connection_is_redirected_for_ever(record: Record) -> None:
+    record.of("reused")[0]["unanswered"] = ["g1"]
+
+
+@breaks("hung-operator", "operator")
+def the_operator_is_replaced_late(record: Record) -> None:
+    record.of("hung")[0]["start"] -= 30
+
+
+@breaks("hung-operator", "operator")
+def the_old_operator_is_left_running(record: Record) -> None:
+    record.of("hung")[0]["left"] = True
+
+
+@breaks("hung-operator", "operator")
+def the_old_operator_goes_on_with_its_shrink(record: Record) -> None:
+    ledger = record.of("woken")[0]["after"]
+    ledger.append(ledger[-1] | {"stage": "drained"})
+
+
+@breaks("lost-store", "store")
+def the_shrink_is_forgotten_with_the_store(record: Record) -> None:
+    record.of("adopted")[0]["members"] *= 2
+
+
+def slow_member_and_maps(record: Record) -> tuple[Event, list[Event]]:
+    return record.of("slowed")[0], [v for v in record.views("shards") if v["out"]]
+
+
+@breaks("slow-member", "slow")
+def a_slow_member_keeps_a_replica(record: Record) -> None:
+    slowed, maps = slow_member_and_maps(record)
+    for view in maps:
+        view["out"][0]["replicas"][0]["member"] = slowed["member"]
+
+
+@breaks("slow-member", "slow")
+def a_cured_member_stays_out(record: Record) -> None:
+    slowed, maps = slow_member_and_maps(record)
+    for shard in (
+        s for view in maps if view["end"] > slowed["cured"] for s in view["out"]
+    ):
+        shard["replicas"] = [
+            r for r in shard["replicas"] if r["member"] != slowed["member"]
+        ]
+
+
+@breaks("capped-drain", "cap")
+def the_cap_is_ignored(record: Record) -> None:
+    for view in record.views("status"):
+        view["out"]["drain"]["bytesMoved"] += 4 << 20
+
+
+@breaks("capped-drain", "cap")
+def the_capped_drain_never_ends(record: Record) -> None:
+    del final_ledger(record)[2:]
+
+
+@breaks("balance", "balance")
+def one_survivor_takes_a_quarter_of_the_shards_too(record: Record) -> None:
+    shrunk = record.of("shrunk")[0]
+    for shard in shrunk["shards"][::4]:
+        shard["replicas"][0]["member"] = shrunk["members"][0]["name"]
+
+
 def count_broken(promise: str, record: Record) -> int:
     return sum(case is not None for case in PROMISES[promise](record))
 
@@ -356,12 +432,13 @@ def is_caught(promise: str, plant: Plant, record: Record) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("record", type=Path, help="a record from `run.py --keep`")
-    record = Record.load(parser.parse_args().record)
-    gc.freeze()
-    assert {promise for promise, _ in PLANTS} == set(PROMISES)
+    parser.add_argument("folder", type=Path, help="the records from `run.py --keep`")
+    folder, load = parser.parse_args().folder, cache(Record.load)
+    assert {promise for _, promise, _ in PLANTS} == set(PROMISES)
     caught = 0
-    for promise, plant in PLANTS:
+    for story, promise, plant in PLANTS:
+        record = load(folder / f"{story}.jsonl")
+        gc.freeze()
         found = is_caught(promise, plant, record)
         caught += found
         print(

@@ -6,6 +6,7 @@ from collections.abc import Callable
 import judge_clients as clients
 import judge_control as control
 import judge_data as data
+import judge_placement as placement
 import judge_removal as removal
 from record import Cases, Record
 
@@ -20,6 +21,7 @@ PROMISES: dict[str, Callable[[Record], Cases]] = {
     "proxy-serves": clients.proxy_hides_faults,
     "scan": clients.scans_are_whole,
     "old-addresses": clients.old_addresses_answer,
+    "reused-port": clients.reused_ports_serve,
     "errors": data.documented_errors,
     "serves": data.serves,
     "limits": data.limits,
@@ -36,6 +38,11 @@ PROMISES: dict[str, Callable[[Record], Cases]] = {
     "converged-flag": control.converged_is_true,
     "converged-fresh": control.converged_is_fresh,
     "rollback": control.rolls_back,
+    "hung-operator": control.hung_operators_are_replaced,
+    "lost-store": control.shrinks_outlive_the_store,
+    "slow-member": placement.slow_members_are_sidelined,
+    "capped-drain": placement.capped_drains_finish,
+    "balance": placement.survivors_are_even,
     "map": control.map_is_sound,
     "progress": control.progress_survives,
     "endpoint": control.endpoint_is_stable,
@@ -45,24 +52,26 @@ PROMISES: dict[str, Callable[[Record], Cases]] = {
 }
 
 
-def report(record: Record) -> bool:
-    """Prints a verdict for each promise. One that the run never put to the test is no pass."""
+def report(records: dict[str, Record]) -> bool:
+    """Prints a verdict for each promise. One that no story put to the test is no pass."""
+    whole = Record([event for record in records.values() for event in record.events])
+    outcomes = Counter(op.get("error", "ok").split(" ")[0] for op in whole.of("op"))
+    print("operations:", outcomes.total(), dict(outcomes))
+    print("actions:", dict(Counter(action["name"] for action in whole.of("action"))))
     print(
-        "operations:",
-        dict(Counter(op.get("error", "ok").split(" ")[0] for op in record.of("op"))),
+        "volumes destroyed:",
+        sum(len(removal.destructions(r)) for r in records.values()),
     )
-    print("actions:", dict(Counter(action["name"] for action in record.of("action"))))
-    print("volumes destroyed:", len(removal.destructions(record)))
     passed = True
     for name, check in PROMISES.items():
-        cases = list(check(record))
-        broken = [case for case in cases if case]
+        cases = [(story, case) for story, r in records.items() for case in check(r)]
+        broken = [(story, case) for story, case in cases if case]
         verdict = "BROKEN" if broken else "held" if cases else "UNTESTED"
         print(f"{verdict:9}{name:16}{len(cases) - len(broken)} of {len(cases)} cases")
-        for evidence in broken[:3]:
-            print(f"           {evidence[:700]!r}")
+        for story, evidence in broken[:3]:
+            print(f"           {story}: {evidence[:700]!r}")
         passed &= verdict == "held"
-    for stopped in record.of("aborted"):
-        print("The run stopped early:", stopped["why"])
+    for stopped in whole.of("aborted"):
+        print("A story stopped early:", stopped["why"])
         passed = False
     return passed

@@ -1,4 +1,4 @@
-"""What happens in a run: rounds of requests and faults, each ending in a wait for convergence."""
+"""The main story: rounds of requests and faults, each ending in a wait for convergence."""
 
 import random
 import time
@@ -7,12 +7,12 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 from typing import TypeVar
 
 import probes
-from changes import FIRST_SPEC, LARGEST, SMALLEST, Changes, document
+from changes import FIRST_SPEC, LARGEST, SMALLEST, Changes
 from faults import Faults
-from home import HOSTS, Home, Watcher
+from home import HOSTS, Home
 from load import READ_ALL, Load, Step, at_once
 from record import CLUSTER, now
-from scans import Scanners
+from stage import busy, create, until, watched
 from stragglers import Stragglers
 
 T = TypeVar("T")
@@ -63,6 +63,7 @@ class Story:
             f.kill_everything,
             f.partition,
             f.partition,
+            f.slow_down,
             f.drift,
             f.kill_endpoint,
             f.freeze_endpoint,
@@ -132,26 +133,14 @@ class Story:
         )
         self.changes.settle()
 
-    def until(self, condition: Callable[[], object], seconds: float) -> None:
-        deadline = now() + seconds
-        while now() < deadline and not condition():
-            time.sleep(0.02)
-
-    def leavers(self) -> list[str]:
-        return [
-            m["name"]
-            for m in self.home.view("status")["members"]
-            if m["stage"] == "excluded"
-        ]
-
     def ambush_the_proof(self) -> None:
         """The operator sleeps through the end of a drain, and wakes to find survivors frozen."""
         self.full_size()
         self.changes.scale(SMALLEST + 1)
-        self.until(self.leavers, 5)
-        operator, leavers = self.faults.operator(), self.leavers()
+        until(self.changes.leavers, 5)
+        operator, leavers = self.faults.operator(), self.changes.leavers()
         self.home.signal(operator, SIGSTOP)
-        self.until(
+        until(
             lambda: (
                 not any(
                     r["member"] in leavers
@@ -191,7 +180,7 @@ class Story:
         for client, (group, _) in zip(clients, writes):
             client.insist(group, [READ_ALL], "deposed", now() + 5)
         self.faults.chaos(f"partition {old}")
-        self.until(
+        until(
             lambda: all(
                 s["primary"] != old for s in self.home.view("shards") or shards
             ),
@@ -262,8 +251,9 @@ class Story:
             refused += any(op.get("error", "").startswith("OOM") for op in ops)
             time.sleep(0.005)
         client.router.reset()
-        self.do(self.faults.delete_pods)
-        self.faults.linger()
+        for _ in range(4):
+            self.do(self.faults.delete_pods)
+            self.faults.linger(1.5)
         # Those that were refused stay, for the last read to find them empty.
         taken = {
             o["group"]
@@ -303,27 +293,13 @@ class Story:
 
 
 def tell(home: Home, seed: int, seconds: float) -> None:
-    """One whole run. The caller stops the home, however this ends."""
-    home.run(f"up --hosts {HOSTS}")
-    home.run("apply -f -", document(FIRST_SPEC))
-    home.run(f"wait {CLUSTER} --timeout 90s")
-    load, watcher = Load(home.view("endpoint")["url"], home.record, seed), Watcher(home)
-    story, scanners = Story(home, load, seed), Scanners(load.url, home.record, seed)
-    try:
-        watcher.start()
+    load = create(home, f"--hosts {HOSTS}", FIRST_SPEC, seed)
+    story = Story(home, load, seed)
+    with watched(home, load) as watcher:
         load.fill(groups=600, size=20_000)
         probes.protocol(load.url, home.record)
-        load.start()
-        scanners.start()
-        probes.commands(story.changes)
-        story.play(seconds)
-        scanners.stop()
-        load.stop()
+        with busy(load):
+            probes.commands(story.changes)
+            story.play(seconds)
         watcher.stop()
         probes.delete_and_bring_back(story.changes)
-        load.read_back()
-        watcher.folders()
-    finally:
-        scanners.stop()
-        load.stop()
-        watcher.stop()

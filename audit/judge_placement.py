@@ -1,0 +1,99 @@
+"""The promises about where shards go, and how fast."""
+
+from collections import Counter
+from itertools import pairwise
+from statistics import mean
+
+from judge_removal import destructions
+from record import Cases, Event, Record, unless
+from resp import slot_of
+
+SIDELINED_SECONDS = 60.0
+LET_BACK_SECONDS = 150.0
+FULLEST, EMPTIEST = 1.15, 0.75
+# What a copy may send before its pace first holds it back.
+BURST_BYTES = 1 << 20
+
+
+def holds(view: Event, member: str) -> bool:
+    return any(r["member"] == member for s in view["out"] for r in s["replicas"])
+
+
+def slow_members_are_sidelined(record: Record) -> Cases:
+    for slowed in record.of("slowed"):
+        member, cured = slowed["member"], slowed["cured"]
+        maps = [view for view in record.views("shards") if view["out"]]
+        for start, end in pairwise([*slowed["starts"], cured]):
+            soon = min(start + SIDELINED_SECONDS, end)
+            left = any(start < v["end"] < soon and not holds(v, member) for v in maps)
+            named = any(
+                start < view["end"] < soon and m["name"] == member and m["sidelined"]
+                for view in record.views("status")
+                for m in view["out"]["members"]
+            )
+            yield unless(
+                left and named, f"{member} was slow at {start}: {left=}, {named=}"
+            )
+        yield unless(
+            any(
+                cured < v["start"] < cured + LET_BACK_SECONDS and holds(v, member)
+                for v in maps
+            ),
+            f"{member} was quick from {cured}, and wasn't let back",
+        )
+
+
+def capped_drains_finish(record: Record) -> Cases:
+    """The cap holds until clients outrun the copies. Then the drain ends, sooner than the cap allows."""
+    for capped in record.of("capped"):
+        moved = {
+            view["end"]: view["out"]["drain"]["bytesMoved"]
+            for view in record.views("status")
+            if view["start"] > capped["start"]
+        }
+        over = [
+            at
+            for at, count in moved.items()
+            if count > capped["cap"] * (at - capped["start"]) + BURST_BYTES
+        ]
+        yield unless(
+            all(at > capped["flooded"] for at in over),
+            f"the cap was passed at {over[:1]}, while writes were light",
+        )
+        yield unless(
+            over and destructions(record),
+            f"the drain from {capped['start']} never got past its cap",
+        )
+
+
+def survivors_are_even(record: Record) -> Cases:
+    """By the map and the keys that were written, which are all of one size, and again by what `status` says."""
+    slots = [
+        slot_of(g)
+        for g in {op["group"] for op in record.of("op") if op["phase"] == "fill"}
+    ]
+    for shrunk in record.of("shrunk"):
+        keys: Counter[str] = Counter()
+        for shard in shrunk["shards"]:
+            count = sum(
+                shard["slots"][0] <= slot <= shard["slots"][1] for slot in slots
+            )
+            keys.update({replica["member"]: count for replica in shard["replicas"]})
+        for held in [
+            {m["name"]: keys[m["name"]] for m in shrunk["members"]},
+            {m["name"]: m["bytes"] for m in shrunk["members"]},
+        ]:
+            quota = mean(held.values())
+            for member in shrunk["members"]:
+                zone = mean(
+                    held[m["name"]]
+                    for m in shrunk["members"]
+                    if m["zone"] == member["zone"]
+                )
+                yield unless(
+                    0
+                    < EMPTIEST * quota
+                    <= held[member["name"]]
+                    <= FULLEST * min(quota, zone),
+                    f"at {shrunk['end']}, {member['name']} is out of line in {held}",
+                )

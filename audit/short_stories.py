@@ -1,0 +1,317 @@
+"""Stories that need a cluster of their own: of another shape, or undisturbed for a minute."""
+
+import random
+import socket
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+from changes import FIRST_SPEC, LARGEST, SMALLEST, Changes
+from faults import SLOWDOWNS, Faults
+from home import HOSTS, ZONES, Home
+from load import READ_ALL
+from record import CLUSTER, Event, now
+from resp import Router
+from scans import scan_with_map
+from stage import busy, create, until, watched
+from workers import Workers
+
+# A shrink then lasts long enough for a slow member to be noticed, or an operator to be frozen.
+GENTLE = "256KiB"
+STORE = "orchestrator/store.redb"
+
+
+def cast(home: Home, seed: int) -> tuple[random.Random, Changes, Faults]:
+    rng = random.Random(f"{seed}/{home.path.name}")
+    return rng, Changes(home, rng), Faults(home, rng)
+
+
+def members(home: Home) -> list[Event]:
+    return list((home.view("status") or {}).get("members", []))
+
+
+def holds_a_replica(home: Home, name: str) -> bool | None:
+    shards = home.view("shards")
+    return shards and any(r["member"] == name for s in shards for r in s["replicas"])
+
+
+def slow_members(home: Home, seed: int) -> None:
+    """One member at a time turns slow: in a calm, and in shrinks that kills or a deletion of every pod then hit."""
+    rng, changes, faults = cast(home, seed)
+    load = create(home, f"--hosts {HOSTS}", FIRST_SPEC, seed)
+
+    def await_sidelining(name: str) -> None:
+        until(
+            lambda: (
+                any(m["name"] == name and m["sidelined"] for m in members(home))
+                and holds_a_replica(home, name) is False
+            ),
+            60,
+        )
+
+    def slow_one_down(slowdown: str, harm: Callable[[], None] | None) -> None:
+        changes.apply(members=LARGEST, zones=None)
+        changes.settle()
+        if harm:
+            changes.apply(members=LARGEST - 2, zones=None, drainRate=GENTLE)
+            until(changes.leavers, 5)
+        name = rng.choice([m["name"] for m in members(home) if not m["stage"]])
+        start = home.run(f"chaos slow {name} {slowdown}")["start"]
+        await_sidelining(name)
+        if harm:
+            harm()
+        changes.apply(drainRate="auto")
+        changes.settle()
+        # A restart of every pod may have given it its place back.
+        again = now()
+        await_sidelining(name)
+        load.each(load.write_to_each(home.view("shards")), "sidelined", 20)
+        faults.heal()
+        cured = now()
+        until(lambda: holds_a_replica(home, name), 150)
+        home.record.add("slowed", member=name, starts=[start, again], cured=cured)
+
+    with watched(home, load):
+        load.fill(groups=600, size=40_000)
+        harms = [None, faults.kill_members, faults.delete_pods]
+        with busy(load):
+            for slowdown, harm in zip(rng.sample(SLOWDOWNS, len(harms)), harms):
+                slow_one_down(slowdown, harm)
+        changes.settle()
+
+
+def hung_operators(home: Home, seed: int) -> None:
+    """The first hangs in mid-shrink. The second outlives its replacement, and wakes after its shrink was cancelled."""
+    _, changes, faults = cast(home, seed)
+    load = create(home, f"--hosts {HOSTS}", FIRST_SPEC | {"drainRate": GENTLE}, seed)
+
+    def hang(size: int, outlives: bool) -> None:
+        changes.scale(size)
+        until(changes.leavers, 5)
+        (old,) = home.pods("operator")
+        # A frozen agent can't kill it.
+        agent = [h["pid"] for h in home.view("get hosts") if h["name"] == old["host"]]
+        home.signal([old["pid"], *agent] if outlives else [old["pid"]], SIGSTOP)
+        start = now()
+        if outlives:
+            changes.cancel()
+        until(lambda: set(faults.operator()) - {old["pid"]}, 60)
+        if outlives:
+            until(lambda: not any(m["stage"] for m in members(home)), 20)
+            before, lives = home.view("ledger"), home.owns(old["pid"])
+            home.signal([old["pid"]], SIGCONT)
+            time.sleep(4)
+            after = home.view("ledger")
+            home.record.add("woken", lived=lives, before=before, after=after)
+            home.signal(agent, SIGCONT)
+        changes.settle()
+        until(lambda: not home.owns(old["pid"]), 5)
+        home.record.add("hung", pid=old["pid"], start=start, left=home.owns(old["pid"]))
+
+    with watched(home, load):
+        load.fill(groups=600, size=20_000)
+        with busy(load):
+            hang(LARGEST - 2, outlives=False)
+            hang(SMALLEST, outlives=True)
+
+
+def outrun_copies(home: Home, seed: int) -> None:
+    """A cap holds a drain back while writes are light, and yields once they outrun its copies."""
+    rng, changes, _ = cast(home, seed)
+    cap = 8 << 10
+    spec = {
+        "members": 4,
+        "coordinators": 3,
+        "shards": 4,
+        "drainRate": f"{cap >> 10}KiB",
+    }
+    load = create(home, "--hosts a=2,b=1,c=1", spec, seed)
+
+    def overwrite(group: str) -> None:
+        client, value = load.client(f"flood-{group}", 15), rng.randbytes(128 << 10)
+        while not flood.stopping.wait(0.02):
+            unique = b"%d " % next(load.serial) + value
+            client.attempt(group, [[["SET", "a", unique]]], "flood")
+        client.router.reset()
+
+    with watched(home, load):
+        load.fill(groups=400, size=40_000)
+        writes = load.write_to_each(home.view("shards"))
+        flood = Workers(overwrite, [(group,) for group, _ in writes])
+        with busy(load):
+            start = now()
+            changes.ask(f"scale {CLUSTER} --members 3", {"members": 3})
+            time.sleep(8)
+            flooded = now()
+            flood.start()
+            try:
+                changes.settle()
+            finally:
+                flood.stop()
+            home.record.add("capped", start=start, flooded=flooded, cap=cap)
+
+
+def free_ports(count: int) -> range:
+    """Below those that Ebb and the kernel give out. Runs side by side draw different ones."""
+    while True:
+        first = random.SystemRandom().randrange(2000, 9000, count)
+        try:
+            for port in range(first, first + count):
+                socket.create_server(("127.0.0.1", port)).close()
+        except OSError:
+            continue
+        return range(first, first + count)
+
+
+def reused_ports(home: Home, seed: int) -> None:
+    """With no port to spare, a new member gets a removed one's, to which a client is still connected."""
+    rng, changes, faults = cast(home, seed)
+    ports, zones = free_ports(7), {"a": 2, "b": 2, "c": 2}
+    spec = {"members": 6, "coordinators": 3, "shards": 12}
+    load = create(
+        home, f"--hosts a=1,b=1,c=1 --ports {ports[0]}-{ports[-1]}", spec, seed
+    )
+
+    def owners() -> dict[str, str]:
+        return {pod["address"]: pod["name"] for pod in home.pods("member")}
+
+    def replace_one_in(zone: str) -> None:
+        writes = load.write_to_each(home.view("shards"))
+        client, before = load.client(f"keeper{next(load.serial)}", 15), owners()
+        old_map = client.router.addresses()
+        for address in old_map:
+            client.router.connection_to(address)
+        for counts in [zones | {zone: 1}, zones]:
+            changes.apply(members=sum(counts.values()), zones=counts)
+            changes.settle()
+        heirs = [name for at, name in owners().items() if before.get(at, name) != name]
+        until(lambda: any(s["primary"] in heirs for s in home.view("shards")), 20)
+        start, leaders = now(), {s["primary"] for s in home.view("shards")}
+        stuck = [
+            g for g, step in writes if not client.insist(g, step, "keep", now() + 3)
+        ]
+        client.router.reset()
+        if leaders.intersection(heirs):
+            home.record.add("reused", heirs=heirs, start=start, unanswered=stuck)
+        scan_with_map(load.url, old_map, home.record)
+
+    with watched(home, load):
+        load.fill(groups=200, size=1000)
+        reads = [(group, [READ_ALL]) for group in load.groups]
+        with busy(load):
+            for zone in rng.sample(list(zones), 2):
+                replace_one_in(zone)
+            home.run(f"chaos down {rng.choice(list(zones))}")
+            load.each(reads, "two zones left", 20)
+            faults.heal()
+            changes.settle()
+
+
+def even_shrink(home: Home, seed: int) -> None:
+    """Evenly spread data, and no other load, so that what each survivor holds is known."""
+    rng, changes, faults = cast(home, seed)
+    load = create(
+        home, f"--hosts {HOSTS}", FIRST_SPEC | {"members": 15, "shards": 128}, seed
+    )
+    with watched(home, load):
+        load.fill(groups=5000, size=8000)
+        for size in [rng.randint(9, 11), rng.randint(6, 7)]:
+            changes.ask(f"scale {CLUSTER} --members {size}", {"members": size})
+            faults.linger(0.5)
+            faults.delete_pods()
+            changes.settle()
+            home.record.add("shrunk", shards=home.view("shards"), members=members(home))
+
+
+def old_maps(home: Home, seed: int) -> None:
+    """A client scans by its map of a small cluster, after a growth and after members lost their disks."""
+    _, changes, faults = cast(home, seed)
+    spec = FIRST_SPEC | {"members": 5, "drainRate": "auto"}
+    load = create(home, f"--hosts {HOSTS}", spec, seed)
+
+    def grow() -> None:
+        changes.apply(members=15, zones=None)
+
+    def shrink() -> None:
+        changes.scale(LARGEST - 2)
+
+    def move() -> None:
+        home.run("delete pods --all --new-addresses")
+
+    with watched(home, load):
+        load.fill(groups=600, size=1000)
+        maps = []
+        faults.take_snapshot()
+        with busy(load):
+            for step in [grow, faults.old_disk, faults.empty_disks, move, shrink]:
+                maps.append(Router(load.url, 15).addresses())
+                step()
+                changes.settle()
+                for addresses in {tuple(maps[0]), tuple(maps[-1])}:
+                    scan_with_map(load.url, list(addresses), home.record)
+
+
+def broken_hardware(home: Home, seed: int) -> None:
+    """Bits flip, disks hang, a member stays dead and a host is lost for good, each during a change of size."""
+    rng, changes, faults = cast(home, seed)
+    load = create(home, f"--hosts {HOSTS}", FIRST_SPEC, seed)
+
+    def flip_bits() -> None:
+        fullest = max(changes.staying_coordinators(), key=lambda m: m["bytes"])
+        for place in ["coordinator", "log", "table"]:
+            home.run(f"chaos flip-bit {fullest['name']} --in {place}")
+        faults.linger()
+        faults.delete_pods()
+
+    def hang_disks() -> None:
+        pods = [rng.choice(faults.members_in([z])) for z in faults.some_zones(2)]
+        names = " ".join(pod["name"] for pod in pods)
+        home.run(f"chaos slow {names} --disk 1h")
+        # Members take a moment to learn of a slowdown.
+        time.sleep(1)
+        load.each(load.write_to_each(home.view("shards")), "hung disks", 20)
+        faults.heal()
+        # A sync that has begun takes its full time.
+        faults.chaos(f"kill {names}")
+
+    def lose_a_member() -> None:
+        changes.apply(replaceAfter="3s")
+        home.run(f"chaos down {rng.choice(changes.staying_coordinators())['name']}")
+        changes.settle()
+        changes.apply(replaceAfter=None)
+
+    def lose_a_host() -> None:
+        host = rng.choice(changes.staying_coordinators())["host"]
+        home.run(f"chaos down {host}")
+        until(lambda: len(faults.agents()) < 2 * len(ZONES), 15)
+        changes.ask(f"forget {host}")
+
+    with watched(home, load):
+        load.fill(groups=600, size=40_000)
+        harms = [*rng.sample([flip_bits, hang_disks, lose_a_member], 3), lose_a_host]
+        with busy(load):
+            for harm in harms:
+                changes.resize()
+                home.record.add("action", name=harm.__name__)
+                harm()
+                changes.settle()
+
+
+def lost_store(home: Home, seed: int) -> None:
+    """In mid-shrink. The ledger and the generation start again, so they are watched only from then on."""
+    _, changes, faults = cast(home, seed)
+    load = create(home, f"--hosts {HOSTS}", FIRST_SPEC | {"drainRate": "1MiB"}, seed)
+    load.fill(groups=600, size=20_000)
+    with ExitStack() as watch, busy(load):
+        home.run(f"scale {CLUSTER} --members {SMALLEST}")
+        until(changes.leavers, 5)
+        home.signal([home.orchestrator()], SIGKILL)
+        faults.linger(1)
+        (home.path / STORE).rename(home.path / "lost-store")
+        home.run("up")
+        until(lambda: home.view("get clusters"), 30)
+        watch.enter_context(watched(home, load))
+        faults.delete_pods()
+        changes.settle()
+        home.record.add("adopted", wanted=SMALLEST, members=members(home))
