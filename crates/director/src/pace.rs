@@ -32,6 +32,9 @@ const SPEED_UP: f64 = 1.2;
 const SLOW_DOWN: f64 = 0.7;
 /// Fewer requests in a window say nothing about latency.
 const ENOUGH_REQUESTS: u64 = 20;
+/// A shorter silence may be a new leader's first window, or a restart that clients are waiting out. Lifting the
+/// budget then would start every copy at once, and none can be called back.
+const NO_CLIENTS_AFTER: Duration = Duration::from_secs(2);
 const WINDOW: Duration = HEARTBEAT_INTERVAL;
 
 #[derive(Clone, Copy)]
@@ -65,6 +68,7 @@ pub(crate) struct Sample {
 pub(crate) struct Pace {
     pub sample: Sample,
     window_start: Time,
+    clients_seen: Time,
     /// The tail of latency while nothing is being copied. 0 until measured.
     pub calm_micros: f64,
     /// Bytes a second into all receivers together. `None` while no client would notice.
@@ -84,6 +88,7 @@ impl Pace {
         Self {
             sample: Sample::default(),
             window_start: now,
+            clients_seen: now,
             calm_micros: calm_micros as f64,
             budget: Some(ONE_MACHINE.first),
             bounds: ONE_MACHINE,
@@ -112,8 +117,13 @@ impl Pace {
         let copy_rate = sample.copied_bytes as f64 / seconds;
         smooth(&mut self.requests_per_second, sample.answered.requests as f64 / seconds, 0.3);
         smooth(&mut self.copy_bytes_per_second, copy_rate, 0.3);
+        if self.requests_per_second >= ENOUGH_REQUESTS as f64 {
+            self.clients_seen = now;
+        }
         if sample.answered.requests < ENOUGH_REQUESTS {
-            self.budget = (self.requests_per_second >= ENOUGH_REQUESTS as f64).then_some(self.budget());
+            let has_had_clients = self.calm_micros > 0.0;
+            let patience = if has_had_clients { NO_CLIENTS_AFTER } else { Duration::ZERO };
+            self.budget = (now <= self.clients_seen + patience).then_some(self.budget());
             return;
         }
         smooth(&mut self.mean_request_micros, sample.answered.mean_micros(), 0.3);
@@ -195,5 +205,22 @@ impl Director {
                 self.actions.push(Action::Send { session: session.id, order });
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_leader_keeps_the_budget_until_it_knows_that_there_are_no_clients() {
+        let start = Time::default();
+        let mut pace = Pace::new(start, 15_000);
+        pace.survivors = 54;
+        let first = pace.copies_at_once();
+        pace.adjust(start + WINDOW, true);
+        assert_eq!(pace.copies_at_once(), first);
+        pace.adjust(start + WINDOW + NO_CLIENTS_AFTER, true);
+        assert_eq!(pace.copies_at_once(), f64::INFINITY);
     }
 }
