@@ -50,6 +50,46 @@ Nobody was sidelined in any of these:
 | 300 members on one core, shrunk to 180 under load (write p50 1.2 s) | not counted |
 | `ebb demo`, 90 to 54 under 150,000 writes/s on one real disk; `ebb measure steady --quick` | not counted |
 
+## Real packet loss
+
+**The wrong guess** was that `ebb chaos slow --loss 5` is like losing 5% of packets. It holds every such packet for 200 ms, so all of
+a member's links are slow in every second. Real TCP repairs most losses within a round trip, and leaves a stall here and there.
+On 15 machines of 4 cores under 25,000 writes/s, a capped disk was sidelined in 4 s (write p99 in 5 s windows: 79, 51, 51, 35 and
+29 ms, against a calm 28 to 33). A member that lost 5% of its packets was never sidelined, and p99 stayed at 150 to 264 ms.
+
+| Option | Verdict |
+| --- | --- |
+| Blame a member for fewer than half of its peers | Not built. One stall has two ends, and a second holds too few to choose |
+| Read the kernel's count of retransmissions | Not built. It counts losses that cost nothing, and the simulator has no such count |
+| **Count the seconds with a stall, of the last 10** | Uses the waits that members already report, and one long pause counts once |
+
+Three versions of the count failed in the director's model, where links stall at random:
+
+- Charging both ends of a stall hid two lossy members: each made the other's peers look lossy. Now the end that stalls more is charged.
+- A lossy member passed its trial, as 5 quiet seconds are common. A trial of the network is now longer, and any stall counts against it.
+- With 8% of all links stalling each second, the older rule sidelined 11 of 90 sound members in 10 minutes: half of a few peers
+  can stall at once by chance. The others' stalls now raise its bar. Then none was sidelined at 2.4, 4.8 or 8%, in 10 minutes of
+  90 members or an hour of 15.
+
+`experiments/packet-loss/run` reproduces the miss on one machine, with 15 members, 25,000 writes/s and 5,000 reads/s. One member
+is in a network namespace of its own, and a share of what it sends is dropped. There 2% does what 5% did between machines.
+
+| Loss | Sidelined after | Write p99 in 5 s windows: until then; afterwards |
+| --- | --- | --- |
+| 2%, before the count (two runs of 45 s) | Never | 116 to 762 ms |
+| 2% (three runs) | 6, 12 and 12 s | 73 to 169; 2 to 37 |
+| 5% | 4 s | 196; 50 and then 2 to 41 |
+| 1%, for 40 s, with an early version of the count | Never | 1 to 90, and under 8 in all but two |
+
+On the 15 machines, 5% loss is now sidelined after 8.5 s, and stayed so for all 142 s of the loss.
+
+With the count, and the machine shared with other heavy work, nobody was sidelined in these:
+
+| Run | Most strikes |
+| --- | --- |
+| 30 to 18 (twice) and 90 to 54 on one real disk under 40,000 writes/s, with every pod deleted midway; worst p99 432 to 688 ms | 0 |
+| 15 members on 2 cores, saturated by 512 clients, by pipelines, by one key, and by 16 KiB values at Zipf 1.5 | 1, none for stalls |
+
 ## What went wrong
 
 - **A distant zone was blamed.** The first version allowed for distance by the quickest answer between two zones. With a delay that
