@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use nix::{time::ClockId, unistd::Pid};
 use procfs::process::Process;
 
 #[derive(Clone, Copy, Default)]
@@ -28,7 +29,7 @@ pub async fn survey(pids: &[u32], duration: Duration) -> Result<Survey> {
     let usage = |(&pid, (used, since)): (&u32, (f64, Instant))| {
         let status = Process::new(pid as i32)?.status()?;
         Ok(Usage {
-            cpu_percent: (cpu_seconds(pid)?.0 - used).max(0.0) / since.elapsed().as_secs_f64() * 100.0,
+            cpu_percent: (cpu_seconds(pid)?.0 - used) / since.elapsed().as_secs_f64() * 100.0,
             private_mib: status.rssanon.unwrap_or(0) as f64 / 1024.0,
             threads: status.threads as f64,
         })
@@ -54,13 +55,29 @@ fn summarise(fold: impl Fn(fn(&Usage) -> f64) -> f64) -> Usage {
     }
 }
 
-/// Of the threads that it has now. A process's own count is in steps of 10 ms, more than an idle member uses.
+/// `/proc` counts a process's in steps of 10 ms, more than an idle member uses, and forgets a thread's when it ends.
 pub fn cpu_seconds(pid: u32) -> Result<(f64, Instant)> {
-    let threads = Process::new(pid as i32)?.tasks()?.flatten();
-    let nanos: u64 = threads.filter_map(|thread| thread.schedstat().ok()).map(|it| it.sum_exec_runtime).sum();
-    Ok((nanos as f64 / 1e9, Instant::now()))
+    let used = ClockId::pid_cpu_clock_id(Pid::from_raw(pid as i32))?.now()?;
+    Ok((Duration::from(used).as_secs_f64(), Instant::now()))
 }
 
 pub fn loopback_bytes() -> Result<u64> {
     Ok(procfs::net::dev_status()?.get("lo").map_or(0, |device| device.sent_bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_time_of_a_thread_that_has_ended_still_counts() {
+        let used = || cpu_seconds(std::process::id()).unwrap().0;
+        let spin = move || {
+            let goal = used() + 0.05;
+            while used() < goal {}
+            goal
+        };
+        let goal = std::thread::spawn(spin).join().unwrap();
+        assert!(used() >= goal);
+    }
 }
