@@ -26,7 +26,7 @@ search, the ticks, and a primary's probes. The next run finished, and was writab
 9,609 such reports against 407 about others, and probes every 200 ms for syncs that were merely queued took all the cores. Now
 those reports count as congestion too, and complaints must last 30 s, where the first version asked for 8. On the same crowded disk
 the drains then went on steadily. The benchmark still failed there, twice: the request to delete the pods timed out. The second time, the
-orchestrator's sync was seen waiting in the kernel's writeback throttle.
+orchestrator's sync was seen waiting in the kernel's writeback throttle. [crowded-disk.md](crowded-disk.md) has the cure.
 
 The price: faults in three or more zones that leave the members in touch with the leader look like overload, and waited 30 s.
 [slow-replicas.md](slow-replicas.md#scattered-faults) narrows that.
@@ -42,16 +42,41 @@ The profile is flat. Members' wake-ups dominate, at about 100 µs each with cold
 | A route is broadcast only if its primary changed, and routes travel in runs | A restart's traffic at 90, 300 and 1,000 members: 4.6, 26 and 150 MB, to 4.5, 18.5 and 100 MB |
 | Niceness -15 for coordinators, where allowed (these runs were root's) | The slowest `status` or dry run in a 1,000-member shrink: 2.8 s, to 1.0 and 1.5 s |
 
-Restart traffic still has a term of members times shards, because any member must be able to tell a client the whole map. It is
-100 kB a member at 1,000.
-
 Three runs were writable after 16.6, 22.6 and 18.7 s. The pods used about 300 s of processor time until then, much of it on the drains
 that the first clusters had resumed, so about 10 s is the floor as things stand. Holding copies after a slow roll call was tried
 and taken out: most leaders are elected after their members have started, so it seldom applied. In the last run, four agents of 15 noted a start up to
-10 s after it happened, which probably kept two clusters' coordinators from learning each other's addresses. The cause isn't known.
+10 s after it happened, which probably kept two clusters' coordinators from learning each other's addresses.
 
 At 90 members the same path takes 160 to 190 ms from the deletion to the last pod's start, and 30 to 90 ms from the last store's
 opening to convergence. The rest is log replay.
+
+## The second round
+
+`ebb measure control-plane` on ext4, one run at `9df5501` and one at `49732be`, with other work on the machine:
+
+| | Before | After |
+| --- | --- | --- |
+| A restart's traffic at 90, 300 and 1,000 members | 3.3, 15.7 and 85 MB | 3.5, 13.7 and 46 MB |
+| An idle leader at those sizes, of a core | 2.3, 5.0 and 15.8% | 1.6, 4.2 and 12.1% |
+| Another coordinator | 0.30 to 0.32% | 0.11 to 0.13% |
+| Any other member | 0.074 to 0.083% | 0.042 to 0.047% |
+
+**Restart traffic grew 25 times for 11 times the members,** because each was told of every other at about 40 bytes, mostly a boot id, and
+then told again by the next broadcast. Telling a member only of its partners would be linear, but any member must be able to give a client
+the whole map. So it still hears of all, but of a boot only where they share a shard, and a stranger costs 4 bytes. The square term remains; the
+total now grows 13 times.
+
+**An idle coordinator was over a member's budget of 0.2%,** woken by ten heartbeats a second. A longer election timeout would have slowed
+failover. Instead the leader of a cluster with no changes and no clients sends one every 300 ms and says so, and followers sleep through
+the ticks between, with the same 0.7 s timeout. The leader itself stays over the budget: it exchanges four messages a second with every
+member, and fewer would delay noticing a frozen one.
+
+**Holding drains after a restart came back.** The first version went by a slow roll call, which seldom applied. This one goes by how
+long the shards take to serve after the election: beyond 1 s, drains wait six times the excess, for 12 s at most. A fixed pause would cost
+every lone cluster, which returns in under a second. Its effect was not measured apart from the changes in [crowded-disk.md](crowded-disk.md).
+
+**A wrong measure.** A process's CPU time was summed over its living threads, so an agent whose idle workers ended during the survey
+seemed to use nothing. The benchmarks now read the process's clock. The table above used the old sum, for members, whose threads last.
 
 ## A shrink that destroyed no volume for 50 s
 

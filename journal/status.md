@@ -26,6 +26,22 @@ absent when no such request has been open for 3 s. After 30 s it deletes the pod
 checks and not the time, so a pause of the whole machine restarts nothing. The agent could have done this, but it can't tell a hung operator
 from an idle one, nor fence it.
 
+## An answer within a second
+
+In a shrink of 1,000 members, 3 of about 100 calls of `status` or `--dry-run` took over 1 s. The orchestrator waited 0.9 s for the leader, and
+1.3 s for a muster. And a question asked just after every pod was deleted searched its first, dead addresses until it timed out, so
+`wait` took 1.1 or 1.5 s instead of 0.12. The search now follows new addresses, and a person's question has a deadline of 0.7 s.
+
+| At the deadline | Verdict |
+|---|---|
+| Say that the database is down | Built first. It is false of a cluster that is only slow |
+| Always show the last figures | It would hide the first seconds of a real outage |
+| **Show them, with their age, only within 5 s of an answer that came late** | Lateness is evidence of overload. Old figures never count as converged, and nothing is decided on them |
+
+A muster that is still out at the deadline is waited for only if the answer would otherwise be `converged`. In the next 1,000-member shrink the slowest of
+73 calls took 759 ms. One showed old figures, and three said that the database was down. That was true at the deletion. But it was also
+said once while a coordinator was being replaced, probably because the new leader was still sending 1,000 members their maps.
+
 ## Time left
 
 The estimate was bytes left over the leader's smoothed rate, or over the operation's average when there was none. The first decays toward
