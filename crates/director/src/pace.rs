@@ -6,7 +6,7 @@ use std::time::Duration;
 use ebb_protocol::Time;
 use ebb_protocol::control::{Answered, HEARTBEAT_INTERVAL, Order};
 
-use crate::roster::Presence;
+use crate::roster::{Presence, Session};
 use crate::{Action, ClusterMap, Director};
 
 const MIB: f64 = (1 << 20) as f64;
@@ -15,7 +15,10 @@ const USUAL_RATE: f64 = 256.0 * MIB;
 /// For members that share one machine, and so perhaps one disk.
 const ONE_MACHINE: Bounds = Bounds { first: 1400.0 * MIB, least: 240.0 * MIB, least_copies: 6.0 };
 /// For each of many machines, whose disks and links add up.
-const EACH_MACHINE: Bounds = Bounds { first: 160.0 * MIB, least: 64.0 * MIB, least_copies: 3.0 };
+const EACH_MACHINE: Bounds =
+    Bounds { first: 240.0 * MIB, least: 64.0 * MIB, least_copies: COPIES_FROM_OTHER_MACHINES as f64 };
+/// Into a fast receiver. More are a little quicker, but a crash wastes half of each.
+const COPIES_FROM_OTHER_MACHINES: usize = 4;
 /// The budget is spent on as few copies as this rate allows. Each waits for the disk after every piece, and so
 /// seldom reaches it on a busy one: their number then bounds what is queued in front of the logs.
 const RATE_OF_ONE_COPY: f64 = 96.0 * MIB;
@@ -27,6 +30,9 @@ const LEAST_RATE: f64 = MIB;
 /// The tail of latency may rise by this factor, or to this many microseconds if that is more.
 const TOLERATED_FACTOR: f64 = 1.8;
 const TOLERATED_MICROS: f64 = 14_000.0;
+/// Machines that stay take on the leavers' clients, which raises latency however slow the copies are. What is
+/// tolerated grows with their load, up to this factor.
+const MOST_CROWDING: f64 = 1.5;
 /// The most that one window changes the budget.
 const SPEED_UP: f64 = 1.2;
 const SLOW_DOWN: f64 = 0.7;
@@ -76,6 +82,8 @@ pub(crate) struct Pace {
     bounds: Bounds,
     survivors: usize,
     spans_machines: bool,
+    /// The machines that are in use over those that stay.
+    crowding: f64,
     /// What each receiver was last allowed.
     cap: Option<u64>,
     pub requests_per_second: f64,
@@ -94,6 +102,7 @@ impl Pace {
             bounds: ONE_MACHINE,
             survivors: 0,
             spans_machines: false,
+            crowding: 1.0,
             cap: None,
             requests_per_second: 0.0,
             mean_request_micros: 0.0,
@@ -135,7 +144,7 @@ impl Pace {
             self.budget = Some(self.bounds.first);
             return;
         }
-        let tolerated = (self.calm_micros * TOLERATED_FACTOR).max(TOLERATED_MICROS);
+        let tolerated = (self.calm_micros * TOLERATED_FACTOR).max(TOLERATED_MICROS) * self.crowding;
         // A budget far above the real rate would take many windows to bite.
         let ceiling = (3.0 * self.copy_bytes_per_second).max(self.bounds.first);
         let factor = (tolerated / latency).sqrt().clamp(SLOW_DOWN, SPEED_UP);
@@ -151,7 +160,11 @@ impl Pace {
 
     /// Into one receiver. With two, one transfers while the other starts or ends.
     pub fn copies_for_each(&self) -> usize {
-        if self.spans_machines && self.expected_rate() > RATE_OF_TWO_COPIES { 3 } else { 2 }
+        if self.spans_machines && self.expected_rate() > RATE_OF_TWO_COPIES {
+            COPIES_FROM_OTHER_MACHINES
+        } else {
+            2
+        }
     }
 
     fn budget(&self) -> f64 {
@@ -174,15 +187,22 @@ fn smooth(average: &mut f64, value: f64, weight: f64) {
     *average = if *average == 0.0 { value } else { *average + weight * (value - *average) };
 }
 
+/// Hosts with one address are taken to be one machine.
+fn count_machines<'a>(sessions: impl Iterator<Item = &'a Session>) -> usize {
+    sessions.map(|session| session.start.address.ip()).collect::<BTreeSet<_>>().len()
+}
+
 impl Director {
-    /// Fits the budget to the machines that can receive. Hosts with one address are taken to be one machine.
+    /// Fits the budget to the machines that can receive.
     pub(crate) fn size_pace(&mut self) {
         let staying = self.roster.members.values().filter(|member| !member.is_leaving());
         let sessions: Vec<_> = staying.filter_map(Presence::live_session).collect();
         self.pace.survivors = sessions.len();
-        let machines: BTreeSet<_> = sessions.iter().map(|session| session.start.address.ip()).collect();
-        self.pace.spans_machines = machines.len() > 1;
-        self.pace.resize(Bounds::new(machines.len()));
+        let machines = count_machines(sessions.into_iter());
+        let in_use = count_machines(self.roster.members.values().filter_map(Presence::live_session));
+        self.pace.spans_machines = machines > 1;
+        self.pace.crowding = (in_use as f64 / machines.max(1) as f64).clamp(1.0, MOST_CROWDING);
+        self.pace.resize(Bounds::new(machines));
     }
 
     /// Tells each receiver its cap, unless it has nearly that one already.

@@ -248,7 +248,7 @@ fn auto_pace_grows_with_the_machines_even_when_clients_are_slowed() {
         let mut cluster = Cluster::empty(1, Settings::default());
         cluster.on_one_machine = on_one_machine;
         let mut cluster = cluster.create(&[zone_size; 5], 128 * zone_size as u32, 64 * MIB);
-        cluster.latency = Some(|rate| if rate > 0 { 20_000 } else { 4_000 });
+        cluster.latency = Some(|rate| if rate > 0 { 30_000 } else { 4_000 });
         cluster.run_for(seconds(2));
         cluster.exclude(&cluster.pick(&[zone_size / 3; 5]));
         cluster.run_for(seconds(5));
@@ -261,6 +261,24 @@ fn auto_pace_grows_with_the_machines_even_when_clients_are_slowed() {
             (rate_for_each_survivor(zone_size, false), rate_for_each_survivor(zone_size, true));
         assert!((55..70).contains(&apart) && together < 25, "{apart} and {together} MiB/s");
     }
+}
+
+#[test]
+fn auto_pace_allows_for_the_clients_that_crowd_onto_the_machines_that_stay() {
+    let rate_for_each_survivor = |leavers: [usize; 5]| {
+        let mut cluster = Cluster::empty(1, Settings::default());
+        cluster.on_one_machine = false;
+        let mut cluster = cluster.create(&[6; 5], 1024, 256 * MIB);
+        cluster.latency = Some(|rate| if rate > 0 { 20_000 } else { 4_000 });
+        cluster.run_for(seconds(2));
+        cluster.exclude(&cluster.pick(&leavers));
+        cluster.run_for(seconds(5));
+        let before = cluster.totals.copied_bytes;
+        cluster.run_for(seconds(4));
+        (cluster.totals.copied_bytes - before) / 4 / MIB / (30 - leavers.iter().sum::<usize>()) as u64
+    };
+    let (few_leave, many_leave) = (rate_for_each_survivor([1; 5]), rate_for_each_survivor([2; 5]));
+    assert!(few_leave < 70 && many_leave > 90, "{few_leave} and {many_leave} MiB/s");
 }
 
 #[test]
