@@ -10,7 +10,7 @@ from typing import Any
 from judge_removal import whole
 from record import Cases, Event, Record, unless
 
-# "After 30 to 40 s", and a second for the next one to start.
+# "After 30 to 41 s".
 OPERATOR_SECONDS = 41.0
 TEXT, NUMBER, NULL = str, (int, float), type(None)
 PLACED = {"name": TEXT, "host": TEXT, "zone": TEXT}
