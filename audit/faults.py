@@ -13,6 +13,8 @@ SLOWDOWNS = ["--disk 400ms", "--link 150ms", "--loss 30"]
 class Faults:
     def __init__(self, home: Home, rng: random.Random) -> None:
         self.home, self.rng = home, rng
+        self.signalled: list[int] = []
+        # Those of them that were seen to have stopped, and since when.
         self.frozen: list[tuple[Event, float]] = []
         self.snapshot: str | None = None
 
@@ -35,7 +37,9 @@ class Faults:
         return self.rng.sample(pods, min(1, len(pods)))
 
     def freeze(self, pods: list[Event], takes: float = 0.1) -> None:
-        self.home.signal([pod["pid"] for pod in pods], SIGSTOP)
+        pids = [pod["pid"] for pod in pods]
+        self.home.signal(pids, SIGSTOP)
+        self.signalled += pids
         time.sleep(takes)
         self.frozen += [(pod, now()) for pod in pods if is_stopped(pod["pid"])]
 
@@ -43,8 +47,8 @@ class Faults:
         for pod, since in self.frozen:
             if is_stopped(pod["pid"]):
                 self.home.record.add("frozen", member=pod["name"], start=since)
-        self.home.signal([pod["pid"] for pod, _ in self.frozen], SIGCONT)
-        self.frozen = []
+        self.home.signal(self.signalled, SIGCONT)
+        self.signalled, self.frozen = [], []
 
     def heal(self) -> None:
         self.thaw()
