@@ -23,6 +23,9 @@ const WITNESSES: usize = 2;
 /// Less than this in a window slows no sound member down.
 const LIGHT_BYTES: u64 = 1 << 20;
 const LIGHT_REQUESTS: u64 = 1000;
+/// A member that logs this much in a window is at its limit, not faulty. A bulk load queues up at whichever is
+/// slowest, however slightly, and would move on to the next.
+const BULK_BYTES: u64 = 32 << 20;
 /// A member with this many times the mean of requests may be behind with its own work.
 const HOT_BY: u64 = 3;
 
@@ -48,7 +51,7 @@ impl Work {
 pub(crate) enum Verdict {
     Quick,
     Slow(Slowness),
-    /// Slow, but busier than those that were quick; or between two stalls.
+    /// Slow, but under a bulk load or busier than those that were quick; or between two stalls.
     Excused,
 }
 
@@ -259,6 +262,9 @@ impl Court<'_> {
                 return Verdict::Quick;
             }
             let work = |member: &MemberId| self.work.get(member).copied().unwrap_or_default();
+            if work(&member).logged_bytes >= BULK_BYTES {
+                return Verdict::Excused;
+            }
             let as_busy = others().filter(|(_, other)| work(other).is_at_least_half_of(&work(&member)));
             let own_delay = self.own_delays.get(&member).copied().unwrap_or_default();
             match percentile(as_busy) {

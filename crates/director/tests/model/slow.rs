@@ -187,6 +187,16 @@ fn nobody_is_blamed_for_a_whole_zone_with_an_uneven_link_or_slow_disks() {
 }
 
 #[test]
+fn the_member_at_which_a_bulk_load_queues_is_blamed_only_if_it_stays_slow_afterwards() {
+    let mut cluster = loaded(&[3; 5], MIB);
+    timing(&mut cluster).bulk_load = true;
+    slow_disks(&mut cluster, [SLOW]);
+    watch(&mut cluster, seconds(30), |cluster| cluster.epoch_changes() == 0);
+    timing(&mut cluster).bulk_load = false;
+    assert!(cluster.run_until(|cluster| !serves(cluster, SLOW)) <= seconds(6));
+}
+
+#[test]
 fn a_member_is_not_blamed_for_the_copies_that_it_receives() {
     let mut cluster = loaded(&[3; 5], 200 * MIB);
     timing(&mut cluster).receiving = millis(80);

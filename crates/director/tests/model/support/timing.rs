@@ -26,6 +26,8 @@ pub struct Timing {
     pub stalls: BTreeMap<MemberId, f64>,
     /// It takes 20 MiB a second, and the others next to nothing.
     pub hot_shard: Option<ShardId>,
+    /// Every shard takes that much.
+    pub bulk_load: bool,
 }
 
 fn samples(each: Duration, bytes: u64) -> Samples {
@@ -49,7 +51,7 @@ impl Cluster {
         for record in self.map.records().filter(|record| record.names(me)) {
             waits.disk = samples(sync(me), 0);
             let Some(active) = record.active.as_ref().filter(|it| it.epoch.primary == me) else { continue };
-            let bytes = if timing.hot_shard == Some(record.id) { 5 << 20 } else { 100 };
+            let bytes = if timing.bulk_load || timing.hot_shard == Some(record.id) { 5 << 20 } else { 100 };
             let replicas = active.epoch.replicas.iter().map(|replica| replica.member);
             for other in replicas.chain(record.copies.iter().map(|copy| copy.to)) {
                 if other != me
