@@ -110,6 +110,12 @@ member is in 3 to 12% of the shards, and a replica is replaced only when it is s
 would be a detector that swaps a lastingly slow replica for a stand-in, at the price of running on two full copies for a
 while; it isn't built. By hand, `ebb retire` of the slow host brought p99 from 158 to 31 ms in 49 s, under 50,000 writes/s.
 
+## Four cores, and a quicker copy
+
+On 15 machines of 4 cores at about `35d61db`, with 2.08 GB a member and 25,000 writes/s, two shrinks to 9 moved 149 and 152 MB/s
+into each survivor, with a worst write p99 of 29 and 28 ms. With power cut everywhere midway, the shrink took 13.3 s. A member with a
+capped disk was sidelined after 4.1 s, and p99 went back to 12 ms. Before `621bbdd`, 5% packet loss took p99 from 8 ms to between 80 and 325.
+
 ## Bugs found
 
 | Seen | Cause | Fix |
