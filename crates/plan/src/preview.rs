@@ -138,8 +138,10 @@ fn copy_rate(world: &World, preview: &Preview) -> u64 {
     let spec = &world.cluster.spec;
     let receivers = if preview.joining.is_empty() { spec.members as usize } else { preview.joining.len() };
     let assumed = drain::assumed_rate(spec, receivers);
+    // The rate is a moving average. In a pause, or with no operation, it is only what an earlier drain left of it.
+    let is_draining = world.running_operation().is_some() && !world.cluster.requests.paused;
     let goes_on = |seen: &&Observation| {
-        seen.bytes_left > 0 && seen.policy.drain_rate == spec.drain_rate.bytes_per_second()
+        is_draining && seen.bytes_left > 0 && seen.policy.drain_rate == spec.drain_rate.bytes_per_second()
     };
     let running = world.observation.filter(goes_on).map(|seen| seen.copy_bytes_per_second);
     running.filter(|&rate| rate > assumed / drain::STANDSTILL).unwrap_or(assumed).max(1)

@@ -45,6 +45,23 @@ fn the_time_left_is_right_as_soon_as_the_cluster_is_back_from_a_long_outage() {
 }
 
 #[test]
+fn a_dry_run_goes_by_the_measured_rate_only_while_a_drain_runs() {
+    let seconds_at = |model: &mut Model, rate: u64| {
+        model.database.seen.bytes_left = 1 << 30;
+        model.database.seen.copy_bytes_per_second = rate;
+        model.command(scale(5), true).unwrap().clusters[0].eta_seconds.unwrap()
+    };
+    let mut settled = Model::cluster("members: 10, shards: 1024");
+    assert_eq!(seconds_at(&mut settled, 1 << 20), seconds_at(&mut settled, 0));
+
+    let mut shrinking = long_shrink();
+    shrinking.run_for(2);
+    assert!(seconds_at(&mut shrinking, 1 << 20) > 100.0 * seconds_at(&mut shrinking, 0));
+    shrinking.ask(pause(true));
+    assert_eq!(seconds_at(&mut shrinking, 1 << 20), seconds_at(&mut shrinking, 0));
+}
+
+#[test]
 fn a_cancel_says_that_a_retirement_goes_on() {
     let mut model = Model::cluster("members: 10");
     model.ask(retire(&["a-1".into()], false));
