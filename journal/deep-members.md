@@ -1,8 +1,14 @@
 # Deep members, and running out of room
 
-Until now depth had been measured on one store, with the page cache uncapped. `ebb measure deep` and `churn` run real
-members in memory cgroups of 512 MiB. All runs here shared the machine and its disk with builds and other clusters, at load
-averages of 10 to 1,000, with spells of several thousand. docs/storage.md has the figures of the runs that finished.
+At 333 GB a member, nothing but disk use may grow with the number of keys. `ebb measure deep` and `churn` test that on real members,
+in memory cgroups of 512 MiB. docs/storage.md has the current figures. Except under "The runs with the disk to themselves", every run here shared
+the machine and its disk with builds and other clusters, at load averages of 10 to 1,000, with spells of several thousand.
+
+## One store was not enough
+
+Depth was first measured on one store, under `ulimit -d` and with the page cache uncapped. From 1 to 10 GB, restart stayed at 0.27 to 0.29 s,
+a proof at 1 ms, and memory under 240 MiB. Twenty minutes of overwrites on tmpfs peaked at 273 MiB and 1.91 times the live data, and wrote each byte
+3.7 times. It met every target, and showed none of the faults below, which need many clients, a slow disk or a small page cache. We removed it.
 
 ## Memory under overload
 
@@ -49,16 +55,55 @@ much from turning read-ahead off, since this disk's is 8 MiB. It saved a sixth o
 Warm reads from tables on tmpfs, old and new side by side three times: 179,000, 185,000 and 180,000/s against 171,000, 179,000
 and 180,000. No warmer was running at their end.
 
-## What the whole runs found
+## What the first whole runs found
 
-- `churn` went from about 40,000 to 149,000 writes/s, on a less crowded machine and with its deletions warmed. Memory then peaked
-  at 349 MiB, with 50 to 110 MiB in huge pages. A member that purges at once now also does without them. Side by side, the medians
-  were 242 and 208 MiB, and the peaks 314 and 228. The 30 minutes were not repeated.
-- Disk use reached 2.17 times the live data while another cluster was being filled. Only memory and the number of runs bring
-  back-pressure. We didn't add garbage as a third cause: after a mass deletion it would hold writes until most of the member had been
-  rewritten. Making large merges urgent when garbage is high is the next thing to try.
-- Write p99 at 10 GB was 80 and 709 ms in a phase that began on emptied caches. Split in two, it was 110 ms for the first 20 s and
-  18 ms after. Writes wait behind cold reads on their connection, which is the likely cause; no run without reads has confirmed it.
+Three runs of `deep` and one of `churn`, mostly at the same time on one disk (89500b6):
+
+| `deep` | 1 GB a member | 9.9 GB |
+|---|---|---|
+| Most private memory, MiB | 197, 225, 228 | 247, 234, 237 |
+| Restart, s | 0.62, 0.33, 0.33 | 0.36, 1.31, 0.35 |
+| Proof and deletion, ms | 27, 16, 5 | 57, 29, 40 |
+| Drain, MB/s | 173, 248, 621 | 215, 321, 220 |
+| Write p99 after the restart, ms | 19, 13, 1.5 | 80, 709, 110 |
+| Write p99 in the drain, ms | 40, 26, 24 | 29, 67, 27 |
+
+`churn` took 149,000 writes/s at a p99 of 106 ms, and missed all three of its targets. Its slowest tenth ran at 0.45 of the median, memory peaked
+at 349 MiB, and disk use at 2.17 times the live data (1.76 to 1.92 while no other cluster was being filled).
+
+**Memory.** 50 to 110 MiB was in huge pages. A member that purges at once now also does without them. Side by side for 3 minutes, the
+medians were 242 and 208 MiB, and the peaks 314 and 228.
+
+**Disk use.** Only memory and the number of runs held writers back, and large merges ran at low priority.
+
+| Option | Verdict |
+|---|---|
+| Back-pressure from the amount of garbage | Rejected. After a mass deletion it would hold writes until most of the member had been rewritten, and free nothing sooner |
+| Only make large merges urgent when garbage is high | Not built alone. Nothing would stop writers from outrunning one merge thread |
+| Each written byte owes merging, and back-pressure follows the debt (f90dc27) | Chosen. Writes go at the pace of merges, however much garbage there is |
+
+The price rises from 0 at 40% garbage to 8 bytes at 55%. Keeping a 10 GB shard's runs few takes up to 5 of them, and the other 3 free more
+than the write added. Two more things counted against the bound. Replaced tables waited to be freed with pauses, which now stop while many
+wait (f6ea021). And the benchmark had missed files that were removed but still open, so the figures above may be low (b5fc0ba).
+
+Merging by the share of garbage was wrong for small members. One with 58 MB of live data wrote all of it again after every other flush. Letting up to 60 MiB
+gather while writes go on cut the bytes written by a fifth (2872f0c).
+
+**Latency after a restart.** We blamed writes that wait behind cold reads on their own connection. That was not all: writes on other
+connections waited up to 185 ms too, because the first reads ran on the event loop and opened a dozen tables each. A deep store now opens its tables in the
+background and starts with warming on, which cut that to 57 ms (ae6fdb7). The benchmark now also times writes on connections that carry no reads.
+
+## What 10 GB doesn't show
+
+Found by arithmetic, and not by a run. At 64 MiB a table, 333 GB is over 5,000 files. That was more than stayed open, and each is in every checkpoint
+and proof. An open table also keeps its top-level indexes in memory, outside the block cache. Tables now reach 256 MiB, those of long runs have index parts four times
+as large, and open tables have a budget of 40 MiB (1a475dc).
+
+## The runs with the disk to themselves
+
+Writes among reads were at most 0.7 ms slower at p99 than writes alone, at either depth. So on a disk that isn't crowded, waiting behind cold reads
+matters little. What remains of the gap in p99 comes with the merges that the fill leaves. We had taken 15 s to be enough for them,
+but at 9.9 GB the disk's counters show them running for about 50 s.
 
 ## What a full member does
 
