@@ -77,7 +77,7 @@ fn stalls_on_one_link_or_another_are_pinned_on_the_members_that_they_share() {
 fn nobody_is_blamed_for_stalls_all_over_the_network_or_all_over_a_zone() {
     // Among 90, some members have so few partners that half of them often stall at once.
     for (in_a_zone, shards, chance) in
-        [(3, 64, 0.0003), (3, 64, 0.001), (3, 64, 0.003), (3, 64, 0.01), (18, 360, 0.01)]
+        [(3, 64, 0.0003), (3, 64, 0.001), (3, 64, 0.003), (3, 64, 0.01), (9, 64, 0.01), (18, 360, 0.01)]
     {
         let mut cluster = Cluster::new(&[in_a_zone; 5], shards, MIB);
         cluster.timing = Some(Timing::default());
