@@ -240,6 +240,8 @@ impl Director {
         let known = &mut self.shards[usize::from(shard.0)];
         match news {
             ShardNews::Prepared { activation, full } if proposed.is_some() => {
+                // Only a full replica gets this far. Once it leads, nobody else can report it filled.
+                known.damaged.remove(&from);
                 known.attempt.prepared = Some((activation, full));
             }
             ShardNews::Stuck(obstacle) if proposed.is_some() => {

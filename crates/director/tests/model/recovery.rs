@@ -89,6 +89,19 @@ fn with_no_copy_left_recover_starts_a_shard_again() {
 }
 
 #[test]
+fn a_shard_that_recover_gives_to_a_member_once_damaged_gets_its_copies_back() {
+    let (mut cluster, shard) = (Cluster::new(&[1; 3], 1, MIB), ShardId(0));
+    for member in cluster.ids() {
+        cluster.member(member).data.remove(&shard);
+        cluster.report(member, Report::Shard { shard, epoch: 1, news: ShardNews::Damaged });
+    }
+    cluster.run_for(seconds(30));
+    assert_eq!(recover(&mut cluster, false).len(), 1);
+    cluster.settle();
+    assert_eq!(cluster.observe().shards.fully_replicated, 1);
+}
+
+#[test]
 fn from_an_old_log_or_none_shards_go_on_from_the_newest_copies() {
     for has_log in [true, false] {
         let (mut cluster, old_map) = moved_cluster();
