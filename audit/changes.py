@@ -11,12 +11,12 @@ SMALLEST, LARGEST = 6, 10
 FIRST_SPEC = {"members": LARGEST, "shards": 32, "drainRate": "4MiB"}
 
 
-def document(spec: Event) -> str:
+def document(spec: Event, name: str = CLUSTER) -> str:
     return json.dumps(
         {
             "apiVersion": "ebb/v1",
             "kind": "Cluster",
-            "metadata": {"name": CLUSTER},
+            "metadata": {"name": name},
             "spec": spec,
         }
     )

@@ -158,6 +158,16 @@ def zone_spread(record: Record) -> Cases:
             )
 
 
+def spread_comes_first(record: Record) -> Cases:
+    for first in record.of("first-write"):
+        voters, members = first["status"]["coordinators"], first["status"]["members"]
+        spanned = {member["zone"] for member in members if member["name"] in voters}
+        yield unless(
+            first["written"] and len(spanned) >= first["zones"],
+            f"written by {first['end']}: {first['written']}, with coordinators in {sorted(spanned)}",
+        )
+
+
 def refused_whole(record: Record) -> Cases:
     for r in record.of("request"):
         if r["code"] in (2, 3) or "--dry-run" in r["line"]:
@@ -333,6 +343,15 @@ def rolls_back(record: Record) -> Cases:
             and new["generation"] == old["generation"] + 2,
             f"`wait` exited {r['code']}, and {old} became {new}",
         )
+
+
+def deletions_spread_no_config(record: Record) -> Cases:
+    for held in record.of("held"):
+        for member in held["members"]:
+            yield unless(
+                member["config"] == held["config"],
+                f"in a pause, {member['name']} came back with {member['config']}",
+            )
 
 
 def map_is_sound(record: Record) -> Cases:

@@ -113,6 +113,14 @@ def three_zones(record: Record) -> Cases:
                 yield unless(op["outcome"] != "ok", f"two zones acknowledged {op}")
 
 
+def lost_shards_wait(record: Record) -> Cases:
+    for wiped in record.of("wiped"):
+        yield unless(
+            not wiped["served"],
+            f"with the disks of {wiped['names']} lost, it served {wiped['served']}",
+        )
+
+
 def documented_errors(record: Record) -> Cases:
     allowed = NO_EFFECT | {"UNCERTAIN", "CLOSED"}
     for op in record.of("op"):

@@ -377,6 +377,21 @@ def the_shrink_is_forgotten_with_the_store(record: Record) -> None:
     record.of("adopted")[0]["members"] *= 2
 
 
+@breaks("first-write", "creation")
+def a_write_is_taken_under_one_coordinator(record: Record) -> None:
+    del record.of("first-write")[0]["status"]["coordinators"][1:]
+
+
+@breaks("held-config", "config")
+def a_recreated_pod_has_the_new_config(record: Record) -> None:
+    record.of("held")[0]["members"][0]["config"]["logLevel"] = "warn"
+
+
+@breaks("lost-disks", "disks")
+def empty_disks_start_afresh(record: Record) -> None:
+    record.of("wiped")[-1]["served"].append(next(answered(record, "final")))
+
+
 def slow_member_and_maps(record: Record) -> tuple[Event, list[Event]]:
     return record.of("slowed")[0], [v for v in record.views("shards") if v["out"]]
 

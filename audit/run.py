@@ -25,6 +25,11 @@ SHORT_STORIES: dict[str, Callable[[Home, int], None]] = {
     "maps": short_stories.old_maps,
     "hardware": short_stories.broken_hardware,
     "store": short_stories.lost_store,
+    "old-store": short_stories.old_store,
+    "clocks": short_stories.skewed_clocks,
+    "creation": short_stories.first_write,
+    "config": short_stories.held_config,
+    "disks": short_stories.too_few_disks,
 }
 
 

@@ -1,17 +1,21 @@
 """Stories that need a cluster of their own: of another shape, or undisturbed for a minute."""
 
 import random
+import shutil
 import socket
+import subprocess
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
+from datetime import datetime
+from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
-from changes import FIRST_SPEC, LARGEST, SMALLEST, Changes
+from changes import FIRST_SPEC, LARGEST, SMALLEST, Changes, document
 from faults import SLOWDOWNS, Faults
 from home import HOSTS, ZONES, Home
-from load import READ_ALL
-from record import CLUSTER, Event, now
+from load import READ_ALL, Load, Step, at_once
+from record import CLUSTER, Event, Record, now
 from resp import Router
 from scans import scan_with_map
 from stage import busy, create, until, watched
@@ -315,3 +319,139 @@ def lost_store(home: Home, seed: int) -> None:
         faults.delete_pods()
         changes.settle()
         home.record.add("adopted", wanted=SMALLEST, members=members(home))
+
+
+def old_store(home: Home, seed: int) -> None:
+    """After a shrink, the store goes back to before it. It then lists members that are gone."""
+    _, changes, faults = cast(home, seed)
+    load = create(home, f"--hosts {HOSTS}", FIRST_SPEC, seed)
+    load.fill(groups=600, size=20_000)
+    with ExitStack() as watch, busy(load):
+        home.signal([home.orchestrator()], SIGKILL)
+        faults.linger(1)
+        shutil.copy(home.path / STORE, home.path / "old-store")
+        home.run("up")
+        home.run(f"scale {CLUSTER} --members {SMALLEST}")
+        home.run(f"wait {CLUSTER} --timeout 90s")
+        home.signal([home.orchestrator()], SIGKILL)
+        faults.linger(1)
+        (home.path / "old-store").replace(home.path / STORE)
+        home.run("up")
+        watch.enter_context(watched(home, load))
+        faults.delete_pods()
+        changes.settle()
+        home.record.add("adopted", wanted=SMALLEST, members=members(home))
+
+
+def skewed_clocks(home: Home, seed: int) -> None:
+    """Every wall clock but the orchestrator's is up to a day off, and keeps jumping."""
+    rng, changes, faults = cast(home, seed)
+    library, source = home.path.with_suffix(".so"), Path(__file__).with_name("skew.c")
+    if subprocess.call(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"]):
+        raise OSError(f"{source} didn't compile")
+    home.environment["LD_PRELOAD"] = str(library)
+    load = create(home, f"--hosts {HOSTS}", FIRST_SPEC, seed)
+    harms = [faults.freeze_members, faults.partition, faults.delete_pods]
+
+    with watched(home, load):
+        load.fill(groups=600, size=20_000)
+        with busy(load):
+            for harm in rng.sample(harms * 2, 2 * len(harms)):
+                changes.resize()
+                harm()
+                faults.heal()
+                changes.settle()
+                load.each(load.write_to_each(home.view("shards")), "skewed", 20)
+        logs = [home.run(f"logs {m['name']}")["out"] for m in members(home)]
+        times = [datetime.fromisoformat(log.split()[0]).timestamp() for log in logs]
+        if max(times) - min(times) < 3600:
+            raise ValueError("the members' logs show that no clock was skewed")
+
+
+def first_write(home: Home, seed: int) -> None:
+    """A cluster is created while a zone that its coordinators need is down, and every pod is deleted meanwhile."""
+    rng, changes, faults = cast(home, seed)
+    home.run(f"up --hosts {HOSTS}")
+    home.run(f"chaos down {rng.choice(ZONES)}")
+    zones = dict.fromkeys(ZONES, 2)
+    home.run("apply -f -", document(FIRST_SPEC | {"zones": zones}))
+    until(lambda: home.execute(["endpoint", CLUSTER])["code"] == 0, 10)
+    load = Load(home.view("endpoint")["url"], home.record, seed)
+    client, group = load.client("first", 1), load.new_group()
+
+    def is_written(seconds: float) -> bool:
+        return client.insist(group, [["SET", "a", b"first"]], "first", now() + seconds)
+
+    for step, seconds in [(faults.delete_pods, 4), (faults.heal, 30)]:
+        if written := is_written(3):
+            break
+        step()
+        if written := is_written(seconds):
+            break
+    status = home.view("status")
+    home.record.add("first-write", written=written, status=status, zones=len(zones))
+    client.router.reset()
+    with watched(home, load):
+        faults.heal()
+        changes.settle()
+
+
+def held_config(home: Home, seed: int) -> None:
+    """Every pod is deleted while a pause holds a new config back."""
+    _, changes, faults = cast(home, seed)
+    load = create(home, f"--hosts {HOSTS}", FIRST_SPEC, seed)
+    old, writes = changes.spec()["config"], load.write_to_each(home.view("shards"))
+    with watched(home, load), busy(load):
+        home.run(f"pause {CLUSTER}")
+        changes.apply(config={"logLevel": "warn", "cacheSize": "7MiB"})
+        faults.delete_pods()
+        load.each(writes, "paused", 20)
+        time.sleep(2)
+        until(lambda: all(m["up"] for m in members(home)), 10)
+        home.record.add("held", config=old, members=members(home))
+        home.run(f"resume {CLUSTER}")
+        changes.settle()
+
+
+def too_few_disks(home: Home, seed: int) -> None:
+    """All three disks of some shards are lost, and `recover` gives those up. In the end every disk is lost."""
+    rng, changes, faults = cast(home, seed)
+    spec = FIRST_SPEC | {"members": 15, "coordinators": 3}
+    load = create(home, f"--hosts {HOSTS}", spec, seed)
+    shards, voters = home.view("shards"), set(home.view("status")["coordinators"])
+
+    def holders(shard: Event) -> set[str]:
+        return {replica["member"] for replica in shard["replicas"]}
+
+    def writes_to(shards: list[Event]) -> list[tuple[str, Step]]:
+        return [job for _ in range(10) for job in load.write_to_each(shards)]
+
+    def wipe(names: str, jobs: list[tuple[str, Step]]) -> None:
+        for verb in ["down", "wipe", "drop-marks", "revive"]:
+            home.run(f"chaos {verb} {names}")
+        before = len(forfeit.record.events)
+        reads: list[tuple[str, Step]] = [(group, [READ_ALL]) for group, _ in jobs]
+        for _ in range(2):
+            for work in [reads, jobs]:
+                time.sleep(3)
+                at_once([forfeit.client("lost", 1) for _ in work], work, "lost")
+            faults.delete_pods()
+        served = [op for op in forfeit.record.events[before:] if op["outcome"] == "ok"]
+        home.record.add("wiped", names=names, served=served)
+
+    # The coordinators keep their quorum.
+    victims = rng.choice([h for h in map(holders, shards) if len(h & voters) < 2])
+    spared = [shard for shard in shards if holders(shard) != victims]
+    # What `recover` is allowed to lose stays out of the record.
+    forfeit = Load(load.url, Record(), seed)
+    doomed = forfeit.write_to_each([s for s in shards if s not in spared])
+    forfeit.each(doomed, "fill", 20)
+    with watched(home, load):
+        load.each(writes_to(spared), "fill", 20)
+        wipe(" ".join(victims), doomed)
+        load.each(writes_to(spared), "beside lost shards", 20)
+        changes.ask(f"recover {CLUSTER} --dry-run")
+        home.run(f"recover {CLUSTER} --accept-data-loss {CLUSTER}")
+        changes.settle()
+        load.each(jobs := load.write_to_each(shards), "recovered", 20)
+    wipe(" ".join(ZONES), jobs)
