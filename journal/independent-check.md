@@ -9,7 +9,7 @@ were read only after its first run.
 - **One search for every command.** Checks by kind (registers, counters) are linear, but can't judge `MULTI` or `IFEQ`
   mixed with deletes. A depth-first search over three keys under one hash tag judges them all. Groups are retired
   after 250 operations or 3 unknown outcomes, and no search has used up its budget.
-- **A hand-made fault in a record isn't enough.** All 30 that `plant.py` plants are caught, but that only tests the
+- **A hand-made fault in a record isn't enough.** All 57 that `plant.py` plants are caught, but that only tests the
   checks. Builds with a guard switched off test whether the run ever reaches the fault:
 
 | Switched off | Result |
@@ -18,7 +18,20 @@ were read only after its first run.
 | Waiting for all three copies | `three-zones` failed for 14 of 15 writes. `pipeline-order` failed too: a read that is run again relies on no later write having been acknowledged |
 | The confirming round | **Passed at first.** Readers timed out on other keys and dropped their maps. With a scene that keeps readers on a deposed primary, `linearizable` failed for 4 groups |
 
-## Runs
+## Latest runs
+
+Each seed ran once, in a release build on 32 cores, with `--seconds 0` unless the table says otherwise. A request is one
+attempt, answered or not. The last five stories and three checks were added after seeds 101 and 102, and a trial of just those
+stories, with seed 103, broke nothing.
+
+| Seed | Commit | Homes | Requests | Volumes destroyed | Held | Untested | Broken |
+|---|---|---|---|---|---|---|---|
+| 101 | 0e3294c | In memory | 1,135,445 | 79 | 38 | 0 | 0 |
+| 102 | 0e3294c | In memory | 1,051,304 | 81 | 38 | 0 | 0 |
+| 104 | 0e3294c | In memory | 1,104,544 | 91 | 41 | 0 | 0 |
+| 105 | 0e3294c | In memory | 1,070,682 | 101 | 41 | 0 | 0 |
+
+## First runs
 
 Release builds, on a shared 32-core machine. No run broke any of the first four promises, or failed to converge.
 
@@ -45,7 +58,7 @@ Beside them, the simulator ran fresh seeds at the same commit: `sim run --first 
 None of the 20,000 broke a promise, in 323 million steps with 4.7 million acknowledged writes and 39,369 removals.
 794 needed `ebb recover`, and 206 of those were beyond it, so they are excused from converging.
 
-## The final code
+## The first version's runs
 
 Each check ran once, side by side on 32 cores. The binaries were built at a5bb129, and the tests ran at a47f4ad, which has the same crates.
 
@@ -62,6 +75,9 @@ Each check ran once, side by side on 32 cores. The binaries were built at a5bb12
   from the disks' caches, and none of 48,499 acknowledged writes. With the log's `sync_data` removed, the first cut left
   all 16 shards refusing to serve, so the check can still fail.
 
+After one more fix, the audit ran again on `9622f45`. Seeds 31 and 32 each held all 32 promises, over 847,812 operations and 88 destroyed
+volumes. None of its scenes gives an old port to a new member, which is what that fix is about.
+
 ## What it found
 
 - **`bytesMoved` fell to 0 whenever the database was down** (seeds 1 to 3). Status had no observation, and showed
@@ -76,12 +92,12 @@ Each check ran once, side by side on 32 cores. The binaries were built at a5bb12
 
 Each of the five promises has a check. These parts of them have none in the audit:
 
-- That no answer depends on clocks. It pauses processes, but never skews a clock.
-- That a write is synced, and survives a power loss. Nor does it try a full, hung or damaged disk, or a lost store.
+- That no answer depends on the rate of a monotonic clock, or on the orchestrator's wall clock. It pauses processes, and skews
+  the other wall clocks.
+- That a write is synced, and survives a power loss. Nor does it try a full file system or a failed sync.
 - That a proof is a fresh nonce, logged after the exclusion. `proof` sees only the map and what was frozen, and
   accepts a map sampled up to 1 s after the deletion.
-- Zone spread before a new cluster's first write. Sampling begins after the first `ebb wait`.
-- That reads go on with two zones, and that a crash at *every* step converges. Its crashes come at random.
+- That a crash at *every* step converges. Its crashes come at random.
 
 ## Three tests that were changed after they failed
 
@@ -91,11 +107,23 @@ Each of the five promises has a check. These parts of them have none in the audi
 | The crash sweep: 10 to 6 became 10 to 5 (18b5243) | The comparison is the same, but the workload is narrower. With one member a zone, no crash meets a choice between voters. Keeping 10 to 6 too, and accepting any valid voters there, would restore that |
 | The simulator lets an id be used again after `recover` (7cbc5c4) | Weaker. It excuses a real reuse (seed 50944), though only after `recover` and only if the first holder's host is destroyed. It doesn't check that no survivor remembers the id. `docs/spec.md` still says that a number is never used twice |
 
+## Changes to tests since e64e1a1
+
+All were read, with the test modules inside source files. These altered a test that existed, and the rest only add.
+
+| Change | As strict? |
+|---|---|
+| The test of the pace's floor slows clients to 30 ms, not 20 (f9d783a) | Yes. The latency tolerated between machines rose from 14 to 21 ms in that test, so the overshoot is 1.43 times both before and after, and the bounds are the same. A new test holds 20 ms. The half on one machine, whose tolerance stayed, was tried at 20 ms and still passes. The product now lets clients wait longer, which the docs say |
+| The model's timing gains `bulk_load` (0e3294c) | Yes. It is off in every older test. The product now blames no member that logs 32 MiB in a second, and the new test requires a verdict within 6 s of the load's end |
+| Stalls all over the network: 90 members in place of 45 (3a7f0e4) | It dropped a case. That case still passed, and is back (8cf4166) |
+| A scan across a restart ends a maintenance and waits to converge (9c5b704) | Stricter: both come after the old assertions |
+| A copied file's read-back has other lengths (35d61db) | Yes. The lengths follow the new boundary, and each is tried with four sizes of the cached end |
+| The load generator waits longer for its first map (ee313a9) | Yes. The overall deadline and later fetches are unchanged |
+
 ## Its own mistakes
 
 - Seed 1 showed a history that was not linearizable. The client had sent a large value's digest as an `IFEQ` operand,
   and the model took the digest for the value.
 - `progress` first compared a finished operation's count with the 0 of a request that had just been accepted.
-
-After one more fix, the audit ran again on `9622f45`. Seeds 31 and 32 each held all 32 promises, over 847,812 operations and 88 destroyed
-volumes. None of its scenes gives an old port to a new member, which is what that fix is about.
+- On a crowded machine, a member hadn't stopped 5 ms after its `SIGSTOP`. The audit never thawed it, and blamed the cluster for
+  not converging (f893f5f).
