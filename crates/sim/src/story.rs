@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ebb_api::Stage;
+use ebb_coordinator::quorum::members_of;
 use ebb_protocol::admin::Observation;
 use ebb_protocol::{MemberId, ShardId, Time};
 use ebb_replication::Ticket;
@@ -243,12 +244,16 @@ impl World {
     }
 
     /// A voter that is gone for good counts too, where three or fewer are left: after a power cut they may be too
-    /// few to vouch for each other. A sole voter needs to hear from every member.
+    /// few to vouch for each other. That holds for each half of a joint change. A sole voter needs to hear from every member.
     fn may_have_lost_too_much(&self) -> bool {
-        let voters = &self.checks.voters;
-        let gone = voters.iter().filter(|voter| self.hosts[&self.env.hosts[voter]].is_destroyed).count();
+        let (voters, membership) = (&self.checks.voters, &self.checks.membership);
+        let is_short = |half: BTreeSet<MemberId>| {
+            let gone = half.iter().filter(|voter| self.hosts[&self.env.hosts[voter]].is_destroyed).count();
+            gone > 0 && half.len() - gone <= 3
+        };
+        let halves = [&membership.voters, &membership.outgoing].map(members_of);
         let is_alone = voters.len() == 1 && self.members.values().any(|member| member.process.is_none());
-        self.nemesis.losses.may_be_stuck || is_alone || (gone > 0 && voters.len() - gone <= 3)
+        self.nemesis.losses.may_be_stuck || is_alone || halves.into_iter().any(is_short)
     }
 
     /// After such a loss, the coordinators have no quorum, or a shard has no epoch that serves.

@@ -33,7 +33,8 @@ use election::Election;
 use leadership::Leadership;
 use log::{Checkpoint, Promises, Record};
 pub use log::{LogError, LogPosition, Memory, Recovered};
-use membership::{Membership, NodeId, member_of, members_of, node_id};
+pub use membership::{Membership, members_of};
+use membership::{NodeId, member_of, node_id};
 pub use message::PeerMessage;
 use message::{Body, Notes};
 use node::Node;
@@ -368,6 +369,10 @@ impl Coordinator {
     /// It waits for others to confirm that its disk isn't old.
     pub fn is_in_doubt(&self) -> bool {
         self.doubt.is_some()
+    }
+
+    pub fn membership(&self) -> &Membership {
+        self.node.membership()
     }
 
     /// The map, which is committed but may be behind unless this member leads.

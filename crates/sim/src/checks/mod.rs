@@ -6,7 +6,7 @@ mod logs;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_api::{Snapshot, Stage, Volume};
-use ebb_coordinator::quorum::Coordinator;
+use ebb_coordinator::quorum::{Coordinator, Membership};
 use ebb_protocol::admin::Standing;
 use ebb_protocol::map::{Epoch, ShardRecord};
 use ebb_protocol::store::Store;
@@ -30,6 +30,7 @@ pub struct Checks {
     /// As of the last entry that any coordinator has applied.
     pub records: Vec<ShardRecord>,
     pub voters: BTreeSet<MemberId>,
+    pub membership: Membership,
     /// The fewest zones that any accepted spec has asked the coordinators to span.
     pub coordinator_zones: u32,
     /// The term and the map's version at each index of the coordinators' log.
@@ -57,6 +58,7 @@ impl Checks {
             logs,
             records,
             voters,
+            membership: Membership::default(),
             coordinator_zones,
             applied,
             leaders,
@@ -140,6 +142,7 @@ impl Checks {
                 known.clone_from(record);
             }
         }
+        self.membership.clone_from(core.membership());
         let voters = core.survivor().map(|survivor| survivor.voters).unwrap_or_default();
         if voters != self.voters {
             info!("the voters are {:?}", Vec::from_iter(voters.iter().map(|voter| voter.0)));

@@ -65,6 +65,9 @@ impl World {
         let since = self.nemesis.losses.last_at.map_or(Time::ZERO, |at| at + millis(1000));
         self.checks.records.iter().all(|record| self.is_whole(record))
             && self.checks.voters.iter().all(is_current)
+            // An observation may be a second old, and from before a wiped voter's swap began.
+            && !self.checks.membership.is_joint()
+            && self.checks.membership.learners.is_empty()
             && self.story.quorum_was_settled_after(since)
     }
 
