@@ -55,6 +55,7 @@ A seed means the same only on the same code, so these numbers replay on the comm
 | 8316 | A new cluster's quorum never formed again | Two leavers were retired and stopped. The seed then lost power before it durably knew that it had company, and waited for them | Live leavers aren't retired while there is a sole voter |
 | 10769 | A drain stood still | The leader's clock jumped during its roll call, and copies were held for as long as that seemed to take | The hold was capped, and later removed |
 | 34302 | The quorum was lost after a power cut | Five voters became three, one of them dead for 8 s: each new leader had restarted its 15 s of grace | A smaller set waits 2 s for a voter that is down, and then passes it over |
+| 1006304 | After `ebb recover`, a shard stayed at one copy | Its new primary had reported damage, and its word that a new copy was in was lost with a connection. Only a primary can report another member filled | A primary that prepares an epoch is no longer taken for damaged |
 
 The first four, and 42782, are splits or reuse of identity; all need a disk or a store from the first second of a cluster's
 life. None of these is in the ordinary path of shard replication, where we had expected most.
@@ -69,10 +70,17 @@ may well find more at about one in 50,000. The other bugs came from shorter runs
 After recovery was rebuilt and deletes were added, two more runs of those seeds were stopped partway for fixes. The first
 failed 3167 and 31584, the second 8316, 9513, 10769, 21950, 34302 and 53507, and a third, whole, none. The same caution holds.
 
+It was warranted. Of 200,000 fresh seeds from 1,000,000 on, three failed, all on convergence: 1006304, above, and two that were the
+simulator's own mistakes.
+
 ## Mistakes in the simulator itself
 
 - It demanded an exclusion before any destruction. A member that was never admitted has none: the coordinators bar its
   id as they retire it (seeds 53507, and 21950 once fixed). That commit now counts as its exclusion.
+- It took the quorum for whole on an observation from just before a wiped voter's swap began, and wiped a second of the three disks
+  in mid-swap, with a power cut (seed 1168236). It now asks Raft's own membership too.
+- It counted both halves of a joint change as one set of five, and so expected it to outlast a power cut with a voter gone (seed
+  1199765). Each half had three, which can't. It now judges each half, and the run goes on through `ebb recover`.
 - It finished one sync at a time while the store began one for each batch. With slow disks the queue grew without
   bound and proofs timed out, which looked like a stuck removal. A real disk's sync covers all that came before.
 - It damaged a tree that had not reached the disk yet. A crash then left damage on a shard with no files, a state
