@@ -105,6 +105,10 @@ Writes among reads were at most 0.7 ms slower at p99 than writes alone, at eithe
 matters little. What remains of the gap in p99 comes with the merges that the fill leaves. We had taken 15 s to be enough for them,
 but at 9.9 GB the disk's counters show them running for about 50 s.
 
+`churn` met all three targets at about the rate at which it had missed them. The code and the crowding both changed, so the run doesn't say which
+helped more. The members warned of back-pressure 77 times in the fill, for memory, and once in the 30 minutes, at 44% garbage. So the full price of garbage
+has been reached only in a test that stalls merges, and not on a disk that is lastingly too slow.
+
 ## What a full member does
 
 `volumeSize` used to limit only placement. Refusing at the primary, on the coordinators' word, was chosen over having each
