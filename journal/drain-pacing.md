@@ -17,7 +17,7 @@ The first and the last are built. Members already send a count of requests and t
 heartbeat, so the signal costs nothing. The latency from before the drain is committed with the plan:
 a leader elected halfway, as after a mass deletion, has no calm period of its own to measure.
 
-The budget starts high, at 1,200 MiB/s. Starting low and growing is the usual way, but a small shrink is
+The budget starts high. Starting low and growing is the usual way, but a small shrink is
 meant to be over in six steps. It has a floor, because latency can rise for reasons that have nothing to
 do with copies, and the drain must still end.
 
@@ -40,6 +40,38 @@ runs of each, with two copies running into every receiver. Write p99 before the 
 `auto` was both faster and gentler than the cap nearest to it. It shares its budget among those still
 receiving, so it has no slow tail, which explains the time; two runs are too few to trust the p99. No
 setting gave both 1.5 s and a p99 of 15 ms.
+
+## Rate against latency on a shared disk
+
+The signal is now the mean plus 2.5 standard deviations ([what-limits-the-drain.md](what-limits-the-drain.md)), and the budget is spent as a
+number of copies, one for each 96 MiB/s. Each copy waits for the disk after every piece, so their number bounds what is queued in front of the logs, which
+a rate doesn't. With that number fixed, 90 to 54 with 4 GB under 150,000 writes/s gave:
+
+| Copies at once | Drain, MB/s | Write p99, ms |
+| --- | --- | --- |
+| 12 | 731 | 29 |
+| 16 | 750 to 795 | 35 to 37 |
+| 32 | 1,053 | 49 |
+
+To choose the constants, two sets were timed alternately, five times each, with 3 GB and 12 s of load first:
+
+| Tolerated; first budget; syncs at most this far apart | Drain, MB/s | Write p99 before, ms | In the worst window |
+| --- | --- | --- | --- |
+| **1.8 times; 1,400 MiB/s; 7 ms** (chosen) | 251, 907, 812, 814, 975 | 17, 19, 34, 20, 20 | 62, 35, 54, 37, 42 |
+| 1.5 times; 1,100 MiB/s; 5 ms | 647, 557, 511, 741, 553 | 14, 16, 18, 16, 20 | 30, 34, 31, 38, 35 |
+
+The gentler set gives up a third of the median rate for 8 ms, and still misses 25 ms. Both about double the p99. Ninety logs on one disk have a p99 of 14 to 20 ms
+before any copy starts, and the first 0.4 s of every shrink, in which the leavers hand over their primaries, was mostly at 30 to 47. We found no setting that met 25 ms, so we kept the quicker one.
+
+With 8 GB we couldn't tell settings apart. Six single runs of these and others (256 shards, a shorter nap) gave 265 to 765 MB/s, each with a stall of 0.4 to 1.9 s
+somewhere, and the order followed the disk's state.
+
+## A new leader started every copy at once
+
+In the main job the worst window was nearly always the first, from a 2 s spike to between 100 and 180 ms. We blamed the first budget, and lowered it to no effect. Timing
+each copy showed some taking 5 s, against a usual 0.55. The shrink had moved the coordinators' leader. The new one's first window held no requests, which meant
+"no clients", which meant no limit, and copies that have begun can't be called back. A cluster that has had clients now needs 2 s of silence (9b01ffa). In the ten runs
+above, copies took 0.2 s at p99, apart from the one on a slow disk.
 
 ## A cap below the write rate
 

@@ -55,9 +55,8 @@ thing to try again, with a way to keep the last window warm.
 - **That syncing on a shared grid would merge the device's flushes to our gain.** Its one run was the worst of its set.
 - **That `nice` keeps builds out of a measurement.** With scheduler autogroups it doesn't.
 
-## Still open
+## Where this ended
 
-[what-limits-the-drain.md](what-limits-the-drain.md) takes this further, and corrects what we believed about the disk.
-
-The drain is a third of its target and p99 is not held. One 8 GB run fell seconds behind for its first 10 s, for a reason that we
-haven't found. Fewer shards helped (428 MB/s with 256, against 307 with 1,024), but make each copy and each restart of one larger.
+The drain was a third of its target and p99 was not held. One 8 GB run fell seconds behind for its first 10 s. Fewer shards helped (428 MB/s with 256,
+against 307 with 1,024), but make each copy and each restart of one larger. [what-limits-the-drain.md](what-limits-the-drain.md) takes this further, and
+corrects what we believed about the disk.

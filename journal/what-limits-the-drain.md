@@ -56,7 +56,51 @@ Halving the default shards rests on single runs: 517 MB/s with 256 against 332 w
 ## What didn't improve
 
 The 8 GB job took 45 s, and 38 s with the deletion, against 36 and 35 before all this. The host was withholding cores in the first. We
-have one run of each, so we can't tell a loss from noise. The next gain has to come from writing fewer bytes for each client write.
+have one run of each, so we can't tell a loss from noise. We concluded that the next gain had to come from writing fewer bytes for each
+client write. It didn't.
+
+## The kernel's writeback throttle
+
+The device was often far from full while syncs took 20 ms and more. The waiting threads were in the kernel's writeback throttle. A copy or flush
+started its writes with `sync_file_range` and didn't wait, which makes them background writes. While the throttle holds one of those back, every
+log's write queues behind it. The disk model, with 90 logs syncing every 7 ms:
+
+| Bulk writes | Writers | Bulk MB/s | A log's wait, p50 / p99 ms |
+| --- | --- | --- | --- |
+| Started and not waited for | 12 | 830 | 20 / 28 |
+| **Waited for, 256 KiB at a time** (chosen, 7226f7c) | 12 | 1,319 | 11 / 15 |
+| Started and not waited for | 24 | 1,000 | 25 / 37 |
+| Waited for | 24 | 1,000 | 11 / 20 |
+| Waited for, 128 KiB at a time | 12 | 1,108 | 11 / 14 |
+| At idle I/O priority | 12 | 838 | |
+| `O_DIRECT` | 12 | 1,927 | 12 / 15 |
+
+The fix is one flag. With the pace counting copies (ffec1b5), 90 to 54 with 4 GB went from 438 MB/s at a p99 near 170 ms to 723 at 26 to 30.
+
+`O_DIRECT` won the model and not the cluster. With 8 GB on one disk, cached copies drained at 395, 431 and 389 MB/s, and direct ones at
+404, 300 and 373. So only a copy from another machine is written past the cache. Sparing the log's sync its write of the inode gained about 20% in the model, but
+can't be done safely, and we dropped it.
+
+## What is left is the disk's slow state
+
+The device's writes in each second, 90 to 54 under the main job's load, on one machine within 6 minutes. Its short synced write test gave 1,583 MB/s.
+
+| Data; the shrink begins | Device during the drain, MB/s | A sync's median, ms | Drain, MB/s |
+| --- | --- | --- | --- |
+| 2 GiB; 7 s after the last bulk write | 335 to 399, for 20 s | 10 | 150 |
+| The same, with every pod deleted | 283 to 443, for 20 s | 10 | 152 |
+| The same again | 341 to 438 for 7 s, then up to 836 | 9, then 5 | 236 |
+| 4 GiB, with every pod deleted | 347 to 558 | 8 | 204 |
+| 2 GiB; 17 s after, with every pod deleted | 646 on average | 5 | 391 |
+| 2 GiB; 17 s after, 10 of them idle | 751 to 988 | 5 | 541 |
+
+Loading the data runs the device at 1,000 to 1,500 MB/s. For 10 s or more afterwards it takes about 380, whatever we send. The clients alone need 250 to 300 of that:
+115 MB/s of values, their keys and frames, two more blocks for each of 10,000 syncs, and flushes. The drain gets the rest. We had suspected our own
+aftermath. There were no merges in these runs, and flushes seldom passed 150 MB/s, so it is mostly the layer below the virtual disk. The 8 GB job first writes about 55 GB, and
+on most of the machines that we had, it ran wholly in the slow state.
+
+Two things follow for the benchmark. `measure main` runs the load for 25 s before anything counts, because latency just after the bulk load was twice its calm value,
+which flattered "twice its value before". That also lets the disk recover, which flatters the drain. And it reports the disk's rate on top of the job's data as well as on an empty disk.
 
 ## A bug that only a long run showed
 
