@@ -201,9 +201,14 @@ impl Director {
                 self.enter(member, record, Phase::Emptied { until: now });
             }
             Phase::OnTrial { quick, slow } => {
-                let is_catching_up = !presence.is_up() || self.copies.receivers().contains(&member);
+                let is_receiving = self.copies.receivers().contains(&member);
+                let is_catching_up = !presence.is_up() || is_receiving;
                 let (quick, slow, slowness) = match verdict {
                     Some(Verdict::Slow(slowness)) => (0, slow + 1, slowness),
+                    // The last to finish its copies is always the busiest, and all else waits for it.
+                    Some(Verdict::Excused) if is_receiving && self.has_pressing_moves(map) => {
+                        (0, slow + 1, record.slowness)
+                    }
                     _ if is_catching_up => (quick, slow, record.slowness),
                     _ => (quick + 1, slow, record.slowness),
                 };

@@ -259,6 +259,18 @@ fn a_slow_leaver_or_survivor_does_not_hold_a_drain() {
 }
 
 #[test]
+fn a_slow_survivor_fails_its_trial_though_it_is_the_last_to_be_receiving() {
+    let mut cluster = loaded(&[3; 5], 100 * MIB);
+    slow_disks(&mut cluster, [SLOW]);
+    cluster.member(SLOW).slow_disk = Some(10 * MIB);
+    let leavers = cluster.pick(&[1; 5]);
+    assert!(!leavers.contains(&SLOW));
+    cluster.exclude(&leavers);
+    let took = cluster.run_until(|it| it.is_whole() && it.bytes_on(&leavers) == 0 && !serves(it, SLOW));
+    assert!(took < seconds(12), "{took:?}");
+}
+
+#[test]
 fn a_few_hung_disks_are_replaced_and_rebuilt_but_one_that_all_share_is_waited_for() {
     let mut cluster = loaded(&[6; 5], MIB);
     cluster.run_for(seconds(11));
