@@ -5,8 +5,9 @@ to connections, nor the drain's growth with the number of machines had been seen
 
 ## The machines
 
-Virtual machines with AMD EPYC processors, 2 cores, 8 GiB of memory and an ext4 disk of their own (about 240 MB/s synced,
-0.4 ms a sync), set up as in `docs/deploy.md`. Any two were 1.5 to 2.4 ms apart. Their traffic passed through tunnels that
+The later runs had [four cores](#the-main-job-on-four-cores). The first were on virtual machines with AMD EPYC processors, 2 cores,
+8 GiB of memory and an ext4 disk of their own (about 240 MB/s synced, 0.4 ms a sync), set up as in `docs/deploy.md`.
+Any two were 1.5 to 2.4 ms apart. Their traffic passed through tunnels that
 used their own cores, 0.6 of a core under the main job's load, and speeds differed between machines by a factor of two or
 more. Load came from `ebb bench` on further machines that kept their power. Each figure is one run.
 
@@ -50,7 +51,7 @@ not answering. Its report wasn't kept, so that its keys were only unreadable is 
 
 Neither lost a write.
 
-## The main job
+## The main job on two cores
 
 90 to 54 members on 90 machines at `4d7f996`: 256 B values, 184 GB with replicas (2.05 GB a member), 150,000 writes/s and
 30,000 reads/s at Zipf 1 from 14 machines. The leader's host was retired, and all 90 lost their power at half the bytes.
@@ -108,13 +109,60 @@ runs on 90 machines were at `f5e2fd6`.
 It doesn't hold the drain, whose copies go elsewhere. **It does hold the cluster's p99.** A write waits for all three replicas, one
 member is in 3 to 12% of the shards, and a replica is replaced only when it is silent or hung, not when it is slow. The cure
 would be a detector that swaps a lastingly slow replica for a stand-in, at the price of running on two full copies for a
-while; it isn't built. By hand, `ebb retire` of the slow host brought p99 from 158 to 31 ms in 49 s, under 50,000 writes/s.
+while; [it was built later](slow-replicas.md). By hand, `ebb retire` of the slow host brought p99 from 158 to 31 ms in 49 s, under 50,000 writes/s.
 
-## Four cores, and a quicker copy
+## The main job on four cores
 
-On 15 machines of 4 cores at about `35d61db`, with 2.08 GB a member and 25,000 writes/s, two shrinks to 9 moved 149 and 152 MB/s
-into each survivor, with a worst write p99 of 29 and 28 ms. With power cut everywhere midway, the shrink took 13.3 s. A member with a
-capped disk was sidelined after 4.1 s, and p99 went back to 12 ms. Before `621bbdd`, 5% packet loss took p99 from 8 ms to between 80 and 325.
+The current figures are in [performance.md](../docs/performance.md#separate-machines). Both the code and the machines changed since the runs
+above, so the gain from 37 to 100 MB/s a survivor is not all Ebb's: the plain copy's median went from 120 to 270 MB/s, though with four streams
+in place of two. As a share of it, Ebb went from 31% to 37% over the whole shrink, and reaches 89% in mid-drain.
+
+### What was tried
+
+| Change | Measured |
+|---|---|
+| Quick survivors take over copies that haven't begun (`da061d8`) | The last tenth of the bytes on 15 machines: 4.2 s to 2.5 |
+| Leavers are the source until four times as busy (`8889fcd`) | On two cores, mid-drain 122 MB/s to between 118 and 148; p99 about 210 ms to 110 |
+| A copy's tables bypass the page cache (`287119b`) | Half the receiver's processor time for each byte. On one machine it was slower, so it applies only between machines (`35d61db`) |
+| 512 KiB of a copy in the network at most (`95795e2`) | p99 130 ms to 48, for 12% of the rate |
+| Three copies into a receiver (`cf8477a`), then four (`f9d783a`) | With two, receivers were half idle at 108 MB/s. On 90 machines, four moved 13 GB/s against 11 |
+| The pace allows for the leavers' clients (`f9d783a`) | Before, on 90 machines, it halved the rate to take latency from 17 to 14 ms, of which 10 remained with no copies at all |
+| Rejected: the pace learns what latency remains at its least budget, and tolerates 1.4 times that | It learns only after falling to that budget. Its figures weren't kept |
+
+| 15 to 9, 2.08 GB a member, 25,000 writes/s | At about `35d61db` | `0e3294c` |
+|---|---|---|
+| MB/s into each survivor | 149 and 152 | 217 |
+| Worst write p99 | 29 and 28 ms | 33 ms |
+| Shrink time with power cut everywhere midway | 13.3 s | 12.6 s |
+
+### Notes on the runs at `0e3294c`
+
+- **Method.** Each run had a new cluster, loaded for about 30 s and then under steady load for 15 to 25 s. The shrink was `pause`, `retire`,
+  `scale` and `resume`. It ended when `status` had converged and each leaver's folder was gone. No delay was added between zones: a connection took
+  1.4 to 5.2 ms to open, with a median of 1.9, within a zone or not.
+- **Latency.** The clients' 5 s windows don't line up and can't be merged. In the undisturbed run, the worst window of any client had a write p99 of 43 ms.
+  With 18 clients there are 18 hottest keys, each an eighteenth as hot as one client's would be.
+- **The power cut** took the 90 members and the orchestrator at 55% of the bytes. Every shard took writes 2.1 s after the last machine was started again. Of 8.4
+  million acknowledged writes and 210 million keys, none read back wrong; 40,085 writes had an unknown fate. An unsynced file on each member's
+  disk was lost every time.
+- **The plain copy** was four streams into each of 54 machines, 1.5 GB in all for each, from memory to synced files. Through the page cache it reached
+  113 to 312 MB/s, with a median of 260; direct writes were a little quicker, and are the figure quoted. Timed until its slowest receiver ends, as a
+  shrink is, it gives 145 MB/s, and Ebb 69% of that.
+- **One run doesn't count.** A first 45 to 27 took 9.2 s (150 MB/s a survivor), but the script deleted the cluster before the clients had read back.
+  The repeat took 13.5 s. That is how much runs differ.
+- **Three members were sidelined** with no injected fault before the undisturbed 90 to 54, and so left in it. Two were already empty, so it
+  moved 71 GB and not 75.
+
+### What limits it now
+
+- **The last copies.** At 90, nine tenths of the bytes had moved after 5.5 s, and the shrink ended at 13.1. At 45, a single copy of 120 MB took the
+  last 4.5 s, while two survivors had a third of their processor time withheld. Which machines those copies ran between wasn't recorded. Starting a second
+  copy of a late shard elsewhere would be the cure, and isn't built. More shards would make each straggler smaller; that wasn't tried.
+- **After a power cut, probably the pace.** For 5 s the drain ran at about 4 GB/s, near the budget's floor of 3.6, and then at 9.
+- **Not the processors, any more.** In mid-drain survivors were 62% busy and leavers 44%.
+
+The wrong guess was that a quicker copy would be enough. Mid-drain is well above the 150 MB/s that was aimed for, and from 45 machines up the whole
+shrink is not.
 
 ## Bugs found
 
@@ -123,6 +171,7 @@ capped disk was sidelined after 4.1 s, and p99 went back to 12 ms. Before `621bb
 | After a power cut on the orchestrator's machine alone, a request waited 12.4 s for the operator | A machine that loses power closes nothing, and resets only those who send to it. Agents and the operator sat in dead long polls | TCP keepalive every second: 0.2 s |
 | After most power cuts, `ebb bench` reported a stall of 15 s, though every shard served | The same, in the load generator. The endpoint's connections to members had the same gap | The same |
 | Under a low limit on processes, the orchestrator said only "Resource temporarily unavailable" | No context on the error. Nor did `status` say why a member couldn't be started | Both name the limit, and `ebb up` warns |
+| One slow disk held a drain's last 1% for 28 s | Its trial never ended | See [slow-replicas.md](slow-replicas.md#the-last-receiver) |
 | `ebb` on another machine needed a hand-written address file | | `ebb connect` |
 
 ## Not covered

@@ -90,6 +90,36 @@ With the count, and the machine shared with other heavy work, nobody was sidelin
 | 30 to 18 (twice) and 90 to 54 on one real disk under 40,000 writes/s, with every pod deleted midway; worst p99 432 to 688 ms | 0 |
 | 15 members on 2 cores, saturated by 512 clients, by pipelines, by one key, and by 16 KiB values at Zipf 1.5 | 1, none for stalls |
 
+## On 90 machines
+
+[performance.md](../docs/performance.md#separate-machines) has the runs at `0e3294c`, on 15 and 90 machines. In all four, p99 came back once the
+member was sidelined. Earlier, at about `35d61db` on 15 machines, a capped disk was sidelined after 4.1 s and p99 went back to 12 ms; before the count of
+stalls, 5% loss took p99 from 8 ms to between 80 and 325.
+
+### The last receiver
+
+On 90 machines a survivor with a capped disk was sidelined after 4 s, and then stayed on trial for 28 s, while the drain waited for its four copies.
+The others had finished theirs, so nobody was as busy, and each slow second was excused. On 15 machines with larger shards the others were still
+receiving, which hid this, as did the model's test.
+
+| Option | Verdict |
+| --- | --- |
+| Cancel a member's copies when it is sidelined | Not built. A wrong verdict would then cost copies, which the trial exists to avoid |
+| Empty one that is on trial and whose copies lag | Not built. Lag is also judged against other receivers, over 5 s that a short drain may not have |
+| **Allow no excuse on trial while it receives during a drain or a repair** | It has already been slow for 4 s against members as busy |
+
+In the model (15 to 10, shards of 100 MiB, one disk at 10 MiB/s) the drain took 44.3 s before and 9.3 s after. It wasn't run again on machines.
+
+### Still wrong
+
+- **A flood of reads gets sound members sidelined.** When the clients read back every key as fast as they could, up to 11 of 54 members were
+  sidelined in 100 s, and about half of those emptied. Most were blamed for answers of about 100 ms, against 10 to 20 for others. No answer was wrong.
+  Reads seem to queue at some members as a bulk load does, and only logged bytes are excused.
+- **A bulk load still can.** Before `0e3294c`, one sidelined 1 of 15 and 2 of 90 members. Since then it was 2 of 90 in one of 6 loads on 90 machines,
+  and none in 6 on fewer. Under steady load with no injected fault, one machine was sidelined in two runs; it lost up to 39% of its processor time
+  to other tenants, so that verdict was probably right.
+- **A capped disk can pass its trial.** On 15 machines it was let back in after 55 s, still capped, once the writes had stopped.
+
 ## What went wrong
 
 - **A distant zone was blamed.** The first version allowed for distance by the quickest answer between two zones. With a delay that
