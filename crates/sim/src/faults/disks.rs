@@ -63,11 +63,13 @@ impl World {
             core.is_some_and(|core| !core.is_in_doubt() && core.applied().index == self.checks.last_applied())
         };
         let since = self.nemesis.losses.last_at.map_or(Time::ZERO, |at| at + millis(1000));
+        // An observation may be a second old, and from before a wiped voter's swap began.
+        let membership = &self.checks.membership;
+        let may_be_swapping = self.nemesis.losses.last_at.is_some()
+            && (membership.is_joint() || !membership.learners.is_empty());
         self.checks.records.iter().all(|record| self.is_whole(record))
             && self.checks.voters.iter().all(is_current)
-            // An observation may be a second old, and from before a wiped voter's swap began.
-            && !self.checks.membership.is_joint()
-            && self.checks.membership.learners.is_empty()
+            && !may_be_swapping
             && self.story.quorum_was_settled_after(since)
     }
 
