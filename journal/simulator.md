@@ -78,7 +78,7 @@ simulator's own mistakes.
 - It demanded an exclusion before any destruction. A member that was never admitted has none: the coordinators bar its
   id as they retire it (seeds 53507, and 21950 once fixed). That commit now counts as its exclusion.
 - It took the quorum for whole on an observation from just before a wiped voter's swap began, and wiped a second of the three disks
-  in mid-swap, with a power cut (seed 1168236). It now asks Raft's own membership too.
+  in mid-swap, with a power cut (seed 1168236). After a first loss it now asks Raft's own membership too.
 - It counted both halves of a joint change as one set of five, and so expected it to outlast a power cut with a voter gone (seed
   1199765). Each half had three, which can't. It now judges each half, and the run goes on through `ebb recover`.
 - It finished one sync at a time while the store began one for each batch. With slow disks the queue grew without
