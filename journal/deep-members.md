@@ -102,8 +102,10 @@ as large, and open tables have a budget of 40 MiB (1a475dc).
 ## The runs with the disk to themselves
 
 Writes among reads were at most 0.7 ms slower at p99 than writes alone, at either depth. So on a disk that isn't crowded, waiting behind cold reads
-matters little. What remains of the gap in p99 comes with the merges that the fill leaves. We had taken 15 s to be enough for them,
-but at 9.9 GB the disk's counters show them running for about 50 s.
+matters little. What remains of the gap in p99 coincides with the merges that the fill leaves. We had taken 15 s to be enough for them,
+but at 9.9 GB the disk's counters show them running for about 50 s in one run, and until the drain began in the other. We left the
+benchmark as it is, since a deep member under writes has such merges too. A run that waits for them would tell their cost from that of depth itself, and
+is the next thing to try. We don't know where a proof's extra 4 to 10 ms go.
 
 `churn` met all three targets at about the rate at which it had missed them. The code and the crowding both changed, so the run doesn't say which
 helped more. The members warned of back-pressure 77 times in the fill, for memory, and once in the 30 minutes, at 44% garbage. So the full price of garbage
