@@ -13,6 +13,7 @@ use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
 
 use crate::command::Step;
 use crate::observe::list_shards;
+use crate::roster::Presence;
 use crate::{Action, ClusterMap, Director, RequestId, scramble};
 
 /// A proof that takes longer would outlive the operator's ticket.
@@ -21,6 +22,8 @@ const TIME_LIMIT: Duration = Duration::from_secs(2);
 const REPEAT_AFTER: Duration = Duration::from_millis(500);
 
 const TOO_FEW_REPLICAS: &str = "fewer than 3 full, live replicas on members that stay";
+/// Until then, a member that isn't up may only be slow to find a new leader.
+const SURELY_DOWN: Duration = Duration::from_secs(10);
 
 pub(crate) struct Proofs {
     last_nonce: u64,
@@ -79,7 +82,8 @@ impl Director {
         };
         // A sole voter that restarts must hear from every member, and a retired one's pod is stopped.
         if map.voters.len() == 1 || (self.quorum_changing && map.shards.is_empty()) {
-            leavers.retain(|leaver| !self.roster.is_up(*leaver));
+            let may_be_running = |member: &Presence| member.is_up() || self.now < member.since + SURELY_DOWN;
+            leavers.retain(|leaver| !self.roster.is(*leaver, may_be_running));
             if leavers.is_empty() {
                 return self
                     .refuse_proof(request, Refusal::Waiting("there is only one coordinator yet".into()));

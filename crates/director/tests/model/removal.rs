@@ -97,6 +97,19 @@ fn a_leaver_that_cannot_be_proved_holds_up_no_other() {
 }
 
 #[test]
+fn a_sole_voter_retires_a_silent_leaver_only_once_it_has_stayed_down() {
+    let (mut cluster, leavers) = drained();
+    let (stayer, silent) = (cluster.in_zone('d')[0], *leavers.first().unwrap());
+    cluster.map.set_quorum([stayer].into(), [].into());
+    cluster.kill(silent);
+    cluster.run_for(seconds(1));
+    assert_refused(&mut cluster, Change::ProveAndRetire([silent].into()), "only one coordinator");
+    cluster.run_for(seconds(10));
+    let reply = cluster.try_change(Change::ProveAndRetire([silent].into()));
+    assert!(matches!(reply, AdminReply::Proved(_)), "{reply:?}");
+}
+
+#[test]
 fn only_an_excluded_member_with_no_shard_and_no_vote_can_retire() {
     let (mut cluster, leavers) = drained();
     let stayer = cluster.in_zone('d')[0];
