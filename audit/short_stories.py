@@ -5,6 +5,7 @@ import shutil
 import socket
 import subprocess
 import time
+from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack
 from datetime import datetime
@@ -54,27 +55,33 @@ def slow_members(home: Home, seed: int) -> None:
             60,
         )
 
-    def slow_one_down(slowdown: str, harm: Callable[[], None] | None) -> None:
+    def slow_one_down(
+        slowdown: str, harm: Callable[[], None] | None, alone: bool = False
+    ) -> None:
         changes.apply(members=LARGEST, zones=None)
         changes.settle()
         if harm:
             changes.apply(members=LARGEST - 2, zones=None, drainRate=GENTLE)
             until(changes.leavers, 5)
-        name = rng.choice([m["name"] for m in members(home) if not m["stage"]])
-        start = home.run(f"chaos slow {name} {slowdown}")["start"]
+        zones = {m["name"]: m["zone"] for m in members(home) if not m["stage"]}
+        sizes = Counter(zones.values())
+        name = rng.choice([m for m, z in zones.items() if (sizes[z] == 1) == alone])
+        starts = [home.run(f"chaos slow {name} {slowdown}")["start"]]
         await_sidelining(name)
         if harm:
             harm()
         changes.apply(drainRate="auto")
         changes.settle()
-        # A restart of every pod may have given it its place back.
-        again = now()
-        await_sidelining(name)
+        # A restart of every pod may have given it its place back. One that is now
+        # the whole of its zone may keep it, since a slow zone is blamed on nobody.
+        if not alone:
+            starts.append(now())
+            await_sidelining(name)
         load.each(load.write_to_each(home.view("shards")), "sidelined", 20)
         faults.heal()
         cured = now()
         until(lambda: holds_a_replica(home, name), 150)
-        home.record.add("slowed", member=name, starts=[start, again], cured=cured)
+        home.record.add("slowed", member=name, starts=starts, cured=cured)
 
     with watched(home, load):
         load.fill(groups=600, size=40_000)
@@ -82,6 +89,7 @@ def slow_members(home: Home, seed: int) -> None:
         with busy(load):
             for slowdown, harm in zip(rng.sample(SLOWDOWNS, len(harms)), harms):
                 slow_one_down(slowdown, harm)
+            slow_one_down(rng.choice(SLOWDOWNS), faults.delete_pods, alone=True)
         changes.settle()
 
 
