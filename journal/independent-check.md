@@ -30,6 +30,11 @@ stories, with seed 103, broke nothing.
 | 102 | 0e3294c | In memory | 1,051,304 | 81 | 38 | 0 | 0 |
 | 104 | 0e3294c | In memory | 1,104,544 | 91 | 41 | 0 | 0 |
 | 105 | 0e3294c | In memory | 1,070,682 | 101 | 41 | 0 | 0 |
+| 106 | 8575568 | In memory | 1,047,114 | 91 | 41 | 0 | 0 |
+| 107 | 8575568 | In memory | 1,078,791 | 91 | 41 | 0 | 0 |
+
+At 200e89a, seeds 108 and 109 played only `slow` and `hardware`. Seed 108 **broke `slow-member`**, through
+[a mistake of the audit's](#its-own-mistakes). With that mended, `slow` broke nothing with seeds 108 and 110.
 
 ## First runs
 
@@ -119,6 +124,8 @@ All were read, with the test modules inside source files. These altered a test t
 | A scan across a restart ends a maintenance and waits to converge (9c5b704) | Stricter: both come after the old assertions |
 | A copied file's read-back has other lengths (35d61db) | Yes. The lengths follow the new boundary, and each is tried with four sizes of the cached end |
 | The load generator waits longer for its first map (ee313a9) | Yes. The overall deadline and later fetches are unchanged |
+| The simulator judges each half of a joint change, after seed 1199765 failed (c299881) | It excuses more, with cause. Two of three coordinators that both lost power can't vouch for each other, in a joint change or out of one |
+| It takes no quorum in mid-change for whole, after seed 1168236 failed (c299881) | Looser than that seed needed: a run's first lost disk could now end in `recover` too. Since 200e89a it applies to later losses only. With that, both seeds pass, as do the 60,000 from 1160000 |
 
 ## Its own mistakes
 
@@ -127,3 +134,7 @@ All were read, with the test modules inside source files. These altered a test t
 - `progress` first compared a finished operation's count with the 0 of a request that had just been accepted.
 - On a crowded machine, a member hadn't stopped 5 ms after its `SIGSTOP`. The audit never thawed it, and blamed the cluster for
   not converging (f893f5f).
+- Seed 108 expected a member with a slow link to be sidelined again after every pod was deleted, though the shrink had left it alone in
+  its zone. It then looks like a distant zone, which the docs exempt. In a cluster of 8, at 0e3294c and 200e89a alike, such a member stayed in
+  for the 20 s tried, and one with a zone-mate was out in 4.1 s. Two shrinks now slow a member with a zone-mate, under the same limits. A third
+  slows one that is left alone, and asks everything but the second sidelining. The limit is real: that member's shards stay slow.
