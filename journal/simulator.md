@@ -56,6 +56,7 @@ A seed means the same only on the same code, so these numbers replay on the comm
 | 10769 | A drain stood still | The leader's clock jumped during its roll call, and copies were held for as long as that seemed to take | The hold was capped, and later removed |
 | 34302 | The quorum was lost after a power cut | Five voters became three, one of them dead for 8 s: each new leader had restarted its 15 s of grace | A smaller set waits 2 s for a voter that is down, and then passes it over |
 | 1006304 | After `ebb recover`, a shard stayed at one copy | Its new primary had reported damage, and its word that a new copy was in was lost with a connection. Only a primary can report another member filled | A primary that prepares an epoch is no longer taken for damaged |
+| 1362165 | As 8316 | The leaver was running, but slow to find a new leader, and so didn't count as live | It must have been down for 10 s |
 
 The first four, and 42782, are splits or reuse of identity; all need a disk or a store from the first second of a cluster's
 life. None of these is in the ordinary path of shard replication, where we had expected most.
@@ -70,8 +71,8 @@ may well find more at about one in 50,000. The other bugs came from shorter runs
 After recovery was rebuilt and deletes were added, two more runs of those seeds were stopped partway for fixes. The first
 failed 3167 and 31584, the second 8316, 9513, 10769, 21950, 34302 and 53507, and a third, whole, none. The same caution holds.
 
-It was warranted. Of 200,000 fresh seeds from 1,000,000 on, three failed, all on convergence: 1006304, above, and two that were the
-simulator's own mistakes.
+It was warranted. Of 420,000 fresh seeds from 1,000,000 on, with fixes in between, four failed, all on convergence: 1006304 and
+1362165, above, and two that were the simulator's own mistakes.
 
 ## Mistakes in the simulator itself
 
