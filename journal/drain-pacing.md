@@ -63,6 +63,9 @@ To choose the constants, two sets were timed alternately, five times each, with 
 The gentler set gives up a third of the median rate for 8 ms, and still misses 25 ms. Both about double the p99. Ninety logs on one disk have a p99 of 14 to 20 ms
 before any copy starts, and the first 0.4 s of every shrink, in which the leavers hand over their primaries, was mostly at 30 to 47. We found no setting that met 25 ms, so we kept the quicker one.
 
+Aiming at 1.8 times puts the worst window just over twice, so we also tried 1.55 alone, alternately, with 4 GB and 25 s of load first. It drained at 766, 681, 710 and 678 MB/s
+against 978, 970, 778 and 863. Its worst windows were 39, 37, 35 and 41 ms against 39, 39, 41 and 50. A fifth of the rate bought about 3 ms, so 1.8 stayed.
+
 With 8 GB we couldn't tell settings apart. Six single runs of these and others (256 shards, a shorter nap) gave 265 to 765 MB/s, each with a stall of 0.4 to 1.9 s
 somewhere, and the order followed the disk's state.
 
