@@ -18,10 +18,26 @@ were read only after its first run.
 | Waiting for all three copies | `three-zones` failed for 14 of 15 writes. `pipeline-order` failed too: a read that is run again relies on no later write having been acknowledged |
 | The confirming round | **Passed at first.** Readers timed out on other keys and dropped their maps. With a scene that keeps readers on a deposed primary, `linearizable` failed for 4 groups |
 
-## Latest runs
+## The result at 8463cd5
 
-Each seed ran once, in a release build on 32 cores, with `--seconds 0` unless the table says otherwise. A request is one
-attempt, answered or not. The last five stories and three checks were added after seeds 101 and 102, and a trial of just those
+Of 41 checks, 40 held in all three runs, and `progress` broke in one. No run lost a write or gave a client a wrong answer.
+
+Each seed ran once, in a release build, side by side on 32 cores shared with other work, with homes on the disk. A request is one
+attempt, answered or not. A fault is one kill, freeze, deletion of every pod or harmful `ebb chaos` command.
+
+| Seed | `--seconds` | Requests | Faults | Volumes destroyed; judged by `proof` | Held | Untested | Broken |
+|---|---|---|---|---|---|---|---|
+| 201 | 300 | 1,008,363 | 204 | 101; 101 | 40 | 0 | **`progress`** |
+| 202 | 0 | 865,571 | 175 | 96; 96 | 41 | 0 | 0 |
+| 203 | 0 | 1,067,160 | 174 | 98; 93 | 41 | 0 | 0 |
+
+**`bytesMoved` went back from 9,212,597 to 8,577,872**, in 6 of 1,456 cases. Every member had just restarted during a growth, and two
+statuses showed the higher figure. The orchestrator, which hadn't restarted, was then cut off from the database. For the next 3 s, `status` showed
+the `bytesMoved` of 0.3 s before those two. The docs say that it stays as last known, so the fault is Ebb's, and is there at 8463cd5.
+
+## Runs on the way
+
+Each ran once, with `--seconds 0`. The last five stories and three checks were added after seeds 101 and 102, and a trial of just those
 stories, with seed 103, broke nothing.
 
 | Seed | Commit | Homes | Requests | Volumes destroyed | Held | Untested | Broken |
