@@ -41,6 +41,8 @@ pub struct Observer {
     lines: Mutex<BTreeMap<(ClusterId, Evidence), SharedLine>>,
     /// What each cluster said when it last answered.
     last_words: Mutex<BTreeMap<ClusterId, LastWord>>,
+    /// The bytes that each had copied, also by an answer that lacked other figures.
+    copied: Mutex<BTreeMap<ClusterId, u64>>,
 }
 
 type LastWord = (Arc<Observation>, Hearing);
@@ -97,7 +99,7 @@ pub fn answered(cluster: &str, reply: Result<AdminReply, AdminError>) -> Result<
 
 impl Observer {
     pub fn new(feed: Arc<Feed>) -> Self {
-        Observer { feed, lines: Mutex::default(), last_words: Mutex::default() }
+        Observer { feed, lines: Mutex::default(), last_words: Mutex::default(), copied: Mutex::default() }
     }
 
     pub async fn observe(&self, cluster: &str) -> Option<Arc<Observation>> {
@@ -132,6 +134,7 @@ impl Observer {
             () = tokio::time::sleep(limit) => None,
         };
         line.last = Some((asked, seen.clone()));
+        self.copied().extend(seen.as_ref().map(|seen| (contact.id, seen.copied_bytes)));
         if let Some(observation) = seen.clone().filter(|seen| !seen.is_registering()) {
             // A muster that waited for a silent member says nothing of the leader's speed.
             let has_waited =
@@ -155,6 +158,14 @@ impl Observer {
         let id = self.contact(cluster).ok()?.id;
         let (observation, hearing) = self.last_words().get(&id)?.clone();
         Some((observation, hearing.age_if_overloaded(Instant::now())?))
+    }
+
+    pub fn last_copied(&self, cluster: ClusterId) -> u64 {
+        self.copied().get(&cluster).copied().unwrap_or(0)
+    }
+
+    fn copied(&self) -> MutexGuard<'_, BTreeMap<ClusterId, u64>> {
+        self.copied.lock().expect("a panic ends the process")
     }
 
     fn last_words(&self) -> MutexGuard<'_, BTreeMap<ClusterId, LastWord>> {
@@ -192,6 +203,7 @@ impl Observer {
             let exists = |id: &ClusterId| clusters.values().any(|cluster| cluster.id == *id);
             lines.retain(|(id, _), _| exists(id));
             self.last_words().retain(|id, _| exists(id));
+            self.copied().retain(|id, _| exists(id));
         }
         let connect = || Arc::new(Line { client: contact.client(), last: None }.into());
         lines.entry((contact.id, evidence)).or_insert_with(connect).clone()

@@ -236,8 +236,11 @@ impl Service {
             (objects.snapshot_with(lookup::cluster(objects, name)?.clone()), objects.version)
         };
         let last_seen = self.observer.last_seen(snapshot.cluster.id);
-        let hindsight =
-            ebb_plan::Hindsight { last_seen: last_seen.as_deref(), operator_away: self.operator.away_for() };
+        let hindsight = ebb_plan::Hindsight {
+            last_seen: last_seen.as_deref(),
+            last_copied: self.observer.last_copied(snapshot.cluster.id),
+            operator_away: self.operator.away_for(),
+        };
         let status = ebb_plan::status_with(&snapshot, observed, hindsight, jiff::Timestamp::now());
         Ok(Status { version, ..status })
     }

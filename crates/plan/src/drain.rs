@@ -8,6 +8,7 @@ use ebb_api::{ClusterSpec, Drain, Milestone, Operation};
 use ebb_protocol::admin::{Hindrance, Observation, Standing};
 
 use crate::membership::Membership;
+use crate::status::Hindsight;
 use crate::world::{Member, World};
 
 /// What one member is taken to copy in a second, until something has been measured.
@@ -60,18 +61,16 @@ pub fn next_milestone(world: &World) -> Option<Milestone> {
     })
 }
 
-/// `last_seen` is the newest observation that had every figure, however old.
-pub fn drain(world: &World, plan: &Membership, last_seen: Option<&Observation>) -> Drain {
+pub fn drain(world: &World, plan: &Membership, hindsight: Hindsight) -> Drain {
     let not_begun = world.has_new_request() && world.running_operation().is_none();
     let operation = world.state.operation.as_ref().filter(|_| !not_begun);
     let (copied, bytes_left) = match world.observation {
         Some(seen) if !seen.is_registering() => (seen.copied_bytes, bytes_left(world, plan, seen)),
         Some(seen) => {
-            let (copied_then, left_then) = last_known(world, last_seen);
-            let left = left_then.saturating_sub(seen.copied_bytes.saturating_sub(copied_then));
+            let (_, left) = last_known(world, hindsight.last_seen, seen.copied_bytes);
             (seen.copied_bytes, if left == 0 { bytes_left(world, plan, seen) } else { left })
         }
-        None => last_known(world, last_seen),
+        None => last_known(world, hindsight.last_seen, hindsight.last_copied),
     };
     let eta_seconds = match world.observation {
         None => None,
@@ -114,14 +113,18 @@ fn bytes_left(world: &World, plan: &Membership, seen: &Observation) -> u64 {
 }
 
 /// The bytes copied and left. Zeros would say that the drain had finished, or begun again.
-fn last_known(world: &World, last_seen: Option<&Observation>) -> (u64, u64) {
+/// `copied` may be newer than any count of what is left.
+fn last_known(world: &World, last_seen: Option<&Observation>, copied: u64) -> (u64, u64) {
     let noted = world.running_operation().and_then(|operation| operation.milestone);
     let noted = noted.map(|milestone| (milestone.bytes_copied, milestone.bytes_left));
     let observed = last_seen.map(|seen| {
         let then = World::new(world.snapshot, Some(seen), world.now);
         (seen.copied_bytes, bytes_left(&then, &Membership::plan(&then), seen))
     });
-    noted.into_iter().chain(observed).max_by_key(|(copied, _)| *copied).unwrap_or_default()
+    let (copied_then, left_then) =
+        noted.into_iter().chain(observed).max_by_key(|(copied, _)| *copied).unwrap_or_default();
+    let since = copied.saturating_sub(copied_then);
+    (copied_then + since, left_then.saturating_sub(since))
 }
 
 /// Some of what is left won't move until something else happens, so no time can be given.

@@ -18,6 +18,8 @@ use crate::{blockers, drain, quorum};
 pub struct Hindsight<'a> {
     /// The newest observation that had every figure, however old.
     pub last_seen: Option<&'a Observation>,
+    /// The bytes copied by the newest observation of all. A leader knows them before it knows any size.
+    pub last_copied: u64,
     /// How long the operator has not been following changes.
     pub operator_away: Duration,
 }
@@ -41,7 +43,7 @@ pub fn status_with(
     }
     waits.extend(blockers::outgrown_drain(&world).filter(|_| !waits.is_empty()));
     let mut warnings = warnings(&world, waits.is_empty());
-    let mut drain = drain::drain(&world, &plan, hindsight.last_seen);
+    let mut drain = drain::drain(&world, &plan, hindsight);
     let absent = blockers::absent_operator(&world, hindsight.operator_away);
     // The coordinators go on with a drain that has begun, but only the operator begins one.
     drain.eta_seconds.take_if(|_| absent.is_some() && world.has_new_request());

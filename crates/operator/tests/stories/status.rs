@@ -84,3 +84,17 @@ fn new_members_that_cannot_start_are_reported_and_not_replaced_over_and_over() {
     model.assert_waits_on("can't start with its config: too little memory");
     assert_eq!(model.ledger(), []);
 }
+
+#[test]
+fn progress_shown_by_a_leader_that_was_still_registering_outlasts_its_silence() {
+    let mut model = long_shrink();
+    model.run_for(12);
+    let (shown, complete) = (model.status().drain, model.database.observe().unwrap());
+    let hindsight = ebb_plan::Hindsight {
+        last_seen: Some(&complete),
+        last_copied: complete.copied_bytes + 1000,
+        ..Default::default()
+    };
+    let silent = ebb_plan::status_with(&model.snapshot(), None, hindsight, jiff::Timestamp::UNIX_EPOCH).drain;
+    assert_eq!((silent.bytes_moved, silent.bytes_left), (shown.bytes_moved + 1000, shown.bytes_left - 1000));
+}
