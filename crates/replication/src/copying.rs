@@ -7,9 +7,7 @@ use ebb_protocol::store::Store;
 use crate::local::{CopyRequest, Local, Output};
 use crate::message::CopyCall;
 
-#[derive(Default)]
 pub(crate) enum Copying {
-    #[default]
     Idle,
     Fetching {
         request: CopyRequest,
@@ -47,19 +45,18 @@ impl Copying {
         }
     }
 
-    /// Returns whether the copy was installed.
     pub fn finish<S: Store, R>(
         &mut self,
         local: &mut Local<S, R>,
         finished: CopyRequest,
         copy: Option<S::Copy>,
-    ) -> bool {
+    ) {
         let replacing = match *self {
             Self::Fetching { request, replacing } if request == finished => replacing,
-            _ => return false,
+            _ => return,
         };
         *self = Self::Idle;
-        let Some(copy) = copy else { return false };
+        let Some(copy) = copy else { return };
         let state = local.store.state(finished.shard);
         // A log that grew meanwhile may hold acknowledged writes. Then only files that meet it will do.
         let supersedes_log = replacing == Some(state.log.last());
@@ -68,6 +65,5 @@ impl Copying {
             local.store.install(finished.shard, copy);
             *self = Self::Installing;
         }
-        supersedes_log || meets_log
     }
 }

@@ -146,7 +146,7 @@ impl<S: Store, O: Operation> Node<S, O> {
         self.local.take_waits(now)
     }
 
-    /// Pacing is the business of whoever moves the bytes, and is ignored here.
+    /// [`Order::Pace`] and [`Order::Room`] are the caller's business, and are ignored here.
     pub fn order(&mut self, order: Order) {
         match order {
             Order::Map(update) => self.learn(update),

@@ -292,13 +292,13 @@ impl<O: Operation> Shard<O> {
         if let Role::Leader(leader) = &mut self.role
             && let Some(since) = leader.serving_since
         {
-            let is_refused =
-                |request: &Request<O>| !leader.epoch.takes_writes() && request.operation.may_write();
+            let takes_writes = leader.epoch.takes_writes();
+            let is_refused = |request: &Request<O>| !takes_writes && request.operation.may_write();
             // While members return, an epoch short of replicas is soon replaced.
             let may_pass = local.since(since) < timing::SILENCE;
             let runnable = self.held.iter().position(|request| may_pass && is_refused(request));
             for request in self.held.drain(..runnable.unwrap_or(self.held.len())) {
-                if !leader.epoch.takes_writes() && request.operation.may_write() {
+                if is_refused(&request) {
                     local.reply(request.ticket, Outcome::ClusterDown(TOO_FEW_ZONES));
                 } else {
                     leader.run(local, &mut self.waiters, request);

@@ -101,6 +101,10 @@ impl Checks {
         }
     }
 
+    fn is_in_use(&self, member: MemberId) -> bool {
+        self.voters.contains(&member) || self.records.iter().any(|record| record.names(member))
+    }
+
     /// Returns whether this coordinator is the first to have come this far.
     fn agrees(&mut self, id: MemberId, core: &Coordinator) -> bool {
         if self.lineage > 0 && core.survivor().is_none_or(|survivor| survivor.lineage != self.lineage) {
@@ -198,7 +202,7 @@ impl World {
             "{voters:?} span {zones} zones"
         );
         for &member in destroyed {
-            let is_needed = voters.contains(&member) || records.iter().any(|record| record.names(member));
+            let is_needed = self.checks.is_in_use(member);
             require!(DestroyedOnlyOnProof, !is_needed, "member {member} is in use after it was destroyed");
         }
         let moment = if *voters == voters_before { Moment::MapChanged } else { Moment::VotersChanged };
@@ -215,8 +219,7 @@ impl World {
         let Some(&excluded_at) = checks.excluded_at.get(&id) else {
             return require!(DestroyedOnlyOnProof, false, "member {id} is destroyed, but not excluded");
         };
-        let is_needed = checks.voters.contains(&id) || checks.records.iter().any(|record| record.names(id));
-        require!(DestroyedOnlyOnProof, !is_needed, "member {id} is destroyed while in use");
+        require!(DestroyedOnlyOnProof, !checks.is_in_use(id), "member {id} is destroyed while in use");
         let since = excluded_at.max(self.env.now.saturating_sub(ticket_lifetime));
         let disk = self.members.get(&id).map(|member| member.durable().data);
         for shard in checks.records.iter().map(|record| record.id) {
