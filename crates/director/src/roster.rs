@@ -54,7 +54,7 @@ pub(crate) struct Presence {
     pub standing: Standing,
     pub resting: bool,
     pub liveness: Liveness,
-    /// When `liveness` last changed.
+    /// When it last came up or ceased to be up, or else when this leader first knew of it.
     pub since: Time,
     pub session: Option<Session>,
     pub disk_free_bytes: Option<u64>,
@@ -178,6 +178,10 @@ impl Roster {
 
     pub fn is_up(&self, member: MemberId) -> bool {
         self.is(member, Presence::is_up)
+    }
+
+    pub fn is_sidelined(&self, member: MemberId) -> bool {
+        self.is(member, |member| member.is_sidelined)
     }
 
     pub fn session(&self, member: MemberId) -> Option<&Session> {

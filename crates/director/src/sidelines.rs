@@ -124,7 +124,7 @@ fn hold_down(offences: u32) -> Duration {
 
 impl Situation<'_> {
     pub fn is_sidelined(&self, member: MemberId) -> bool {
-        self.roster.is(member, |member| member.is_sidelined)
+        self.roster.is_sidelined(member)
     }
 
     /// Whether the member is sidelined, and the shard has two full copies without it.
@@ -314,9 +314,8 @@ impl Director {
     /// Whether the members that aren't sidelined have too little room, or too few zones.
     fn is_cramped(&self, map: &ClusterMap) -> bool {
         let mut others = self.roster.members.iter().filter(|(_, it)| !it.is_leaving() && !it.is_sidelined);
-        let is_sidelined = |member: &MemberId| self.roster.is(*member, |it| it.is_sidelined);
         self.planning.left_some_unplaced
-            || !self.copies.short_of_space.iter().all(is_sidelined)
+            || !self.copies.short_of_space.iter().all(|member| self.roster.is_sidelined(*member))
             || others.any(|(&id, _)| self.bytes_on(map, id) > share_of(map, id, FULLEST_TO_GO_ON))
     }
 

@@ -103,19 +103,19 @@ impl Window {
         self.links.retain(|(primary, follower), _| roster.is_up(*primary) && roster.is_up(*follower));
         let links = self.link_delays(roster, |samples| samples.typical(length));
         self.note_stalls(roster, stalls);
-        let is_sidelined = |member| roster.is(member, |it| it.is_sidelined);
         let court = Court { work: &self.work, own_delays: self.own_delays(&links), roster };
 
         let disks =
             self.disks.iter().filter_map(|(member, it)| Some((*member, it.typical(length)?))).collect();
         let mut verdicts = court.compare(SlowPart::Disk, &disks, &disks);
-        let is_sound = |it| !is_sidelined(it) && verdicts.get(&it).is_none_or(|it| *it == Verdict::Quick);
+        let is_sound =
+            |it| !roster.is_sidelined(it) && verdicts.get(&it).is_none_or(|it| *it == Verdict::Quick);
         let (usual, unusual) =
             (partners(&links, is_sound), partners(&unusual(&links, roster, is_far_above), is_sound));
         // What half of its partners waited. One on trial has few of them, and the burden of proof.
         let by_half = |partners: &BTreeMap<MemberId, Vec<Duration>>| {
             let delay = |(&member, delays): (&MemberId, &Vec<Duration>)| {
-                let witnesses = if is_sidelined(member) { 1 } else { WITNESSES };
+                let witnesses = if roster.is_sidelined(member) { 1 } else { WITNESSES };
                 Some((member, *delays.get(delays.len().div_ceil(2).max(witnesses) - 1)?))
             };
             partners.iter().filter_map(delay).collect()

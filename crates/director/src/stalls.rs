@@ -60,7 +60,6 @@ impl Stalls {
 
     /// A stall is laid at the end that stalls more, or else a few lossy members would make everyone look lossy.
     pub fn tally(&self, members: impl Iterator<Item = MemberId>, roster: &Roster) -> Tally {
-        let is_sidelined = |member| roster.is(member, |it| it.is_sidelined);
         let mut counts: BTreeMap<MemberId, usize> = BTreeMap::new();
         for end in self.windows.iter().flat_map(Links::keys).flat_map(|link| [link.0, link.1]) {
             *counts.entry(end).or_default() += 1;
@@ -68,7 +67,7 @@ impl Stalls {
         let mut ages: BTreeMap<MemberId, BTreeMap<MemberId, BTreeSet<usize>>> = BTreeMap::new();
         for (age, links) in self.windows.iter().enumerate() {
             for mut ends in links.keys().map(|link| [link.0, link.1]) {
-                ends.sort_by_key(|end| (is_sidelined(*end), counts[end]));
+                ends.sort_by_key(|end| (roster.is_sidelined(*end), counts[end]));
                 let [partner, suspect] = ends;
                 ages.entry(suspect).or_default().entry(partner).or_default().insert(age);
             }
@@ -81,7 +80,7 @@ impl Stalls {
             let mut by_partner = Vec::from_iter(ages.remove(&member).unwrap_or_default().into_values());
             tally.all.insert(member, total(&by_partner));
             by_partner.sort_by_key(BTreeSet::len);
-            by_partner.pop_if(|_| !is_sidelined(member));
+            by_partner.pop_if(|_| !roster.is_sidelined(member));
             tally.charges.insert(member, total(&by_partner));
         }
         tally

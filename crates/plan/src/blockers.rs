@@ -20,8 +20,10 @@ const LONG_SILENCE: Duration = Duration::from_secs(10);
 
 /// What the coordinators say is held up. A pause is left to [`pause`].
 pub fn reported<'a>(world: &'a World) -> impl Iterator<Item = Wait> + 'a {
-    let blocked = world.observation.iter().flat_map(|seen| &seen.blocked);
-    blocked.filter(|blockage| blockage.kind != Hindrance::Paused).map(|blockage| explain(world, blockage))
+    world
+        .blockages()
+        .filter(|blockage| blockage.kind != Hindrance::Paused)
+        .map(|blockage| explain(world, blockage))
 }
 
 fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -> Wait {
@@ -95,8 +97,8 @@ fn shards_missing(world: &World, concerns: impl Fn(&MemberId) -> bool) -> Vec<Sh
 }
 
 pub fn pause(world: &World) -> Wait {
-    let blocked = world.observation.iter().flat_map(|seen| &seen.blocked);
-    let held = blocked.filter(|blockage| blockage.kind == Hindrance::Paused).flat_map(|it| &it.shards);
+    let held =
+        world.blockages().filter(|blockage| blockage.kind == Hindrance::Paused).flat_map(|it| &it.shards);
     let wait = Wait::on("the cluster is paused: drains, restarts and removals are held");
     Wait { shards: held.copied().collect(), ..wait.helped_by(format!("ebb resume {}", world.cluster.name())) }
 }

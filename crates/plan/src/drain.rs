@@ -130,9 +130,9 @@ fn last_known(world: &World, last_seen: Option<&Observation>, copied: u64) -> (u
 /// Some of what is left won't move until something else happens, so no time can be given.
 fn is_held(world: &World) -> bool {
     let holds = [Hindrance::Impasse, Hindrance::TooFewZones, Hindrance::NoRoom, Hindrance::Paused];
-    let mut blocked = world.observation.iter().flat_map(|seen| &seen.blocked);
-    let has_leavers = world.running_operation().is_some() || world.has_new_request();
-    (world.cluster.requests.paused && has_leavers) || blocked.any(|blockage| holds.contains(&blockage.kind))
+    let is_changing = world.running_operation().is_some() || world.has_new_request();
+    (world.cluster.requests.paused && is_changing)
+        || world.blockages().any(|blockage| holds.contains(&blockage.kind))
 }
 
 fn rate(world: &World, plan: &Membership, seen: &Observation) -> Option<u64> {

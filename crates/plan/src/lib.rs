@@ -3,7 +3,7 @@
 //! [`Observation`](ebb_protocol::admin::Observation)), and the time.
 //!
 //! - The orchestrator judges requests with [`apply`], [`scale`], [`replace`], [`cancel`] and [`check_hosts`],
-//!   and reports with [`status`].
+//!   and reports with [`status_with`].
 //! - The operator does what [`missing_pods`] and [`next_step`] say.
 //!
 //! Both go through the same choice of leavers, joiners and coordinators, so a dry run shows what will happen.

@@ -158,7 +158,7 @@ fn zone_rows(world: &World, members: &[MemberStatus]) -> Vec<ZoneStatus> {
 /// The room on staying members' volumes. Those at one address are taken to share a disk, which counts once.
 fn free_bytes(world: &World, counts: impl Fn(&Member) -> bool) -> u64 {
     let mut machines: BTreeMap<_, (u64, u64)> = BTreeMap::new();
-    for member in world.members().filter(|member| member.stage.is_none() && counts(member)) {
+    for member in world.staying().filter(|member| counts(member)) {
         let Some(view) = member.view else { continue };
         let (on_volumes, on_disk) = machines.entry(member.host.map(|host| host.ip)).or_default();
         *on_volumes = on_volumes.saturating_add(member.volume.size.saturating_sub(view.bytes));

@@ -87,9 +87,14 @@ impl<'a> World<'a> {
         words::list(self.names(members))
     }
 
+    /// What the coordinators say is held up. Nothing if they didn't answer.
+    pub fn blockages(&self) -> impl Iterator<Item = &Blockage> {
+        self.observation.iter().flat_map(|seen| &seen.blocked)
+    }
+
     /// What the coordinators have to say of this kind about the member.
     pub fn reported(&self, kind: Hindrance, member: MemberId) -> Option<&Blockage> {
-        self.observation?.blocked.iter().find(|it| it.kind == kind && it.members.contains(&member))
+        self.blockages().find(|it| it.kind == kind && it.members.contains(&member))
     }
 
     /// As observed now, or else as last recorded.
