@@ -2,12 +2,12 @@
 //!
 //! ```text
 //! /dev/shm/ebb-UID/
-//!     ports/PORT          a link to the folder that the port is reserved for
-//!     wanted/PORT         asks an agent that only relays from the port to free it
-//!     marks/HASH/owner    a link to a host's folder
-//!     marks/HASH/MEMBER/  that member's marks
-//!     marks/HASH/copies   where the host's members share out its copy bandwidth
-//!     marks/HASH/ID.json  where a cluster's members listen
+//!     ports/PORT             a link to the folder that the port is reserved for
+//!     wanted/PORT            asks an agent that only relays from the port to free it
+//!     marks/HASH/owner       a link to a host's folder
+//!     marks/HASH/ID-MEMBER/  a member's marks, by its cluster's id and its own
+//!     marks/HASH/copies      where the host's members share out its copy bandwidth
+//!     marks/HASH/ID.json     where a cluster's members listen
 //! ```
 //!
 //! An entry whose link leads nowhere belongs to a home that was deleted, and is swept away.

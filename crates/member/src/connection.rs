@@ -59,8 +59,8 @@ impl Connection {
 
     /// Returns the weight that the place had.
     pub fn answer(&mut self, place: u64, answer: Answer) -> usize {
-        let (slot, weight) = &mut self.places[(place - self.first_place) as usize];
-        *slot = Some(answer);
+        let (held, weight) = &mut self.places[(place - self.first_place) as usize];
+        *held = Some(answer);
         let weight = *weight;
         while let Some((Some(answer), weight)) = self.places.pop_front_if(|(answer, _)| answer.is_some()) {
             match answer {

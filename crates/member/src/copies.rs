@@ -34,7 +34,8 @@ struct FilesWanted {
 
 #[derive(Default)]
 pub struct Copies {
-    cancelled: RefCell<BTreeMap<u64, Arc<AtomicBool>>>,
+    /// The copies being received, by id, each with the flag that cancels it.
+    under_way: RefCell<BTreeMap<u64, Arc<AtomicBool>>>,
     intake: Arc<Intake>,
     /// Lets the coordinators hear of the bytes before they hear that the drain is over.
     pub finished: tokio::sync::Notify,
@@ -46,7 +47,7 @@ impl Copies {
     }
 
     pub fn is_receiving(&self) -> bool {
-        !self.cancelled.borrow().is_empty()
+        !self.under_way.borrow().is_empty()
     }
 
     pub fn pace(&self, bytes_per_second: Option<u64>) {
@@ -55,7 +56,7 @@ impl Copies {
 
     pub fn start(&self, member: &Rc<Member>, request: CopyRequest) {
         let cancelled = Arc::<AtomicBool>::default();
-        self.cancelled.borrow_mut().insert(request.id, cancelled.clone());
+        self.under_way.borrow_mut().insert(request.id, cancelled.clone());
         member.meter.note_copy_start();
         let member = member.clone();
         spawn_local(async move {
@@ -67,14 +68,14 @@ impl Copies {
                 Err(error) => info!("the copy of shard {shard} from member {from} ended early: {error:#}"),
             }
             member.meter.note_copy_end(copy.is_ok());
-            member.copies.cancelled.borrow_mut().remove(&id);
+            member.copies.under_way.borrow_mut().remove(&id);
             member.feed().copy_finished(request, copy.ok());
             member.copies.finished.notify_one();
         });
     }
 
     pub fn cancel(&self, id: u64) {
-        if let Some(cancelled) = self.cancelled.borrow().get(&id) {
+        if let Some(cancelled) = self.under_way.borrow().get(&id) {
             self.intake.cancel(cancelled);
         }
     }

@@ -26,7 +26,6 @@ use ebb_protocol::MemberId;
 
 pub use errand::{Errand, proxy_password};
 pub use frames::{Frames, Replies};
-pub use parser::MAX_REQUEST_BYTES;
 pub use receipt::{Fate, Receipt};
 pub use reply::{Protocol, Reply, command, encode, moved_to};
 pub use request::Request;
@@ -42,8 +41,8 @@ pub const CUT_OFF: &str = "CUTOFF";
 pub trait Server {
     fn password(&self) -> &str;
     fn id(&self) -> MemberId;
-    /// Called only for `CLUSTER` and `SCAN`. Return the same value until the map changes, because it
-    /// keeps its encoded replies.
+    /// Called for `CLUSTER`, `SCAN` and each write with a receipt. Return the same value until the map changes,
+    /// because it keeps its encoded replies.
     fn topology(&self) -> Arc<Topology>;
     /// The member that a request for this slot would be sent on to.
     fn redirect(&self, _slot: u16) -> Option<SocketAddr> {

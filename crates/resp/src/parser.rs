@@ -11,7 +11,7 @@ use ebb_protocol::slots::MAX_VALUE_BYTES;
 use crate::inline;
 
 /// The most that one request, or all of a transaction, may hold.
-pub const MAX_REQUEST_BYTES: usize = 32 << 20;
+pub(crate) const MAX_REQUEST_BYTES: usize = 32 << 20;
 /// Added to each argument's length, so that the cap also bounds a flood of empty arguments.
 const ARGUMENT_OVERHEAD: usize = 64;
 /// A request over the cap is read and thrown away, to keep the connection usable, up to this size.

@@ -61,14 +61,14 @@ pub enum Fate {
 
 impl Receipt {
     pub fn to_command(self) -> Bytes {
-        self.after(ONCE)
+        self.command_named(ONCE)
     }
 
     pub fn to_void_command(self) -> Bytes {
-        self.after(VOID)
+        self.command_named(VOID)
     }
 
-    fn after(self, name: &str) -> Bytes {
+    fn command_named(self, name: &str) -> Bytes {
         command(&[name.into(), self.slot.to_string(), self.lane.to_string(), self.number.to_string()])
     }
 

@@ -46,10 +46,6 @@ impl Topology {
         Self { led_here, ..self }
     }
 
-    pub fn version(&self) -> u64 {
-        self.version
-    }
-
     pub(crate) fn was_led_here(&self, shard: ShardId) -> bool {
         self.led_here.contains(&shard)
     }

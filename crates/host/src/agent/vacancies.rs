@@ -30,6 +30,7 @@ use crate::memory::Memory;
 const QUEUE_FOR: Duration = Duration::from_secs(2);
 /// How long a removed member gets to hand over its connections.
 const HAND_OVER_WITHIN: Duration = Duration::from_millis(500);
+const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const RELAY_FOR: Duration = Duration::from_secs(24 * 3600);
 const MOST_RELAYED_PORTS: usize = 64;
 const YIELD_EVERY: Duration = Duration::from_millis(500);
@@ -210,7 +211,7 @@ async fn accept(listener: TcpListener, way: Way, holder: watch::Sender<()>) -> i
     loop {
         match listener.accept().await {
             Ok((client, _)) => relay_while(holder.subscribe(), client, 0, way.clone()),
-            Err(_) => sleep(HAND_OVER_WITHIN).await,
+            Err(_) => sleep(ACCEPT_AGAIN_AFTER).await,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use ebb_api::Period;
 use ebb_net::cuts::Drag;
 
@@ -30,7 +30,6 @@ fn percentage(text: &str) -> Result<f64, &'static str> {
 /// Replaces any earlier slowdown of these members.
 pub(super) fn slow_down(selection: &Selection, slowdown: &Slowdown) -> Result<String> {
     let members = selection.members()?;
-    ensure!(!members.is_empty(), "only members can be slowed down");
     let [disk, link] = [slowdown.disk, slowdown.link].map(|time| time.map_or(Duration::ZERO, |time| time.0));
     let drag = Drag { disk, link, loss_percent: slowdown.loss.unwrap_or(0.0) };
     for launch in members.iter().map(|member| &member.launch) {

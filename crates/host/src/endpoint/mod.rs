@@ -63,7 +63,7 @@ pub(crate) async fn run(home: &Path) -> Result<()> {
     files::create_private_dir(&front.folder)?;
     let _lock = files::lock_soon(&front.folder.join("lock"))?.context("the endpoint is already running")?;
 
-    let remembered: Remembered = files::read_json(&front.memory_file()).unwrap_or_default();
+    let remembered: Remembered = files::read_json(&front.remembered_file()).unwrap_or_default();
     for (cluster, (address, targets)) in
         remembered.clusters.into_iter().filter(|_| remembered.format == FORMAT)
     {
@@ -74,7 +74,7 @@ pub(crate) async fn run(home: &Path) -> Result<()> {
 }
 
 impl Front {
-    fn memory_file(&self) -> PathBuf {
+    fn remembered_file(&self) -> PathBuf {
         self.folder.join("clusters.json")
     }
 
@@ -117,7 +117,7 @@ impl Front {
         let door =
             |(name, door): (&String, &Door)| (name.clone(), (door.address, door.targets.borrow().clone()));
         let clusters = self.doors.iter().map(door).collect();
-        self.saver.save(self.memory_file(), Some(Remembered { format: FORMAT, clusters }));
+        self.saver.save(self.remembered_file(), Some(Remembered { format: FORMAT, clusters }));
         outcome
     }
 
