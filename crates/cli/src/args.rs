@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use ebb_api::{DrainRate, Period, Size};
+use ebb_protocol::slots::MAX_VALUE_BYTES;
 
 use crate::output::Format;
 
@@ -270,7 +271,7 @@ pub enum Kind {
 
 pub fn value_size(text: &str) -> Result<usize, String> {
     match text.parse()? {
-        Size(bytes @ 1..=0x80_0000) => Ok(bytes as usize),
+        Size(bytes) if (1..=MAX_VALUE_BYTES as u64).contains(&bytes) => Ok(bytes as usize),
         _ => Err("a value is between 1B and 8MiB".into()),
     }
 }

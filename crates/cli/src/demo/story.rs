@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use ebb_api::{Command, DrainRate, ErrorKind, PodRow, Record, Scale, ShardRow, Status, VolumeRow};
 use ebb_host::chaos::Fault;
 use jiff::Timestamp;
@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::{Options, Report};
 use crate::lab::load::Load;
-use crate::lab::{Lab, scale, timed};
+use crate::lab::{Lab, leader, scale, timed};
 use crate::output::{Progress, note};
 use crate::view::units::{bytes, seconds};
 
@@ -187,11 +187,7 @@ impl Story<'_> {
     /// A shrink spares coordinators if it can, but takes its leavers from retiring hosts first. The pause
     /// makes the two requests one operation.
     async fn request_shrink(&self, status: &Status) -> Result<()> {
-        let leader = status
-            .members
-            .iter()
-            .find(|member| status.coordinator_health.leader.as_ref() == Some(&member.name));
-        let leader = leader.context("the coordinators have no leader")?;
+        let leader = leader(status)?;
         note(&format!(
             "Shrinking to {} members, and retiring host {}, where {} leads the coordinators",
             self.options.to(),

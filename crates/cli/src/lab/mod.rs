@@ -8,7 +8,10 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use ebb_api::{Client, ClusterSpec, Command, Home, Manifest, Outcome, PodSelection, Scale, ShardRow, Status};
+use ebb_api::{
+    Client, ClusterSpec, Command, Home, Manifest, MemberStatus, Outcome, PodSelection, Scale, ShardRow,
+    Status,
+};
 use ebb_check::Workload;
 use ebb_host::chaos::{self, Fault, Targets};
 use ebb_host::{Guard, Installation, UpOptions};
@@ -110,6 +113,12 @@ impl Lab {
 
 pub fn scale(name: &str, members: u32) -> Command {
     Command::Scale { cluster: name.into(), scale: Scale { members, ..Scale::default() } }
+}
+
+/// The member that leads the coordinators.
+pub fn leader(status: &Status) -> Result<&MemberStatus> {
+    let name = status.coordinator_health.leader.as_ref();
+    status.members.iter().find(|member| name == Some(&member.name)).context("the coordinators have no leader")
 }
 
 /// The result of `step`, and how many seconds it took.

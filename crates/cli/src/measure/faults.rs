@@ -12,7 +12,7 @@ use super::shrinks::{main_job_flags, options};
 use super::{Figure, Run};
 use crate::demo::NAME;
 use crate::lab::load::Load;
-use crate::lab::{Lab, scale, timed};
+use crate::lab::{Lab, leader, scale, timed};
 
 /// The main job's cluster with some data, and its load, ready to start.
 pub async fn loaded_cluster(run: &Run) -> Result<(Lab, Load, Status)> {
@@ -55,11 +55,7 @@ pub async fn failover(run: &Run) -> Result<Vec<Figure>> {
     for (verb, fault, target_seconds) in [("crashes", crash, 0.5), ("freezes", Fault::Freeze, 2.0)] {
         for victim in ["a member", "a zone", "the coordinators' leader"] {
             let (lab, load, status) = loaded_cluster(run).await?;
-            let leader = status
-                .members
-                .iter()
-                .find(|member| Some(&member.name) == status.coordinator_health.leader.as_ref());
-            let leader = leader.context("the coordinators have no leader")?;
+            let leader = leader(&status)?;
             let other =
                 status.members.iter().find(|member| !member.coordinator && member.zone != leader.zone);
             let other = other.context("every member is a coordinator")?;

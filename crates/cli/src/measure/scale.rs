@@ -287,9 +287,9 @@ async fn request_shrinks(lab: &Lab, clusters: &[Status], members: u32) -> Result
             ledger.first().context("the ledger is empty")?.at.duration_since(asked).as_secs_f64(),
         )
     }));
-    let slowest = delays.await?.into_iter().fold(0.0, f64::max);
+    let delays = delays.await?;
     lab.inject(Fault::Thaw, &frozen).await?;
-    Ok(slowest)
+    Ok(slowest(&delays))
 }
 
 fn is_halfway(fleet: &[Status]) -> bool {
