@@ -1,4 +1,4 @@
-//! Requests that store nothing in the orchestrator. [`crate::Client`] has a typed method for each.
+//! Requests that change no object in the orchestrator. [`crate::Client`] has typed methods for them.
 
 use std::{
     fs::File,

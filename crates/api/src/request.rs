@@ -52,6 +52,7 @@ pub enum Request {
     },
     /// Deletes the volumes of `members`, which must be `verified`, and records them as `destroyed`. The proof
     /// must have been asked for after the ticket was taken, and cannot be the one recorded with `verified`.
+    /// Fails with [`crate::ErrorKind::Refused`] if the ticket has lapsed; take another and prove again.
     Destroy {
         cluster: String,
         members: BTreeSet<MemberId>,

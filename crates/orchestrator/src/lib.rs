@@ -1,8 +1,8 @@
 //! The API process: it stores specs, pods, volumes and the ledger, admits requests, and feeds watches.
 //!
-//! [`Core`] decides, with no I/O. The `writer` runs it and commits its entries to the `store`; only then
-//! does the `feed` show them to readers. The `service` adds what the coordinators say right now, and the `server`
-//! speaks HTTP to `ebb`, `kubectl`, browsers and Prometheus.
+//! [`Core`] decides, with no I/O. The `writer` runs it and commits its entries to the `store`; the `feed`
+//! shows them to readers, but none that a reply promises until it is stored. The `service` adds what the
+//! coordinators say right now, and the `server` speaks HTTP to `ebb`, `kubectl`, browsers and Prometheus.
 
 mod attendance;
 mod core;

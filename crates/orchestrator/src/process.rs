@@ -14,7 +14,7 @@ use crate::{
     writer::{Clock, Writer},
 };
 
-/// The whole process. It has no shutdown but a signal, since every reply is already on disk.
+/// The whole process. It has no shutdown but a signal, since all that it has promised is already on disk.
 pub fn run(home: &Path) -> ExitCode {
     let threads = std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 8);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build();

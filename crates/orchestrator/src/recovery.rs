@@ -68,8 +68,7 @@ fn founder_without_a_log(
         return Err(Error::refused(format!("{name} is still being created, so there is nothing to recover")));
     }
     let may_return = |member: &&MemberId| {
-        let host = snapshot.volumes.get(member).and_then(|volume| snapshot.hosts.get(&volume.host));
-        !answers.contains_key(member) && host.is_some_and(|host| !host.forgotten)
+        !answers.contains_key(member) && snapshot.host_of(**member).is_some_and(|host| !host.forgotten)
     };
     let away =
         Vec::from_iter(state.coordinators.iter().filter(may_return).map(|it| snapshot.member_name(*it)));

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ebb_api::{OperatorMetrics, Role};
+use ebb_api::OperatorMetrics;
 use ebb_net::{Channel, Endpoint, FrameReader, OPERATOR};
 use ebb_protocol::{
     BootId, MemberId,
@@ -74,12 +74,11 @@ impl Survey {
     fn running_members(&self, cluster: &str) -> Option<(Endpoint, Vec<(MemberId, std::net::SocketAddr)>)> {
         let objects = &self.feed.read().objects;
         let (id, secret) = (objects.clusters.get(cluster)?.id, objects.secrets.get(cluster)?);
-        let mut pods: Vec<_> = objects.pods_of(cluster).map(|(_, pod)| pod).collect();
-        pods.sort_by_key(|pod| !objects.hosts.get(&pod.host).is_some_and(|host| host.ready));
-        let running = pods.into_iter().filter_map(|pod| match pod.role {
-            Role::Member { member, .. } => Some((member, pod.status.pid.and(pod.status.address)?)),
-            Role::Operator => None,
-        });
+        let mut pods: Vec<_> = objects.pods_of(cluster).collect();
+        pods.sort_by_key(|(_, pod)| !objects.hosts.get(&pod.host).is_some_and(|host| host.ready));
+        let running = pods
+            .into_iter()
+            .filter_map(|(member, pod)| Some((member, pod.status.pid.and(pod.status.address)?)));
         Some((Endpoint::new(id, OPERATOR, BootId(rand::random()), &secret.peer_key), running.collect()))
     }
 

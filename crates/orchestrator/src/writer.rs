@@ -88,8 +88,8 @@ impl Writer {
     }
 }
 
-/// Nobody hears of a decision before it is stored, with three exceptions that promise nothing: a dry run, a ticket,
-/// which no restart outlives, and an agent's report, which it repeats when it joins a restarted orchestrator.
+/// Nobody hears of a decision before it is stored, except those that promise nothing: a dry run, a tick, a ticket,
+/// which outlives no restart, and an agent's report, which it repeats when it joins a restarted orchestrator.
 fn decide(mut core: Core, clock: Clock, queue: &mpsc::Receiver<Job>, decisions: &mpsc::Sender<Decision>) {
     let mut next_tick = Instant::now();
     loop {

@@ -4,13 +4,11 @@ mod transport;
 mod watch;
 
 use std::{
-    collections::BTreeSet,
     net::SocketAddr,
     path::{Path, PathBuf},
     time::Duration,
 };
 
-use ebb_protocol::{MemberId, admin::Proof};
 use serde::de::DeserializeOwned;
 use transport::{Location, Transport};
 pub use watch::{Touched, Watch};
@@ -247,30 +245,6 @@ impl Client {
     /// Ignored, without an error, once a newer operator holds the lease.
     pub async fn report_metrics(&self, metrics: OperatorMetrics) -> Result<()> {
         self.query(Query::Metrics(metrics)).await
-    }
-
-    pub async fn take_ticket(
-        &self,
-        lease: u64,
-        cluster: &str,
-        members: BTreeSet<MemberId>,
-    ) -> Result<Ticket> {
-        expect!(
-            Reply::Ticket,
-            self.request(Request::TakeTicket { lease, cluster: cluster.into(), members }).await?
-        )
-    }
-
-    /// Fails with [`ErrorKind::Refused`] if the ticket has lapsed; take another and prove again.
-    pub async fn destroy(
-        &self,
-        cluster: &str,
-        members: BTreeSet<MemberId>,
-        ticket: Ticket,
-        proof: Proof,
-    ) -> Result<u64> {
-        let request = Request::Destroy { cluster: cluster.into(), members, ticket, proof };
-        expect!(Reply::Version, self.request(request).await?)
     }
 }
 

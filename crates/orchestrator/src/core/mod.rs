@@ -1,5 +1,6 @@
 //! The orchestrator's decisions, with no I/O: state, a request and the time go in; a reply and the writes to
-//! persist come out. The caller makes the writes durable before it passes on the reply or shows the changes.
+//! persist come out. The caller makes the writes that a reply promises durable before it passes on the reply
+//! or shows them.
 
 mod adoption;
 mod agents;
