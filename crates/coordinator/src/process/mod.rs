@@ -90,7 +90,7 @@ impl ControlPlane {
         (Self { shared, reports, service: Arc::new(Mutex::new(service)) }, incoming)
     }
 
-    /// Takes a connection on any channel but `Shard` and `Copy`.
+    /// Takes a connection on any channel but `Shard`, `Copy` and `Metrics`.
     pub fn accept(&self, peer: Handshake, stream: TcpStream) {
         match peer.channel {
             Channel::Raft | Channel::Direct => self.pass_to_service(peer, stream),

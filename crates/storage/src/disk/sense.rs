@@ -33,8 +33,8 @@ pub fn check_append(state: &ReplicaState, position: Position) -> io::Result<()> 
 pub fn check_manifest(Manifest { state, flushed, runs, spills }: &Manifest) -> io::Result<()> {
     let (base, last) = (state.log.base, state.log.last());
     let mut steps = std::iter::once(&base).chain(&state.log.ends).zip(&state.log.ends);
-    let backlog_end = |spill: &TableMeta| spill.first_rank.saturating_add(spill.rows - 1);
-    let is_spill = |spill: &TableMeta| is_table(spill) && backlog_end(spill) <= state.committed;
+    let last_index = |spill: &TableMeta| spill.first_rank.saturating_add(spill.rows - 1);
+    let is_spill = |spill: &TableMeta| is_table(spill) && last_index(spill) <= state.committed;
     let is_possible = steps
         .all(|(earlier, later)| earlier.index < later.index && earlier.epoch <= later.epoch)
         && last.index < LARGEST_COUNT
@@ -42,7 +42,7 @@ pub fn check_manifest(Manifest { state, flushed, runs, spills }: &Manifest) -> i
         && (state.log_only || (base.index..=state.committed).contains(flushed))
         && runs.iter().all(is_run)
         && spills.iter().all(is_spill)
-        && spills.is_sorted_by_key(backlog_end);
+        && spills.is_sorted_by_key(last_index);
     require(is_possible, "a shard's manifest")
 }
 
