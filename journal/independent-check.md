@@ -18,12 +18,39 @@ were read only after its first run.
 | Waiting for all three copies | `three-zones` failed for 14 of 15 writes. `pipeline-order` failed too: a read that is run again relies on no later write having been acknowledged |
 | The confirming round | **Passed at first.** Readers timed out on other keys and dropped their maps. With a scene that keeps readers on a deposed primary, `linearizable` failed for 4 groups |
 
-## The result at 8463cd5
+## The result at 594670a
 
-Of 41 checks, 40 held in all three runs, and `progress` broke in one. No run lost a write or gave a client a wrong answer.
+Of 41 checks, 40 held in all three runs, and `serves` broke in one. No run lost a write or gave a client a wrong answer.
+`progress`, which broke at 8463cd5, held in all 4,139 cases. A seed doesn't fix timing, so that alone doesn't show that its bug is gone.
 
 Each seed ran once, in a release build, side by side on 32 cores shared with other work, with homes on the disk. A request is one
 attempt, answered or not. A fault is one kill, freeze, deletion of every pod or harmful `ebb chaos` command.
+
+| Seed | `--seconds` | Requests | Faults | Volumes destroyed; judged by `proof` | Held | Untested | Broken |
+|---|---|---|---|---|---|---|---|
+| 201 | 300 | 1,371,144 | 202 | 117; 113 | 40 | 0 | **`serves`** |
+| 204 | 0 | 1,235,658 | 174 | 91; 91 | 41 | 0 | 0 |
+| 205 | 0 | 1,077,058 | 173 | 93; 93 | 41 | 0 | 0 |
+
+**Two hung disks stalled writes to 7 of 32 shards for about 25 s**, until the audit killed both members. The check allows 20 s. It was
+in `hardware`, just after the start of a shrink from 10 members to 6. One disk was a leaver's, and the other a coordinator's in another zone.
+
+| Seconds after the hang | What the record and the leader's log show |
+|---|---|
+| 4.2 | The coordinator is sidelined, and six of its shards soon go on without it |
+| 4.3 to 4.8 | Six proposed epochs make no progress |
+| 5.1 | The leader logs `members are late all over the cluster`, though the other disks sync in 1 ms |
+| 5 to 25 | Seven shards keep a hung replica. The writes tried get `UNCERTAIN`, `CLUSTERDOWN` or no answer. `status` counts all 32 shards as writable, and names only the coordinator as slow |
+| 25.4 | Both members are killed, and the seven shards fail over at once. The shrink converges 19 s later |
+
+So the leader took two faults for [congestion](../docs/placement.md#under-overload), in which it waits 30 s if there is strain, and 3 s if not.
+It was 6 s old, which counts as strain only until it is 10 s old. The logs don't say why it went on waiting. The fault is Ebb's, and is there at 594670a.
+The fix between the two commits touches only `status`, and this scene passed in the other five runs on them.
+
+## The result at 8463cd5
+
+Of 41 checks, 40 held in all three runs, and `progress` broke in one. No run lost a write or gave a client a wrong answer.
+They were run and counted in the same way.
 
 | Seed | `--seconds` | Requests | Faults | Volumes destroyed; judged by `proof` | Held | Untested | Broken |
 |---|---|---|---|---|---|---|---|
@@ -33,7 +60,8 @@ attempt, answered or not. A fault is one kill, freeze, deletion of every pod or 
 
 **`bytesMoved` went back from 9,212,597 to 8,577,872**, in 6 of 1,456 cases. Every member had just restarted during a growth, and two
 statuses showed the higher figure. The orchestrator, which hadn't restarted, was then cut off from the database. For the next 3 s, `status` showed
-the `bytesMoved` of 0.3 s before those two. The docs say that it stays as last known, so the fault is Ebb's, and is there at 8463cd5.
+the `bytesMoved` of 0.3 s before those two. The docs say that it stays as last known, so the fault was Ebb's. Status showed the count from a leader
+that was still registering its members, but kept only answers that had every figure. Since 594670a, it keeps that count too.
 
 ## Runs on the way
 
