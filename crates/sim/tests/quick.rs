@@ -12,6 +12,12 @@ fn every_promise_holds_under_faults() {
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
+/// The seed's log is cut back to when it was the sole voter, and a rebuilt store omits the other voters.
+#[test]
+fn a_partial_list_of_members_does_not_confirm_a_sole_voter() {
+    assert_eq!(ebb_sim::run(2_014_095).err(), None);
+}
+
 #[test]
 fn a_slow_replica_and_no_other_is_sidelined_within_a_minute() {
     (0..24).into_par_iter().for_each(|seed| {

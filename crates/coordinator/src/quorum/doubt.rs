@@ -84,8 +84,9 @@ impl Doubt {
         self.callers.insert(member);
     }
 
-    pub fn set_members(&mut self, members: BTreeSet<MemberId>) {
-        self.members = Some(members);
+    /// None is ever taken off: an orchestrator that has lost its store lists only those on the hosts that are up.
+    pub fn add_members(&mut self, members: impl Iterator<Item = MemberId>) {
+        self.members.get_or_insert_default().extend(members);
         self.conclude();
     }
 

@@ -232,7 +232,7 @@ impl Coordinator {
             }
             (Input::Members(members), _) => {
                 if let Some(doubt) = &mut self.doubt {
-                    doubt.set_members(members);
+                    doubt.add_members(members.into_iter().chain(self.node.map().active_members()));
                 }
                 self.enter_least_term();
             }

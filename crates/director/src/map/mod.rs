@@ -128,6 +128,10 @@ impl ClusterMap {
         self.shards.iter().map(|shard| &shard.record)
     }
 
+    pub fn active_members(&self) -> impl Iterator<Item = MemberId> {
+        self.members.iter().filter(|(_, member)| member.standing == Standing::Active).map(|(id, _)| *id)
+    }
+
     /// `None` for a member that was never admitted, or is forgotten.
     pub fn standing(&self, member: MemberId) -> Option<Standing> {
         self.members.get(&member).map(|member| member.standing)
