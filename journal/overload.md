@@ -84,3 +84,10 @@ It didn't recur in three 1,000-member shrinks, and no ticket was refused in the 
 to 55: a leaver's proof needs every shard that it held to be off *all* leavers. When the drain took 96 s (see
 [drain-pacing.md](drain-pacing.md)), 50 s with none would have been normal. That is an inference; the old run's logs are gone.
 A proof for 400 leavers at once fitted in its ticket on 6 cores.
+
+## Two hung disks passed for congestion
+
+The [independent check](independent-check.md) saw 7 of 32 shards stall for 25 s, when two of ten disks hung as a shrink began. Each hand-over that named one of them
+made no progress, and was counted as a complaint about its own primary. Three such primaries and the two hung members made five complaints with nobody in common, which
+is the sign of overload, so the leader waited 30 s. A stuck epoch that names one of a few waiting disks is now no complaint. The model had missed it because its hung
+disks didn't hold up epochs. It now has a case in which they do, which fails without the change.

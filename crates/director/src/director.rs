@@ -366,7 +366,10 @@ impl Director {
     fn extend_deadline(&mut self, map: &ClusterMap, shard: ShardId) {
         let Some(proposal) = &map.shard(shard).record.proposed else { return };
         let primary = proposal.epoch.primary;
-        if self.situation(map, shard).is_overdue() && self.excuses(primary, primary) {
+        if self.situation(map, shard).is_overdue()
+            && !self.a_hung_disk_explains(&map.shard(shard).record)
+            && self.excuses(primary, primary)
+        {
             self.known_mut(shard).attempt.since += EXTENSION;
         }
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use ebb_protocol::MemberId;
 use ebb_protocol::control::HUNG_DISK;
+use ebb_protocol::map::ShardRecord;
 
 use crate::Director;
 use crate::roster::Presence;
@@ -42,6 +43,14 @@ impl Director {
     /// Whether its replicas are to be rebuilt elsewhere, like those of a member that stays away.
     pub(crate) fn has_hung_for_long(&self, member: MemberId) -> bool {
         self.roster.is(member, |it| it.is_hung && it.syncing_for >= self.settings.repair_grace)
+    }
+
+    /// Whether the shard may be stuck on one of a few disks. Blaming each primary that it holds up would look like
+    /// complaints from all over the cluster.
+    pub(crate) fn a_hung_disk_explains(&self, record: &ShardRecord) -> bool {
+        let mut members = self.roster.members.iter();
+        members.any(|(id, it)| it.is_up() && it.waits_for_its_disk() && record.names(*id))
+            && self.are_waiting_disks_few()
     }
 
     fn are_waiting_disks_few(&self) -> bool {

@@ -285,6 +285,19 @@ fn a_few_hung_disks_are_replaced_and_rebuilt_but_one_that_all_share_is_waited_fo
 }
 
 #[test]
+fn epochs_that_two_hung_disks_hold_up_do_not_pass_for_congestion() {
+    let mut cluster = loaded(&[2; 5], MIB);
+    cluster.run_for(seconds(11));
+    let (hung, now) = ([cluster.in_zone('a')[0], cluster.in_zone('e')[1]], cluster.now);
+    timing(&mut cluster).hung = hung.iter().map(|member| (*member, now)).collect();
+    timing(&mut cluster).hung_disks_hold_epochs = true;
+    let leavers = cluster.pick(&[1, 1, 1, 1, 0]);
+    cluster.exclude(&leavers);
+    let took = cluster.run_until(|cluster| hung.iter().all(|member| !serves(cluster, *member)));
+    assert!(took < seconds(12), "{took:?}");
+}
+
+#[test]
 fn it_serves_again_where_a_zone_is_otherwise_missing() {
     let mut cluster = loaded(&[2; 3], MIB);
     slow_disks(&mut cluster, [MemberId(1)]);

@@ -125,6 +125,11 @@ impl Cluster {
         if epoch.primary != me || !self.answers(me, epoch.replica(me)?) {
             return None;
         }
+        let timing = self.timing.as_ref().filter(|it| it.hung_disks_hold_epochs && record.proposed.is_some());
+        if timing.is_some_and(|it| epoch.replicas.iter().any(|replica| it.hung.contains_key(&replica.member)))
+        {
+            return None;
+        }
         let silent = epoch.replicas.iter().filter(|replica| !self.answers(me, replica));
         let stalled: Vec<ShardNews> = silent.map(|replica| ShardNews::Stalled(replica.member)).collect();
         let news = match &record.proposed {

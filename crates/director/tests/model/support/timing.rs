@@ -16,6 +16,8 @@ pub struct Timing {
     pub disks: BTreeMap<MemberId, Duration>,
     /// Since when the sync of each of these members has been running.
     pub hung: BTreeMap<MemberId, Time>,
+    /// An epoch that names one of those doesn't form, and its primary can't say why.
+    pub hung_disks_hold_epochs: bool,
     /// Added to every round trip with the member.
     pub links: BTreeMap<MemberId, Duration>,
     /// Whether one round trip in each heartbeat is spared that.
