@@ -57,10 +57,11 @@ Seeds are those of the version at the time.
   from when it was the sole voter, so "enough others" was nobody. The quorum's own simulation had missed
   it, because it took its first backup later. A sole voter in doubt now needs an answer from every member.
 - **It led a second quorum again** (`ebb-sim`, seed 2014095, after some 500,000 others had not shown it). "Every member" came from the host's list.
-  The orchestrator's store was lost while both other voters' hosts were off, so the rebuilt list left out exactly those who could object. The
-  list now only grows while a coordinator is in doubt, and includes the members in its own map. A log from before the first admission, in a process
-  that only ever sees the short list, is still fooled. Trusting the list only when it names coordinators looked like the whole cure, but a creation that
-  resumes after a lost store names one too. The cure is probably for every member to store that it has seen a quorum, and to say so when asked.
+  The orchestrator's store was lost while both other voters' hosts were off, so its rebuilt list left out exactly those who could object. Agents
+  add the members that they knew before, but only while the cluster counts as adopted, and the list shrank just after a person's request. We first made the list only
+  grow during a doubt, and added the members in the coordinator's own map. That passed the seed, but would still fool a log from before the first admission, in a process
+  that only ever saw the short list. So a list now counts only if it names coordinators, which a rebuilt store does once it has heard from a real quorum or
+  has the whole roster. The price: losing both the store and a sole voter's power takes `ebb recover`.
 - **A stale reply blocked recovery** (quorum simulation, seed 11). We kept each member's reply with the
   highest term. A member that answered and was then wiped never matched it again. The latest reply now counts.
 - **A kill in mid-compaction looked like an old disk** (found by reading). The new file no longer held

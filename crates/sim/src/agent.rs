@@ -127,6 +127,7 @@ impl World {
                 member.directory.clear();
             }
             member.directory.extend(addressed.chain(&cluster.state.coordinators));
+            member.directory_names_coordinators = !cluster.state.coordinators.is_empty();
             if (member.label.generation, member.label.initialised)
                 != (cluster.metadata.generation, cluster.state.initialised)
             {

@@ -254,8 +254,9 @@ impl Service {
             let directory = self.peers.directory();
             let members: BTreeSet<_> =
                 directory.members.keys().chain(&directory.coordinators).copied().collect();
-            // One that doesn't list this member yet says nothing about the others.
-            if members.contains(&self.shared.launch.member) {
+            // One that doesn't list this member yet says nothing about the others. One that names no coordinator
+            // is being rebuilt after the orchestrator lost its store, and lacks the members on hosts that are down.
+            if members.contains(&self.shared.launch.member) && !directory.coordinators.is_empty() {
                 self.core.handle(self.started.elapsed(), Input::Members(members));
             }
         }

@@ -61,6 +61,7 @@ pub struct Member {
     pub marks: Marks,
     /// The cluster's members, as its host last heard.
     pub directory: BTreeSet<MemberId>,
+    pub directory_names_coordinators: bool,
     pub backup: Option<Disk>,
     pub disk_hangs_until: Time,
     /// What its next process runs with, in place of its pod's config.
@@ -104,6 +105,7 @@ impl Member {
             disk: Disk::empty(env),
             marks,
             directory,
+            directory_names_coordinators: false,
             backup,
             disk_hangs_until,
             drift,

@@ -174,8 +174,9 @@ impl World {
     pub(super) fn poll_seat(&mut self, id: MemberId) {
         let is_in_doubt =
             self.seated(id).is_some_and(|(seat, ..)| seat.needs_poll && seat.core.is_in_doubt());
-        if is_in_doubt && self.members[&id].directory.contains(&id) {
-            let members = self.members[&id].directory.clone();
+        let member = &self.members[&id];
+        if is_in_doubt && member.directory.contains(&id) && member.directory_names_coordinators {
+            let members = member.directory.clone();
             let (seat, now, _) = self.take_seat(id);
             seat.handle(now, quorum::Input::Members(members));
         }
