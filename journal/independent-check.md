@@ -18,13 +18,33 @@ were read only after its first run.
 | Waiting for all three copies | `three-zones` failed for 14 of 15 writes. `pipeline-order` failed too: a read that is run again relies on no later write having been acknowledged |
 | The confirming round | **Passed at first.** Readers timed out on other keys and dropped their maps. With a scene that keeps readers on a deposed primary, `linearizable` failed for 4 groups |
 
+## The result at 833f550
+
+All 41 checks held in all three full runs. No run lost a write or gave a client a wrong answer.
+
+Each seed ran once, in a release build, side by side on 32 cores shared with other work, with homes on the disk. A request is one
+attempt, answered or not. A fault is one kill, freeze, deletion of every pod or harmful `ebb chaos` command.
+
+| Seed | Options | Requests | Faults | Volumes destroyed; judged by `proof` | Held | Untested | Broken |
+|---|---|---|---|---|---|---|---|
+| 201 | `--seconds 300` | 1,304,604 | 209 | 111; 111 | 41 | 0 | 0 |
+| 206 | `--seconds 0` | 1,056,769 | 174 | 93; 93 | 41 | 0 | 0 |
+| 207 | `--seconds 0` | 1,184,896 | 161 | 93; 93 | 41 | 0 | 0 |
+| 201 | `--only hardware` | 51,384 | 9 | 9; 9 | 23 | 18 | 0 |
+
+The last run plays one story, which doesn't reach 18 of the checks, so it exits 1.
+
+With two disks hung, all 32 shards took a write within the limit in all four runs. That scene broke `serves` at 594670a, and 833f550
+[changes what the leader makes of it](overload.md#two-hung-disks-passed-for-congestion). It had also passed five runs in six before, so these four alone don't
+show that the bug is gone.
+
+The runs don't cover 962dcf6, which came next and changes when a sole voter in doubt trusts the list of members.
+
 ## The result at 594670a
 
 Of 41 checks, 40 held in all three runs, and `serves` broke in one. No run lost a write or gave a client a wrong answer.
 `progress`, which broke at 8463cd5, held in all 4,139 cases. A seed doesn't fix timing, so that alone doesn't show that its bug is gone.
-
-Each seed ran once, in a release build, side by side on 32 cores shared with other work, with homes on the disk. A request is one
-attempt, answered or not. A fault is one kill, freeze, deletion of every pod or harmful `ebb chaos` command.
+They were run and counted in the same way.
 
 | Seed | `--seconds` | Requests | Faults | Volumes destroyed; judged by `proof` | Held | Untested | Broken |
 |---|---|---|---|---|---|---|---|
@@ -170,6 +190,14 @@ All were read, with the test modules inside source files. These altered a test t
 | The load generator waits longer for its first map (ee313a9) | Yes. The overall deadline and later fetches are unchanged |
 | The simulator judges each half of a joint change, after seed 1199765 failed (c299881) | It excuses more, with cause. Two of three coordinators that both lost power can't vouch for each other, in a joint change or out of one |
 | It takes no quorum in mid-change for whole, after seed 1168236 failed (c299881) | Looser than that seed needed: a run's first lost disk could now end in `recover` too. Since 200e89a it applies to later losses only. With that, both seeds pass, as do the 60,000 from 1160000 |
+
+From 594670a to 962dcf6, nothing was loosened, and `audit/` didn't change:
+
+| Change | As strict? |
+|---|---|
+| Two of the simulator's checks share one test for a member in use (627a098) | Yes. The condition is the same |
+| The model's timing gains `hung_disks_hold_epochs` (833f550) | Yes. It is off in every older test, so only the new one has hung disks that hold up epochs |
+| The simulator gives a coordinator in doubt only a list that names coordinators (962dcf6) | Yes. It copies the product's new condition, and no check changed. Being a copy, it doesn't test the product's own line |
 
 ## Its own mistakes
 
