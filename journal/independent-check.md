@@ -18,6 +18,25 @@ were read only after its first run.
 | Waiting for all three copies | `three-zones` failed for 14 of 15 writes. `pipeline-order` failed too: a read that is run again relies on no later write having been acknowledged |
 | The confirming round | **Passed at first.** Readers timed out on other keys and dropped their maps. With a scene that keeps readers on a deposed primary, `linearizable` failed for 4 groups |
 
+## The result at 962dcf6
+
+Of 41 checks, 40 held in both runs, and `slow-member` broke in one. No run lost a write or gave a client a wrong answer.
+They were run and counted as [at 833f550](#the-result-at-833f550), and mostly beside those runs.
+
+| Seed | `--seconds` | Requests | Faults | Volumes destroyed; judged by `proof` | Held | Untested | Broken |
+|---|---|---|---|---|---|---|---|
+| 208 | 0 | 1,139,028 | 169 | 94; 94 | 41 | 0 | 0 |
+| 209 | 0 | 891,048 | 171 | 97; 94 | 40 | 0 | **`slow-member`** |
+
+**A member with a slow link was neither sidelined nor named in 121 s**, until the audit cured it. The check allows 60 s, and failed in 2 of 11 cases,
+both for this member. It was in `slow`, with `--link 150ms`, in a calm cluster of 10 that was 1 s old. The member was a coordinator and had a zone-mate,
+so the exemption for a whole zone doesn't apply. Every shard still took a write, but clients made 200 to 250 requests a second, against 2,900 later in the story.
+
+The leader logged the member as slow in only 8 separate seconds, each time as a first strike. The logs don't say why the other seconds passed.
+One untested guess is that its own links were the only ones measured between its zone and some others, so that their delay was taken for distance.
+The fault is Ebb's, and is there at 962dcf6. That commit changes only when a sole voter in doubt trusts the list of members, and this story
+passed in the other four full runs on it and on 833f550.
+
 ## The result at 833f550
 
 All 41 checks held in all three full runs. No run lost a write or gave a client a wrong answer.
@@ -37,8 +56,6 @@ The last run plays one story, which doesn't reach 18 of the checks, so it exits 
 With two disks hung, all 32 shards took a write within the limit in all four runs. That scene broke `serves` at 594670a, and 833f550
 [changes what the leader makes of it](overload.md#two-hung-disks-passed-for-congestion). It had also passed five runs in six before, so these four alone don't
 show that the bug is gone.
-
-The runs don't cover 962dcf6, which came next and changes when a sole voter in doubt trusts the list of members.
 
 ## The result at 594670a
 
