@@ -6,8 +6,8 @@ import socket
 import subprocess
 import time
 from collections import Counter
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from datetime import datetime
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
@@ -310,6 +310,14 @@ def broken_hardware(home: Home, seed: int) -> None:
                 changes.settle()
 
 
+@contextmanager
+def orchestrator_down(home: Home, faults: Faults) -> Iterator[None]:
+    home.signal([home.orchestrator()], SIGKILL)
+    faults.linger(1)
+    yield
+    home.run("up")
+
+
 def lost_store(home: Home, seed: int) -> None:
     """In mid-shrink. The ledger and the generation start again, so they are watched only from then on."""
     _, changes, faults = cast(home, seed)
@@ -318,10 +326,8 @@ def lost_store(home: Home, seed: int) -> None:
     with ExitStack() as watch, busy(load):
         home.run(f"scale {CLUSTER} --members {SMALLEST}")
         until(changes.leavers, 5)
-        home.signal([home.orchestrator()], SIGKILL)
-        faults.linger(1)
-        (home.path / STORE).rename(home.path / "lost-store")
-        home.run("up")
+        with orchestrator_down(home, faults):
+            (home.path / STORE).rename(home.path / "lost-store")
         until(lambda: home.view("get clusters"), 30)
         watch.enter_context(watched(home, load))
         faults.delete_pods()
@@ -335,16 +341,12 @@ def old_store(home: Home, seed: int) -> None:
     load = create(home, f"--hosts {HOSTS}", FIRST_SPEC, seed)
     load.fill(groups=600, size=20_000)
     with ExitStack() as watch, busy(load):
-        home.signal([home.orchestrator()], SIGKILL)
-        faults.linger(1)
-        shutil.copy(home.path / STORE, home.path / "old-store")
-        home.run("up")
+        with orchestrator_down(home, faults):
+            shutil.copy(home.path / STORE, home.path / "old-store")
         home.run(f"scale {CLUSTER} --members {SMALLEST}")
         home.run(f"wait {CLUSTER} --timeout 90s")
-        home.signal([home.orchestrator()], SIGKILL)
-        faults.linger(1)
-        (home.path / "old-store").replace(home.path / STORE)
-        home.run("up")
+        with orchestrator_down(home, faults):
+            (home.path / "old-store").replace(home.path / STORE)
         watch.enter_context(watched(home, load))
         faults.delete_pods()
         changes.settle()

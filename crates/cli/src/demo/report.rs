@@ -7,6 +7,7 @@ use serde::Serialize;
 use super::Options;
 use super::checks::{self, Check};
 use super::story::{Evidence, Sample};
+use crate::lab::leader;
 use crate::view::units::{bytes, seconds};
 use crate::view::{self, Facts, indent, table};
 
@@ -158,9 +159,8 @@ fn seats_taken(first: &[String], samples: &[Sample]) -> usize {
 
 /// The demo retires the leader's host.
 fn coordinators_beside_leader(status: &Status) -> usize {
-    let voters = || status.members.iter().filter(|member| status.coordinators.contains(&member.name));
-    let leader = voters().find(|member| status.coordinator_health.leader.as_ref() == Some(&member.name));
-    voters().filter(|member| leader.is_some_and(|leader| leader.host == member.host)).count()
+    let voters = status.members.iter().filter(|member| status.coordinators.contains(&member.name));
+    leader(status).map_or(0, |leader| voters.filter(|member| member.host == leader.host).count())
 }
 
 impl Setup {
