@@ -135,3 +135,9 @@ Injected errors had covered only the volume. With a host's whole folder full:
 Nothing on the paths that unauthenticated bytes reach. Behind valid checksums, five inputs reached assertions: a log entry that
 replaces a committed one; a missing spill file wholly below the log's base, which a real store can have; and in a coordinator's log, node id 0, an entry that doesn't decode, and an illegal change of
 membership. The spill file's loss is now survived, and the others are errors. For the last, a spare Raft node makes every change of membership in the log before the real one does.
+
+## A drain that outran the heartbeats
+
+The test of a drain that runs out of `volumeSize` failed in two runs of the suite. We first blamed a busy machine, but it takes a quick one: 7 MiB were written, and the drain resumed
+and ended, within 0.3 s, so the leader judged room by sizes from before the write. Having the test wait for the new sizes passed five times of five, but only avoids the race, so it was
+not kept. The cure is still to be built: fresh sizes before a drain's copies start, or a check at the receiver.

@@ -105,3 +105,9 @@ A deleted value can't carry the count that orders a key's writes, and without it
 key has a twin in the same slot. One entry writes the key and sets or deletes the twin, and the key's value says
 which. A deleted twin that returns, from an overlay, a copy or a replayed log, fails the next read. This also checks
 that an entry's two effects are atomic.
+
+## Still open at 962dcf6
+
+Seeds 3002457 and 3020232, 2 of the 30,000 from 3,000,000, don't converge in 300 s. Both have one shard, syncs of 60 ms, copies of 2 s and lossy links.
+Epochs keep changing and copies keep being called stuck, so the shard never regains its third full copy. We suspected that commit's change to sole voters, but both
+fail at b2d4366 too. The cause isn't known.
