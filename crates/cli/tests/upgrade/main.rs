@@ -11,16 +11,27 @@ use std::process::Command;
 use redis::Commands;
 use support::{Ebb, STAGES, eventually, items, number, text};
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade/0e30dd1.tar.gz");
+const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade");
 /// Two copies of the home would take each other's members for their own, so whoever holds this port goes first.
 const TURN: &str = "127.93.0.1:9999";
 
 #[test]
 fn a_home_killed_in_mid_shrink_by_the_first_release_opens_and_finishes_it() {
+    // One leaver was already destroyed, and the other's last shard was being copied.
+    open_and_finish("0e30dd1", 6);
+}
+
+#[test]
+fn a_home_killed_in_mid_shrink_by_the_second_release_opens_and_finishes_it() {
+    // Both leavers were still being drained.
+    open_and_finish("b02935d", 7);
+}
+
+fn open_and_finish(release: &str, members: usize) {
     let _turn = eventually("another run of this test to end", || TcpListener::bind(TURN).ok());
     let ebb = Ebb::new();
     let mut unpack = Command::new("tar");
-    unpack.args(["--extract", "--gzip", "--file", ARCHIVE]).current_dir(ebb.home());
+    unpack.args(["--extract", "--gzip", "--file", &format!("{ARCHIVES}/{release}.tar.gz")]).current_dir(ebb.home());
     assert!(unpack.status().unwrap().success());
     let saved = |name| fs::read_to_string(ebb.home().join(name)).unwrap();
     let saved_list = |name| items(&serde_json::from_str(&saved(name)).unwrap()).to_vec();
@@ -29,8 +40,7 @@ fn a_home_killed_in_mid_shrink_by_the_first_release_opens_and_finishes_it() {
     let status = eventually("every shard to have its 3 copies", || {
         Some(ebb.status("db")).filter(|status| status["shards"]["fullyReplicated"] == 4)
     });
-    // One leaver was already destroyed, and the other's last shard was being copied.
-    assert_eq!((number(&status["desiredMembers"]), items(&status["members"]).len()), (5, 6));
+    assert_eq!((number(&status["desiredMembers"]), items(&status["members"]).len()), (5, members));
     assert_eq!(ebb.endpoint("db").split('@').next(), saved("endpoint.txt").split('@').next());
     check_data(&ebb);
     check_logs(&ebb);
