@@ -43,8 +43,6 @@ pub enum Action {
     Read(Read),
     /// Put load on a cluster, check every answer, and read back every acknowledged write
     Bench(crate::bench::Options),
-    /// Run Ebb's benchmarks on this machine, and print each figure beside its target
-    Measure(crate::measure::Options),
     /// Print the JSON Schema of a spec, for editors
     Schema,
     /// Print the script that completes ebb's commands in a shell

@@ -1,75 +1,7 @@
-//! The `ebb` command. The same binary is every process of an installation.
-
-mod args;
-mod bench;
-mod change;
-mod demo;
-mod install;
-mod lab;
-mod measure;
-mod output;
-mod read;
-mod role;
-mod view;
-mod wait;
-
-use std::process::ExitCode;
-
-use anyhow::Result;
-use clap::{CommandFactory, Parser};
-use ebb_api::{Client, Home};
-
-use crate::args::{Action, Cli};
-use crate::output::Format;
-
 /// Members allocate several times for each write, on one thread, and free on another.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-fn main() -> ExitCode {
-    ebb_host::reserve_descriptors();
-    let Cli { home, output: format, action } = Cli::parse();
-    let home = || Ok::<_, anyhow::Error>(Home::locate(home)?);
-    let result = match action {
-        Action::Internal { role, path } => return role::play(role, &path),
-        Action::Install(action) => home().and_then(|home| install::run(&home, action, format)),
-        Action::Change(action) => home().and_then(|home| block_on(change::run(&home, action, format))),
-        Action::Read(action) => {
-            home().and_then(|home| block_on(read::run(&Client::for_home(&home)?, action, format)))
-        }
-        Action::Bench(options) => {
-            home().and_then(|home| block_on(bench::run(&Client::for_home(&home)?, options, format)))
-        }
-        Action::Demo(options) => block_on(demo::run(options, format)),
-        Action::Measure(options) => block_on(measure::run(options, format)),
-        Action::Schema => Format::Json.print(&ebb_api::json_schema(), |_| String::new()),
-        Action::Completions { shell } => completions(shell),
-    };
-    result.map_or_else(|error| report(&error), |()| ExitCode::SUCCESS)
-}
-
-fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let result = runtime.block_on(command);
-    runtime.shutdown_background();
-    result
-}
-
-fn completions(shell: clap_complete::Shell) -> Result<()> {
-    let mut script = Vec::new();
-    clap_complete::generate(shell, &mut Cli::command(), "ebb", &mut script);
-    output::write(&String::from_utf8(script)?)
-}
-
-fn report(error: &anyhow::Error) -> ExitCode {
-    if error.is::<output::ReaderLeft>() {
-        return ExitCode::SUCCESS;
-    }
-    let code = match error.downcast_ref::<ebb_api::Error>() {
-        Some(error) => error.exit_code(),
-        None if error.is::<wait::TimedOut>() => 4,
-        None => 1,
-    };
-    output::note(&format!("{}: {error:#}", if code == 3 { "refused" } else { "error" }));
-    ExitCode::from(code)
+fn main() -> std::process::ExitCode {
+    ebb::main()
 }

@@ -140,8 +140,8 @@ impl Options {
 pub async fn run(options: Options, format: Format) -> Result<()> {
     options.validate()?;
     let parent = options.dir.clone().unwrap_or_else(std::env::temp_dir);
-    let report =
-        until_interrupted(async { tell(&Lab::start(&parent, options.keep)?, &options).await }).await?;
+    let start = || Lab::start(&std::env::current_exe()?, &parent, options.keep);
+    let report = until_interrupted(async { tell(&start()?, &options).await }).await?;
     let printed = format.print(&report, report::text);
     if let Some(file) = &options.plot {
         std::fs::write(file, plot::svg(&report)?)

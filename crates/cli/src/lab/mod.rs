@@ -1,10 +1,9 @@
 //! A throwaway installation, and the steps that the demo and the benchmarks take in it.
 
 pub mod load;
-pub mod usage;
 
 use std::panic::resume_unwind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -30,24 +29,31 @@ const HOSTS: &str = "a=3,b=3,c=3,d=3,e=3";
 pub struct Lab {
     pub client: Client,
     pub home: Home,
+    pub executable: PathBuf,
     installation: Installation,
     _guard: Guard,
 }
 
 impl Lab {
     /// Starts three hosts in each of five zones, in a new folder under `parent`.
-    pub fn start(parent: &Path, keep_files: bool) -> Result<Lab> {
+    pub fn start(executable: &Path, parent: &Path, keep_files: bool) -> Result<Lab> {
         let folder = tempfile::Builder::new().prefix("ebb-demo-").tempdir_in(parent);
         let folder =
             folder.with_context(|| format!("cannot make a home in {}; try --dir", parent.display()))?;
         let home = Home::new(folder.keep())?;
-        let installation = Installation::current(&home)?;
+        let installation = Installation::new(&home, executable)?;
         let guard = installation.guard(!keep_files)?;
         let hosts = Some(HOSTS.parse().expect("the layout is valid"));
         // `up` can't run on a runtime's thread. Nor is it awaited: an interruption must not clean up under it.
         let up = || installation.up(&UpOptions { hosts, ..UpOptions::default() });
         std::thread::scope(|scope| scope.spawn(up).join()).unwrap_or_else(|panic| resume_unwind(panic))?;
-        Ok(Lab { client: Client::for_home(&home)?, home, installation, _guard: guard })
+        Ok(Lab {
+            client: Client::for_home(&home)?,
+            home,
+            executable: executable.into(),
+            installation,
+            _guard: guard,
+        })
     }
 
     pub async fn request(&self, command: Command) -> ebb_api::Result<Outcome> {

@@ -31,7 +31,9 @@ fn open_and_finish(release: &str, members: usize) {
     let _turn = eventually("another run of this test to end", || TcpListener::bind(TURN).ok());
     let ebb = Ebb::new();
     let mut unpack = Command::new("tar");
-    unpack.args(["--extract", "--gzip", "--file", &format!("{ARCHIVES}/{release}.tar.gz")]).current_dir(ebb.home());
+    unpack
+        .args(["--extract", "--gzip", "--file", &format!("{ARCHIVES}/{release}.tar.gz")])
+        .current_dir(ebb.home());
     assert!(unpack.status().unwrap().success());
     let saved = |name| fs::read_to_string(ebb.home().join(name)).unwrap();
     let saved_list = |name| items(&serde_json::from_str(&saved(name)).unwrap()).to_vec();

@@ -7,12 +7,12 @@ use ebb_api::{ClusterSpec, Status};
 use ebb_host::chaos::{Fault, Targets};
 use tokio::time::sleep;
 
-use super::figure::median;
-use super::shrinks::{main_job_flags, options};
-use super::{Figure, Run};
-use crate::demo::NAME;
-use crate::lab::load::Load;
-use crate::lab::{Lab, leader, scale, timed};
+use crate::figure::median;
+use crate::shrinks::{main_job_flags, options};
+use crate::{Figure, Run};
+use ebb::demo::NAME;
+use ebb::lab::load::Load;
+use ebb::lab::{Lab, leader, scale, timed};
 
 /// The main job's cluster with some data, and its load, ready to start.
 pub async fn loaded_cluster(run: &Run) -> Result<(Lab, Load, Status)> {

@@ -7,9 +7,9 @@ use ebb_api::{ClusterSpec, Size};
 use ebb_check::{Endpoint, Latency, Pace, Report, Workload};
 use tokio::process::Command;
 
-use super::{Figure, Run};
-use crate::demo::NAME;
-use crate::lab::Lab;
+use crate::{Figure, Run};
+use ebb::demo::NAME;
+use ebb::lab::Lab;
 
 async fn cluster(run: &Run) -> Result<Lab> {
     let lab = run.lab()?;

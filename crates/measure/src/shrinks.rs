@@ -5,9 +5,9 @@ use clap::Parser;
 
 use super::questions::while_asking;
 use super::{Figure, Run, disk};
-use crate::demo::{self, Report};
-use crate::lab::Lab;
-use crate::output::note;
+use ebb::demo::{self, Report};
+use ebb::lab::Lab;
+use ebb::output::note;
 
 pub fn options(flags: &str) -> demo::Options {
     demo::Options::parse_from(["demo"].into_iter().chain(flags.split_whitespace()))

@@ -9,14 +9,14 @@ use ebb_host::chaos::Fault;
 use futures::future::try_join_all;
 use jiff::Timestamp;
 
-use super::figure::{median, slowest};
-use super::operations::command_times;
-use super::shrinks::options;
-use super::{Figure, Run};
-use crate::demo::{NAME, left_on_proof};
-use crate::lab::usage::{self, Usage};
-use crate::lab::{Lab, PATIENCE, scale, timed};
-use crate::output::{Progress, note};
+use crate::figure::{median, slowest};
+use crate::operations::command_times;
+use crate::shrinks::options;
+use crate::usage::{self, Usage};
+use crate::{Figure, Run};
+use ebb::demo::{NAME, left_on_proof};
+use ebb::lab::{Lab, PATIENCE, scale, timed};
+use ebb::output::{Progress, note};
 
 pub async fn control_plane(run: &Run) -> Result<Vec<Figure>> {
     let (mut figures, mut costs) = (Vec::new(), Vec::new());
@@ -304,7 +304,7 @@ async fn await_fleet(lab: &Lab, done: impl Fn(&[Status]) -> bool) -> Result<Vec<
         if done(&fleet) {
             return Ok(fleet);
         }
-        let table = || crate::view::status::fleet(&fleet);
+        let table = || ebb::view::status::fleet(&fleet);
         ensure!(started.elapsed() < PATIENCE, "the fleet is stuck:\n{}", table());
         let converged = fleet.iter().filter(|status| status.converged).count();
         progress.show(|| format!("{converged} of {} clusters have converged", fleet.len()), table);

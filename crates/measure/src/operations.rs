@@ -3,12 +3,12 @@
 use anyhow::Result;
 use ebb_api::{ClusterSpec, Size};
 
-use super::faults::loaded_cluster;
-use super::figure::median;
-use super::questions::ask;
-use super::{Figure, Run};
-use crate::demo::NAME;
-use crate::lab::{Lab, scale, timed};
+use crate::faults::loaded_cluster;
+use crate::figure::median;
+use crate::questions::ask;
+use crate::{Figure, Run};
+use ebb::demo::NAME;
+use ebb::lab::{Lab, scale, timed};
 
 pub async fn everyday(run: &Run) -> Result<Vec<Figure>> {
     let members = run.sized(90, 15);

@@ -1,4 +1,4 @@
-//! `ebb measure`: every benchmark, each in a throwaway home, with its figures beside their targets.
+//! `ebb-measure`: every benchmark, each in a throwaway home, with its figures beside their targets.
 //!
 //! A missed target is reported. Only a wrong answer, or a run that can't finish, is a failure.
 
@@ -12,22 +12,34 @@ mod questions;
 mod scale;
 mod shrinks;
 mod traffic;
+mod usage;
 
 use std::cell::OnceCell;
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use clap::{Args, ValueEnum};
+use clap::{Parser, ValueEnum};
 use serde::Serialize;
 
 use self::figure::Figure;
-use crate::lab::{Lab, until_interrupted};
-use crate::output::{Format, note};
-use crate::view::{indent, table};
+use ebb::lab::{Lab, until_interrupted};
+use ebb::output::{Format, note};
+use ebb::view::{indent, table};
 
-#[derive(Args)]
-pub struct Options {
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs Ebb's benchmarks on this machine, and prints each figure beside its target.
+#[derive(Parser)]
+struct Options {
+    /// The program to measure [default: the `ebb` beside this one]
+    #[arg(long, value_name = "FILE")]
+    ebb: Option<PathBuf>,
+    /// How to print the figures
+    #[arg(short, long, default_value = "text", value_name = "FORMAT")]
+    output: Format,
     /// Which to run [default: all but steady and those after it, which take much longer]
     #[arg(value_name = "NAME")]
     names: Vec<Benchmark>,
@@ -108,6 +120,7 @@ struct Outcome {
 
 /// What the benchmarks of one run share.
 struct Run {
+    executable: PathBuf,
     quick: bool,
     parent: PathBuf,
     cgroup: Option<PathBuf>,
@@ -118,7 +131,7 @@ struct Run {
 
 impl Run {
     fn lab(&self) -> Result<Lab> {
-        Lab::start(&self.parent, false)
+        Lab::start(&self.executable, &self.parent, false)
     }
 
     fn sized<T>(&self, full: T, quick: T) -> T {
@@ -156,8 +169,13 @@ impl Run {
     }
 }
 
-pub async fn run(options: Options, format: Format) -> Result<()> {
-    let Options { mut names, all, quick, out, dir, cgroup, depth } = options;
+fn main() -> ExitCode {
+    ebb_host::reserve_descriptors();
+    ebb::block_on(run(Options::parse())).map_or_else(|error| ebb::report(&error), |()| ExitCode::SUCCESS)
+}
+
+async fn run(options: Options) -> Result<()> {
+    let Options { ebb, output: format, mut names, all, quick, out, dir, cgroup, depth } = options;
     if names.is_empty() {
         names.extend(Benchmark::value_variants().iter().filter(|name| all || **name < Benchmark::Steady));
     }
@@ -165,7 +183,10 @@ pub async fn run(options: Options, format: Format) -> Result<()> {
         std::fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
     }
     let parent = dir.unwrap_or_else(std::env::temp_dir);
-    let run = Run { quick, parent, cgroup, depth_gb: depth, out, disk_mb_per_second: OnceCell::new() };
+    let executable = ebb.unwrap_or(std::env::current_exe()?.with_file_name("ebb"));
+    let executable = executable.canonicalize().context("cannot find ebb; build it, or give --ebb")?;
+    let run =
+        Run { executable, quick, parent, cgroup, depth_gb: depth, out, disk_mb_per_second: OnceCell::new() };
     let mut outcomes = Vec::new();
     for benchmark in names {
         let name = benchmark.to_possible_value().expect("none is skipped").get_name().to_owned();

@@ -14,13 +14,13 @@ use futures::FutureExt;
 use procfs::process::Process;
 use tokio::time::sleep;
 
-use super::figure::median;
-use super::memory_cap::Cap;
-use super::{Figure, Run};
-use crate::demo::NAME;
-use crate::lab::load::Load;
-use crate::lab::{Lab, PATIENCE, timed};
-use crate::output::note;
+use crate::figure::median;
+use crate::memory_cap::Cap;
+use crate::{Figure, Run};
+use ebb::demo::NAME;
+use ebb::lab::load::Load;
+use ebb::lab::{Lab, PATIENCE, timed};
+use ebb::output::note;
 
 const VALUE_BYTES: usize = 128;
 /// The load generator's keys have 19 bytes.

@@ -7,10 +7,10 @@ use ebb_api::Status;
 use tokio::process::Command;
 use tokio::time::sleep;
 
-use super::Figure;
-use super::figure::{median, slowest};
-use crate::demo::NAME;
-use crate::lab::{Lab, timed};
+use crate::Figure;
+use crate::figure::{median, slowest};
+use ebb::demo::NAME;
+use ebb::lab::{Lab, timed};
 
 const GAP: Duration = Duration::from_millis(250);
 
@@ -68,7 +68,7 @@ async fn keep_asking(lab: &Lab, members: u32, answers: &mut Answers) -> Result<(
 
 /// What `ebb LINE` prints, and the milliseconds from its start to its end.
 pub async fn ask(lab: &Lab, line: &str) -> Result<(Vec<u8>, f64)> {
-    let mut command = Command::new(std::env::current_exe()?);
+    let mut command = Command::new(&lab.executable);
     command.args(line.split(' ')).env("EBB_HOME", lab.home.root()).kill_on_drop(true);
     let (output, seconds) = timed(async { command.output().await }).await?;
     ensure!(output.status.success(), "`ebb {line}` failed: {}", String::from_utf8_lossy(&output.stderr));
