@@ -11,6 +11,8 @@ pub mod frame;
 mod handshake;
 mod keepalive;
 pub mod leader;
+mod lobby;
+mod occupants;
 pub mod redis;
 pub mod search;
 
@@ -19,6 +21,8 @@ pub use endpoint::{Endpoint, OPERATOR};
 pub use frame::{FrameError, FrameReader, FrameWriter};
 pub use handshake::{Channel, Handshake, MAGIC};
 pub use keepalive::keep_alive;
+pub use lobby::{Lobby, Place};
+pub use occupants::{Occupants, open_file_limit};
 
 #[derive(Debug, thiserror::Error)]
 pub enum NetError {

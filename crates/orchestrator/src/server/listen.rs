@@ -4,11 +4,13 @@ use std::{
     net::{Ipv4Addr, SocketAddr},
     ops::Range,
     path::Path,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use anyhow::{Context, Result};
-use axum::Router;
+use axum::{Extension, Router};
+use ebb_net::{Lobby, Place, open_file_limit};
 use hyper::server::conn::http1;
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
@@ -17,9 +19,11 @@ use hyper_util::{
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
+    sync::{OwnedSemaphorePermit, Semaphore},
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
+use tower_layer::Layer;
 
 /// Below the ports of members and of outgoing connections, so that none of those takes it during a restart.
 const PORTS: Range<u16> = 10_000..12_000;
@@ -58,11 +62,32 @@ fn bind(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(4096)
 }
 
+/// A connection's standing. Until it shows the token, newer connections may displace it.
+pub struct Caller {
+    place: Place,
+    seats: Arc<Semaphore>,
+    seat: OnceLock<OwnedSemaphorePermit>,
+}
+
+impl Caller {
+    /// Token holders get half of the process's descriptors. Any more of them stay among the strangers.
+    pub fn note_token(&self) {
+        if self.seat.get().is_none()
+            && let Ok(seat) = self.seats.clone().try_acquire_owned()
+        {
+            self.seat.get_or_init(|| seat);
+            self.place.leave();
+        }
+    }
+}
+
 /// Serves `secure` over TLS. Browsers don't know our CA, so this machine alone may also have `plain`, without TLS.
 pub async fn serve(listener: TcpListener, tls: TlsAcceptor, secure: Router, plain: Router) {
+    let lobby = Lobby::default();
+    let seats = Arc::new(Semaphore::new((open_file_limit() / 2).min(Semaphore::MAX_PERMITS)));
     loop {
-        let stream = match listener.accept().await {
-            Ok((stream, _)) => stream,
+        let (stream, peer) = match listener.accept().await {
+            Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(
                     "cannot accept a connection: {error}; is the limit on open files (ulimit -n) too low?"
@@ -73,13 +98,20 @@ pub async fn serve(listener: TcpListener, tls: TlsAcceptor, secure: Router, plai
         };
         let _ = stream.set_nodelay(true);
         let (tls, secure, plain) = (tls.clone(), secure.clone(), plain.clone());
+        let caller =
+            Arc::new(Caller { place: lobby.enter(peer.ip()), seats: seats.clone(), seat: OnceLock::new() });
         tokio::spawn(async move {
-            if is_plain_and_local(&stream).await {
-                converse(stream, plain).await;
-            } else if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
-                converse(stream, secure).await;
-            }
+            let serve = async {
+                if is_plain_and_local(&stream).await {
+                    converse(stream, plain, &caller).await;
+                } else if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
+                    converse(stream, secure, &caller).await;
+                }
+            };
+            caller.place.hold(serve).await;
         });
+        // A displaced connection closes when its task next runs.
+        tokio::task::yield_now().await;
     }
 }
 
@@ -91,9 +123,14 @@ async fn is_plain_and_local(stream: &TcpStream) -> bool {
         && first[0].is_ascii_uppercase()
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router) {
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    router: Router,
+    caller: &Arc<Caller>,
+) {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(LARGEST_HEAD);
+    let service = TowerToHyperService::new(Extension(caller.clone()).layer(router));
     // A connection that breaks is its client's business.
-    let _ = http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).await;
+    let _ = http.serve_connection(TokioIo::new(stream), service).await;
 }

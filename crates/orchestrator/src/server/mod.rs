@@ -10,7 +10,7 @@ mod viewer;
 use std::sync::Arc;
 
 use axum::{
-    Router,
+    Extension, Router,
     extract::{DefaultBodyLimit, Request, State},
     http::{StatusCode, header},
     middleware::{self, Next},
@@ -52,13 +52,23 @@ pub fn bind(home: &Home, service: Arc<Service>) -> anyhow::Result<impl Future<Ou
 }
 
 /// Runs before any of the body is read. A link cannot carry a header, so the key may also be the query.
-async fn require_key(State(keys): State<Arc<[String]>>, request: Request, next: Next) -> Response {
+/// The first of `keys` is the token.
+async fn require_key(
+    State(keys): State<Arc<[String]>>,
+    Extension(caller): Extension<Arc<listen::Caller>>,
+    request: Request,
+    next: Next,
+) -> Response {
     let bearer = request
         .headers()
         .get(header::AUTHORIZATION)
         .and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
     let given = bearer.or_else(|| request.uri().query()?.as_bytes().strip_prefix(b"key="));
-    if given.is_some_and(|given| keys.iter().any(|key| given.ct_eq(key.as_bytes()).into())) {
+    if let Some(key) = given.and_then(|given| keys.iter().position(|key| given.ct_eq(key.as_bytes()).into()))
+    {
+        if key == 0 {
+            caller.note_token();
+        }
         return next.run(request).await;
     }
     let advice = "wrong token; use the `token` file in the orchestrator's home, or `ebb ui` for the web page";
