@@ -2,6 +2,7 @@
 //! everyone needs to know goes in batches, or a mass restart would cost members × commits messages.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_protocol::admin::Standing;
@@ -24,6 +25,8 @@ pub(crate) struct Publisher {
     /// Changed since the last broadcast.
     peers: BTreeMap<MemberId, Tally>,
     pub routes: BTreeSet<ShardId>,
+    changed_gateways: BTreeSet<MemberId>,
+    gateways: BTreeMap<MemberId, Option<SocketAddr>>,
     /// Without these changes, clients are sent to a member that is gone.
     pub is_urgent: bool,
     last_broadcast: Time,
@@ -50,10 +53,18 @@ impl Publisher {
         self.is_urgent = true;
     }
 
+    pub fn note_gateway(&mut self, member: MemberId, address: Option<SocketAddr>) {
+        if self.gateways.insert(member, address) != Some(address) {
+            self.changed_gateways.insert(member);
+            self.is_urgent = true;
+        }
+    }
+
     pub fn deadline(&self, members: usize) -> Option<Time> {
         let least = BROADCAST_GAP_PER_MEMBER * members as u32;
         let gap = if self.is_urgent { least } else { least.max(UNHURRIED_GAP) };
-        (!self.peers.is_empty() || !self.routes.is_empty()).then_some(self.last_broadcast + gap)
+        let is_current = self.peers.is_empty() && self.routes.is_empty() && self.changed_gateways.is_empty();
+        (!is_current).then_some(self.last_broadcast + gap)
     }
 }
 
@@ -96,6 +107,7 @@ impl Director {
             let complete = MapUpdate {
                 complete: true,
                 peers: map.members.keys().filter_map(|id| self.peer(map, *id)).map(as_stranger).collect(),
+                gateways: self.publisher.gateways.iter().map(|(id, address)| (*id, *address)).collect(),
                 ..with_routes(map, map.records().map(|record| record.id))
             };
             for member in newcomers {
@@ -123,6 +135,9 @@ impl Director {
                 None => common.forgotten.push(id),
             }
         }
+        let Publisher { gateways, changed_gateways, .. } = &mut self.publisher;
+        common.gateways.extend(std::mem::take(changed_gateways).into_iter().map(|id| (id, gateways[&id])));
+        gateways.retain(|id, _| map.members.contains_key(id));
         self.publisher.audience.retain(|member, _| self.roster.is_up(*member));
         for (member, listener) in &self.publisher.audience {
             let Some(session) = self.roster.session(*member) else { continue };
@@ -131,7 +146,8 @@ impl Director {
                 None => (*at > listener.complete_at).then(|| as_stranger(peer.clone())),
             });
             let update = MapUpdate { peers: news.collect(), ..common.clone() };
-            if !(update.peers.is_empty() && update.routes.is_empty() && update.forgotten.is_empty()) {
+            let MapUpdate { peers, routes, forgotten, gateways, .. } = &update;
+            if !(peers.is_empty() && routes.is_empty() && forgotten.is_empty() && gateways.is_empty()) {
                 self.actions.push(Action::Send { session: session.id, order: Order::Map(update) });
             }
         }

@@ -43,6 +43,7 @@ impl Director {
         }
         match report {
             Report::Heartbeat(heartbeat) => self.on_heartbeat(map, member, heartbeat),
+            Report::Gateway(address) => self.publisher.note_gateway(member, address),
             Report::Present { round } => self.musters.on_present(member, round),
             Report::Shard { shard, epoch, news } if self.roster.is_up(member) && self.exists(shard) => {
                 self.on_news(map, member, shard, epoch, news);

@@ -33,6 +33,9 @@ pub enum Report {
     Present {
         round: u64,
     },
+    /// Where the gateway of the member's host listens, or `None` if it has fallen silent. Sent at each change, and
+    /// again in each session.
+    Gateway(Option<SocketAddr>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

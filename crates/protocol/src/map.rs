@@ -132,6 +132,9 @@ pub struct MapUpdate {
     /// Active primaries. Those of shards that don't concern the member may come late, in batches.
     #[serde(with = "crate::routes")]
     pub routes: Vec<(ShardId, MemberId)>,
+    /// What members last [said of their gateways](crate::control::Report::Gateway). Nothing commits this, so even a
+    /// complete update lacks those that haven't yet told this leader, and what was known of them still stands.
+    pub gateways: Vec<(MemberId, Option<SocketAddr>)>,
     /// Records that name this member or list it as former, and those it may still hold data for
     /// (registered holdings, or named earlier in the session), until one is sent settled.
     pub shards: Vec<ShardRecord>,

@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use ebb_protocol::operation::Keys;
 use ebb_protocol::store::Damage;
+use serde::{Deserialize, Serialize};
 
 use crate::parser::parse_integer;
-use crate::reply::{NOT_AN_INTEGER, OK, Reply, SYNTAX_ERROR, excerpt};
+use crate::reply::{NOT_AN_INTEGER, OK, Protocol, Reply, SYNTAX_ERROR, excerpt};
 use crate::table::{Data, is};
 
 /// A short request can name a large value many times, so the values in one reply have their own cap.
@@ -13,7 +14,7 @@ const MAX_REPLY_BYTES: usize = 64 << 20;
 const EXPIRY_OPTIONS: [&str; 4] = ["ex", "px", "exat", "pxat"];
 const OTHER_CONDITIONS: [&str; 3] = ["ifne", "ifdeq", "ifdne"];
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     Get(Bytes),
     Set {
@@ -31,11 +32,11 @@ pub(crate) enum Command {
     /// Keys and values, alternating.
     MSet(Vec<Bytes>),
     MSetNx(Vec<Bytes>),
-    /// Needs no data. Inside a transaction it still takes its place among the replies.
-    Answered(Reply),
+    /// Needs no data. Inside a transaction it still takes its place among the replies. Encoded.
+    Answered(Bytes),
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Condition {
     Always,
     Absent,
@@ -58,19 +59,24 @@ impl Command {
             Data::Del => Self::Del(arguments),
             Data::Exists => Self::Exists(arguments),
             Data::MGet => Self::MGet(arguments),
-            Data::MSet if arguments.len() % 2 == 1 => Self::Answered(Reply::wrong_arity("mset")),
+            Data::MSet if arguments.len() % 2 == 1 => Self::failed(Reply::wrong_arity("mset")),
             Data::MSet => Self::MSet(arguments),
-            Data::MSetNx if arguments.len() % 2 == 1 => Self::Answered(Reply::wrong_arity("msetnx")),
+            Data::MSetNx if arguments.len() % 2 == 1 => Self::failed(Reply::wrong_arity("msetnx")),
             Data::MSetNx | Data::SetNx => Self::MSetNx(arguments),
             Data::Incr => Self::Add(arguments.swap_remove(0), 1),
             Data::Decr => Self::Add(arguments.swap_remove(0), -1),
             Data::IncrBy | Data::DecrBy => match (kind, parse_integer(&arguments[1])) {
-                (_, None) => Self::Answered(NOT_AN_INTEGER),
+                (_, None) => Self::failed(NOT_AN_INTEGER),
                 (Data::IncrBy, Some(amount)) => Self::Add(arguments.swap_remove(0), amount),
-                (_, Some(i64::MIN)) => Self::Answered(Reply::error("ERR decrement would overflow")),
+                (_, Some(i64::MIN)) => Self::failed(Reply::error("ERR decrement would overflow")),
                 (_, Some(amount)) => Self::Add(arguments.swap_remove(0), -amount),
             },
         })
+    }
+
+    /// An error is the same in both versions of the protocol.
+    fn failed(error: Reply) -> Self {
+        Self::Answered(error.to_bytes(Protocol::Resp2))
     }
 
     pub fn may_write(&self) -> bool {
@@ -122,7 +128,7 @@ impl Command {
                 }
                 Reply::Integer(all_absent.into())
             }
-            Self::Answered(reply) => reply.clone(),
+            Self::Answered(reply) => Reply::Encoded(reply.clone()),
         })
     }
 }
@@ -176,7 +182,7 @@ fn parse_set(arguments: Vec<Bytes>) -> Result<Command, Reply> {
                 excerpt(&option)
             )));
         } else if !is(&option, "keepttl") {
-            return Ok(Command::Answered(SYNTAX_ERROR));
+            return Ok(Command::failed(SYNTAX_ERROR));
         }
     }
     Ok(Command::Set { key, value, condition, returns_old })

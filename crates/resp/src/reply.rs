@@ -5,9 +5,10 @@ use std::net::SocketAddr;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use ebb_protocol::operation::Outcome;
+use serde::{Deserialize, Serialize};
 
 /// The protocol version that a connection chose with `HELLO`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Protocol {
     #[default]
     Resp2,
@@ -27,7 +28,7 @@ pub enum Reply {
     Array(Vec<Reply>),
     Set(Vec<Reply>),
     Map(Vec<(&'static str, Reply)>),
-    /// Already encoded, in a form that both versions share.
+    /// Already encoded, in the connection's version or in a form that both share.
     Encoded(Bytes),
 }
 

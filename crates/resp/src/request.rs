@@ -3,22 +3,24 @@
 use bytes::Bytes;
 use ebb_protocol::operation::{Keys, Operation};
 use ebb_protocol::store::Damage;
+use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, ReplyBudget};
 use crate::receipt::{Receipt, VOIDED};
 use crate::reply::{Protocol, Reply};
 use crate::scan::Page;
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Request {
     pub(crate) slot: u16,
     pub(crate) protocol: Protocol,
     pub(crate) bytes: usize,
     pub(crate) work: Work,
+    #[serde(skip)]
     pub(crate) receipt: Option<Receipt>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Work {
     One(Command),
     Transaction(Vec<Command>),

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use ebb_protocol::operation::Keys;
 use ebb_protocol::slots::{first_rank, slot_of_rank};
 use ebb_protocol::store::Damage;
+use serde::{Deserialize, Serialize};
 
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, Reply, SYNTAX_ERROR, command};
@@ -33,7 +34,7 @@ pub(crate) enum Reach {
 }
 
 /// One page from one shard.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Page {
     pub slot: u16,
     cursor: u64,

@@ -143,7 +143,9 @@ impl Session {
             {
                 return Err(not_in_a_transaction(spec));
             }
-            Kind::Query(query) => Command::Answered(discovery::answer(query, &arguments, server)),
+            Kind::Query(query) => {
+                Command::Answered(discovery::answer(query, &arguments, server).to_bytes(self.protocol))
+            }
             Kind::Control(control) => return self.control(control, spec, &arguments, server),
         };
         if let Some(transaction) = &mut self.transaction {
@@ -155,7 +157,7 @@ impl Session {
             return Ok(Step::Reply(Bytes::from_static(b"+QUEUED\r\n")));
         }
         Ok(match (command, slot) {
-            (Command::Answered(reply), _) => self.reply(reply),
+            (Command::Answered(reply), _) => Step::Reply(reply),
             (command, Some(slot)) => self.run(slot, bytes, Work::One(command)),
             (command, None) => unreachable!("{command:?} has a key"),
         })
@@ -204,7 +206,7 @@ impl Session {
             Some(_) => {}
         }
         transcript.add(spec, arguments);
-        Ok(needs_member.then(|| self.run(0, 0, Work::One(Command::Answered(OK)))))
+        Ok(needs_member.then(|| self.run(0, 0, Work::One(Command::Answered(Bytes::new())))))
     }
 
     fn control(
@@ -259,7 +261,7 @@ impl Session {
             return self.run(slot, transaction.bytes, Work::Transaction(transaction.commands));
         }
         let replies = transaction.commands.into_iter().map(|command| match command {
-            Command::Answered(reply) => reply,
+            Command::Answered(reply) => Reply::Encoded(reply),
             command => unreachable!("{command:?} has a key"),
         });
         self.reply(Reply::Array(replies.collect()))
