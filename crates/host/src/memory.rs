@@ -4,6 +4,8 @@
 //! /dev/shm/ebb-UID/
 //!     ports/PORT             a link to the folder that the port is reserved for
 //!     wanted/PORT            asks an agent that only relays from the port to free it
+//!     disk-usage             what each member takes up on its file system
+//!     marks/HASH/disk-usage  a link to that
 //!     marks/HASH/owner       a link to a host's folder
 //!     marks/HASH/ID-MEMBER/  a member's marks, by its cluster's id and its own
 //!     marks/HASH/copies      where the host's members share out its copy bandwidth
@@ -20,6 +22,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use ebb_protocol::{ClusterId, MemberId};
+use ebb_storage::DISK_USAGE_FILE;
 
 use crate::files::{create_private_dir, remove_dir};
 
@@ -88,10 +91,13 @@ impl Memory {
         let hash = xxhash_rust::xxh3::xxh3_64(host_dir.as_os_str().as_bytes());
         let host = self.folder("marks")?.join(format!("{hash:016x}"));
         create_private_dir(&host)?;
-        match symlink(host_dir, host.join("owner")) {
-            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error.into()),
-            _ => Ok(host),
+        for (target, link) in [(host_dir, "owner"), (&self.root.join(DISK_USAGE_FILE), DISK_USAGE_FILE)] {
+            match symlink(target, host.join(link)) {
+                Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error.into()),
+                _ => {}
+            }
         }
+        Ok(host)
     }
 
     /// Creates a member's folder of marks if it is missing.

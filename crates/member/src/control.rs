@@ -110,5 +110,7 @@ fn heartbeat(member: &Member, reported: &mut BTreeMap<ShardId, ReplicaSize>) -> 
     reported.retain(|&shard, _| store.state(shard).log.last().index > 0);
     let answered = member.clients.meter.answered();
     let copied_bytes = member.copies.received_bytes();
-    Heartbeat { sizes, disk_free_bytes: store.free_bytes(), copied_bytes, answered, waits }
+    let disk =
+        member.space.measure(store.shards().into_iter().map(|shard| (shard, store.usage(shard).bytes)));
+    Heartbeat { sizes, disk_free_bytes: disk.free, copied_bytes, answered, waits }
 }

@@ -17,6 +17,7 @@ mod neighbours;
 mod pages;
 mod parting;
 mod peers;
+pub mod space;
 mod start;
 mod ticker;
 mod topology;

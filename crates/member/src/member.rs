@@ -22,6 +22,7 @@ use crate::copies::Copies;
 use crate::metrics::DiskMeter;
 use crate::parting::Parting;
 use crate::peers::Peers;
+use crate::space::Space;
 use crate::ticker;
 use crate::topology::TopologyCache;
 
@@ -37,6 +38,7 @@ pub struct Member {
     pub parting: Parting,
     pub peers: Peers,
     pub copies: Copies,
+    pub space: Arc<Space>,
     pub meter: DiskMeter,
     pub topology: TopologyCache,
     wake: Arc<Notify>,
@@ -61,6 +63,7 @@ impl Member {
             parting: Parting::default(),
             peers: Peers::default(),
             copies: Copies::default(),
+            space: Space::new(&launch),
             meter: DiskMeter::default(),
             wake,
             started: Instant::now(),

@@ -2,6 +2,7 @@
 //! traits between replication, storage and commands. No I/O happens here.
 
 pub mod admin;
+pub mod capacity;
 pub mod control;
 mod entry;
 pub mod guard;

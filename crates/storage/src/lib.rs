@@ -2,6 +2,7 @@
 //! `docs/storage.md` describes the files.
 
 mod disk;
+mod disk_usage;
 mod mark;
 mod memory;
 mod memtable;
@@ -9,6 +10,7 @@ mod removal;
 mod rules;
 
 pub use disk::{DISK_FAILURE_EXIT_CODE, DiskCopy, DiskStore, Export, Import, Limits, Options, Warming};
+pub use disk_usage::{DISK_USAGE_FILE, Owner, SpaceMeter};
 pub use mark::Mark;
 pub use memory::{MemoryCopy, MemoryDisk, MemoryStore};
 pub use removal::remove_gently;

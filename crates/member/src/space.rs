@@ -1,0 +1,75 @@
+//! The member's [`Account`] of room, joined to its real disk. Copy threads share it.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use ebb_protocol::ShardId;
+use ebb_protocol::capacity::{Account, DiskSpace, Purpose, Shortage};
+use ebb_protocol::launch::MemberLaunch;
+use ebb_storage::{Owner, SpaceMeter};
+
+pub struct Space {
+    account: Mutex<Account>,
+    meter: SpaceMeter,
+    owner: Owner,
+    next_copy: AtomicU64,
+}
+
+/// Room that is set aside for one copy. Dropping it gives the room back.
+pub struct Reservation {
+    space: Arc<Space>,
+    copy: u64,
+}
+
+impl Space {
+    pub fn new(launch: &MemberLaunch) -> Arc<Space> {
+        Arc::new(Space {
+            account: Mutex::default(),
+            meter: SpaceMeter::new(&launch.volume, launch.marks.parent().unwrap_or(&launch.marks)),
+            owner: (launch.cluster, launch.member),
+            next_copy: AtomicU64::new(0),
+        })
+    }
+
+    fn account(&self) -> MutexGuard<'_, Account> {
+        self.account.lock().expect("a panic ends the process")
+    }
+
+    pub fn set_volume_size(&self, bytes: u64) {
+        self.account().set_volume_size(bytes);
+    }
+
+    /// Due at each heartbeat, with the size of every replica.
+    pub fn measure(&self, sizes: impl IntoIterator<Item = (ShardId, u64)>) -> DiskSpace {
+        let mut account = self.account();
+        account.set_held(sizes);
+        self.meter.publish(self.owner, account.usage())
+    }
+
+    pub fn reserve(
+        self: &Arc<Self>,
+        shard: ShardId,
+        bytes: u64,
+        purpose: Purpose,
+    ) -> Result<Reservation, Shortage> {
+        let reservation =
+            Reservation { space: self.clone(), copy: self.next_copy.fetch_add(1, Ordering::Relaxed) };
+        let publish = |usage| self.meter.publish(self.owner, usage);
+        let reserved = self.account().reserve(reservation.copy, (shard, bytes), purpose, publish);
+        reserved.map(|()| reservation)
+    }
+}
+
+impl Reservation {
+    pub fn installed(self) {
+        self.space.account().installed(self.copy);
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        let mut account = self.space.account();
+        account.release(self.copy);
+        self.space.meter.publish(self.space.owner, account.usage());
+    }
+}

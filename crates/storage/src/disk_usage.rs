@@ -1,0 +1,158 @@
+//! Tells the members and agents of one machine how much of each file system they all take up.
+//!
+//! Each member keeps a record of its usage in one file in the machine's memory. Nobody locks the file, and a record
+//! lapses by itself, so a frozen or killed process holds nothing up. Its files then count as another program's.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use bytes::{Buf, BufMut};
+use ebb_protocol::capacity::{DiskSpace, Usage};
+use ebb_protocol::{ClusterId, MemberId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The file's name in a host's folder in memory.
+pub const DISK_USAGE_FILE: &str = "disk-usage";
+
+const FORMAT: u32 = 1;
+/// The file begins with a random number that tells this machine's devices from another's.
+const HEADER_BYTES: usize = 8;
+const RECORD_BYTES: usize = 56;
+/// Members publish at every heartbeat. This outlasts a pause and a restart.
+const RECORD_LASTS: Duration = Duration::from_secs(10);
+
+pub type Owner = (ClusterId, MemberId);
+
+#[derive(Clone, Copy)]
+struct Record {
+    owner: Owner,
+    device: u64,
+    usage: Usage,
+    millis: u64,
+}
+
+impl Record {
+    fn encode(self) -> Vec<u8> {
+        let Record { owner: (cluster, member), device, usage, millis } = self;
+        let mut bytes = Vec::with_capacity(RECORD_BYTES);
+        bytes.put_u32_le(FORMAT);
+        bytes.put_u32_le(member.0);
+        for field in [cluster.0, device, usage.data, usage.reserved, usage.largest_shard, millis] {
+            bytes.put_u64_le(field);
+        }
+        bytes
+    }
+
+    fn decode(mut bytes: &[u8]) -> Option<Record> {
+        let (format, member) = (bytes.get_u32_le(), MemberId(bytes.get_u32_le()));
+        let [cluster, device, data, reserved, largest_shard, millis] =
+            std::array::from_fn(|_| bytes.get_u64_le());
+        let usage = Usage { data, reserved, largest_shard };
+        (format == FORMAT).then_some(Record { owner: (ClusterId(cluster), member), device, usage, millis })
+    }
+}
+
+/// Measures the file system that holds one folder.
+pub struct SpaceMeter {
+    folder: PathBuf,
+    records: PathBuf,
+}
+
+impl SpaceMeter {
+    /// `memory` is the host's folder in memory.
+    pub fn new(folder: &Path, memory: &Path) -> Self {
+        Self { folder: folder.into(), records: memory.join(DISK_USAGE_FILE) }
+    }
+
+    /// The disk, and what each running member takes up on it.
+    pub fn measure(&self) -> io::Result<(DiskSpace, Vec<(Owner, Usage)>)> {
+        let device = self.folder.metadata()?.dev();
+        let (machine, records) = read(&self.open()?)?;
+        let here = records.into_iter().flatten().filter(|record| record.device == device);
+        let members = Vec::from_iter(here.map(|record| (record.owner, record.usage)));
+        let id = xxh3_64_with_seed(&device.to_le_bytes(), machine) as u32;
+        Ok((self.space(id, members.iter().map(|(_, usage)| *usage).sum())?, members))
+    }
+
+    /// Shows a member's usage to the others, and then measures. Without the shared file, it counts that member alone.
+    pub fn publish(&self, owner: Owner, usage: Usage) -> DiskSpace {
+        // Two new members can take the same place in the file. The loser then takes another.
+        let shared = (0..3).find_map(|_| {
+            let (disk, members) = self.write(owner, usage).and_then(|()| self.measure()).ok()?;
+            members.contains(&(owner, usage)).then_some(disk)
+        });
+        shared.or_else(|| self.space(owner.1.0, usage).ok()).unwrap_or_default()
+    }
+
+    fn write(&self, owner: Owner, usage: Usage) -> io::Result<()> {
+        let file = self.open()?;
+        let (_, records) = read(&file)?;
+        let own = records.iter().position(|record| record.is_some_and(|it| it.owner == owner));
+        let place = own.or_else(|| records.iter().position(Option::is_none)).unwrap_or(records.len());
+        let record = Record { owner, device: self.folder.metadata()?.dev(), usage, millis: now_millis() };
+        file.write_all_at(&record.encode(), (HEADER_BYTES + place * RECORD_BYTES) as u64)
+    }
+
+    fn open(&self) -> io::Result<File> {
+        File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(&self.records)
+    }
+
+    fn space(&self, id: u32, usage: Usage) -> io::Result<DiskSpace> {
+        let space = rustix::fs::statvfs(&self.folder)?;
+        let bytes = |blocks: u64| blocks.saturating_mul(space.f_frsize);
+        Ok(DiskSpace { id, size: bytes(space.f_blocks), free: bytes(space.f_bavail), usage })
+    }
+}
+
+/// The machine's number, and each place's record unless it has lapsed.
+fn read(mut file: &File) -> io::Result<(u64, Vec<Option<Record>>)> {
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    if bytes.len() < HEADER_BYTES {
+        bytes = rand::random::<u64>().to_le_bytes().into();
+        file.write_all_at(&bytes, 0)?;
+    }
+    let (mut header, records) = bytes.split_at(HEADER_BYTES);
+    let now = now_millis();
+    let is_current = |record: &Record| Duration::from_millis(record.millis.abs_diff(now)) < RECORD_LASTS;
+    let records = records.chunks_exact(RECORD_BYTES).map(|record| Record::decode(record).filter(is_current));
+    Ok((header.get_u64_le(), records.collect()))
+}
+
+/// By a clock that all processes share, and that nobody can set.
+fn now_millis() -> u64 {
+    let now = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+    now.tv_sec as u64 * 1000 + now.tv_nsec as u64 / 1_000_000
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn members_of_all_clusters_on_one_file_system_are_added_up() {
+        let home = tempfile::tempdir().unwrap();
+        let meter = SpaceMeter::new(home.path(), home.path());
+        let usage = |data, reserved| Usage { data, reserved, largest_shard: data };
+        let first = meter.publish((ClusterId(1), MemberId(1)), usage(10, 7));
+        meter.publish((ClusterId(2), MemberId(1)), usage(30, 5));
+        let last = meter.publish((ClusterId(1), MemberId(1)), usage(20, 0));
+        assert_eq!(last.usage, Usage { data: 50, reserved: 5, largest_shard: 30 });
+        assert!(first.id == last.id && last.size >= last.free);
+
+        let (elsewhere, members) = SpaceMeter::new(Path::new("/proc"), home.path()).measure().unwrap();
+        assert!(elsewhere.id != last.id && members.is_empty());
+    }
+
+    #[test]
+    fn without_the_shared_file_a_member_counts_itself() {
+        let home = tempfile::tempdir().unwrap();
+        let usage = Usage { data: 10, ..Usage::default() };
+        let meter = SpaceMeter::new(home.path(), &home.path().join("gone"));
+        let disk = meter.publish((ClusterId(1), MemberId(1)), usage);
+        assert!(disk.usage == usage && disk.free > 0);
+    }
+}
