@@ -7,6 +7,7 @@
 mod client;
 mod error;
 mod home;
+mod judgement;
 mod metrics;
 mod names;
 mod object;
@@ -20,6 +21,7 @@ pub mod words;
 pub use client::{Client, Touched, Watch};
 pub use error::{Error, ErrorKind, Result};
 pub use home::{Credentials, Home};
+pub use judgement::{Harm, Safety, State};
 pub use metrics::{OperatorMetrics, Passes};
 pub use names::{OPERATOR_POD, closest, member_name, split_member_name, validate_name};
 pub use object::*;

@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cluster, ClusterSpec, Config, Host, Operation, Pod, Role, Rollback, Stage, Volume};
+use crate::{
+    Cluster, ClusterSpec, Config, Harm, Host, Operation, Pod, Role, Rollback, Safety, Stage, State, Volume,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -16,6 +18,8 @@ pub struct Status {
     pub version: u64,
     #[serde(serialize_with = "crate::object::with_milliseconds")]
     pub observed_at: Timestamp,
+    pub state: State,
+    pub safety: Safety,
     /// The coordinators answered. If not, `up`, `bytes` and `shards` read as nothing, and `drain` as last known.
     pub database_up: bool,
     pub converged: bool,
@@ -41,15 +45,28 @@ pub struct Status {
     pub zones: Vec<ZoneStatus>,
     pub shards: ShardCounts,
     pub drain: Drain,
-    /// How many more whole zones could be lost now with every acknowledged write kept.
+    /// How many more whole zones could be lost now with a copy of every shard and a majority of the coordinators left.
     pub survives_zone_losses: u32,
     pub free_bytes: u64,
     pub load: Load,
 }
 
+impl Status {
+    /// The newest spec that a person asked for is met, and nothing is wrong. This is what every kind of `wait` waits for.
+    pub fn is_settled(&self) -> bool {
+        self.converged && self.rollback.is_none()
+    }
+
+    /// What may need a person comes before what passes by itself.
+    pub fn foremost_wait(&self) -> Option<&String> {
+        self.blockers.first().map(|blocker| &blocker.cause).or(self.waiting_on.first())
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Blocker {
     pub cause: String,
+    pub harm: Harm,
     pub members: Vec<String>,
     pub shards: Vec<u32>,
     /// A command that would help.

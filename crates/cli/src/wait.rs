@@ -38,7 +38,7 @@ pub async fn run(client: &Client, name: &str, limit: Period, format: Format) -> 
     drop(progress);
     let last = last?;
     let printed = last.as_ref().map_or(Ok(()), |status| {
-        format.print(status, |status| match status.converged && status.rollback.is_none() {
+        format.print(status, |status| match status.is_settled() {
             true => view::status::converged(status, &units::duration(started.elapsed())),
             false => String::new(),
         })

@@ -18,14 +18,17 @@ pub(crate) fn blockage(kind: Hindrance, text: impl Into<String>) -> Blockage {
 }
 
 impl Situation<'_> {
-    fn absent(&self) -> impl Iterator<Item = MemberId> {
-        self.home.iter().copied().filter(|member| !self.roster.is_up(*member))
+    /// Those that the shard misses. Any holder of its data may end an impasse, unless a forced restart caused it.
+    fn absent(&self, kind: Hindrance) -> impl Iterator<Item = MemberId> {
+        let holders = self.replicas().iter().map(|replica| &replica.member).chain(&self.record.former);
+        let holders = holders.filter(move |_| kind == Hindrance::Impasse);
+        let can_help = kind != Hindrance::Impasse || !self.is_adrift() || self.known.forced;
+        self.home.iter().chain(holders).copied().filter(move |member| can_help && !self.roster.is_up(*member))
     }
 
     fn hindrance(&self) -> Option<(Hindrance, String)> {
         if let Some(impasse) = self.impasse() {
-            let text = format!("{impasse} (`ebb recover` goes on without, and may lose writes)");
-            return Some((Hindrance::Impasse, text));
+            return Some((Hindrance::Impasse, impasse));
         }
         let reads_only = self.active().is_some_and(|epoch| !epoch.takes_writes());
         if let zones @ ..COPIES = self.roster.live_zones()
@@ -81,7 +84,7 @@ impl Director {
             }
             let entry = by_cause.entry(cause).or_insert_with_key(|(kind, text)| blockage(*kind, text));
             entry.shards.push(shard);
-            entry.members.extend(situation.absent());
+            entry.members.extend(situation.absent(entry.kind));
         }
         by_cause.into_values().collect()
     }

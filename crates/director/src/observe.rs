@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_protocol::admin::{MemberView, Observation, Quorum, ShardCounts};
+use ebb_protocol::admin::{Hindrance, MemberView, Observation, Quorum, ShardCounts};
 use ebb_protocol::map::{Proposal, Replica};
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
@@ -62,6 +62,9 @@ impl Director {
         let mut short_shards = BTreeMap::new();
         let mut shards = ShardCounts { total: map.shards.len(), ..ShardCounts::default() };
         let (mut bytes_left, mut moving) = (0, self.planning.is_outdated());
+        let blocked = self.blocked(map);
+        let full = blocked.iter().filter(|blockage| blockage.kind == Hindrance::Full);
+        let full: BTreeSet<ShardId> = full.flat_map(|blockage| &blockage.shards).copied().collect();
         for situation in map.records().map(|record| self.situation(map, record.id)) {
             let writable = situation.is_in_order(silent);
             let copies = situation.sources().filter(|member| !silent.contains(member)).count();
@@ -70,7 +73,7 @@ impl Director {
                 short_shards
                     .insert(situation.record.id, situation.home.iter().copied().filter(misses).collect());
             }
-            shards.writable += usize::from(writable);
+            shards.writable += usize::from(writable && !full.contains(&situation.record.id));
             shards.fully_replicated += usize::from(writable && copies == COPIES);
             shards.by_copies[copies] += 1;
             bytes_left += situation.copies_left() as u64 * situation.known.bytes;
@@ -95,7 +98,7 @@ impl Director {
             requests_per_second: self.pace.requests_per_second as u64,
             mean_request_micros: self.pace.mean_request_micros as u64,
             short_shards,
-            blocked: self.blocked(map),
+            blocked,
         }
     }
 

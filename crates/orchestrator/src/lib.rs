@@ -9,6 +9,7 @@ mod core;
 mod feed;
 mod lookup;
 mod observer;
+mod probe;
 mod process;
 mod recovery;
 mod relay;

@@ -1,22 +1,29 @@
 //! The orchestrator's own line to each cluster's coordinators, for status, admission and recovery.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
 
 use ebb_api::{Error, Result};
-use ebb_net::admin::{AdminClient, AdminError};
+use ebb_net::{
+    Endpoint, OPERATOR,
+    admin::{AdminClient, AdminError},
+};
 use ebb_protocol::{
-    ClusterId,
+    BootId, ClusterId, MemberId,
     admin::{AdminReply, AdminRequest, Observation},
     launch::Directory,
 };
 
-use crate::{feed::Feed, lookup};
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
 
-/// After this the database counts as down.
+use crate::{feed::Feed, lookup, probe};
+
+/// After this the coordinators count as silent.
 const OBSERVE_TIMEOUT: Duration = Duration::from_millis(900);
 /// A muster waits for silent members besides.
 const MUSTER_TIMEOUT: Duration = Duration::from_millis(1300);
@@ -24,6 +31,9 @@ const MUSTER_TIMEOUT: Duration = Duration::from_millis(1300);
 const SLOW_ANSWER: Duration = Duration::from_millis(200);
 /// For this long after that, their silence is more likely to be a late answer than an outage.
 const OVERLOAD_LASTS: Duration = Duration::from_secs(5);
+
+/// While no answer has come, each coordinator is asked this often whether it has a leader.
+const PROBE_INTERVAL: Duration = Duration::from_millis(300);
 
 /// What it takes for a member to count as up.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +53,8 @@ pub struct Observer {
     last_words: Mutex<BTreeMap<ClusterId, LastWord>>,
     /// The bytes that each had copied, also by an answer that lacked other figures.
     copied: Mutex<BTreeMap<ClusterId, u64>>,
+    /// The coordinators that had no leader when they were last probed, since the cluster's last answer.
+    leaderless: Mutex<BTreeMap<ClusterId, BTreeSet<MemberId>>>,
 }
 
 type LastWord = (Arc<Observation>, Hearing);
@@ -93,20 +105,23 @@ pub fn answered(cluster: &str, reply: Result<AdminReply, AdminError>) -> Result<
             Err(Error::refused(ebb_plan::name_members(cluster, &refusal.to_string())))
         }
         Ok(reply) => Ok(reply),
-        Err(error) => Err(Error::failed(format!("{cluster} is down: {error}; see `ebb status {cluster}`"))),
+        Err(error) => {
+            Err(Error::failed(format!("{cluster} can't be asked: {error}; see `ebb status {cluster}`")))
+        }
     }
 }
 
 impl Observer {
     pub fn new(feed: Arc<Feed>) -> Self {
-        Observer { feed, lines: Mutex::default(), last_words: Mutex::default(), copied: Mutex::default() }
+        let (lines, last_words, copied, leaderless) = Default::default();
+        Observer { feed, lines, last_words, copied, leaderless }
     }
 
     pub async fn observe(&self, cluster: &str) -> Option<Arc<Observation>> {
         self.observe_by(Evidence::Heartbeats, cluster).await
     }
 
-    /// An observation asked for after this call began, or `None` if the database is down. Callers that wait
+    /// An observation asked for after this call began, or `None` if none came. Callers that wait
     /// together share one.
     pub async fn observe_by(&self, evidence: Evidence, cluster: &str) -> Option<Arc<Observation>> {
         let (request, limit) = match evidence {
@@ -124,15 +139,19 @@ impl Observer {
         if let Some((_, seen)) = line.last.as_ref().filter(good_enough) {
             return seen.clone();
         }
-        line.client.set_directory(contact.directory);
+        line.client.set_directory(contact.directory.clone());
         let asked = Instant::now();
         let seen = tokio::select! {
             reply = line.client.request_following(&request, || self.directory(cluster)) => match reply {
                 Ok(AdminReply::Observation(observation)) => Some(Arc::from(observation)),
                 _ => None,
             },
-            () = tokio::time::sleep(limit) => None,
+            () = sleep(limit) => None,
+            never = self.keep_probing(cluster, &contact) => match never {},
         };
+        if seen.is_some() {
+            self.probed().remove(&contact.id);
+        }
         line.last = Some((asked, seen.clone()));
         self.copied().extend(seen.as_ref().map(|seen| (contact.id, seen.copied_bytes)));
         if let Some(observation) = seen.clone().filter(|seen| !seen.is_registering()) {
@@ -146,6 +165,30 @@ impl Observer {
             words.insert(contact.id, (observation, hearing));
         }
         seen
+    }
+
+    async fn keep_probing(&self, cluster: &str, contact: &Contact) -> Infallible {
+        let endpoint = Endpoint::new(contact.id, OPERATOR, BootId(rand::random()), &contact.peer_key);
+        let probe = async |(member, address)| {
+            let answer = timeout(PROBE_INTERVAL, probe::is_leaderless(&endpoint, member, address)).await;
+            let mut probed = self.probed();
+            let leaderless = probed.entry(contact.id).or_default();
+            if answer == Ok(true) { leaderless.insert(member) } else { leaderless.remove(&member) }
+        };
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            let Directory { mut members, coordinators, .. } = self.feed.read().objects.directory(cluster);
+            members.retain(|member, _| coordinators.is_empty() || coordinators.contains(member));
+            join_all(members.into_iter().map(&probe)).await;
+        }
+    }
+
+    pub fn leaderless(&self, cluster: ClusterId) -> Vec<MemberId> {
+        self.probed().get(&cluster).into_iter().flatten().copied().collect()
+    }
+
+    fn probed(&self) -> MutexGuard<'_, BTreeMap<ClusterId, BTreeSet<MemberId>>> {
+        self.leaderless.lock().expect("a panic ends the process")
     }
 
     /// The newest observation that had every figure, however old. It is for showing, never for deciding.
@@ -204,6 +247,7 @@ impl Observer {
             lines.retain(|(id, _), _| exists(id));
             self.last_words().retain(|id, _| exists(id));
             self.copied().retain(|id, _| exists(id));
+            self.probed().retain(|id, _| exists(id));
         }
         let connect = || Arc::new(Line { client: contact.client(), last: None }.into());
         lines.entry((contact.id, evidence)).or_insert_with(connect).clone()

@@ -208,8 +208,8 @@ impl Service {
             let observed = timeout_at(deadline, self.observer.observe(name)).await.ok().flatten();
             sleep_until(deadline).await;
             match self.observer.last_seen_if_overloaded(name).filter(|_| observed.is_none()) {
-                Some((old, age)) => Ok(dated(self.status_from(Some(&old), name)?, age)),
-                None => self.status_from(observed.as_deref(), name),
+                Some((old, age)) => self.status_from(Some(&old), Some(age), name),
+                None => self.status_from(observed.as_deref(), None, name),
             }
         };
         let status = tokio::select! {
@@ -221,16 +221,21 @@ impl Service {
     }
 
     /// For callers that ask again and again. It troubles the members only to confirm that all is well.
-    async fn glance(&self, name: &str) -> Result<Status> {
+    pub async fn glance(&self, name: &str) -> Result<Status> {
         let status = self.status_by(Evidence::Heartbeats, name).await?;
         if status.converged { self.status(name).await } else { Ok(status) }
     }
 
     async fn status_by(&self, evidence: Evidence, name: &str) -> Result<Status> {
-        self.status_from(self.observer.observe_by(evidence, name).await.as_deref(), name)
+        self.status_from(self.observer.observe_by(evidence, name).await.as_deref(), None, name)
     }
 
-    fn status_from(&self, observed: Option<&Observation>, name: &str) -> Result<Status> {
+    fn status_from(
+        &self,
+        observed: Option<&Observation>,
+        age: Option<Duration>,
+        name: &str,
+    ) -> Result<Status> {
         let (snapshot, version) = {
             let objects = &self.feed.read().objects;
             (objects.snapshot_with(lookup::cluster(objects, name)?.clone()), objects.version)
@@ -240,6 +245,8 @@ impl Service {
             last_seen: last_seen.as_deref(),
             last_copied: self.observer.last_copied(snapshot.cluster.id),
             operator_away: self.operator.away_for(),
+            leaderless: &self.observer.leaderless(snapshot.cluster.id),
+            age,
         };
         let status = ebb_plan::status_with(&snapshot, observed, hindsight, jiff::Timestamp::now());
         Ok(Status { version, ..status })
@@ -327,14 +334,6 @@ impl Service {
         };
         self.relay.ask_log(&host, pod, from).await
     }
-}
-
-/// An overloaded cluster is not down, and old figures must not pass for new.
-fn dated(mut status: Status, age: Duration) -> Status {
-    let seconds = age.as_secs_f64();
-    let wait = format!("the coordinators, which are slow to answer (these figures are {seconds:.1} s old)");
-    status.waiting_on.insert(0, wait);
-    Status { converged: false, observed_at: status.observed_at - age, ..status }
 }
 
 pub fn slot_range(shard: ShardId, shard_count: usize) -> [u16; 2] {

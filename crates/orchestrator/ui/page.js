@@ -41,17 +41,30 @@ const milliseconds = (micros) => `${(micros / 1000).toFixed(1)} ms`;
 const clock = (timestamp) => new Date(timestamp).toLocaleTimeString([], { hour12: false });
 const total = (zones, field) => zones.reduce((sum, zone) => sum + zone[field], 0);
 
-function state(status) {
-  if (status.deleted) return ["Stopped", "quiet"];
-  if (!status.databaseUp) return ["Database down", "bad"];
-  if (status.converged) return status.rollback ? ["Rolled back", "busy"] : ["Converged", "good"];
-  return [status.paused ? "Paused" : "Converging", "busy"];
-}
+const STATES = {
+  deleted: ["Stopped", "quiet"],
+  creating: ["Being created", "busy"],
+  down: ["Database down", "bad"],
+  unreachable: ["Unreachable", "bad"],
+  refusingWrites: ["Refusing writes", "bad"],
+  paused: ["Paused", "busy"],
+  rolledBack: ["Rolled back", "busy"],
+  blocked: ["Blocked", "busy"],
+  converging: ["Converging", "busy"],
+  converged: ["Converged", "good"],
+};
+const SAFETIES = {
+  empty: ["Empty", "quiet"],
+  unavailable: ["Unavailable", "bad"],
+  unknown: ["Unknown", "quiet"],
+  atRisk: ["At risk", "bad"],
+  degraded: ["Degraded", "busy"],
+  full: ["Full", "bad"],
+};
+const state = (status) => STATES[status.state];
 
-function safety({ databaseUp, shards, survivesZoneLosses: losses }) {
-  if (!databaseUp || !shards.total) return ["Unknown", "quiet"];
-  if (shards.byCopies[0] > 0) return [`${shards.byCopies[0]} shards offline`, "bad"];
-  return [`Can lose ${losses} zone${losses === 1 ? "" : "s"}`, ["bad", "busy"][losses] ?? "good"];
+function safety({ safety, survivesZoneLosses: losses }) {
+  return safety === "safe" ? [`Can lose ${losses} zone${losses === 1 ? "" : "s"}`, "good"] : SAFETIES[safety];
 }
 
 function timeLeft({ databaseUp, drain }) {
@@ -67,7 +80,7 @@ function fleetView({ clusters, hosts }) {
     `${total(status.zones, "up")} up of ${total(status.zones, "members")}, ${status.desiredMembers} wanted`,
     bytes(total(status.zones, "bytes")),
     timeLeft(status),
-    status.waitingOn[0] ?? "",
+    status.blockers[0]?.cause ?? status.waitingOn[0] ?? "",
   ]);
   const heads = ["Name", "State", "Data", "Members", "Size", "Time left", "Waiting on"];
   const hostTile = (host) =>

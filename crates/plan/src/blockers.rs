@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_api::words::{count, list};
-use ebb_api::{OPERATOR_POD, Size};
+use ebb_api::{Harm, OPERATOR_POD, Size};
 use ebb_protocol::admin::{Blockage, Hindrance};
 use ebb_protocol::{MemberId, ShardId};
 
@@ -26,6 +26,19 @@ pub fn reported<'a>(world: &'a World) -> impl Iterator<Item = Wait> + 'a {
         .map(|blockage| explain(world, blockage))
 }
 
+/// Those of [`reported`] that cost more than time.
+pub fn harmful(world: &World) -> Vec<Wait> {
+    reported(world).filter(|wait| wait.harm > Harm::Delay).collect()
+}
+
+fn harm_of(kind: Hindrance) -> Harm {
+    match kind {
+        Hindrance::Impasse => Harm::Data,
+        Hindrance::TooFewZones | Hindrance::CatchingUp | Hindrance::Full => Harm::Writes,
+        _ => Harm::Delay,
+    }
+}
+
 fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -> Wait {
     let name = world.cluster.name();
     let concerned: Vec<&Member> = members.iter().filter_map(|id| world.members.get(id)).collect();
@@ -37,7 +50,11 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
     }
     let help = match kind {
         Hindrance::Impasse | Hindrance::TooFewZones if restarting => None,
-        Hindrance::Impasse => revive(world, &down).or_else(|| Some(format!("ebb recover {name} --dry-run"))),
+        // While the disks are only out of reach, going on without them would lose writes for nothing.
+        Hindrance::Impasse => revive(world, &down).or_else(|| {
+            text += " (`ebb recover` goes on without, and may lose writes)";
+            Some(format!("ebb recover {name} --dry-run"))
+        }),
         Hindrance::TooFewZones => revive(world, &down).or_else(|| Some("ebb get hosts".into())),
         Hindrance::NoRoom => {
             text += "; raise volumeSize, add members or free disk space";
@@ -52,7 +69,7 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
         }
         _ => None,
     };
-    Wait { text, members: members.clone(), shards: shards.clone(), help }
+    Wait { text, members: members.clone(), shards: shards.clone(), help, harm: harm_of(*kind) }
 }
 
 /// Larger volumes help only while the disks under them have space.
@@ -127,13 +144,13 @@ pub fn absent_operator(world: &World, away: Duration) -> Option<Wait> {
     (away >= RESTART && !world.cluster.requests.deleted).then(|| Wait::on(text).helped_by(help))
 }
 
-pub fn database_down(world: &World) -> Wait {
-    let (name, voters) = (world.cluster.name(), world.voters());
-    let needed = |member: &&Member| voters.is_empty() || voters.contains(&member.id);
-    let stopped = world.members().filter(needed).filter(|it| !it.is_running() || !it.host_is_ready());
-    let stopped: Vec<&Member> = stopped.collect();
+/// Why the coordinators gave no answer.
+pub fn silence(world: &World, is_down: bool) -> Wait {
+    let name = world.cluster.name();
+    let voters = world.voters();
+    let mut needed = world.members().filter(|member| voters.is_empty() || voters.contains(&member.id));
     let unaccounted = (world.cluster.spec.members as usize).saturating_sub(world.members.len());
-    if world.state.presumed && unaccounted > 0 && stopped.is_empty() {
+    if world.state.presumed && unaccounted > 0 && needed.all(|it| it.is_running() && it.host_is_ready()) {
         let text = format!(
             "the store was lost, perhaps before the creation had finished: no volume says that the database ever \
              ran, but no host reports the volumes of {}. Bring any missing host back or, if the cluster never \
@@ -142,6 +159,14 @@ pub fn database_down(world: &World) -> Wait {
         );
         return Wait::on(text).helped_by(format!("ebb delete cluster {name} --destroy-data {name}"));
     }
+    if is_down { database_down(world) } else { unreachable(world) }
+}
+
+fn database_down(world: &World) -> Wait {
+    let (name, voters) = (world.cluster.name(), world.voters());
+    let needed = |member: &&Member| voters.is_empty() || voters.contains(&member.id);
+    let stopped = world.members().filter(needed).filter(|it| !it.is_running() || !it.host_is_ready());
+    let stopped: Vec<&Member> = stopped.collect();
     let text = match voters.len() {
         0 => "the database is down: none of its members answers for the coordinators".into(),
         seats => format!(
@@ -152,10 +177,33 @@ pub fn database_down(world: &World) -> Wait {
     };
     let only_recreated =
         !stopped.is_empty() && stopped.iter().all(|it| it.host_is_ready() && it.exit().is_none());
-    let log = || voters.first().map(|voter| format!("ebb logs {}", world.name(*voter)));
-    let help =
-        revive(world, &stopped).or_else(log).unwrap_or_else(|| format!("ebb recover {name} --dry-run"));
-    Wait { members: ids(stopped), help: (!only_recreated).then_some(help), ..Wait::on(text) }
+    let help = if has_lost_its_quorum(world) {
+        Some(format!("ebb recover {name} --dry-run"))
+    } else {
+        let log = || world.members().find(needed).map(|it| format!("ebb logs {}", world.name(it.id)));
+        revive(world, &stopped).or_else(log).filter(|_| !only_recreated)
+    };
+    Wait { members: ids(stopped), help, ..Wait::on(text).harming(Harm::Writes) }
+}
+
+/// So many coordinators were on hosts that a person has given up on that the rest can't elect a leader.
+pub fn has_lost_its_quorum(world: &World) -> bool {
+    let is_gone =
+        |id: &&MemberId| world.members.get(id).and_then(|it| it.host).is_some_and(|it| it.forgotten);
+    let voters = world.voters();
+    !voters.is_empty() && 2 * voters.iter().filter(is_gone).count() >= voters.len()
+}
+
+fn unreachable(world: &World) -> Wait {
+    let voters = world.voters();
+    let sought: Vec<&Member> =
+        world.members().filter(|member| voters.is_empty() || voters.contains(&member.id)).collect();
+    let text = format!(
+        "the orchestrator can't reach the coordinators ({}), so the database may be serving, or down; check the \
+         network to their hosts, and that they are not frozen",
+        world.list(ids(sought.iter().copied()))
+    );
+    Wait { members: ids(sought), ..Wait::on(text).helped_by("ebb get hosts") }
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]

@@ -12,6 +12,7 @@ mod admission;
 mod blockers;
 pub mod coordinators;
 mod drain;
+mod judgement;
 mod membership;
 mod names;
 mod pods;

@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_api::words::{bytes, list};
+use ebb_api::words::list;
 use ebb_api::{Blocker, CoordinatorHealth, Load, MemberStatus, ShardCounts, Snapshot, Status, ZoneStatus};
+use ebb_protocol::MemberId;
 use ebb_protocol::admin::{Hindrance, Observation};
 use jiff::Timestamp;
 
+use crate::judgement::{Judgement, judge};
 use crate::membership::Membership;
-use crate::waits::{self, Wait};
+use crate::waits::Wait;
 use crate::world::{Member, World};
 use crate::{blockers, drain, quorum};
 
@@ -22,6 +24,10 @@ pub struct Hindsight<'a> {
     pub last_copied: u64,
     /// How long the operator has not been following changes.
     pub operator_away: Duration,
+    /// With no observation: the members that have just said that they know no leader, or whose port is closed.
+    pub leaderless: &'a [MemberId],
+    /// Set if the observation is an old one, shown because the coordinators are slow to answer.
+    pub age: Option<Duration>,
 }
 
 pub fn status(snapshot: &Snapshot, observation: Option<&Observation>, now: Timestamp) -> Status {
@@ -37,22 +43,17 @@ pub fn status_with(
     let world = World::new(snapshot, observation, now);
     let cluster = world.cluster;
     let plan = Membership::plan(&world);
-    let mut waits = waits::unmet(&world, &plan);
-    if waits.is_empty() {
-        waits.extend(open_operation(&world));
-    }
-    waits.extend(blockers::outgrown_drain(&world).filter(|_| !waits.is_empty()));
+    let Judgement { state, safety, waits, survives_zone_losses, rollback, is_creating } =
+        judge(&world, &plan, hindsight);
     let mut warnings = warnings(&world, waits.is_empty());
     let mut drain = drain::drain(&world, &plan, hindsight);
     let absent = blockers::absent_operator(&world, hindsight.operator_away);
     // The coordinators go on with a drain that has begun, but only the operator begins one.
     drain.eta_seconds.take_if(|_| absent.is_some() && world.has_new_request());
-    match absent {
-        Some(absent) if waits.is_empty() => warnings.push(absent.text),
-        absent => drop(waits.splice(..0, absent)),
-    }
+    warnings.extend(absent.filter(|_| waits.is_empty()).map(|absent| absent.text));
     let blocker = |wait: &Wait| Blocker {
         cause: wait.text.clone(),
+        harm: wait.harm,
         members: world.names(wait.members.iter().copied()),
         shards: wait.shards.iter().map(|shard| shard.0.into()).collect(),
         help: wait.help.clone(),
@@ -63,33 +64,26 @@ pub fn status_with(
     Status {
         name: cluster.name().into(),
         generation: cluster.metadata.generation,
-        observed_at: now,
+        observed_at: now - hindsight.age.unwrap_or_default(),
+        state,
+        safety,
         database_up: observation.is_some(),
         converged: waits.is_empty(),
-        creating: observation.map_or(!world.state.initialised, |seen| seen.shards.total == 0),
+        creating: is_creating,
         paused: cluster.requests.paused,
         deleted: cluster.requests.deleted,
         blockers: waits.iter().filter(|wait| wait.help.is_some()).map(blocker).collect(),
         warnings,
         waiting_on: waits.into_iter().map(|wait| wait.text).collect(),
         operation: world.state.operation.clone(),
-        rollback: world
-            .state
-            .rollback
-            .clone()
-            .filter(|undone| undone.to_generation == cluster.metadata.generation),
+        rollback,
         desired_members: cluster.spec.members,
         coordinators: world.names(world.voters()),
         coordinator_health: coordinator_health(&world),
         zones: zone_rows(&world, &members),
         free_bytes: free_bytes(&world, |_| true),
         members,
-        survives_zone_losses: shards
-            .by_copies
-            .iter()
-            .position(|&count| count > 0)
-            .unwrap_or(0)
-            .saturating_sub(1) as u32,
+        survives_zone_losses,
         shards,
         drain,
         load: observation.map_or_else(Load::default, |seen| Load {
@@ -97,20 +91,6 @@ pub fn status_with(
             mean_request_micros: seen.mean_request_micros,
         }),
         ..Default::default()
-    }
-}
-
-/// A cluster has converged only once the operator has closed the operation. Otherwise a request that follows at
-/// once would join it, and `cancel` would go back too far.
-fn open_operation(world: &World) -> Option<Wait> {
-    let open = world.running_operation().is_some() || world.cluster.requests.origin.is_some();
-    match world.observation {
-        _ if world.has_new_request() => Some(Wait::on("the operator to take up the newest request")),
-        Some(seen) if world.is_filling_newcomers() => Some(Wait::on(format!(
-            "the new members to get their share of the data ({} left)",
-            bytes(seen.bytes_left)
-        ))),
-        _ => open.then(|| Wait::on("the operator to close the operation")),
     }
 }
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use ebb_api::Stage;
 use ebb_api::words::{bytes, count};
+use ebb_api::{Harm, Stage};
 use ebb_protocol::admin::{Observation, Standing};
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
@@ -17,11 +17,18 @@ pub struct Wait {
     pub shards: Vec<ShardId>,
     /// A command that would help, if time alone may not.
     pub help: Option<String>,
+    pub harm: Harm,
 }
 
 impl Wait {
     pub fn on(text: impl Into<String>) -> Wait {
-        Wait { text: text.into(), members: BTreeSet::new(), shards: Vec::new(), help: None }
+        Wait {
+            text: text.into(),
+            members: BTreeSet::new(),
+            shards: Vec::new(),
+            help: None,
+            harm: Harm::Delay,
+        }
     }
 
     /// `None` if there are no members. `text` is given their names.
@@ -36,6 +43,10 @@ impl Wait {
 
     pub fn helped_by(self, command: impl Into<String>) -> Wait {
         Wait { help: Some(command.into()), ..self }
+    }
+
+    pub fn harming(self, harm: Harm) -> Wait {
+        Wait { harm, ..self }
     }
 }
 
@@ -55,11 +66,12 @@ pub fn unmet(world: &World, plan: &Membership) -> Vec<Wait> {
             waits.extend(coordinators(world, seen, plan));
             waits.extend(config(world));
         }
-        None if world.state.initialised => waits.push(blockers::database_down(world)),
+        // Why they are silent is for the judgement to say.
+        None if world.state.initialised => {}
         None => waits.push(Wait::on(plan.obstacle.as_deref().unwrap_or("the first members to start"))),
     }
     waits.extend(blockers::down_members(world));
-    if waits.is_empty() {
+    if waits.is_empty() && world.observation.is_some() {
         return waits;
     }
     waits.extend(blockers::reported(world));

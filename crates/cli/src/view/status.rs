@@ -1,7 +1,7 @@
 //! Status answers three questions, in this order: is my data safe, how long will this take, and what is it
 //! waiting for?
 
-use ebb_api::{Blocker, Drain, MemberStatus, Stage, Status};
+use ebb_api::{Blocker, Drain, MemberStatus, Safety, Stage, State, Status};
 
 use super::units::{bar, bytes, count, estimate, or_dash, seconds, some_of, time, yes_no};
 use super::{Facts, indent, table};
@@ -25,7 +25,7 @@ pub fn fleet(fleet: &[Status]) -> String {
             known(format!("{}/{}", status.shards.fully_replicated, status.shards.total)),
             known(bytes(status.drain.bytes_left)),
             or_dash(eta(&status.drain)),
-            or_dash(foremost_wait(status)),
+            or_dash(status.foremost_wait()),
         ]
     });
     table(["NAME", "STATE", "DATA", "UP", "WANTED", "FULL SHARDS", "TO MOVE", "ETA", "WAITING ON"], rows)
@@ -58,7 +58,7 @@ pub fn progress(status: &Status) -> String {
 pub fn line(status: &Status) -> String {
     let mut parts = vec![format!("{} members up", members_up(status))];
     parts.extend((status.drain.bytes_left > 0).then(|| amount_left(&status.drain)));
-    parts.extend(foremost_wait(status).map(|first| format!("waiting on: {first}")));
+    parts.extend(status.foremost_wait().map(|first| format!("waiting on: {first}")));
     format!("{}: {}", status.name, parts.join("; "))
 }
 
@@ -67,35 +67,34 @@ pub fn converged(status: &Status, waited: &str) -> String {
     format!("{} converged after {waited}: {members}, {shards} with 3 copies in 3 zones\n", status.name)
 }
 
-/// What may need a person comes before what passes by itself.
-fn foremost_wait(status: &Status) -> Option<&String> {
-    status.blockers.first().map(|blocker| &blocker.cause).or(status.waiting_on.first())
-}
-
 fn title(status: &Status) -> String {
     format!("{}: {} (generation {})\n", status.name, state(status), status.generation)
 }
 
 fn state(status: &Status) -> &'static str {
-    match status {
-        Status { deleted: true, .. } => "deleted, volumes kept",
-        Status { creating: true, blockers, .. } if blockers.is_empty() => "being created",
-        Status { database_up: false, creating: false, .. } => "database down",
-        Status { paused: true, .. } => "PAUSED",
-        Status { rollback: Some(_), .. } => "ROLLED BACK",
-        Status { converged: true, .. } => "converged",
-        Status { blockers, .. } if !blockers.is_empty() => "BLOCKED",
-        _ => "converging",
+    match status.state {
+        State::Deleted => "deleted, volumes kept",
+        State::Creating => "being created",
+        State::Down => "database down",
+        State::Unreachable => "UNREACHABLE",
+        State::RefusingWrites => "REFUSING WRITES",
+        State::Paused => "PAUSED",
+        State::RolledBack => "ROLLED BACK",
+        State::Blocked => "BLOCKED",
+        State::Converging => "converging",
+        State::Converged => "converged",
     }
 }
 
 fn safety(status: &Status) -> &'static str {
-    match status.shards.by_copies {
-        _ if status.creating => "EMPTY",
-        _ if !status.database_up => "UNAVAILABLE",
-        [0, 0, 0, _] => "SAFE",
-        [0, 0, ..] => "DEGRADED",
-        _ => "AT RISK",
+    match status.safety {
+        Safety::Empty => "EMPTY",
+        Safety::Unavailable => "UNAVAILABLE",
+        Safety::Unknown => "UNKNOWN",
+        Safety::AtRisk => "AT RISK",
+        Safety::Degraded => "DEGRADED",
+        Safety::Full => "FULL",
+        Safety::Safe => "SAFE",
     }
 }
 
@@ -148,7 +147,7 @@ fn data(status: &Status) -> Vec<String> {
         format!("shards by live copies: {}", parts.join(", "))
     };
     let margin = match status.survives_zone_losses {
-        0 => "cannot afford to lose another zone".into(),
+        0 => "cannot afford to lose a zone".into(),
         zones => format!("survives the loss of {}", count(zones, "zone")),
     };
     let mut lines = vec![format!("{verdict}: {copies}; {margin}")];
@@ -271,32 +270,29 @@ mod tests {
 
     use super::*;
 
-    fn with_copies(by_copies: [u32; 4], survives_zone_losses: u32) -> Status {
+    fn with_copies(by_copies: [u32; 4], safety: Safety) -> Status {
         let total = by_copies.iter().sum();
         let shards = ShardCounts { total, writable: total, fully_replicated: by_copies[3], by_copies };
-        Status {
-            name: "payments".into(),
-            database_up: true,
-            shards,
-            survives_zone_losses,
-            ..Status::default()
-        }
+        Status { name: "payments".into(), database_up: true, shards, safety, ..Status::default() }
     }
 
     #[test]
-    fn the_worst_shard_decides_how_safe_the_data_is_called() {
-        assert!(cluster(&with_copies([0, 0, 0, 64], 2), false).contains("SAFE: all 64 shards have 3 copies"));
+    fn the_verdict_on_the_data_comes_with_its_copies() {
         assert!(
-            cluster(&with_copies([0, 0, 1, 63], 1), false)
+            cluster(&with_copies([0, 0, 0, 64], Safety::Safe), false)
+                .contains("SAFE: all 64 shards have 3 copies")
+        );
+        assert!(
+            cluster(&with_copies([0, 0, 1, 63], Safety::Degraded), false)
                 .contains("DEGRADED: shards by live copies: 63 with 3, 1 with 2")
         );
-        assert!(cluster(&with_copies([0, 1, 0, 63], 0), false).contains("AT RISK"));
+        assert!(cluster(&with_copies([0, 1, 0, 63], Safety::AtRisk), false).contains("AT RISK"));
     }
 
     #[test]
     fn data_that_cannot_be_observed_is_never_called_safe() {
         let text = cluster(&Status::default(), false);
-        assert!(text.contains("UNAVAILABLE") && !text.contains("SAFE"), "{text}");
+        assert!(text.contains("UNKNOWN") && !text.contains("SAFE"), "{text}");
     }
 
     #[test]
@@ -311,7 +307,7 @@ mod tests {
 
     #[test]
     fn a_blocked_drain_shows_its_progress_its_cause_and_what_to_try() {
-        let mut status = with_copies([0, 0, 0, 64], 2);
+        let mut status = with_copies([0, 0, 0, 64], Safety::Safe);
         status.drain = Drain {
             bytes_moved: 3 << 30,
             bytes_left: 1 << 30,
@@ -320,7 +316,7 @@ mod tests {
         };
         let help = Some("ebb cancel payments".into());
         status.blockers =
-            vec![Blocker { cause: "zone a is full".into(), members: vec![], shards: vec![7, 9], help }];
+            vec![Blocker { cause: "zone a is full".into(), shards: vec![7, 9], help, ..Default::default() }];
         let text = progress(&status);
         for expected in [
             "75%",

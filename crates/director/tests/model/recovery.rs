@@ -108,7 +108,7 @@ fn from_an_old_log_or_none_shards_go_on_from_the_newest_copies() {
         let before = holdings(&cluster);
         restart_quorum(&mut cluster, if has_log { old_map } else { ClusterMap::default() });
         cluster.run_for(seconds(30));
-        cluster.assert_blocked_by("restarted by force, and can't prove the latest state (`ebb recover`");
+        cluster.assert_blocked_by("restarted by force, and can't prove the latest state");
         assert_eq!(holdings(&cluster), before, "nothing is dropped or begun until a person asks");
 
         assert_eq!(recover(&mut cluster, false), []);

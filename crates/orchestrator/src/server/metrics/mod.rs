@@ -4,10 +4,11 @@
 mod processes;
 mod sheet;
 
-use ebb_api::{MemberStatus, OPERATOR_POD, Objects, Stage, Status};
+use ebb_api::{MemberStatus, OPERATOR_POD, Objects, Safety, Stage, State, Status};
 use futures::future::join_all;
 use jiff::Timestamp;
 pub use prometheus_client::encoding::prometheus_text::CONTENT_TYPE;
+use serde_json::json;
 use sheet::Sheet;
 
 use crate::{service::Service, survey::Answers};
@@ -28,7 +29,7 @@ pub async fn scrape(service: &Service) -> String {
             let objects = &service.feed.read().objects;
             cluster(sheet, &status);
             removals(sheet, objects, &status);
-            // While the database is down these are unknown, which is not the same as zero.
+            // Without the coordinators these are unknown, which is not the same as zero.
             if status.database_up {
                 database(sheet, &status);
             }
@@ -57,6 +58,16 @@ fn installation(sheet: &mut Sheet, objects: &Objects) {
 
 fn cluster(sheet: &mut Sheet, status: &Status) {
     sheet.gauge("cluster_up", "Whether the coordinators answer", status.database_up);
+    for state in State::ALL.into_iter().filter(|state| *state != State::Deleted) {
+        sheet.labelled(&[("state", json!(state).as_str().unwrap_or_default())], |sheet| {
+            sheet.gauge("cluster_state", "1 for the state that `ebb status` shows", status.state == state);
+        });
+    }
+    sheet.gauge(
+        "cluster_at_risk",
+        "Whether `ebb status` calls its data at risk",
+        status.safety == Safety::AtRisk,
+    );
     sheet.gauge("cluster_converged", "Whether the newest spec is met in full", status.converged);
     sheet.gauge("cluster_paused", "Whether drains, restarts and removals are held", status.paused);
     sheet.gauge(
@@ -97,7 +108,7 @@ fn database(sheet: &mut Sheet, status: &Status) {
     }
     sheet.gauge(
         "survivable_zone_losses",
-        "Zones that could be lost with no data lost",
+        "Zones that could be lost with a copy of every shard and a majority of the coordinators left",
         status.survives_zone_losses,
     );
     sheet.gauge("coordinators_up", "Voters that are up", coordinators.up);

@@ -1,0 +1,153 @@
+//! The one judgement of a cluster, from which `status`, `wait`, the web page, the metrics, `kubectl` and rollouts
+//! all take their verdict. No view works out a verdict of its own.
+//!
+//! It starts from a list of [`Wait`]s: what the spec asks for and the cluster lacks, and the faults that count even
+//! when the spec is met. Each says what it harms. The cluster has converged if the list is empty, and the state and
+//! the safety follow from the worst harm in it. So a new kind of trouble needs only a `Wait`, from one of [`FAULTS`]
+//! or from a blockage that the coordinators report, and then shows in every view.
+//!
+//! What can't be seen is never called well, nor called down. The simulator checks both against the truth.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ebb_api::words::bytes;
+use ebb_api::{Harm, Rollback, Safety, State};
+use ebb_protocol::admin::Observation;
+use ebb_protocol::{COPIES, MemberId};
+
+use crate::blockers;
+use crate::membership::Membership;
+use crate::status::Hindsight;
+use crate::waits::{self, Wait};
+use crate::world::World;
+
+/// Troubles that keep a cluster from being called converged, though its spec is met and no operation waits for them.
+const FAULTS: &[fn(&World) -> Vec<Wait>] = &[blockers::harmful];
+
+pub struct Judgement {
+    pub state: State,
+    pub safety: Safety,
+    /// The most harmful first. Empty once converged.
+    pub waits: Vec<Wait>,
+    pub survives_zone_losses: u32,
+    pub rollback: Option<Rollback>,
+    pub is_creating: bool,
+}
+
+pub fn judge(world: &World, plan: &Membership, hindsight: Hindsight) -> Judgement {
+    let requests = &world.cluster.requests;
+    let is_down = world.observation.is_none() && lacks_a_quorum(world, hindsight.leaderless);
+    let waits = waits(world, plan, hindsight, is_down);
+    let is_creating = world.observation.map_or(!world.state.initialised, |seen| seen.shards.total == 0);
+    let generation = world.cluster.metadata.generation;
+    let rollback = world.state.rollback.clone().filter(|undone| undone.to_generation == generation);
+
+    let blockers = || waits.iter().filter(|wait| wait.help.is_some());
+    let is_blocked = blockers().next().is_some();
+    let refuses_writes = |seen: &Observation| {
+        seen.shards.writable < seen.shards.total && blockers().any(|wait| wait.harm >= Harm::Writes)
+    };
+    let state = match world.observation {
+        _ if requests.deleted => State::Deleted,
+        _ if is_creating && !is_blocked => State::Creating,
+        None if is_down && !is_creating => State::Down,
+        None if !is_creating => State::Unreachable,
+        Some(seen) if refuses_writes(seen) => State::RefusingWrites,
+        _ if requests.paused => State::Paused,
+        _ if rollback.is_some() => State::RolledBack,
+        _ if is_blocked => State::Blocked,
+        _ if waits.is_empty() => State::Converged,
+        _ => State::Converging,
+    };
+    let is_unreliable = waits.iter().any(|wait| wait.harm == Harm::Data);
+    let safety = match world.observation.map(|seen| &seen.shards) {
+        _ if is_creating => Safety::Empty,
+        None if is_down || requests.deleted => Safety::Unavailable,
+        None => Safety::Unknown,
+        Some(shards) if is_unreliable || shards.by_copies[0] + shards.by_copies[1] > 0 => Safety::AtRisk,
+        Some(shards) if shards.fully_replicated < shards.total => Safety::Degraded,
+        Some(shards) if shards.writable < shards.total => Safety::Full,
+        Some(_) => Safety::Safe,
+    };
+    let survives_zone_losses =
+        world.observation.filter(|_| !is_unreliable).map_or(0, |seen| survivable_zone_losses(world, seen));
+    Judgement { state, safety, waits, survives_zone_losses, rollback, is_creating }
+}
+
+fn waits(world: &World, plan: &Membership, hindsight: Hindsight, is_down: bool) -> Vec<Wait> {
+    let mut waits = waits::unmet(world, plan);
+    if world.cluster.requests.deleted {
+        return waits;
+    }
+    if world.observation.is_none() && world.state.initialised {
+        waits.insert(0, blockers::silence(world, is_down));
+    }
+    for fault in FAULTS.iter().flat_map(|find| find(world)) {
+        if waits.iter().all(|wait| wait.text != fault.text) {
+            waits.push(fault);
+        }
+    }
+    if waits.is_empty() {
+        waits.extend(open_operation(world));
+    }
+    if !waits.is_empty() {
+        waits.extend(blockers::outgrown_drain(world));
+        waits.splice(..0, blockers::absent_operator(world, hindsight.operator_away));
+    }
+    waits.splice(..0, hindsight.age.map(old_figures));
+    waits.sort_by_key(|wait| Reverse(wait.harm));
+    waits
+}
+
+/// A cluster has converged only once the operator has closed the operation. Otherwise a request that follows at
+/// once would join it, and `cancel` would go back too far.
+fn open_operation(world: &World) -> Option<Wait> {
+    let open = world.running_operation().is_some() || world.cluster.requests.origin.is_some();
+    match world.observation {
+        _ if world.has_new_request() => Some(Wait::on("the operator to take up the newest request")),
+        Some(seen) if world.is_filling_newcomers() => Some(Wait::on(format!(
+            "the new members to get their share of the data ({} left)",
+            bytes(seen.bytes_left)
+        ))),
+        _ => open.then(|| Wait::on("the operator to close the operation")),
+    }
+}
+
+fn old_figures(age: Duration) -> Wait {
+    let seconds = age.as_secs_f64();
+    Wait::on(format!("the coordinators, which are slow to answer (these figures are {seconds:.1} s old)"))
+}
+
+/// Silence proves nothing, so only those count whose agent or whose own address has said that they follow no leader.
+fn lacks_a_quorum(world: &World, leaderless: &[MemberId]) -> bool {
+    let is_out = |id: &MemberId| {
+        let is_stopped = world.members.get(id).is_some_and(|it| it.host_is_ready() && !it.is_running());
+        is_stopped || leaderless.contains(id)
+    };
+    match world.voters() {
+        _ if blockers::has_lost_its_quorum(world) => true,
+        unknown if unknown.is_empty() => world.members.keys().all(is_out),
+        voters => 2 * voters.iter().filter(|voter| !is_out(voter)).count() <= voters.len(),
+    }
+}
+
+/// Whichever zones are lost, each shard must keep a copy and the coordinators a majority, or a person is needed.
+fn survivable_zone_losses(world: &World, seen: &Observation) -> u32 {
+    let fewest_copies = seen.shards.by_copies.iter().position(|&shards| shards > 0).unwrap_or(0);
+    let groups = [&seen.quorum.voters].into_iter().chain(&seen.quorum.target);
+    let keeps_majorities =
+        |losses: &usize| groups.clone().all(|voters| keeps_a_majority(world, voters, *losses));
+    (1..fewest_copies.min(COPIES)).take_while(keeps_majorities).count() as u32
+}
+
+fn keeps_a_majority(world: &World, voters: &BTreeSet<MemberId>, lost_zones: usize) -> bool {
+    let mut up_by_zone: BTreeMap<&str, usize> = BTreeMap::new();
+    for voter in voters.iter().filter_map(|id| world.members.get(id)).filter(|voter| voter.is_up()) {
+        *up_by_zone.entry(voter.zone()).or_default() += 1;
+    }
+    let mut counts = Vec::from_iter(up_by_zone.into_values());
+    counts.sort_by_key(|&count| Reverse(count));
+    2 * counts.iter().skip(lost_zones).sum::<usize>() > voters.len()
+}
