@@ -16,6 +16,8 @@ use crate::{Channel, FrameReader, FrameWriter, Gate, Handshake, NetError};
 
 /// Stands for whoever holds the peer key but isn't a member.
 pub const OPERATOR: MemberId = MemberId(0);
+/// Stands for any gateway.
+pub const GATEWAY: MemberId = MemberId(u32::MAX);
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 

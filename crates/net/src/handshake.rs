@@ -34,11 +34,24 @@ pub enum Channel {
     Direct,
     /// The member sends its metrics and hangs up.
     Metrics,
+    /// A gateway's requests, and their answers.
+    Gateway,
+    /// The member tells a gateway who leads each shard.
+    Map,
 }
 
 impl Channel {
-    const ALL: [Self; 7] =
-        [Self::Shard, Self::Copy, Self::Session, Self::Raft, Self::Admin, Self::Direct, Self::Metrics];
+    const ALL: [Self; 9] = [
+        Self::Shard,
+        Self::Copy,
+        Self::Session,
+        Self::Raft,
+        Self::Admin,
+        Self::Direct,
+        Self::Metrics,
+        Self::Gateway,
+        Self::Map,
+    ];
 }
 
 /// The other side, as it proved itself.

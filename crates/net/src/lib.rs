@@ -17,7 +17,7 @@ pub mod redis;
 pub mod search;
 
 pub use cuts::Gate;
-pub use endpoint::{Endpoint, OPERATOR};
+pub use endpoint::{Endpoint, GATEWAY, OPERATOR};
 pub use frame::{FrameError, FrameReader, FrameWriter};
 pub use handshake::{Channel, Handshake, MAGIC};
 pub use keepalive::keep_alive;

@@ -1,10 +1,15 @@
 //! What replication needs to know about a client's request.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::store::{Damage, KeyPage};
+
+/// How long a member keeps a gateway's request while its shard has no primary. The gateway then sends it again.
+pub const HOLD: Duration = Duration::from_millis(500);
 
 /// One shard's keys as its primary sees them: pending writes and the operation's own are included.
 pub trait Keys {
@@ -37,4 +42,34 @@ pub enum Outcome<Reply> {
     Uncertain,
     /// It may add data, and a replica of its shard is full.
     NoRoom,
+}
+
+/// A gateway process, as a slot knows it. A slot remembers only the highest few, and refuses all below them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Session {
+    /// A gateway that a slot has forgotten goes on with a higher one.
+    pub generation: u64,
+    /// Random.
+    pub id: u64,
+}
+
+/// A request's place among those of its session on its slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub slot: u16,
+    pub session: Session,
+    /// It may run only once the request with this number has. 0 for none.
+    pub after: u64,
+    /// `None` for a read that leaves no receipt.
+    pub turn: Option<Turn>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Turn {
+    /// Counts from 1, and may skip.
+    pub number: u64,
+    /// The gateway will never ask for the receipt of a lower number.
+    pub oldest_open: u64,
+    /// Another copy may have run, or may yet.
+    pub is_repeat: bool,
 }

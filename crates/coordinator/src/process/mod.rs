@@ -95,7 +95,7 @@ impl ControlPlane {
         match peer.channel {
             Channel::Raft | Channel::Direct => self.pass_to_service(peer, stream),
             Channel::Session | Channel::Admin => drop(tokio::spawn(self.clone().keep_posted(peer, stream))),
-            Channel::Shard | Channel::Copy | Channel::Metrics => {
+            Channel::Shard | Channel::Copy | Channel::Metrics | Channel::Gateway | Channel::Map => {
                 unreachable!("these channels belong to the member")
             }
         }

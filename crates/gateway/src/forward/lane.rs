@@ -1,0 +1,60 @@
+//! One client's open requests on one slot, and which of them may be sent.
+//!
+//! A write never passes an earlier one, because it is numbered and names its predecessor. A read names the write
+//! before it in the same way. What is left is a read that is sent again after a later write has run. So a read that
+//! is known to have a write behind it is numbered too, and its reply is kept like a write's. Any other write waits
+//! until the reads before it are answered.
+
+use std::collections::VecDeque;
+
+use super::RequestId;
+
+#[derive(Default)]
+pub(super) struct Lane {
+    /// Not admitted to the slot's stream yet, each with whether it may write.
+    queued: VecDeque<(RequestId, bool)>,
+    queued_writes: usize,
+    /// Admitted with no number, oldest first.
+    reads: VecDeque<RequestId>,
+    open: usize,
+    /// The last number given to one of its requests.
+    pub last_number: u64,
+}
+
+impl Lane {
+    pub fn push(&mut self, id: RequestId, may_write: bool) {
+        self.queued.push_back((id, may_write));
+        self.queued_writes += usize::from(may_write);
+        self.open += 1;
+    }
+
+    /// The next request that may be sent, and whether it needs a number.
+    pub fn admit(&mut self) -> Option<(RequestId, bool)> {
+        if self.queued_writes > 0 && !self.reads.is_empty() {
+            return None;
+        }
+        let (id, may_write) = self.queued.pop_front()?;
+        let needs_number = may_write || self.queued_writes > 0;
+        self.queued_writes -= usize::from(may_write);
+        if !needs_number {
+            self.reads.push_back(id);
+        }
+        Some((id, needs_number))
+    }
+
+    /// A read's answer counts only then, or an earlier read that is sent again could see a later value.
+    pub fn is_first_read(&self, id: RequestId) -> bool {
+        self.reads.front() == Some(&id)
+    }
+
+    /// Returns whether any request is left.
+    pub fn remove(&mut self, id: RequestId) -> bool {
+        if let Ok(place) = self.reads.binary_search(&id) {
+            self.reads.remove(place);
+        } else if let Ok(place) = self.queued.binary_search_by_key(&id, |(id, _)| *id) {
+            self.queued_writes -= usize::from(self.queued.remove(place).expect("it was found").1);
+        }
+        self.open -= 1;
+        self.open > 0
+    }
+}

@@ -1,0 +1,93 @@
+//! When to dial a member, and when to give up on its connection. All clients share one link to each member.
+
+use std::time::Duration;
+
+use ebb_protocol::Time;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(8);
+const LONGEST_PAUSE: Duration = Duration::from_millis(256);
+/// A link that owes answers and gives none for this long is closed, which frees what is queued on it.
+const SILENCE: Duration = Duration::from_secs(6);
+
+/// The time for the next try after some failures in a row. Tries fall on the beats of one rhythm, so those that are
+/// due at about the same time share a packet. Its phase is random, so that gateways don't all try at once.
+pub(super) fn next_try(now: Time, failures: u32, seed: u64) -> Time {
+    let Some(doublings) = failures.checked_sub(1) else { return now };
+    let beat = LONGEST_PAUSE.min(FIRST_PAUSE * (1 << doublings.min(16))).as_micros() as u64;
+    let past_beat = (now.as_micros() as u64 + seed % beat) % beat;
+    now + Duration::from_micros(beat - past_beat)
+}
+
+#[derive(Default)]
+pub(super) struct Link {
+    state: State,
+    /// Dials since the member last answered.
+    failures: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+enum State {
+    #[default]
+    Down,
+    DialDue(Time),
+    Dialling,
+    Up {
+        owed: u64,
+        quiet_since: Time,
+    },
+}
+
+pub(super) enum Action {
+    Dial,
+    HangUp,
+}
+
+impl Link {
+    /// If it isn't up, it will be dialled.
+    pub fn is_up_for_use(&mut self, now: Time, seed: u64) -> bool {
+        if matches!(self.state, State::Down) {
+            self.state = State::DialDue(next_try(now, self.failures, seed));
+        }
+        matches!(self.state, State::Up { .. })
+    }
+
+    pub fn opened(&mut self, now: Time) {
+        self.state = State::Up { owed: 0, quiet_since: now };
+    }
+
+    pub fn closed(&mut self) {
+        self.state = State::Down;
+    }
+
+    pub fn sent(&mut self, now: Time) {
+        if let State::Up { owed, quiet_since } = &mut self.state {
+            if *owed == 0 {
+                *quiet_since = now;
+            }
+            *owed += 1;
+        }
+    }
+
+    pub fn answered(&mut self, now: Time) {
+        if let State::Up { owed, .. } = self.state {
+            (self.state, self.failures) = (State::Up { owed: owed.saturating_sub(1), quiet_since: now }, 0);
+        }
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        match self.state {
+            State::DialDue(at) => Some(at),
+            State::Up { owed: 1.., quiet_since } => Some(quiet_since + SILENCE),
+            _ => None,
+        }
+    }
+
+    pub fn take_action(&mut self, now: Time) -> Option<Action> {
+        self.due().filter(|due| *due <= now)?;
+        if matches!(self.state, State::Up { .. }) {
+            return Some(Action::HangUp);
+        }
+        (self.state, self.failures) = (State::Dialling, self.failures.saturating_add(1));
+        Some(Action::Dial)
+    }
+}

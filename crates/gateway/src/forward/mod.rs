@@ -1,0 +1,552 @@
+//! The gateway's core, free of I/O: it carries each request to its shard's primary, so that a write takes effect
+//! once, and a connection's requests on one slot take effect in their order.
+//!
+//! The caller feeds a [`Forwarder`] its clients' requests, the members' answers and the fate of the links, and calls
+//! [`Forwarder::flush`] after each batch and at the time that the last flush returned.
+//!
+//! **Once.** A gateway process is a session, which numbers its writes on each slot (`stream.rs`). The shard stores a
+//! receipt in the write's own log entry, and answers any other copy from that. So a request is simply sent again
+//! after whatever goes wrong, to whichever member leads by then.
+//!
+//! **In order.** A write names the open write before it, and the shard refuses it until that one has run.
+//! `lane.rs` fits reads in between, and `redirects.rs` keeps the order across `MOVED`.
+//!
+//! **Giving up.** A request is answered within its client's patience, since a client that times out sends it again as
+//! a new one. It is refused only if every copy of it was, and is otherwise uncertain. Clients resend a refused request
+//! by themselves, at a time that no server can know, and by then later requests of its pipeline may have run. So only
+//! a request that stands alone gets a refusal of that kind.
+
+mod lane;
+mod link;
+mod redirects;
+mod stream;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use ebb_protocol::operation::{HOLD, Operation, Session};
+use ebb_protocol::{MemberId, Time};
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::Serialize;
+
+use self::lane::Lane;
+use self::link::{Action, Link, next_try};
+use self::redirects::Redirects;
+use self::stream::Stream;
+use crate::wire::{Answer, CopyId, Forward, Verdict};
+
+/// Less than the 5 s after which redis-py closes its connection and sends the request again.
+pub const PATIENCE: Duration = Duration::from_millis(4500);
+/// A write is not put in doubt this close to its deadline, where a refusal might come back too late.
+const LAST_CALL: Duration = HOLD.saturating_mul(2);
+/// How often deadlines are looked at.
+const SWEEP: Duration = Duration::from_millis(100);
+/// How long bulky receipts may stay, in case later writes replace them anyway.
+const RELEASE_DELAY: Duration = Duration::from_secs(1);
+const NO_ANSWER: &str = "the shard's primary can't be reached; `ebb status` says what the cluster waits for";
+
+/// The caller's name for a connection, which it may use again after [`Forwarder::close`].
+pub type ClientId = u64;
+/// The caller's name for one of a connection's requests.
+pub type Tag = u64;
+type RequestId = u64;
+
+pub struct Submission<O> {
+    pub tag: Tag,
+    pub operation: O,
+    /// Its slot belongs to another gateway, and the client would follow `MOVED`.
+    pub is_elsewhere: bool,
+}
+
+/// Only `Done` and `Uncertain` can have taken effect.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    /// Encoded for the client.
+    Done(Bytes),
+    /// To the slot's gateway, which may be this one.
+    Moved {
+        slot: u16,
+    },
+    /// With the reason. The client may send it again by itself.
+    ClusterDown(String),
+    /// The same for part of a pipeline, which needs an error on which no client resends.
+    Dropped(String),
+    NoRoom,
+    Uncertain,
+}
+
+/// What a [`Forwarder`] asks of its process.
+pub trait Shell<O> {
+    /// According to the map.
+    fn primary(&self, slot: u16) -> Option<MemberId>;
+    /// To be followed by [`Forwarder::link_opened`] or [`Forwarder::link_closed`].
+    fn dial(&mut self, member: MemberId);
+    /// Closes the link, which needs no [`Forwarder::link_closed`].
+    fn hang_up(&mut self, member: MemberId);
+    fn send(&mut self, member: MemberId, forward: &Forward<&O>);
+    /// Once for each request, in any order. The client must get its replies in the order of its requests.
+    fn reply(&mut self, client: ClientId, tag: Tag, reply: Reply);
+}
+
+struct Request<O> {
+    /// `None` for the gateway's own request to drop receipts.
+    work: Option<Work<O>>,
+    slot: u16,
+    deadline: Time,
+    stage: Stage,
+    /// How many have been sent. The last is under way if `is_under_way`.
+    copies: u32,
+    is_under_way: bool,
+    /// Copies that weren't refused, and so may have run.
+    copies_in_doubt: u32,
+    /// Of the session in which they were sent.
+    generation: u64,
+}
+
+struct Work<O> {
+    client: ClientId,
+    tag: Tag,
+    operation: O,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Queued,
+    Read { follows: u64 },
+    Numbered(u64),
+}
+
+impl<O: Operation> Request<O> {
+    fn number(&self) -> Option<u64> {
+        if let Stage::Numbered(number) = self.stage { Some(number) } else { None }
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        self.copies_in_doubt > 0 && self.work.as_ref().is_some_and(|work| work.operation.may_write())
+    }
+}
+
+struct Client {
+    patience: Duration,
+    /// From the oldest open request on. Later ones may be finished.
+    requests: VecDeque<RequestId>,
+    /// A request that came when none was open, and after which nothing has come.
+    lone: Option<RequestId>,
+    redirects: Redirects,
+}
+
+pub struct Forwarder<O> {
+    session: Session,
+    now: Time,
+    last_request: RequestId,
+    requests: FxHashMap<RequestId, Request<O>>,
+    clients: FxHashMap<ClientId, Client>,
+    lanes: FxHashMap<(ClientId, u16), Lane>,
+    streams: FxHashMap<u16, Stream>,
+    links: BTreeMap<MemberId, Link>,
+    /// Admitted since the last flush.
+    fresh: Vec<RequestId>,
+    replies: Vec<(ClientId, Tag, Reply)>,
+    retries: BTreeSet<(Time, u16)>,
+    /// Slots with bulky receipts, and when to have them dropped.
+    releases: BTreeMap<u16, Time>,
+    sweep_at: Option<Time>,
+    are_routes_stale: bool,
+}
+
+impl<O: Operation + Serialize> Forwarder<O> {
+    /// The session's id must be random. Its generation should be higher than those of earlier processes, as the time
+    /// of day in seconds is: a shard forgets the lowest first. A wrong one costs only a round trip.
+    pub fn new(session: Session) -> Self {
+        Self {
+            session,
+            now: Time::ZERO,
+            last_request: 0,
+            requests: FxHashMap::default(),
+            clients: FxHashMap::default(),
+            lanes: FxHashMap::default(),
+            streams: FxHashMap::default(),
+            links: BTreeMap::new(),
+            fresh: Vec::new(),
+            replies: Vec::new(),
+            retries: BTreeSet::new(),
+            releases: BTreeMap::new(),
+            sweep_at: None,
+            are_routes_stale: false,
+        }
+    }
+
+    /// Sets the time for the calls that follow.
+    pub fn set_time(&mut self, now: Time) {
+        self.now = now;
+    }
+
+    /// For a client that is known to wait longer than [`PATIENCE`] without sending a request again.
+    pub fn set_patience(&mut self, client: ClientId, patience: Duration) {
+        self.clients.entry(client).or_insert_with(Client::new).patience = patience.max(2 * LAST_CALL);
+    }
+
+    /// Takes all the requests that were read from a connection in one go, and leaves `burst` empty. `more_follows`
+    /// says that the client is known to have sent more: part of a request, or bytes that were left unread.
+    pub fn submit(&mut self, client_id: ClientId, burst: &mut Vec<Submission<O>>, more_follows: bool) {
+        let client = self.clients.entry(client_id).or_insert_with(Client::new);
+        let is_lone = client.requests.is_empty() && burst.len() == 1 && !more_follows;
+        let is_open = |slot| self.lanes.contains_key(&(client_id, slot));
+        let redirected = client.redirects.review(burst, is_lone, is_open);
+        let first = self.last_request + 1;
+        client.lone = is_lone.then_some(first);
+        for Submission { tag, operation, .. } in burst.drain(..) {
+            let slot = operation.slot();
+            if redirected.contains(&slot) {
+                self.replies.push((client_id, tag, Reply::Moved { slot }));
+                continue;
+            }
+            self.last_request += 1;
+            client.requests.push_back(self.last_request);
+            self.lanes.entry((client_id, slot)).or_default().push(self.last_request, operation.may_write());
+            let work = Work { client: client_id, tag, operation };
+            self.requests
+                .insert(self.last_request, Request::new(Some(work), slot, self.now + client.patience));
+        }
+        for id in first..=self.last_request {
+            self.admit(client_id, self.requests[&id].slot);
+        }
+    }
+
+    /// Forgets a connection. Its open requests get no replies and are not sent again, but may still take effect.
+    pub fn close(&mut self, client: ClientId) {
+        let Some(Client { requests, .. }) = self.clients.remove(&client) else { return };
+        // Last first, so that none is admitted on the way.
+        requests.into_iter().rev().for_each(|id| self.finish(id, Reply::Uncertain));
+        self.replies.retain(|(to, ..)| *to != client);
+    }
+
+    /// Due whenever [`Shell::primary`] may have changed.
+    pub fn routes_changed(&mut self) {
+        self.are_routes_stale = true;
+    }
+
+    pub fn link_opened(&mut self, member: MemberId) {
+        self.links.entry(member).or_default().opened(self.now);
+        self.retry_streams(|stream| stream.is_behind && stream.member == Some(member));
+    }
+
+    /// The link broke or was closed, or the dial failed. No answer from that connection may follow.
+    pub fn link_closed(&mut self, member: MemberId) {
+        self.links.entry(member).or_default().closed();
+        for stream in self.streams.values_mut() {
+            stream.hint.take_if(|hint| *hint == member);
+            if stream.member == Some(member) && !stream.is_empty() {
+                recall(stream, &mut self.requests);
+            }
+        }
+        self.retry_streams(|stream| stream.is_behind && stream.member == Some(member));
+    }
+
+    pub fn receive(&mut self, from: MemberId, Answer { id: CopyId { request: id, copy }, verdict }: Answer) {
+        self.links.entry(from).or_default().answered(self.now);
+        let Some(request) = self.requests.get_mut(&id) else { return };
+        let Some(stream) = self.streams.get_mut(&request.slot) else { return };
+        let (slot, is_numbered) = (request.slot, request.number().is_some());
+        let is_latest = copy == request.copies && request.is_under_way;
+        if is_numbered && !matches!(verdict, Verdict::Done(_) | Verdict::Uncertain) {
+            request.copies_in_doubt = request.copies_in_doubt.saturating_sub(1);
+        }
+        match verdict {
+            Verdict::Done(reply) if is_numbered => {
+                stream.note_kept_reply(reply.len());
+                return self.finish(id, Reply::Done(reply));
+            }
+            _ if !is_latest => return,
+            Verdict::Done(reply) => {
+                let lane = request.work.as_ref().and_then(|work| self.lanes.get(&(work.client, slot)));
+                if lane.is_some_and(|lane| lane.is_first_read(id)) {
+                    return self.finish(id, Reply::Done(reply));
+                }
+            }
+            Verdict::NoRoom => return self.finish(id, Reply::NoRoom),
+            Verdict::Forgotten { newest } => {
+                if request.generation == stream.generation {
+                    stream.generation = stream.generation.max(newest).saturating_add(1);
+                }
+                if request.copies_in_doubt > 0 {
+                    let reply = if request.is_in_doubt() { Reply::Uncertain } else { dropped(NO_ANSWER) };
+                    return self.finish(id, reply);
+                }
+                request.copies_in_doubt = 0;
+            }
+            Verdict::Moved(primary) => stream.hint = primary,
+            Verdict::Unavailable(reason) => (stream.hint, stream.trouble) = (None, Some(reason)),
+            Verdict::Early | Verdict::Uncertain => {}
+        }
+        (request.is_under_way, stream.is_behind) = (false, true);
+        if stream.retry_at.is_none() {
+            let at = next_try(self.now, stream.failures, self.session.id);
+            (stream.retry_at, stream.failures) = (Some(at), stream.failures.saturating_add(1));
+            self.retries.insert((at, slot));
+        }
+    }
+
+    /// Ends a batch of calls. Returns when the next flush is due, if nothing happens before.
+    pub fn flush(&mut self, shell: &mut impl Shell<O>) -> Option<Time> {
+        let now = self.now;
+        if self.sweep_at.take_if(|at| *at <= now).is_some() {
+            self.sweep();
+        }
+        if std::mem::take(&mut self.are_routes_stale) {
+            self.follow_routes(shell);
+        }
+        loop {
+            if let Some(&(at, slot)) = self.retries.first().filter(|(at, _)| *at <= now) {
+                self.retries.pop_first();
+                if self.stream(slot).retry_at.take_if(|due| *due == at).is_some() {
+                    self.catch_up(slot, shell);
+                }
+            } else if !self.fresh.is_empty() {
+                self.send_fresh(shell);
+            } else if !self.tend_links(shell) {
+                break;
+            }
+        }
+        self.replies.drain(..).for_each(|(client, tag, reply)| shell.reply(client, tag, reply));
+        if !self.requests.is_empty() || !self.releases.is_empty() {
+            self.sweep_at.get_or_insert(now + SWEEP);
+        }
+        let links = self.links.values().filter_map(Link::due);
+        links.chain(self.retries.first().map(|(at, _)| *at)).chain(self.sweep_at).min()
+    }
+
+    fn stream(&mut self, slot: u16) -> &mut Stream {
+        stream_of(&mut self.streams, slot, self.session)
+    }
+
+    /// Moves what may be sent from a lane to its slot's stream.
+    fn admit(&mut self, client: ClientId, slot: u16) {
+        let Some(lane) = self.lanes.get_mut(&(client, slot)) else { return };
+        let stream = stream_of(&mut self.streams, slot, self.session);
+        while let Some((id, needs_number)) = lane.admit() {
+            self.requests.get_mut(&id).expect("a lane holds open requests").stage = if needs_number {
+                lane.last_number = stream.add_numbered(id);
+                Stage::Numbered(lane.last_number)
+            } else {
+                stream.add_read(id);
+                Stage::Read { follows: lane.last_number }
+            };
+            self.fresh.push(id);
+        }
+    }
+
+    fn send_fresh(&mut self, shell: &mut impl Shell<O>) {
+        let mut fresh = std::mem::take(&mut self.fresh);
+        for id in fresh.drain(..) {
+            let Some(request) = self.requests.get(&id).filter(|request| request.copies == 0) else {
+                continue;
+            };
+            let (slot, is_numbered) = (request.slot, request.number().is_some());
+            // A shard that refuses writes may still serve reads.
+            if let Some(member) = self.route(slot, shell)
+                && !(is_numbered && self.stream(slot).is_behind)
+            {
+                self.send(id, member, shell);
+            }
+        }
+        // Keeps its room for the next batch.
+        if self.fresh.is_empty() {
+            self.fresh = fresh;
+        }
+    }
+
+    /// The member to send a slot's requests to, if its link is up.
+    fn route(&mut self, slot: u16, shell: &impl Shell<O>) -> Option<MemberId> {
+        let stream = stream_of(&mut self.streams, slot, self.session);
+        let member = stream.hint.or_else(|| shell.primary(slot));
+        if std::mem::replace(&mut stream.member, member) != member {
+            // The old primary may never answer, and asking twice is safe.
+            let is_any_under_way = stream.requests().iter().any(|id| self.requests[id].is_under_way);
+            if is_any_under_way || stream.is_behind {
+                recall(stream, &mut self.requests);
+                stream.retry_at = Some(self.now);
+                self.retries.insert((self.now, slot));
+            }
+        }
+        let is_up = |member: &MemberId| {
+            self.links.entry(*member).or_default().is_up_for_use(self.now, self.session.id)
+        };
+        let member = member.filter(is_up);
+        stream.is_behind |= member.is_none();
+        member
+    }
+
+    /// Sends all of a slot's requests that have no copy under way.
+    fn catch_up(&mut self, slot: u16, shell: &mut impl Shell<O>) {
+        if self.stream(slot).is_empty() {
+            return;
+        }
+        let Some(member) = self.route(slot, shell) else { return };
+        let stream = self.stream(slot);
+        (stream.is_behind, stream.retry_at) = (false, None);
+        let mut reading_again = FxHashSet::default();
+        for id in stream.requests() {
+            let request = &self.requests[&id];
+            let reader = request.work.as_ref().filter(|_| request.number().is_none()).map(|work| work.client);
+            // A client's later reads must not be older than one that runs again.
+            if !request.is_under_way || reader.is_some_and(|client| reading_again.contains(&client)) {
+                reading_again.extend(reader);
+                self.send(id, member, shell);
+            }
+        }
+    }
+
+    fn send(&mut self, id: RequestId, member: MemberId, shell: &mut impl Shell<O>) {
+        let request = self.requests.get_mut(&id).expect("only open requests are sent");
+        let (slot, is_repeat) = (request.slot, request.copies_in_doubt > 0);
+        let stream = &self.streams[&slot];
+        if !is_repeat {
+            request.generation = stream.generation;
+        }
+        let session = Session { generation: request.generation, ..self.session };
+        let stamp = match request.stage {
+            Stage::Queued => unreachable!("a request is admitted before it is sent"),
+            Stage::Read { follows } => stream.stamp_read(slot, session, follows),
+            Stage::Numbered(_) if !is_repeat && self.now + LAST_CALL > request.deadline => {
+                return self.give_up(id);
+            }
+            Stage::Numbered(number) => {
+                request.copies_in_doubt += 1;
+                stream.stamp_numbered(slot, session, number, is_repeat)
+            }
+        };
+        (request.copies, request.is_under_way) = (request.copies + 1, true);
+        let operation = request.work.as_ref().map(|work| &work.operation);
+        shell.send(member, &Forward { id: CopyId { request: id, copy: request.copies }, stamp, operation });
+        self.links.get_mut(&member).expect("the link is up").sent(self.now);
+    }
+
+    fn follow_routes(&mut self, shell: &impl Shell<O>) {
+        self.streams.values_mut().for_each(|stream| stream.hint = None);
+        let busy = self.streams.iter().filter(|(_, stream)| !stream.is_empty());
+        for slot in busy.map(|(slot, _)| *slot).collect::<Vec<_>>() {
+            self.route(slot, shell);
+        }
+    }
+
+    fn retry_streams(&mut self, is_due: impl Fn(&Stream) -> bool) {
+        for (slot, stream) in self.streams.iter_mut().filter(|(_, stream)| is_due(stream)) {
+            stream.retry_at = Some(self.now);
+            self.retries.insert((self.now, *slot));
+        }
+    }
+
+    /// Returns whether it closed a link.
+    fn tend_links(&mut self, shell: &mut impl Shell<O>) -> bool {
+        let mut silent = None;
+        for (member, link) in &mut self.links {
+            match link.take_action(self.now) {
+                Some(Action::Dial) => shell.dial(*member),
+                Some(Action::HangUp) => silent = Some(*member),
+                None => {}
+            }
+        }
+        let Some(member) = silent else { return false };
+        shell.hang_up(member);
+        self.link_closed(member);
+        true
+    }
+
+    /// Ends the requests that are past their deadlines, and has bulky receipts dropped.
+    fn sweep(&mut self) {
+        let now = self.now;
+        let overdue = self.requests.iter().filter(|(_, request)| request.deadline <= now + SWEEP);
+        let mut overdue: Vec<_> = overdue.map(|(id, _)| *id).collect();
+        overdue.sort_unstable();
+        overdue.into_iter().for_each(|id| self.give_up(id));
+        for (slot, _) in self.releases.extract_if(.., |_, at| *at <= now) {
+            let stream = stream_of(&mut self.streams, slot, self.session);
+            if stream.is_empty() {
+                self.last_request += 1;
+                let stage = Stage::Numbered(stream.add_numbered(self.last_request));
+                stream.has_bulky_receipts = false;
+                self.requests
+                    .insert(self.last_request, Request { stage, ..Request::new(None, slot, now + PATIENCE) });
+                self.fresh.push(self.last_request);
+            }
+        }
+    }
+
+    fn give_up(&mut self, id: RequestId) {
+        let request = &self.requests[&id];
+        let reason = self.streams.get(&request.slot).and_then(|stream| stream.trouble.as_deref());
+        let reason = reason.unwrap_or(NO_ANSWER);
+        let is_lone = request.work.as_ref().is_some_and(|work| self.clients[&work.client].lone == Some(id));
+        let reply = if request.is_in_doubt() {
+            Reply::Uncertain
+        } else if is_lone {
+            Reply::ClusterDown(reason.into())
+        } else {
+            dropped(reason)
+        };
+        self.finish(id, reply);
+    }
+
+    fn finish(&mut self, id: RequestId, reply: Reply) {
+        let Some(request) = self.requests.remove(&id) else { return };
+        let slot = request.slot;
+        if !matches!(request.stage, Stage::Queued) {
+            let stream = stream_of(&mut self.streams, slot, self.session);
+            stream.remove(id, request.number());
+            // A write that is given up may have left a receipt of any size.
+            stream.has_bulky_receipts |= request.is_in_doubt() && reply == Reply::Uncertain;
+            if stream.has_bulky_receipts && stream.is_empty() {
+                self.releases.insert(slot, self.now + RELEASE_DELAY);
+            }
+        }
+        let Some(Work { client, tag, .. }) = request.work else { return };
+        self.replies.push((client, tag, reply));
+        if let Some(Client { requests, .. }) = self.clients.get_mut(&client) {
+            while requests.pop_front_if(|id| !self.requests.contains_key(id)).is_some() {}
+        }
+        match self.lanes.get_mut(&(client, slot)).expect("an open request has a lane").remove(id) {
+            true => self.admit(client, slot),
+            false => drop(self.lanes.remove(&(client, slot))),
+        }
+    }
+}
+
+impl<O> Request<O> {
+    fn new(work: Option<Work<O>>, slot: u16, deadline: Time) -> Self {
+        let stage = Stage::Queued;
+        Self {
+            work,
+            slot,
+            deadline,
+            stage,
+            copies: 0,
+            is_under_way: false,
+            copies_in_doubt: 0,
+            generation: 0,
+        }
+    }
+}
+
+impl Client {
+    fn new() -> Self {
+        Self { patience: PATIENCE, requests: VecDeque::new(), lone: None, redirects: Redirects::default() }
+    }
+}
+
+fn stream_of(streams: &mut FxHashMap<u16, Stream>, slot: u16, session: Session) -> &mut Stream {
+    streams.entry(slot).or_insert_with(|| Stream::new(session.generation))
+}
+
+/// Stops waiting for the answers to a stream's copies. They stay in doubt.
+fn recall<O>(stream: &mut Stream, requests: &mut FxHashMap<RequestId, Request<O>>) {
+    stream.is_behind = true;
+    for id in stream.requests() {
+        requests.get_mut(&id).expect("a stream holds open requests").is_under_way = false;
+    }
+}
+
+fn dropped(reason: &str) -> Reply {
+    Reply::Dropped(reason.into())
+}

@@ -1,0 +1,57 @@
+//! Which of a connection's requests get `MOVED`.
+//!
+//! Forwarding a request is always right, and redirecting it only saves a hop. A client sends a redirected request
+//! again later, so two things must not happen. A request that was sent behind it on the same slot must not run
+//! first. And a pipeline should not be redirected in part, since some clients then fail it, and others send all of it
+//! again.
+
+use std::collections::VecDeque;
+
+use ebb_protocol::operation::Operation;
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::Serialize;
+
+use super::Submission;
+
+const REMEMBERED_REQUESTS: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Redirects {
+    /// Slots for which the client may still have to act on a `MOVED`, with the hashes of the last requests that were
+    /// the first of their burst to get one.
+    fences: FxHashMap<u16, VecDeque<u64>>,
+}
+
+impl Redirects {
+    /// The slots whose requests in this burst are all to be redirected. `is_open` tells the slots on which the client
+    /// has requests under way, and `is_lone` says that the client sent one request and then waited.
+    pub fn review<O: Operation + Serialize>(
+        &mut self,
+        burst: &[Submission<O>],
+        is_lone: bool,
+        is_open: impl Fn(u16) -> bool,
+    ) -> FxHashSet<u16> {
+        let mut redirected = FxHashSet::default();
+        let is_all_elsewhere = burst.iter().all(|it| it.is_elsewhere && !is_open(it.operation.slot()));
+        if !is_all_elsewhere && self.fences.is_empty() {
+            return redirected;
+        }
+        for Submission { operation, is_elsewhere, .. } in burst {
+            let slot = operation.slot();
+            if redirected.contains(&slot) || !(is_all_elsewhere || self.fences.contains_key(&slot)) {
+                continue;
+            }
+            let hash = xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(operation).expect("memory takes it"));
+            let fence = self.fences.entry(slot).or_default();
+            // The slot is back. Until the client shows that it has read its `MOVED`, it gets more, to this address.
+            if !is_elsewhere && (is_lone || fence.contains(&hash)) {
+                self.fences.remove(&slot);
+                continue;
+            }
+            fence.truncate(REMEMBERED_REQUESTS - 1);
+            fence.push_front(hash);
+            redirected.insert(slot);
+        }
+        redirected
+    }
+}

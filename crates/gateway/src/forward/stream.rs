@@ -1,0 +1,91 @@
+//! All of a gateway's admitted requests on one slot: their numbers, and where and when they are sent.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use ebb_protocol::operation::{Session, Stamp, Turn};
+use ebb_protocol::{MemberId, Time};
+
+use super::RequestId;
+
+/// A shard keeps a receipt until its place is needed again. Past these sizes it is told to drop them.
+const LARGE_REPLY_BYTES: usize = 1 << 10;
+const MANY_RECEIPTS: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Stream {
+    /// In the order of their numbers.
+    numbered: VecDeque<(u64, RequestId)>,
+    reads: BTreeSet<RequestId>,
+    last_number: u64,
+    pub generation: u64,
+    /// Where the copies that are under way went.
+    pub member: Option<MemberId>,
+    /// The primary according to a member, which may know before the map does.
+    pub hint: Option<MemberId>,
+    /// Some requests have no copy under way. Numbered ones are held back, so that they go in order.
+    pub is_behind: bool,
+    pub retry_at: Option<Time>,
+    pub failures: u32,
+    /// Why the last copy that failed did.
+    pub trouble: Option<String>,
+    pub has_bulky_receipts: bool,
+}
+
+impl Stream {
+    pub fn new(generation: u64) -> Self {
+        Self { generation, ..Self::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.numbered.is_empty() && self.reads.is_empty()
+    }
+
+    pub fn add_numbered(&mut self, id: RequestId) -> u64 {
+        self.last_number += 1;
+        self.numbered.push_back((self.last_number, id));
+        self.has_bulky_receipts |= self.numbered.len() > MANY_RECEIPTS;
+        self.last_number
+    }
+
+    pub fn add_read(&mut self, id: RequestId) {
+        self.reads.insert(id);
+    }
+
+    pub fn remove(&mut self, id: RequestId, number: Option<u64>) {
+        match number {
+            Some(number) => drop(self.numbered.remove(self.count_below(number))),
+            None => drop(self.reads.remove(&id)),
+        }
+        if self.is_empty() {
+            (self.is_behind, self.retry_at, self.failures, self.trouble) = (false, None, 0, None);
+        }
+    }
+
+    pub fn note_kept_reply(&mut self, bytes: usize) {
+        self.has_bulky_receipts |= bytes > LARGE_REPLY_BYTES;
+        self.failures = 0;
+    }
+
+    /// In the order in which to send them.
+    pub fn requests(&self) -> Vec<RequestId> {
+        self.numbered.iter().map(|(_, id)| *id).chain(self.reads.iter().copied()).collect()
+    }
+
+    /// For a read that must see the open requests with numbers up to `follows`.
+    pub fn stamp_read(&self, slot: u16, session: Session, follows: u64) -> Stamp {
+        Stamp { slot, session, after: self.last_open_below(follows + 1), turn: None }
+    }
+
+    pub fn stamp_numbered(&self, slot: u16, session: Session, number: u64, is_repeat: bool) -> Stamp {
+        let turn = Turn { number, oldest_open: self.numbered[0].0, is_repeat };
+        Stamp { slot, session, after: self.last_open_below(number), turn: Some(turn) }
+    }
+
+    fn count_below(&self, number: u64) -> usize {
+        self.numbered.partition_point(|(open, _)| *open < number)
+    }
+
+    fn last_open_below(&self, number: u64) -> u64 {
+        self.count_below(number).checked_sub(1).map_or(0, |place| self.numbered[place].0)
+    }
+}

@@ -1,0 +1,4 @@
+//! Where clients' connections end, and their requests are carried to the members.
+
+pub mod forward;
+pub mod wire;

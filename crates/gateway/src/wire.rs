@@ -1,0 +1,50 @@
+//! What a gateway and a member say to each other, one frame for each message.
+//!
+//! A link is ordered and lossless while it lasts, and carries the requests of many clients. The member starts the
+//! requests of one slot in the order of their arrival, and answers each once, whenever it is done.
+
+use bytes::Bytes;
+use ebb_protocol::MemberId;
+use ebb_protocol::operation::Stamp;
+use serde::{Deserialize, Serialize};
+
+/// Names one copy of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyId {
+    pub request: u64,
+    pub copy: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forward<O> {
+    pub id: CopyId,
+    pub stamp: Stamp,
+    /// `None` only lets the shard drop the session's receipts that the stamp says are no longer needed.
+    pub operation: Option<O>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    pub id: CopyId,
+    pub verdict: Verdict,
+}
+
+/// Unless it is `Done` or `Uncertain`, this copy has had no effect and never will. Other copies may.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// The reply of the request's one run, encoded for its client.
+    Done(Bytes),
+    /// With the shard's primary, as far as the member knows.
+    Moved(Option<MemberId>),
+    /// The shard can't serve now, for this reason.
+    Unavailable(String),
+    /// The request that it must follow has not run.
+    Early,
+    /// The slot has forgotten the session for good, and knows of none later than this generation.
+    Forgotten {
+        newest: u64,
+    },
+    /// If the stamp says that it is a repeat, this is in its receipt, and so holds for every copy.
+    NoRoom,
+    Uncertain,
+}
