@@ -61,6 +61,15 @@ fn the_bench_passes_a_cluster_that_is_only_unreliable() {
 }
 
 #[test]
+fn a_crowd_of_inserts_is_read_back_and_a_lost_one_is_caught() {
+    let crowd = Workload { pace: Pace::Open { rate: 20_000 }, connections: Some(8), ..workload("insert") };
+    let sound = bench(Fault::Unreliable, crowd.clone());
+    assert!(sound.passed(), "{:#?}", sound.violations);
+    assert!(sound.read_back.keys >= 200 + sound.counts.writes, "{sound:?}");
+    assert!(bench(Fault::LostWrite, crowd).read_back.wrong > 0);
+}
+
+#[test]
 fn the_bench_catches_each_planted_fault() {
     for (fault, mix, symptom) in [
         (Fault::StaleRead, "get,set", "the latest acknowledged state is version"),

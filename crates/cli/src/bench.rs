@@ -22,6 +22,9 @@ pub struct Options {
     /// Requests a second, sent on schedule whether or not earlier ones were answered
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u64).range(1..))]
     rate: u64,
+    /// Spread the rate over this many connections to each address, as separate clients would
+    #[arg(long, conflicts_with = "clients", value_name = "N")]
+    connections: Option<usize>,
     /// Instead of a rate: this many clients, each sending as soon as it is answered
     #[arg(long, conflicts_with = "rate", value_parser = clap::value_parser!(u16).range(1..))]
     clients: Option<u16>,
@@ -40,7 +43,7 @@ pub struct Options {
     /// The Zipf exponent of key choice; 0 is uniform
     #[arg(long, default_value_t = 1.0, value_parser = skew)]
     skew: f64,
-    /// Weights, such as get=1,set=5,del=0,incr=0,mget=0,mset=0 [default: every kind, 5 writes to a read]
+    /// Weights, such as get=1,set=5,insert=0,del=0,incr=0,mget=0,mset=0 [default: all but inserts, 5 writes to a read]
     #[arg(long)]
     mix: Option<Mix>,
 }
@@ -54,6 +57,7 @@ impl Options {
             zipf: self.skew,
             mix: self.mix.unwrap_or_default(),
             pace: self.clients.map_or(Pace::Open { rate: self.rate }, closed),
+            connections: self.connections,
             ..Workload::default()
         };
         match self.data {

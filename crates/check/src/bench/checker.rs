@@ -24,7 +24,7 @@ pub(super) struct Checker {
 
 impl Checker {
     pub fn new(keyspace: &Keyspace, share: Share) -> Self {
-        let groups = keyspace.groups.div_ceil(share.of) as usize;
+        let groups = keyspace.all_groups().div_ceil(share.of) as usize;
         Self {
             keyspace: keyspace.clone(),
             share,
@@ -41,7 +41,7 @@ impl Checker {
 
     pub fn written_groups(&self) -> Vec<u32> {
         self.share
-            .among(self.keyspace.groups)
+            .among(self.keyspace.all_groups())
             .filter(|&group| self.written_groups[self.place(group)])
             .collect()
     }

@@ -8,6 +8,9 @@ use super::workload::Workload;
 use crate::oracle::{ABSENT, Version};
 
 const MAX_GROUP_BYTES: usize = 1 << 20;
+const NEW_KEYS: u64 = 1 << 24;
+/// Inserts go round this many groups at a time, so that they spread over the slots and still fill their groups.
+const OPEN_GROUPS: u64 = 1 << 12;
 
 /// Keys come in groups that share a hash tag, so that one request can load or read a whole group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,6 +24,8 @@ pub(super) struct Keyspace {
     /// Random, so that every key starts absent whatever earlier runs left.
     run: u32,
     pub groups: u32,
+    /// Further groups, which only inserts write.
+    pub new_groups: u32,
     pub group_size: u8,
     pub counters: u32,
     pub value_bytes: usize,
@@ -33,6 +38,7 @@ impl Keyspace {
         Self {
             run: rand::random(),
             groups: workload.keys.div_ceil(group_size) as u32,
+            new_groups: if workload.mix.inserts > 0 { (NEW_KEYS / group_size) as u32 } else { 0 },
             group_size: group_size as u8,
             counters: workload.counters as u32,
             value_bytes: workload.value_bytes,
@@ -47,6 +53,16 @@ impl Keyspace {
     pub fn key_at(&self, popularity: u64) -> Key {
         let groups = u64::from(self.groups);
         Key { group: (popularity % groups) as u32, index: (popularity / groups) as u8 }
+    }
+
+    pub fn new_key(&self, number: u64) -> Key {
+        let (round, size) = (number / OPEN_GROUPS, u64::from(self.group_size));
+        let group = (round / size * OPEN_GROUPS + number % OPEN_GROUPS) % u64::from(self.new_groups);
+        Key { group: self.groups + group as u32, index: (round % size) as u8 }
+    }
+
+    pub fn all_groups(&self) -> u32 {
+        self.groups + self.new_groups
     }
 
     pub fn key_name(&self, key: Key) -> [u8; 19] {

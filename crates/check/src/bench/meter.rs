@@ -6,7 +6,7 @@ use ebb_protocol::Time;
 use ebb_protocol::slots::SLOTS;
 use hdrhistogram::Histogram;
 
-use super::report::{Interval, Latency, Phase, Progress, Report, Stage};
+use super::report::{Distribution, Interval, Latency, Phase, Progress, Report, Stage};
 
 const WINDOW: Duration = Duration::from_secs(5);
 const TIMELINE_STEP: Duration = Duration::from_millis(250);
@@ -29,6 +29,7 @@ pub(super) struct Meter {
     stage_began: Time,
     run: Option<Run>,
     report: Report,
+    distributions: Vec<Distribution>,
 }
 
 /// The spans that are open while the load runs.
@@ -70,6 +71,11 @@ impl Meter {
 
     pub fn begin_phase(&mut self, name: &str, now: Time) {
         let Some(run) = &mut self.run else { return };
+        let counts = |histogram: &Histogram<u64>| {
+            histogram.iter_recorded().map(|step| (step.value_iterated_to(), step.count_at_value())).collect()
+        };
+        self.distributions
+            .push(Distribution { reads: counts(&run.phase.reads), writes: counts(&run.phase.writes) });
         let name = std::mem::replace(&mut run.phase_name, name.into());
         self.report.phases.push(Phase { name, interval: run.phase.close(now, run.began) });
     }
@@ -140,6 +146,10 @@ impl Meter {
 
     pub fn report(&self) -> Report {
         self.report.clone()
+    }
+
+    pub fn distributions(&self) -> Vec<Distribution> {
+        self.distributions.clone()
     }
 
     fn close_spans_before(&mut self, now: Time) {

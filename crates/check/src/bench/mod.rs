@@ -27,7 +27,7 @@ use rustc_hash::FxHashSet;
 use self::keyspace::Keyspace;
 use self::map_watch::MapWatch;
 use self::meter::Meter;
-use self::report::{Progress, Report, Stage};
+use self::report::{Distribution, Progress, Report, Stage};
 use self::request::Share;
 use self::worker::Worker;
 use self::workload::{Pace, Workload};
@@ -110,6 +110,11 @@ impl Bench {
 
     pub fn progress(&self) -> Progress {
         self.shared.meter().progress()
+    }
+
+    /// One for each phase that has ended.
+    pub fn distributions(&self) -> Vec<Distribution> {
+        self.shared.meter().distributions()
     }
 
     /// Ends the load, and waits for the requests that are still open.

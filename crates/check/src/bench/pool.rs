@@ -39,6 +39,8 @@ pub(super) enum Ending {
 pub(super) struct Limits {
     pub links_to_a_member: usize,
     pub requests_on_a_link: usize,
+    /// Acts as that many separate clients would: every link is dialled at once, and each takes a request in turn.
+    pub as_a_crowd: bool,
 }
 
 pub(super) struct Pool {
@@ -62,6 +64,7 @@ struct Member {
     /// A link keeps its place, which is part of its token.
     links: Vec<Option<Link>>,
     connect_after: Time,
+    next_in_turn: usize,
 }
 
 impl Pool {
@@ -105,22 +108,38 @@ impl Pool {
     pub fn send(&mut self, checker: &mut Checker, now: Time) -> io::Result<()> {
         self.follow_map();
         for member in 0..self.members.len() {
-            for place in 0..self.members[member].links.len() {
-                let Member { waiting, links, .. } = &mut self.members[member];
-                if waiting.is_empty() {
-                    break;
-                }
-                if let Some(link) = &mut links[place]
-                    && link.send(waiting, self.limits.requests_on_a_link, checker, now).is_err()
-                {
-                    self.close(member, place, now);
-                }
+            if self.members[member].waiting.is_empty() {
+                continue;
             }
-            if !self.members[member].waiting.is_empty() {
-                self.add_link(member, now)?;
+            self.send_to(member, checker, now);
+            if self.limits.as_a_crowd || !self.members[member].waiting.is_empty() {
+                while self.add_link(member, now)? {}
             }
         }
         Ok(())
+    }
+
+    fn send_to(&mut self, member: usize, checker: &mut Checker, now: Time) {
+        let Limits { requests_on_a_link, as_a_crowd, .. } = self.limits;
+        let Member { waiting, links, next_in_turn, .. } = &self.members[member];
+        let (count, first) = (links.len(), *next_in_turn);
+        let each = if as_a_crowd { waiting.len().div_ceil(count.max(1)) } else { requests_on_a_link };
+        for place in (first..count).chain(0..first) {
+            let Member { waiting, links, next_in_turn, .. } = &mut self.members[member];
+            if waiting.is_empty() {
+                break;
+            }
+            if as_a_crowd {
+                *next_in_turn = place + 1;
+            }
+            if let Some(link) = &mut links[place]
+                && link
+                    .send(waiting, requests_on_a_link.min(link.in_flight.len() + each), checker, now)
+                    .is_err()
+            {
+                self.close(member, place, now);
+            }
+        }
     }
 
     /// Sleeps until something arrives, or until `deadline`.
@@ -195,16 +214,17 @@ impl Pool {
         }
     }
 
-    /// Connects one at a time, so that a member that is down gets no flood.
-    fn add_link(&mut self, number: usize, now: Time) -> io::Result<()> {
+    /// Unless it acts as a crowd it connects one at a time, so that a member that is down gets no flood.
+    /// Returns whether it dialled.
+    fn add_link(&mut self, number: usize, now: Time) -> io::Result<bool> {
         let member = &mut self.members[number];
         let usable = |link: &Link| link.is_logged_in() && link.silence(now) <= SUSPICIOUS_SILENCE;
         let place = member.links.iter().position(Option::is_none).unwrap_or(member.links.len());
         if now < member.connect_after
             || place >= self.limits.links_to_a_member
-            || !member.links.iter().flatten().all(usable)
+            || !(self.limits.as_a_crowd || member.links.iter().flatten().all(usable))
         {
-            return Ok(());
+            return Ok(false);
         }
         member.links.resize_with(member.links.len().max(place + 1), || None);
         let token = Token(number << LINK_BITS | place);
@@ -215,7 +235,7 @@ impl Pool {
             }
             Err(_) => self.close(number, place, now),
         }
-        Ok(())
+        Ok(true)
     }
 
     fn close(&mut self, member: usize, place: usize, now: Time) {

@@ -78,6 +78,13 @@ pub struct Phase {
     pub interval: Interval,
 }
 
+/// Latencies in microseconds, each with its count. Unlike percentiles, those of several runs can be merged.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Distribution {
+    pub reads: Vec<(u64, u64)>,
+    pub writes: Vec<(u64, u64)>,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct ReadBack {

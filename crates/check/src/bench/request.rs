@@ -78,6 +78,7 @@ pub(super) struct Chooser {
     counters: Zipf<f64>,
     keyspace: Keyspace,
     share: Share,
+    inserted: u64,
 }
 
 impl Chooser {
@@ -91,6 +92,7 @@ impl Chooser {
             counters: zipf(workload.counters),
             keyspace: keyspace.clone(),
             share,
+            inserted: 0,
         }
     }
 
@@ -105,8 +107,13 @@ impl Chooser {
             (Action::Get, several),
             (Action::Set, several),
         ];
-        let (action, keys) = in_order_of_weights[self.random.sample(&self.kinds)];
-        let first = if action == Action::Increment {
+        let known = in_order_of_weights.get(self.random.sample(&self.kinds)).copied();
+        // The last weight is that of inserts.
+        let (action, keys) = known.unwrap_or((Action::Set, 1));
+        let first = if known.is_none() {
+            self.inserted += 1;
+            self.keyspace.new_key(self.inserted - 1)
+        } else if action == Action::Increment {
             Key {
                 group: (self.random.sample(self.counters) as u32).min(self.keyspace.counters) - 1,
                 index: 0,

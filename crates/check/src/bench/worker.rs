@@ -21,7 +21,7 @@ use crate::wire::Setback;
 /// An open loop's requests fall due in bursts this far apart, so that those for one member share a system call.
 const BURST_GAP: Duration = Duration::from_millis(1);
 const CHORE_GAP: Duration = Duration::from_millis(20);
-const PIPELINED: Limits = Limits { links_to_a_member: 2, requests_on_a_link: 1024 };
+const PIPELINED: Limits = Limits { links_to_a_member: 2, requests_on_a_link: 1024, as_a_crowd: false };
 const SWEEP_BYTES_IN_FLIGHT: usize = 4 << 20;
 /// Two members can point at each other for a moment. After this many attempts, a redirected request waits.
 const PROMPT_ATTEMPTS: u32 = 3;
@@ -97,6 +97,10 @@ impl Worker {
 
     fn run_open(&mut self, mut chooser: Chooser, rate: u64, began: Time) -> io::Result<()> {
         let due_at = |request: u64| began + BURST_GAP * (request * 1000 / rate) as u32;
+        if let Some(connections) = self.shared.workload.connections {
+            let links_to_a_member = self.share.among(connections as u32).count().max(1);
+            self.pool.limits = Limits { links_to_a_member, as_a_crowd: true, ..PIPELINED };
+        }
         let mut drawn = 0;
         while !self.shared.stopping.load(Ordering::Relaxed) {
             let now = self.shared.now();
@@ -110,7 +114,8 @@ impl Worker {
     }
 
     fn run_closed(&mut self, mut chooser: Chooser, clients: usize, pipeline: usize) -> io::Result<()> {
-        self.pool.limits = Limits { links_to_a_member: clients, requests_on_a_link: pipeline };
+        self.pool.limits =
+            Limits { links_to_a_member: clients, requests_on_a_link: pipeline, as_a_crowd: false };
         while !self.shared.stopping.load(Ordering::Relaxed) {
             let now = self.shared.now();
             while self.unfinished < clients * pipeline {

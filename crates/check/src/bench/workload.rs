@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use ebb_protocol::slots::MAX_VALUE_BYTES;
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Workload {
     /// Rounded up to whole groups of keys that share a slot.
     pub keys: u64,
@@ -17,6 +18,8 @@ pub struct Workload {
     pub zipf: f64,
     pub mix: Mix,
     pub pace: Pace,
+    /// With a rate, this many connections to each address, used in turn. By default, as few as the rate needs.
+    pub connections: Option<usize>,
     /// By default, as few as the pace needs.
     pub threads: Option<usize>,
     /// Fixes the sequence of requests. Each run still has keys and values of its own.
@@ -26,7 +29,7 @@ pub struct Workload {
 }
 
 /// The weight of each kind of request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mix {
     pub gets: u32,
     pub sets: u32,
@@ -34,9 +37,11 @@ pub struct Mix {
     pub increments: u32,
     pub multi_gets: u32,
     pub multi_sets: u32,
+    /// Writes of keys that are new, until 16 million have been used.
+    pub inserts: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Pace {
     /// Requests a second, sent whether or not earlier ones were answered.
     Open { rate: u64 },
@@ -53,6 +58,7 @@ impl Default for Workload {
             zipf: 1.0,
             mix: Mix::default(),
             pace: Pace::Open { rate: 2_000 },
+            connections: None,
             threads: None,
             seed: 1,
             give_up_after: Duration::from_secs(60),
@@ -75,6 +81,8 @@ impl Workload {
         ensure!((0.0..=10.0).contains(&self.zipf), "the Zipf skew must be from 0 to 10");
         ensure!(self.mix.weights().iter().any(|&weight| weight > 0), "the mix needs a weight above 0");
         ensure!(self.threads != Some(0), "at least one thread is needed");
+        let connections = self.connections.unwrap_or(1);
+        ensure!((1..=50_000).contains(&connections), "there must be from 1 to 50,000 connections");
         match self.pace {
             Pace::Open { rate } => {
                 ensure!((1..=10_000_000).contains(&rate), "the rate must be from 1 to 10,000,000")
@@ -91,13 +99,14 @@ impl Workload {
 impl Default for Mix {
     /// Five writes to one read.
     fn default() -> Self {
-        Self { gets: 19, sets: 89, deletes: 4, increments: 6, multi_gets: 1, multi_sets: 1 }
+        Self { gets: 19, sets: 89, deletes: 4, increments: 6, multi_gets: 1, multi_sets: 1, inserts: 0 }
     }
 }
 
 impl Mix {
-    pub(super) fn weights(&self) -> [u64; 6] {
-        [self.gets, self.sets, self.deletes, self.increments, self.multi_gets, self.multi_sets].map(u64::from)
+    pub(super) fn weights(&self) -> [u64; 7] {
+        [self.gets, self.sets, self.deletes, self.increments, self.multi_gets, self.multi_sets, self.inserts]
+            .map(u64::from)
     }
 }
 
@@ -106,17 +115,19 @@ impl FromStr for Mix {
 
     /// Reads `get=1,set=5`. Kinds that are left out get no requests.
     fn from_str(text: &str) -> anyhow::Result<Self> {
-        let mut mix = Self { gets: 0, sets: 0, deletes: 0, increments: 0, multi_gets: 0, multi_sets: 0 };
+        let mut mix =
+            Self { gets: 0, sets: 0, deletes: 0, increments: 0, multi_gets: 0, multi_sets: 0, inserts: 0 };
         for part in text.split(',') {
             let (name, weight) = part.split_once('=').unwrap_or((part, "1"));
             let field = match name.trim() {
                 "get" => &mut mix.gets,
                 "set" => &mut mix.sets,
+                "insert" => &mut mix.inserts,
                 "del" => &mut mix.deletes,
                 "incr" => &mut mix.increments,
                 "mget" => &mut mix.multi_gets,
                 "mset" => &mut mix.multi_sets,
-                other => bail!("{other:?} is not one of get, set, del, incr, mget and mset"),
+                other => bail!("{other:?} is not one of get, set, insert, del, incr, mget and mset"),
             };
             *field = weight.trim().parse().with_context(|| format!("{weight:?} is not a whole number"))?;
         }

@@ -115,7 +115,7 @@ impl Options {
         let workload = Workload {
             value_bytes: self.value_size,
             zipf: self.skew,
-            mix: Mix { gets, sets, deletes, increments, multi_gets: 0, multi_sets: 0 },
+            mix: Mix { gets, sets, deletes, increments, multi_gets: 0, multi_sets: 0, inserts: 0 },
             pace: Pace::Open { rate: (self.rate + gets).into() },
             ..Workload::default()
         };
