@@ -33,8 +33,11 @@ pub struct StoreFile {
 
 impl StoreFile {
     pub fn open(path: &Path) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).open(path)?;
+        // After a failed sync, the cache could show a transaction that the device lacks.
+        ebb_files::read_from_device(&file)?;
         Ok(Self {
-            cached: FileBackend::new(File::options().read(true).write(true).open(path)?),
+            cached: FileBackend::new(file),
             direct: File::options().write(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path).ok(),
             unwritten: Mutex::default(),
         })

@@ -18,12 +18,16 @@ pub enum Guard {
     RestartMarkedMembers,
     Ticket,
     CoordinatorRestartRule,
+    RewriteMemberLog,
+    RewriteCoordinatorLog,
+    DamagedMajorityWaits,
+    SoleWitnessWaits,
     CensusAtRestart,
     IdsPassedOver,
 }
 
 impl Guard {
-    pub const ALL: [Guard; 17] = [
+    pub const ALL: [Guard; 21] = [
         Guard::TwoRestartedWitnesses,
         Guard::BootIds,
         Guard::ActivationBeforeServing,
@@ -39,6 +43,10 @@ impl Guard {
         Guard::RestartMarkedMembers,
         Guard::Ticket,
         Guard::CoordinatorRestartRule,
+        Guard::RewriteMemberLog,
+        Guard::RewriteCoordinatorLog,
+        Guard::DamagedMajorityWaits,
+        Guard::SoleWitnessWaits,
         Guard::CensusAtRestart,
         Guard::IdsPassedOver,
     ];

@@ -1,5 +1,6 @@
 //! The mark: how far a disk was synced, kept outside it, so that an old copy of the disk is noticed.
 
+use ebb_protocol::guard::Guard;
 use ebb_protocol::{BootId, DiskId};
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +49,13 @@ impl Mark {
         mark.boots.drain(..(mark.boots.len() + 1).saturating_sub(MAX_BOOTS));
         mark.boots.push(boot);
         mark
+    }
+
+    /// Whether the log's last frame must be written again before anything rests on it. Its sync may have failed,
+    /// unless the old mark names it. Each earlier frame was durable before the next was written.
+    pub(crate) fn must_rewrite(old: Option<&Self>, found: Found) -> bool {
+        let is_proved = old.is_some_and(|old| (old.disk, old.synced) == (found.disk, found.reach));
+        !is_proved && Guard::RewriteMemberLog.holds()
     }
 
     pub(crate) fn is_unbroken_since(&self, boot: BootId) -> bool {

@@ -103,6 +103,8 @@ pub struct MemoryDisk {
     /// Trees with damage that nothing has found yet.
     rotten: BTreeSet<ShardId>,
     log_damaged: bool,
+    /// After a failed sync, what the device holds. The rest is only in the kernel's cache.
+    on_device: Option<Box<MemoryDisk>>,
 }
 
 impl MemoryDisk {
@@ -113,6 +115,7 @@ impl MemoryDisk {
             replicas: BTreeMap::new(),
             rotten: BTreeSet::new(),
             log_damaged: false,
+            on_device: None,
         }
     }
 
@@ -127,6 +130,14 @@ impl MemoryDisk {
     /// The next start finds the log damaged. Done to an old copy, this is a log cut in its middle.
     pub fn damage_log(&mut self) {
         self.log_damaged = true;
+    }
+
+    /// The host loses power. The log ends where a sync failed, unless that part was written again.
+    pub fn lose_cache(&mut self) {
+        if let Some(on_device) = self.on_device.take() {
+            let has_gap = self.reach.syncs > on_device.reach.syncs + 1;
+            *self = Self { log_damaged: self.log_damaged || has_gap, ..*on_device };
+        }
     }
 
     fn change(&mut self, shard: ShardId, change: &Change) {
@@ -155,7 +166,11 @@ impl MemoryStore {
     /// Starts a process on `disk`. A reboot of the host loses the mark.
     pub fn open(mut disk: MemoryDisk, mark: Option<Mark>, boot: BootId) -> Self {
         let damaged = std::mem::take(&mut disk.log_damaged);
-        let mut mark = Mark::begin(mark, Found { disk: disk.id, reach: disk.reach, damaged }, boot);
+        let found = Found { disk: disk.id, reach: disk.reach, damaged };
+        if Mark::must_rewrite(mark.as_ref(), found) {
+            disk.on_device = None;
+        }
+        let mut mark = Mark::begin(mark, found, boot);
         disk.id = mark.disk;
         disk.reach = Reach { boot, syncs: disk.reach.syncs + 1 };
         mark.synced = disk.reach;
@@ -198,6 +213,15 @@ impl MemoryStore {
     pub fn sync_all(&mut self) {
         self.started = self.pending;
         while self.finish_sync() {}
+    }
+
+    /// Fails a sync of every change so far, after which the process must stop. The next one reads those changes,
+    /// though the device lacks them.
+    pub fn fail_sync(&mut self) {
+        let on_device = self.durable.on_device.take().unwrap_or_else(|| Box::new(self.durable.clone()));
+        self.keep(self.unsynced.len());
+        self.durable.reach.syncs += 1;
+        self.durable.on_device = Some(on_device);
     }
 
     pub fn unsynced_changes(&self) -> usize {

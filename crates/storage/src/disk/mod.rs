@@ -108,7 +108,9 @@ impl DiskStore {
         let found = recovery::recover(&shelf)?;
         let old_mark = MarkFile::read(&options.marks_dir);
         let Recovered { disk, reach, damaged, .. } = found;
-        let mark = Mark::begin(old_mark, Found { disk, reach, damaged }, options.boot);
+        let seen = Found { disk, reach, damaged };
+        recovery::make_durable(&volume, &found, Mark::must_rewrite(old_mark.as_ref(), seen))?;
+        let mark = Mark::begin(old_mark, seen, options.boot);
         if mark.disk != disk {
             tracing::error!("synced writes are missing from this disk, so it takes a new id: {}", mark.disk);
         }
@@ -252,14 +254,14 @@ fn checkpoint(disk: DiskId, replicas: &BTreeMap<ShardId, Replica>) -> Record<'st
     Record::Checkpoint(disk, known.map(|(&shard, replica)| (shard, replica.manifest())).collect())
 }
 
-/// Syncs a first frame, which makes all that was recovered durable. It goes at the log's end, unless the
-/// disk has a new id or a crash cut the start of a segment.
+/// Syncs a first frame, which names this boot. It goes at the log's end, unless the disk has a new id or a crash
+/// cut the start of a segment.
 fn start_log(mut segments: Segments, found: &Recovered, disk: DiskId, options: &Options) -> io::Result<Log> {
     let mut records = Vec::new();
     let is_whole = disk == found.disk;
     let place = match found.end.clone() {
         Some((segment, last_frame)) if is_whole && segment == found.highest_segment => {
-            segments.resume(segment, last_frame.clone())?;
+            segments.resume(segment, last_frame.end)?;
             (segment, last_frame.end)
         }
         _ => {

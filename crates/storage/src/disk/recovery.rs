@@ -83,6 +83,25 @@ pub fn recover(shelf: &Arc<Shelf>) -> io::Result<Recovered> {
     Ok(recovered)
 }
 
+/// Leaves nothing in the log that only the kernel's cache holds. This takes a sync of its own: a new frame that
+/// shared it would no longer prove that the one before is durable.
+pub fn make_durable(volume: &Volume, found: &Recovered, rewrites_last_frame: bool) -> io::Result<()> {
+    let path = |number| volume.path(Kind::Segment, number);
+    let rewrite = |number, bytes| {
+        ebb_files::rewrite(&File::options().read(true).write(true).open(path(number))?, bytes)
+    };
+    if let Some((number, last_frame)) = found.end.clone() {
+        rewrite(number, if rewrites_last_frame { last_frame } else { 0..0 })?;
+    }
+    // The name of a segment with no frame may not be durable either, so the segment is made again.
+    let is_unused = found.highest_segment > found.end.as_ref().map_or(0, |(number, _)| *number);
+    match is_unused {
+        true if found.damaged => rewrite(found.highest_segment, 0..0),
+        true => std::fs::remove_file(path(found.highest_segment)),
+        false => Ok(()),
+    }
+}
+
 /// Returns false if the device gave only the start of the segment.
 fn read_segment(volume: &Volume, number: u64, buffer: &mut Vec<u8>) -> io::Result<bool> {
     buffer.clear();

@@ -202,18 +202,11 @@ impl Table {
     }
 
     fn compare(&self, prepare: fn(&File)) -> Result<(), BadTable> {
-        let mut hasher = Xxh3Default::new();
-        let take = |piece: &[u8]| {
-            hasher.update(piece);
-            GOVERNOR.wait_for_turn();
-        };
         let file = File::open(self.path()).inspect(prepare);
-        let read = file.and_then(|file| direct::read(file, take));
-        match read.map_err(|error| self.bad(error)) {
-            Ok(()) if hasher.digest128() != self.meta.checksum => {
-                Err(self.bad(io::Error::other("it fails its checksum")))
-            }
-            read => read,
+        match file.and_then(|file| checksum(file, || GOVERNOR.wait_for_turn())) {
+            Ok(found) if found == self.meta.checksum => Ok(()),
+            Ok(_) => Err(self.bad(io::Error::other("it fails its checksum"))),
+            Err(error) => Err(self.bad(error)),
         }
     }
 
@@ -244,6 +237,15 @@ impl TableKey {
         let bytes = ranked(rank, key);
         Self { hash: Bloom::get_hash(&bytes), bytes }
     }
+}
+
+fn checksum(file: File, after_each_piece: impl Fn()) -> io::Result<u128> {
+    let mut hasher = Xxh3Default::new();
+    direct::read(file, |piece| {
+        hasher.update(piece);
+        after_each_piece();
+    })?;
+    Ok(hasher.digest128())
 }
 
 fn tail_checksum(file: &File, file_bytes: u64) -> io::Result<u64> {
@@ -328,10 +330,11 @@ impl TableWriter {
 
     fn finish_table(&mut self) -> io::Result<()> {
         if let Some(Unfinished { writer, file, mut table, .. }) = self.current.take() {
-            let (_, checksum) = writer.finish().map_err(to_io)?.expect("a table is started for a row");
-            table.meta.checksum = checksum.into_u128();
+            writer.finish().map_err(to_io)?.expect("a table is started for a row");
             table.meta.bytes = file.metadata()?.len();
             table.meta.tail_checksum = tail_checksum(&file, table.meta.bytes)?;
+            // The writer's own checksum is no use: after a short write it has taken in some bytes twice.
+            table.meta.checksum = checksum(file, || {})?;
             self.finished.push(Arc::new(table));
         }
         Ok(())

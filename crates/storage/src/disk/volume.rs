@@ -81,7 +81,7 @@ impl Volume {
             Ok(mut file) => sealed::read(&mut file).map_err(|error| {
                 sealed::invalid(format!("can't read the identity file: {error}. Replace this member"))
             })?,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => volume.claim(&path, options)?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => volume.new_identity(options)?,
             Err(error) => return Err(error),
         };
         if (identity.cluster, identity.member) != (options.cluster, options.member) {
@@ -90,19 +90,20 @@ impl Volume {
                 identity.member, identity.cluster, options.member, options.cluster
             )));
         }
+        // A log is begun only once the identity is durable. Until there is one, an earlier sync may have failed.
+        if volume.list(Kind::Segment)?.is_empty() {
+            ebb_files::replace(&path, &sealed::encode(&identity))?;
+            ebb_files::sync_folder_of(&volume.dir)?;
+        }
         volume.first_disk_id = identity.disk;
         Ok(volume)
     }
 
-    fn claim(&self, path: &Path, options: &Options) -> io::Result<Identity> {
+    fn new_identity(&self, options: &Options) -> io::Result<Identity> {
         if !self.list(Kind::Segment)?.is_empty() || !self.list(Kind::Table)?.is_empty() {
             return Err(sealed::invalid("it holds data but no identity file. Replace this member"));
         }
-        let disk = DiskId(rand::random());
-        let identity = Identity { cluster: options.cluster, member: options.member, disk };
-        ebb_files::replace(path, &sealed::encode(&identity))?;
-        ebb_files::sync_folder_of(&self.dir)?;
-        Ok(identity)
+        Ok(Identity { cluster: options.cluster, member: options.member, disk: DiskId(rand::random()) })
     }
 
     pub fn path(&self, kind: Kind, number: u64) -> PathBuf {

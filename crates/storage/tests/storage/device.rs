@@ -1,8 +1,11 @@
 //! A pretend device under a folder. The test program replaces the C library's calls that write and sync, so
 //! it sees those of `lsm-tree` too, and can fail them or work out what a loss of power would leave.
+//!
+//! Like Linux, it forgets the blocks that a failed sync covered: they read back, but no later sync stores them
+//! unless they are written again.
 #![allow(unsafe_code)]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{c_int, c_void};
 use std::fs;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
@@ -11,6 +14,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, RwLock};
 
 use crate::support::Image;
+
+const BLOCK: usize = 4096;
 
 static DEVICES: RwLock<Vec<Arc<Device>>> = RwLock::new(Vec::new());
 
@@ -21,17 +26,52 @@ pub struct Device {
     pub is_full: AtomicBool,
     pub refused_writes: AtomicU64,
     pub fails_syncs: AtomicBool,
+    /// Only syncs of folders fail, and the names that they covered are forgotten.
+    pub fails_folder_syncs: AtomicBool,
+    /// Each `write` takes only part of its bytes.
+    pub cuts_writes_short: AtomicBool,
     pub stalls_merges: AtomicBool,
     /// How much the test has been told is durable.
     pub acknowledged: AtomicU64,
     synced: Mutex<Synced>,
 }
 
+/// With their inodes.
+type Names = BTreeMap<PathBuf, u64>;
+
 #[derive(Default)]
 struct Synced {
-    names: BTreeMap<PathBuf, u64>,
+    names: Names,
     contents: BTreeMap<u64, Vec<u8>>,
+    /// By inode, the numbers of the blocks that a failed sync covered.
+    forgotten_blocks: BTreeMap<u64, BTreeSet<usize>>,
+    forgotten_names: BTreeSet<(PathBuf, u64)>,
     power_cuts: Vec<(Image, u64)>,
+}
+
+impl Synced {
+    fn image(&self, names: Names) -> Image {
+        let contents = |inode| self.contents.get(&inode).cloned().unwrap_or_default();
+        Image(names.into_iter().map(|(name, inode)| (name, contents(inode))).collect())
+    }
+
+    fn store(&mut self, inode: u64, mut cached: Vec<u8>) {
+        let mut before = self.contents.remove(&inode).unwrap_or_default();
+        before.resize(cached.len(), 0);
+        let forgotten = self.forgotten_blocks.entry(inode).or_default();
+        for (number, (new, old)) in cached.chunks_mut(BLOCK).zip(before.chunks(BLOCK)).enumerate() {
+            if forgotten.contains(&number) {
+                new.copy_from_slice(old);
+            }
+        }
+        self.contents.insert(inode, cached);
+    }
+
+    fn forget(&mut self, inode: u64, cached: &[u8]) {
+        let mut stored = self.contents.get(&inode).map_or(&[][..], Vec::as_slice).chunks(BLOCK);
+        let differing = cached.chunks(BLOCK).enumerate().filter(|(_, block)| stored.next() != Some(block));
+        self.forgotten_blocks.entry(inode).or_default().extend(differing.map(|(number, _)| number));
+    }
 }
 
 impl Device {
@@ -46,7 +86,14 @@ impl Device {
         std::mem::take(&mut self.synced.lock().unwrap().power_cuts)
     }
 
-    fn sync(&self, open_file: &Path) {
+    /// What a loss of power now is sure to leave.
+    pub fn stored(&self) -> Image {
+        let synced = self.synced.lock().unwrap();
+        synced.image(synced.names.clone())
+    }
+
+    /// Returns whether it succeeded.
+    fn sync(&self, open_file: &Path) -> bool {
         while self.stalls_merges.load(SeqCst) && std::thread::current().name() == Some("ebb-merge") {
             std::thread::sleep(std::time::Duration::from_millis(1));
         }
@@ -55,14 +102,32 @@ impl Device {
         let present: BTreeMap<_, _> = files.map(|file| (file.file_name().into(), file.ino())).collect();
         // New names, renames and removals may reach the device before the folder is synced, or not.
         for names in [synced.names.clone(), present.clone()] {
-            let contents = |inode| synced.contents.get(&inode).cloned().unwrap_or_default();
-            let image = Image(names.into_iter().map(|(name, inode)| (name, contents(inode))).collect());
+            let image = synced.image(names);
             synced.power_cuts.push((image, self.acknowledged.load(SeqCst)));
         }
-        match fs::metadata(open_file).unwrap() {
-            file if file.is_dir() => synced.names = present,
-            file => drop(synced.contents.insert(file.ino(), fs::read(open_file).unwrap())),
+        let file = fs::metadata(open_file).unwrap();
+        let fails = self.fails_syncs.load(SeqCst) || (file.is_dir() && self.fails_folder_syncs.load(SeqCst));
+        match (file.is_dir(), fails) {
+            (true, true) => {
+                let new =
+                    Vec::from_iter(present.into_iter().filter(|(name, _)| !synced.names.contains_key(name)));
+                synced.forgotten_names.extend(new);
+            }
+            (true, false) => {
+                synced.names =
+                    present.into_iter().filter(|name| !synced.forgotten_names.contains(name)).collect();
+            }
+            (false, true) => synced.forget(file.ino(), &fs::read(open_file).unwrap()),
+            (false, false) => synced.store(file.ino(), fs::read(open_file).unwrap()),
         }
+        !fails
+    }
+
+    fn note_write(&self, open_file: &Path, offset: usize, length: usize) {
+        let inode = fs::metadata(open_file).unwrap().ino();
+        let blocks = offset / BLOCK..(offset + length).div_ceil(BLOCK);
+        let mut synced = self.synced.lock().unwrap();
+        synced.forgotten_blocks.entry(inode).or_default().retain(|block| !blocks.contains(block));
     }
 }
 
@@ -90,10 +155,8 @@ fn has_no_space(fd: c_int, end: Option<u64>) -> bool {
 
 #[unsafe(no_mangle)]
 extern "C" fn fsync(fd: c_int) -> c_int {
-    match device_of(fd) {
-        Some((device, _)) if device.fails_syncs.load(SeqCst) => return fail(libc::EIO) as c_int,
-        Some((device, file)) => device.sync(&file),
-        None => {}
+    if device_of(fd).is_some_and(|(device, file)| !device.sync(&file)) {
+        return fail(libc::EIO) as c_int;
     }
     // SAFETY: the call takes no pointers.
     unsafe { libc::syscall(libc::SYS_fsync, fd) as c_int }
@@ -109,7 +172,9 @@ unsafe extern "C" fn write(fd: c_int, bytes: *const c_void, length: usize) -> is
     if has_no_space(fd, None) {
         return fail(libc::ENOSPC);
     }
-    // SAFETY: the caller's arguments are passed on unchanged.
+    let is_short = device_of(fd).is_some_and(|(device, _)| device.cuts_writes_short.load(SeqCst));
+    let length = if is_short { length.div_ceil(2) } else { length };
+    // SAFETY: the caller's arguments are passed on, with a length that is no greater.
     unsafe { libc::syscall(libc::SYS_write, fd, bytes, length) as isize }
 }
 
@@ -117,6 +182,9 @@ unsafe extern "C" fn write(fd: c_int, bytes: *const c_void, length: usize) -> is
 unsafe extern "C" fn pwrite64(fd: c_int, bytes: *const c_void, length: usize, offset: i64) -> isize {
     if has_no_space(fd, Some(offset as u64 + length as u64)) {
         return fail(libc::ENOSPC);
+    }
+    if let Some((device, file)) = device_of(fd) {
+        device.note_write(&file, offset as usize, length);
     }
     // SAFETY: the caller's arguments are passed on unchanged.
     unsafe { libc::syscall(libc::SYS_pwrite64, fd, bytes, length, offset) as isize }

@@ -1,15 +1,18 @@
 //! Lost power, a full disk, a failed sync, and a folder taken away.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::Ordering::SeqCst;
 
+use bytes::Bytes;
 use ebb_protocol::ShardId;
 use ebb_protocol::store::Store;
-use ebb_storage::{DISK_FAILURE_EXIT_CODE, Limits};
+use ebb_storage::{DISK_FAILURE_EXIT_CODE, DiskStore, Limits};
 
 use crate::device::Device;
-use crate::support::{Home, Running, SHARD, TINY, at, copy, numbered, options};
+use crate::support::{Home, Running, SHARD, TINY, at, copy, numbered, options, put};
 
 #[test]
 fn losing_power_at_any_sync_loses_nothing_that_was_acknowledged() {
@@ -79,6 +82,94 @@ fn a_full_disk_delays_writes_and_loses_none() {
     let mut running = home.open(limits);
     running.store.commit(SHARD, 2000);
     running.assert_holds(SHARD, 1..=2000);
+}
+
+/// Writes on after whatever went before, cuts the power, and expects every entry.
+fn assert_later_writes_are_durable(home: &Home, device: &Device, first: u64) {
+    let mut running = home.open(Limits::default());
+    let disk = running.store.disk_id();
+    running.write(SHARD, first..=first + 99);
+    drop(running);
+
+    let after = Home::in_memory();
+    after.restore(&device.stored());
+    let mut running = after.open(Limits::default());
+    assert_eq!((running.store.disk_id(), running.store.state(SHARD).log.last().index), (disk, first + 99));
+    running.store.commit(SHARD, u64::MAX);
+    running.assert_holds(SHARD, 1..=first + 99);
+}
+
+#[test]
+fn no_number_of_failed_syncs_leaves_a_hole_before_later_writes() {
+    for (failed_starts, loses_mark) in [(0, false), (1, false), (3, false), (1, true)] {
+        let (home, twin) = (Home::in_memory(), Home::in_memory());
+        let device = Device::under(home.data());
+        home.open(Limits::default()).write(SHARD, 1..=10);
+
+        // A failed sync ends the process, so a twin writes the frame of many blocks that meets the fault.
+        twin.restore(&home.image());
+        let mut running = twin.open(Limits::default());
+        running.store.append(SHARD, &(11..=300).map(numbered).collect::<Vec<_>>());
+        running.sync();
+        drop(running);
+        let log = std::fs::read(&twin.files("log")[0]).unwrap();
+        let (large_frame, _) = log.windows(4).enumerate().rfind(|(_, it)| *it == b"\xebBL\x01").unwrap();
+        let file = File::options().write(true).open(&home.files("log")[0]).unwrap();
+        file.write_all_at(&log[..large_frame], 0).unwrap();
+        file.sync_data().unwrap();
+        file.write_all_at(&log[large_frame..], large_frame as u64).unwrap();
+        device.fails_syncs.store(true, SeqCst);
+        file.sync_data().unwrap_err();
+
+        (0..failed_starts).for_each(|_| assert!(DiskStore::open(home.options()).is_err()));
+        device.fails_syncs.store(false, SeqCst);
+        if loses_mark {
+            home.lose_mark();
+        }
+        assert_later_writes_are_durable(&home, &device, 301);
+    }
+}
+
+#[test]
+fn a_name_whose_sync_failed_is_made_again() {
+    for extension in ["", "log"] {
+        let home = Home::in_memory();
+        let device = Device::under(home.data());
+        if extension == "log" {
+            drop(home.open(Limits::default()));
+            std::fs::remove_file(&home.files("log")[0]).unwrap();
+            File::open(home.data()).unwrap().sync_all().unwrap();
+        }
+        device.fails_folder_syncs.store(true, SeqCst);
+        assert!(DiskStore::open(home.options()).is_err());
+        if extension == "log" {
+            let segment = File::create(home.data().join("0000000000000001.log")).unwrap();
+            File::open(home.data()).unwrap().sync_all().unwrap_err();
+            drop(segment);
+        }
+        device.fails_folder_syncs.store(false, SeqCst);
+        assert_later_writes_are_durable(&home, &device, 1);
+    }
+}
+
+#[test]
+fn tables_made_by_short_writes_pass_their_checksums() {
+    let (home, target) = (Home::in_memory(), Home::in_memory());
+    Device::under(home.data()).cuts_writes_short.store(true, SeqCst);
+    let mut running = home.open(Limits { table_bytes: 1 << 20, ..TINY });
+    running.store.hold_log(SHARD, false);
+    // Only a block that is larger than the writer's buffer goes straight to the file.
+    let value = Bytes::from(vec![7; 200 << 10]);
+    running.store.append(SHARD, &[put(at(1, 1), "large", Some(value.clone()))]);
+    running.store.commit(SHARD, 1);
+    running.write(SHARD, 2..=1000);
+    running.until(|store| store.state(SHARD).log.base.index > 0);
+
+    let mut receiver = target.open(TINY);
+    let copy = copy(&mut running, &receiver, SHARD);
+    receiver.store.install(SHARD, copy);
+    assert_eq!(receiver.store.get(SHARD, b"large").unwrap(), Some(value));
+    assert_eq!(running.damaged, []);
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 
@@ -41,14 +40,13 @@ pub struct Segment {
 }
 
 impl Segment {
-    /// Goes on after `last_frame`, which is written again: if its sync failed, a cache may hold blocks that
-    /// it will serve but never store.
-    pub fn open(path: PathBuf, number: u64, last_frame: Range<u64>) -> io::Result<Self> {
+    /// The next frame goes at `end`. All before it must be durable.
+    pub fn open(path: PathBuf, number: u64, end: u64) -> io::Result<Self> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         let found = file.metadata()?;
         let id = FileId { path, device_and_inode: (found.dev(), found.ino()) };
-        let tail_offset = last_frame.start - last_frame.start % BLOCK_BYTES as u64;
-        let tail_bytes = (last_frame.end - tail_offset) as usize;
+        let tail_offset = end - end % BLOCK_BYTES as u64;
+        let tail_bytes = (end - tail_offset) as usize;
         let mut tail = vec![0; tail_bytes];
         file.read_exact_at(&mut tail, tail_offset)?;
         Ok(Self { number, id, file, length: found.len(), tail, tail_offset })

@@ -67,8 +67,8 @@ impl Segments {
     }
 
     /// Goes on after a segment's last frame.
-    pub fn resume(&mut self, number: u64, last_frame: std::ops::Range<u64>) -> io::Result<()> {
-        self.current = Some(Segment::open(self.volume.path(Kind::Segment, number), number, last_frame)?);
+    pub fn resume(&mut self, number: u64, end: u64) -> io::Result<()> {
+        self.current = Some(Segment::open(self.volume.path(Kind::Segment, number), number, end)?);
         Ok(())
     }
 
@@ -104,7 +104,7 @@ impl Segments {
         if let Some(spare) = self.spares.pop_first() {
             fs::rename(self.volume.path(Kind::Spare, spare), self.volume.path(Kind::Segment, number))?;
         }
-        let segment = Segment::open(self.volume.path(Kind::Segment, number), number, 0..0)?;
+        let segment = Segment::open(self.volume.path(Kind::Segment, number), number, 0)?;
         self.volume.sync_folder().map_err(io::Error::other)?;
         self.live.insert(number);
         self.current = Some(segment);
