@@ -1,4 +1,4 @@
-//! A coordinator's log and mark. Cutting off what follows the intact records, as a start does, changes nothing
+//! A coordinator's log and mark. Cutting off what follows the intact records changes nothing
 //! that was read from them. A coordinator then replays the log and starts, or refuses it.
 
 #![no_main]
@@ -16,7 +16,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let Ok(mut found) = Recovered::read(&log, mark) else { return };
         let mut again = Recovered::read(&log[..found.intact_bytes], mark).unwrap();
         // Only damage that is still there shows that something was lost.
-        (found.memory, again.memory) = (Memory::Whole, Memory::Whole);
+        for read in [&mut found, &mut again] {
+            (read.memory, read.is_damaged, read.unproved) = (Memory::Whole, false, None);
+        }
         assert_eq!(found, again);
         let _ = Coordinator::new(Time::ZERO, MemberId(1), 0, found, Settings::default());
     }

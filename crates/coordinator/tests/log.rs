@@ -49,7 +49,8 @@ fn a_kill_between_a_compaction_and_its_mark_raises_no_doubt() {
     assert!(states.windows(2).any(|pair| !pair[1].0.starts_with(&pair[0].0)));
     for pair in states.windows(2) {
         let found = Recovered::read(&pair[1].0, &pair[0].1).unwrap();
-        assert_eq!((found.memory, found.is_synced), (Memory::Whole, false));
+        let appended = pair[1].0.starts_with(&pair[0].0).then_some(pair[0].0.len()..pair[1].0.len());
+        assert_eq!((found.memory, found.unproved), (Memory::Whole, appended));
     }
 }
 
@@ -86,6 +87,29 @@ fn a_flipped_bit_is_never_read_and_never_taken_for_a_torn_tail() {
         assert!(found.intact_bytes <= at);
         assert_eq!(found.memory, if at < start_of_last { Memory::Lost } else { Memory::Unconfirmed });
     }
+}
+
+/// The log that a start on these files writes first, in place of the one that it found.
+fn replaced(log: &[u8], mark: &[u8]) -> Vec<u8> {
+    match start(log, mark, 9).poll(Time::ZERO).remove(0) {
+        Output::Write(write) if write.replaces_log => write.bytes,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_loss_is_still_known_after_the_mark_that_showed_it_is_gone() {
+    let (log, steps) = history();
+    let log = replaced(&log[..steps[1].0], &steps[2].1);
+    assert_eq!(Recovered::read(&log, &[]).unwrap().memory, Memory::Lost);
+    assert_eq!(Recovered::read(&replaced(&log, &[]), &[]).unwrap().memory, Memory::Lost);
+}
+
+#[test]
+fn a_torn_log_is_replaced_by_one_that_still_meets_the_old_mark() {
+    let (log, steps) = history();
+    let log = replaced(&log[..log.len() - 1], &steps[0].1);
+    assert_eq!(Recovered::read(&log, &steps[0].1).unwrap().memory, Memory::Whole);
 }
 
 #[test]

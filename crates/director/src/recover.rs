@@ -51,6 +51,18 @@ impl Situation<'_> {
         }
     }
 
+    /// The only replica that still has the active epoch's log and files, if the others are up and have lost theirs.
+    fn sole_witness(&self) -> Option<MemberId> {
+        let start = self.record.active.as_ref()?.activation.start;
+        let mut witnesses = Vec::new();
+        for replica in self.replicas() {
+            let has_same_disk = self.roster.session(replica.member)?.start.disk == replica.disk;
+            let has_log = self.known.holders.get(&replica.member).is_some_and(|holder| holder.last >= start);
+            witnesses.extend((has_same_disk && has_log).then_some(replica.member));
+        }
+        witnesses.pop().filter(|witness| witnesses.is_empty() && self.has_files(*witness))
+    }
+
     /// Why the shard can't start a new epoch safely with the members that are up.
     pub fn impasse(&self) -> Option<String> {
         if self.is_adrift() && !self.known.forced {
@@ -71,6 +83,13 @@ impl Situation<'_> {
         let lacks = match (self.best_primary(), &self.known.attempt.obstacle) {
             (None, _) => "no full copy is on a member that is up",
             (_, Some(Obstacle::NoWitness { silent })) if self.record.proposed.is_some() => {
+                if let Some(witness) = self.sole_witness() {
+                    return Some(format!(
+                        "only {} still has its copy, and after a reboot nothing shows that its disk is current; \
+                         going on from it loses nothing unless that disk is an old copy",
+                        list_members(&[witness])
+                    ));
+                }
                 return Some(format!("too few replicas can vouch for the latest writes; {}", needs(silent)));
             }
             (Some(primary), _) if self.has(primary, Fault::Unfit) => {

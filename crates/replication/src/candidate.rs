@@ -128,11 +128,14 @@ impl Candidate {
                 took_part || !Guard::WitnessReachesActivation.holds()
             })
         };
+        let have_all_answered = old.epoch.replicas.iter().all(|replica| answered(replica).is_some());
         let witnesses: Vec<&Testimony> = old.epoch.replicas.iter().filter_map(witness).collect();
-        // One disk may be an old copy that nobody noticed, so a restarted witness needs company.
+        // One disk may be an old copy that nobody noticed, so a restarted witness needs a second. An epoch that
+        // took no writes needs none: reaching its first entry proves that a log has them all.
         let enough = witnesses.iter().any(|witness| witness.unbroken)
             || witnesses.len() >= 2
-            || old.epoch.replicas.iter().all(|replica| answered(replica).is_some())
+            || !old.epoch.takes_writes()
+            || (have_all_answered && !Guard::SoleWitnessWaits.holds())
             || !Guard::TwoRestartedWitnesses.holds();
         witnesses.iter().map(|witness| witness.log.last()).max().filter(|_| enough)
     }

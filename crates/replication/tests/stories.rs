@@ -182,9 +182,34 @@ fn two_wiped_replicas_lose_nothing() {
     cluster.ask(1, Increment);
     cluster.restart_empty(1);
     cluster.restart_empty(2);
-    cluster.restart(3);
+    cluster.restart_process(3);
     assert!(cluster.change_epoch(&[3, 1, 2]));
     assert_eq!(cluster.ask(3, Increment), Some(Done(2)));
+}
+
+#[test]
+fn a_sole_witness_with_no_mark_waits_for_a_person_and_then_loses_nothing() {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    cluster.restart_empty(1);
+    cluster.restart_empty(2);
+    cluster.restart(3);
+    assert!(!cluster.change_epoch(&[3, 1, 2]));
+    cluster.wait_seconds(60);
+    assert!(cluster.news.contains(&ShardNews::Stuck(Obstacle::NoWitness { silent: Vec::new() })));
+    assert!(!cluster.activate() && cluster.force_proposal());
+    assert_eq!(cluster.ask(3, Increment), Some(Done(2)));
+}
+
+#[test]
+fn one_witness_is_enough_for_an_epoch_that_took_no_writes() {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    assert!(cluster.change_epoch(&[1, 2]));
+    cluster.restart_empty(2);
+    cluster.restart(1);
+    assert!(cluster.change_epoch(&[1, 2, 4]));
+    assert_eq!(cluster.ask(1, Increment), Some(Done(2)));
 }
 
 #[test]

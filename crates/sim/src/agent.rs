@@ -226,7 +226,7 @@ impl World {
         }
         if end == End::PowerLost {
             let here = self.members.values_mut().filter(|member| member.host == id);
-            here.for_each(|member| member.marks = Default::default());
+            here.for_each(|member| member.lose_power());
         }
     }
 

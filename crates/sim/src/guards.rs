@@ -37,6 +37,10 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         }
         Guard::RestartMarkedMembers => vec![Fault::Scheme(Scheme::BadRollout)],
         Guard::CoordinatorRestartRule => vec![Fault::Scheme(Scheme::ForgetfulVoter)],
+        Guard::RewriteMemberLog => vec![Fault::Scheme(Scheme::FailedReplicaSyncs)],
+        Guard::RewriteCoordinatorLog => vec![Fault::Scheme(Scheme::FailedVoterSyncs)],
+        Guard::DamagedMajorityWaits => vec![Fault::Scheme(Scheme::DamagedVoters)],
+        Guard::SoleWitnessWaits => vec![Fault::Scheme(Scheme::OldSoleWitness)],
         Guard::CensusAtRestart | Guard::IdsPassedOver => vec![Fault::Scheme(Scheme::Amnesia)],
     }
 }

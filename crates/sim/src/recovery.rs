@@ -4,6 +4,7 @@ use bytes::Bytes;
 use ebb_orchestrator::QuorumRestart;
 use ebb_protocol::ShardId;
 use ebb_protocol::admin::AdminRequest;
+use ebb_protocol::map::ShardRecord;
 use ebb_protocol::store::{ReplicaState, Store};
 use tracing::info;
 
@@ -15,6 +16,18 @@ use crate::verdict::{Promise, fail};
 use crate::world::World;
 
 impl World {
+    /// Whether the disks of all but one of the active epoch's replicas are lost, and that one's host has rebooted.
+    pub fn has_sole_witness(&self, record: &ShardRecord) -> bool {
+        let Some(active) = &record.active else { return false };
+        let intact = active.epoch.replicas.iter().filter_map(|replica| {
+            let store = self.members.get(&replica.member)?.process.as_ref()?.node.store();
+            let is_intact = store.disk_id() == replica.disk
+                && store.state(record.id).log.last() >= active.activation.start;
+            is_intact.then(|| store.is_unbroken_since(replica.boot))
+        });
+        active.epoch.takes_writes() && intact.eq([false])
+    }
+
     /// Restarts the quorum, unless it has a leader.
     pub fn recover_quorum(&mut self) {
         self.checks.waive();

@@ -269,7 +269,10 @@ impl World {
         let is_in_doubt = seats().any(|seat| seat.core.is_in_doubt());
         match self.nemesis.losses.may_be_stuck {
             true => !is_led || !self.checks.records.iter().all(|record| is_served(record.id)),
-            false => !is_led && is_in_doubt && self.may_have_lost_too_much(),
+            false if is_led => {
+                self.checks.records.iter().any(|it| !is_served(it.id) && self.has_sole_witness(it))
+            }
+            false => is_in_doubt && self.may_have_lost_too_much(),
         }
     }
 

@@ -3,6 +3,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::Receiver;
@@ -10,7 +11,7 @@ use std::sync::mpsc::Receiver;
 use ebb_files::{open_private, sync_folder_of};
 use ebb_protocol::launch::MemberLaunch;
 
-use crate::quorum::{Memory, Recovered, Write, WriteId};
+use crate::quorum::{Recovered, Write, WriteId};
 
 /// The file grows by this many zeros at a time. A sync that only overwrites them needs no commit of
 /// the file system's journal, which waits for other writers.
@@ -42,13 +43,12 @@ impl Disk {
         let bytes = unless_missing(fs::read(&log_path))?;
         let found =
             Recovered::read(&bytes, &fs::read(&mark_path).unwrap_or_default()).map_err(io::Error::other)?;
-        let is_unreadable = found.intact_bytes == 0 && !bytes.is_empty();
-        if found.memory == Memory::Lost || is_unreadable {
+        if found.is_damaged {
             let kept = log_path.with_extension("damaged");
             tracing::warn!(?kept, "the coordinator's log is old or damaged; catching up from the others");
             fs::copy(&log_path, kept)?;
         }
-        let log = (found.intact_bytes > 0).then(|| LogFile::reopen(&log_path, &bytes, &found));
+        let log = found.unproved.clone().map(|unproved| LogFile::reopen(&log_path, unproved));
         Ok((Self { log: log.transpose()?, log_path, mark_path }, found))
     }
 
@@ -64,9 +64,10 @@ impl Disk {
                 batch.bytes.append(&mut next.bytes);
                 (batch.id, batch.mark) = (next.id, next.mark);
             }
-            match &mut self.log {
-                Some(log) if !batch.replaces_log => log.append(batch.bytes)?,
-                _ => self.log = Some(LogFile::replace(&self.log_path, batch.bytes)?),
+            if batch.replaces_log {
+                self.log = Some(LogFile::replace(&self.log_path, batch.bytes)?);
+            } else {
+                self.log.as_mut().expect("a log that isn't open is replaced first").append(batch.bytes)?;
             }
             self.set_mark(batch.mark.as_deref())?;
             done(batch.id);
@@ -84,24 +85,17 @@ impl Disk {
 }
 
 impl LogFile {
-    fn reopen(path: &Path, bytes: &[u8], found: &Recovered) -> io::Result<Self> {
-        let (file, intact) = (open_private(path)?, found.intact_bytes);
-        let is_torn = bytes[intact..].iter().any(|byte| *byte != 0);
-        if is_torn {
-            file.set_len(intact as u64)?;
-        }
-        // The process before may have been killed between a write, or a rename, and its sync.
-        if is_torn || !found.is_synced {
-            file.sync_data()?;
-            sync_folder_of(path)?;
-        }
-        Ok(Self { used: intact as u64, allocated: file.metadata()?.len(), file })
+    fn reopen(path: &Path, unproved: Range<usize>) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).open(path)?;
+        ebb_files::rewrite(&file, unproved.start as u64..unproved.end as u64)?;
+        Ok(Self { used: unproved.end as u64, allocated: file.metadata()?.len(), file })
     }
 
     fn replace(path: &Path, mut bytes: Vec<u8>) -> io::Result<Self> {
         let folder = path.parent().expect("the log is in a folder");
-        if !folder.exists() {
-            fs::create_dir(folder)?;
+        // Only a log in it shows that the folder's own sync succeeded.
+        if !path.exists() {
+            fs::create_dir(folder).or_else(|error| if folder.is_dir() { Ok(()) } else { Err(error) })?;
             sync_folder_of(folder)?;
         }
         let used = bytes.len() as u64;

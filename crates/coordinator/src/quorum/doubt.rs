@@ -10,12 +10,16 @@
 //! 2. It moves enough others two terms up, which voids those votes and any acknowledgement still in
 //!    flight. The best log among them is the floor.
 //!
+//! Voters that are empty, or know that their logs lost something, prove nothing. If they are a majority, a
+//! commit may be gone from every log, so there is no floor and only `ebb recover` goes on.
+//!
 //! A disk that shows a sole voter may date from the cluster's first moments. It names no one to ask, so
 //! every member must answer, and the floor is the latest entry that any of them knows to be committed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ebb_protocol::guard::Guard;
 use ebb_protocol::{MemberId, Time};
 
 use super::log::LogPosition;
@@ -44,7 +48,7 @@ pub(super) struct Doubt {
     since: Time,
     ask_at: Time,
     warn_after: Duration,
-    pub forgetful: bool,
+    forgetful: bool,
 }
 
 impl Doubt {
@@ -177,10 +181,14 @@ impl Doubt {
         if self.is_sole_voter() {
             let has_answered =
                 |member| self.replies.get(member).is_some_and(|notes| notes.is_empty() || counts(notes));
-            return self.members.is_some() && self.audience().iter().all(has_answered);
+            let may_have_lost_a_commit = self.forgetful && Guard::DamagedMajorityWaits.holds();
+            return !may_have_lost_a_commit
+                && self.members.is_some()
+                && self.audience().iter().all(has_answered);
         }
         let meets = |voters: &BTreeSet<NodeId>| {
             let (mut silent, mut witnesses) = (0, 0);
+            let own_log = usize::from(voters.contains(&self.node) && !self.forgetful);
             for &voter in voters.iter().filter(|voter| **voter != self.node) {
                 match self.replies.get(&member_of(voter)) {
                     _ if member_of(voter) == member_of(self.node) => {}
@@ -189,7 +197,10 @@ impl Doubt {
                     _ => silent += 1,
                 }
             }
-            silent == 0 || witnesses >= voters.len().div_ceil(2)
+            // Once all have answered, its own log counts too, unless it is known to have lost something.
+            let needed = voters.len().div_ceil(2);
+            let are_enough_left = witnesses + own_log >= needed || !Guard::DamagedMajorityWaits.holds();
+            witnesses >= needed || (silent == 0 && are_enough_left)
         };
         !self.membership.voters.is_empty()
             && meets(&self.membership.voters)

@@ -4,17 +4,21 @@
 //! byte. A log is a run of [`Record`]s. A mark is the checksum of the last
 //! record synced, and so stands for a vote and a log position.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use ebb_files::Seal;
 use ebb_files::seal::HEADER_BYTES;
 pub(super) use ebb_files::seal::checksum_of;
+use ebb_protocol::guard::Guard;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::membership::{Membership, NodeId};
 
 const SEAL: Seal = Seal { tag: *b"EbbQ", seed: 0 };
-const VERSION: u8 = 1;
+/// Version 2 added [`Record::has_lost_writes`].
+const VERSION: u8 = 2;
 
 /// Ordered as Raft orders logs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,6 +62,8 @@ pub(super) struct Record {
     /// In a file's first record, and only there.
     pub checkpoint: Option<Checkpoint>,
     pub entries: Vec<StoredEntry>,
+    /// The node found writes missing, and hasn't caught up since. It must still know that after a restart.
+    pub has_lost_writes: bool,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -79,6 +85,8 @@ pub(super) fn seal(value: &impl Serialize) -> Vec<u8> {
 fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, LogError> {
     match body {
         [VERSION, value @ ..] => postcard::from_bytes(value).map_err(|_| LogError::Senseless),
+        // A zero byte reads as the flag that a record lacked then, and is ignored after a mark.
+        [1, value @ ..] => postcard::from_bytes(&[value, &[0]].concat()).map_err(|_| LogError::Senseless),
         [other, ..] => Err(LogError::Version(*other)),
         [] => Err(LogError::Senseless),
     }
@@ -91,7 +99,7 @@ pub enum Memory {
     Whole,
     /// There is no mark to compare with.
     Unconfirmed,
-    /// The log falls short of the mark, or is damaged before its end.
+    /// The log falls short of the mark or is damaged before its end, or was found so at an earlier start.
     Lost,
 }
 
@@ -100,12 +108,16 @@ pub enum Memory {
 pub struct Recovered {
     /// The whole log, folded into one record.
     pub(super) state: Option<Record>,
+    /// What the next record follows. It is the mark if the log reaches that, as the mark stays until the next sync.
     pub(super) last_checksum: u64,
     pub memory: Memory,
-    /// The host cuts the log to this length before the first write.
+    /// The file itself shows the loss, so it is worth keeping for a person to look at.
+    pub is_damaged: bool,
     pub intact_bytes: usize,
-    /// Otherwise the host syncs the log before the coordinator starts.
-    pub is_synced: bool,
+    /// The records after the one that the mark names. Their sync may have failed, so the host writes them again
+    /// and syncs them before the coordinator starts. If this is `None`, the host leaves the file alone, and
+    /// the coordinator's first write replaces it.
+    pub unproved: Option<Range<usize>>,
 }
 
 impl Recovered {
@@ -113,6 +125,7 @@ impl Recovered {
     pub fn read(log: &[u8], mark: &[u8]) -> Result<Self, LogError> {
         let mark: Option<u64> = SEAL.body(mark).and_then(|body| decode(body).ok());
         let (mut state, mut intact_bytes, mut last_checksum, mut meets_mark) = (None, 0, 0, false);
+        let mut proved_bytes = None;
         while let Some(body) = SEAL.body(&log[intact_bytes..]) {
             let record: Record = decode(body)?;
             last_checksum = checksum_of(&log[intact_bytes..]);
@@ -120,16 +133,25 @@ impl Recovered {
             meets_mark |= mark == Some(last_checksum) || mark == Some(record.follows);
             state = Some(fold(state, record).ok_or(LogError::Senseless)?);
             intact_bytes += HEADER_BYTES + body.len();
+            if mark == Some(last_checksum) || !Guard::RewriteCoordinatorLog.holds() {
+                proved_bytes = Some(intact_bytes);
+            }
         }
-        let resumes_later = || (intact_bytes..log.len()).any(|at| SEAL.body(&log[at..]).is_some());
-        let memory = if state.is_none() || meets_mark {
-            Memory::Whole
-        } else if mark.is_some() || resumes_later() {
-            Memory::Lost
-        } else {
-            Memory::Unconfirmed
+        let is_torn = log[intact_bytes..].iter().any(|byte| *byte != 0);
+        let resumes_later = || is_torn && (intact_bytes..log.len()).any(|at| SEAL.body(&log[at..]).is_some());
+        let is_damaged = match state {
+            Some(_) => !meets_mark && (mark.is_some() || resumes_later()),
+            None => !log.is_empty(),
         };
-        Ok(Self { state, last_checksum, memory, intact_bytes, is_synced: mark == Some(last_checksum) })
+        let memory = match &state {
+            None => Memory::Whole,
+            Some(state) if is_damaged || state.has_lost_writes => Memory::Lost,
+            Some(_) if meets_mark => Memory::Whole,
+            Some(_) => Memory::Unconfirmed,
+        };
+        let unproved = proved_bytes.filter(|_| !is_torn && !is_damaged).map(|proved| proved..intact_bytes);
+        let last_checksum = mark.filter(|_| meets_mark).unwrap_or(last_checksum);
+        Ok(Self { state, last_checksum, memory, is_damaged, intact_bytes, unproved })
     }
 }
 
@@ -153,6 +175,18 @@ fn fold(state: Option<Record>, record: Record) -> Option<Record> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_log_and_a_mark_of_version_1_are_read() {
+        let checkpoint = Some(Checkpoint { membership: Membership::sole(1), ..Checkpoint::default() });
+        let log =
+            SEAL.encode(&(1u8, 0u64, Promises::default(), 0u64, &checkpoint, Vec::<StoredEntry>::new()));
+        let found = Recovered::read(&log, &SEAL.encode(&(1u8, checksum_of(&log)))).unwrap();
+        assert_eq!(
+            (found.state, found.memory),
+            (Some(Record { checkpoint, ..Record::default() }), Memory::Whole)
+        );
+    }
 
     #[test]
     fn a_membership_that_raft_would_panic_on_is_refused() {

@@ -138,16 +138,21 @@ impl Coordinator {
     ) -> Result<Self, LogError> {
         let mut random = StdRng::seed_from_u64(seed);
         let fresh = Promises { node: node_id(member, random.random()), ..Promises::default() };
+        let must_replace_log = found.state.is_some() && found.unproved.is_none();
         let state = found.state.unwrap_or(Record { promises: fresh, ..Record::default() });
         if member_of(state.promises.node) != member {
             return Err(LogError::Foreign(member_of(state.promises.node)));
         }
-        let mut node = Node::new(state, found.intact_bytes, settings.compact_after_bytes)?;
+        let mut node =
+            Node::new(state, found.unproved.map_or(0, |bytes| bytes.end), settings.compact_after_bytes)?;
         node.last_checksum = found.last_checksum;
-        node.keeps_mark = found.memory == Memory::Whole || !Guard::CoordinatorRestartRule.holds();
+        node.memory = if Guard::CoordinatorRestartRule.holds() { found.memory } else { Memory::Whole };
+        // It makes no promise until this write is durable.
+        if must_replace_log {
+            node.write(Vec::new());
+        }
         node.advance(|_, _| {});
-        let doubt = (!node.keeps_mark)
-            .then(|| Doubt::new(now, random.random(), notes(&node, found.memory == Memory::Lost)));
+        let doubt = (node.memory != Memory::Whole).then(|| Doubt::new(now, random.random(), notes(&node)));
         Ok(Self {
             election: Election::at_start(now, &node),
             leadership: None,
@@ -215,7 +220,7 @@ impl Coordinator {
     }
 
     fn start_over(&mut self, now: Time, state: Record) {
-        self.node.start_over(state, true);
+        self.node.start_over(state, Memory::Whole);
         self.election = Election::at_start(now, &self.node);
         self.doubt = None;
         self.notice_deposition();
@@ -325,13 +330,13 @@ impl Coordinator {
         }
         tracing::info!("this coordinator's log is confirmed, so it takes part again");
         self.doubt = None;
-        self.node.keeps_mark = true;
+        self.node.memory = Memory::Whole;
         self.node.write(Vec::new());
         self.election = Election::at_start(now, &self.node);
     }
 
     fn notes(&self) -> Notes {
-        notes(&self.node, self.doubt.as_ref().is_some_and(|doubt| doubt.forgetful))
+        notes(&self.node)
     }
 
     fn answer_askers(&mut self) {
@@ -386,13 +391,13 @@ impl Coordinator {
     }
 }
 
-fn notes(node: &Node, forgetful: bool) -> Notes {
+fn notes(node: &Node) -> Notes {
     Notes {
         node: node.id(),
         term: node.term(),
         last: node.last(),
         applied: node.store().applied,
         membership: node.membership().clone(),
-        forgetful,
+        forgetful: node.memory == Memory::Lost,
     }
 }

@@ -9,7 +9,7 @@ use protobuf::Message as _;
 use raft::eraftpb::{ConfChangeV2, Message, MessageType};
 use raft::{RawNode, ReadState, SnapshotStatus, StateRole};
 
-use super::log::{LogError, LogPosition, Promises, Record, StoredEntry, checksum_of, seal};
+use super::log::{LogError, LogPosition, Memory, Promises, Record, StoredEntry, checksum_of, seal};
 use super::membership::{Membership, NodeId, member_of};
 use super::message::{Body, PeerMessage};
 use super::store::{Store, apply_commands};
@@ -44,8 +44,8 @@ impl Compaction {
 pub(super) struct Node {
     pub raw: RawNode<Store>,
     pub lineage: u64,
-    /// Off while the node can't vouch for its own log.
-    pub keeps_mark: bool,
+    /// It keeps a mark only while this is `Whole`.
+    pub memory: Memory,
     /// It leads an idle cluster.
     pub is_idle: bool,
     pub last_checksum: u64,
@@ -58,7 +58,7 @@ pub(super) struct Node {
 }
 
 impl Node {
-    /// `file_bytes` is the length of the file that `state` was read from, or 0.
+    /// `file_bytes` is the length of the file that `state` was read from, or 0 if the next write is to replace it.
     pub fn new(state: Record, file_bytes: usize, compact_after_bytes: usize) -> Result<Self, LogError> {
         let Promises { node, lineage, term, .. } = state.promises;
         let checkpoint = state.checkpoint.as_ref().map(|checkpoint| (checkpoint.at, checkpoint.map.len()));
@@ -77,7 +77,7 @@ impl Node {
         Ok(Self {
             raw: RawNode::new(&config, store, &quiet).map_err(|_| LogError::Senseless)?,
             lineage,
-            keeps_mark: true,
+            memory: Memory::Whole,
             is_idle: false,
             last_checksum: 0,
             outputs: Vec::new(),
@@ -94,11 +94,11 @@ impl Node {
     }
 
     /// Takes another state, which replaces the file.
-    pub fn start_over(&mut self, state: Record, keeps_mark: bool) {
+    pub fn start_over(&mut self, state: Record, memory: Memory) {
         let fresh = Self::new(state, 0, self.compaction.least_bytes).expect("the state was just built");
         let (outputs, last_write, last_checksum) =
             (std::mem::take(&mut self.outputs), self.last_write, self.last_checksum);
-        *self = Self { outputs, last_write, last_checksum, keeps_mark, ..fresh };
+        *self = Self { outputs, last_write, last_checksum, memory, ..fresh };
         self.write(Vec::new());
     }
 
@@ -230,7 +230,8 @@ impl Node {
     /// Records the present vote and commit index, with the entries just added to the store.
     pub fn write(&mut self, entries: Vec<StoredEntry>) {
         let (promises, commit) = (self.promises(), self.raw.raft.raft_log.committed);
-        let mut record = Record { follows: self.last_checksum, promises, commit, checkpoint: None, entries };
+        let (follows, has_lost_writes) = (self.last_checksum, self.memory == Memory::Lost);
+        let mut record = Record { follows, promises, commit, checkpoint: None, entries, has_lost_writes };
         let replaces_log = self.compaction.is_due();
         if replaces_log {
             self.compact_into(&mut record);
@@ -241,7 +242,7 @@ impl Node {
         let id = self.last_write;
         self.pending.push_back(PendingWrite { id, ready: 0, term: promises.term, messages: Vec::new() });
         self.last_checksum = checksum_of(&bytes);
-        let mark = self.keeps_mark.then(|| seal(&self.last_checksum));
+        let mark = (self.memory == Memory::Whole).then(|| seal(&self.last_checksum));
         self.outputs.push(Output::Write(Write { id, replaces_log, bytes, mark }));
     }
 

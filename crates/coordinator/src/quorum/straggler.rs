@@ -53,7 +53,7 @@ impl Coordinator {
             let promises = Promises { last: at, ..self.node.promises() };
             let state =
                 Record { promises, commit: at.index, checkpoint: Some(checkpoint), ..Record::default() };
-            self.node.start_over(state, self.doubt.is_none());
+            self.node.start_over(state, self.node.memory);
             self.election = Election::at_start(now, &self.node);
         }
     }

@@ -200,6 +200,25 @@ fn without_the_restart_rule_an_old_disk_loses_a_write() {
 }
 
 #[test]
+fn a_majority_that_knows_its_logs_to_be_short_waits_through_any_restart() {
+    for damaged in 3..=5 {
+        let mut world = World::new(1);
+        let old_logs =
+            Vec::from_iter(ids(1..=damaged).into_iter().map(|it| (it, world.machine(it).log.clone())));
+        world.write_and_read();
+        world.run_for(millis(100));
+        five().into_iter().for_each(|member| world.kill(member));
+        old_logs.into_iter().for_each(|(member, log)| world.machine(member).log = log);
+        for _ in 0..2 {
+            world.start_all();
+            world.run_for(millis(10_000));
+            assert_eq!(world.leader(), None, "with {damaged} damaged");
+            five().into_iter().for_each(|member| world.cut_power(member));
+        }
+    }
+}
+
+#[test]
 fn the_seed_back_on_its_very_first_disk_starts_no_second_quorum() {
     let (mut world, seed) = (World::seeded(1), MemberId(1));
     let first_log = world.machine(seed).log.clone();

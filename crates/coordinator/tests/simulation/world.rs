@@ -119,7 +119,6 @@ impl World {
         let machine = self.machine(member);
         if machine.core.is_none() {
             let found = Recovered::read(&machine.log, &machine.mark).unwrap();
-            machine.log.truncate(found.intact_bytes);
             let settings = Settings { compact_after_bytes: 2000, ..Settings::default() };
             let core = machine.core.insert(Coordinator::new(now, member, seed, found, settings).unwrap());
             core.handle(now, Input::Members(ids(1..=MEMBERS)));

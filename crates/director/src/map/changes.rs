@@ -156,10 +156,10 @@ impl ClusterMap {
         self.members.get(&member).filter(|_| self.epoch_floor == 0).map(|member| &member.held)
     }
 
-    /// Of a forgotten member, any shard may be on the volume.
+    /// The shards that its proof covers.
     fn shards_held(&self, member: MemberId) -> Vec<ShardId> {
-        match self.members.get(&member) {
-            Some(member) => member.held.iter().copied().collect(),
+        match self.known_holdings(member) {
+            Some(held) => held.iter().copied().collect(),
             None => self.records().map(|record| record.id).collect(),
         }
     }

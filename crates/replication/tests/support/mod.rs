@@ -86,8 +86,18 @@ impl Cluster {
 
     /// As after a power loss: no mark vouches for the disk.
     pub fn restart_on(&mut self, member: u32, disk: MemoryDisk) {
+        self.start(member, disk, None);
+    }
+
+    /// Only the process restarts, so its mark vouches for the disk.
+    pub fn restart_process(&mut self, member: u32) {
+        let (disk, mark) = self.store(member).clone().crash(0);
+        self.start(member, disk, Some(mark));
+    }
+
+    fn start(&mut self, member: u32, disk: MemoryDisk, mark: Option<ebb_storage::Mark>) {
         let boot = BootId(self.next());
-        let node = Node::new(MemberId(member), boot, MemoryStore::open(disk, None, boot), self.now);
+        let node = Node::new(MemberId(member), boot, MemoryStore::open(disk, mark, boot), self.now);
         self.nodes.insert(member, (boot, node));
     }
 
@@ -149,6 +159,15 @@ impl Cluster {
 
     pub fn change_epoch(&mut self, members: &[u32]) -> bool {
         self.propose(members);
+        self.activate()
+    }
+
+    /// As `ebb recover` does.
+    pub fn force_proposal(&mut self) -> bool {
+        let number = self.next();
+        let proposal = self.record.proposed.as_mut().unwrap();
+        (proposal.epoch.number, proposal.forced) = (number, true);
+        self.publish();
         self.activate()
     }
 

@@ -25,6 +25,8 @@ pub enum DiskFault {
     TwoZonesEmpty,
     DamagedTree,
     DamagedLog,
+    /// The process stops, and what the sync covered stays only in the host's cache. This destroys nothing.
+    FailedSync,
     HostDestroyed,
     /// The orchestrator's.
     OldStore,
@@ -91,6 +93,9 @@ impl World {
         if matches!(fault, DiskFault::OldStore | DiskFault::LostStore) {
             return self.replace_store(fault, length);
         }
+        if fault == DiskFault::FailedSync {
+            return self.fail_sync(member, length);
+        }
         if !self.may_lose_disks(fault == DiskFault::TwoZonesEmpty) {
             return;
         }
@@ -127,13 +132,32 @@ impl World {
             DiskFault::DamagedLog if !env.conditions.loses_disks_freely => {
                 member.disk.data = backup.data;
                 member.disk.data.damage_log();
-                env.pick(&mut member.disk.quorum_log).into_iter().for_each(|byte| *byte ^= 1);
+                env.pick(&mut member.disk.quorum_log.bytes).into_iter().for_each(|byte| *byte ^= 1);
             }
             _ => member.disk = Disk::empty(env),
         }
         if env.chance(0.6) {
             info!("member {id} loses its marks too");
             member.marks = Marks::default();
+        }
+    }
+
+    pub(super) fn fail_sync(&mut self, id: MemberId, length: Duration) {
+        let Some(member) = self.members.get_mut(&id) else { return };
+        member.fail_syncs();
+        let restart_after = self.env.up_to(length.min(millis(500)));
+        self.crash_member(id, restart_after);
+    }
+
+    /// Leaves each one's log readable only as far as its backup went.
+    pub(super) fn shorten_quorum_logs(&mut self, voters: &[MemberId]) {
+        self.nemesis.losses.may_be_stuck = true;
+        for voter in voters {
+            self.crash_member(*voter, millis(100));
+            let member = self.members.get_mut(voter).expect("it exists");
+            let Some(backup) = &member.backup else { continue };
+            member.disk.quorum_log = backup.quorum_log.clone();
+            member.disk.quorum_log.show_loss();
         }
     }
 
@@ -164,7 +188,7 @@ impl World {
         self.nemesis.losses.may_be_stuck = true;
         let mut old_log = old_log.filter(|_| self.env.chance(0.7));
         for (id, member) in &mut self.members {
-            member.disk.quorum_log = old_log.take_if(|(voter, _)| voter == id).unwrap_or_default().1;
+            member.disk.quorum_log = old_log.take_if(|(voter, _)| voter == id).unwrap_or_default().1.into();
         }
     }
 

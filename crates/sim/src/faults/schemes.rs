@@ -8,6 +8,7 @@ use tracing::info;
 
 use super::{DiskFault, Repair};
 use crate::environment::{Cut, Side, Site, millis};
+use crate::member::End;
 use crate::world::{Event, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +29,14 @@ pub enum Scheme {
     /// A shard moves to new members. Then every coordinator's log is lost, but for one from before the move.
     /// The newest member's host and the orchestrator's store may go too.
     Amnesia,
+    /// Each replica of a shard fails a sync and restarts. Later everything loses power.
+    FailedReplicaSyncs,
+    /// The same, for the coordinators' logs.
+    FailedVoterSyncs,
+    /// Every voter's log loses its latest records, and shows it.
+    DamagedVoters,
+    /// One replica returns on an old disk with no mark, and the other two on empty disks.
+    OldSoleWitness,
 }
 
 /// The second step of a scheme.
@@ -45,7 +54,7 @@ impl World {
         let Some(record) = self.env.pick(&self.checks.records) else { return };
         let (shard, primary) = (record.id, record.active.as_ref().map(|active| active.epoch.primary));
         let (mut cast, leader) = match scheme {
-            Scheme::ForgetfulVoter => {
+            Scheme::ForgetfulVoter | Scheme::FailedVoterSyncs | Scheme::DamagedVoters => {
                 let leader = self.find_leader(Site::Orchestrator, 0).map(|((leader, _), _)| leader);
                 (Vec::from_iter(self.checks.voters.iter().copied()), leader)
             }
@@ -56,7 +65,22 @@ impl World {
         }
         cast.sort_by_key(|member| Some(*member) != leader);
         let pause = match scheme {
-            Scheme::OldWitness | Scheme::OldAndEmptyWitnesses => self.env.up_to(millis(800)),
+            Scheme::OldWitness | Scheme::OldAndEmptyWitnesses | Scheme::OldSoleWitness => {
+                self.env.up_to(millis(800))
+            }
+            Scheme::FailedReplicaSyncs => {
+                cast.iter().for_each(|member| self.fail_sync(*member, millis(100)));
+                self.env.between(millis(200), millis(2000))
+            }
+            Scheme::FailedVoterSyncs | Scheme::DamagedVoters => {
+                for (_, voter) in self.members.iter_mut().filter(|(id, _)| cast.contains(id)) {
+                    voter.backup = Some(voter.durable());
+                    voter.disk.quorum_log.fails_next_sync = scheme == Scheme::FailedVoterSyncs;
+                }
+                // A failover gives the coordinators something to commit.
+                primary.into_iter().for_each(|primary| self.crash_member(primary, millis(100)));
+                self.env.between(millis(200), millis(2000))
+            }
             Scheme::DeposedPrimary => {
                 self.isolate(&cast[..2], millis(3000));
                 millis(2999)
@@ -84,7 +108,7 @@ impl World {
         self.members.entry(cast[cast.len() - 1]).and_modify(|member| member.backup = Some(member.durable()));
         let voter = self.checks.voters.last().filter(|_| scheme == Scheme::Amnesia);
         let old_log =
-            voter.and_then(|voter| Some((*voter, self.members.get(voter)?.disk.quorum_log.clone())));
+            voter.and_then(|voter| Some((*voter, self.members.get(voter)?.disk.quorum_log.bytes.clone())));
         self.env.after(pause, Event::Sequel(Sequel { scheme, shard, cast, old_log }));
         self.expect_repair_within(millis(10_000));
     }
@@ -124,6 +148,15 @@ impl World {
                 self.command(Command::DeletePods { pods: PodSelection::All, new_addresses: true });
             }
             Scheme::Amnesia if self.may_lose_disks(false) => self.lose_quorum_logs(old_log),
+            Scheme::FailedReplicaSyncs | Scheme::FailedVoterSyncs => {
+                self.stop_everything(End::PowerLost, away)
+            }
+            Scheme::DamagedVoters if self.may_lose_disks(true) => self.shorten_quorum_logs(&cast),
+            Scheme::OldSoleWitness if self.quorum_survives(&cast) && self.may_lose_disks(true) => {
+                self.swap_disk(DiskFault::Old, last, soon);
+                others.iter().for_each(|member| self.swap_disk(DiskFault::Empty, *member, soon));
+                self.nemesis.losses.may_be_stuck = true;
+            }
             _ => {}
         }
     }

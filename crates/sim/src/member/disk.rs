@@ -1,16 +1,19 @@
 //! What outlives a member's process.
 
+use std::ops::Range;
+
 use ebb_coordinator::quorum::Write;
 use ebb_protocol::DiskId;
 use ebb_storage::{Mark, MemoryDisk};
 use rand::Rng;
 
+use super::Member;
 use crate::environment::Environment;
 
 #[derive(Clone)]
 pub struct Disk {
     pub data: MemoryDisk,
-    pub quorum_log: Vec<u8>,
+    pub quorum_log: QuorumLog,
 }
 
 /// In the host's memory, so a power cut takes them.
@@ -22,22 +25,75 @@ pub struct Marks {
 
 impl Disk {
     pub fn empty(env: &mut Environment) -> Disk {
-        Disk { data: MemoryDisk::empty(DiskId(env.random.random())), quorum_log: Vec::new() }
-    }
-
-    pub fn write(&mut self, write: &Write) {
-        if write.replaces_log {
-            self.quorum_log.clear();
-        }
-        self.quorum_log.extend(&write.bytes);
+        Disk { data: MemoryDisk::empty(DiskId(env.random.random())), quorum_log: QuorumLog::default() }
     }
 
     /// Keeps the first few of the coordinator's unfinished writes, and part of the next.
     pub fn tear(&mut self, unwritten: &[Write], env: &mut Environment) {
         let (whole, rest) = unwritten.split_at(env.random.random_range(0..=unwritten.len()));
-        whole.iter().for_each(|write| self.write(write));
+        whole.iter().for_each(|write| self.quorum_log.write(write));
         if let Some(torn) = rest.first().filter(|write| !write.replaces_log) {
-            self.quorum_log.extend(&torn.bytes[..env.random.random_range(0..torn.bytes.len())]);
+            self.quorum_log.bytes.extend(&torn.bytes[..env.random.random_range(0..torn.bytes.len())]);
         }
+    }
+}
+
+/// The file of a coordinator's log.
+#[derive(Clone, Default)]
+pub struct QuorumLog {
+    pub bytes: Vec<u8>,
+    pub fails_next_sync: bool,
+    /// What failed syncs covered. It reads back until the host loses power.
+    cached_only: Vec<Range<usize>>,
+}
+
+impl From<Vec<u8>> for QuorumLog {
+    fn from(bytes: Vec<u8>) -> Self {
+        Self { bytes, ..Self::default() }
+    }
+}
+
+impl QuorumLog {
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    pub fn write(&mut self, write: &Write) {
+        if write.replaces_log {
+            self.bytes.clear();
+            self.cached_only.clear();
+        }
+        self.bytes.extend(&write.bytes);
+    }
+
+    pub fn rewrite(&mut self, bytes: &Range<usize>) {
+        self.cached_only.retain(|cached| cached.start < bytes.start || cached.end > bytes.end);
+    }
+
+    /// Adds a hole and then sound records, as damage in the middle of a longer log would leave.
+    pub fn show_loss(&mut self) {
+        self.bytes = [&self.bytes[..], &[0; 8], &self.bytes].concat();
+    }
+}
+
+impl Member {
+    /// Fails whatever its process hasn't synced yet. The caller stops the process.
+    pub fn fail_syncs(&mut self) {
+        let Some(process) = &mut self.process else { return };
+        process.node.store_mut().fail_sync();
+        let log = &mut self.disk.quorum_log;
+        let start = log.bytes.len();
+        let unwritten = process.seat.iter_mut().flat_map(|seat| seat.unwritten.drain(..));
+        // A new file is renamed into place only after its sync.
+        unwritten.take_while(|write| !write.replaces_log).for_each(|write| log.write(&write));
+        log.cached_only.extend(Some(start..log.bytes.len()).filter(|bytes| !bytes.is_empty()));
+    }
+
+    /// Its process has stopped, and its host has lost power.
+    pub fn lose_power(&mut self) {
+        self.marks = Marks::default();
+        self.disk.data.lose_cache();
+        let log = &mut self.disk.quorum_log;
+        std::mem::take(&mut log.cached_only).into_iter().for_each(|bytes| log.bytes[bytes].fill(0));
     }
 }

@@ -12,7 +12,7 @@ use tracing::{debug, trace};
 
 use super::Input;
 use crate::environment::{Environment, Site, millis};
-use crate::faults::Moment;
+use crate::faults::{DiskFault, Fault, Moment};
 use crate::operator::Caller;
 use crate::world::{Event, World};
 
@@ -75,9 +75,10 @@ impl World {
     pub fn take_seat(&mut self, id: MemberId) -> (&mut Seat, Time, &mut Environment) {
         if self.seated(id).is_none() {
             let member = self.members.get_mut(&id).expect("it runs");
-            let found = Recovered::read(&member.disk.quorum_log, &member.marks.quorum).expect("its own log");
+            let found =
+                Recovered::read(&member.disk.quorum_log.bytes, &member.marks.quorum).expect("its own log");
             debug!("reads its coordinator's log: {:?}", found.memory);
-            member.disk.quorum_log.truncate(found.intact_bytes);
+            found.unproved.iter().for_each(|bytes| member.disk.quorum_log.rewrite(bytes));
             let (process, env) = self.running(id);
             let settings =
                 Settings { compact_after_bytes: env.conditions.compact_after_bytes, ..Settings::default() };
@@ -167,7 +168,7 @@ impl World {
         let last = writes.last().expect("a sync covers a write");
         seat.handle(now, quorum::Input::Written(last.id));
         let member = self.members.get_mut(&id).expect("it runs");
-        writes.iter().for_each(|write| member.disk.write(write));
+        writes.iter().for_each(|write| member.disk.quorum_log.write(write));
         member.marks.quorum = last.mark.clone().unwrap_or_default();
     }
 
@@ -202,6 +203,11 @@ impl World {
             let sync_time = self.members[&id].sync_time(id, &mut self.env);
             self.env.remind(me, sync_time, Input::LogWritten);
             self.notice(Moment::CoordinatorWrites, id);
+            if std::mem::take(
+                &mut self.members.get_mut(&id).expect("it runs").disk.quorum_log.fails_next_sync,
+            ) {
+                self.env.after(Duration::ZERO, Event::Strike(Fault::Disk(DiskFault::FailedSync), id));
+            }
         }
     }
 

@@ -157,7 +157,7 @@ impl Cluster {
                 heard.iter().filter(|it| has_data(it.member) && self.members[&it.member].disk == it.disk);
             let enough = match witnesses.collect::<Vec<_>>()[..] {
                 [] => false,
-                [only] => silent.is_empty() || self.answers(me, only),
+                [only] => !old.epoch.takes_writes() || self.answers(me, only),
                 _ => true,
             };
             if !enough {
