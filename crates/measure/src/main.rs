@@ -6,6 +6,7 @@ mod deep;
 mod disk;
 mod faults;
 mod figure;
+mod machines;
 mod memory_cap;
 mod operations;
 mod questions;
@@ -20,7 +21,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use clap::{Parser, ValueEnum};
+use clap::{Parser, Subcommand, ValueEnum};
 use serde::Serialize;
 
 use self::figure::Figure;
@@ -34,11 +35,13 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Runs Ebb's benchmarks on this machine, and prints each figure beside its target.
 #[derive(Parser)]
 struct Options {
+    #[command(subcommand)]
+    elsewhere: Option<Elsewhere>,
     /// The program to measure [default: the `ebb` beside this one]
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, global = true, value_name = "FILE")]
     ebb: Option<PathBuf>,
     /// How to print the figures
-    #[arg(short, long, default_value = "text", value_name = "FORMAT")]
+    #[arg(short, long, global = true, default_value = "text", value_name = "FORMAT")]
     output: Format,
     /// Which to run [default: all but steady and those after it, which take much longer]
     #[arg(value_name = "NAME")]
@@ -61,6 +64,14 @@ struct Options {
     /// How many GB the larger members of deep hold. It needs 4.2 times as much disk
     #[arg(long, value_name = "GB", default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..=700))]
     depth: u16,
+}
+
+#[derive(Subcommand)]
+enum Elsewhere {
+    /// The main job on the hosts that have joined $EBB_HOME's orchestrator. Deletes every pod there
+    Machines(machines::Options),
+    /// Send load, or copy plain files, for `machines`
+    Worker(machines::worker::Options),
 }
 
 #[derive(Clone, Copy, PartialEq, PartialOrd, ValueEnum)]
@@ -175,7 +186,16 @@ fn main() -> ExitCode {
 }
 
 async fn run(options: Options) -> Result<()> {
-    let Options { ebb, output: format, mut names, all, quick, out, dir, cgroup, depth } = options;
+    let Options { elsewhere, ebb, output: format, mut names, all, quick, out, dir, cgroup, depth } = options;
+    if let Some(Elsewhere::Worker(options)) = &elsewhere {
+        machines::worker::run(options);
+    }
+    let executable = ebb.unwrap_or(std::env::current_exe()?.with_file_name("ebb"));
+    let executable = executable.canonicalize().context("cannot find ebb; build it, or give --ebb")?;
+    if let Some(Elsewhere::Machines(options)) = &elsewhere {
+        let figures = until_interrupted(machines::run(&executable, options)).await?;
+        return format.print(&Outcome { name: "machines".into(), quick, figures, error: None }, text);
+    }
     if names.is_empty() {
         names.extend(Benchmark::value_variants().iter().filter(|name| all || **name < Benchmark::Steady));
     }
@@ -183,8 +203,6 @@ async fn run(options: Options) -> Result<()> {
         std::fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
     }
     let parent = dir.unwrap_or_else(std::env::temp_dir);
-    let executable = ebb.unwrap_or(std::env::current_exe()?.with_file_name("ebb"));
-    let executable = executable.canonicalize().context("cannot find ebb; build it, or give --ebb")?;
     let run =
         Run { executable, quick, parent, cgroup, depth_gb: depth, out, disk_mb_per_second: OnceCell::new() };
     let mut outcomes = Vec::new();

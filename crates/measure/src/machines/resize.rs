@@ -1,0 +1,154 @@
+//! One change of size under load, and what `status` showed on the way.
+
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use ebb::output::note;
+use serde::Serialize;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use super::Options;
+use super::command::{Drain, Ebb, Member, NAME, Status};
+use super::worker::Request;
+use super::workers::Workers;
+
+const WINDOW: Duration = Duration::from_secs(5);
+const SAMPLE_GAP: Duration = Duration::from_millis(200);
+
+#[derive(Default, Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Resize {
+    pub seconds: f64,
+    pub dry_run_seconds: Option<f64>,
+    /// What the leavers held at the start, or the joiners hold at the end.
+    pub least_bytes: u64,
+    pub deleted_at: Option<f64>,
+    pub retired_host: String,
+    /// Hosts, one for each member.
+    pub sources: Vec<String>,
+    pub receivers: Vec<String>,
+    pub samples: Vec<Sample>,
+    pub slowest_status_seconds: f64,
+    pub failed_statuses: u32,
+}
+
+#[derive(Serialize)]
+pub struct Sample {
+    pub at: f64,
+    #[serde(flatten)]
+    pub drain: Drain,
+}
+
+impl Resize {
+    /// Also retires the host of the coordinators' leader. The pause makes the two requests one operation.
+    pub async fn shrink(ebb: &Ebb, workers: &mut Workers, options: &Options) -> Result<Resize> {
+        let before = ebb.status().await?;
+        let leads = |member: &&Member| before.coordinator_health.leader.as_ref() == Some(&member.name);
+        let retired_host = before.members.iter().find(leads).context("there is no leader")?.host.clone();
+        let scale = format!("scale {NAME} --members {}", options.to);
+        let dry_run_seconds =
+            ebb.json(&format!("{scale} --dry-run")).await?["clusters"][0]["etaSeconds"].as_f64();
+        let commands =
+            [format!("pause {NAME}"), format!("retire {retired_host}"), scale, format!("resume {NAME}")];
+
+        let mut resize = Resize { dry_run_seconds, retired_host, ..Resize::default() };
+        let after = resize.follow(ebb, workers, "shrink", &commands, !options.no_deletion, options).await?;
+        let (leavers, survivors) = split(&before, &after);
+        resize.least_bytes = leavers.iter().map(|member| member.bytes).sum();
+        (resize.sources, resize.receivers) = (hosts(&leavers), hosts(&survivors));
+        Ok(resize)
+    }
+
+    pub async fn grow(ebb: &Ebb, workers: &mut Workers, options: &Options) -> Result<Resize> {
+        let (before, mut resize) = (ebb.status().await?, Resize::default());
+        let scale = format!("scale {NAME} --members {}", options.members);
+        let after = resize.follow(ebb, workers, "growth", &[scale], false, options).await?;
+        let (joiners, others) = split(&after, &before);
+        resize.least_bytes = joiners.iter().map(|member| member.bytes).sum();
+        (resize.sources, resize.receivers) = (hosts(&others), hosts(&joiners));
+        Ok(resize)
+    }
+
+    async fn follow(
+        &mut self,
+        ebb: &Ebb,
+        workers: &mut Workers,
+        phase: &str,
+        commands: &[String],
+        delete_pods: bool,
+        options: &Options,
+    ) -> Result<Status> {
+        let deleting = Notify::new();
+        let converge = self.converge(ebb, commands, delete_pods.then_some(&deleting), options.timeout.0);
+        let status = tokio::select! {
+            status = converge => status?,
+            Err(error) = mark_windows(workers, phase, &deleting) => return Err(error),
+        };
+        workers.tell_clients(Request::Phase("after".into())).await?;
+        note(&format!("Converged after {:.1} s", self.seconds));
+        Ok(status)
+    }
+
+    async fn converge(
+        &mut self,
+        ebb: &Ebb,
+        commands: &[String],
+        deleting: Option<&Notify>,
+        limit: Duration,
+    ) -> Result<Status> {
+        let started = Instant::now();
+        for command in commands {
+            note(&format!("ebb {command}"));
+            ebb.run(command).await?;
+        }
+        loop {
+            ensure!(
+                started.elapsed() < limit,
+                "not converged:\n{}",
+                ebb.run(&format!("status {NAME}")).await?
+            );
+            let asked = Instant::now();
+            let status = ebb.status().await;
+            self.slowest_status_seconds = self.slowest_status_seconds.max(asked.elapsed().as_secs_f64());
+            self.seconds = started.elapsed().as_secs_f64();
+            self.failed_statuses += u32::from(status.is_err());
+            if let Some(status) = status.ok().filter(|status| status.database_up) {
+                let Drain { bytes_moved, bytes_left, .. } = status.drain;
+                self.samples.push(Sample { at: self.seconds, drain: status.drain.clone() });
+                if status.converged {
+                    return Ok(status);
+                }
+                if let Some(deleting) = deleting
+                    && self.deleted_at.is_none()
+                    && (1..=bytes_moved).contains(&bytes_left)
+                {
+                    note(&format!("Deleting every pod after {:.1} s", self.seconds));
+                    self.deleted_at = Some(self.seconds);
+                    deleting.notify_one();
+                    ebb.run("delete pods --all --new-addresses").await?;
+                }
+            }
+            sleep(SAMPLE_GAP).await;
+        }
+    }
+}
+
+/// Starts a window on every client at once, so that their latencies can be merged. The deletion starts its own.
+async fn mark_windows(workers: &mut Workers, phase: &str, deleting: &Notify) -> Result<Infallible> {
+    let mut name = phase;
+    loop {
+        workers.tell_clients(Request::Phase(name.into())).await?;
+        name = if timeout(WINDOW, deleting.notified()).await.is_ok() { "deletion" } else { phase };
+    }
+}
+
+/// The members of `larger` that `smaller` lacks, and those that it has.
+fn split<'a>(larger: &'a Status, smaller: &Status) -> (Vec<&'a Member>, Vec<&'a Member>) {
+    larger.members.iter().partition(|member| smaller.members.iter().all(|other| other.name != member.name))
+}
+
+fn hosts(members: &[&Member]) -> Vec<String> {
+    members.iter().map(|member| member.host.clone()).collect()
+}

@@ -1,0 +1,139 @@
+//! A worker sends its share of the load, or on a storage host takes part in the plain copy.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use ebb::output::note;
+use ebb_check::{Bench, Distribution, Report, Workload};
+use serde::{Deserialize, Serialize};
+
+use super::plain_copy::{self, Source};
+
+pub const VERSION: u32 = 1;
+
+#[derive(Args)]
+pub struct Options {
+    /// The driver's --listen. The worker serves one run after another, until it is stopped
+    #[arg(long, value_name = "IP:PORT")]
+    driver: SocketAddr,
+    /// Send no load, and take this host's part in the plain copy
+    #[arg(long, value_name = "NAME")]
+    host: Option<String>,
+    /// A folder on the host's data disk
+    #[arg(long, default_value = ".")]
+    dir: PathBuf,
+    /// The port that the plain copy is sent from [default: any]
+    #[arg(long, default_value_t = 0, hide_default_value = true)]
+    port: u16,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Greeting {
+    pub version: u32,
+    pub host: Option<String>,
+}
+
+/// One line of JSON each. All but `Start` and `Phase` get a reply.
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    Preload { url: String, workloads: Box<[Workload; 2]> },
+    Start(String),
+    Phase(String),
+    Finish,
+    Offer { pieces: u64 },
+    Fetch { from: Vec<SocketAddr> },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    Loaded,
+    Finished(Box<Results>),
+    Offering(SocketAddr),
+    Fetched { seconds: f64 },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Results {
+    pub bulk: Report,
+    pub load: Report,
+    /// One for each of the load's phases.
+    pub distributions: Vec<Distribution>,
+}
+
+/// What a worker keeps during one run.
+struct Run<'a> {
+    options: &'a Options,
+    own_address: SocketAddr,
+    benches: Option<[Bench; 2]>,
+    source: Option<Source>,
+}
+
+pub fn run(options: &Options) -> ! {
+    let _ = rlimit::increase_nofile_limit(u64::MAX);
+    loop {
+        if let Ok(stream) = TcpStream::connect(options.driver)
+            && let Err(error) = serve(options, &stream)
+        {
+            note(&format!("the run ended: {error:#}"));
+        }
+        std::thread::sleep(Duration::from_secs(1));
+    }
+}
+
+fn serve(options: &Options, mut stream: &TcpStream) -> Result<()> {
+    let own_address = SocketAddr::new(stream.local_addr()?.ip(), options.port);
+    let mut run = Run { options, own_address, benches: None, source: None };
+    writeln!(
+        stream,
+        "{}",
+        serde_json::to_string(&Greeting { version: VERSION, host: options.host.clone() })?
+    )?;
+    for line in BufReader::new(stream).lines() {
+        if let Some(reply) = run.obey(serde_json::from_str(&line?)?).transpose() {
+            writeln!(stream, "{}", serde_json::to_string(&reply.map_err(|error| format!("{error:#}")))?)?;
+        }
+    }
+    Ok(())
+}
+
+impl Run<'_> {
+    fn obey(&mut self, request: Request) -> Result<Option<Reply>> {
+        let benches = || self.benches.as_ref().context("nothing has been loaded");
+        Ok(match request {
+            Request::Preload { url, workloads } => {
+                let [bulk, load] = *workloads;
+                let benches = self.benches.insert([Bench::connect(&url, bulk)?, Bench::connect(&url, load)?]);
+                benches.iter().try_for_each(Bench::preload)?;
+                Some(Reply::Loaded)
+            }
+            Request::Start(phase) => {
+                benches()?[1].start(&phase);
+                None
+            }
+            Request::Phase(name) => {
+                benches()?[1].mark(&name);
+                None
+            }
+            Request::Finish => {
+                let [bulk, load] = benches()?;
+                let results = Results {
+                    load: load.finish()?,
+                    distributions: load.distributions(),
+                    bulk: bulk.finish()?,
+                };
+                Some(Reply::Finished(Box::new(results)))
+            }
+            Request::Offer { pieces } => {
+                let source = self.source.insert(Source::start(&self.options.dir, self.own_address, pieces)?);
+                Some(Reply::Offering(source.address))
+            }
+            Request::Fetch { from } => {
+                Some(Reply::Fetched { seconds: plain_copy::fetch(&self.options.dir, &from)? })
+            }
+        })
+    }
+}
