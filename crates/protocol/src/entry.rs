@@ -5,11 +5,12 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::log::Position;
-use crate::slots::MAX_KEY_BYTES;
+use crate::slots::{MAX_KEY_BYTES, SLOTS, first_rank, rank_of};
 
 /// The most that the numbers in an entry take, and those in each of its effects.
 const ENTRY_OVERHEAD: usize = 36;
 const EFFECT_OVERHEAD: usize = 8;
+const SOUND: &str = "an entry is sound";
 
 /// A key's new value, or its deletion.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -18,23 +19,51 @@ pub struct Effect {
     pub value: Option<Bytes>,
 }
 
+/// A receipt's key begins with its slot, in two bytes.
+const RECEIPT_KEY_BYTES: std::ops::RangeInclusive<usize> = 3..=7;
+
+/// Where a receipt's row is in a tree, or `None` if no receipt has this key. It lies among the keys of its slot. Its
+/// hash is the inverse of the one in [`rank_of`], so a user's key with the same bytes is another row.
+pub fn receipt_rank(key: &[u8]) -> Option<u64> {
+    Some(first_rank(receipt_slot(key)?) | (!rank_of(key) & (first_rank(1) - 1)))
+}
+
+fn receipt_slot(key: &[u8]) -> Option<u16> {
+    let slot = u16::from_be_bytes(*key.first_chunk()?);
+    (RECEIPT_KEY_BYTES.contains(&key.len()) && usize::from(slot) < SLOTS).then_some(slot)
+}
+
 type BorrowedEffect<'a> = (&'a [u8], Option<&'a [u8]>);
 
 /// One atomic write. It names each key once.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     pub position: Position,
-    /// The position, the effects and the nonce, in postcard. Part of the stored format.
+    /// The position, the effects, the nonce and then any rows of receipts, in postcard. Part of the stored format.
     encoded: Bytes,
 }
 
 impl Entry {
     /// The entry that opens an epoch has no effects, and neither has a proof's.
     pub fn new(position: Position, effects: &[Effect], proof_nonce: Option<u64>) -> Self {
+        Self::with_receipts(position, effects, proof_nonce, &[])
+    }
+
+    pub fn with_receipts(
+        position: Position,
+        effects: &[Effect],
+        proof_nonce: Option<u64>,
+        receipts: &[Effect],
+    ) -> Self {
         let bytes = |effect: &Effect| effect.key.len() + effect.value.as_ref().map_or(0, Bytes::len);
-        let room = effects.iter().map(|effect| EFFECT_OVERHEAD + bytes(effect)).sum::<usize>();
+        let room =
+            effects.iter().chain(receipts).map(|effect| EFFECT_OVERHEAD + bytes(effect)).sum::<usize>();
         let mut encoded = Vec::with_capacity(ENTRY_OVERHEAD + room);
         postcard::to_io(&(position, effects, proof_nonce), &mut encoded).expect("memory takes any entry");
+        for row in receipts {
+            assert!(receipt_slot(&row.key).is_some(), "a receipt's key names its slot");
+            postcard::to_io(row, &mut encoded).expect("memory takes any entry");
+        }
         Self { position, encoded: encoded.into() }
     }
 
@@ -57,12 +86,32 @@ impl Entry {
 
     /// Keys and values are slices of the entry, not copies.
     pub fn effects(&self) -> impl Iterator<Item = Effect> {
+        self.parts().map_while(|(effect, is_receipt)| (!is_receipt).then_some(effect))
+    }
+
+    pub fn receipts(&self) -> impl Iterator<Item = Effect> {
+        self.parts().filter_map(|(effect, is_receipt)| is_receipt.then_some(effect))
+    }
+
+    /// The effects and then the receipts, each after its rank in a tree.
+    pub fn rows(&self) -> impl Iterator<Item = (u64, Effect)> {
+        self.parts().map(|(effect, is_receipt)| match is_receipt {
+            true => (receipt_rank(&effect.key).expect(SOUND), effect),
+            false => (rank_of(&effect.key), effect),
+        })
+    }
+
+    /// Each with whether it is a receipt.
+    fn parts(&self) -> impl Iterator<Item = (Effect, bool)> {
         let mut rest = &self.encoded[..];
-        let count = take(&mut rest).map_or(0, |(_, count): (Position, u32)| count);
-        (0..count).map(move |_| {
-            let (key, value): BorrowedEffect = take(&mut rest).expect("an entry is sound");
+        let (_, count): (Position, u32) = take(&mut rest).expect(SOUND);
+        (0..).map_while(move |part| {
+            if part == count {
+                take::<Option<u64>>(&mut rest).expect(SOUND);
+            }
+            let (key, value): BorrowedEffect = take(&mut rest)?;
             let slice = |part| self.encoded.slice_ref(part);
-            Effect { key: slice(key), value: value.map(slice) }
+            Some((Effect { key: slice(key), value: value.map(slice) }, part >= count))
         })
     }
 
@@ -78,7 +127,10 @@ fn read(mut encoded: &[u8]) -> Option<(Position, Option<u64>)> {
         take(&mut encoded).filter(|(key, _): &BorrowedEffect| key.len() <= MAX_KEY_BYTES)?;
     }
     let proof_nonce = take(&mut encoded)?;
-    encoded.is_empty().then_some((position, proof_nonce))
+    while !encoded.is_empty() {
+        take(&mut encoded).filter(|(key, _): &BorrowedEffect| receipt_slot(key).is_some())?;
+    }
+    Some((position, proof_nonce))
 }
 
 fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
@@ -116,6 +168,18 @@ mod tests {
         let sent: Entry = postcard::from_bytes(&postcard::to_stdvec(&entry).unwrap()).unwrap();
         assert_eq!((sent.position, sent.proof_nonce()), (POSITION, Some(7)));
         assert_eq!(sent.effects().collect::<Vec<_>>(), effects());
+    }
+
+    #[test]
+    fn receipts_follow_the_older_form_and_are_no_effects() {
+        let receipt = Effect { key: Bytes::from_static(b"\x01\x02\x00"), value: Some("r".into()) };
+        let entry = Entry::with_receipts(POSITION, &effects(), None, std::slice::from_ref(&receipt));
+        let older = Entry::new(POSITION, &effects(), None);
+        assert_eq!(entry.encoded(), &[older.encoded(), &b"\x03\x01\x02\x00\x01\x01r"[..]].concat());
+        assert!(Entry::is_sound(entry.encoded()) && entry.effects().eq(effects()));
+        let (rank, row) = entry.rows().nth(2).unwrap();
+        assert!(crate::slots::slot_of_rank(rank) == Some(0x102) && rank != rank_of(&row.key));
+        assert!(entry.receipts().eq([receipt]));
     }
 
     #[test]

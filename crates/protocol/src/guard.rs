@@ -24,6 +24,14 @@ pub enum Guard {
     SoleWitnessWaits,
     CensusAtRestart,
     IdsPassedOver,
+    Receipts,
+    LateCopies,
+    ForgottenSessions,
+    DoubtIsNoRefusal,
+    Predecessors,
+    ReadsBeforeWrites,
+    LoneRefusals,
+    RedirectFence,
 }
 
 impl Guard {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::EpochNumber;
-pub use crate::entry::{Effect, Entry};
+pub use crate::entry::{Effect, Entry, receipt_rank};
 
 /// Names one entry. Two logs that hold the same position agree on everything up to it.
 /// The greater position belongs to the better log. The default is the empty log's.

@@ -20,6 +20,37 @@ pub trait Keys {
     fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, Damage>;
 }
 
+/// The same, with the receipts of the requests that have run.
+pub trait Receipts: Keys {
+    fn recall(&mut self, stamp: &Stamp) -> Result<Recall, Damage>;
+    /// Records a numbered request that is [`Recall::Due`], atomically with its writes. Nothing may fail after this.
+    /// With no receipt, it only drops those that are no longer needed.
+    fn keep(&mut self, stamp: &Stamp, turn: Turn, receipt: Option<&Receipt>) -> Result<(), Damage>;
+}
+
+/// What a shard knows of a stamped request.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Recall {
+    /// It may run now.
+    Due,
+    Ran(Receipt),
+    /// The request that it must follow has not run.
+    Early,
+    /// A later request has run, so its gateway has its answer or has given it up.
+    Superseded,
+    /// The slot will never take another request of this session, and knows of none past this generation.
+    Forgotten {
+        newest: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Receipt {
+    /// Encoded for the client.
+    Reply(Bytes),
+    NoRoom,
+}
+
 /// An atomic request on the keys of one slot. It runs again if an epoch change discards its effects.
 pub trait Operation {
     type Reply;
@@ -27,6 +58,11 @@ pub trait Operation {
     fn slot(&self) -> u16;
     fn may_write(&self) -> bool;
     fn run(&self, keys: &mut dyn Keys) -> Result<Self::Reply, Damage>;
+
+    /// What a primary calls. An operation that may arrive twice uses the receipts around [`Self::run`].
+    fn run_once(&self, shard: &mut dyn Receipts) -> Result<Self::Reply, Damage> {
+        self.run(shard)
+    }
 }
 
 /// Only `Done` and `Uncertain` can have taken effect.

@@ -84,6 +84,8 @@ pub trait Store {
 
     /// Committed values of a full replica.
     fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage>;
+    /// The same for a row of receipts, which no key can name, and which scans and counts of keys leave out.
+    fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage>;
     /// About `limit` live keys at or after a [`crate::slots::rank_of`], never splitting one rank.
     fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage>;
 

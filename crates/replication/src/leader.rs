@@ -74,7 +74,7 @@ impl Leader {
             wants_round: false,
             wants_commit_shared: false,
         };
-        leader.append(local, Vec::new(), None);
+        leader.append(local, Vec::new(), None, &[]);
         let mut parts: Vec<_> =
             leader.epoch.replicas.iter().map(|replica| (*replica, Part::Replica)).collect();
         if let Some(old) =
@@ -110,7 +110,7 @@ impl Leader {
         self.epoch = proposal.epoch.clone();
         self.stage = Stage::Escorted { old_primary: local.me };
         self.proofs.clear();
-        let start = Position { epoch: self.term.epoch, index: self.append(local, Vec::new(), None) };
+        let start = Position { epoch: self.term.epoch, index: self.append(local, Vec::new(), None, &[]) };
         self.activation = Activation { start, inherited: Some(last) };
         for other in &mut self.others {
             let part = match self.epoch.replica(other.member) {
@@ -175,17 +175,17 @@ impl Leader {
         waiters: &mut Waiters<O>,
         request: Request<O>,
     ) {
-        let mut view = View::new(self.term.shard, &mut local.store, &self.overlay);
-        let Ok(reply) = request.operation.run(&mut view) else {
+        let mut view = View::new(self.term.shard, &mut local.store, &mut self.overlay);
+        let Ok(reply) = request.operation.run_once(&mut view) else {
             return local.reply(request.ticket, Outcome::TryAgain(DAMAGED));
         };
         local.value_bytes_read += view.bytes_read;
-        let (effects, observed) = view.finish();
-        let (index, round) = if effects.is_empty() {
+        let (effects, receipts, observed) = view.finish();
+        let (index, round) = if effects.is_empty() && receipts.is_empty() {
             self.wants_round = true;
             (if Guard::CommittedReplies.holds() { observed } else { 0 }, self.round + 1)
         } else {
-            (self.append(local, effects, None), 0)
+            (self.append(local, effects, None, &receipts), 0)
         };
         waiters.push(self.term.epoch, Waiter { request, reply, index, round });
     }
@@ -193,7 +193,7 @@ impl Leader {
     pub fn prove<S: Store, R>(&mut self, local: &mut Local<S, R>, nonce: u64) {
         let can_prove = self.stage == Stage::Active && self.epoch.takes_writes();
         if can_prove && self.proofs.iter().all(|proof| proof.nonce != nonce) {
-            let index = self.append(local, Vec::new(), Some(nonce));
+            let index = self.append(local, Vec::new(), Some(nonce), &[]);
             let replicas = self.epoch.replicas.iter().map(|replica| replica.member).collect();
             self.proofs.push(Proof::new(nonce, index, replicas, local.now));
         }
@@ -204,9 +204,11 @@ impl Leader {
         local: &mut Local<S, R>,
         effects: Vec<Effect>,
         proof_nonce: Option<u64>,
+        receipts: &[Effect],
     ) -> u64 {
         let index = local.log(self.term.shard).last().index + 1;
-        let entry = Entry::new(Position { epoch: self.term.epoch, index }, &effects, proof_nonce);
+        let position = Position { epoch: self.term.epoch, index };
+        let entry = Entry::with_receipts(position, &effects, proof_nonce, receipts);
         self.overlay.add(index, effects);
         local.store.append(self.term.shard, &[entry]);
         index

@@ -6,15 +6,18 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use bytes::Bytes;
 use ebb_protocol::ShardId;
 use ebb_protocol::log::Effect;
-use ebb_protocol::operation::Keys;
+use ebb_protocol::operation::{self, Keys, Recall, Receipt, Stamp, Turn};
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{Damage, KeyPage, Store};
+
+use crate::receipts::Receipts;
 
 #[derive(Default)]
 pub(crate) struct Overlay {
     /// Each key's latest value, and the index of the entry that wrote it.
     latest: HashMap<Bytes, (u64, Option<Bytes>)>,
     written: VecDeque<(u64, Bytes)>,
+    receipts: Receipts,
 }
 
 impl Overlay {
@@ -41,20 +44,52 @@ impl Overlay {
 pub(crate) struct View<'a, S> {
     shard: ShardId,
     store: &'a mut S,
-    overlay: &'a Overlay,
+    overlay: &'a mut Overlay,
     writes: BTreeMap<Bytes, Option<Bytes>>,
+    receipts: Vec<Effect>,
     observed: u64,
     pub bytes_read: usize,
 }
 
 impl<'a, S: Store> View<'a, S> {
-    pub fn new(shard: ShardId, store: &'a mut S, overlay: &'a Overlay) -> Self {
-        Self { shard, store, overlay, writes: BTreeMap::new(), observed: 0, bytes_read: 0 }
+    pub fn new(shard: ShardId, store: &'a mut S, overlay: &'a mut Overlay) -> Self {
+        Self {
+            shard,
+            store,
+            overlay,
+            writes: BTreeMap::new(),
+            receipts: Vec::new(),
+            observed: 0,
+            bytes_read: 0,
+        }
     }
 
-    /// The operation's effects, and the last uncommitted entry that it saw (0 for none).
-    pub fn finish(self) -> (Vec<Effect>, u64) {
-        (self.writes.into_iter().map(|(key, value)| Effect { key, value }).collect(), self.observed)
+    /// The operation's effects and receipts, and the last uncommitted entry that it saw (0 for none).
+    pub fn finish(self) -> (Vec<Effect>, Vec<Effect>, u64) {
+        let effects = self.writes.into_iter().map(|(key, value)| Effect { key, value }).collect();
+        (effects, self.receipts, self.observed)
+    }
+
+    fn last_index(&self) -> u64 {
+        self.store.state(self.shard).log.last().index
+    }
+}
+
+impl<S: Store> operation::Receipts for View<'_, S> {
+    fn recall(&mut self, stamp: &Stamp) -> Result<Recall, Damage> {
+        // What it learns may rest on any entry so far, and so must not be told until they are all committed.
+        self.observed = self.last_index();
+        let recall = self.overlay.receipts.recall(self.store, self.shard, stamp)?;
+        if let Recall::Ran(Receipt::Reply(reply)) = &recall {
+            self.bytes_read += reply.len();
+        }
+        Ok(recall)
+    }
+
+    fn keep(&mut self, stamp: &Stamp, turn: Turn, receipt: Option<&Receipt>) -> Result<(), Damage> {
+        let entry = (self.shard, self.last_index() + 1);
+        self.receipts = self.overlay.receipts.keep(self.store, entry, (*stamp, turn), receipt)?;
+        Ok(())
     }
 }
 

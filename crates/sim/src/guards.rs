@@ -24,6 +24,14 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::WitnessReachesActivation => vec![Fault::Scheme(Scheme::OldAndEmptyWitnesses)],
         Guard::BootIds | Guard::ConfirmingRound => vec![Fault::Scheme(Scheme::DeposedPrimary)],
         Guard::FencedDrop => vec![Fault::Scheme(Scheme::LateMap)],
+        Guard::Receipts
+        | Guard::LateCopies
+        | Guard::ForgottenSessions
+        | Guard::DoubtIsNoRefusal
+        | Guard::Predecessors
+        | Guard::ReadsBeforeWrites
+        | Guard::LoneRefusals
+        | Guard::RedirectFence => vec![Fault::Crash(Reach::Member), Fault::Partition(Reach::Member)],
         Guard::CommittedTrees => vec![Fault::Partition(Reach::Member)],
         Guard::CommittedReplies => vec![Fault::HangDisk, Fault::PowerLoss(Reach::Everything)],
         Guard::ActivationBeforeServing

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::io;
 
 use bytes::Bytes;
-use ebb_protocol::log::{Entry, Position};
+use ebb_protocol::log::{Entry, Position, receipt_rank};
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{Damage, KeyPage, ReplicaState, ReplicaUsage, Store, SyncId};
 use ebb_protocol::{BootId, DiskId, ShardId};
@@ -84,7 +84,7 @@ impl Replica {
     fn apply_after(&mut self, index: u64) {
         if !self.state.log_only {
             let committed = self.offset(index)..self.offset(self.state.committed);
-            self.entries.range(committed).for_each(|entry| self.tree.apply(entry.effects()));
+            self.entries.range(committed).for_each(|entry| self.tree.apply(entry));
         }
     }
 
@@ -349,6 +349,11 @@ impl Store for MemoryStore {
 
     fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
         Ok(self.tree(shard)?.get(rank_of(key), key).flatten())
+    }
+
+    fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+        let tree = self.tree(shard)?;
+        Ok(receipt_rank(key).and_then(|rank| tree.get(rank, key).flatten()))
     }
 
     fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {

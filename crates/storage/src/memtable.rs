@@ -4,8 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use bytes::Bytes;
-use ebb_protocol::log::Effect;
-use ebb_protocol::slots::rank_of;
+use ebb_protocol::log::{Effect, Entry, receipt_rank};
 use ebb_protocol::store::KeyPage;
 use hashbrown::HashTable;
 
@@ -18,6 +17,11 @@ pub struct Row {
 }
 
 impl Row {
+    /// It is stored and copied like any row, but is no key of the users'.
+    pub fn is_receipt(&self) -> bool {
+        receipt_rank(&self.key) == Some(self.rank)
+    }
+
     pub fn bytes(&self) -> u64 {
         (self.key.len() + self.value.as_ref().map_or(0, Bytes::len)) as u64
     }
@@ -46,22 +50,25 @@ pub struct Memtable {
     places: HashTable<Place>,
     /// Of the keys and values held now.
     pub bytes: u64,
+    /// Of the users' keys.
     pub deletions: u64,
+    receipts: u64,
 }
 
 impl Memtable {
-    pub fn apply(&mut self, effects: impl Iterator<Item = Effect>) {
-        for Effect { key, value } in effects {
-            let row = Row { rank: rank_of(&key), key, value };
+    pub fn apply(&mut self, entry: &Entry) {
+        for (rank, Effect { key, value }) in entry.rows() {
+            let row = Row { rank, key, value };
             self.bytes += row.bytes();
-            self.deletions += u64::from(row.value.is_none());
+            self.deletions += u64::from(row.value.is_none() && !row.is_receipt());
             if let Some(place) = self.find(row.rank, &row.key) {
                 let old = std::mem::replace(&mut self.rows[place], row);
                 self.bytes -= old.bytes();
-                self.deletions -= u64::from(old.value.is_none());
+                self.deletions -= u64::from(old.value.is_none() && !old.is_receipt());
             } else {
                 let place = Place { tag: row.rank as u32, row: self.rows.len() as u32 };
                 self.places.insert_unique(Place::hash(place.tag), place, |place| Place::hash(place.tag));
+                self.receipts += u64::from(row.is_receipt());
                 self.rows.push(row);
             }
         }
@@ -91,11 +98,11 @@ impl Memtable {
     }
 
     pub fn live_keys(&self) -> u64 {
-        self.rows.len() as u64 - self.deletions
+        self.rows.len() as u64 - self.deletions - self.receipts
     }
 }
 
-/// So that a stretch of deleted keys can't make one call slow.
+/// So that a stretch of deleted keys or receipts can't make one call slow.
 const MAX_DELETIONS_IN_A_PAGE: usize = 10_000;
 
 /// The first page of rows that are in order and name each key once.
@@ -112,8 +119,8 @@ pub fn page<E>(rows: impl Iterator<Item = Result<Row, E>>, limit: usize) -> Resu
         }
         last_rank = Some(row.rank);
         match row.value {
-            Some(_) => page.keys.push(row.key),
-            None => deletions += 1,
+            Some(_) if !row.is_receipt() => page.keys.push(row.key),
+            _ => deletions += 1,
         }
     }
     Ok(page)

@@ -7,6 +7,8 @@
 
 use std::collections::VecDeque;
 
+use ebb_protocol::guard::Guard;
+
 use super::RequestId;
 
 #[derive(Default)]
@@ -30,11 +32,12 @@ impl Lane {
 
     /// The next request that may be sent, and whether it needs a number.
     pub fn admit(&mut self) -> Option<(RequestId, bool)> {
-        if self.queued_writes > 0 && !self.reads.is_empty() {
+        let is_ordered = Guard::ReadsBeforeWrites.holds();
+        if self.queued_writes > 0 && !self.reads.is_empty() && is_ordered {
             return None;
         }
         let (id, may_write) = self.queued.pop_front()?;
-        let needs_number = may_write || self.queued_writes > 0;
+        let needs_number = may_write || (self.queued_writes > 0 && is_ordered);
         self.queued_writes -= usize::from(may_write);
         if !needs_number {
             self.reads.push_back(id);

@@ -25,6 +25,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use ebb_protocol::guard::Guard;
 use ebb_protocol::operation::{HOLD, Operation, Session};
 use ebb_protocol::{MemberId, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -227,6 +228,11 @@ impl<O: Operation + Serialize> Forwarder<O> {
         self.are_routes_stale = true;
     }
 
+    /// Whether the member owes no answer, so that closing its link would put nothing in doubt.
+    pub fn is_link_idle(&self, member: MemberId) -> bool {
+        self.links.get(&member).is_none_or(|link| link.due().is_none())
+    }
+
     pub fn link_opened(&mut self, member: MemberId) {
         self.links.entry(member).or_default().opened(self.now);
         self.retry_streams(|stream| stream.is_behind && stream.member == Some(member));
@@ -270,7 +276,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 if request.generation == stream.generation {
                     stream.generation = stream.generation.max(newest).saturating_add(1);
                 }
-                if request.copies_in_doubt > 0 {
+                if request.copies_in_doubt > 0 && Guard::ForgottenSessions.holds() {
                     let reply = if request.is_in_doubt() { Reply::Uncertain } else { dropped(NO_ANSWER) };
                     return self.finish(id, reply);
                 }
@@ -479,9 +485,9 @@ impl<O: Operation + Serialize> Forwarder<O> {
         let reason = self.streams.get(&request.slot).and_then(|stream| stream.trouble.as_deref());
         let reason = reason.unwrap_or(NO_ANSWER);
         let is_lone = request.work.as_ref().is_some_and(|work| self.clients[&work.client].lone == Some(id));
-        let reply = if request.is_in_doubt() {
+        let reply = if request.is_in_doubt() && Guard::DoubtIsNoRefusal.holds() {
             Reply::Uncertain
-        } else if is_lone {
+        } else if is_lone || !Guard::LoneRefusals.holds() {
             Reply::ClusterDown(reason.into())
         } else {
             dropped(reason)

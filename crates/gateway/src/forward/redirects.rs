@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 
+use ebb_protocol::guard::Guard;
 use ebb_protocol::operation::Operation;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
@@ -44,7 +45,7 @@ impl Redirects {
             let hash = xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(operation).expect("memory takes it"));
             let fence = self.fences.entry(slot).or_default();
             // The slot is back. Until the client shows that it has read its `MOVED`, it gets more, to this address.
-            if !is_elsewhere && (is_lone || fence.contains(&hash)) {
+            if !is_elsewhere && (is_lone || fence.contains(&hash) || !Guard::RedirectFence.holds()) {
                 self.fences.remove(&slot);
                 continue;
             }

@@ -34,7 +34,8 @@ pub fn check_manifest(Manifest { state, flushed, runs, spills }: &Manifest) -> i
     let (base, last) = (state.log.base, state.log.last());
     let mut steps = std::iter::once(&base).chain(&state.log.ends).zip(&state.log.ends);
     let last_index = |spill: &TableMeta| spill.first_rank.saturating_add(spill.rows - 1);
-    let is_spill = |spill: &TableMeta| is_table(spill) && last_index(spill) <= state.committed;
+    let is_spill =
+        |spill: &TableMeta| is_table(spill) && spill.rows > 0 && last_index(spill) <= state.committed;
     let is_possible = steps
         .all(|(earlier, later)| earlier.index < later.index && earlier.epoch <= later.epoch)
         && last.index < LARGEST_COUNT
@@ -59,7 +60,7 @@ fn is_shadow(shadow: Shadow) -> bool {
 }
 
 fn is_table(table: &TableMeta) -> bool {
-    (1..LARGEST_COUNT).contains(&table.rows) && table.deletions <= table.rows && table.bytes < LARGEST_COUNT
+    table.rows < LARGEST_COUNT && table.deletions <= table.rows && table.bytes < LARGEST_COUNT
 }
 
 #[cfg(test)]

@@ -38,7 +38,7 @@ impl Shadow {
                 let probe = table_of(&same_table[0]).prober()?;
                 for &(row, weight) in same_table {
                     match probe(&TableKey::new(row.rank, &row.key))? {
-                        Some(Some(value)) => shadow.add(weight, row.key.len() + value.len()),
+                        Some(Some(value)) => shadow.add(weight, row, value.len()),
                         Some(None) => {}
                         None => unfound.push((row, weight)),
                     }
@@ -48,9 +48,9 @@ impl Shadow {
         Ok(shadow)
     }
 
-    fn add(&mut self, rows: u64, row_bytes: usize) {
-        self.rows += rows;
-        self.bytes += rows * (ROW_OVERHEAD_BYTES + row_bytes as u64);
+    fn add(&mut self, rows: u64, row: &Row, old_value_bytes: usize) {
+        self.rows += if row.is_receipt() { 0 } else { rows };
+        self.bytes += rows * (ROW_OVERHEAD_BYTES + (row.key.len() + old_value_bytes) as u64);
     }
 
     /// What is left for a merge's output: its inputs' shadows, less the part that fell on each other.

@@ -1,7 +1,8 @@
 //! What replication calls.
 
 use bytes::Bytes;
-use ebb_protocol::log::{Entry, Position};
+use ebb_protocol::log::{Entry, Position, receipt_rank};
+use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{Damage, KeyPage, ReplicaState, ReplicaUsage, Store, SyncId};
 use ebb_protocol::{BootId, DiskId, ShardId};
 
@@ -117,7 +118,12 @@ impl Store for DiskStore {
     }
 
     fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
-        self.read(shard, |tree, temperature| tree.get(key, temperature))
+        self.read(shard, |tree, temperature| tree.get(rank_of(key), key, temperature))
+    }
+
+    fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+        let Some(rank) = receipt_rank(key) else { return Ok(None) };
+        self.read(shard, |tree, temperature| tree.get(rank, key, temperature))
     }
 
     fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {

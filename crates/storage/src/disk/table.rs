@@ -36,6 +36,7 @@ pub struct TableMeta {
     /// Of the file's last [`TAIL_BYTES`]. `lsm-tree` allocates by a count in them before it checks them.
     pub tail_checksum: u64,
     pub first_rank: u64,
+    /// These two leave receipts out.
     pub rows: u64,
     pub deletions: u64,
 }
@@ -307,9 +308,11 @@ impl TableWriter {
         open.index_bytes += index_bytes(&row);
         let meta = &mut open.table.meta;
         let kind = if row.value.is_some() { ValueType::Value } else { ValueType::Tombstone };
+        if !row.is_receipt() {
+            meta.rows += 1;
+            meta.deletions += u64::from(kind == ValueType::Tombstone);
+        }
         let value = row.value.unwrap_or_default();
-        meta.rows += 1;
-        meta.deletions += u64::from(kind == ValueType::Tombstone);
         meta.bytes += (RANK_BYTES + row.key.len() + value.len()) as u64;
         open.last_rank = row.rank;
         // Which run a row is in decides its age, so every row has sequence number 0.

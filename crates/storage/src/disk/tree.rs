@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::KeyPage;
 use serde::{Deserialize, Serialize};
 
@@ -56,7 +55,7 @@ impl Run {
 
     /// About how much a merge of this run with all older ones would free.
     fn garbage(&self) -> u64 {
-        let share_of_deletions = self.deletions as f64 / (self.values + self.deletions) as f64;
+        let share_of_deletions = self.deletions as f64 / (self.values + self.deletions).max(1) as f64;
         let deletion_bytes =
             (self.deletions * 4 * ROW_OVERHEAD_BYTES).min((self.bytes as f64 * share_of_deletions) as u64);
         self.shadow.bytes + deletion_bytes
@@ -97,12 +96,11 @@ impl Tree {
         if self.memtables.first().is_none_or(|newest| Arc::strong_count(newest) > 1) {
             self.memtables.insert(0, Arc::default());
         }
-        Arc::make_mut(&mut self.memtables[0]).apply(entry.effects());
+        Arc::make_mut(&mut self.memtables[0]).apply(&entry);
         stored.head().cost
     }
 
-    pub fn get(&self, key: &[u8], temperature: &Temperature) -> Result<Option<Bytes>, BadTable> {
-        let rank = rank_of(key);
+    pub fn get(&self, rank: u64, key: &[u8], temperature: &Temperature) -> Result<Option<Bytes>, BadTable> {
         if let Some(value) = self.memtables.iter().find_map(|memtable| memtable.get(rank, key)) {
             return Ok(value);
         }

@@ -1,0 +1,210 @@
+//! A primary's view of its shard's receipts, by which a request that a gateway sends many times runs once.
+//!
+//! A receipt holds a request's number and reply. It is a row of the shard's tree that no key can name, and is
+//! written in the request's own entry. So it is wherever the write is: in the log, the files and every copy. Rows
+//! belong to slots, and would go with them if a shard were split.
+//!
+//! Each slot has a row that lists its sessions. A session's receipts are in *cells*, and a new one overwrites a cell
+//! whose answer the gateway has, so there are as many as it ever had requests open on that slot at once.
+//!
+//! A slot keeps only its highest sessions. Once the list is full its lowest entry can only rise, so a session that was
+//! dropped is never taken for a new one, and none of its requests runs again.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+
+use bytes::{BufMut, Bytes};
+use ebb_protocol::ShardId;
+use ebb_protocol::guard::Guard;
+use ebb_protocol::log::Effect;
+use ebb_protocol::operation::{Recall, Receipt, Session, Stamp, Turn};
+use ebb_protocol::store::{Damage, Store};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+/// For each slot.
+pub const SESSIONS: usize = 64;
+/// In a key, in place of a session's place in the list.
+const LIST: u8 = u8::MAX;
+/// The reply to most writes, which is stored as one bit.
+const OK: &[u8] = b"+OK\r\n";
+
+/// Part of the stored format, as are the keys and [`encode`].
+#[derive(Serialize, Deserialize)]
+enum StoredList {
+    V1(Vec<Session>),
+}
+
+/// Includes uncommitted entries, so it must not outlive the primary's log.
+#[derive(Default)]
+pub(crate) struct Receipts {
+    slots: FxHashMap<u16, Vec<Listed>>,
+}
+
+struct Listed {
+    session: Session,
+    /// By rising number. `None` until they are needed.
+    cells: Option<VecDeque<Cell>>,
+}
+
+#[derive(Clone, Copy)]
+struct Cell {
+    place: u32,
+    number: u64,
+    /// The entry that wrote it, or 0 if it was read from the tree.
+    index: u64,
+}
+
+impl Receipts {
+    pub fn recall<S: Store>(
+        &mut self,
+        store: &mut S,
+        shard: ShardId,
+        stamp: &Stamp,
+    ) -> Result<Recall, Damage> {
+        let list = self.list(store, shard, stamp.slot)?;
+        let mut last = 0;
+        if let Some(seat) = list.iter().position(|listed| listed.session == stamp.session) {
+            let cells = list[seat].cells(store, shard, stamp.slot, seat)?;
+            last = cells.back().map_or(0, |cell| cell.number);
+            if let Some(Turn { number, .. }) = stamp.turn
+                && number <= last
+                && Guard::Receipts.holds()
+            {
+                let Ok(found) = cells.binary_search_by_key(&number, |cell| cell.number) else {
+                    return Ok(if Guard::LateCopies.holds() { Recall::Superseded } else { Recall::Due });
+                };
+                let Cell { place, index, .. } = cells[found];
+                return read(store, shard, &key(stamp.slot, seat as u8, place), index).map(Recall::Ran);
+            }
+        } else if stamp.turn.is_some()
+            && list.len() >= SESSIONS
+            && list.iter().all(|listed| listed.session > stamp.session)
+        {
+            let newest = list.iter().map(|listed| listed.session.generation).max();
+            return Ok(Recall::Forgotten { newest: newest.expect("the list is full") });
+        }
+        Ok(if stamp.after > last && Guard::Predecessors.holds() { Recall::Early } else { Recall::Due })
+    }
+
+    /// The rows that record a request which is due, and which must go into the log as entry `index`. With no receipt,
+    /// it drops all the others if it can.
+    pub fn keep<S: Store>(
+        &mut self,
+        store: &mut S,
+        (shard, index): (ShardId, u64),
+        (Stamp { slot, session, .. }, turn): (Stamp, Turn),
+        receipt: Option<&Receipt>,
+    ) -> Result<Vec<Effect>, Damage> {
+        let mut rows = Vec::with_capacity(1);
+        let list = self.list(store, shard, slot)?;
+        let known = list.iter().position(|listed| listed.session == session);
+        if known.is_none() && list.len() < SESSIONS {
+            list.push(Listed { session, cells: Some(VecDeque::new()) });
+        }
+        let lowest = || (0..list.len()).min_by_key(|&seat| list[seat].session).expect("the list is full");
+        let seat = known.or_else(|| list.iter().position(|it| it.session == session)).unwrap_or_else(lowest);
+        let cells = list[seat].cells(store, shard, slot, seat)?;
+        let is_answered = |cell: &Cell| cell.number < turn.oldest_open;
+        if known.is_none() || (receipt.is_none() && cells.back().is_some_and(is_answered)) {
+            let others = cells.drain(..).filter(|cell| cell.place > 0);
+            rows.extend(others.map(|cell| Effect { key: key(slot, seat as u8, cell.place), value: None }));
+        }
+        let place =
+            cells.pop_front_if(|cell| is_answered(cell)).map_or(cells.len() as u32, |cell| cell.place);
+        cells.push_back(Cell { place, number: turn.number, index });
+        rows.push(Effect { key: key(slot, seat as u8, place), value: Some(encode(turn.number, receipt)) });
+        if known.is_none() {
+            list[seat].session = session;
+            let stored = StoredList::V1(list.iter().map(|listed| listed.session).collect());
+            let stored = postcard::to_stdvec(&stored).expect("memory takes any list");
+            rows.push(Effect { key: key(slot, LIST, 0), value: Some(stored.into()) });
+        }
+        Ok(rows)
+    }
+
+    fn list<S: Store>(
+        &mut self,
+        store: &mut S,
+        shard: ShardId,
+        slot: u16,
+    ) -> Result<&mut Vec<Listed>, Damage> {
+        let unread = match self.slots.entry(slot) {
+            Entry::Occupied(list) => return Ok(list.into_mut()),
+            Entry::Vacant(unread) => unread,
+        };
+        let StoredList::V1(sessions) = match store.receipt(shard, &key(slot, LIST, 0))? {
+            Some(stored) => postcard::from_bytes(&stored).map_err(|_| malformed(shard))?,
+            None => StoredList::V1(Vec::new()),
+        };
+        Ok(unread.insert(sessions.into_iter().map(|session| Listed { session, cells: None }).collect()))
+    }
+}
+
+impl Listed {
+    fn cells<S: Store>(
+        &mut self,
+        store: &mut S,
+        shard: ShardId,
+        slot: u16,
+        seat: usize,
+    ) -> Result<&mut VecDeque<Cell>, Damage> {
+        if self.cells.is_none() {
+            let mut cells = Vec::new();
+            while let Some(stored) = store.receipt(shard, &key(slot, seat as u8, cells.len() as u32))? {
+                let (number, _) = decode(&stored).ok_or_else(|| malformed(shard))?;
+                cells.push(Cell { place: cells.len() as u32, number, index: 0 });
+            }
+            cells.sort_unstable_by_key(|cell| cell.number);
+            self.cells = Some(cells.into());
+        }
+        Ok(self.cells.get_or_insert_default())
+    }
+}
+
+/// A row, as entry `index` left it.
+fn read<S: Store>(store: &mut S, shard: ShardId, key: &[u8], index: u64) -> Result<Receipt, Damage> {
+    let stored = if index > store.state(shard).committed {
+        let entries = store.entries(shard, index, 0)?;
+        entries.first().and_then(|entry| entry.receipts().find(|row| row.key == key)?.value)
+    } else {
+        store.receipt(shard, key)?
+    };
+    stored.and_then(|stored| Some(decode(&stored)?.1)).ok_or_else(|| malformed(shard))
+}
+
+/// The slot, the session's place in the list, and the cell's place without its leading zeros.
+fn key(slot: u16, seat: u8, place: u32) -> Bytes {
+    let place = &place.to_be_bytes()[place.leading_zeros() as usize / 8..];
+    [&slot.to_be_bytes()[..], &[seat], place].concat().into()
+}
+
+/// One number, whose two low bits say what follows.
+fn encode(number: u64, receipt: Option<&Receipt>) -> Bytes {
+    let (kind, reply) = match receipt {
+        Some(Receipt::Reply(reply)) if reply != OK => (1, &reply[..]),
+        Some(Receipt::NoRoom) => (2, &[][..]),
+        _ => (0, &[][..]),
+    };
+    let mut head = [0; 10];
+    let head = postcard::to_slice(&(number << 2 | kind), &mut head).expect("it fits any number");
+    let mut stored = Vec::with_capacity(head.len() + reply.len());
+    stored.put_slice(head);
+    stored.put_slice(reply);
+    stored.into()
+}
+
+fn decode(stored: &Bytes) -> Option<(u64, Receipt)> {
+    let (head, reply) = postcard::take_from_bytes::<u64>(stored).ok()?;
+    let receipt = match head & 3 {
+        0 => Receipt::Reply(Bytes::from_static(OK)),
+        1 => Receipt::Reply(stored.slice_ref(reply)),
+        2 => Receipt::NoRoom,
+        _ => return None,
+    };
+    Some((head >> 2, receipt))
+}
+
+fn malformed(shard: ShardId) -> Damage {
+    Damage { shard, cause: "a receipt is missing or malformed".into() }
+}
