@@ -28,7 +28,10 @@ impl Situation<'_> {
 
     fn hindrance(&self) -> Option<(Hindrance, String)> {
         if let Some(impasse) = self.impasse() {
-            return Some((Hindrance::Impasse, impasse));
+            return Some((
+                if self.has_sole_witness() { Hindrance::SoleWitness } else { Hindrance::Impasse },
+                impasse,
+            ));
         }
         let reads_only = self.active().is_some_and(|epoch| !epoch.takes_writes());
         if let zones @ ..COPIES = self.roster.live_zones()

@@ -2,6 +2,7 @@
 
 use ebb_protocol::admin::{AdminReply, Refusal, ShardAtRisk};
 use ebb_protocol::control::Obstacle;
+use ebb_protocol::map::Replica;
 use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId};
 
 use crate::command::{Salvage, Step};
@@ -51,16 +52,16 @@ impl Situation<'_> {
         }
     }
 
-    /// The only replica that still has the active epoch's log and files, if the others are up and have lost theirs.
-    fn sole_witness(&self) -> Option<MemberId> {
-        let start = self.record.active.as_ref()?.activation.start;
-        let mut witnesses = Vec::new();
-        for replica in self.replicas() {
-            let has_same_disk = self.roster.session(replica.member)?.start.disk == replica.disk;
-            let has_log = self.known.holders.get(&replica.member).is_some_and(|holder| holder.last >= start);
-            witnesses.extend((has_same_disk && has_log).then_some(replica.member));
-        }
-        witnesses.pop().filter(|witness| witnesses.is_empty() && self.has_files(*witness))
+    /// Whether the primary found too few witnesses, though every replica is up and one has the files and the log.
+    pub fn has_sole_witness(&self) -> bool {
+        let Some(active) = &self.record.active else { return false };
+        let is_witness = |replica: &Replica| {
+            self.roster.session(replica.member).is_some_and(|session| session.start.disk == replica.disk)
+                && self.is_current(replica.member)
+        };
+        matches!(self.known.attempt.obstacle, Some(Obstacle::NoWitness { .. }))
+            && active.epoch.replicas.iter().all(|replica| self.roster.is_up(replica.member))
+            && active.epoch.replicas.iter().filter(|replica| is_witness(replica)).count() == 1
     }
 
     /// Why the shard can't start a new epoch safely with the members that are up.
@@ -83,12 +84,12 @@ impl Situation<'_> {
         let lacks = match (self.best_primary(), &self.known.attempt.obstacle) {
             (None, _) => "no full copy is on a member that is up",
             (_, Some(Obstacle::NoWitness { silent })) if self.record.proposed.is_some() => {
-                if let Some(witness) = self.sole_witness() {
-                    return Some(format!(
-                        "only {} still has its copy, and after a reboot nothing shows that its disk is current; \
-                         going on from it loses nothing unless that disk is an old copy",
-                        list_members(&[witness])
-                    ));
+                if self.has_sole_witness() {
+                    return Some(
+                        "one copy is left, and since its host rebooted nothing shows that its disk is current; \
+                         going on from it loses nothing unless that disk is an old copy"
+                            .into(),
+                    );
                 }
                 return Some(format!("too few replicas can vouch for the latest writes; {}", needs(silent)));
             }

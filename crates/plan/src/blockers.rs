@@ -33,7 +33,7 @@ pub fn harmful(world: &World) -> Vec<Wait> {
 
 fn harm_of(kind: Hindrance) -> Harm {
     match kind {
-        Hindrance::Impasse => Harm::Data,
+        Hindrance::Impasse | Hindrance::SoleWitness => Harm::Data,
         Hindrance::TooFewZones | Hindrance::CatchingUp | Hindrance::Full => Harm::Writes,
         _ => Harm::Delay,
     }
@@ -55,6 +55,7 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
             text += " (`ebb recover` goes on without, and may lose writes)";
             Some(format!("ebb recover {name} --dry-run"))
         }),
+        Hindrance::SoleWitness => Some(format!("ebb recover {name} --dry-run")),
         Hindrance::TooFewZones => revive(world, &down).or_else(|| Some("ebb get hosts".into())),
         Hindrance::NoRoom => {
             text += "; raise volumeSize, add members or free disk space";

@@ -129,7 +129,13 @@ fn last_known(world: &World, last_seen: Option<&Observation>, copied: u64) -> (u
 
 /// Some of what is left won't move until something else happens, so no time can be given.
 fn is_held(world: &World) -> bool {
-    let holds = [Hindrance::Impasse, Hindrance::TooFewZones, Hindrance::NoRoom, Hindrance::Paused];
+    let holds = [
+        Hindrance::Impasse,
+        Hindrance::SoleWitness,
+        Hindrance::TooFewZones,
+        Hindrance::NoRoom,
+        Hindrance::Paused,
+    ];
     let is_changing = world.running_operation().is_some() || world.has_new_request();
     (world.cluster.requests.paused && is_changing)
         || world.blockages().any(|blockage| holds.contains(&blockage.kind))

@@ -172,6 +172,8 @@ pub enum Hindrance {
     Registering,
     /// Too few copies are left to prove a shard's latest state.
     Impasse,
+    /// One copy is left, and nothing shows that its disk is current.
+    SoleWitness,
     TooFewZones,
     CatchingUp,
     Resting,

@@ -74,3 +74,32 @@ impl ClusterMap {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ebb_protocol::MemberId;
+    use ebb_protocol::admin::{Change, MemberSpec, Standing};
+    use ebb_protocol::map::{Activation, ActiveEpoch, Epoch};
+
+    use super::*;
+    use crate::command::{Command, Step};
+
+    #[test]
+    fn after_a_restart_no_member_retires_while_any_shard_is_short_of_replicas() {
+        let id = MemberId(1);
+        let spec = MemberSpec { id, zone: "a".into(), host: "a-1".into(), capacity_bytes: 1 };
+        let mut map = ClusterMap::default();
+        map.restart(Census { members: vec![spec], shards: 4, ..Census::default() });
+        map.members.get_mut(&id).unwrap().standing = Standing::Excluded;
+        let epoch = Epoch { number: map.epoch_floor, primary: MemberId(2), replicas: Vec::new() };
+        let activation = Activation { start: Default::default(), inherited: None };
+        for shard in &mut map.shards {
+            shard.record.active = Some(ActiveEpoch { epoch: epoch.clone(), activation });
+        }
+
+        let steps = vec![Step::Change { fence: 1, change: Change::ProveAndRetire([id].into()) }];
+        let refusals = map.apply(Command { id: 0, steps }).refusals;
+        assert!(format!("{refusals:?}").contains("shard 0 lost a full replica"), "{refusals:?}");
+        assert_eq!(map.standing(id), Some(Standing::Excluded));
+    }
+}
