@@ -48,10 +48,27 @@ fn two_zones_are_wiped_while_everything_restarts() {
 #[test]
 fn two_zones_are_wiped_while_every_machine_reboots() {
     let trial = Trial::start(TEN_MEMBERS);
+    let wiped = trial.members(|member| member["zone"] == "a" || member["zone"] == "b");
+    let is_wiped = |replica: &&serde_json::Value| wiped.iter().any(|member| replica["member"] == **member);
+    let shards = trial.ebb.list("shards db");
+    let doubtful =
+        shards.iter().filter(|shard| items(&shard["replicas"]).iter().filter(is_wiped).count() == 2);
+    let doubtful = Vec::from_iter(doubtful.map(|shard| &shard["id"]));
+    assert!(!doubtful.is_empty());
     for fault in ["kill all", "drop-marks a b c d e", "wipe a b"] {
         trial.chaos(fault);
     }
     trial.ebb.ok("up");
+
+    // Exactly the shards with one copy left wait, and `finish` shows that going on lost no write.
+    eventually("status to say why it waits", || {
+        trial.ebb.ok("status db").contains("loses nothing unless that disk is an old copy").then_some(())
+    });
+    eventually("the other shards to go on", || {
+        let recovery = trial.ebb.json("recover db --dry-run");
+        items(&recovery["shardsAtRisk"]).iter().map(|shard| &shard["id"]).eq(doubtful.clone()).then_some(())
+    });
+    trial.ebb.ok("recover db --accept-data-loss db");
     trial.finish(10);
 }
 
