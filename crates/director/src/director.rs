@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, ShardView, Standing};
+use ebb_protocol::control::Order;
 use ebb_protocol::{MemberId, ShardId, Time};
 
 use crate::command::{Outcome, ShardStep, Step};
-use crate::congestion::Congestion;
 use crate::copies::CopyQueue;
+use crate::health::{self, Health};
 use crate::knowledge::{Attempt, FINDING_LASTS, Fault, Knowledge};
 use crate::laggards::Laggards;
 use crate::muster::Musters;
@@ -21,8 +22,8 @@ use crate::reports::Contender;
 use crate::restart::Restart;
 use crate::room::Rooms;
 use crate::roster::{Liveness, Roster};
-use crate::sidelines::Sidelines;
 use crate::situation::Situation;
+use crate::sparing::Sparing;
 use crate::{Action, ClusterMap, Event, RequestId, SessionId, Settings};
 
 /// How often timeouts are checked. Nothing that an event can start waits for this.
@@ -31,8 +32,6 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(125);
 const SWEEPS_WHILE_QUEUED: u16 = 16;
 /// A leader that goes this long without running was paused or starved.
 const OWN_PAUSE: Duration = Duration::from_millis(300);
-const EXTENSION: Duration = Duration::from_secs(1);
-const LONGEST_EXTRA_GRACE: Duration = Duration::from_secs(300);
 
 pub struct Director {
     pub(crate) settings: Settings,
@@ -51,9 +50,8 @@ pub struct Director {
     pub(crate) unfinished: BTreeSet<ShardId>,
     pub(crate) planning: Planning,
     pub(crate) copies: CopyQueue,
-    pub(crate) congestion: Congestion,
+    pub(crate) health: Health,
     pub(crate) laggards: Laggards,
-    pub(crate) sidelines: Sidelines,
     pub(crate) musters: Musters,
     pub(crate) pace: Pace,
     pub(crate) restart: Restart,
@@ -82,9 +80,8 @@ impl Director {
             unfinished: BTreeSet::new(),
             planning: Planning::default(),
             copies: CopyQueue::default(),
-            congestion: Congestion::new(now),
+            health: Health::default(),
             laggards: Laggards::default(),
-            sidelines: Sidelines::default(),
             musters: Musters::default(),
             restart: Restart::new(now),
             rooms: Rooms::default(),
@@ -121,6 +118,9 @@ impl Director {
                 self.set_liveness(member, Liveness::Down);
             }
         }
+        for (stall, lasted) in self.health.overdue_stalls(self.now, &self.roster) {
+            self.on_overdue_stall(map, stall, lasted);
+        }
         let sweeping = self.now >= self.next_sweep;
         if sweeping {
             self.sweep(map);
@@ -154,7 +154,6 @@ impl Director {
         let gap = now.saturating_sub(self.now);
         if gap >= OWN_PAUSE {
             self.roster.excuse(gap);
-            self.congestion.note_own_pause(now);
             for shard in &self.unfinished {
                 self.shards[usize::from(shard.0)].attempt.since += gap;
             }
@@ -164,8 +163,8 @@ impl Director {
 
     fn sweep(&mut self, map: &ClusterMap) {
         self.next_sweep = self.now + SWEEP_INTERVAL;
-        self.congestion.review(self.now, &self.roster);
-        let silence = self.congestion.tolerated_silence(self.now, self.settings.silence);
+        self.review_health(map);
+        let silence = self.health.tolerated_silence(self.settings.silence);
         for member in self.roster.silent(self.now, silence) {
             self.end_session(member, "it has been silent for too long");
         }
@@ -178,7 +177,6 @@ impl Director {
         self.send_pace(map);
         self.review_room(map);
         self.review_restart(map);
-        self.review_sidelines(map);
         self.copies.changed = true;
         self.sweeps = self.sweeps.wrapping_add(1);
         let is_due = |shard: &&ShardId| {
@@ -186,6 +184,35 @@ impl Director {
                 || !self.copies.is_queued(**shard)
         };
         self.dirty.extend(self.unfinished.iter().filter(is_due));
+    }
+
+    fn review_health(&mut self, map: &ClusterMap) {
+        for member in self.health.review(self.now, &self.roster) {
+            self.dirty.extend(self.roster.get(member).iter().flat_map(|member| &member.shards));
+        }
+        // Until the members have registered, nobody knows who could be spared.
+        if self.roster.roll_call_until().is_some() {
+            return;
+        }
+        for change in self.health.remedies(self.now, &self.roster, &Sparing { director: self, map }) {
+            let member = change.member;
+            if self.health.apply(self.now, change) {
+                self.dirty.extend(&self.roster.members[&member].shards);
+                self.planning.in_doubt = true;
+                self.send_verdict(member);
+            }
+        }
+    }
+
+    pub(crate) fn send_verdict(&mut self, member: MemberId) {
+        let order = Order::Sidelined(self.health.record(member));
+        let session = self.roster.get(member).and_then(|member| member.session.as_ref());
+        self.actions.extend(session.map(|session| Action::Send { session: session.id, order }));
+    }
+
+    /// How long anything may take in the cluster as loaded as it is now. It is next to nothing in a sound one.
+    pub fn patience(&self) -> Duration {
+        self.health.patience()
     }
 
     fn give_up_on_absent_members(&mut self, map: &ClusterMap) {
@@ -196,8 +223,7 @@ impl Director {
                 continue;
             }
             let bytes: u64 = presence.shards.iter().map(|shard| self.known(*shard).bytes).sum();
-            if away >= self.settings.repair_grace + Duration::from_secs(bytes >> 30).min(LONGEST_EXTRA_GRACE)
-            {
+            if away >= health::grace(self.settings.repair_grace, bytes) {
                 tracing::warn!(member = %id, "a member has been away for too long");
                 self.proposer.push(Step::Lost(id));
             }
@@ -342,7 +368,6 @@ impl Director {
         if self.known(shard).in_flight {
             return;
         }
-        self.extend_deadline(map, shard);
         let situation = self.situation(map, shard);
         let (step, at_rest, overdue) =
             (situation.epoch_step(), situation.is_at_rest(), situation.is_overdue());
@@ -359,18 +384,6 @@ impl Director {
             self.known_mut(shard).unmark(|_, _| true);
         } else {
             self.unfinished.insert(shard);
-        }
-    }
-
-    /// In a congested cluster, another primary would be no quicker.
-    fn extend_deadline(&mut self, map: &ClusterMap, shard: ShardId) {
-        let Some(proposal) = &map.shard(shard).record.proposed else { return };
-        let primary = proposal.epoch.primary;
-        if self.situation(map, shard).is_overdue()
-            && !self.a_hung_disk_explains(&map.shard(shard).record)
-            && self.excuses(primary, primary)
-        {
-            self.known_mut(shard).attempt.since += EXTENSION;
         }
     }
 
@@ -415,6 +428,7 @@ impl Director {
             home: &shard.home,
             known,
             roster: &self.roster,
+            health: &self.health,
         }
     }
 }

@@ -72,7 +72,7 @@ impl Situation<'_> {
         let attempt = &self.known.attempt;
         let excused = matches!(&attempt.obstacle, Some(Obstacle::NoWitness { silent })
             if silent.iter().all(|member| !self.roster.is_up(*member)));
-        let patience = PATIENCE * (1 << self.known.timeouts.min(4));
+        let patience = (PATIENCE * (1 << self.known.timeouts.min(4))).max(self.health.patience());
         self.record.proposed.is_some() && !excused && self.now >= attempt.since + patience
     }
 
@@ -169,6 +169,18 @@ impl Situation<'_> {
         Some(if self.can_spare(member) { Claim::LastResort } else { claim })
     }
 
+    /// Whether the member is sidelined, and the shard has two full copies without it.
+    fn can_spare(&self, member: MemberId) -> bool {
+        if !self.is_sidelined(member) {
+            return false;
+        }
+        let sound = || self.sources().filter(|source| !self.has_stalled(*source));
+        match sound().any(|source| source == member) {
+            true => sound().count() >= COPIES && sound().find(|it| self.is_sidelined(*it)) == Some(member),
+            false => sound().count() >= COPIES - 1 || !self.has_files(member),
+        }
+    }
+
     fn claim_by_data(&self, member: MemberId) -> Option<Claim> {
         let has_caught_up = self.known.filled.contains(&member);
         if self.has_stalled(member) {
@@ -191,7 +203,7 @@ impl Situation<'_> {
             true if self.is_returning(member) && self.known.backlog_bytes() <= SMALL_BACKLOG_BYTES => {
                 Claim::Returning
             }
-            false if self.home.contains(&member) => Claim::Destined,
+            false if self.home.contains(&member) && !self.is_ordered(member) => Claim::Destined,
             _ => Claim::LastResort,
         })
     }
@@ -218,7 +230,7 @@ impl Situation<'_> {
                 (unfit, !current, self.has_stalled(member), Reverse(log)),
                 (
                     presence.resting,
-                    presence.is_sidelined,
+                    self.is_sidelined(member),
                     presence.is_leaving(),
                     !self.home.contains(&member),
                 ),
@@ -247,8 +259,8 @@ impl Situation<'_> {
             let member = &self.roster.members[&id];
             let ideal = !member.is_leaving()
                 && !member.resting
-                && !member.is_sidelined
-                && self.now >= member.suspect_until
+                && !self.health.is_suspect(id)
+                && !self.is_ordered(id)
                 && member.is_heard(self.now)
                 && member.has_disk_for(0)
                 && !self.known.holders.contains_key(&id);

@@ -16,12 +16,11 @@
 
 mod blockages;
 mod command;
-mod congestion;
 mod copies;
 mod director;
 mod epochs;
 mod hand_over;
-mod hung;
+mod health;
 mod knowledge;
 mod laggards;
 mod map;
@@ -38,10 +37,8 @@ mod reports;
 mod restart;
 mod room;
 mod roster;
-mod sidelines;
 mod situation;
-mod slowness;
-mod stalls;
+mod sparing;
 
 use std::time::Duration;
 

@@ -7,7 +7,7 @@ use ebb_protocol::admin::{MemberSpec, Preview, Standing};
 use ebb_protocol::{COPIES, MemberId, Time};
 
 use crate::command::Step;
-
+use crate::health::grace;
 use crate::laggards::Lag;
 use crate::placement::{Goals, Item, Site, Slot, Tie, place};
 use crate::roster::Presence;
@@ -171,8 +171,8 @@ impl Director {
     pub(crate) fn present_candidates(&self, map: &ClusterMap) -> Candidates {
         let held = self.holds_moves(map);
         self.candidates(map, |member| {
-            self.sidelines.is_emptied(member)
-                || self.has_hung_for_long(member)
+            self.health
+                .must_be_emptied(member, || grace(self.settings.repair_grace, self.bytes_on(map, member)))
                 || (!held && map.standing(member) != Some(Standing::Active))
         })
     }

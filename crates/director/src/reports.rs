@@ -2,17 +2,18 @@
 
 use std::time::Duration;
 
-use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Obstacle, Registration, Report, ShardNews};
+use ebb_protocol::control::{
+    HEARTBEAT_INTERVAL, HUNG_DISK, Heartbeat, Obstacle, Registration, Report, ShardNews,
+};
 use ebb_protocol::map::Epoch;
-use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
+use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId, Time};
 
 use crate::command::{Start, Step};
+use crate::health::Stall;
 use crate::knowledge::{FINDING_LASTS, Fault, Holder};
 use crate::roster::{Liveness, Session};
 use crate::{Action, ClusterMap, Director, SessionId};
 
-/// How long a member that stalled a primary is avoided. It doubles if that happens again soon.
-const SUSPECT_FOR: std::ops::RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_secs(64);
 /// A process heard from this long after another claimed its place is the one that is alive.
 const CONTEST: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
 
@@ -128,7 +129,10 @@ impl Director {
         }
         self.sessions.insert(id, member);
         self.roster.note_registration(self.now, restarted);
-        self.recall_sideline(member, sidelined, restarted);
+        self.health.note_registration(self.now, member, sidelined, restarted);
+        if self.health.record(member) != sidelined {
+            self.send_verdict(member);
+        }
         if restarted {
             self.laggards.pardon(member);
         }
@@ -184,7 +188,7 @@ impl Director {
     }
 
     fn on_heartbeat(&mut self, map: &ClusterMap, member: MemberId, heartbeat: Heartbeat) {
-        self.note_running_sync(member, heartbeat.waits.syncing_for);
+        self.health.note_heartbeat(self.now, &self.roster, member, heartbeat.waits);
         let Some(presence) = self.roster.get_mut(member) else { return };
         self.copies.changed |= presence.disk_free_bytes.replace(heartbeat.disk_free_bytes).is_none();
         let Some(session) = &mut presence.session else { return };
@@ -193,10 +197,6 @@ impl Director {
         if let Some(earlier) = session.answered.replace(heartbeat.answered) {
             self.pace.sample.answered.add_between(earlier, heartbeat.answered);
             self.pace.sample.copied_bytes += copied;
-            let work = self.sidelines.window.work(member);
-            work.requests += heartbeat.answered.requests.saturating_sub(earlier.requests);
-            work.copied_bytes += copied;
-            self.sidelines.window.add(member, heartbeat.waits);
         }
         if copied > 0 {
             self.proposer.note_copied(member, session.start.boot, heartbeat.copied_bytes);
@@ -256,7 +256,7 @@ impl Director {
                 known.attempt.obstacle = Some(obstacle);
             }
             ShardNews::Stalled(member) if latest.is_some_and(|epoch| epoch.replica(member).is_some()) => {
-                self.on_stalled(shard, from, member);
+                self.health.note_stall(now, Stall { shard, epoch: number, primary: from, late: member });
             }
             ShardNews::Filled { member, boot } if active.is_some() => {
                 let is_that_process = self.roster.session(member).is_some_and(|it| it.start.boot == boot);
@@ -287,26 +287,29 @@ impl Director {
         }
     }
 
-    /// Believes the primary, unless the cluster is congested, or it has now blamed two members that seem well.
-    fn on_stalled(&mut self, shard: ShardId, primary: MemberId, accused: MemberId) {
-        if self.excuses(primary, accused) {
+    /// Believes the primary, unless it has now blamed two members that seem well.
+    pub(crate) fn on_overdue_stall(&mut self, map: &ClusterMap, stall: Stall, lasted: Duration) {
+        let (now, Stall { shard, epoch, primary, late: accused }) = (self.now, stall);
+        let (active, proposed) = self.known(shard).epochs;
+        if proposed.or(active) != Some(epoch) {
             return;
         }
         self.known_mut(shard).attempt.abandoned |= accused == primary;
-        let now = self.now;
-        let is_well =
-            |member| self.roster.is(member, |member| member.is_heard(now) && !member.waits_for_its_disk());
-        let blamed_another = self.known(shard).accused_by(primary).any(|it| it != accused && is_well(it));
+        let situation = self.situation(map, shard);
+        let is_well = |it| self.roster.is(it, |it| it.is_heard(now)) && !self.health.waits_for_its_disk(it);
+        let blamed_another = situation.known.accused_by(primary).any(|it| it != accused && is_well(it));
         let culprit = if blamed_another && is_well(accused) { primary } else { accused };
-        let Some(presence) = self.roster.get_mut(culprit) else { return };
-        if now >= presence.suspect_until {
-            let again = now < presence.suspect_until + *SUSPECT_FOR.end();
-            let period = if again { 2 * presence.suspect_for } else { Duration::ZERO };
-            presence.suspect_for = period.clamp(*SUSPECT_FOR.start(), *SUSPECT_FOR.end());
-            presence.suspect_until = now + presence.suspect_for;
-            tracing::warn!(member = %culprit, %primary, %shard, "a replica has stalled");
+
+        // A member that is only late must not cost the shard its second full copy.
+        let is_cleared = |it| culprit == primary && situation.has(it, Fault::Stalled { of: primary });
+        let others = situation.sources().chain(situation.known.filled.iter().copied());
+        let others =
+            others.filter(|&it| it != culprit && (!situation.has_stalled(it) || is_cleared(it))).count();
+        let is_needed = situation.sources().any(|it| it == culprit) && others < COPIES - 1;
+        if is_needed && lasted < HUNG_DISK && self.roster.is(culprit, |it| it.is_heard(now)) {
+            return;
         }
-        let until = presence.suspect_until.max(now + *SUSPECT_FOR.start());
+        let until = self.health.blame(now, culprit);
         let known = self.known_mut(shard);
         if culprit == primary {
             known.unmark(|_, fault| fault == Fault::Stalled { of: primary });

@@ -60,18 +60,10 @@ pub(crate) struct Presence {
     pub disk_free_bytes: Option<u64>,
     /// Its next sync may hang for lack of space, and others can stand in for it.
     pub is_out_of_disk: bool,
-    /// Its present sync, as last reported, and whether it is given up on for that.
-    pub syncing_for: Duration,
-    pub is_hung: bool,
-    /// It is slow, and is left out of every epoch that can spare it.
-    pub is_sidelined: bool,
     /// The shards whose records it is sent.
     pub shards: BTreeSet<ShardId>,
     /// How many shards it leads, or is about to.
     pub leads: usize,
-    /// Until when, and for how long, it is avoided for having stalled a primary.
-    pub suspect_until: Time,
-    pub suspect_for: Duration,
 }
 
 pub(crate) struct Roster {
@@ -147,13 +139,8 @@ impl Roster {
             session: None,
             disk_free_bytes: None,
             is_out_of_disk: false,
-            syncing_for: Duration::ZERO,
-            is_hung: false,
-            is_sidelined: false,
             shards: BTreeSet::new(),
             leads: 0,
-            suspect_until: Time::ZERO,
-            suspect_for: Duration::ZERO,
         });
         presence.standing = member.standing;
         presence.resting = map.policy.resting.contains(&id);
@@ -180,10 +167,6 @@ impl Roster {
         self.is(member, Presence::is_up)
     }
 
-    pub fn is_sidelined(&self, member: MemberId) -> bool {
-        self.is(member, |member| member.is_sidelined)
-    }
-
     pub fn session(&self, member: MemberId) -> Option<&Session> {
         self.get(member)?.live_session()
     }
@@ -208,6 +191,10 @@ impl Roster {
             self.up.remove(&key);
             *in_zone.or_default() -= 1;
         }
+    }
+
+    pub fn live_members(&self) -> usize {
+        self.up.len()
     }
 
     pub fn live_zones(&self) -> usize {
@@ -283,12 +270,9 @@ impl Roster {
         }
     }
 
-    /// Members that have been silent for too long. When most are quiet at once, the leader's own
-    /// connection or host is the likelier cause, and it is more patient.
+    /// Members that have been silent for this long.
     pub fn silent(&self, now: Time, limit: Duration) -> Vec<MemberId> {
-        let silences = || self.members.iter().filter_map(|(id, member)| Some((*id, member.silent_for(now)?)));
-        let quiet = silences().filter(|(_, silence)| *silence >= QUIET).count();
-        let limit = if 2 * quiet > silences().count() { 3 * limit } else { limit };
-        silences().filter(|(_, silence)| *silence >= limit).map(|(id, _)| id).collect()
+        let silent = self.members.iter().filter(|(_, member)| member.silent_for(now) >= Some(limit));
+        silent.map(|(id, _)| *id).collect()
     }
 }

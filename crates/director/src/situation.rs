@@ -4,6 +4,7 @@ use ebb_protocol::map::{Epoch, Replica, ShardRecord};
 use ebb_protocol::{COPIES, MemberId, Time};
 
 use crate::ClusterMap;
+use crate::health::Health;
 use crate::knowledge::{Fault, Knowledge};
 use crate::roster::{Presence, Roster};
 
@@ -15,6 +16,7 @@ pub(crate) struct Situation<'a> {
     pub home: &'a [MemberId],
     pub known: &'a Knowledge,
     pub roster: &'a Roster,
+    pub health: &'a Health,
 }
 
 impl<'a> Situation<'a> {
@@ -81,7 +83,12 @@ impl<'a> Situation<'a> {
     pub fn has_stalled(&self, member: MemberId) -> bool {
         let mut faults = self.known.faults(self.now);
         faults.any(|(marked, fault)| marked == member && matches!(fault, Fault::Stalled { .. }))
-            || self.roster.is(member, |member| member.is_out_of_disk || member.is_hung)
+            || self.roster.is(member, |member| member.is_out_of_disk)
+            || self.health.is_hung(member)
+    }
+
+    pub fn is_sidelined(&self, member: MemberId) -> bool {
+        self.health.is_sidelined(member)
     }
 
     pub fn is_leaving(&self, member: MemberId) -> bool {

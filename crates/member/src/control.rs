@@ -9,11 +9,13 @@ use ebb_coordinator::LinkEvent;
 use ebb_protocol::ShardId;
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, ReplicaSize, Report, Room};
 use ebb_protocol::store::Store;
+use ebb_protocol::waits::Load;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use tracing::{info, trace};
 
 use crate::allocator::Allocator;
+use crate::load::LoadMeter;
 use crate::member::Member;
 use crate::neighbours::Allowance;
 
@@ -27,6 +29,7 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
     let mut reported_sizes = BTreeMap::new();
     let mut allowance = Allowance::new(&member.launch);
     let mut allocator = Allocator::new(member.launch.config.cache_size);
+    let mut load = LoadMeter::new();
     let mut heartbeat_due = pin!(sleep(Duration::ZERO));
     loop {
         let event = tokio::select! {
@@ -39,7 +42,7 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
             None | Some(LinkEvent::Pulse) => {
                 // A timer that is only put off still wakes the thread at its old time.
                 heartbeat_due.set(sleep(HEARTBEAT_INTERVAL + PULSE_GRACE));
-                member.control.report(Report::Heartbeat(heartbeat(&member, &mut reported_sizes)));
+                member.control.report(Report::Heartbeat(heartbeat(&member, &mut reported_sizes, &mut load)));
                 let data_bytes = reported_sizes.values().map(|size| size.bytes).sum();
                 allocator.suit(member.now(), data_bytes, member.clients.back_pressure.get() > 0.0);
                 allowance.review(&member.copies);
@@ -90,8 +93,14 @@ fn registration(member: &Member) -> Registration {
     }
 }
 
-fn heartbeat(member: &Member, reported: &mut BTreeMap<ShardId, ReplicaSize>) -> Heartbeat {
-    let waits = member.node.borrow_mut().take_waits(member.now());
+fn heartbeat(
+    member: &Member,
+    reported: &mut BTreeMap<ShardId, ReplicaSize>,
+    meter: &mut LoadMeter,
+) -> Heartbeat {
+    let load = meter.take(member.node.borrow().store().throttle());
+    let mut waits = member.node.borrow_mut().take_waits(member.now());
+    waits.load = Load { bytes: waits.load.bytes + load.bytes, ..load };
     let node = member.node.borrow();
     let store = node.store();
     let differs = |old: u64, new: u64| old.abs_diff(new) > old / SIZE_PRECISION;

@@ -11,6 +11,7 @@ mod control;
 mod copies;
 mod huge_pages;
 mod intake;
+mod load;
 mod member;
 mod metrics;
 mod neighbours;

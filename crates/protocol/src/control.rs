@@ -17,6 +17,8 @@ use crate::{BootId, DiskId, EpochNumber, MemberConfig, MemberId, ShardId};
 
 /// Sent by the member's main loop, so that a wedged loop looks dead.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// A primary reports a replica that has answered nothing for this long.
+pub const STALL: Duration = Duration::from_millis(1000);
 /// A member that answers, but syncs nothing for this long, is replaced. Busy disks get the benefit of the doubt.
 pub const HUNG_DISK: Duration = Duration::from_secs(5);
 

@@ -10,8 +10,6 @@ use crate::MemberId;
 
 /// What a lost packet costs on Linux, when nothing follows it.
 pub const RETRANSMISSION: Duration = Duration::from_millis(200);
-/// How far back the leader counts a member's stalls.
-pub const STALLS_REMEMBERED: Duration = Duration::from_secs(10);
 
 /// What one member waited for since its last heartbeat.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +20,18 @@ pub struct Waits {
     pub syncing_for: Duration,
     /// As a primary: from sending to a replica or learner until that has acknowledged.
     pub followers: BTreeMap<MemberId, Samples>,
+    pub load: Load,
+}
+
+/// What the member did meanwhile. A wait that this explains is no sign of a fault.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// How long its store holds each sync back on purpose.
+    pub throttle: Duration,
+    /// Read and written: its log, its tables, copies, and the values that clients asked for.
+    pub bytes: u64,
+    /// How long its event loop was at work.
+    pub busy: Duration,
 }
 
 /// Waits that were timed one after another.
@@ -30,8 +40,6 @@ pub struct Samples {
     count: u64,
     micros: u64,
     square_micros: u64,
-    shortest_micros: Option<u64>,
-    longest_micros: u64,
     /// Log that a follower acknowledged meanwhile.
     pub bytes: u64,
 }
@@ -43,25 +51,18 @@ impl Samples {
 
     pub fn record(&mut self, took: Duration, bytes: u64) {
         let micros = took.min(Self::LONGEST).as_micros() as u64;
-        let (square_micros, shortest_micros) = (micros * micros, Some(micros));
-        self.add(Self { count: 1, micros, square_micros, shortest_micros, longest_micros: micros, bytes });
+        self.add(Self { count: 1, micros, square_micros: micros * micros, bytes });
     }
 
     pub fn add(&mut self, more: Self) {
         self.count = self.count.saturating_add(more.count);
         self.micros = self.micros.saturating_add(more.micros);
         self.square_micros = self.square_micros.saturating_add(more.square_micros);
-        self.shortest_micros = self.shortest_micros.into_iter().chain(more.shortest_micros).min();
-        self.longest_micros = self.longest_micros.max(more.longest_micros);
         self.bytes = self.bytes.saturating_add(more.bytes);
     }
 
-    pub fn shortest(&self) -> Option<Duration> {
-        self.shortest_micros.map(Duration::from_micros)
-    }
-
-    pub fn longest(&self) -> Duration {
-        Duration::from_micros(self.longest_micros)
+    pub fn mean(&self) -> Option<Duration> {
+        self.micros.checked_div(self.count).map(Duration::from_micros)
     }
 
     /// What a request during `window` would have waited. A stall is one sample among many, yet holds up all that
@@ -78,8 +79,6 @@ pub enum SlowPart {
     Disk,
     /// Its network, or the process itself.
     Answers,
-    /// Its connections, now and then, as when packets are lost. The evidence is the seconds that had a stall.
-    Stalls,
 }
 
 /// The evidence against a member.
@@ -95,14 +94,6 @@ impl fmt::Display for Slowness {
         let part = match self.part {
             SlowPart::Disk => "its disk's syncs",
             SlowPart::Answers => "its answers to other members",
-            SlowPart::Stalls => {
-                let [own, others, all] =
-                    [self.takes, self.others_take, STALLS_REMEMBERED].map(|it| it.as_secs());
-                return write!(
-                    f,
-                    "its connections stalled in {own} of {all} seconds, against {others} for others"
-                );
-            }
         };
         let [takes, others] = [self.takes, self.others_take].map(|time| time.as_secs_f64() * 1e3);
         write!(f, "{part} took {takes:.0} ms, against {others:.1} ms for others")
@@ -113,6 +104,7 @@ impl fmt::Display for Slowness {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sidelined {
     pub slowness: Slowness,
-    /// How often in a row its replicas have been moved away.
+    pub is_emptied: bool,
+    /// How often its replicas have been moved away.
     pub offences: u32,
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use ebb_protocol::control::{HEARTBEAT_INTERVAL, Report, ShardNews};
+use ebb_protocol::control::{Report, ShardNews};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::{Entry, LogShape, Position};
 use ebb_protocol::map::{Epoch, Replica};
@@ -176,12 +176,8 @@ impl<S: Store, Reply> Local<S, Reply> {
         self.syncing.push_back((sync, Durable { term, index, full: self.is_full(term.shard) }));
     }
 
-    /// A sync that outlasts a heartbeat counts while it runs, or the slowest disks would seem to have no waits.
     pub fn take_waits(&mut self, now: Time) -> Waits {
         self.waits.syncing_for = self.stopwatch.elapsed(now).unwrap_or_default();
-        if self.waits.syncing_for > HEARTBEAT_INTERVAL {
-            self.waits.disk.record(self.waits.syncing_for, 0);
-        }
         std::mem::take(&mut self.waits)
     }
 

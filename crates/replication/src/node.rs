@@ -103,6 +103,7 @@ impl<S: Store, O: Operation> Node<S, O> {
         self.requests += 1;
         self.local.value_bytes_read = 0;
         self.route(Request { ticket, sequence: self.requests, arrived: self.local.now, operation });
+        self.local.waits.load.bytes += self.local.value_bytes_read as u64;
         self.local.value_bytes_read
     }
 

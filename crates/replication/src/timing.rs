@@ -12,7 +12,7 @@ pub const RESEND: Duration = Duration::from_millis(200);
 /// under many members would cost them all their processor time too.
 pub const SLOWEST_RESEND: Duration = Duration::from_secs(2);
 /// A replica that answers nothing for this long is reported.
-pub const SILENCE: Duration = Duration::from_millis(1000);
+pub const SILENCE: Duration = ebb_protocol::control::STALL;
 /// How long a request waits for its shard to have a primary.
 pub const HOLD: Duration = Duration::from_secs(3);
 /// How long a write waits to learn its fate.

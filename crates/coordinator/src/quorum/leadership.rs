@@ -22,8 +22,8 @@ const CLOSE_ENOUGH: u64 = 64;
 const REPEAT_QUESTION: Duration = Duration::from_millis(50);
 /// A leader applies only what its own disk holds, so one whose disk trails the others' hands over.
 const SLOW_DISK: Duration = Duration::from_secs(2);
-/// The heir's disk is likely to be as slow, and every member would have to register again.
-const SLOW_DISK_IN_CONGESTION: Duration = Duration::from_secs(15);
+/// Under overload the heir's disk is likely to be as slow, and every member would have to register again.
+const SLOWEST_DISK: Duration = Duration::from_secs(15);
 /// Where the followers' disks are slow too, it is given this many times what their last commit took besides.
 const SLOW_COMMITS: u32 = 20;
 /// With no entry in the log and no client request for this long, a cluster is idle.
@@ -248,10 +248,8 @@ impl Leadership {
         if log.last_index() > log.committed {
             self.uncommitted.get_or_insert((log.last_index(), now));
         }
-        let limit = match self.director.is_congested() {
-            true => SLOW_DISK_IN_CONGESTION,
-            false => SLOW_DISK_IN_CONGESTION.min(SLOW_DISK + self.commit_time * SLOW_COMMITS),
-        };
+        let limit =
+            (SLOW_DISK + self.commit_time * SLOW_COMMITS).max(self.director.patience()).min(SLOWEST_DISK);
         log.committed > log.persisted && now >= self.trailing.get_or_insert((log.committed, now)).1 + limit
     }
 }

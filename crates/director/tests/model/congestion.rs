@@ -103,8 +103,7 @@ fn stalled_by_scattered_faults(bystanders_sync_in: Duration) -> [usize; 2] {
 
 #[test]
 fn faults_in_every_zone_are_soon_believed_only_if_the_other_members_are_prompt() {
-    let [at_first, later] = stalled_by_scattered_faults(millis(1));
-    assert!(at_first > 0 && later == 0, "{at_first}, then {later}");
+    assert_eq!(stalled_by_scattered_faults(millis(1)), [0, 0]);
     let [at_first, later] = stalled_by_scattered_faults(millis(300));
     assert!(at_first > 0 && later == at_first, "{at_first}, then {later}");
 }

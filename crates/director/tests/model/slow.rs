@@ -6,7 +6,7 @@ use std::time::Duration;
 use ebb_protocol::admin::{Change, Hindrance, MemberSpec};
 use ebb_protocol::{MemberId, ShardId};
 
-use crate::support::{Cluster, MIB, Timing, millis, seconds};
+use crate::support::{Cluster, GIB, MIB, Timing, millis, seconds};
 
 const SLOW: MemberId = MemberId(2);
 
@@ -49,7 +49,7 @@ fn a_slow_disk_or_link_leaves_the_epochs_within_seconds_and_its_shards_are_made_
         let mut cluster = loaded(&[3; 5], 10 * MIB);
         let Timing { disks, links, .. } = timing(&mut cluster);
         if cause.contains("disk") { disks } else { links }.insert(SLOW, millis(80));
-        assert!(cluster.run_until(|cluster| !serves(cluster, SLOW)) <= seconds(6));
+        assert!(cluster.run_until(|cluster| !serves(cluster, SLOW)) <= seconds(3));
         assert_eq!(named_as(&mut cluster, Hindrance::Sidelined), [SLOW].into());
         cluster.assert_blocked_by(cause);
         watch(&mut cluster, seconds(15), |cluster| !serves(cluster, SLOW));
@@ -64,7 +64,7 @@ fn stalls_on_one_link_or_another_are_pinned_on_the_members_that_they_share() {
         timing(&mut cluster).stalls = lossy.iter().map(|member| (*member, 0.03)).collect();
         let is_out = |cluster: &Cluster| lossy.iter().all(|member| !serves(cluster, *member));
         assert!(cluster.run_until(is_out) <= seconds(20));
-        cluster.assert_blocked_by("its connections stalled in");
+        cluster.assert_blocked_by("its answers to other members");
         watch(&mut cluster, seconds(90), is_out);
         assert_eq!(Vec::from_iter(named_as(&mut cluster, Hindrance::Sidelined)), lossy);
 
@@ -224,14 +224,60 @@ fn a_slow_member_stays_if_its_data_has_no_other_zone_or_no_room() {
 }
 
 #[test]
-fn a_tenth_of_the_members_at_most_are_sidelined_and_no_shard_loses_two_at_once() {
+fn a_fifth_of_the_members_at_most_are_sidelined_and_no_shard_loses_two_at_once() {
     let mut cluster = loaded(&[4; 5], 100 * MIB);
     let replicas = cluster.epochs().next().unwrap().replicas.clone();
     slow_disks(&mut cluster, replicas.iter().map(|replica| replica.member));
     watch(&mut cluster, seconds(25), |_| true);
+    let zones = ('a'..='e').map(|zone| cluster.in_zone(zone));
+    let untouched = zones.filter(|zone| replicas.iter().all(|replica| !zone.contains(&replica.member)));
+    for member in Vec::from_iter(untouched.map(|zone| zone[0])) {
+        slow_disks(&mut cluster, [member]);
+        watch(&mut cluster, seconds(25), |_| true);
+    }
     let sidelined = named_as(&mut cluster, Hindrance::Sidelined);
-    assert_eq!((sidelined.len(), named_as(&mut cluster, Hindrance::SlowMember).len()), (2, 1));
+    assert_eq!((sidelined.len(), named_as(&mut cluster, Hindrance::SlowMember).len()), (4, 1));
     assert!(cluster.is_whole() && sidelined.iter().all(|member| !serves(&cluster, *member)));
+}
+
+#[test]
+fn a_slow_member_keeps_its_data_for_about_as_long_as_moving_it_would_take_under_any_leader() {
+    let mut cluster = loaded(&[3; 5], 8 * GIB);
+    let held = cluster.bytes_on(&[SLOW].into());
+    slow_disks(&mut cluster, [SLOW]);
+    cluster.run_until(|cluster| !serves(cluster, SLOW));
+    cluster.change_leader();
+    watch(&mut cluster, seconds(held / GIB), |it| !serves(it, SLOW) && it.totals.copied_bytes == 0);
+    assert!(cluster.run_until(|cluster| cluster.totals.copied_bytes > 0) < seconds(20));
+}
+
+#[test]
+fn a_member_is_not_blamed_for_its_own_throttling_or_for_a_flood_of_requests() {
+    let stories: [fn(&mut Timing); 2] = [
+        |timing| timing.throttles = [(SLOW, millis(200))].into(),
+        |timing| timing.flooded = [(SLOW, millis(200))].into(),
+    ];
+    for story in stories {
+        let mut cluster = loaded(&[3; 5], MIB);
+        story(timing(&mut cluster));
+        watch(&mut cluster, seconds(30), |cluster| cluster.epoch_changes() == 0);
+        timing(&mut cluster).disks.insert(SLOW, seconds(1));
+        assert!(cluster.run_until(|cluster| !serves(cluster, SLOW)) <= seconds(3));
+    }
+}
+
+/// With two members in each zone, a member's links are often the only ones between its zone and another, and their
+/// delay must not pass for distance.
+#[test]
+fn a_150_ms_link_is_found_whichever_of_ten_members_has_it() {
+    for (shards, slow) in
+        [10, 20, 32].into_iter().flat_map(|shards| (1..=10).map(move |id| (shards, MemberId(id))))
+    {
+        let mut cluster = Cluster::new(&[2; 5], shards, MIB);
+        cluster.timing = Some(Timing { links: [(slow, millis(150))].into(), ..Timing::default() });
+        assert!(cluster.run_until(|cluster| !serves(cluster, slow)) <= seconds(3), "{slow}, {shards} shards");
+        assert_eq!(named_as(&mut cluster, Hindrance::Sidelined), [slow].into());
+    }
 }
 
 #[test]

@@ -84,6 +84,11 @@ impl DiskStore {
         self.upkeep.pressure
     }
 
+    /// How long each sync is held back for that.
+    pub fn throttle(&self) -> Duration {
+        self.upkeep.delay
+    }
+
     pub(super) fn keep_up(&mut self) {
         while let Some(report) = self.jobs.next_report() {
             self.take_report(report);

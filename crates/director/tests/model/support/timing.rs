@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ebb_protocol::control::HEARTBEAT_INTERVAL;
-use ebb_protocol::waits::{Samples, Waits};
+use ebb_protocol::waits::{Load, Samples, Waits};
 use ebb_protocol::{MemberId, ShardId, Time};
 use rand::Rng;
 
@@ -30,6 +30,12 @@ pub struct Timing {
     pub hot_shard: Option<ShardId>,
     /// Every shard takes that much.
     pub bulk_load: bool,
+    /// Members whose stores hold each sync back for this long.
+    pub throttles: BTreeMap<MemberId, Duration>,
+    /// Members whose event loops never rest, and are this late with everything.
+    pub flooded: BTreeMap<MemberId, Duration>,
+    /// Kept by the model.
+    pub copied_at_heartbeat: BTreeMap<MemberId, u64>,
 }
 
 fn samples(each: Duration, bytes: u64) -> Samples {
@@ -41,19 +47,31 @@ fn samples(each: Duration, bytes: u64) -> Samples {
 
 impl Cluster {
     pub(super) fn waits(&mut self, me: MemberId) -> Waits {
+        let copied = self.process(me).copied_bytes;
+        let earlier = self.timing.as_mut().and_then(|timing| timing.copied_at_heartbeat.insert(me, copied));
+        let copied = copied.saturating_sub(earlier.unwrap_or(copied));
         let (mut waits, Some(timing)) = (Waits::default(), &self.timing) else { return Waits::default() };
         let sync = |member| {
             let receives = self.members[&member].process.as_ref().is_some_and(|it| !it.incoming.is_empty());
             millis(1)
                 + timing.disks.get(&member).copied().unwrap_or_default()
                 + timing.receiving * receives.into()
+                + timing.throttles.get(&member).copied().unwrap_or_default()
+                + timing.flooded.get(&member).copied().unwrap_or_default()
         };
         let link = |member| timing.links.get(&member).copied().unwrap_or_default();
         waits.syncing_for = timing.hung.get(&me).map_or(Duration::ZERO, |since| self.now - *since);
+        waits.load = Load {
+            throttle: timing.throttles.get(&me).copied().unwrap_or_default(),
+            bytes: copied,
+            busy: HEARTBEAT_INTERVAL * timing.flooded.contains_key(&me).into(),
+        };
         for record in self.map.records().filter(|record| record.names(me)) {
+            let bytes = if timing.bulk_load || timing.hot_shard == Some(record.id) { 5 << 20 } else { 100 };
+            // What is logged is also written to a table.
+            waits.load.bytes += 2 * bytes;
             waits.disk = samples(sync(me), 0);
             let Some(active) = record.active.as_ref().filter(|it| it.epoch.primary == me) else { continue };
-            let bytes = if timing.bulk_load || timing.hot_shard == Some(record.id) { 5 << 20 } else { 100 };
             let replicas = active.epoch.replicas.iter().map(|replica| replica.member);
             for other in replicas.chain(record.copies.iter().map(|copy| copy.to)) {
                 if other != me

@@ -1,0 +1,309 @@
+//! Turns the waits that members report into one score for each: how long, lately, its waits have stood out.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ebb_protocol::control::HEARTBEAT_INTERVAL;
+use ebb_protocol::waits::{Load, SlowPart, Slowness, Waits};
+use ebb_protocol::{MemberId, Time};
+
+use super::{
+    BUDGET_ONE_IN, LONG_WAIT, MEMORY, SCORE_MARGIN, SOUND_BYTES_PER_SECOND, WAIT_MARGIN, WAIT_STANDS_FOR,
+    faded, median, stands_out,
+};
+use crate::roster::Roster;
+
+#[derive(Default)]
+pub(super) struct Evidence {
+    members: BTreeMap<MemberId, Record>,
+    /// The least that each member has ever taken to reach each zone.
+    quickest: BTreeMap<(MemberId, usize), Duration>,
+    reviewed_at: Time,
+    /// Those whose waits stood out at the last review, and whose scores are well above the others'.
+    slow: BTreeMap<MemberId, Finding>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Finding {
+    pub slowness: Slowness,
+    pub score: Duration,
+    /// Its score is past the margin too.
+    pub is_lasting: bool,
+    /// For how long its waits have stood out with no break.
+    pub streak: Duration,
+}
+
+#[derive(Default)]
+struct Record {
+    disk: Option<Reading>,
+    /// As a primary, for each follower.
+    links: BTreeMap<MemberId, Reading>,
+    syncing_for: Duration,
+    reported_at: Option<Time>,
+    /// The time between its last two heartbeats.
+    gap: Duration,
+    /// The wait that its own load explains.
+    load: Duration,
+    score: Duration,
+    streak: Duration,
+    /// Like the score, but of every slow link that it is an end of, whichever end is to blame.
+    link_trouble: Duration,
+}
+
+/// What is known of one disk or link.
+#[derive(Clone, Copy, Default)]
+struct Reading {
+    /// What a request would have waited, by the last two reports, each with its time. The later comes first.
+    waits: [(Time, Duration); 2],
+    /// The plain mean in the last report, which others are measured against.
+    mean: Duration,
+}
+
+impl Reading {
+    fn push(&mut self, now: Time, wait: Duration, mean: Duration) {
+        *self = Self { waits: [(now, wait), self.waits[0]], mean };
+    }
+
+    fn is_remembered(&self, now: Time) -> bool {
+        now < self.waits[0].0 + MEMORY
+    }
+
+    fn standing(&self, now: Time) -> Duration {
+        let recent = self.waits.iter().filter(|(at, _)| now < *at + WAIT_STANDS_FOR);
+        recent.map(|(_, wait)| *wait).max().unwrap_or_default()
+    }
+}
+
+impl Record {
+    fn disk_wait(&self, now: Time) -> Duration {
+        self.disk.map_or(Duration::ZERO, |disk| disk.standing(now))
+    }
+}
+
+/// Work queues up in an event loop that is busy for more than half of the time.
+fn explained_by(load: Load, gap: Duration) -> Duration {
+    let transfers = Duration::from_secs_f64(load.bytes as f64 / SOUND_BYTES_PER_SECOND);
+    let queueing = load.busy.saturating_sub(gap.min(HEARTBEAT_INTERVAL) / 2);
+    load.throttle.saturating_add(transfers).saturating_add(queueing).min(MEMORY)
+}
+
+impl Evidence {
+    pub fn note(&mut self, now: Time, roster: &Roster, member: MemberId, waits: Waits) {
+        let record = self.members.entry(member).or_default();
+        let gap = record.reported_at.replace(now).map_or(HEARTBEAT_INTERVAL, |at| now.saturating_sub(at));
+        (record.gap, record.syncing_for) = (gap, waits.syncing_for);
+        // The queues that a burst of work leaves take a while to clear.
+        record.load = explained_by(waits.load, gap).max(faded(record.load, gap, WAIT_STANDS_FOR));
+        // A sync counts while it runs, or the slowest disks would seem to have no waits.
+        let running = Some(record.syncing_for.min(MEMORY)).filter(|running| *running > HEARTBEAT_INTERVAL);
+        if let Some(wait) = waits.disk.typical(WAIT_STANDS_FOR).max(running) {
+            let mean = waits.disk.mean().max(running).unwrap_or_default();
+            record.disk.get_or_insert_default().push(now, wait, mean);
+        }
+        for (follower, samples) in waits.followers {
+            let (Some(wait), Some(mean)) = (samples.typical(WAIT_STANDS_FOR), samples.mean()) else {
+                continue;
+            };
+            record.links.entry(follower).or_default().push(now, wait, mean);
+            for (end, partner) in [(member, follower), (follower, member)] {
+                if let Some(partner) = roster.get(partner) {
+                    let quickest = self.quickest.entry((end, partner.zone)).or_insert(mean);
+                    *quickest = mean.min(*quickest);
+                }
+            }
+        }
+    }
+
+    pub fn finding(&self, member: MemberId) -> Option<Finding> {
+        self.slow.get(&member).copied()
+    }
+
+    pub fn findings(&self) -> impl Iterator<Item = (MemberId, Finding)> {
+        self.slow.iter().map(|(member, finding)| (*member, *finding))
+    }
+
+    pub fn syncing_for(&self, member: MemberId) -> Duration {
+        self.members.get(&member).map_or(Duration::ZERO, |record| record.syncing_for)
+    }
+
+    pub fn load(&self, member: MemberId) -> Duration {
+        self.members.get(&member).map_or(Duration::ZERO, |record| record.load)
+    }
+
+    /// How long the median member takes over a sync, or is late with a heartbeat.
+    pub fn usual_wait(&self, now: Time, roster: &Roster) -> Duration {
+        let waits = roster.members.iter().filter_map(|(member, presence)| {
+            let silence = now.saturating_sub(presence.live_session()?.heard_at);
+            let record = self.members.get(member);
+            let disk = record.and_then(|record| record.disk).filter(|disk| disk.is_remembered(now));
+            let sync_time = disk.map_or(Duration::ZERO, |disk| disk.mean);
+            let gap = record.map_or(silence, |record| record.gap.max(silence));
+            Some(sync_time.max(gap.saturating_sub(WAIT_STANDS_FOR)))
+        });
+        median(waits.collect()).unwrap_or_default()
+    }
+
+    pub fn review(&mut self, now: Time, roster: &Roster, is_sidelined: impl Fn(MemberId) -> bool) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.reviewed_at, now));
+        // A member that was down has been dealt with, and what was said of it meanwhile is no sign of slowness.
+        self.members.retain(|member, _| roster.is_up(*member));
+        let left = faded(MEMORY, elapsed, MEMORY).div_duration_f64(MEMORY);
+        for record in self.members.values_mut() {
+            record.links.retain(|follower, link| link.is_remembered(now) && roster.is_up(*follower));
+            record.score = record.score.mul_f64(left);
+            record.link_trouble = record.link_trouble.mul_f64(left);
+        }
+        let elapsed = elapsed.min(WAIT_STANDS_FOR);
+        let mut slow = self.slow_networks(now, elapsed, roster, &is_sidelined);
+        slow.extend(self.slow_disks(now));
+        for (member, record) in &mut self.members {
+            let Some(slowness) = slow.get(member) else {
+                record.streak = Duration::ZERO;
+                continue;
+            };
+            record.streak += elapsed;
+            record.score += elapsed.mul_f64(slowness.takes.div_duration_f64(LONG_WAIT).clamp(1.0, 1.5));
+        }
+        self.slow = self.compare_scores(slow, roster, &is_sidelined);
+    }
+
+    /// A member that is let back in starts with some suspicion, but not so much that one wait puts it out again.
+    pub fn reduce_score(&mut self, member: MemberId) {
+        self.members.entry(member).and_modify(|record| record.score = record.score.min(SCORE_MARGIN / 2));
+    }
+
+    fn slow_disks(&self, now: Time) -> Vec<(MemberId, Slowness)> {
+        let latest = self.members.values().filter_map(|record| Some(record.disk?.mean));
+        let others_take = median(latest.collect()).unwrap_or_default();
+        let slow = |(&member, record): (&MemberId, &Record)| {
+            let takes = record.disk_wait(now);
+            stands_out(takes, others_take.max(record.load), WAIT_MARGIN)
+                .then_some((member, Slowness { part: SlowPart::Disk, takes, others_take }))
+        };
+        self.members.iter().filter_map(slow).collect()
+    }
+
+    /// A slow link is laid at the end that has clearly more of them, so one bad link is neither end's fault. A
+    /// sidelined member has few links, and no such excuse.
+    fn slow_networks(
+        &mut self,
+        now: Time,
+        elapsed: Duration,
+        roster: &Roster,
+        is_sidelined: impl Fn(MemberId) -> bool,
+    ) -> BTreeMap<MemberId, Slowness> {
+        let slow_links = self.slow_links(now, roster);
+        for end in slow_links.keys().flatten() {
+            self.members.entry(*end).or_default().link_trouble += elapsed;
+        }
+        let mut slow = BTreeMap::new();
+        for (mut ends, of_each_end) in slow_links {
+            let trouble = |end: &MemberId| self.members[end].link_trouble;
+            ends.sort_by_key(|end| (is_sidelined(*end), trouble(end)));
+            let [partner, suspect] = ends;
+            if is_sidelined(suspect) || 2 * trouble(&suspect) > 3 * trouble(&partner) {
+                slow.extend(of_each_end.get(&suspect).map(|slowness| (suspect, *slowness)));
+            }
+        }
+        slow
+    }
+
+    /// Links whose waits neither a disk nor load explains, each with the ends for which distance doesn't either.
+    fn slow_links(
+        &self,
+        now: Time,
+        roster: &Roster,
+    ) -> BTreeMap<[MemberId; 2], BTreeMap<MemberId, Slowness>> {
+        let (mut routes, mut slow) = (None, BTreeMap::<_, BTreeMap<_, _>>::new());
+        for (&primary, record) in &self.members {
+            for (&follower, link) in &record.links {
+                let takes = link.standing(now);
+                let Some(other) = self.members.get(&follower).filter(|_| takes > WAIT_MARGIN) else {
+                    continue;
+                };
+                let explained = other.disk_wait(now).max(other.load).max(record.load);
+                for (end, partner) in [(primary, follower), (follower, primary)] {
+                    let routes = routes.get_or_insert_with(|| Routes::new(&self.members, roster));
+                    let own_best = || self.quickest.get(&(end, roster.members[&partner].zone)).copied();
+                    let Some(others_take) = routes.usual_wait(end, partner).or_else(own_best) else {
+                        continue;
+                    };
+                    if stands_out(takes, others_take.max(explained), WAIT_MARGIN) {
+                        let ends = slow.entry([end.min(partner), end.max(partner)]).or_default();
+                        ends.insert(end, Slowness { part: SlowPart::Answers, takes, others_take });
+                    }
+                }
+            }
+        }
+        slow
+    }
+
+    /// Trouble that more members share than the budget allows, or that most of a zone shares, is nobody's fault.
+    fn compare_scores(
+        &self,
+        slow: BTreeMap<MemberId, Slowness>,
+        roster: &Roster,
+        is_sidelined: impl Fn(MemberId) -> bool,
+    ) -> BTreeMap<MemberId, Finding> {
+        if slow.is_empty() {
+            return BTreeMap::new();
+        }
+        let (mut all, mut zones) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for (&member, record) in self.members.iter().filter(|(member, _)| !is_sidelined(**member)) {
+            all.push(record.score);
+            zones.entry(roster.members[&member].zone).or_default().push(record.score);
+        }
+        all.sort_unstable();
+        zones.values_mut().for_each(|scores| scores.sort_unstable());
+        let finding = |(member, slowness): (MemberId, Slowness)| {
+            // Its own score is left out as if it were the highest. If it isn't, that only raises the bar.
+            let of_others = |scores: &[Duration], rank: fn(usize) -> usize| {
+                let others = scores.len().saturating_sub((!is_sidelined(member)).into());
+                if others == 0 { Duration::ZERO } else { scores[rank(others)] }
+            };
+            let zone = zones.get(&roster.members[&member].zone).map_or(&[][..], Vec::as_slice);
+            let usual = of_others(&all, |others| others - others.div_ceil(BUDGET_ONE_IN))
+                .max(of_others(zone, |others| (others - 1) / 2));
+            let Record { score, streak, .. } = self.members[&member];
+            let is_lasting = stands_out(score, usual, SCORE_MARGIN);
+            stands_out(score, usual, Duration::ZERO)
+                .then_some((member, Finding { slowness, score, is_lasting, streak }))
+        };
+        slow.into_iter().filter_map(finding).collect()
+    }
+}
+
+/// The links between two zones, quickest first: the wait, and the two ends.
+type Route = Vec<(Duration, [MemberId; 2])>;
+
+struct Routes<'a> {
+    links: BTreeMap<(usize, usize), Route>,
+    roster: &'a Roster,
+}
+
+impl<'a> Routes<'a> {
+    fn new(members: &BTreeMap<MemberId, Record>, roster: &'a Roster) -> Self {
+        let mut links = BTreeMap::<_, Vec<_>>::new();
+        for (&primary, record) in members {
+            for (&follower, link) in &record.links {
+                let [near, far] = [primary, follower].map(|end| roster.members[&end].zone);
+                for route in [(near, far), (far, near)] {
+                    links.entry(route).or_default().push((link.mean, [primary, follower]));
+                }
+            }
+        }
+        links.values_mut().for_each(|route| route.sort_unstable());
+        Self { links, roster }
+    }
+
+    /// What the rest of the member's zone takes to the partner's zone, or failing that to any. The member's own links
+    /// are never the measure, or its delay would pass for distance. `None` if nothing else in its zone has been timed.
+    fn usual_wait(&self, member: MemberId, partner: MemberId) -> Option<Duration> {
+        let [near, far] = [member, partner].map(|end| self.roster.members[&end].zone);
+        let quickest =
+            |route: &Route| route.iter().find(|(_, ends)| !ends.contains(&member)).map(|(wait, _)| *wait);
+        let to_any =
+            || self.links.range((near, 0)..(near + 1, 0)).filter_map(|(_, route)| quickest(route)).min();
+        self.links.get(&(near, far)).and_then(quickest).or_else(to_any)
+    }
+}

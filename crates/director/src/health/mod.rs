@@ -1,0 +1,147 @@
+//! The one judge of members' health. Only liveness depends on it: a wrong verdict costs time, never an answer.
+//!
+//! A write waits for all three replicas, so a member that is slow or stuck must be replaced. But when a cluster is
+//! merely overloaded, replacing members adds work and makes more of them late. Three rules tell the two apart:
+//!
+//! - **A wait counts only if it stands out** from what other members take, and from what the member's own load and
+//!   Ebb's own throttling explain (`evidence`). The time for which its waits stand out is its *score*.
+//! - **Timeouts stretch with the cluster.** Silence and stalls are given a multiple of what the median member
+//!   takes, so they are short in a sound cluster and long in a swamped one (`stalls`).
+//! - **One budget bounds the verdicts.** Trouble that a zone or two, or a fifth of the members, can't account for is
+//!   nobody's fault ([`fits_budget`]). And no shard gives up a slow replica unless two other full copies are live.
+//!
+//! There are two remedies (`remedies`). A *sidelined* member is left out of the epochs but follows their logs, which
+//! is quick and free to undo. It is *emptied* only once it has been slow for about as long as that takes.
+//!
+//! The state here is private, and none of it is committed. The leader feeds in heartbeats and stall reports, calls
+//! [`Health::review`] on a timer, and asks about one member at a time.
+
+mod evidence;
+mod remedies;
+mod stalls;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ebb_protocol::control::HEARTBEAT_INTERVAL;
+use ebb_protocol::waits::Waits;
+use ebb_protocol::{COPIES, MemberId, Time};
+
+use self::evidence::Evidence;
+use self::remedies::Cases;
+pub(crate) use self::remedies::{Surroundings, grace};
+pub(crate) use self::stalls::Stall;
+use self::stalls::Stalls;
+use crate::roster::Roster;
+
+/// A wait or a score stands out when it is this many times the usual one, and more than that by a margin.
+const STANDS_OUT_BY: u32 = 4;
+const WAIT_MARGIN: Duration = Duration::from_millis(20);
+/// A hiccup of 2 s stays within it.
+const SCORE_MARGIN: Duration = Duration::from_millis(2200);
+/// A reported wait stands for this long, so that evidence has no gaps between heartbeats.
+const WAIT_STANDS_FOR: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
+/// A longer wait adds to the score faster, by half at most.
+const LONG_WAIT: Duration = Duration::from_millis(100);
+/// The time in which a score fades to a third. It spans several of a lossy link's rare stalls.
+const MEMORY: Duration = Duration::from_secs(20);
+/// A member's own reads and writes explain a wait as long as they would take at this rate.
+const SOUND_BYTES_PER_SECOND: f64 = (512 << 20) as f64;
+
+/// Silence and stalls are put up with for this many times the median member's wait.
+const PATIENCE_FACTOR: u32 = 20;
+const LONGEST_PATIENCE: Duration = Duration::from_secs(30);
+/// Silence gets no more than this many times its usual limit.
+const LONGEST_SILENCE_FACTOR: u32 = 4;
+/// A stall that isn't reported again for this long is over. Patience fades to a third in the same time.
+const STALL_LAPSES: Duration = Duration::from_secs(3);
+
+/// The budget: one member in this many, or else this many zones if the cluster can lose them.
+const BUDGET_ONE_IN: usize = 5;
+const BUDGET_ZONES: usize = 2;
+
+/// A member that was steadily slow is back once it has been quick for this long. One that was slow now and then needs
+/// [`MEMORY`]. A trial takes twice as long, since it has few shards to go by.
+const QUICK_FOR: Duration = Duration::from_secs(5);
+/// What moving a member's data is reckoned to take, with many receivers at work.
+const MOVE_BYTES_PER_SECOND: u64 = 1 << 30;
+const LONGEST_MOVE: Duration = Duration::from_secs(300);
+/// An emptied member waits this long for a trial, and twice as long each further time, up to the second figure.
+const HOLD_DOWN: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(3600));
+/// A sidelined member is given this many shards at most, so that a failed trial wastes little.
+const SHARDS_ON_TRIAL: usize = 2;
+
+#[derive(Default)]
+pub(crate) struct Health {
+    evidence: Evidence,
+    stalls: Stalls,
+    cases: Cases,
+}
+
+impl Health {
+    pub fn note_heartbeat(&mut self, now: Time, roster: &Roster, member: MemberId, waits: Waits) {
+        self.evidence.note(now, roster, member, waits);
+    }
+
+    /// Scores the latest evidence. Returns the members whose disks have begun or ceased to hang.
+    pub fn review(&mut self, now: Time, roster: &Roster) -> Vec<MemberId> {
+        self.evidence.review(now, roster, |member| self.cases.is_sidelined(member));
+        self.cases.review(now, roster, &self.evidence);
+        self.stalls.review(now, roster, &self.evidence)
+    }
+
+    /// Left out of every epoch that can spare it.
+    pub fn is_sidelined(&self, member: MemberId) -> bool {
+        self.cases.is_sidelined(member)
+    }
+
+    /// Whether its replicas are to be rebuilt elsewhere. `grace` says how long a hung disk is waited for.
+    pub fn must_be_emptied(&self, member: MemberId, grace: impl FnOnce() -> Duration) -> bool {
+        self.cases.is_emptied(member)
+            || (self.is_hung(member) && self.evidence.syncing_for(member) >= grace())
+    }
+
+    /// Whether a member that is receiving, or has just received, so many shards may be sent another.
+    pub fn allows_copy(&self, member: MemberId, received: impl FnOnce() -> usize) -> bool {
+        !self.is_sidelined(member) || received() < SHARDS_ON_TRIAL
+    }
+}
+
+fn stands_out(own: Duration, usual: Duration, margin: Duration) -> bool {
+    own > usual * STANDS_OUT_BY + margin
+}
+
+/// The lower of the two middle values.
+fn median(mut values: Vec<Duration>) -> Option<Duration> {
+    let middle = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable(middle).1)
+}
+
+/// What is left of `value` after `elapsed`, if it fades to a third in each `period`.
+fn faded(value: Duration, elapsed: Duration, period: Duration) -> Duration {
+    value.mul_f64((-elapsed.div_duration_f64(period)).exp())
+}
+
+/// Whether few enough members, or zones, account for all these troubles. Each is between two members, either of which
+/// may be at fault, or names one member twice. A few troubles always fit, or small clusters could never act.
+fn fits_budget(troubles: &[[MemberId; 2]], roster: &Roster, always_fit: usize) -> bool {
+    let (mut involved, mut unrelated) = (BTreeSet::new(), 0);
+    for ends in troubles {
+        if ends.iter().all(|end| !involved.contains(end)) {
+            involved.extend(*ends);
+            unrelated += 1;
+        }
+    }
+    unrelated <= (roster.live_members() / BUDGET_ONE_IN).max(always_fit) || {
+        let zones = troubles.iter().map(|ends| ends.map(|end| roster.members[&end].zone));
+        let spare_zones = roster.live_zones().saturating_sub(COPIES).clamp(1, BUDGET_ZONES);
+        zones_account_for(&Vec::from_iter(BTreeSet::from_iter(zones)), spare_zones)
+    }
+}
+
+/// Whether so many zones can be chosen that each trouble has an end in one of them.
+fn zones_account_for(troubles: &[[usize; 2]], zones: usize) -> bool {
+    let Some(first) = troubles.first() else { return true };
+    let rest = |zone| Vec::from_iter(troubles.iter().copied().filter(|ends| !ends.contains(zone)));
+    zones > 0 && first.iter().any(|zone| zones_account_for(&rest(zone), zones - 1))
+}

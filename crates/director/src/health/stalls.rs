@@ -1,0 +1,142 @@
+//! Decides how long silence, a stalled replica and a hung disk are put up with.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ebb_protocol::control::{HUNG_DISK, STALL};
+use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId, Time};
+
+use super::evidence::Evidence;
+use super::{
+    Health, LONGEST_PATIENCE, LONGEST_SILENCE_FACTOR, MEMORY, PATIENCE_FACTOR, STALL_LAPSES, faded,
+    fits_budget,
+};
+use crate::roster::Roster;
+
+/// A primary's report that a replica, which may be itself, holds up a shard.
+#[derive(Clone, Copy)]
+pub(crate) struct Stall {
+    pub shard: ShardId,
+    pub epoch: EpochNumber,
+    pub primary: MemberId,
+    pub late: MemberId,
+}
+
+#[derive(Default)]
+pub(super) struct Stalls {
+    /// For a primary and the member that holds it up, when that was first and last reported.
+    reports: BTreeMap<[MemberId; 2], (Time, Time)>,
+    unjudged: Vec<Stall>,
+    patience: Duration,
+    reviewed_at: Time,
+    hung: BTreeSet<MemberId>,
+    /// When each member was last replaced for a stall.
+    blamed_at: BTreeMap<MemberId, Time>,
+}
+
+impl Stalls {
+    /// Returns the members whose disks have begun or ceased to hang.
+    pub fn review(&mut self, now: Time, roster: &Roster, evidence: &Evidence) -> Vec<MemberId> {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.reviewed_at, now));
+        let earned = (evidence.usual_wait(now, roster) * PATIENCE_FACTOR).min(LONGEST_PATIENCE);
+        self.patience = earned.max(faded(self.patience, elapsed, STALL_LAPSES));
+        self.blamed_at.retain(|_, at| now < *at + MEMORY);
+        self.reports.retain(|_, (_, last)| now < *last + STALL_LAPSES);
+
+        let stuck =
+            roster.members.keys().copied().filter(|member| evidence.syncing_for(*member) >= HUNG_DISK);
+        let (mut hung, new): (BTreeSet<_>, BTreeSet<_>) =
+            stuck.partition(|member| self.hung.contains(member));
+        for &member in &new {
+            self.reports.entry([member; 2]).or_insert((now, now)).1 = now;
+        }
+        if self.check_budget(now, roster) {
+            let is_overdue = |it: &MemberId| evidence.syncing_for(*it) >= self.patience_with([*it], evidence);
+            hung.extend(new.into_iter().filter(is_overdue));
+        }
+        let changed = Vec::from_iter(hung.symmetric_difference(&self.hung).copied());
+        hung.difference(&self.hung).for_each(|member| tracing::warn!(%member, "a member's disk hangs"));
+        self.hung = hung;
+        changed
+    }
+
+    /// Stalls beyond the budget mean overload. Those of members that the leader doesn't hear are left out, as such
+    /// members may really be gone.
+    fn check_budget(&mut self, now: Time, roster: &Roster) -> bool {
+        let counts = |[primary, late]: &[MemberId; 2]| {
+            roster.get(*primary).is_some() && roster.is(*late, |late| late.is_heard(now))
+        };
+        let fits = fits_budget(&Vec::from_iter(self.reports.keys().copied().filter(counts)), roster, COPIES);
+        if !fits {
+            if self.patience < LONGEST_PATIENCE / 2 {
+                tracing::warn!("members are late all over the cluster, so failover is more patient");
+            }
+            self.patience = LONGEST_PATIENCE;
+        }
+        fits
+    }
+
+    fn patience_with(&self, members: impl IntoIterator<Item = MemberId>, evidence: &Evidence) -> Duration {
+        let earned = members.into_iter().map(|member| evidence.load(member) * PATIENCE_FACTOR);
+        earned.fold(self.patience, Duration::max).min(LONGEST_PATIENCE)
+    }
+}
+
+impl Health {
+    /// How long anything may take before that says something about a member, and not just about the cluster's load.
+    pub fn patience(&self) -> Duration {
+        self.stalls.patience
+    }
+
+    /// How long a member may be silent, given the limit in a sound cluster.
+    pub fn tolerated_silence(&self, usual: Duration) -> Duration {
+        self.patience().clamp(usual, usual * LONGEST_SILENCE_FACTOR)
+    }
+
+    pub fn note_stall(&mut self, now: Time, stall: Stall) {
+        self.stalls.reports.entry([stall.primary, stall.late]).or_insert((now, now)).1 = now;
+        self.stalls.unjudged.push(stall);
+    }
+
+    /// Those noted since the last call that have lasted too long, each with how long. They are judged together,
+    /// since one alone can't show overload.
+    pub fn overdue_stalls(&mut self, now: Time, roster: &Roster) -> Vec<(Stall, Duration)> {
+        let unjudged = std::mem::take(&mut self.stalls.unjudged);
+        if !unjudged.is_empty() && self.stalls.patience < LONGEST_PATIENCE {
+            self.stalls.check_budget(now, roster);
+        }
+        let judge = |stall @ Stall { primary, late, .. }: Stall| {
+            let (first, _) = self.stalls.reports.get(&[primary, late])?;
+            let lasted = (STALL + now - *first).max(self.evidence.syncing_for(late));
+            // What a silent member last said of its load is out of date.
+            let busy = [primary, late].into_iter().filter(|_| roster.is(late, |late| late.is_heard(now)));
+            (lasted >= self.stalls.patience_with(busy, &self.evidence)).then_some((stall, lasted))
+        };
+        unjudged.into_iter().filter_map(judge).collect()
+    }
+
+    /// Notes that the member is replaced in some shard for a stall. Returns until when it stays out of that shard.
+    pub fn blame(&mut self, now: Time, member: MemberId) -> Time {
+        if self.stalls.blamed_at.insert(member, now).is_none() {
+            tracing::warn!(%member, "a replica has stalled");
+        }
+        now + STALL_LAPSES
+    }
+
+    /// It syncs nothing, and is left out of every epoch.
+    pub fn is_hung(&self, member: MemberId) -> bool {
+        self.stalls.hung.contains(&member)
+    }
+
+    /// Whether its own disk explains a stall, which then says nothing about the primary that reports it.
+    pub fn waits_for_its_disk(&self, member: MemberId) -> bool {
+        self.evidence.syncing_for(member) >= STALL
+    }
+
+    /// Whether another member would make a better stand-in.
+    pub fn is_suspect(&self, member: MemberId) -> bool {
+        self.is_sidelined(member)
+            || self.waits_for_its_disk(member)
+            || self.stalls.blamed_at.contains_key(&member)
+    }
+}
