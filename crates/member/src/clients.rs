@@ -1,16 +1,14 @@
 //! Redis clients: their sockets, and their requests' way into the node and back.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
 use std::io;
 use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use ebb_protocol::operation::{Operation, Outcome};
-use ebb_protocol::{ShardId, Time};
-use ebb_replication::Ticket;
+use ebb_gateway::wire::{self, CopyId, Forward, Verdict};
+use ebb_protocol::operation::{self, Operation, Outcome, Stamp};
 use ebb_resp::{Protocol, Reply, Request, Session, Step};
 use slab::Slab;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -20,17 +18,13 @@ use tokio::sync::Notify;
 
 use crate::connection::{Answer, Connection};
 use crate::member::Member;
-use crate::metrics::RequestMeter;
 use crate::pages::Pages;
 use crate::parting::Notice;
-use crate::turns::Turns;
-use crate::warmers::{Warmed, Warmers};
+use crate::warmers::Warmed;
 
 pub const TIME_TO_AUTHENTICATE: Duration = Duration::from_secs(60);
-/// Past this many bytes of unanswered requests in all, each client gets one request at a time.
-const BUSY_BYTES: usize = 64 << 20;
-/// How often that is halved when flushes or merges are as far behind as they may get.
-const BUSY_HALVINGS: f64 = 12.0;
+/// Stands for all clients that are connected to the member itself.
+pub const DIRECT: crate::core::LinkId = 0;
 const READ_BYTES: usize = 16 << 10;
 /// How many of a connection's requests may wait in line behind one that is being warmed.
 const LINE_LENGTH: usize = 128;
@@ -68,48 +62,40 @@ struct Pending {
     place: u64,
     slot: u16,
     protocol: Protocol,
-    may_write: bool,
-    arrived: Time,
 }
 
 #[derive(Default)]
 pub struct Clients {
     pending: RefCell<Slab<Pending>>,
-    pending_bytes: Cell<usize>,
     connections: Cell<u64>,
-    /// Shards that take no more data.
-    pub without_room: RefCell<BTreeSet<ShardId>>,
-    /// The store's, from 0 to 1.
-    pub back_pressure: Cell<f64>,
-    pub turns: Turns,
-    warmers: Warmers,
-    pub meter: RequestMeter,
 }
 
 impl Clients {
-    pub fn reply(&self, ticket: Ticket, outcome: Outcome<Reply>, now: Time) {
-        let Pending { client, place, slot, protocol, may_write, arrived } =
-            self.pending.borrow_mut().remove(ticket as usize);
+    pub fn reply(&self, member: &Member, wire::Answer { id, verdict }: wire::Answer) {
+        let Pending { client, place, slot, protocol } = self.pending.borrow_mut().remove(id.request as usize);
         let mut connection = client.connection.borrow_mut();
-        self.meter.note_reply(&outcome, may_write, now.saturating_sub(arrived));
-        if !matches!(outcome, Outcome::Done(_) | Outcome::Uncertain) {
-            connection.note_refusal(slot, now);
+        if !matches!(verdict, Verdict::Done(_) | Verdict::Uncertain | Verdict::NoRoom) {
+            connection.note_refusal(slot, member.now());
         }
-        let weight = connection.answer(place, Answer::Outcome(outcome, protocol));
-        self.pending_bytes.update(|bytes| bytes - weight);
+        let address = |id| member.node.borrow().routing().peer(id)?.address;
+        let outcome = match verdict {
+            Verdict::Done(reply) => Outcome::Done(Reply::Encoded(reply)),
+            Verdict::Moved(Some(id)) if let Some(to) = address(id) => Outcome::Moved { slot, to },
+            Verdict::Unavailable(reason) => {
+                Outcome::Done(Reply::Error(format!("CLUSTERDOWN {reason}").into()))
+            }
+            Verdict::NoRoom => Outcome::NoRoom,
+            Verdict::Uncertain => Outcome::Uncertain,
+            _ => Outcome::TryAgain("the shard is moving"),
+        };
+        connection.answer(place, Answer::Outcome(outcome, protocol));
         client.changed.notify_one();
     }
 
     async fn await_admission(&self, client: &Client) {
-        while !self.admits(&client.connection.borrow()) {
+        while !client.connection.borrow().has_room() {
             client.has_room.notified().await;
         }
-    }
-
-    fn admits(&self, connection: &Connection) -> bool {
-        // Slower syncs alone would not slow writers who have megabytes on the way.
-        let busy_bytes = BUSY_BYTES >> (self.back_pressure.get() * BUSY_HALVINGS) as u32;
-        connection.has_room() && (self.pending_bytes.get() < busy_bytes || connection.is_answered())
     }
 }
 
@@ -162,9 +148,9 @@ async fn read_requests(member: &Member, client: &Rc<Client>, mut source: ReadHal
         match step {
             Some(Step::Run(request)) => match request.to_fetch() {
                 None => {
-                    let warmed = clients.warmers.warm(&member.node.borrow(), &request);
+                    let warmed = member.gateways.warmers.warm(&member.node.borrow(), &request);
                     if warmed.is_none() && line.is_empty() {
-                        clients.turns.wait().await;
+                        member.gateways.turns.wait().await;
                         submit(member, client, request);
                     } else {
                         line.push((request, warmed));
@@ -195,7 +181,7 @@ async fn read_requests(member: &Member, client: &Rc<Client>, mut source: ReadHal
                     false => tokio::time::timeout(TIME_TO_AUTHENTICATE, read).await??,
                 };
                 client.login.set(None);
-                clients.meter.note_received(count);
+                member.gateways.received_bytes.update(|bytes| bytes + count as u64);
                 if count == 0 {
                     return Ok(());
                 }
@@ -214,7 +200,7 @@ async fn submit_in_order(member: &Member, client: &Rc<Client>, line: Vec<(Reques
             let _ = warmed.await;
         }
         member.clients.await_admission(client).await;
-        member.clients.turns.wait().await;
+        member.gateways.turns.wait().await;
         submit(member, client, request);
     }
 }
@@ -223,33 +209,18 @@ fn submit(member: &Member, client: &Rc<Client>, request: Request) {
     let mut node = member.feed();
     let mut connection = client.connection.borrow_mut();
     let (slot, protocol, now) = (request.slot(), request.protocol(), node.now());
-    let may_write = request.may_write();
-    member.clients.turns.note_request(now);
+    member.gateways.turns.note_request(now);
     let shard = node.routing().shard_of(slot);
-    let is_out_of_room = shard.is_some_and(|shard| member.clients.without_room.borrow().contains(&shard));
-    let refusal = match connection.would_overtake(slot, now) {
-        true => Some(Outcome::TryAgain(OVERTAKES)),
-        false => (is_out_of_room && request.may_add_data()).then_some(Outcome::NoRoom),
-    };
-    if let Some(refusal) = refusal
-        && shard.is_some_and(|shard| node.may_serve(shard))
-    {
-        member.clients.meter.note_reply(&refusal, may_write, Duration::ZERO);
-        connection.answer_next(Answer::Outcome(refusal, protocol));
+    if connection.would_overtake(slot, now) && shard.is_some_and(|shard| node.may_serve(shard)) {
+        connection.answer_next(Answer::Outcome(Outcome::TryAgain(OVERTAKES), protocol));
         return client.changed.notify_one();
     }
-    let pending = Pending {
-        client: client.clone(),
-        place: connection.next_place(),
-        slot,
-        protocol,
-        may_write,
-        arrived: now,
-    };
-    let ticket = member.clients.pending.borrow_mut().insert(pending) as Ticket;
-    let weight = request.bytes() + node.request(ticket, request);
-    connection.reserve_place(weight);
-    member.clients.pending_bytes.update(|bytes| bytes + weight);
+    let pending = Pending { client: client.clone(), place: connection.next_place(), slot, protocol };
+    let id = CopyId { request: member.clients.pending.borrow_mut().insert(pending) as u64, copy: 1 };
+    let stamp = Stamp { slot, session: operation::Session { generation: 0, id: 0 }, after: 0, turn: None };
+    let before = node.started_bytes();
+    node.take(DIRECT, Forward { id, stamp, operation: Some(request) }, false);
+    connection.reserve_place(node.started_bytes() - before);
 }
 
 async fn write_replies(member: &Member, client: &Client, mut sink: WriteHalf<'_>) -> io::Result<()> {
@@ -274,7 +245,7 @@ async fn write_replies(member: &Member, client: &Client, mut sink: WriteHalf<'_>
                 () = client.changed.notified() => client.has_room.notify_one(),
             }
         }
-        member.clients.meter.note_sent(sending.len());
+        member.gateways.sent_bytes.update(|bytes| bytes + sending.len() as u64);
         sending.clear();
         if sending.capacity() > KEPT_OUTPUT_BYTES {
             sending = BytesMut::new();

@@ -1,6 +1,6 @@
-//! The database process: sockets, clock and disk around a replication [`Node`](ebb_replication::Node).
+//! The database process: sockets, clock and disk around a [`Core`](core::Core).
 //!
-//! One thread runs every connection as a task. Tasks feed the node and wake the pump, which runs after
+//! One thread runs every connection as a task. Tasks feed the core and wake the pump, which runs after
 //! them, so all that arrived together shares one log write and one packet to each peer.
 
 mod allocator;
@@ -9,6 +9,8 @@ mod clients;
 mod connection;
 mod control;
 mod copies;
+pub mod core;
+mod gateways;
 mod huge_pages;
 mod intake;
 mod load;
@@ -20,7 +22,6 @@ mod parting;
 mod peers;
 pub mod space;
 mod start;
-mod ticker;
 mod topology;
 mod turns;
 mod warmers;

@@ -1,4 +1,4 @@
-//! The state that a member's tasks share, and the pump that carries out what the node decides.
+//! The state that a member's tasks share, and the pump that carries out what its core decides.
 
 use std::cell::{RefCell, RefMut};
 use std::convert::Infallible;
@@ -7,10 +7,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use ebb_coordinator::ControlPlane;
+use ebb_gateway::wire::Verdict;
 use ebb_net::Endpoint;
 use ebb_protocol::launch::MemberLaunch;
 use ebb_protocol::{BootId, Time};
-use ebb_replication::{Output, TICK};
+use ebb_replication::Output;
 use ebb_storage::DiskStore;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -19,22 +20,23 @@ use tracing::debug;
 use crate::cadence::Cadence;
 use crate::clients::Clients;
 use crate::copies::Copies;
+use crate::core::{Identity, Outputs};
+use crate::gateways::Gateways;
 use crate::metrics::DiskMeter;
 use crate::parting::Parting;
 use crate::peers::Peers;
 use crate::space::Space;
-use crate::ticker;
 use crate::topology::TopologyCache;
 
-pub type Node = ebb_replication::Node<DiskStore, ebb_resp::Request>;
+pub type Core = crate::core::Core<DiskStore, ebb_resp::Request>;
 
 pub struct Member {
     pub launch: MemberLaunch,
-    pub boot: BootId,
     pub endpoint: Endpoint,
     pub control: ControlPlane,
-    pub node: RefCell<Node>,
+    pub node: RefCell<Core>,
     pub clients: Clients,
+    pub gateways: Gateways,
     pub parting: Parting,
     pub peers: Peers,
     pub copies: Copies,
@@ -53,13 +55,15 @@ impl Member {
         control: ControlPlane,
         wake: Arc<Notify>,
     ) -> Self {
+        let identity =
+            Identity { member: launch.member, boot, address: launch.address, config: launch.config };
         Self {
-            boot,
             endpoint: Endpoint::for_member(&launch, boot),
             control,
             topology: TopologyCache::default(),
-            node: RefCell::new(Node::new(launch.member, boot, store, Time::ZERO)),
+            node: RefCell::new(Core::new(identity, store)),
             clients: Clients::default(),
+            gateways: Gateways::default(),
             parting: Parting::default(),
             peers: Peers::default(),
             copies: Copies::default(),
@@ -75,8 +79,8 @@ impl Member {
         self.started.elapsed()
     }
 
-    /// The node, for a call whose results the pump is to carry out.
-    pub fn feed(&self) -> RefMut<'_, Node> {
+    /// The core, for a call whose results the pump is to carry out.
+    pub fn feed(&self) -> RefMut<'_, Core> {
         self.wake.notify_one();
         let mut node = self.node.borrow_mut();
         node.set_time(self.now());
@@ -84,44 +88,43 @@ impl Member {
     }
 
     pub async fn pump(self: Rc<Self>, cadence: Arc<Cadence>) -> Infallible {
-        let mut outputs = Vec::new();
-        let mut tick = pin!(sleep(TICK));
-        let (mut is_ticking, mut gap, mut wakes) = (true, TICK, 0);
+        let mut outputs = Outputs::default();
+        let (mut timer, mut due) = (pin!(sleep(Time::ZERO)), Some(Time::ZERO));
         loop {
-            let is_tick = tokio::select! {
+            tokio::select! {
                 biased;
-                () = &mut tick, if is_ticking => true,
-                () = self.wake.notified() => false,
+                () = &mut timer, if due.is_some() => {}
+                () = self.wake.notified() => {}
             };
             let now = self.now();
             let mut node = self.node.borrow_mut();
             node.set_time(now);
-            if is_tick {
-                node.tick();
-            }
-            outputs.extend(node.flush());
+            node.flush(&mut outputs);
             self.topology.follow(&node);
-            wakes += u32::from(!is_tick);
-            if is_tick || !is_ticking {
-                let late = (self.started + now).duration_since(tick.deadline());
-                gap = if is_tick { ticker::next_gap(gap, wakes, late) } else { TICK };
-                (is_ticking, wakes) = (!node.is_idle(), 0);
-                tick.as_mut().reset(self.started + now + gap);
+            if std::mem::replace(&mut due, node.flush_due()) != due
+                && let Some(due) = due
+            {
+                timer.as_mut().reset(self.started + due);
             }
-            let answered = || self.clients.meter.answered();
+            let answered = node.meter().answered();
             let finished_sync =
-                cadence.note_batch((self.started + now).into_std(), node.store_mut(), answered);
+                cadence.note_batch((self.started + now).into_std(), node.store_mut(), || answered);
             finished_sync.into_iter().for_each(|took| self.meter.note_sync(took));
-            self.clients.turns.note_pump();
-            self.clients.back_pressure.set(node.store().back_pressure());
             drop(node);
-            outputs.drain(..).for_each(|output| self.carry_out(output, now));
+            self.gateways.note_flush();
+            for (link, answer) in outputs.answers.drain(..) {
+                match link {
+                    crate::clients::DIRECT => self.clients.reply(&self, answer),
+                    link => self.gateways.answer(link, &answer),
+                }
+            }
+            outputs.others.drain(..).for_each(|output| self.carry_out(output));
         }
     }
 
-    fn carry_out(self: &Rc<Self>, output: Output<ebb_resp::Reply>, now: Time) {
+    fn carry_out(self: &Rc<Self>, output: Output<Verdict>) {
         match output {
-            Output::Reply(ticket, outcome) => self.clients.reply(ticket, outcome, now),
+            Output::Reply(..) => unreachable!("the core makes answers of them"),
             Output::Send(to, message) => self.peers.send(self, to, &message),
             Output::Report(report) => {
                 debug!(?report);

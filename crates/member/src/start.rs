@@ -24,7 +24,7 @@ use tracing::{Level, debug, error, info, warn};
 use crate::cadence::Cadence;
 use crate::member::Member;
 use crate::parting::Notice;
-use crate::{clients, control, copies, huge_pages, metrics, parting, peers};
+use crate::{clients, control, copies, gateways, huge_pages, metrics, parting, peers};
 
 /// Runs until the process is killed, or fails. The launch file says how much to log.
 pub fn run(launch_file: &Path, start_logging: fn(Level)) -> ExitCode {
@@ -158,6 +158,7 @@ async fn greet(member: Rc<Member>, stream: TcpStream, mut removal: Notice) {
         Ok((peer, stream)) if peer.channel == Channel::Shard => peers::serve(member, peer, stream).await,
         Ok((peer, stream)) if peer.channel == Channel::Copy => copies::serve(member, peer, stream).await,
         Ok((peer, stream)) if peer.channel == Channel::Metrics => metrics::serve(&member, peer, stream).await,
+        Ok((peer, stream)) if peer.channel == Channel::Gateway => gateways::serve(member, stream).await,
         Ok((peer, stream)) => member.control.accept(peer, stream),
         Err(error) => debug!("refused a peer: {error}"),
     }

@@ -11,7 +11,7 @@ use ebb_protocol::{MemberId, ShardId};
 use ebb_resp::{Server, Topology};
 use tokio::sync::Notify;
 
-use crate::member::{Member, Node};
+use crate::member::{Core, Member};
 
 /// Longer than an election, so that a change of leader moves no connection.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
@@ -37,7 +37,7 @@ impl TopologyCache {
     }
 
     /// Due after each batch, and before each use.
-    pub fn follow(&self, node: &Node) {
+    pub fn follow(&self, node: &Core) {
         let routing = node.routing();
         if self.changes.replace(routing.changes()) != routing.changes() {
             self.built.take();

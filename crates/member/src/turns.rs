@@ -33,6 +33,10 @@ impl Turns {
         self.is_over.set(false);
     }
 
+    pub fn is_over(&self) -> bool {
+        self.is_over.get()
+    }
+
     pub async fn wait(&self) {
         if self.is_over.get() {
             let _place = self.queue.lock().await;

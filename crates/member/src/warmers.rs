@@ -12,7 +12,7 @@ use ebb_resp::Request;
 use ebb_storage::Warming;
 use tokio::sync::oneshot;
 
-use crate::member::Node;
+use crate::member::Core;
 
 const THREADS: usize = 16;
 const LINGER: Duration = Duration::from_secs(10);
@@ -41,7 +41,7 @@ struct Queue {
 
 impl Warmers {
     /// `None` if the request may as well run at once.
-    pub fn warm(&self, node: &Node, request: &Request) -> Option<Warmed> {
+    pub fn warm(&self, node: &Core, request: &Request) -> Option<Warmed> {
         if !node.store().reads_are_cold() {
             return None;
         }

@@ -2,17 +2,49 @@
 
 use std::time::Duration;
 
+use ebb_protocol::Time;
 use ebb_replication::TICK;
 
 /// For a member that is seldom woken otherwise, such as one that only waits for a copy.
 const QUIET_GAP: Duration = Duration::from_millis(150);
 /// On an overloaded host, resending on time would only add to the load.
 const GAP_PER_LATENESS: u32 = 4;
-/// Short of what the node takes for a pause of its own, which would excuse a stalled peer.
 const LONGEST_GAP: Duration = Duration::from_millis(400);
 
+#[derive(Default)]
+pub(super) struct Ticker {
+    /// `None` while the node is idle.
+    due: Option<Time>,
+    gap: Duration,
+    /// Batches since the last tick.
+    batches: u32,
+    /// Of the tick in this batch, if it had one.
+    late: Option<Duration>,
+}
+
+impl Ticker {
+    pub fn due(&self) -> Option<Time> {
+        self.due
+    }
+
+    /// How late a tick is, if one is due.
+    pub fn take_due(&mut self, now: Time) -> Option<Duration> {
+        self.late = self.due.take_if(|due| *due <= now).map(|due| now - due);
+        self.late
+    }
+
+    pub fn end_batch(&mut self, now: Time, is_idle: impl FnOnce() -> bool) {
+        if self.due.is_some() {
+            self.batches += 1;
+        } else if !is_idle() {
+            self.gap = self.late.map_or(TICK, |late| next_gap(self.gap, self.batches, late));
+            (self.due, self.batches) = (Some(now + self.gap), 0);
+        }
+    }
+}
+
 /// The time to the next tick, given how `late` this one came and the other wake-ups in the `gap` before it.
-pub fn next_gap(gap: Duration, wakes: u32, late: Duration) -> Duration {
+fn next_gap(gap: Duration, wakes: u32, late: Duration) -> Duration {
     let least = if TICK * wakes <= 2 * gap { QUIET_GAP } else { TICK };
     (late * GAP_PER_LATENESS).clamp(least, LONGEST_GAP)
 }

@@ -1,0 +1,239 @@
+//! When a gateway's request may start.
+//!
+//! It starts at once, unless its keys are being read from the disk, too many bytes are under way, or its link has
+//! too many answers to send. Then it waits, and so do its link's later requests on that slot. Other slots pass it,
+//! since one link carries many clients.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use ebb_gateway::wire::{Answer, CopyId, Forward, Verdict};
+use ebb_protocol::operation::Outcome;
+use ebb_protocol::slots::SLOTS;
+use ebb_protocol::{ShardId, Time};
+use ebb_replication::{Node, Ticket};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use super::{Command, Forwarded, MemberStore, RequestMeter};
+
+/// Past this many bytes of started requests in all, each shard gets only a small share, so that one that is stalled
+/// can't hold up the others.
+const BUSY_BYTES: usize = 64 << 20;
+const SHARES: usize = 64;
+/// How often both are halved for writes, when flushes or merges are as far behind as they may get. Slower syncs alone
+/// would not slow writers who have megabytes on the way.
+const BUSY_HALVINGS: f64 = 12.0;
+/// For a link's waiting requests, and again for its unsent answers.
+const LINK_BYTES: usize = 8 << 20;
+const REQUEST_OVERHEAD_BYTES: usize = 128;
+/// So that a long line doesn't hold up heartbeats.
+const STARTS_IN_A_BATCH: usize = 1024;
+
+/// The caller's name for a connection from a gateway. None is used twice.
+pub type LinkId = u64;
+
+pub(super) struct Admission<C> {
+    /// Shards that take no more data.
+    pub without_room: BTreeSet<ShardId>,
+    pub answers: Vec<(LinkId, Answer)>,
+    pub meter: RequestMeter,
+    started: Slab<Started>,
+    pub started_bytes: usize,
+    started_bytes_of: FxHashMap<Option<ShardId>, usize>,
+    links: FxHashMap<LinkId, Link>,
+    lines: FxHashMap<(LinkId, u16), VecDeque<Waiting<C>>>,
+    /// Each line once. The one that has waited longest for a start is first.
+    turns: VecDeque<(LinkId, u16)>,
+    starts_left: usize,
+}
+
+#[derive(Default)]
+struct Link {
+    waiting_bytes: usize,
+    unsent_bytes: usize,
+}
+
+struct Waiting<C> {
+    forward: Forward<C>,
+    is_cold: bool,
+    arrived: Time,
+}
+
+struct Started {
+    link: LinkId,
+    id: CopyId,
+    shard: Option<ShardId>,
+    bytes: usize,
+    may_write: Option<bool>,
+    arrived: Time,
+}
+
+impl<C> Default for Admission<C> {
+    fn default() -> Self {
+        let (without_room, answers, meter, started, started_bytes_of, links, lines, turns) =
+            Default::default();
+        let (started_bytes, starts_left) = (0, STARTS_IN_A_BATCH);
+        Self {
+            without_room,
+            answers,
+            meter,
+            started,
+            started_bytes,
+            started_bytes_of,
+            links,
+            lines,
+            turns,
+            starts_left,
+        }
+    }
+}
+
+impl<C: Command> Admission<C> {
+    pub fn take<S: MemberStore>(
+        &mut self,
+        node: &mut Node<S, Forwarded<C>>,
+        link: LinkId,
+        forward: Forward<C>,
+        is_cold: bool,
+    ) {
+        let slot = forward.stamp.slot;
+        if usize::from(slot) >= SLOTS || forward.operation.as_ref().is_some_and(|it| it.slot() != slot) {
+            let verdict = Verdict::Unavailable("the gateway named the wrong slot".into());
+            return self.answers.push((link, Answer { id: forward.id, verdict }));
+        }
+        let request = Waiting { forward, is_cold, arrived: node.now() };
+        if !self.lines.contains_key(&(link, slot)) && self.may_start(node, link, &request) {
+            return self.start(node, link, request);
+        }
+        self.links.entry(link).or_default().waiting_bytes += request.bytes();
+        let line = self.lines.entry((link, slot)).or_default();
+        self.turns.extend(line.is_empty().then_some((link, slot)));
+        line.push_back(request);
+    }
+
+    pub fn warmed(&mut self, link: LinkId, slot: u16, id: CopyId) {
+        let mut line = self.lines.get_mut(&(link, slot)).into_iter().flatten();
+        if let Some(request) = line.find(|request| request.forward.id == id) {
+            request.is_cold = false;
+        }
+    }
+
+    pub fn has_room_for(&self, link: LinkId) -> bool {
+        self.links.get(&link).is_none_or(|link| link.waiting_bytes.max(link.unsent_bytes) < LINK_BYTES)
+    }
+
+    pub fn note_unsent(&mut self, link: LinkId, bytes: usize) {
+        self.links.entry(link).or_default().unsent_bytes = bytes;
+    }
+
+    pub fn link_closed(&mut self, closed: LinkId) {
+        self.links.remove(&closed);
+        self.lines.retain(|(link, _), _| *link != closed);
+        self.turns.retain(|(link, _)| *link != closed);
+    }
+
+    pub fn begin_batch(&mut self) {
+        self.starts_left = STARTS_IN_A_BATCH;
+    }
+
+    pub fn has_more_to_start(&self) -> bool {
+        self.starts_left == 0
+    }
+
+    /// Returns whether it started any.
+    pub fn start_waiting<S: MemberStore>(&mut self, node: &mut Node<S, Forwarded<C>>) -> bool {
+        let (starts_before, mut served) = (self.starts_left, Vec::new());
+        for _ in 0..self.turns.len() {
+            let turn @ (link, _) = self.turns.pop_front().expect("counted");
+            let starts_left = self.starts_left;
+            while self.starts_left > 0
+                && self.lines[&turn].front().is_some_and(|first| self.may_start(node, link, first))
+            {
+                let request = self.lines.get_mut(&turn).and_then(VecDeque::pop_front).expect("it is first");
+                self.links.get_mut(&link).expect("a line has a link").waiting_bytes -= request.bytes();
+                self.starts_left -= 1;
+                self.start(node, link, request);
+            }
+            if self.lines[&turn].is_empty() {
+                self.lines.remove(&turn);
+            } else if self.starts_left < starts_left {
+                served.push(turn);
+            } else {
+                self.turns.push_back(turn);
+            }
+        }
+        self.turns.extend(served);
+        self.starts_left < starts_before
+    }
+
+    fn may_start<S: MemberStore>(
+        &self,
+        node: &Node<S, Forwarded<C>>,
+        link: LinkId,
+        request: &Waiting<C>,
+    ) -> bool {
+        let stamp = &request.forward.stamp;
+        let pressure = if stamp.turn.is_some() { node.store().back_pressure() } else { 0.0 };
+        let busy_bytes = BUSY_BYTES >> (pressure * BUSY_HALVINGS) as u32;
+        let has_share = || {
+            let started = self.started_bytes_of.get(&node.routing().shard_of(stamp.slot));
+            started.is_none_or(|bytes| *bytes < busy_bytes / SHARES)
+        };
+        !request.is_cold
+            && self.links.get(&link).is_none_or(|link| link.unsent_bytes < LINK_BYTES)
+            && (self.started_bytes < busy_bytes || has_share())
+    }
+
+    fn start<S: MemberStore>(&mut self, node: &mut Node<S, Forwarded<C>>, link: LinkId, request: Waiting<C>) {
+        let (bytes, arrived) = (request.bytes(), request.arrived);
+        let Forward { id, stamp, operation: command } = request.forward;
+        let shard = node.routing().shard_of(stamp.slot);
+        let lacks_room = shard
+            .is_some_and(|shard| self.without_room.contains(&shard) && node.may_serve(shard))
+            && command.as_ref().is_some_and(C::may_add_data);
+        // A full disk shouldn't have to log each refusal.
+        if lacks_room && stamp.turn.is_none_or(|turn| !turn.is_repeat) {
+            self.meter.note(&Outcome::NoRoom, Some(true), Time::ZERO);
+            return self.answers.push((link, Answer { id, verdict: Verdict::NoRoom }));
+        }
+        let may_write = command.as_ref().map(C::may_write);
+        let place = self.started.vacant_entry();
+        let bytes = bytes + node.request(place.key() as Ticket, Forwarded { stamp, command, lacks_room });
+        place.insert(Started { link, id, shard, bytes, may_write, arrived });
+        self.started_bytes += bytes;
+        *self.started_bytes_of.entry(shard).or_default() += bytes;
+    }
+
+    pub fn answer<S: MemberStore>(
+        &mut self,
+        node: &Node<S, Forwarded<C>>,
+        ticket: Ticket,
+        outcome: Outcome<Verdict>,
+    ) {
+        let Started { link, id, shard, bytes, may_write, arrived } = self.started.remove(ticket as usize);
+        self.started_bytes -= bytes;
+        *self.started_bytes_of.get_mut(&shard).expect("it was counted") -= bytes;
+        self.meter.note(&outcome, may_write, node.now().saturating_sub(arrived));
+        let verdict = match outcome {
+            Outcome::Done(verdict) => verdict,
+            Outcome::Moved { slot, .. } => {
+                let routing = node.routing();
+                Verdict::Moved(routing.shard_of(slot).and_then(|shard| Some(routing.primary(shard)?.id)))
+            }
+            Outcome::TryAgain(reason) | Outcome::ClusterDown(reason) => Verdict::Unavailable(reason.into()),
+            Outcome::Uncertain => Verdict::Uncertain,
+            Outcome::NoRoom => Verdict::NoRoom,
+        };
+        // Until the caller tells better, so that large answers stop the link's next requests in this very batch.
+        if let (Verdict::Done(reply), Some(link)) = (&verdict, self.links.get_mut(&link)) {
+            link.unsent_bytes += reply.len();
+        }
+        self.answers.push((link, Answer { id, verdict }));
+    }
+}
+
+impl<C: Command> Waiting<C> {
+    fn bytes(&self) -> usize {
+        REQUEST_OVERHEAD_BYTES + self.forward.operation.as_ref().map_or(0, C::bytes)
+    }
+}

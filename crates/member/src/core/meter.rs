@@ -1,0 +1,42 @@
+//! Counts the answers to gateways' requests.
+
+use std::time::Duration;
+
+use ebb_gateway::wire::Verdict;
+use ebb_protocol::control::Answered;
+use ebb_protocol::metrics::Requests;
+use ebb_protocol::operation::Outcome;
+
+#[derive(Default)]
+pub struct RequestMeter {
+    requests: Requests,
+    square_micros: u128,
+}
+
+impl RequestMeter {
+    /// `may_write` is `None` for a request that no client made.
+    pub(super) fn note(&mut self, outcome: &Outcome<Verdict>, may_write: Option<bool>, took: Duration) {
+        let (requests, Some(may_write)) = (&mut self.requests, may_write) else { return };
+        match outcome {
+            Outcome::Done(Verdict::Done(_)) => {
+                if may_write { &mut requests.writes } else { &mut requests.reads }.record(took);
+                self.square_micros += Answered::square_of(took);
+            }
+            Outcome::NoRoom | Outcome::Done(Verdict::NoRoom) => requests.no_room += 1,
+            Outcome::Uncertain | Outcome::Done(Verdict::Uncertain) => requests.uncertain += 1,
+            Outcome::Moved { .. } => requests.moved += 1,
+            Outcome::ClusterDown(_) => requests.cluster_down += 1,
+            Outcome::TryAgain(_) | Outcome::Done(_) => requests.try_again += 1,
+        }
+    }
+
+    pub fn requests(&self) -> &Requests {
+        &self.requests
+    }
+
+    pub fn answered(&self) -> Answered {
+        let Requests { reads, writes, .. } = &self.requests;
+        let micros = reads.total_micros + writes.total_micros;
+        Answered::new(reads.count() + writes.count(), micros, self.square_micros)
+    }
+}

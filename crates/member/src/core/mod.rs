@@ -1,0 +1,247 @@
+//! What a member decides, free of I/O. The process and the simulator both run it.
+//!
+//! A [`Core`] is a replication [`Node`] and the rules around it:
+//!
+//! - when a gateway's request may start (`admission.rs`), and how it runs once (`forwarded.rs`);
+//! - what the member tells the coordinators' leader, and how it obeys;
+//! - when the node gets its next tick (`ticker.rs`).
+//!
+//! Its caller sets the time, feeds it, and calls [`Core::flush`] after each batch and at [`Core::flush_due`].
+
+mod admission;
+mod forwarded;
+mod meter;
+mod ticker;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::ops::{Deref, DerefMut};
+
+use ebb_gateway::wire::{Answer, CopyId, Forward};
+use ebb_protocol::control::{Heartbeat, Order, Registration, ReplicaSize, Report, Room};
+use ebb_protocol::store::Store;
+use ebb_protocol::waits::Load;
+use ebb_protocol::{BootId, MemberConfig, MemberId, ShardId, Time};
+use ebb_replication::{Node, Output};
+use ebb_storage::{DiskStore, MemoryStore};
+
+use self::admission::Admission;
+pub use self::admission::LinkId;
+pub use self::forwarded::{Command, Forwarded};
+pub use self::meter::RequestMeter;
+use self::ticker::Ticker;
+
+/// A size is reported again once it has changed by one part in this many.
+const SIZE_PRECISION: u64 = 64;
+
+/// What a member needs of its store, beyond what replication does.
+pub trait MemberStore: Store {
+    /// Has these shards, and no others, give back garbage promptly.
+    fn keep_compact(&mut self, _shards: BTreeSet<ShardId>) {}
+
+    /// How far flushes and merges are behind, from 0 to 1.
+    fn back_pressure(&self) -> f64 {
+        0.0
+    }
+}
+
+impl MemberStore for MemoryStore {}
+
+impl MemberStore for DiskStore {
+    fn keep_compact(&mut self, shards: BTreeSet<ShardId>) {
+        self.keep_compact(shards);
+    }
+
+    fn back_pressure(&self) -> f64 {
+        self.back_pressure()
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Identity {
+    pub member: MemberId,
+    pub boot: BootId,
+    pub address: SocketAddr,
+    pub config: MemberConfig,
+}
+
+/// What only the process can measure for a heartbeat.
+pub struct Measured {
+    pub disk_free_bytes: u64,
+    pub copied_bytes: u64,
+    pub load: Load,
+}
+
+/// The latest [`Order::Pace`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Pace {
+    pub bytes_per_second: Option<u64>,
+    pub fixed: bool,
+}
+
+/// What a flush asks of the process.
+#[derive(Default)]
+pub struct Outputs {
+    pub answers: Vec<(LinkId, Answer)>,
+    /// Never a reply.
+    pub others: Vec<Output<ebb_gateway::wire::Verdict>>,
+}
+
+pub struct Core<S, C: Command> {
+    identity: Identity,
+    node: Node<S, Forwarded<C>>,
+    admission: Admission<C>,
+    ticker: Ticker,
+    /// What this session has been told.
+    reported_sizes: BTreeMap<ShardId, ReplicaSize>,
+    pace: Pace,
+}
+
+impl<S: MemberStore, C: Command> Core<S, C> {
+    pub fn new(identity: Identity, store: S) -> Self {
+        Self {
+            identity,
+            node: Node::new(identity.member, identity.boot, store, Time::ZERO),
+            admission: Admission::default(),
+            ticker: Ticker::default(),
+            reported_sizes: BTreeMap::new(),
+            pace: Pace::default(),
+        }
+    }
+
+    /// The first report of a new session with the coordinators' leader.
+    pub fn register(&mut self) -> Report {
+        self.reported_sizes.clear();
+        self.note_room(&BTreeMap::new());
+        let Identity { member, boot, address, config } = self.identity;
+        let (disk, sidelined) = (self.node.store().disk_id(), self.node.sidelined());
+        let holdings = self.node.open_session();
+        Report::Register(Registration { member, boot, disk, address, config, holdings, sidelined })
+    }
+
+    pub fn heartbeat(&mut self, Measured { disk_free_bytes, copied_bytes, load }: Measured) -> Report {
+        let now = self.node.now();
+        let mut waits = self.node.take_waits(now);
+        waits.load = Load { bytes: waits.load.bytes + load.bytes, ..load };
+        let (sizes, answered) = (self.changed_sizes(), self.admission.meter.answered());
+        Report::Heartbeat(Heartbeat { sizes, disk_free_bytes, copied_bytes, answered, waits })
+    }
+
+    fn changed_sizes(&mut self) -> Vec<ReplicaSize> {
+        let store = self.node.store();
+        let differs = |old: u64, new: u64| old.abs_diff(new) > old / SIZE_PRECISION;
+        let mut sizes = Vec::new();
+        for shard in store.shards() {
+            let usage = store.usage(shard);
+            let size = ReplicaSize { shard, bytes: usage.bytes, backlog_bytes: usage.backlog_bytes };
+            let is_news = |old: &ReplicaSize| {
+                differs(old.bytes, size.bytes) || differs(old.backlog_bytes, size.backlog_bytes)
+            };
+            if self.reported_sizes.get(&shard).is_none_or(is_news) {
+                self.reported_sizes.insert(shard, size);
+                sizes.push(size);
+            }
+        }
+        self.reported_sizes.retain(|&shard, _| store.state(shard).log.last().index > 0);
+        sizes
+    }
+
+    /// As of the last heartbeat.
+    pub fn data_bytes(&self) -> u64 {
+        self.reported_sizes.values().map(|size| size.bytes).sum()
+    }
+
+    pub fn obey(&mut self, order: Order) {
+        match order {
+            Order::Pace { bytes_per_second, fixed } => self.pace = Pace { bytes_per_second, fixed },
+            Order::Room(shards) => self.note_room(&shards),
+            order => self.node.order(order),
+        }
+    }
+
+    fn note_room(&mut self, shards: &BTreeMap<ShardId, Room>) {
+        let without_room = shards.iter().filter(|(_, room)| **room == Room::None);
+        self.admission.without_room = without_room.map(|(shard, _)| *shard).collect();
+        self.node.store_mut().keep_compact(shards.keys().copied().collect());
+    }
+
+    /// For incoming copies.
+    pub fn pace(&self) -> Pace {
+        self.pace
+    }
+
+    /// Takes a gateway's request. One that `is_cold` doesn't start until [`Core::warmed`].
+    pub fn take(&mut self, link: LinkId, forward: Forward<C>, is_cold: bool) {
+        self.admission.take(&mut self.node, link, forward, is_cold);
+    }
+
+    /// The request's keys have been read into memory.
+    pub fn warmed(&mut self, link: LinkId, slot: u16, id: CopyId) {
+        self.admission.warmed(link, slot, id);
+    }
+
+    /// Whether to go on reading from a link.
+    pub fn has_room_for(&self, link: LinkId) -> bool {
+        self.admission.has_room_for(link)
+    }
+
+    /// Says how many bytes of answers a link has yet to send.
+    pub fn note_unsent(&mut self, link: LinkId, bytes: usize) {
+        self.admission.note_unsent(link, bytes);
+    }
+
+    /// Drops the link's requests that haven't started. The others are still answered.
+    pub fn link_closed(&mut self, link: LinkId) {
+        self.admission.link_closed(link);
+    }
+
+    pub(crate) fn started_bytes(&self) -> usize {
+        self.admission.started_bytes
+    }
+
+    pub fn meter(&self) -> &RequestMeter {
+        &self.admission.meter
+    }
+
+    /// Ends a batch of calls. Also due whenever the store asks to be woken.
+    pub fn flush(&mut self, outputs: &mut Outputs) {
+        let now = self.node.now();
+        if self.ticker.take_due(now).is_some() {
+            self.node.tick();
+        }
+        self.admission.begin_batch();
+        loop {
+            let first = outputs.others.len();
+            outputs.others.extend(self.node.flush());
+            for output in outputs.others.extract_if(first.., |output| matches!(output, Output::Reply(..))) {
+                let Output::Reply(ticket, outcome) = output else { unreachable!("only replies are taken") };
+                self.admission.answer(&self.node, ticket, outcome);
+            }
+            if !self.admission.start_waiting(&mut self.node) {
+                break;
+            }
+        }
+        outputs.answers.append(&mut self.admission.answers);
+        self.ticker.end_batch(now, || self.node.is_idle());
+    }
+
+    /// When to flush again, if nothing happens before.
+    pub fn flush_due(&self) -> Option<Time> {
+        if self.admission.has_more_to_start() { Some(self.node.now()) } else { self.ticker.due() }
+    }
+}
+
+impl<S, C: Command> Deref for Core<S, C> {
+    type Target = Node<S, Forwarded<C>>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.node
+    }
+}
+
+/// For the time, peers' messages and copies, which pass straight to the node.
+impl<S, C: Command> DerefMut for Core<S, C> {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.node
+    }
+}

@@ -1,0 +1,129 @@
+//! Gateways' links: their requests' way into the core, and the answers' way back.
+
+use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
+use std::rc::Rc;
+
+use ebb_gateway::wire::{Answer, Forward};
+use ebb_net::{FrameReader, NetError, frame};
+use ebb_resp::Request;
+use rustc_hash::FxHashMap;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::sync::Notify;
+use tokio::task::spawn_local;
+use tracing::debug;
+
+use crate::core::LinkId;
+use crate::member::Member;
+use crate::turns::Turns;
+use crate::warmers::Warmers;
+
+const KEPT_BUFFER_BYTES: usize = 64 << 10;
+
+#[derive(Default)]
+struct Link {
+    queued: RefCell<Vec<u8>>,
+    has_queued: Notify,
+}
+
+#[derive(Default)]
+pub struct Gateways {
+    links: RefCell<FxHashMap<LinkId, Rc<Link>>>,
+    last_link: Cell<LinkId>,
+    flushed: Notify,
+    pub turns: Turns,
+    pub warmers: Warmers,
+    pub sent_bytes: Cell<u64>,
+    pub received_bytes: Cell<u64>,
+}
+
+impl Gateways {
+    pub fn answer(&self, link: LinkId, answer: &Answer) {
+        if let Some(link) = self.links.borrow().get(&link) {
+            let mut queued = link.queued.borrow_mut();
+            if queued.is_empty() {
+                link.has_queued.notify_one();
+            }
+            frame::encode(answer, &mut queued).expect("replies are limited to far less than a frame");
+        }
+    }
+
+    pub fn note_flush(&self) {
+        self.turns.note_pump();
+        self.flushed.notify_waiters();
+    }
+}
+
+pub async fn serve(member: Rc<Member>, mut stream: TcpStream) {
+    let gateways = &member.gateways;
+    gateways.last_link.update(|last| last + 1);
+    let (id, link) = (gateways.last_link.get(), Rc::new(Link::default()));
+    gateways.links.borrow_mut().insert(id, link.clone());
+    member.feed().note_unsent(id, 0);
+    let (source, sink) = stream.split();
+    let Err(error) = tokio::select! {
+        biased;
+        ended = write_answers(&member, id, &link, sink) => ended,
+        ended = read_requests(&member, id, source) => ended,
+    };
+    debug!("a gateway's link ended: {error}");
+    gateways.links.borrow_mut().remove(&id);
+    member.feed().link_closed(id);
+}
+
+async fn read_requests(
+    member: &Rc<Member>,
+    link: LinkId,
+    source: ReadHalf<'_>,
+) -> Result<Infallible, NetError> {
+    let gateways = &member.gateways;
+    let mut frames = FrameReader::new(source);
+    loop {
+        let mut next: Option<Forward<Request>> = Some(frames.next().await?);
+        while !member.node.borrow().has_room_for(link) {
+            gateways.flushed.notified().await;
+        }
+        gateways.turns.wait().await;
+        while let Some(forward) = next {
+            let mut core = member.feed();
+            let request = forward.operation.as_ref();
+            let warming = request.and_then(|request| gateways.warmers.warm(&core, request));
+            let (slot, id) = (forward.stamp.slot, forward.id);
+            gateways.received_bytes.update(|bytes| bytes + request.map_or(0, Request::bytes) as u64);
+            gateways.turns.note_request(core.now());
+            core.take(link, forward, warming.is_some());
+            if let Some(warming) = warming {
+                let member = member.clone();
+                spawn_local(async move {
+                    let _ = warming.await;
+                    member.feed().warmed(link, slot, id);
+                });
+            }
+            next = if gateways.turns.is_over() { None } else { frames.buffered()? };
+        }
+    }
+}
+
+async fn write_answers(
+    member: &Member,
+    id: LinkId,
+    link: &Link,
+    mut sink: WriteHalf<'_>,
+) -> Result<Infallible, NetError> {
+    let mut sending = Vec::new();
+    loop {
+        link.has_queued.notified().await;
+        std::mem::swap(&mut sending, &mut link.queued.borrow_mut());
+        sink.write_all(&sending).await?;
+        member.gateways.sent_bytes.update(|bytes| bytes + sending.len() as u64);
+        let was_held_up = !member.node.borrow().has_room_for(id);
+        // Most often nothing waits for this, and the pump needn't run.
+        let mut core = if was_held_up { member.feed() } else { member.node.borrow_mut() };
+        core.note_unsent(id, link.queued.borrow().len());
+        drop(core);
+        sending.clear();
+        sending.shrink_to(KEPT_BUFFER_BYTES);
+    }
+}
