@@ -3,6 +3,10 @@
 //! Writes are held to the pace of merges, and not until the garbage is gone. After a mass deletion that could
 //! take many minutes, in which stopping them would free nothing sooner.
 
+use super::tree::{Run, Tree};
+
+/// Deleted data, over live data, at which a tree is merged however little else is written.
+const DELETED_RATIO: f64 = 0.25;
 /// Garbage, over live data, at which writes begin to pay, and at which they pay in full. With the tables' own
 /// overhead, the log and a merge's output, the second still leaves a member under twice its live data.
 const PRICED_GARBAGE: (f64, f64) = (0.40, 0.55);
@@ -27,6 +31,30 @@ impl Space {
         let (free, full) = PRICED_GARBAGE;
         let share = ((self.garbage_ratio() - free) / (full - free)).clamp(0.0, 1.0);
         if self.garbage < negligible_bytes { 0.0 } else { share * FULL_PRICE }
+    }
+}
+
+impl Tree {
+    /// Whether much of its garbage has no new value in its place. Overwrites come with flushes and merges that give
+    /// their space back. After a deletion, there may be none for days.
+    pub fn has_shrunk(&self) -> bool {
+        let deleted = |run: &Run| {
+            let deletions: u64 = run.tables.iter().map(|table| table.meta.deletions).sum();
+            let share = (deletions as f64 / run.shadow.rows.max(1) as f64).min(1.0);
+            (run.shadow.bytes as f64 * share).max(run.shadow.bytes.saturating_sub(run.bytes) as f64)
+        };
+        self.runs.iter().map(deleted).sum::<f64>() > DELETED_RATIO * self.space().live as f64
+    }
+
+    /// Whether a flush, which alone finds garbage, might show that: memory holds deletions, or values so small that
+    /// they could have replaced much.
+    pub fn may_have_shrunk(&self) -> bool {
+        let Some(largest) = self.runs.iter().max_by_key(|run| run.bytes) else { return false };
+        let row_bytes = largest.bytes / largest.values.max(1);
+        self.memtables.iter().any(|memtable| {
+            let hidden = (memtable.rows().len() as u64 * row_bytes).saturating_sub(memtable.bytes);
+            memtable.deletions > 0 || hidden as f64 > DELETED_RATIO * largest.bytes as f64
+        })
     }
 }
 

@@ -61,6 +61,7 @@ impl DiskStore {
         let jitter = self.jitter(shard, tree.runs.last().map_or(0, Run::id));
         let garbage_ratio = match self.upkeep.kept_compact.contains(&shard) {
             true => COMPACT_GARBAGE_RATIO,
+            false if tree.has_shrunk() => 0.0,
             false if self.lets_garbage_gather() => f64::INFINITY,
             false => (0.4 + jitter as f64 * 0.003).min(priced_ratio.unwrap_or(f64::MAX)),
         };
@@ -68,7 +69,9 @@ impl DiskStore {
         tree.runs_to_merge(garbage_ratio, fan_in).into_iter().flatten().find_map(|runs| {
             let bytes = tree.runs[runs.clone()].iter().map(|run| run.bytes).sum();
             let lane = if bytes <= self.limits.table_bytes / 2 { Lane::SmallMerge } else { Lane::LargeMerge };
-            (self.jobs.has_room(lane) && self.shelf.volume.has_room_for(bytes)).then_some((lane, runs))
+            // A merge of all runs writes only what is live, so deleting keys gets a full disk going again.
+            let output = if runs.len() == tree.runs.len() { tree.space().live } else { bytes };
+            (self.jobs.has_room(lane) && self.shelf.volume.has_room_for(output)).then_some((lane, runs))
         })
     }
 

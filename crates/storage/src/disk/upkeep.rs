@@ -57,6 +57,9 @@ pub struct Upkeep {
     sweep_began: u64,
 
     next_tick: Option<Instant>,
+    clock_at_last_tick: u64,
+    /// Shards that may hide deleted data, and that no sweep has flushed for a whole tick.
+    overdue_flushes: BTreeSet<ShardId>,
     pub activity: Activity,
     waits_for_space: bool,
     pressure: f64,
@@ -177,6 +180,7 @@ impl DiskStore {
                     || replica.backlog.first_recent().is_some_and(|first| first <= replica.state.committed);
                 let is_due = replica.must_flush
                     || replica.unflushed_cost > 0 && self.upkeep.compact_flushes.contains(shard)
+                    || replica.unflushed_cost > 0 && self.upkeep.overdue_flushes.contains(shard)
                     || self.is_swept_now(**shard, replica)
                     || can_free_memory
                         && (is_short || is_quiet || replica.memory() >= self.limits.window_bytes / 3);
@@ -212,6 +216,7 @@ impl DiskStore {
     fn start_flush(&mut self, shard: ShardId) {
         let started = self.now();
         self.upkeep.compact_flushes.remove(&shard);
+        self.upkeep.overdue_flushes.remove(&shard);
         let replica = self.replicas.get_mut(&shard).expect("the shard was just found");
         let committed = replica.state.committed;
         for entry in replica.backlog.recent(committed, u64::MAX) {
@@ -372,6 +377,11 @@ impl DiskStore {
         self.upkeep.next_tick = None;
         let is_quiet = self.upkeep.activity != Activity::Writing && self.has_memory_to_give_back();
         self.upkeep.activity = if is_quiet { Activity::Quiet } else { Activity::NoneSinceTick };
+        let last_tick = std::mem::replace(&mut self.upkeep.clock_at_last_tick, self.clock);
+        let overdue = self.replicas.iter().filter(|(_, replica)| {
+            replica.oldest.is_some_and(|oldest| oldest.clock < last_tick) && replica.tree.may_have_shrunk()
+        });
+        self.upkeep.overdue_flushes = overdue.map(|(shard, _)| *shard).collect();
         self.scrub_some();
     }
 

@@ -171,3 +171,31 @@ fn the_count_of_keys_allows_for_overwrites() {
     let keys = running.store.usage(SHARD).keys;
     assert!(keys.abs_diff(KEYS) < KEYS / 10, "{keys}");
 }
+
+#[test]
+fn deleted_data_stops_counting_while_small_writes_go_on() {
+    const KEYS: u64 = 400;
+    for replacement in [None, Some(bytes::Bytes::from("small"))] {
+        let home = Home::in_memory();
+        let (window_bytes, tick) = (8 << 20, Duration::from_millis(100));
+        let mut running = home.open(Limits { window_bytes, tick, ..Limits::default() });
+        running.store.hold_log(SHARD, false);
+        let mut index = 0;
+        let mut write = |running: &mut Running, key: u64, value| {
+            index += 1;
+            running.store.append(SHARD, &[put(at(1, index), format!("key {key}"), value)]);
+            running.store.commit(SHARD, index);
+            running.sync();
+        };
+        (0..KEYS).for_each(|key| write(&mut running, key, Some(vec![0; 8 << 10].into())));
+        let full = running.store.usage(SHARD).bytes;
+        (0..KEYS * 9 / 10).for_each(|key| write(&mut running, key, replacement.clone()));
+        // All of these together are far too little to fill the window.
+        let has_fallen = (0..5000).any(|_| {
+            write(&mut running, KEYS, Some("trickle".into()));
+            std::thread::sleep(Duration::from_millis(2));
+            running.store.usage(SHARD).bytes < full / 5
+        });
+        assert!(has_fallen, "{} of {full} bytes still count", running.store.usage(SHARD).bytes);
+    }
+}
