@@ -63,7 +63,7 @@ impl Director {
             let text = "the coordinators have a new leader, and members are still registering";
             return vec![blockage(Hindrance::Registering, text)];
         }
-        let mut blocked = self.blocked_writes(map);
+        let mut blocked = self.blocked_writes();
         blocked.extend(self.blocked_shards(map));
         blocked.extend(self.blocked_drain(map));
         blocked.extend(self.blocked_copies(map));
@@ -131,7 +131,7 @@ impl Director {
             })
         };
         let mut short = Vec::from_iter(self.copies.short_of_space.iter().copied());
-        short.retain(|member| self.roster.is(*member, |member| member.disk_free_bytes.is_some()));
+        short.retain(|member| self.roster.is(*member, |member| member.disk.is_some()));
         let lagging = if self.unfinished.is_empty() { Vec::new() } else { self.laggards.members() };
         let space = about(Hindrance::NoRoom, short, |names| format!("copies wait for space on {names}"));
         let lag = about(Hindrance::SlowCopies, lagging, |names| {

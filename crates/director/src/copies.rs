@@ -8,7 +8,7 @@ use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{COPIES, MemberId, ShardId, Time};
 
 use crate::command::ShardStep;
-use crate::planning::usable_capacity;
+use crate::room::Holdings;
 use crate::situation::Situation;
 use crate::{ClusterMap, Director};
 
@@ -255,7 +255,7 @@ impl Director {
         let mut targets: Vec<_> = self.copies.by_target.iter().collect();
         targets.sort_by_key(|(_, queue)| (queue.first().map(|next| next.copies), Reverse(queue.len())));
         let mut started: BTreeMap<ShardId, Vec<CopyOrder>> = BTreeMap::new();
-        let mut short_of_space = BTreeSet::new();
+        let (mut short_of_space, mut holdings) = (BTreeSet::new(), Holdings::default());
         let most_copies = map.policy.drain_rate.map_or(self.pace.copies_at_once(), |_| f64::INFINITY);
         for (&to, queue) in targets {
             for &Waiting { shard, copies, .. } in queue {
@@ -268,7 +268,8 @@ impl Director {
                     continue;
                 }
                 let situation = self.situation(map, shard);
-                if !self.has_space(map, &usage, to, situation.known.bytes) {
+                let (own, host) = self.inflows(&usage, to);
+                if !self.has_room_for_copy(map, &mut holdings, (to, shard), (own.bytes, host.bytes)) {
                     short_of_space.insert(to);
                 } else if let Some(from) = situation.best_source(&usage.sources) {
                     self.count(&mut usage, shard, &CopyOrder { to, from }, 1);
@@ -333,15 +334,5 @@ impl Director {
             && own.copies < wanted
             && self.trial_allows_copy(target, own.copies)
             && (host.copies < COPIES_PER_HOST || is_trickle)
-    }
-
-    /// Members of one host are taken to share a file system.
-    fn has_space(&self, map: &ClusterMap, usage: &Usage, target: MemberId, bytes: u64) -> bool {
-        let (own, host) = self.inflows(usage, target);
-        let presence = &self.roster.members[&target];
-        let capacity = usable_capacity(&map.members[&target].spec);
-        presence.disk_free_bytes.is_some()
-            && presence.has_disk_for(host.bytes + bytes)
-            && self.bytes_on(map, target) + own.bytes + bytes <= capacity
     }
 }

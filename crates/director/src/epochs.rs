@@ -262,7 +262,7 @@ impl Situation<'_> {
                 && !self.health.is_suspect(id)
                 && !self.is_ordered(id)
                 && member.is_heard(self.now)
-                && member.has_disk_for(0)
+                && member.has_room_for_logs()
                 && !self.known.holders.contains_key(&id);
             let able = member.standing != Standing::Retired
                 && !self.has_stalled(id)

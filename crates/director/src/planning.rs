@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::admin::{MemberSpec, Preview, Standing};
+use ebb_protocol::capacity::{DiskSpace, Limit, Purpose};
 use ebb_protocol::{COPIES, MemberId, Time};
 
 use crate::command::Step;
 use crate::health::grace;
 use crate::laggards::Lag;
 use crate::placement::{Goals, Item, Site, Slot, Tie, place};
+use crate::room::Rooms;
 use crate::roster::Presence;
 use crate::situation::Situation;
 use crate::{ClusterMap, Director, scramble};
@@ -48,23 +50,19 @@ pub(crate) struct Candidates {
     zones: BTreeMap<String, usize>,
 }
 
-/// The rest is for logs, and for files that compaction is replacing.
-pub(crate) fn usable_capacity(spec: &MemberSpec) -> u64 {
-    spec.capacity_bytes - spec.capacity_bytes / 20
-}
-
 impl Candidates {
-    fn add(&mut self, spec: &MemberSpec, takes: bool) {
+    fn add(&mut self, spec: &MemberSpec, takes: bool, disk: Option<DiskSpace>, rooms: &Rooms) {
         let next_zone = self.zones.len();
         let zone = *self.zones.entry(spec.zone.clone()).or_insert(next_zone);
         self.index.insert(spec.id, self.sites.len());
         self.members.push(spec.id);
-        self.sites.push(Site { zone, capacity: usable_capacity(spec), takes });
+        let repair_limit = rooms.volume_limit(spec.capacity_bytes, Purpose::Repair);
+        self.sites.push(Site { zone, volume_size: spec.capacity_bytes, repair_limit, disk, takes });
     }
 
     fn fingerprint(&self, seed: u64) -> u64 {
         let facts = self.members.iter().zip(&self.sites);
-        facts.flat_map(|(id, site)| [id.0.into(), site.capacity, site.takes.into()]).fold(seed, scramble)
+        facts.flat_map(|(id, site)| [id.0.into(), site.volume_size, site.takes.into()]).fold(seed, scramble)
     }
 }
 
@@ -113,7 +111,9 @@ impl Director {
 
     fn is_time_to_retry(&mut self, map: &ClusterMap) -> bool {
         let age = self.now.saturating_sub(self.planning.planned_at);
-        if age >= RETRY_INTERVAL && !self.copies.short_of_space.is_empty() {
+        let is_staying = |member| map.standing(member) == Some(Standing::Active);
+        let lacks_room = !self.copies.short_of_space.is_empty() || self.rooms.tight().any(is_staying);
+        if age >= RETRY_INTERVAL && lacks_room {
             return true;
         }
         if age < REVIEW_INTERVAL || !self.unfinished.is_empty() {
@@ -180,17 +180,20 @@ impl Director {
     fn candidates(&self, map: &ClusterMap, must_empty: impl Fn(MemberId) -> bool) -> Candidates {
         let mut candidates = Candidates::default();
         let creating = map.epoch_floor == 0 && map.shards.first().is_some_and(|shard| shard.home.is_empty());
-        let typical_bytes =
-            self.shards.iter().map(|known| known.bytes).sum::<u64>() / self.shards.len().max(1) as u64;
         for (&id, member) in &map.members {
             let presence = &self.roster.members[&id];
             if must_empty(id) || member.standing == Standing::Retired || (member.lost && !presence.resting) {
                 continue;
             }
-            let has_disk = presence.has_disk_for(typical_bytes);
             let works = member.start.is_some() && !member.lost && !self.is_passed_over(id);
-            candidates
-                .add(&member.spec, member.standing == Standing::Active && (creating || (works && has_disk)));
+            // New shards need a home even on full disks.
+            let disk = presence.disk.filter(|disk| !creating || disk.room(Limit::Move) > 0);
+            candidates.add(
+                &member.spec,
+                member.standing == Standing::Active && (creating || works),
+                disk,
+                &self.rooms,
+            );
         }
         candidates
     }
@@ -270,7 +273,7 @@ impl Director {
         for spec in
             add.iter().filter(|spec| !map.members.contains_key(&spec.id) && !exclude.contains(&spec.id))
         {
-            candidates.add(spec, true);
+            candidates.add(spec, true, None, &self.rooms);
         }
         let bytes_after = candidates.members.iter().map(|member| (*member, 0)).collect();
         let mut preview = Preview { bytes_after, ..Preview::default() };

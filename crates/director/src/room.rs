@@ -1,11 +1,13 @@
-//! Stops writes that add data before a member passes its capacity, or fills its disk.
+//! Holds the cluster to the [`Limit`]s of its volumes and disks: says which copies fit, and which writes are refused.
 //!
-//! A shard's size includes garbage, so its holders are first told to give that back. Nothing here is stored: a
-//! new leader works it out again from what members report.
+//! A shard's size includes garbage, so its holders are first told to give that back. Where one shard has outgrown the
+//! rest, its writes are refused first, and placement moves the others aside. Nothing here is stored: a new leader
+//! works it out again from what members report.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::admin::{Blockage, Hindrance};
+use ebb_protocol::capacity::{LAST_DISK_BYTES, Limit, Purpose};
 use ebb_protocol::control::{Order, Room};
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
@@ -14,118 +16,209 @@ use crate::observe::list_members;
 use crate::roster::Presence;
 use crate::{Action, ClusterMap, Director, SessionId};
 
-/// Beside room to merge a shard: for the log, for flushes, and for what is written before members hear.
-const DISK_RESERVE_BYTES: u64 = 128 << 20;
-/// A member's log grows by a segment at a time.
-const LAST_DISK_BYTES: u64 = 8 << 20;
+/// A shard is outsized if it takes a quarter of its volume, and this many times the mean of the others there.
+const OUTSIZED_RATIO: u64 = 8;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Shortage {
-    NearCapacity,
-    AtCapacity,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause {
+    Volume,
     Disk,
 }
 
 #[derive(Default)]
 pub(crate) struct Rooms {
-    /// The last review found no shortage, and has told everyone.
-    is_at_rest: bool,
-    short: BTreeMap<MemberId, Shortage>,
     shards: BTreeMap<ShardId, Room>,
-    /// Sessions that have been told of any shard.
-    told: BTreeMap<SessionId, BTreeMap<ShardId, Room>>,
+    refusals: BTreeMap<Cause, (BTreeSet<MemberId>, BTreeSet<ShardId>)>,
+    /// Members past the limit for moves, on their volume or their disk.
+    tight: BTreeSet<MemberId>,
+    /// The bytes on the fullest of them.
+    fullest: u64,
+    told: BTreeMap<SessionId, Told>,
 }
 
-/// One that has run out is taken back only once it could receive a copy.
-fn is_out_of_disk(presence: &Presence) -> bool {
-    presence.disk_free_bytes.is_some_and(|free| free < LAST_DISK_BYTES)
-        || presence.is_out_of_disk && !presence.has_disk_for(0)
+#[derive(Default)]
+struct Told {
+    volume_size: Option<u64>,
+    shards: BTreeMap<ShardId, Room>,
+}
+
+/// What each receiver holds, worked out once for a round of [`Director::has_room_for_copy`].
+#[derive(Default)]
+pub(crate) struct Holdings(BTreeMap<MemberId, u64>);
+
+impl Rooms {
+    /// Members that should shed data, if others have room.
+    pub fn tight(&self) -> impl Iterator<Item = MemberId> {
+        self.tight.iter().copied()
+    }
+
+    /// A member that takes a full one's place may get as full. Otherwise a full cluster could never be repaired.
+    pub fn volume_limit(&self, volume_size: u64, purpose: Purpose) -> u64 {
+        purpose.limit().of(volume_size).max(if purpose == Purpose::Repair { self.fullest } else { 0 })
+    }
+
+    fn refuse(&mut self, cause: Cause, member: MemberId, shard: ShardId) {
+        self.shards.insert(shard, Room::None);
+        let (members, shards) = self.refusals.entry(cause).or_default();
+        members.insert(member);
+        shards.insert(shard);
+    }
+}
+
+/// The shards whose writes a volume refuses. An outsized shard counts by half against the others, so that one full
+/// hash tag doesn't stop them.
+fn refused_by_volume(sizes: &[(ShardId, u64)], volume_size: u64) -> impl Iterator<Item = ShardId> {
+    let (total, others) = (sizes.iter().map(|(_, bytes)| bytes).sum::<u64>(), sizes.len().max(2) as u64 - 1);
+    let is_outsized =
+        move |bytes: u64| bytes > volume_size / 4 && bytes > (total - bytes) / others * OUTSIZED_RATIO;
+    let outsized: u64 = sizes.iter().map(|(_, bytes)| *bytes).filter(|bytes| is_outsized(*bytes)).sum();
+    let counted = move |bytes| {
+        if is_outsized(bytes) { total } else { total - outsized + outsized.min(volume_size) / 2 }
+    };
+    sizes
+        .iter()
+        .filter(move |(_, bytes)| counted(*bytes) >= Limit::Write.of(volume_size))
+        .map(|(shard, _)| *shard)
 }
 
 impl Director {
     pub(crate) fn review_room(&mut self, map: &ClusterMap) {
-        let live = || self.roster.members.iter().filter(|(_, presence)| presence.is_up());
-        let mut short: BTreeMap<_, _> =
-            live().filter_map(|(&id, presence)| Some((id, self.shortage(map, id, presence)?))).collect();
-        if short.is_empty() && self.rooms.is_at_rest {
-            return;
-        }
-        self.rooms.is_at_rest = short.is_empty();
+        let mut rooms = Rooms::default();
+        let has_full_disk = |it: &Presence| it.disk.is_some_and(|disk| disk.has_reached(Limit::Write));
         // A disk that fills is failed over like a dead one, which serves clients better while others have room.
-        let roomy = live().filter(|(id, it)| !it.is_leaving() && short.get(id) != Some(&Shortage::Disk));
+        let live = || self.roster.members.iter().filter(|(_, presence)| presence.is_up());
+        let roomy = live().filter(|(_, it)| !it.is_leaving() && !has_full_disk(it));
         let can_fail_over = roomy.map(|(_, it)| it.zone).collect::<BTreeSet<_>>().len() >= COPIES;
-        for (id, presence) in &mut self.roster.members {
-            let is_out = can_fail_over && short.contains_key(id) && is_out_of_disk(presence);
+        live().for_each(|(&id, _)| self.review_member(map, id, can_fail_over, &mut rooms));
+
+        for presence in self.roster.members.values_mut() {
+            let has_run_out = presence.disk.is_some_and(|disk| disk.free < LAST_DISK_BYTES)
+                || presence.is_out_of_disk && !presence.has_room_for_logs();
+            let is_out = can_fail_over && presence.is_up() && has_run_out;
             if std::mem::replace(&mut presence.is_out_of_disk, is_out) != is_out {
                 self.dirty.extend(&presence.shards);
             }
         }
-        if can_fail_over {
-            short.retain(|_, shortage| *shortage != Shortage::Disk);
-        }
-        let room = |member| match short.get(&member)? {
-            Shortage::NearCapacity => Some(Room::Little),
-            Shortage::AtCapacity | Shortage::Disk => Some(Room::None),
-        };
-        let shards = map.records().filter_map(|record| {
-            let replicas = &record.active.as_ref()?.epoch.replicas;
-            Some((record.id, replicas.iter().filter_map(|replica| room(replica.member)).max()?))
-        });
-        self.rooms.shards = shards.collect();
-        self.rooms.short = short;
-        self.tell_of_room();
+        let told = std::mem::replace(&mut self.rooms, rooms).told;
+        self.tell_of_room(map, told);
     }
 
-    pub(crate) fn blocked_writes(&self, map: &ClusterMap) -> Vec<Blockage> {
-        let refused = |(shortage, cause): (Shortage, &str)| {
-            let short = self.rooms.short.iter().filter(|(_, it)| **it == shortage);
-            let members: Vec<MemberId> = short.map(|(member, _)| *member).collect();
-            let is_on_one = |shard: &ShardId| {
-                members.iter().any(|member| self.situation(map, *shard).replica(*member).is_some())
-            };
-            let shards: Vec<ShardId> = self.rooms.shards.keys().copied().filter(is_on_one).collect();
-            let text = format!("writes that add data are refused: {cause} on {}", list_members(&members));
-            let members = members.into_iter().collect();
-            (!shards.is_empty()).then_some(Blockage { shards, members, ..blockage(Hindrance::Full, text) })
+    fn review_member(&self, map: &ClusterMap, id: MemberId, can_fail_over: bool, rooms: &mut Rooms) {
+        let (Some(member), disk) = (map.members.get(&id), self.roster.members[&id].disk) else { return };
+        let (volume_size, shards) = (member.spec.capacity_bytes, &self.roster.members[&id].shards);
+        let reaches = |limit: Limit, bytes| {
+            bytes >= limit.of(volume_size) || disk.is_some_and(|disk| disk.has_reached(limit))
         };
-        let causes =
-            [(Shortage::AtCapacity, "volumeSize is reached"), (Shortage::Disk, "the disk is nearly full")];
+        // A bound that is cheap to work out, and enough for most members.
+        if !reaches(Limit::Move, shards.iter().map(|shard| self.known(*shard).bytes).sum()) {
+            return;
+        }
+        let sizes = Vec::from_iter(self.held_by(map, id));
+        let bytes = sizes.iter().map(|(_, bytes)| bytes).sum();
+        if reaches(Limit::Move, bytes) {
+            rooms.tight.insert(id);
+            rooms.fullest = rooms.fullest.max(bytes);
+        }
+        if !reaches(Limit::Compact, bytes) {
+            return;
+        }
+        let takes_writes = |shard: &ShardId| self.situation(map, *shard).replica(id).is_some();
+        for shard in shards.iter().copied().filter(takes_writes) {
+            rooms.shards.entry(shard).or_insert(Room::Little);
+            if !can_fail_over && disk.is_some_and(|disk| disk.refuses_writes_to(self.known(shard).bytes)) {
+                rooms.refuse(Cause::Disk, id, shard);
+            }
+        }
+        for shard in refused_by_volume(&sizes, volume_size).filter(takes_writes) {
+            rooms.refuse(Cause::Volume, id, shard);
+        }
+    }
+
+    /// The shards whose files the member has and is to keep, or still serves. A copy under way isn't among them.
+    fn held_by<'a>(&'a self, map: &'a ClusterMap, member: MemberId) -> impl Iterator<Item = (ShardId, u64)> {
+        let shards = self.roster.members[&member].shards.iter().map(|shard| self.situation(map, *shard));
+        let held = shards.filter(move |it| {
+            it.is_full_replica(member)
+                || (it.has_files(member) && (it.home.contains(&member) || it.is_ordered(member)))
+        });
+        held.map(|it| (it.record.id, it.known.bytes))
+    }
+
+    /// `inflow` is the size of the copies that run into the member, and of those that run into its host. The receiver
+    /// has the last word, since it sees fresh sizes and other clusters' copies.
+    pub(crate) fn has_room_for_copy(
+        &self,
+        map: &ClusterMap,
+        holdings: &mut Holdings,
+        (to, shard): (MemberId, ShardId),
+        inflow: (u64, u64),
+    ) -> bool {
+        let Some(disk) = self.roster.members[&to].disk else { return false };
+        let situation = self.situation(map, shard);
+        let (bytes, purpose) = (situation.known.bytes, Purpose::of(situation.record));
+        let held = *holdings.0.entry(to).or_insert_with(|| self.held_by(map, to).map(|(_, it)| it).sum());
+        let added = if situation.has_files(to) { 0 } else { bytes };
+        let not_yet_reserved = inflow.1.saturating_sub(disk.usage.reserved);
+        held + inflow.0 + added <= self.rooms.volume_limit(map.members[&to].spec.capacity_bytes, purpose)
+            && not_yet_reserved + bytes <= disk.room_for_copy(bytes, purpose)
+    }
+
+    pub(crate) fn blocked_writes(&self) -> Vec<Blockage> {
+        let refused = self.rooms.refusals.iter().map(|(cause, (members, shards))| {
+            let cause = match cause {
+                Cause::Volume => "volumeSize is reached",
+                Cause::Disk => "the disk is nearly full",
+            };
+            let names = list_members(&Vec::from_iter(members.iter().copied()));
+            let text = format!("writes that add data are refused: {cause} on {names}");
+            let shards = shards.iter().copied().collect();
+            Blockage { shards, members: members.clone(), ..blockage(Hindrance::Full, text) }
+        });
         let out_of_disk = self.roster.members.iter().filter(|(_, it)| it.is_out_of_disk);
         let members: Vec<MemberId> = out_of_disk.map(|(member, _)| *member).collect();
         let failed_over = (!members.is_empty()).then(|| {
             let text = format!("the disk is full on {}, and others stand in", list_members(&members));
             Blockage { members: members.into_iter().collect(), ..blockage(Hindrance::NoRoom, text) }
         });
-        causes.into_iter().filter_map(refused).chain(failed_over).collect()
+        refused.chain(failed_over).collect()
     }
 
-    fn shortage(&self, map: &ClusterMap, member: MemberId, presence: &Presence) -> Option<Shortage> {
-        let sizes = presence.shards.iter().map(|shard| self.known(*shard).bytes);
-        let (at_most, largest) = sizes.fold((0, 0), |(sum, most), bytes| (sum + bytes, bytes.max(most)));
-        let capacity = map.members.get(&member)?.spec.capacity_bytes;
-        let near = capacity - capacity / 10;
-        let bytes = if at_most >= near { self.bytes_on(map, member) } else { 0 };
-        if bytes >= capacity {
-            Some(Shortage::AtCapacity)
-        } else if presence.disk_free_bytes.is_some_and(|free| free < largest + DISK_RESERVE_BYTES) {
-            Some(Shortage::Disk)
-        } else {
-            (bytes >= near).then_some(Shortage::NearCapacity)
-        }
-    }
-
-    fn tell_of_room(&mut self) {
-        let mut told = std::mem::take(&mut self.rooms.told);
-        for presence in self.roster.members.values() {
+    fn tell_of_room(&mut self, map: &ClusterMap, mut told: BTreeMap<SessionId, Told>) {
+        for (id, presence) in &self.roster.members {
             let Some(session) = presence.session.as_ref().map(|session| session.id) else { continue };
             let room = |shard: &ShardId| Some((*shard, *self.rooms.shards.get(shard)?));
-            let shards: BTreeMap<_, _> = presence.shards.iter().filter_map(room).collect();
-            if told.remove(&session).unwrap_or_default() != shards {
-                self.actions.push(Action::Send { session, order: Order::Room(shards.clone()) });
-            }
-            if !shards.is_empty() {
-                self.rooms.told.insert(session, shards);
-            }
+            let short = if self.rooms.shards.is_empty() { None } else { Some(&presence.shards) };
+            let now = Told {
+                volume_size: map.members.get(id).map(|member| member.spec.capacity_bytes),
+                shards: short.into_iter().flatten().filter_map(room).collect(),
+            };
+            let before = told.remove(&session).unwrap_or_default();
+            let orders = [
+                now.volume_size.filter(|_| now.volume_size != before.volume_size).map(Order::VolumeSize),
+                (now.shards != before.shards).then(|| Order::Room(now.shards.clone())),
+            ];
+            self.actions.extend(orders.into_iter().flatten().map(|order| Action::Send { session, order }));
+            self.rooms.told.insert(session, now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn refused(sizes: &[u64]) -> usize {
+        let sizes = Vec::from_iter((0..).map(ShardId).zip(sizes.iter().copied()));
+        refused_by_volume(&sizes, 1000).count()
+    }
+
+    #[test]
+    fn a_full_volume_refuses_an_outsized_shard_first_and_even_shards_together() {
+        assert_eq!([refused(&[333; 3]), refused(&[334; 3]), refused(&[1000])], [0, 3, 1]);
+        let with_tag = |tag, each| refused(&[&[tag][..], &[each; 20]].concat());
+        assert_eq!(
+            [with_tag(700, 10), with_tag(800, 10), with_tag(5000, 10), with_tag(800, 30)],
+            [0, 1, 1, 21]
+        );
     }
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::admin::Standing;
+use ebb_protocol::capacity::{DiskSpace, LOG_RESERVE_BYTES};
 use ebb_protocol::control::HEARTBEAT_INTERVAL;
 use ebb_protocol::map::Replica;
 use ebb_protocol::{MemberConfig, MemberId, ShardId, Time};
@@ -21,9 +22,6 @@ const WAIT_AFTER_RESTART: Duration = Duration::from_millis(1000);
 const WAIT_FOR_MOST: Duration = Duration::from_secs(3);
 /// However members trickle in, nobody is waited for longer than this.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
-
-/// Left free on a file system, for logs.
-const DISK_RESERVE_BYTES: u64 = 64 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Liveness {
@@ -57,7 +55,7 @@ pub(crate) struct Presence {
     /// When it last came up or ceased to be up, or else when this leader first knew of it.
     pub since: Time,
     pub session: Option<Session>,
-    pub disk_free_bytes: Option<u64>,
+    pub disk: Option<DiskSpace>,
     /// Its next sync may hang for lack of space, and others can stand in for it.
     pub is_out_of_disk: bool,
     /// The shards whose records it is sent.
@@ -91,9 +89,9 @@ impl Presence {
         self.session.as_ref().filter(|_| self.is_up())
     }
 
-    /// Whether its file system could take copies of this size and still compact. True until it has said.
-    pub fn has_disk_for(&self, bytes: u64) -> bool {
-        self.disk_free_bytes.is_none_or(|free| free / 2 >= bytes.saturating_add(DISK_RESERVE_BYTES / 2))
+    /// Whether its disk is well clear of running out. True until it has said.
+    pub fn has_room_for_logs(&self) -> bool {
+        self.disk.is_none_or(|disk| disk.free >= LOG_RESERVE_BYTES / 2)
     }
 
     fn silent_for(&self, now: Time) -> Option<Duration> {
@@ -137,7 +135,7 @@ impl Roster {
             liveness: Liveness::Down,
             since: now,
             session: None,
-            disk_free_bytes: None,
+            disk: None,
             is_out_of_disk: false,
             shards: BTreeSet::new(),
             leads: 0,

@@ -100,6 +100,16 @@ impl DiskSpace {
         self.usage.data.saturating_add(self.free).saturating_sub(headroom)
     }
 
+    /// What is left of the capacity to members that hold `bytes` of the data between them.
+    pub fn capacity_for(&self, bytes: u64) -> u64 {
+        self.capacity().saturating_sub(self.usage.data.saturating_sub(bytes))
+    }
+
+    /// A shard needs room to be merged, so the largest is refused first, at [`Limit::Write`].
+    pub fn refuses_writes_to(&self, shard_bytes: u64) -> bool {
+        self.free <= LOG_RESERVE_BYTES.saturating_add(shard_bytes)
+    }
+
     /// What may still be added, beside the copies under way.
     pub fn room(&self, limit: Limit) -> u64 {
         limit.of(self.capacity()).saturating_sub(self.usage.data.saturating_add(self.usage.reserved))
@@ -121,6 +131,13 @@ impl DiskSpace {
     pub fn with_shard(mut self, bytes: u64) -> Self {
         self.usage.largest_shard = self.usage.largest_shard.max(bytes);
         self
+    }
+
+    /// Takes in a shard, or with a negative size lets one go.
+    pub fn add_shard(&mut self, bytes: i64) {
+        *self = self.with_shard(bytes.max(0) as u64);
+        self.usage.data = self.usage.data.saturating_add_signed(bytes);
+        self.free = self.free.saturating_add_signed(-bytes);
     }
 
     /// The room for a copy of a shard of this size. A third copy is worth more than room to merge it.

@@ -176,6 +176,8 @@ pub enum Order {
     },
     /// All of the member's shards that are short of room, on whichever replica. A session starts with none.
     Room(BTreeMap<ShardId, Room>),
+    /// What the member holds its reservations to. A session starts with this.
+    VolumeSize(u64),
     /// Only to be kept, and given back at each registration.
     Sidelined(Option<Sidelined>),
 }

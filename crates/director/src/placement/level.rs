@@ -1,10 +1,18 @@
 //! Evens sites out. Every move brings two sites closer together, so it comes to an end, and running
 //! it again moves nothing.
 
-use super::{Layout, Load, SLACK_PERCENT, Tie};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use ebb_protocol::COPIES;
+
+use super::{BASE_WEIGHT, Layout, Load, SLACK_PERCENT, Tie};
 
 /// A site's load, in percent of its quota, outside which data is copied just to even things out.
 const TOLERATED_PERCENT: std::ops::RangeInclusive<i64> = 75..=115;
+
+/// An item's tie, whether it needs repair, its copyset and its index.
+type Offer = (Tie, bool, [usize; COPIES], usize);
 
 impl Layout<'_> {
     /// Moves replicas that are tied no harder than `movable`.
@@ -29,7 +37,9 @@ impl Layout<'_> {
             _ => !TOLERATED_PERCENT.contains(&of_quota) || of_zone > *TOLERATED_PERCENT.end(),
         };
         let loads = self.loads().enumerate();
-        loads.filter_map(|(site, load)| (self.sites[site].takes && is_uneven(load)).then_some(site)).collect()
+        let must_shed = |site: usize| self.excess[site] > 0 && self.is_tight(site);
+        let uneven = loads.filter_map(|(site, load)| (is_uneven(load) || must_shed(site)).then_some(site));
+        uneven.filter(|site| self.sites[*site].takes).collect()
     }
 
     /// Moves replicas between the site and those at the other extreme, and returns how many.
@@ -43,7 +53,11 @@ impl Layout<'_> {
         let mut moves = 0;
         for partner in partners {
             let (from, to) = if gives { (site, partner) } else { (partner, site) };
-            while let Some(item) = self.best_move(from, to, movable, in_runs) {
+            let mut offers = self.offers(from, to, movable, in_runs);
+            while let Some(Reverse((.., item))) = offers.pop() {
+                if !self.helps(item, from, to, in_runs) {
+                    continue;
+                }
                 if sign * self.excess[site] < self.items[item].weight() / 2 {
                     return moves;
                 }
@@ -58,20 +72,29 @@ impl Layout<'_> {
         moves
     }
 
+    /// The items that could move, best first. A move makes no other item fit, so one list serves for a whole run.
+    fn offers(&self, from: usize, to: usize, movable: Tie, in_runs: bool) -> BinaryHeap<Reverse<Offer>> {
+        let offer = |&index: &usize| {
+            let item = &self.items[index];
+            let tie =
+                item.tie_to(from).filter(|tie| *tie <= movable && self.helps(index, from, to, in_runs))?;
+            Some(Reverse((tie, item.needs_repair, item.copyset(), index)))
+        };
+        let is_hopeless = self.heaviest_move(from, to, in_runs) < BASE_WEIGHT as i64;
+        if is_hopeless { BinaryHeap::new() } else { self.contents[from].iter().filter_map(offer).collect() }
+    }
+
+    fn helps(&self, item: usize, from: usize, to: usize, in_runs: bool) -> bool {
+        self.items[item].weight() <= self.heaviest_move(from, to, in_runs)
+            && self.accepts(to, item, Some(from))
+    }
+
     /// In a run, neither site may cross its quota.
-    fn best_move(&self, from: usize, to: usize, movable: Tie, in_runs: bool) -> Option<usize> {
-        let heaviest = match in_runs {
+    fn heaviest_move(&self, from: usize, to: usize, in_runs: bool) -> i64 {
+        match in_runs {
             true => self.excess[from].min(-self.excess[to]),
             // The margin keeps rounding in the quotas from passing for an improvement.
             false => (self.excess[from] - self.excess[to]) / 10 * 9,
-        };
-        let candidates = self.contents[from].iter().filter_map(|&index| {
-            let item = &self.items[index];
-            let tie = item.slots.iter().find(|slot| slot.site == from)?.tie;
-            let helps = tie <= movable && item.weight() <= heaviest;
-            (helps && self.accepts(to, index, Some(from)))
-                .then(|| (tie, item.needs_repair, item.copyset(), index))
-        });
-        candidates.min().map(|(.., item)| item)
+        }
     }
 }

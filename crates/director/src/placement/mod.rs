@@ -7,10 +7,16 @@
 mod fill;
 mod hand_over;
 mod level;
+mod make_way;
 mod primaries;
 mod quota;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::COPIES;
+use ebb_protocol::capacity::{DiskSpace, Limit, Purpose};
 
 pub(crate) use hand_over::hand_over;
 
@@ -24,8 +30,11 @@ const SLACK_PERCENT: i64 = 3;
 #[derive(Clone, Debug)]
 pub(crate) struct Site {
     pub zone: usize,
-    /// The most shard bytes that it may be given.
-    pub capacity: u64,
+    pub volume_size: u64,
+    /// The most shard bytes that repairs may leave it with.
+    pub repair_limit: u64,
+    /// `None` until it has reported, and then the disk is no limit.
+    pub disk: Option<DiskSpace>,
     /// Whether it may be given more than it holds.
     pub takes: bool,
 }
@@ -73,6 +82,9 @@ pub(crate) struct Goals {
 pub(crate) fn place(sites: &[Site], items: Vec<Item>, goals: Goals) -> Vec<Vec<usize>> {
     let mut layout = Layout::new(sites, items);
     layout.fill_vacancies(goals.scatter_width);
+    if goals.rebalance {
+        layout.make_way_for_large_items();
+    }
     layout.level(Tie::Planned);
     if goals.rebalance {
         layout.level(Tie::Held);
@@ -80,12 +92,16 @@ pub(crate) fn place(sites: &[Site], items: Vec<Item>, goals: Goals) -> Vec<Vec<u
     primaries::choose(sites, &layout.items)
 }
 
+#[derive(Clone)]
 struct Layout<'a> {
     sites: &'a [Site],
     items: Vec<Item>,
     /// Each site's items.
-    contents: Vec<Vec<usize>>,
+    contents: Vec<BTreeSet<usize>>,
     bytes: Vec<u64>,
+    /// As they will be after the moves so far, and each site's index among them.
+    disks: Vec<Option<DiskSpace>>,
+    disk_of: Vec<usize>,
     quota: Vec<i64>,
     /// Weight above the quota, for each site and for each zone.
     excess: Vec<i64>,
@@ -116,6 +132,10 @@ impl Item {
         COPIES - self.slots.len()
     }
 
+    fn tie_to(&self, site: usize) -> Option<Tie> {
+        self.slots.iter().find(|slot| slot.site == site).map(|slot| slot.tie)
+    }
+
     /// Equal for shards that share their replicas.
     fn copyset(&self) -> [usize; COPIES] {
         let mut sites =
@@ -127,19 +147,26 @@ impl Item {
 
 impl<'a> Layout<'a> {
     fn new(sites: &'a [Site], items: Vec<Item>) -> Self {
-        let (mut contents, mut bytes) = (vec![Vec::new(); sites.len()], vec![0; sites.len()]);
+        let (mut contents, mut bytes) = (vec![BTreeSet::new(); sites.len()], vec![0; sites.len()]);
         let mut load = vec![0; sites.len()];
         for (index, item) in items.iter().enumerate() {
             for slot in &item.slots {
-                contents[slot.site].push(index);
+                contents[slot.site].insert(index);
                 bytes[slot.site] += item.bytes;
                 load[slot.site] += item.weight();
             }
         }
-        let quota = quota::share_out(sites, &load, items.iter().map(Item::weight).sum());
-        let excess: Vec<i64> = load.iter().zip(&quota).map(|(load, quota)| load - quota).collect();
-        let zone_excess = quota::sum_by_zone(sites, |site| excess[site]);
-        Self { sites, items, contents, bytes, quota, excess, zone_excess }
+        // A disk is known by the first site on it.
+        let mut first = BTreeMap::new();
+        let disk_of = (0..sites.len())
+            .map(|site| sites[site].disk.map_or(site, |it| *first.entry(it.id).or_insert(site)));
+        let (disk_of, disks) = (disk_of.collect(), sites.iter().map(|site| site.disk).collect());
+        let (quota, excess, zone_excess) = Default::default();
+        let mut layout = Self { sites, items, contents, bytes, disks, disk_of, quota, excess, zone_excess };
+        layout.quota = layout.share_out(&load, layout.items.iter().map(Item::weight).sum());
+        layout.excess = load.iter().zip(&layout.quota).map(|(load, quota)| load - quota).collect();
+        layout.zone_excess = quota::sum_by_zone(sites, |site| layout.excess[site]);
+        layout
     }
 
     fn loads(&self) -> impl Iterator<Item = Load> {
@@ -155,27 +182,48 @@ impl<'a> Layout<'a> {
 
     /// Whether the site can take the item, once the replica on `instead_of` is gone.
     fn accepts(&self, site: usize, item: usize, instead_of: Option<usize>) -> bool {
-        let (item, target) = (&self.items[item], &self.sites[site]);
+        self.is_open_to(site, item, instead_of) && self.has_room(site, item)
+    }
+
+    fn is_open_to(&self, site: usize, item: usize, instead_of: Option<usize>) -> bool {
+        let target = &self.sites[site];
         let clashes =
             |slot: &Slot| Some(slot.site) != instead_of && self.sites[slot.site].zone == target.zone;
-        target.takes && self.bytes[site] + item.bytes <= target.capacity && !item.slots.iter().any(clashes)
+        target.takes && !self.items[item].slots.iter().any(clashes)
+    }
+
+    fn has_room(&self, site: usize, item: usize) -> bool {
+        let (item, target) = (&self.items[item], &self.sites[site]);
+        let (purpose, limit) = match item.needs_repair {
+            true => (Purpose::Repair, target.repair_limit),
+            false => (Purpose::Move, Limit::Move.of(target.volume_size)),
+        };
+        let fits = |disk: DiskSpace| item.bytes.max(1) <= disk.room_for_copy(item.bytes, purpose);
+        self.bytes[site] + item.bytes <= limit && self.disks[self.disk_of[site]].is_none_or(fits)
+    }
+
+    /// Past the limit for moves.
+    fn is_tight(&self, site: usize) -> bool {
+        self.bytes[site] > Limit::Move.of(self.sites[site].volume_size)
+            || self.disks[self.disk_of[site]].is_some_and(|disk| disk.has_reached(Limit::Move))
     }
 
     fn add(&mut self, site: usize, item: usize) {
         self.items[item].slots.push(Slot { site, tie: Tie::Planned });
-        self.contents[site].push(item);
-        self.bytes[site] += self.items[item].bytes;
-        self.weigh(site, self.items[item].weight());
+        self.contents[site].insert(item);
+        self.weigh(site, item, 1);
     }
 
     fn remove(&mut self, site: usize, item: usize) {
         self.items[item].slots.retain(|slot| slot.site != site);
-        self.contents[site].retain(|other| *other != item);
-        self.bytes[site] -= self.items[item].bytes;
-        self.weigh(site, -self.items[item].weight());
+        self.contents[site].remove(&item);
+        self.weigh(site, item, -1);
     }
 
-    fn weigh(&mut self, site: usize, weight: i64) {
+    fn weigh(&mut self, site: usize, item: usize, sign: i64) {
+        let (bytes, weight) = (sign * self.items[item].bytes as i64, sign * self.items[item].weight());
+        self.bytes[site] = self.bytes[site].saturating_add_signed(bytes);
+        self.disks[self.disk_of[site]].iter_mut().for_each(|disk| disk.add_shard(bytes));
         self.excess[site] += weight;
         self.zone_excess[self.sites[site].zone] += weight;
     }

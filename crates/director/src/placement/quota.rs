@@ -1,30 +1,39 @@
 //! How much each site should hold.
 
 use ebb_protocol::COPIES;
+use ebb_protocol::capacity::{Holder, spread, weight};
 
-use super::Site;
+use super::{Layout, Site};
 
-/// Shares all copies out by capacity, except that no zone can hold more than one copy of everything.
-/// A site that takes nothing has its present load as its quota.
-pub(super) fn share_out(sites: &[Site], load: &[i64], one_copy: i64) -> Vec<i64> {
-    let capacity = |site: usize| if sites[site].takes { sites[site].capacity.max(1) as f64 } else { 0.0 };
-    let zone_capacity = sum_by_zone(sites, capacity);
-    let fixed = sum_by_zone(sites, |site| if sites[site].takes { 0 } else { load[site] });
-    let limit = |zone: usize| (one_copy - fixed[zone]) as f64;
+impl Layout<'_> {
+    /// Shares all copies out by capacity, so that unequal disks fill evenly. No zone can hold more than one copy of
+    /// everything. A site that takes nothing has its present load as its quota.
+    pub(super) fn share_out(&self, load: &[i64], one_copy: i64) -> Vec<i64> {
+        let sites = self.sites;
+        let fixed = sum_by_zone(sites, |site| if sites[site].takes { 0 } else { load[site] });
+        let zone_limits = Vec::from_iter(fixed.iter().map(|fixed| (one_copy - fixed).max(0) as u64));
+        let total = (one_copy * COPIES as i64 - fixed.iter().sum::<i64>()).max(0) as u64;
 
-    // Zones that reach their limit soonest come first, and pass on what they can't hold.
-    let mut zones: Vec<usize> = (0..fixed.len()).filter(|zone| zone_capacity[*zone] > 0.0).collect();
-    zones.sort_by(|a, b| (limit(*a) / zone_capacity[*a]).total_cmp(&(limit(*b) / zone_capacity[*b])));
-    let mut weight_left = (one_copy * COPIES as i64 - fixed.iter().sum::<i64>()) as f64;
-    let mut capacity_left: f64 = zone_capacity.iter().sum();
-    let mut fullness = vec![0.0; fixed.len()];
-    for zone in zones {
-        fullness[zone] = (weight_left / capacity_left).min(limit(zone) / zone_capacity[zone]);
-        weight_left -= fullness[zone] * zone_capacity[zone];
-        capacity_left -= zone_capacity[zone];
+        // For each disk, the sites that take, and what they hold.
+        let mut takers = vec![(0u64, 0u64); self.disks.len()];
+        for site in (0..sites.len()).filter(|site| sites[*site].takes) {
+            let (count, bytes) = &mut takers[self.disk_of[site]];
+            (*count, *bytes) = (*count + 1, *bytes + self.bytes[site]);
+        }
+        let mean = total / takers.iter().map(|(count, _)| count).sum::<u64>().max(1);
+        let holder = |(site, &Site { zone, volume_size, takes, .. }): (usize, _)| {
+            let (count, bytes) = takers[self.disk_of[site]];
+            let part = self.disks[self.disk_of[site]]
+                .map_or(u64::MAX, |disk| disk.capacity_for(bytes) / count.max(1));
+            let weight = if takes { weight(volume_size, part, mean) } else { 0 };
+            Holder { zone, disk: 0, weight, limit: u64::MAX }
+        };
+        let holders = Vec::from_iter((0..sites.len()).zip(sites).map(holder));
+        let shares = spread(&holders, &[u64::MAX], &zone_limits, total);
+        (0..sites.len())
+            .map(|site| if sites[site].takes { shares[site] as i64 } else { load[site] })
+            .collect()
     }
-    let share = |site: usize| (fullness[sites[site].zone] * capacity(site)) as i64;
-    (0..sites.len()).map(|site| if sites[site].takes { share(site) } else { load[site] }).collect()
 }
 
 pub(super) fn sum_by_zone<T>(sites: &[Site], value: impl Fn(usize) -> T) -> Vec<T>

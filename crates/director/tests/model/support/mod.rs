@@ -225,7 +225,7 @@ impl Cluster {
         let (now, Some(&id)) = (self.now, self.sessions.get(&session)) else { return };
         match order {
             Order::Map(update) => self.member(id).learn(now, update),
-            Order::Room(_) => {}
+            Order::Room(_) | Order::VolumeSize(_) => {}
             Order::Sidelined(sidelined) => self.process_mut(id).sidelined = sidelined,
             Order::Muster { .. } => unreachable!("no story asks for a muster"),
             Order::Pace { bytes_per_second, .. } => self.process_mut(id).pace = bytes_per_second,

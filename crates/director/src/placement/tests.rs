@@ -1,0 +1,89 @@
+//! Placement on disks of finite size.
+
+use ebb_protocol::capacity::{LOG_RESERVE_BYTES, Usage};
+
+use super::*;
+
+const MIB: u64 = 1 << 20;
+const GOALS: Goals = Goals { scatter_width: 4, rebalance: true };
+
+/// On an empty disk with this capacity.
+fn site(zone: usize, disk: u32, mebibytes: u64) -> Site {
+    let free = mebibytes * MIB + LOG_RESERVE_BYTES;
+    let disk = Some(DiskSpace { id: disk, size: free, free, usage: Usage::default() });
+    Site { zone, volume_size: 1 << 50, repair_limit: 1 << 50, disk, takes: true }
+}
+
+fn item(mebibytes: u64, sites: &[usize]) -> Item {
+    let slots = sites.iter().map(|&site| Slot { site, tie: Tie::Held }).collect();
+    Item { bytes: mebibytes * MIB, slots, ..Item::default() }
+}
+
+/// The MiB on each site, and the replicas that have none.
+fn placed(sites: &[Site], items: Vec<Item>) -> (Vec<u64>, usize) {
+    let (mut bytes, mut unplaced) = (vec![0; sites.len()], 0);
+    for (item, home) in items.iter().zip(place(sites, items.clone(), GOALS)) {
+        home.iter().for_each(|&site| bytes[site] += item.bytes / MIB);
+        unplaced += COPIES - home.len();
+    }
+    (bytes, unplaced)
+}
+
+#[test]
+fn unequal_disks_fill_evenly_and_large_empty_ones_share_requests_evenly() {
+    let with_sizes = |small: u64| {
+        Vec::from_iter((0..6).map(|index| site(index / 2, index as u32, small << (index % 2 * 2))))
+    };
+    let (bytes, _) = placed(&with_sizes(1000), vec![item(10, &[]); 300]);
+    assert!(bytes.chunks(2).all(|zone| zone[0].abs_diff(600) <= 40), "{bytes:?}");
+    let (bytes, _) = placed(&with_sizes(1_000_000), vec![item(10, &[]); 300]);
+    assert!(bytes.iter().all(|bytes| bytes.abs_diff(1500) <= 60), "{bytes:?}");
+}
+
+#[test]
+fn members_on_one_file_system_share_its_room() {
+    let sites = [site(0, 0, 1010), site(1, 0, 1010), site(2, 0, 1010)];
+    assert_eq!(placed(&sites, vec![item(10, &[]); 50]).1, 150 - 85);
+}
+
+#[test]
+fn small_shards_move_aside_for_a_large_one() {
+    let capped = |index: usize| Site { volume_size: 1000 * MIB, ..site(index.min(2), index as u32, 1 << 20) };
+    let mut sites = Vec::from_iter((0..4).map(capped));
+    sites[..2].iter_mut().for_each(|site| site.volume_size *= 10);
+    let mut items = Vec::from_iter((0..80).map(|index| item(10, &[0, 1, 2 + index % 2])));
+    items.push(item(700, &[0, 1]));
+    let (bytes, unplaced) = placed(&sites, items);
+    assert!(unplaced == 0 && bytes[2..].iter().all(|bytes| *bytes <= 850), "{bytes:?}");
+}
+
+#[test]
+fn a_member_near_its_limit_sheds_data_though_it_is_within_the_usual_tolerance() {
+    let sites = Vec::from_iter(
+        (0..4).map(|index| Site { volume_size: 1000 * MIB, ..site(index, index as u32, 1 << 20) }),
+    );
+    // Each shard leaves one site out, and site 0 has 880 MiB where the mean is 780.
+    let absent = [(0, 16), (1, 29), (2, 29), (3, 30)].into_iter().flat_map(|(site, count)| vec![site; count]);
+    let items = absent.map(|absent| item(10, &Vec::from_iter((0..4).filter(|site| *site != absent))));
+    assert!(placed(&sites, items.collect()).0[0] <= 800);
+}
+
+/// Run with `--release --ignored --nocapture`.
+#[test]
+#[ignore = "a measurement"]
+fn time_to_plan() {
+    for (before, after) in [(5, 10), (90, 54), (54, 90), (1000, 600), (600, 1000)] {
+        for shards in [1024, 4096, 16384] {
+            let sites =
+                |count: usize| Vec::from_iter((0..count).map(|index| site(index % 5, index as u32, 1 << 24)));
+            let size = |shard: u64| 100 + crate::scramble(0, shard) % 20;
+            let homes =
+                place(&sites(before), (0..shards).map(|shard| item(size(shard), &[])).collect(), GOALS);
+            let staying = |home: &[usize]| Vec::from_iter(home.iter().copied().filter(|site| *site < after));
+            let items = (0..).zip(homes).map(|(shard, home)| item(size(shard), &staying(&home))).collect();
+            let began = std::time::Instant::now();
+            place(&sites(after), items, GOALS);
+            println!("{before} to {after} members, {shards} shards: {:.1?}", began.elapsed());
+        }
+    }
+}
