@@ -28,7 +28,7 @@ pub struct Objects {
     pub secrets: BTreeMap<String, Secret>,
     pub volumes: BTreeMap<String, Volume>,
     pub pods: BTreeMap<String, Pod>,
-    /// Destroyed volumes whose folders are still to be removed. Nothing else lets an agent remove one.
+    /// Destroyed volumes whose folders are still to be removed. An agent needs [`crate::Request::MayDelete`] too.
     pub tombstones: BTreeMap<Uid, Volume>,
     pub ledgers: BTreeMap<ClusterId, Vec<Record>>,
     /// The last known address of every member, by cluster name, also where the filter leaves its volume out.
@@ -159,6 +159,17 @@ impl Objects {
 
     pub fn ledger(&self, cluster: ClusterId) -> &[Record] {
         self.ledgers.get(&cluster).map_or(&[], Vec::as_slice)
+    }
+
+    /// The ledger as people see it, with the folders that outlive their `destroyed` record.
+    pub fn audit_trail(&self, cluster: ClusterId) -> Vec<Record> {
+        let gone = self.tombstones.values().filter(|gone| gone.cluster_id == cluster);
+        let hosts: BTreeMap<_, _> = gone.map(|gone| (gone.member, &gone.host)).collect();
+        let with_folder = |record: &Record| {
+            let host = hosts.get(&record.member_id).filter(|_| record.stage == Stage::Destroyed);
+            Record { folder_remains_on: host.map(|host| host.to_string()), ..record.clone() }
+        };
+        self.ledger(cluster).iter().map(with_folder).collect()
     }
 
     /// Where to look for the cluster's members and coordinators.

@@ -8,11 +8,11 @@ use std::{
     time::Duration,
 };
 
-use ebb_protocol::{ClusterId, MemberId, admin::Proof};
+use ebb_protocol::{ClusterId, MemberId, admin::Proof, capacity::DiskReport};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterSpec, Config, Cursor, Layout, Lease, Manifest, OperatorState, Pod, PodStatus, Preview,
+    ClusterSpec, Config, Cursor, Layout, Lease, Manifest, OperatorState, Place, Pod, PodStatus, Preview,
     ProofSummary, Stage, Ticket, Uid, VolumeLabel,
 };
 
@@ -28,6 +28,12 @@ pub enum Request {
     Join(Join),
     /// From an agent, on every change and at least every [`HEARTBEAT`].
     Report(Report),
+    /// From an agent that has a tombstone: is the proof for this folder still fresh? If not, the operator is
+    /// asked for another.
+    MayDelete {
+        host: String,
+        volume: Uid,
+    },
     /// From the front process, once it listens for a cluster.
     SetEndpoint {
         cluster: String,
@@ -53,6 +59,7 @@ pub enum Request {
     /// Deletes the volumes of `members`, which must be `verified`, and records them as `destroyed`. The proof
     /// must have been asked for after the ticket was taken, and cannot be the one recorded with `verified`.
     /// Fails with [`crate::ErrorKind::Refused`] if the ticket has lapsed; take another and prove again.
+    /// For a member whose tombstone [needs a proof](crate::Volume::needs_proof), it only renews the proof.
     Destroy {
         cluster: String,
         members: BTreeSet<MemberId>,
@@ -69,6 +76,10 @@ pub enum Reply {
     Lease(Lease),
     /// For `TakeTicket`.
     Ticket(Ticket),
+    /// For `MayDelete`.
+    MayDelete(bool),
+    /// For a `Join` that is refused. With `must_stop`, another machine has the name, so no pod may run on this one.
+    Contested { why: String, must_stop: bool },
     /// For the rest: the store's version afterwards.
     Version(u64),
 }
@@ -178,19 +189,52 @@ pub struct Join {
     pub ip: IpAddr,
     pub pid: u32,
     pub volume_root: PathBuf,
+    /// See [`Place::fingerprint`].
+    pub fingerprint: String,
+    /// Where its labels say that the volumes were before, if no process runs from there on this machine.
+    pub vacated: BTreeSet<PathBuf>,
+    /// A person has said that the machine which had this name is off for good.
+    pub takes_over: bool,
     /// Every volume on its disk. Those that the store lacks are adopted.
     pub volumes: Vec<VolumeLabel>,
     /// The pods it is running. Those on adopted volumes are adopted too, so that they keep running.
     pub pods: Vec<Pod>,
 }
 
+impl Join {
+    /// A host on loopback, with nothing on it.
+    pub fn new(host: &str, zone: &str) -> Self {
+        Join {
+            host: host.into(),
+            zone: zone.into(),
+            ip: std::net::Ipv4Addr::LOCALHOST.into(),
+            pid: 1,
+            volume_root: format!("/{host}").into(),
+            fingerprint: String::new(),
+            vacated: BTreeSet::new(),
+            takes_over: false,
+            volumes: Vec::new(),
+            pods: Vec::new(),
+        }
+    }
+
+    pub fn place(&self) -> Place {
+        Place { ip: self.ip, volume_root: self.volume_root.clone(), fingerprint: self.fingerprint.clone() }
+    }
+}
+
 /// Only what changed need be listed; an empty report is a heartbeat.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     pub host: String,
+    /// As in its `Join`.
+    pub fingerprint: String,
     /// The agent has killed the process of every pod that was deleted up to this point of its watch.
     pub applied: Cursor,
+    /// Its labels are on disk as of this point.
+    pub labelled: Cursor,
     pub pods: Vec<PodReport>,
+    pub disk: Option<DiskReport>,
     /// Tombstones whose folders are gone.
     pub removed: Vec<Uid>,
 }
@@ -257,6 +301,10 @@ pub enum Write {
     Finish,
     /// Every member that the coordinators know has its volume again: clears `requests.adopted`.
     ConfirmAdoption,
+    /// What the coordinators remember of a pause: clears `requests.pause_unchecked`.
+    CheckPause {
+        paused: bool,
+    },
     Event {
         warning: bool,
         reason: String,

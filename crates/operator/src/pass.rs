@@ -35,9 +35,7 @@ pub trait Database {
     async fn request(&mut self, request: AdminRequest) -> Result<AdminReply, String>;
 
     /// Whether each of these members says, now, that it holds no coordinator's log.
-    async fn are_blank(&mut self, _members: &BTreeSet<MemberId>) -> bool {
-        false
-    }
+    async fn are_blank(&mut self, members: &BTreeSet<MemberId>) -> bool;
 }
 
 /// What a pass came to, which says how soon the next one is due.
@@ -113,12 +111,14 @@ pub async fn reconcile(
                 return Ok(waiting);
             }
             reach("before-bootstrap");
-            // Refused while the store may be an old copy, of a cluster that has been initialised since.
-            pass.write(Vec::new()).await?;
+            pass.check_store().await?;
             pass.change(Change::Bootstrap { seed }).await?;
             pass.write(then).await?;
         }
-        Step::Order(orders) => pass.carry_out(orders).await?,
+        Step::Order(orders) => {
+            pass.check_store().await?;
+            pass.carry_out(orders).await?;
+        }
         Step::Wait => return observed.transpose().map(|_| waiting),
         Step::Rest => return Ok(Progress::Converged),
     }
@@ -161,6 +161,11 @@ impl<O: Orchestrator, D: Database> Pass<'_, O, D> {
         self.orchestrator.request(Request::Operate(batch(self.snapshot, self.lease, writes.clone()))).await?;
         writes.iter().for_each(|write| self.announce(write));
         Ok(())
+    }
+
+    /// Refused while the store may be an old copy, or if the cluster has changed since the plan was made.
+    async fn check_store(&mut self) -> Result<(), Failure> {
+        self.write(Vec::new()).await
     }
 
     fn announce(&self, write: &Write) {

@@ -15,19 +15,8 @@ use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 
 use crate::links::{DatabaseLink, OrchestratorLink, Session};
+use crate::pacing::{Next, Pacer, RETRY, after_keeping_pods};
 use crate::{Failure, Progress, keep_pods, metrics, reconcile};
-
-/// The database sends no events, so a running operation is observed this often. Each member adds a little, which
-/// bounds the share of the leader's time that this takes.
-const BUSY: Duration = Duration::from_millis(10);
-const BUSY_PER_MEMBER: Duration = Duration::from_micros(100);
-/// An operation that shows no progress is observed less and less often, down to this.
-const STALLED: Duration = Duration::from_millis(250);
-/// A converged cluster is observed this often, to notice dead members and drift.
-const IDLE: Duration = Duration::from_secs(1);
-/// More passes than this in a row that all act are slowed down, in case an order never takes effect.
-const LONGEST_BURST: u32 = 50;
-const RETRY: Duration = Duration::from_millis(50);
 
 /// The whole of `ebb internal operator LAUNCH_FILE`. It ends only if another operator takes over.
 pub fn run(launch_file: &Path) -> ExitCode {
@@ -147,46 +136,38 @@ async fn tend_pods(mut orchestrator: OrchestratorLink) -> Failure {
     loop {
         let outcome = keep_pods(&mut orchestrator).await;
         log.note(&outcome);
-        match outcome {
-            Err(failure) if failure.is_fenced() => return failure,
-            Ok(Progress::Converged) => news_or(&mut orchestrator, Duration::MAX).await,
-            _ => news_or(&mut orchestrator, RETRY).await,
+        if let Err(failure) = wait(&mut orchestrator, after_keeping_pods(outcome)).await {
+            return failure;
         }
     }
 }
 
 async fn tend_cluster(mut orchestrator: OrchestratorLink, mut database: DatabaseLink) -> Failure {
-    let mut log = FailureLog::default();
-    let (mut last, mut progressed_at, mut burst) = (Progress::Acted, Instant::now(), 0);
+    let (mut log, mut pacer, clock) = (FailureLog::default(), Pacer::default(), Instant::now());
     loop {
         let began = Instant::now();
         let outcome = reconcile(&mut orchestrator, &mut database).await;
-        let meter = &orchestrator.session.meter;
-        meter.note_pass(orchestrator.snapshots.borrow().cluster.name(), &outcome, began.elapsed());
+        let snapshot = orchestrator.snapshots.borrow().clone();
+        orchestrator.session.meter.note_pass(snapshot.cluster.name(), &outcome, began.elapsed());
         log.note(&outcome);
-        let progress = match outcome {
-            Ok(progress) => progress,
-            Err(failure) if failure.is_fenced() => return failure,
-            Err(_) => Progress::Waiting { bytes_left: 0 },
-        };
-        if progress != last {
-            (last, progressed_at, burst) = (progress, Instant::now(), 0);
-        }
-        burst += 1;
-        let busy = BUSY + BUSY_PER_MEMBER * orchestrator.snapshots.borrow().volumes.len() as u32;
-        match last {
-            Progress::Acted if burst < LONGEST_BURST => {}
-            Progress::Converged => news_or(&mut orchestrator, IDLE).await,
-            _ => news_or(&mut orchestrator, (progressed_at.elapsed() / 20).min(STALLED).max(busy)).await,
+        let next = pacer.after_pass(outcome, snapshot.volumes.len(), clock.elapsed());
+        if let Err(failure) = wait(&mut orchestrator, next).await {
+            return failure;
         }
     }
 }
 
-/// Waits until the cluster's objects change, or for `limit`.
-async fn news_or(orchestrator: &mut OrchestratorLink, limit: Duration) {
+async fn wait(orchestrator: &mut OrchestratorLink, next: Next) -> Result<(), Failure> {
+    let limit = match next {
+        Next::Stop(failure) => return Err(failure),
+        Next::Now => return Ok(()),
+        Next::NewsOr(limit) => limit,
+        Next::News => Duration::MAX,
+    };
     if let Ok(Err(_cluster_is_gone)) = timeout(limit, orchestrator.snapshots.changed()).await {
         std::future::pending().await
     }
+    Ok(())
 }
 
 /// Logs a failure once, however often it repeats.

@@ -24,10 +24,7 @@ async fn measure(clusters: u32, members: u32, hosts: u32) -> anyhow::Result<()> 
     tasks.spawn(ebb_orchestrator::start(&home, Settings::default()).await?);
     for index in 0..hosts {
         let (client, host, zone) = (Client::for_home(&home)?, format!("h{index}"), format!("z{}", index % 5));
-        let (ip, volume_root) = ([127, 0, 0, 1].into(), home.host_dir(&host));
-        client
-            .join(Join { host: host.clone(), zone, ip, pid: 1, volume_root, volumes: vec![], pods: vec![] })
-            .await?;
+        client.join(Join::new(&host, &zone)).await?;
         tasks.spawn(agent(client, host));
     }
     let client = Client::for_home(&home)?;
@@ -100,6 +97,8 @@ async fn agent(client: Client, host: String) -> anyhow::Result<()> {
         };
         let pods =
             watch.objects().pods.values().filter(|pod| pod.status.pid.is_none()).map(started).collect();
-        client.report(Report { host: host.clone(), applied: watch.cursor(), pods, removed: vec![] }).await?;
+        client
+            .report(Report { host: host.clone(), applied: watch.cursor(), pods, ..Default::default() })
+            .await?;
     }
 }

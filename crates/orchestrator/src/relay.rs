@@ -17,6 +17,8 @@ type LogAnswer = std::result::Result<LogChunk, String>;
 pub struct Relay {
     /// For each host that has joined, the version up to which its deleted pods are dead.
     applied: watch::Sender<BTreeMap<String, u64>>,
+    /// And the version up to which its labels are on disk.
+    labelled: watch::Sender<BTreeMap<String, u64>>,
     /// How many reports each host has sent.
     reports: watch::Sender<BTreeMap<String, u64>>,
     /// Log requests that no agent has collected, by id, with their hosts.
@@ -25,7 +27,8 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub fn note_applied(&self, host: String, version: u64) {
+    pub fn note_progress(&self, host: String, version: u64, labelled: u64) {
+        self.labelled.send_if_modified(|hosts| hosts.insert(host.clone(), labelled) != Some(labelled));
         self.reports.send_modify(|reports| *reports.entry(host.clone()).or_default() += 1);
         self.applied.send_if_modified(|applied| applied.insert(host, version) != Some(version));
     }
@@ -45,6 +48,11 @@ impl Relay {
         let reached =
             |applied: &BTreeMap<String, u64>| applied.get(host).is_some_and(|&applied| applied >= version);
         let _ = self.applied.subscribe().wait_for(reached).await;
+    }
+
+    pub async fn until_labelled(&self, host: &str, version: u64) {
+        let reached = |hosts: &BTreeMap<String, u64>| hosts.get(host).is_some_and(|&saved| saved >= version);
+        let _ = self.labelled.subscribe().wait_for(reached).await;
     }
 
     pub async fn ask_log(&self, host: &str, pod: &str, from: LogPosition) -> Result<LogChunk> {

@@ -8,15 +8,15 @@ use std::{
 };
 
 use ebb_api::{
-    Change, Command, Cursor, Delta, Error, Event, Filter, LONG_POLL, LogChunk, LogPosition, Outcome, Preview,
-    ReplicaRow, Reply, Request, Result, ShardRow, Size, Status, member_name,
+    Change, Command, Cursor, Delta, Error, ErrorKind, Event, Filter, LONG_POLL, LogChunk, LogPosition,
+    Outcome, Preview, ReplicaRow, Reply, Request, Result, ShardRow, Size, Status, member_name,
 };
 use ebb_protocol::{
     ShardId,
     admin::{AdminReply, AdminRequest, Observation, ShardView},
     slots::slots_of,
 };
-use futures::future::join_all;
+use futures::future::{join_all, select_all};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::{
@@ -34,6 +34,8 @@ use crate::{
 
 /// How long a reply waits for something that an agent or the front process does within milliseconds.
 const PATIENCE: Duration = Duration::from_secs(10);
+const REJOIN_POLL: Duration = Duration::from_millis(50);
+const LABEL_PATIENCE: Duration = Duration::from_secs(2);
 const SILENCE_PATIENCE: Duration = Duration::from_secs(6);
 /// `ebb status` and a dry run answer within a second, so the coordinators get this long. Their own followers give a
 /// leader no longer.
@@ -67,8 +69,8 @@ impl Service {
             Request::User { by, dry_run, command } => {
                 return self.command(command, by, dry_run).await.map(Reply::Outcome);
             }
-            Request::Join(ref join) => Some((join.host.clone(), Cursor::default())),
-            Request::Report(ref report) => Some((report.host.clone(), report.applied)),
+            Request::Join(ref join) => Some((join.host.clone(), [Cursor::default(); 2])),
+            Request::Report(ref report) => Some((report.host.clone(), [report.applied, report.labelled])),
             _ => None,
         };
         let mut observed = Observations::new();
@@ -78,15 +80,38 @@ impl Service {
             let observation = self.observer.observe(cluster).await.ok_or_else(silent)?;
             observed.insert(cluster.clone(), Arc::unwrap_or_clone(observation));
         }
+        if let Request::MayDelete { volume, .. } = &request {
+            let gone = self.feed.read().objects.tombstones.get(volume).cloned();
+            if let Some(gone) = gone.filter(|gone| !gone.needs_proof)
+                && let Some(observation) = self.observer.observe(&gone.cluster).await
+            {
+                observed.insert(gone.cluster, Arc::unwrap_or_clone(observation));
+            }
+        }
         let (reply, _) = self.writer.submit(request, observed).await?;
-        if let Some((host, applied)) = progress {
-            let this_boot = applied.boot == self.feed.read().cursor().boot;
-            self.relay.note_applied(host, if this_boot { applied.version } else { 0 });
+        if let Some((host, cursors)) = progress.filter(|_| !matches!(reply, Reply::Contested { .. })) {
+            let boot = self.feed.read().cursor().boot;
+            let [applied, labelled] =
+                cursors.map(|cursor| if cursor.boot == boot { cursor.version } else { 0 });
+            self.relay.note_progress(host, applied, labelled);
         }
         Ok(reply)
     }
 
+    /// After a restart, a command waits here until the hosts have shown whether the store is current.
     pub async fn command(&self, command: Command, by: String, dry_run: bool) -> Result<Outcome> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            match self.try_command(command.clone(), by.clone(), dry_run).await {
+                Err(error) if error.kind == ErrorKind::NotJoined && Instant::now() < deadline => {
+                    sleep(REJOIN_POLL).await;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn try_command(&self, command: Command, by: String, dry_run: bool) -> Result<Outcome> {
         let kills = !dry_run && matches!(command, Command::DeletePods { .. } | Command::DeleteCluster { .. });
         if let Command::Forget { host } = &command {
             // A host that died a moment ago still counts as ready, and would be refused.
@@ -114,11 +139,15 @@ impl Service {
         let observed: Observations =
             join_all(clusters.into_iter().map(observe)).await.into_iter().flatten().collect();
         let answering: BTreeSet<String> = observed.keys().cloned().collect();
+        let before = self.feed.read().objects.version;
         let (reply, version) = self.writer.submit(Request::User { by, dry_run, command }, observed).await?;
         let Reply::Outcome(mut outcome) = reply else { unreachable!("a command gets an outcome") };
         if dry_run {
             let previews = outcome.clusters.iter_mut().filter(|preview| answering.contains(&preview.name));
             join_all(previews.map(|preview| self.refine(preview, &volume_sizes, deadline))).await;
+        }
+        if !dry_run && version > before {
+            outcome.warnings.extend(self.await_labels(version).await);
         }
         if kills {
             outcome.warnings.extend(self.await_kills(version).await);
@@ -149,6 +178,26 @@ impl Service {
                 .warnings
                 .push("the coordinators did not answer in time, so the sizes are estimates".into());
         }
+    }
+
+    /// Waits until each cluster that the transaction changed has it in some volume's label, so that a request
+    /// which was acknowledged outlives the store. Returns a warning for each that hasn't.
+    async fn await_labels(&self, version: u64) -> Vec<String> {
+        let holders: BTreeMap<String, BTreeSet<String>> = {
+            let view = self.feed.read();
+            let changes = view.since(version.saturating_sub(1)).into_iter().flatten();
+            let changed =
+                changes.filter(|it| it.version == version && matches!(it.change, Change::Cluster(..)));
+            let hosts = |name| view.objects.volumes_of(name).map(|(_, volume)| volume.host.clone()).collect();
+            changed.filter_map(|it| it.change.cluster()).map(|name| (name.into(), hosts(name))).collect()
+        };
+        let confirm = async |(name, hosts): (String, BTreeSet<String>)| {
+            let saves = hosts.iter().map(|host| Box::pin(self.relay.until_labelled(host, version)));
+            let is_saved = hosts.is_empty() || timeout(LABEL_PATIENCE, select_all(saves)).await.is_ok();
+            (!is_saved)
+                .then(|| format!("no host of {name} has saved this yet, so only the orchestrator has it"))
+        };
+        join_all(holders.into_iter().map(confirm)).await.into_iter().flatten().collect()
     }
 
     /// Waits for the agents whose pods the transaction deleted, and returns a warning for each that is silent.

@@ -31,11 +31,7 @@ impl Running {
         let running = Running::start().await;
         let client = &running.client;
         for name in ["a", "b", "c", "d", "e"] {
-            let (host, zone, ip) = (name.into(), name.into(), [127, 0, 0, 1].into());
-            client
-                .join(Join { host, zone, ip, pid: 1, volume_root: "/".into(), volumes: vec![], pods: vec![] })
-                .await
-                .unwrap();
+            client.join(Join::new(name, name)).await.unwrap();
         }
         let manifests = vec![Manifest::new("db", ClusterSpec::new(5))];
         client.command(Command::Apply { manifests, if_generation: None }, false).await.unwrap();

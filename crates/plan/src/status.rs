@@ -181,10 +181,17 @@ fn warnings(world: &World, converged: bool) -> Vec<String> {
     for gone in &world.snapshot.tombstones {
         if world.snapshot.hosts.get(&gone.host).is_some_and(|host| !host.ready) {
             warnings.push(format!(
-                "the folder of {} is removed when host {} is back",
+                "the folder of {} is still on host {}, which is away; it goes on a new proof when that is back",
                 gone.metadata.name, gone.host
             ));
         }
+    }
+    for (name, host) in &world.snapshot.hosts {
+        let is_used = world.members().any(|member| member.volume.host == *name);
+        let set_aside = host.set_aside.iter().filter(|folder| folder.cluster == world.cluster.name());
+        warnings.extend(host.contest.clone().filter(|_| is_used));
+        warnings
+            .extend(set_aside.map(|it| format!("{} on {name} is left alone: {}", it.path.display(), it.why)));
     }
     let resting: BTreeSet<&str> = world
         .members()

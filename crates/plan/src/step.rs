@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_api::{Config, Operation, OperatorState, ProofSummary, Snapshot, Stage, Write};
+use ebb_api::{Config, Operation, OperatorState, ProofSummary, Snapshot, Stage, Volume, Write};
 use ebb_protocol::admin::{Change, Hindrance, MemberSpec, MemberView, Observation, Policy, Proof, Standing};
 use ebb_protocol::{COPIES, MemberId};
 use jiff::Timestamp;
@@ -45,7 +45,7 @@ pub struct Orders {
     pub changes: Vec<Change>,
     /// To prove and retire, and then record with [`record_verified`].
     pub verify: BTreeSet<MemberId>,
-    /// To take a ticket for, prove again and delete.
+    /// To take a ticket for, prove again and delete. Some may be tombstones whose proof has lapsed.
     pub destroy: BTreeSet<MemberId>,
 }
 
@@ -62,6 +62,10 @@ pub fn next_step(snapshot: &Snapshot, observation: Option<&Observation>, lease: 
     }
     match observation {
         _ if !world.state.initialised => create(&world, draft),
+        // Before any order, which would make the coordinators forget it.
+        Some(seen) if world.cluster.requests.pause_unchecked => {
+            Step::Write(vec![Write::CheckPause { paused: seen.policy.paused }])
+        }
         Some(seen) => operate(&world, seen, lease, draft),
         None if world.state.presumed => resume_creation(&world, draft),
         None => Step::Wait,
@@ -164,7 +168,7 @@ fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> S
     let paused = world.cluster.requests.paused;
     let next = |member: &Member| {
         let next = removal::next(member.stage?, Seen::of(member), plan.recalled.contains(&member.id));
-        Some((member.id, next.unless_paused(paused)))
+        Some((member.id, next.unless_paused(world.cluster.requests.hold_removals())))
     };
     let removals: BTreeMap<MemberId, Next> = world.members().filter_map(next).collect();
 
@@ -361,11 +365,16 @@ fn orders(
     changes.extend((!gone.is_empty()).then_some(Change::Forget(gone)));
 
     let at = |step| removals.iter().filter(move |(_, next)| **next == step).map(|(member, _)| *member);
+    let requests = &world.cluster.requests;
     let drained_strays = strays(|stray| stray.standing == Standing::Excluded && stray.drained);
+    let is_late = |gone: &&Volume| {
+        gone.needs_proof && world.snapshot.hosts.get(&gone.host).is_some_and(|host| host.ready)
+    };
+    let late = world.snapshot.tombstones.iter().filter(is_late).map(|gone| gone.member);
     Orders {
         changes,
-        verify: at(Next::Verify).chain(drained_strays).collect(),
-        destroy: at(Next::Destroy).collect(),
+        verify: at(Next::Verify).chain(drained_strays.into_iter().filter(|_| !requests.paused)).collect(),
+        destroy: at(Next::Destroy).chain(late.filter(|_| !requests.hold_removals())).collect(),
     }
 }
 

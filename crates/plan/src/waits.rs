@@ -130,11 +130,15 @@ fn removals(world: &World, seen: &Observation, plan: &Membership) -> Vec<Wait> {
     let on_a_ready_host =
         |host| world.snapshot.hosts.get(host).is_some_and(|host| host.ready && !host.forgotten);
     let folders = world.snapshot.tombstones.iter().filter(|gone| on_a_ready_host(&gone.host));
+    let (late, folders): (Vec<_>, Vec<_>) = folders.partition(|gone| gone.needs_proof);
     let waits = [
         Wait::about(world, at(&[Stage::Marked]), |names| format!("{names} to be excluded")),
         Wait::about(world, at(&[Stage::Excluded]), |names| format!("{names} to drain ({left} left)")),
         proof.map(|wait| blockers::unprovable(world, wait)),
-        Wait::about(world, folders.map(|gone| gone.member).collect(), |names| {
+        Wait::about(world, late.iter().map(|gone| gone.member).collect(), |names| {
+            format!("a new proof, without which the folders of {names} stay on their hosts")
+        }),
+        Wait::about(world, folders.iter().map(|gone| gone.member).collect(), |names| {
             format!("the folders of {names} to be removed")
         }),
     ];

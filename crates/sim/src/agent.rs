@@ -1,15 +1,16 @@
-//! A model of the agents: they keep the pods and folders that the orchestrator lists, and hear of changes late.
+//! Hosts: the shipped core of the agent, with stand-ins for its processes, folders and watch.
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
+use ebb_agent::{Action, Core, Deletion, Found, RESUME_AFTER, Step};
 use ebb_api::{
-    ErrorKind, Exit, Join, OPERATOR_POD, Objects, Pod, PodReport, Report, Request, Role, Uid, VolumeLabel,
-    member_name,
+    Exit, Join, OPERATOR_POD, Place, Pod, PodReport, Reply, Report, Request, Role, Touched, Uid, Volume,
+    VolumeLabel, member_name,
 };
-use ebb_protocol::launch::BAD_CONFIG_EXIT_CODE;
-use ebb_protocol::{MemberConfig, MemberId};
+use ebb_protocol::launch::{BAD_CONFIG_EXIT_CODE, Directory};
+use ebb_protocol::{ClusterId, MemberConfig, MemberId, Time};
 use tracing::info;
 
 use crate::environment::{HostId, Site, millis, wall_clock};
@@ -26,8 +27,43 @@ pub struct Host {
     pub is_off: bool,
     /// Off for good.
     pub is_destroyed: bool,
+    /// Its agent does nothing until then, and its pods run on.
+    pub paused_until: Time,
+    /// Its agent is paused for this long the next time that it is allowed to delete a folder.
+    pub pause_in_deletion: Option<Duration>,
     pods: BTreeMap<String, Pod>,
+    directories: BTreeMap<ClusterId, Directory>,
+    /// `None` while the host is off, and before its first turn.
+    agent: Option<Agent>,
     is_waking: bool,
+}
+
+struct Agent {
+    core: Core,
+    resumes_at: Time,
+    is_joined: bool,
+    /// The store's version that its watch has reached.
+    version: Option<u64>,
+    deletions: BTreeMap<Uid, Deleting>,
+    removed: Vec<Uid>,
+}
+
+struct Deleting {
+    volume: Volume,
+    deletion: Deletion,
+    is_spared: bool,
+    due: Time,
+    moved_at: Time,
+}
+
+impl HostId {
+    pub fn place(self) -> Place {
+        Place {
+            ip: Ipv4Addr::LOCALHOST.into(),
+            volume_root: format!("/{self}").into(),
+            fingerprint: self.to_string(),
+        }
+    }
 }
 
 impl World {
@@ -39,39 +75,82 @@ impl World {
         }
     }
 
+    pub fn host(&mut self, id: HostId) -> &mut Host {
+        self.hosts.get_mut(&id).expect("hosts stay")
+    }
+
+    fn agent(&mut self, id: HostId) -> &mut Agent {
+        self.host(id).agent.as_mut().expect("only a running agent takes steps")
+    }
+
     pub fn run_agent(&mut self, id: HostId) {
-        let host = self.hosts.get_mut(&id).expect("hosts stay");
+        let (now, host) = (self.env.now, self.host(id));
         host.is_waking = false;
-        if host.is_off || !self.env.connects(Site::Agent(id), Site::Orchestrator) {
+        if host.is_off || now < host.paused_until {
             return;
         }
-        let joined = match self.report(id, Vec::new()) {
-            Err(error) if error.kind == ErrorKind::NotJoined => self.join(id),
-            other => other,
+        if host.agent.is_none() {
+            self.start_agent(id);
+        }
+        if self.env.connects(Site::Agent(id), Site::Orchestrator) && self.stay_joined(id) {
+            self.follow_objects(id);
+        }
+        if now >= self.agent(id).resumes_at {
+            let actions = self.agent(id).core.resume_pods();
+            self.take_actions(id, actions);
+        }
+        Vec::from_iter(self.agent(id).deletions.keys().copied())
+            .into_iter()
+            .for_each(|uid| self.delete(id, uid));
+    }
+
+    /// The pods that an agent finds on this host's disk, or on a copy of it.
+    pub fn pods_on_disk(&self, id: HostId) -> Vec<Found> {
+        let found = |pod: &Pod| {
+            let cluster = match pod.role {
+                Role::Member { member, .. } => self.members.get(&member).map(|it| it.label.volume.cluster_id),
+                Role::Operator => None,
+            };
+            Found { pod: pod.clone(), cluster, place: Some(id.place()), is_running: pod.status.pid.is_some() }
         };
-        if joined.is_ok() {
-            self.stop_deleted_pods(id);
-            self.keep_folders(id);
-            self.add_new_pods(id);
-            self.remove_folders(id);
+        self.hosts[&id].pods.values().map(found).collect()
+    }
+
+    fn start_agent(&mut self, id: HostId) {
+        let directories = self.hosts[&id].directories.clone();
+        let (core, actions) = Core::resume(id.to_string(), id.place(), self.pods_on_disk(id), directories);
+        let (resumes_at, deletions) = (self.env.now + RESUME_AFTER, BTreeMap::new());
+        self.host(id).agent =
+            Some(Agent { core, resumes_at, is_joined: false, version: None, deletions, removed: Vec::new() });
+        self.env.after(RESUME_AFTER, Event::Agent(id));
+        self.take_actions(id, actions);
+    }
+
+    /// What an agent with this host's disk would send from `place`.
+    pub fn join_from(&self, id: HostId, Place { ip, volume_root, fingerprint }: Place) -> Join {
+        let here = self.members.values().filter(|member| member.host == id);
+        Join {
+            ip,
+            volume_root,
+            fingerprint,
+            volumes: here.map(|member| member.label.clone()).collect(),
+            pods: self.hosts[&id].pods.values().cloned().collect(),
+            ..Join::new(&id.to_string(), &id.zone.to_string())
         }
     }
 
-    fn join(&mut self, id: HostId) -> ebb_api::Result<()> {
-        let here = self.members.values().filter(|member| member.host == id);
-        let join = Join {
-            host: id.to_string(),
-            zone: id.zone.to_string(),
-            ip: Ipv4Addr::LOCALHOST.into(),
-            pid: 1,
-            volume_root: "/volumes".into(),
-            volumes: here.map(|member| member.label.clone()).collect(),
-            pods: self.hosts[&id].pods.values().cloned().collect(),
-        };
-        self.call_orchestrator(Request::Join(join)).map(drop)
+    fn stay_joined(&mut self, id: HostId) -> bool {
+        if self.agent(id).is_joined && self.report(id) {
+            return true;
+        }
+        let reply = self.call_orchestrator(Request::Join(self.join_from(id, id.place())));
+        require!(Convergence, !matches!(reply, Ok(Reply::Contested { .. })), "host {id} has lost its name");
+        let agent = self.agent(id);
+        (agent.is_joined, agent.version) = (reply.is_ok(), None);
+        agent.is_joined
     }
 
-    fn report(&mut self, id: HostId, removed: Vec<Uid>) -> ebb_api::Result<()> {
+    fn report(&mut self, id: HostId) -> bool {
         let stored = |name| self.orchestrator.objects()?.pods.get(name).map(|pod| &pod.status);
         let changed = self.hosts[&id].pods.iter().filter(|(name, pod)| stored(*name) != Some(&pod.status));
         let report = |(name, pod): (&String, &Pod)| PodReport {
@@ -79,93 +158,150 @@ impl World {
             uid: pod.metadata.uid,
             status: pod.status.clone(),
         };
-        let report = Report {
-            host: id.to_string(),
-            pods: changed.map(report).collect(),
-            removed,
-            ..Report::default()
-        };
-        self.call_orchestrator(Request::Report(report)).map(drop)
+        let (pods, removed) = (changed.map(report).collect(), self.agent(id).removed.clone());
+        let report =
+            Report { host: id.to_string(), fingerprint: id.to_string(), pods, removed, ..Report::default() };
+        let is_taken = self.call_orchestrator(Request::Report(report)).is_ok();
+        self.agent(id).removed.retain(|_| !is_taken);
+        is_taken
     }
 
-    fn objects(&self) -> &Objects {
-        self.orchestrator.objects().expect("the agent has just reached it")
+    fn follow_objects(&mut self, id: HostId) {
+        let objects = self.orchestrator.objects().expect("the agent has just reached it");
+        let agent = self.hosts.get_mut(&id).and_then(|host| host.agent.as_mut()).expect("it runs");
+        if agent.version.replace(objects.version) != Some(objects.version) {
+            let actions = agent.core.sync(objects, &Touched { everything: true, ..Touched::default() });
+            self.take_actions(id, actions);
+        }
     }
 
-    fn stop_deleted_pods(&mut self, id: HostId) {
-        let is_deleted = |pod: &&Pod| {
-            self.objects()
-                .pods
-                .get(&pod.metadata.name)
-                .is_none_or(|listed| listed.metadata.uid != pod.metadata.uid)
-        };
-        for pod in Vec::from_iter(self.hosts[&id].pods.values().filter(is_deleted).cloned()) {
-            info!("kills {}, whose pod was deleted", pod.metadata.name);
-            self.hosts.get_mut(&id).expect("hosts stay").pods.remove(&pod.metadata.name);
-            self.stop_process(id, &pod.role, End::Killed);
-            if let Role::Member { member, .. } = pod.role {
-                self.members.entry(member).and_modify(|member| member.drift = None);
+    fn take_actions(&mut self, id: HostId, actions: Vec<Action>) {
+        for action in actions {
+            match action {
+                Action::Start(mut pod) => {
+                    let volume =
+                        self.orchestrator.objects().and_then(|it| it.volumes.get(&pod.metadata.name));
+                    pod.status.address = volume.filter(|it| !it.new_address).and_then(|it| it.address);
+                    let name = pod.metadata.name.clone();
+                    pod.status.pid = None;
+                    self.host(id).pods.insert(name.clone(), pod);
+                    self.start_soon(id, name);
+                }
+                Action::Resume(name) => self.start_soon(id, name),
+                Action::Stop(pod) => self.stop_pod(id, &pod),
+                Action::Label(label) => self.keep_folder(id, *label),
+                Action::Release(_) => {}
+                Action::Publish(cluster, directory) => {
+                    let directories = &mut self.host(id).directories;
+                    let before = directories.remove(&cluster);
+                    directories.extend(directory.clone().map(|directory| (cluster, directory)));
+                    before.zip(directory).inspect(|(before, after)| self.check_directory(before, after));
+                    self.show_directories(id);
+                }
+                Action::Delete(volume) => {
+                    let (deletion, due, moved_at) = Default::default();
+                    let deletions = &mut self.agent(id).deletions;
+                    let uid = volume.metadata.uid;
+                    let fresh = Deleting { volume, deletion, is_spared: false, due, moved_at };
+                    deletions.entry(uid).or_insert(fresh).is_spared = false;
+                }
+                Action::Spare(volume) => {
+                    self.agent(id).deletions.entry(volume.metadata.uid).and_modify(|it| it.is_spared = true);
+                }
             }
         }
     }
 
-    fn keep_folders(&mut self, id: HostId) {
-        let (objects, name) =
-            (self.orchestrator.objects().expect("the agent has just reached it"), id.to_string());
-        let (Some(cluster), Some(secret)) = (objects.clusters.get(CLUSTER), objects.secrets.get(CLUSTER))
-        else {
-            return;
-        };
-        for volume in objects.volumes.values().filter(|volume| volume.host == name) {
-            let label = || VolumeLabel::new(volume, cluster, secret);
-            let member =
-                self.members.entry(volume.member).or_insert_with(|| Member::new(label(), id, &mut self.env));
-            let first = *self.checks.volumes.entry(volume.member).or_insert(volume.metadata.uid);
-            require!(Invariant, first == volume.metadata.uid, "member id {} is used twice", volume.member);
-            let addressed = objects.addresses.get(CLUSTER).into_iter().flat_map(|addresses| addresses.keys());
-            if cluster.state.initialised && !cluster.requests.adopted {
-                member.directory.clear();
-            }
-            member.directory.extend(addressed.chain(&cluster.state.coordinators));
-            member.directory_names_coordinators = !cluster.state.coordinators.is_empty();
-            if (member.label.generation, member.label.initialised)
-                != (cluster.metadata.generation, cluster.state.initialised)
-            {
-                member.label = label();
-            }
+    fn start_soon(&mut self, id: HostId, name: String) {
+        let (uid, delay) = (self.hosts[&id].pods[&name].metadata.uid, self.env.up_to(millis(20)));
+        self.env.after(delay, Event::StartPod(id, name, uid));
+    }
+
+    fn stop_pod(&mut self, id: HostId, pod: &Pod) {
+        info!("kills {}, whose pod was deleted", pod.metadata.name);
+        self.host(id).pods.remove(&pod.metadata.name);
+        self.stop_process(id, &pod.role, End::Killed);
+        if let Role::Member { member, .. } = pod.role {
+            self.check_that_a_stop_is_meant(member);
+            self.members.entry(member).and_modify(|member| member.drift = None);
         }
     }
 
-    fn add_new_pods(&mut self, id: HostId) {
-        let name = id.to_string();
-        let is_new = |pod: &&Pod| pod.host == name && !self.hosts[&id].pods.contains_key(&pod.metadata.name);
-        for mut pod in Vec::from_iter(self.objects().pods.values().filter(is_new).cloned()) {
-            let volume = self.objects().volumes.get(&pod.metadata.name);
-            pod.status.address =
-                volume.filter(|volume| !volume.new_address).and_then(|volume| volume.address);
-            let delay = self.env.up_to(millis(20));
-            self.env.after(delay, Event::StartPod(id, pod.metadata.name.clone(), pod.metadata.uid));
-            self.hosts.get_mut(&id).expect("hosts stay").pods.insert(pod.metadata.name.clone(), pod);
+    /// A store that has never heard of a cluster can't mean its members to stop.
+    fn check_that_a_stop_is_meant(&self, member: MemberId) {
+        let own = self.members.get(&member).map(|member| member.label.volume.cluster_id);
+        let listed = self.orchestrator.objects().and_then(|objects| objects.clusters.get(CLUSTER));
+        let is_known = own.is_none() || own == listed.map(|cluster| cluster.id);
+        require!(
+            Convergence,
+            is_known,
+            "member {member} is stopped by a store that doesn't know its cluster"
+        );
+    }
+
+    fn keep_folder(&mut self, id: HostId, label: VolumeLabel) {
+        let Volume { member, metadata, .. } = &label.volume;
+        let first = *self.checks.volumes.entry(*member).or_insert(metadata.uid);
+        require!(Invariant, first == metadata.uid, "member id {member} is used twice");
+        match self.members.get_mut(member) {
+            Some(member) => member.label = label,
+            None => drop(self.members.insert(*member, Member::new(label, id, &mut self.env))),
+        }
+        self.show_directories(id);
+        self.note_labels();
+    }
+
+    fn show_directories(&mut self, id: HostId) {
+        let directories = &self.hosts[&id].directories;
+        for member in self.members.values_mut().filter(|member| member.host == id) {
+            let directory = directories.get(&member.label.volume.cluster_id).cloned().unwrap_or_default();
+            member.directory_names_coordinators = !directory.coordinators.is_empty();
+            member.directory = directory.members.into_keys().chain(directory.coordinators).collect();
         }
     }
 
-    fn remove_folders(&mut self, id: HostId) {
-        let doomed = self.objects().tombstones.values().filter(|volume| volume.host == id.to_string());
-        let (members, uids): (Vec<_>, Vec<_>) =
-            doomed.map(|volume| (volume.member, volume.metadata.uid)).unzip();
-        for member in members {
-            self.stop_member(member, End::Killed);
-            self.members.remove(&member);
-            self.note_effect(|| format!("the folder of member {member} is removed"));
+    /// One step, so that anything can happen before the next.
+    fn delete(&mut self, id: HostId, uid: Uid) {
+        let (now, is_paused) = (self.env.now, self.env.now < self.hosts[&id].paused_until);
+        let is_due = |it: &&Deleting| now >= it.due && !is_paused;
+        let Some(deleting) = self.agent(id).deletions.get(&uid).filter(is_due) else { return };
+        let (step, volume, moved_at) = (deleting.deletion.step(), deleting.volume.clone(), deleting.moved_at);
+        let (is_spared, mut pause, mut succeeded) = (deleting.is_spared, self.env.latency(), true);
+        match step {
+            Step::Ask => {
+                let question = Request::MayDelete { host: id.to_string(), volume: uid };
+                succeeded = self.env.connects(Site::Agent(id), Site::Orchestrator)
+                    && matches!(self.call_orchestrator(question), Ok(Reply::MayDelete(true)));
+                if let Some(length) = self.host(id).pause_in_deletion.take_if(|_| succeeded) {
+                    info!("the agent is paused for {length:.3?}");
+                    self.host(id).paused_until = now + length;
+                }
+            }
+            Step::MoveAside | Step::MoveBack => {}
+            Step::Wait(_) if is_spared => return drop(self.agent(id).deletions.remove(&uid)),
+            Step::Wait(length) => pause = length,
+            Step::Discard => {
+                self.check_deletion(&volume, moved_at);
+                let member = volume.member;
+                self.stop_member(member, End::Killed);
+                self.members.remove(&member);
+                self.note_effect(|| format!("the folder of member {member} is removed"));
+                self.agent(id).deletions.remove(&uid);
+                self.agent(id).removed.push(uid);
+            }
         }
-        if !uids.is_empty() {
-            let _ = self.report(id, uids);
-        }
+        self.agent(id).deletions.entry(uid).and_modify(|deleting| {
+            deleting.deletion.advance(succeeded);
+            (deleting.due, deleting.moved_at) =
+                (now + pause, if step == Step::MoveAside { now } else { moved_at });
+        });
+        self.env.after(pause, Event::Agent(id));
     }
 
     pub fn start_pod(&mut self, id: HostId, name: &str, uid: Uid) {
         let host = self.hosts.get_mut(&id).expect("hosts stay");
-        let is_due = |pod: &&mut Pod| pod.metadata.uid == uid && pod.status.pid.is_none() && !host.is_off;
+        let is_due =
+            |pod: &&mut Pod| pod.metadata.uid == uid && pod.status.pid.is_none() && host.agent.is_some();
         let Some(pod) = host.pods.get_mut(name).filter(is_due) else { return };
         let pid = self.env.new_id() as u32;
         pod.status.pid = Some(pid);
@@ -219,7 +355,7 @@ impl World {
     /// With [`End::Killed`], this is `kill -9` of all its processes.
     pub fn switch_off(&mut self, id: HostId, end: End) {
         let host = self.hosts.get_mut(&id).expect("hosts stay");
-        host.is_off = true;
+        (host.is_off, host.agent, host.paused_until) = (true, None, Time::ZERO);
         host.pods.values_mut().for_each(|pod| pod.status.pid = None);
         for role in Vec::from_iter(host.pods.values().map(|pod| pod.role.clone())) {
             self.stop_process(id, &role, end);
@@ -234,10 +370,7 @@ impl World {
         let host = self.hosts.get_mut(&id).expect("hosts stay");
         if host.is_off && !host.is_destroyed {
             host.is_off = false;
-            for (name, pod) in &host.pods {
-                let delay = self.env.up_to(millis(50));
-                self.env.after(delay, Event::StartPod(id, name.clone(), pod.metadata.uid));
-            }
+            self.env.wake_soon(id);
         }
     }
 }

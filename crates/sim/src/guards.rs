@@ -3,7 +3,7 @@
 use ebb_protocol::guard::Guard;
 
 use crate::environment::millis;
-use crate::faults::{Fault, Reach, Scheme, UserRequest};
+use crate::faults::{ControlScheme, Fault, Reach, Scheme, UserRequest};
 use crate::scenario::{Plot, Scenario};
 use crate::world::World;
 use crate::{Broken, Summary, verdict};
@@ -43,6 +43,17 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::FreshProof | Guard::Ticket => {
             vec![Fault::Request(UserRequest::Replace), Fault::LateDestruction]
         }
+        Guard::LateDeletionNeedsProof => vec![Fault::Control(ControlScheme::LateDeletion)],
+        Guard::DeletionIsConfirmed => vec![Fault::Control(ControlScheme::PausedDeletion)],
+        Guard::PauseSurvivesAdoption => vec![Fault::Control(ControlScheme::LostPause)],
+        Guard::LaterRequestWins => vec![Fault::Control(ControlScheme::RequestOnOldStore)],
+        Guard::OldMembersStayListed => vec![Fault::Control(ControlScheme::SlowRebuild)],
+        Guard::LaterNamesakeWins => vec![Fault::Control(ControlScheme::EarlierNamesake)],
+        Guard::UnknownClustersRunOn => vec![Fault::Control(ControlScheme::StrangeNamesake)],
+        Guard::OneMachineForAHost | Guard::ResumeOnlyInPlace | Guard::RefusedMachineStops => {
+            vec![Fault::Control(ControlScheme::ClonedMachine)]
+        }
+        Guard::EmptyHostsAreJudged => vec![Fault::Control(ControlScheme::RetiredZone)],
         Guard::RestartMarkedMembers => vec![Fault::Scheme(Scheme::BadRollout)],
         Guard::CoordinatorRestartRule => vec![Fault::Scheme(Scheme::ForgetfulVoter)],
         Guard::RewriteMemberLog => vec![Fault::Scheme(Scheme::FailedReplicaSyncs)],

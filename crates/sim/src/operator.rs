@@ -2,6 +2,7 @@
 //! happen between two calls.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use ebb_api::{Error, ErrorKind, Reply, Request, Snapshot, Uid};
+use ebb_operator::pacing::{Next, Pacer, after_keeping_pods};
 use ebb_operator::{Database, Failure, Orchestrator, Progress, keep_pods, reconcile};
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change};
 use ebb_protocol::{MemberId, Time};
@@ -44,11 +46,13 @@ impl Caller {
 enum Call {
     Orchestrator(Box<Request>),
     Database(AdminRequest),
+    AreBlank(BTreeSet<MemberId>),
 }
 
 pub enum Answer {
     Orchestrator(ebb_api::Result<Reply>),
     Database(Result<AdminReply, String>),
+    AreBlank(bool),
     TimedOut,
 }
 
@@ -120,6 +124,10 @@ impl Database for Port {
             _ => Err("no leader answered".into()),
         }
     }
+
+    async fn are_blank(&mut self, members: &BTreeSet<MemberId>) -> bool {
+        matches!(self.call(Call::AreBlank(members.clone())).await, Answer::AreBlank(true))
+    }
 }
 
 type Pass = Pin<Box<dyn Future<Output = Result<Progress, Failure>>>>;
@@ -129,7 +137,6 @@ struct Task {
     pass: Option<Pass>,
     awaited: Option<Caller>,
     passes: u64,
-    progressed_at: Time,
     has_news: bool,
 }
 
@@ -144,6 +151,7 @@ pub struct Operator {
     port: Port,
     /// The loop that keeps pods, and the one that reconciles.
     tasks: [Task; 2],
+    pacer: Pacer,
 }
 
 impl Operator {
@@ -166,9 +174,9 @@ impl World {
         info!("starts the operator");
         let (id, clock_error) = (self.env.new_id(), SignedDuration::ZERO);
         let knowledge = Knowledge { now: Timestamp::MIN, lease: 0, snapshot: None, call: None, answer: None };
-        let (port, tasks) = (Port(Rc::new(RefCell::new(knowledge))), Default::default());
+        let (port, (tasks, pacer)) = (Port(Rc::new(RefCell::new(knowledge))), Default::default());
         let operator =
-            Operator { host, clock_error, paused: None, stale_until: Time::ZERO, pod, port, tasks };
+            Operator { host, clock_error, paused: None, stale_until: Time::ZERO, pod, port, tasks, pacer };
         self.operators.insert(id, operator);
         self.show_operators();
         (0..2).for_each(|task| self.env.after(millis(1), Event::Operator(id, OperatorInput::Pass(task, 0))));
@@ -189,7 +197,7 @@ impl World {
             OperatorInput::Snapshot(snapshot) => {
                 operator.port.0.borrow_mut().snapshot = snapshot;
                 for (number, task) in operator.tasks.iter_mut().enumerate() {
-                    (task.has_news, task.progressed_at) = (true, self.env.now);
+                    task.has_news = true;
                     self.env.after(millis(1), Event::Operator(id, OperatorInput::Pass(number, task.passes)));
                 }
             }
@@ -230,6 +238,15 @@ impl World {
         self.env.after(TIMEOUT, Event::Operator(id, OperatorInput::Answer(caller, Answer::TimedOut)));
         match call {
             Call::Database(request) => self.call_database(caller, request),
+            Call::AreBlank(members) => {
+                let is_blank = |id: &MemberId| {
+                    let process = self.members.get(id).and_then(|member| member.awake());
+                    self.env.connects(Site::Operator(host), Site::Member(*id))
+                        && process.is_some_and(|it| it.seat.iter().all(|seat| seat.core.survivor().is_none()))
+                };
+                let (answer, delay) = (Answer::AreBlank(members.iter().all(is_blank)), self.env.latency());
+                self.env.after(delay, Event::Operator(id, OperatorInput::Answer(caller, answer)));
+            }
             Call::Orchestrator(request) if self.delays_destruction(&request) => {
                 self.call_orchestrator_late(caller, *request);
             }
@@ -260,19 +277,18 @@ impl World {
 
     fn end_pass(&mut self, id: u64, number: usize, outcome: Result<Progress, Failure>) {
         let operator = self.operators.get_mut(&id).expect("it runs");
-        let (host, task, now) = (operator.host, &mut operator.tasks[number], self.env.now);
-        let pause = match outcome {
-            Err(failure) if failure.is_fenced() => return self.crash_operator(host, "was fenced"),
-            Ok(Progress::Acted) => {
-                task.progressed_at = now;
-                millis(2)
-            }
-            Ok(_) if task.has_news => millis(2),
-            Ok(Progress::Converged) => millis(1000),
-            other => {
-                other.err().inspect(|failure| debug!("{failure}"));
-                ((now - task.progressed_at) / 4).clamp(millis(20), millis(500))
-            }
+        outcome.as_ref().err().inspect(|failure| debug!("{failure}"));
+        let members = operator.port.snapshot().map_or(0, |snapshot| snapshot.volumes.len());
+        let next = match number {
+            0 => after_keeping_pods(outcome),
+            _ => operator.pacer.after_pass(outcome, members, self.env.now),
+        };
+        let (host, task) = (operator.host, &operator.tasks[number]);
+        let pause = match next {
+            Next::Stop(_) => return self.crash_operator(host, "was fenced"),
+            Next::NewsOr(limit) if !task.has_news => limit,
+            Next::News if !task.has_news => return,
+            _ => millis(1),
         };
         self.env.after(pause, Event::Operator(id, OperatorInput::Pass(number, task.passes)));
     }

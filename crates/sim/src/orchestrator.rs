@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use ebb_api::{Change, Error, ErrorKind, Objects, Record, Reply, Request, Snapshot};
+use ebb_api::{Change, Error, ErrorKind, Objects, Record, Reply, Request, Snapshot, Stage, Volume};
 use ebb_orchestrator::{Core, Entry, Now, Observations, Settings};
+use ebb_protocol::Time;
 use jiff::SignedDuration;
 use rand::Rng;
 use tracing::info;
@@ -62,18 +63,27 @@ impl World {
     pub fn call_orchestrator(&mut self, request: Request) -> ebb_api::Result<Reply> {
         let now = self.orchestrator.now(&self.env);
         let is_users = matches!(request, Request::User { .. });
-        let observed = self.story.fresh_observation(self.env.now).filter(|_| is_users);
+        let observed = self
+            .story
+            .fresh_observation(self.env.now)
+            .filter(|_| is_users || matches!(request, Request::MayDelete { .. }));
         let observed: Observations =
             observed.map(|seen| (CLUSTER.into(), seen.clone())).into_iter().collect();
         let Some(core) = &mut self.orchestrator.core else {
             return Err(Error::new(ErrorKind::Unreachable, "the orchestrator is down"));
         };
+        let command = if let Request::User { command, .. } = &request { Some(command.clone()) } else { None };
+        let is_join = matches!(request, Request::Join(_));
         let before = is_users.then(|| core.objects().clone());
         let (reply, entries) = core.handle(request, &observed, now).inspect_err(|error| {
             let is_unchanged = before.is_none_or(|before| before == *core.objects());
             require!(ZoneSpread, is_unchanged, "a request was refused, but half applied: {error}");
         })?;
         self.commit(entries);
+        command.inspect(|command| self.note_command(command));
+        if is_join {
+            self.check_that_the_request_stands();
+        }
         Ok(reply)
     }
 
@@ -108,12 +118,34 @@ impl World {
                 let host = self.hosts.keys().find(|host| host.to_string() == volume.host);
                 self.env.hosts.extend(host.map(|host| (volume.member, *host)));
             }
-            Change::Record(_, _, record) => self.notice(Moment::StageRecorded, record.member_id),
+            Change::Record(_, _, record) => {
+                if record.stage == Stage::Destroyed {
+                    self.check_that_nobody_holds(record.member_id);
+                }
+                self.notice(Moment::StageRecorded, record.member_id);
+            }
             Change::Cluster(_, Some(cluster)) => {
                 let zones = &mut self.checks.coordinator_zones;
                 *zones = cluster.spec.required_coordinator_zones().min(*zones);
             }
             _ => {}
+        }
+    }
+
+    /// When an agent discards a folder, which it took from its place at `moved_at`.
+    pub fn check_deletion(&self, volume: &Volume, moved_at: Time) {
+        let Some(member) = self.members.get(&volume.member).filter(|_| !self.checks.are_waived) else {
+            return;
+        };
+        let (id, disk) = (volume.member, member.durable().data);
+        let since = moved_at.saturating_sub(Settings::default().ticket_lifetime);
+        for shard in self.checks.records.iter().map(|record| record.id) {
+            require!(
+                DestroyedOnlyOnProof,
+                disk.state(shard).log.last().index == 0
+                    || self.checks.logs.is_proved(shard, since, |it| it != id),
+                "the folder of member {id} is deleted, and no fresh proof covers its shard {shard}"
+            );
         }
     }
 
@@ -136,6 +168,7 @@ impl World {
         let name = match &request {
             Request::TakeTicket { .. } => "takes a ticket",
             Request::Destroy { .. } => "destroys volumes",
+            Request::Operate(batch) if batch.writes.is_empty() => "checks the store",
             Request::Operate(_) => "writes",
             _ => "takes the lease",
         };

@@ -125,6 +125,7 @@ impl Story {
 impl World {
     pub fn begin(&mut self) {
         Vec::from_iter(self.hosts.keys().copied()).into_iter().for_each(|host| self.run_agent(host));
+        self.prepare_namesake();
         assert!(self.apply(self.scenario.spec.clone()), "every scenario's spec is possible");
         if matches!(self.scenario.plot, Plot::Storm { during_creation: true, .. }) {
             self.begin_trouble();

@@ -9,7 +9,7 @@ use crate::agent::Host;
 use crate::checks::Checks;
 use crate::clients::Clients;
 use crate::environment::{Environment, HostId, Site, Zone, millis};
-use crate::faults::{Fault, Nemesis, Repair, Sequel};
+use crate::faults::{ControlStep, Fault, Nemesis, Repair, Sequel};
 use crate::member::{Input, Member};
 use crate::operator::{Caller, Operator, OperatorInput};
 use crate::orchestrator::Orchestrator;
@@ -31,6 +31,7 @@ pub enum Event {
     NextFault,
     Strike(Fault, MemberId),
     Sequel(Sequel),
+    Control(ControlStep),
     Repair(Repair),
 }
 
@@ -110,6 +111,7 @@ impl World {
             Event::NextFault => self.next_fault(),
             Event::Strike(fault, member) => self.strike(fault, member),
             Event::Sequel(sequel) => self.finish_scheme(sequel),
+            Event::Control(step) => self.take_control_step(step),
             Event::Repair(repair) => self.repair(repair),
         }
     }

@@ -198,8 +198,8 @@ impl Client {
 impl Client {
     /// Until an agent has joined the running orchestrator, its reports and its host's watch fail with
     /// [`ErrorKind::NotJoined`]. So it never acts on a store that hasn't heard of its volumes.
-    pub async fn join(&self, join: Join) -> Result<()> {
-        self.request(Request::Join(join)).await.map(drop)
+    pub async fn join(&self, join: Join) -> Result<Reply> {
+        self.request(Request::Join(join)).await
     }
 
     pub async fn report(&self, report: Report) -> Result<()> {

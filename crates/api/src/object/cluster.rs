@@ -10,13 +10,16 @@ use ebb_protocol::{ClusterId, MemberId};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{Metadata, OperatorState};
+use super::{History, Metadata, OperatorState};
 use crate::ClusterSpec;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cluster {
     pub metadata: Metadata,
     pub id: ClusterId,
+    /// The clusters of this name that were destroyed before this one was created.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub predecessors: Vec<ClusterId>,
     /// The newest accepted spec.
     pub spec: ClusterSpec,
     /// What admission made of the spec's defaults. The operator works toward this.
@@ -31,7 +34,7 @@ impl Cluster {
     /// A cluster that has not been admitted yet: generation 0, with an empty layout.
     pub fn draft(metadata: Metadata, id: ClusterId, spec: ClusterSpec) -> Self {
         let (layout, requests, state) = Default::default();
-        Cluster { metadata, id, spec, layout, requests, endpoint: None, state }
+        Cluster { metadata, id, predecessors: Vec::new(), spec, layout, requests, endpoint: None, state }
     }
 
     pub fn name(&self) -> &str {
@@ -77,9 +80,22 @@ pub struct Requests {
     /// Stopped, with its volumes kept. It has no pods until its spec is applied again.
     pub deleted: bool,
     /// Rebuilt from volume labels after the store was lost or put back, so the spec may be old and the roster
-    /// incomplete. Pods are kept running, but no member is added or marked until a spec is applied or the
+    /// incomplete. Pods are kept running, but no member is added or removed until a spec is applied or the
     /// operator has accounted for every member.
     pub adopted: bool,
+    /// Adopted from labels that may have missed a pause. The operator asks the coordinators before it does anything.
+    pub pause_unchecked: bool,
+    /// Of the spec, the cluster's labels, `replace` and `deleted`.
+    pub spec_history: History,
+    /// Of `paused`.
+    pub pause_history: History,
+}
+
+impl Requests {
+    /// No removal may advance, and no folder may go.
+    pub fn hold_removals(&self) -> bool {
+        self.paused || self.deleted || self.adopted || self.pause_unchecked
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -65,6 +65,9 @@ pub struct Record {
     pub lease: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<ProofSummary>,
+    /// For `destroyed`: the host that still has the folder. Never stored; see [`crate::Objects::audit_trail`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub folder_remains_on: Option<String>,
 }
 
 pub(crate) fn with_milliseconds<S: Serializer>(at: &Timestamp, serializer: S) -> Result<S::Ok, S::Error> {

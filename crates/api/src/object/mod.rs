@@ -1,6 +1,8 @@
 //! What the orchestrator stores.
 
 mod cluster;
+mod history;
+mod label;
 mod ledger;
 mod operator_state;
 mod workload;
@@ -8,7 +10,9 @@ mod workload;
 use std::{collections::BTreeMap, fmt};
 
 pub use cluster::*;
+pub use history::*;
 use jiff::Timestamp;
+pub use label::*;
 pub use ledger::*;
 pub use operator_state::*;
 use serde::{Deserialize, Serialize};

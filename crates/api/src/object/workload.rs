@@ -1,16 +1,17 @@
 //! Hosts, and the volumes and pods on them.
 
 use std::{
+    fmt,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     path::PathBuf,
 };
 
-use ebb_protocol::{ClusterId, MemberId};
+use ebb_protocol::{ClusterId, MemberId, capacity::DiskReport};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{Cluster, Layout, Metadata, Secret, Uid};
-use crate::{ClusterSpec, Config, member_name};
+use super::{Cluster, History, Metadata, Uid};
+use crate::{Config, member_name};
 
 /// A machine, or a share of one, looked after by one agent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,12 +25,61 @@ pub struct Host {
     pub pid: u32,
     /// The folder that holds its volumes.
     pub volume_root: PathBuf,
+    /// See [`Place::fingerprint`].
+    #[serde(default)]
+    pub fingerprint: String,
     /// Its agent's heartbeats are arriving. Its pods may well be alive when they aren't.
     pub ready: bool,
     pub retiring: bool,
     /// Gone for good. The object stays until its last member has left through the ledger.
     pub forgotten: bool,
     pub maintenance_until: Option<Timestamp>,
+    #[serde(default)]
+    pub disk: Option<DiskReport>,
+    /// Of its zone, its place, and what people have asked of it.
+    #[serde(default)]
+    pub history: History,
+    /// Why an agent that is trying to join under this name is refused.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub contest: Option<String>,
+    /// As of its last join.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub set_aside: Vec<SetAside>,
+}
+
+/// A folder that claims a cluster's or a member's name which the store gives to another. It is never deleted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SetAside {
+    pub cluster: String,
+    pub path: PathBuf,
+    pub why: String,
+    /// Its own cluster, if it is only that another has the name. Its member runs on.
+    pub namesake: Option<ClusterId>,
+}
+
+/// Where a host's folder is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Place {
+    pub ip: IpAddr,
+    pub volume_root: PathBuf,
+    /// Names this very folder on this very machine. It survives a rename or a new address, but a copy has another.
+    /// Empty if it isn't known.
+    pub fingerprint: String,
+}
+
+impl Place {
+    /// Whether pods can't be running in both: it is one folder, or two machines would share an address.
+    pub fn is_same(&self, other: &Place) -> bool {
+        (self.ip, &self.volume_root) == (other.ip, &other.volume_root)
+            || (!self.fingerprint.is_empty() && self.fingerprint == other.fingerprint)
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ({})", self.ip, self.volume_root.display())
+    }
 }
 
 impl Host {
@@ -41,11 +91,20 @@ impl Host {
             ip: Ipv4Addr::LOCALHOST.into(),
             pid: 0,
             volume_root: PathBuf::new(),
+            fingerprint: String::new(),
             ready: true,
             retiring: false,
             forgotten: false,
             maintenance_until: None,
+            disk: None,
+            history: History::default(),
+            contest: None,
+            set_aside: Vec::new(),
         }
+    }
+
+    pub fn place(&self) -> Place {
+        Place { ip: self.ip, volume_root: self.volume_root.clone(), fingerprint: self.fingerprint.clone() }
     }
 
     /// Its members must move elsewhere, and it takes no new ones.
@@ -76,6 +135,9 @@ pub struct Volume {
     pub address: Option<SocketAddr>,
     /// The next pod must not take `address`. Cleared once it reports another.
     pub new_address: bool,
+    /// Of a tombstone: its agent asked to delete the folder too late, and waits for the operator to prove it again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_proof: bool,
 }
 
 impl Volume {
@@ -91,6 +153,7 @@ impl Volume {
             path: PathBuf::new(),
             address: None,
             new_address: false,
+            needs_proof: false,
         };
         volume.path = host.volume_root.join(volume.folder_name());
         volume
@@ -99,36 +162,6 @@ impl Volume {
     /// Includes the uid, so that a new cluster with an old name never opens the old one's folders.
     pub fn folder_name(&self) -> String {
         format!("{}.{}", self.metadata.name, self.metadata.uid)
-    }
-}
-
-/// What an agent keeps on disk with a volume, so that the volume and its cluster can be adopted again if the
-/// orchestrator's store is lost or old. It holds the cluster's secret.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub struct VolumeLabel {
-    pub volume: Volume,
-    pub secret: Secret,
-    pub generation: u64,
-    pub spec: ClusterSpec,
-    pub layout: Layout,
-    pub endpoint: Option<SocketAddr>,
-    pub deleted: bool,
-    pub initialised: bool,
-}
-
-impl VolumeLabel {
-    pub fn new(volume: &Volume, cluster: &Cluster, secret: &Secret) -> Self {
-        VolumeLabel {
-            volume: volume.clone(),
-            secret: secret.clone(),
-            generation: cluster.metadata.generation,
-            spec: cluster.spec.clone(),
-            layout: cluster.layout.clone(),
-            endpoint: cluster.endpoint,
-            deleted: cluster.requests.deleted,
-            initialised: cluster.state.initialised && !cluster.state.presumed,
-        }
     }
 }
 

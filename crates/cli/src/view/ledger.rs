@@ -29,6 +29,10 @@ fn operation(mut records: Vec<&Record>) -> String {
             None if said.replace(reason) == Some(reason) => String::new(),
             None => record.reason.clone(),
         };
+        let why = match &record.folder_remains_on {
+            Some(host) => format!("its folder is still on {host}; {why}"),
+            None => why,
+        };
         [record.member.clone(), record.stage.to_string(), time(record.at), why]
     });
     format!("{title}\n{}", indent(&table(["MEMBER", "STAGE", "AT", "WHY"], rows)))

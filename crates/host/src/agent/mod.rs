@@ -1,23 +1,26 @@
 //! The agent: makes one host's folders and processes match what the orchestrator says of it.
 //!
-//! Each pod and each volume has a task of its own, so nothing waits for anything else. They work on from
+//! [`ebb_agent::Core`] decides. Each pod and each volume has a task of its own, so nothing waits for anything else. They work on from
 //! their last instructions while the orchestrator is away.
 
 mod directories;
 mod host;
+mod place;
 mod pod;
 mod reporter;
 mod trash;
 mod vacancies;
 mod volume;
 
+use std::cell::RefCell;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use ebb_api::{Client, ErrorKind, Filter, Home, Join, validate_name};
+use anyhow::{Context, Result, bail};
+use ebb_agent::{RESUME_AFTER, is_pod_name};
+use ebb_api::{Client, ErrorKind, Filter, Home, Join, Place, Reply};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -33,6 +36,10 @@ use crate::ports::{PortRange, Ports};
 use crate::{Installation, files, limits, off_thread};
 
 const RECONNECT: Duration = Duration::from_millis(100);
+/// A machine with no volumes stops asking for a name after this long. By then a dead holder counts as silent.
+const CONTEST_PATIENCE: Duration = Duration::from_secs(8);
+/// While the host's folder has this file, which `ebb agent --take-over` makes, the next join asks for the name.
+pub(crate) const TAKE_OVER: &str = "take-over";
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 /// A new spec changes every label of its cluster. Synced all at once, they would take the disk from the members, and
 /// the agent's threads from pods that are to start.
@@ -56,6 +63,7 @@ pub(crate) struct Settings {
 struct Agent {
     settings: Settings,
     dir: HostDir,
+    place: Place,
     executable: PathBuf,
     ports: Ports,
     client: Client,
@@ -79,7 +87,16 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
         Some(url) => Client::for_url(url, &settings.token_file)?,
         None => Client::for_home(&home)?,
     };
+    let origins = place::origins(&dir, &volume::labels(&dir))?;
+    // A copy of a whole home has an orchestrator of its own, which can't know of the original.
+    if let Some(original) = origins.in_use.first().filter(|_| settings.url.is_none()) {
+        bail!(
+            "these volumes are a copy of {}, whose members are running; stop those first",
+            original.display()
+        );
+    }
     let agent = Arc::new(Agent {
+        place: Place { ip: settings.ip, volume_root: dir.volumes(), fingerprint: place::fingerprint(&dir)? },
         ports: Ports { ip: settings.ip, range: settings.ports, memory: Memory::of_this_user() },
         executable: installation.executable().into(),
         labelling: Semaphore::new(LABELS_AT_ONCE),
@@ -90,79 +107,101 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
         dir,
         client,
     });
-    let mut host = Host::resume(agent.clone())?;
+    let host = RefCell::new(Host::resume(agent.clone())?);
 
     if agent.settings.url.is_none() {
         tokio::spawn(installation.keep_endpoint_running());
     }
     tokio::spawn(agent.vacancies.clone().yield_wanted_ports(agent.ports.memory.clone()));
     tokio::spawn(tidy(agent.dir.clone()));
-    let log_of = |pod: &str| agent.dir.pod(if is_pod_name(pod) { pod } else { "-" }).log();
+    let resume_pods = async {
+        sleep(RESUME_AFTER).await;
+        host.borrow_mut().resume_pods();
+        std::future::pending().await
+    };
     tokio::select! {
-        () = agent.client.serve_logs(&agent.settings.name, log_of) => Ok(()),
-        outcome = stay_joined(&agent, &mut host) => outcome,
+        never = resume_pods => never,
+        outcome = stay_joined(&agent, &host) => outcome,
     }
 }
 
-/// Names come from the network, and become paths.
-fn is_pod_name(name: &str) -> bool {
-    validate_name("pod", ebb_api::split_member_name(name).map_or(name, |(cluster, _)| cluster)).is_ok()
-}
-
-async fn stay_joined(agent: &Arc<Agent>, host: &mut Host) -> Result<()> {
+async fn stay_joined(agent: &Arc<Agent>, host: &RefCell<Host>) -> Result<()> {
     let (mut last_error, mut ever_joined, mut lost) = (String::new(), false, Instant::now());
     loop {
+        let (mut is_hopeless, mut meanwhile) = (false, "pods keep running meanwhile");
         let error = match join(agent, host).await {
-            Ok(()) => {
+            Ok((Reply::Contested { why, must_stop }, has_volumes)) => {
+                if must_stop {
+                    host.borrow_mut().stand_down();
+                    meanwhile = "no pod runs here meanwhile";
+                }
+                is_hopeless = !must_stop || (!has_volumes && lost.elapsed() > CONTEST_PATIENCE);
+                ebb_api::Error::conflict(why)
+            }
+            Ok(_) => {
                 info!("joined as host {} in zone {}", agent.settings.name, agent.settings.zone);
+                let _ = std::fs::remove_file(agent.dir.0.join(TAKE_OVER));
                 let error = follow(agent, host).await;
                 (last_error, ever_joined, lost) = (String::new(), true, Instant::now());
                 error
             }
             Err(error) => error,
         };
-        let hopeless =
+        is_hopeless |=
             matches!(error.kind, ErrorKind::Unauthorized | ErrorKind::Refused | ErrorKind::Invalid);
-        if hopeless && !ever_joined && host.pods().is_empty() {
+        if is_hopeless && !ever_joined && host.borrow().pods().is_empty() {
             return Err(error).context("cannot join");
         }
         if error.message != last_error {
-            warn!("{error}; pods keep running meanwhile");
+            warn!("{error}; {meanwhile}");
             last_error = error.message;
         }
         sleep((lost.elapsed() / 10).clamp(RECONNECT / 5, RECONNECT * 5)).await;
     }
 }
 
-async fn join(agent: &Arc<Agent>, host: &Host) -> ebb_api::Result<()> {
+/// Also returns whether the host has any volume.
+async fn join(agent: &Arc<Agent>, host: &RefCell<Host>) -> ebb_api::Result<(Reply, bool)> {
     let dir = agent.dir.clone();
-    let volumes = off_thread(move || Ok(volume::labels(&dir))).await;
-    let join = Join {
-        host: agent.settings.name.clone(),
-        zone: agent.settings.zone.clone(),
-        ip: agent.settings.ip,
-        pid: std::process::id(),
-        volume_root: agent.dir.volumes(),
-        volumes: volumes.map_err(|error| ebb_api::Error::failed(error.to_string()))?,
-        pods: host.pods(),
+    let look = move || {
+        let volumes = volume::labels(&dir);
+        Ok((place::origins(&dir, &volumes)?, dir.0.join(TAKE_OVER).exists(), volumes))
     };
-    agent.client.join(join).await
+    let (origins, was_told, volumes) =
+        off_thread(look).await.map_err(|error| ebb_api::Error::failed(error.to_string()))?;
+    let (Place { ip, volume_root, fingerprint }, has_volumes) = (agent.place.clone(), !volumes.is_empty());
+    let join = Join {
+        ip,
+        volume_root,
+        fingerprint,
+        pid: std::process::id(),
+        // The hosts in the orchestrator's own home go wherever it does.
+        takes_over: (was_told || agent.settings.url.is_none()) && origins.in_use.is_empty(),
+        vacated: origins.vacated,
+        volumes,
+        pods: host.borrow().pods(),
+        ..Join::new(&agent.settings.name, &agent.settings.zone)
+    };
+    Ok((agent.client.join(join).await?, has_volumes))
 }
 
 /// Follows the host's objects and reports on them, until either fails.
-async fn follow(agent: &Agent, host: &mut Host) -> ebb_api::Error {
-    let mut watch = agent.client.watch(Filter::Host(agent.settings.name.clone()));
+async fn follow(agent: &Agent, host: &RefCell<Host>) -> ebb_api::Error {
+    let name = &agent.settings.name;
+    let mut watch = agent.client.watch(Filter::Host(name.clone()));
     let watching = async {
         loop {
             match watch.next().await {
-                Ok(touched) => host.reconcile(watch.objects(), &touched, watch.cursor()),
+                Ok(touched) => host.borrow_mut().sync(watch.objects(), &touched, watch.cursor()),
                 Err(error) => return error,
             }
         }
     };
+    let log_of = |pod: &str| agent.dir.pod(if is_pod_name(pod) { pod } else { "-" }).log();
     tokio::select! {
         error = watching => error,
-        error = agent.reporter.run(&agent.client, &agent.settings.name) => error,
+        error = agent.reporter.run(&agent.client, name, &agent.place.fingerprint) => error,
+        () = agent.client.serve_logs(name, log_of) => unreachable!("it serves for ever"),
     }
 }
 
@@ -175,16 +214,5 @@ async fn tidy(dir: HostDir) {
             Ok(())
         };
         let _ = off_thread(bound_all).await;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_pods_name_cannot_leave_its_folder() {
-        assert!(is_pod_name("payments-12") && is_pod_name(ebb_api::OPERATOR_POD));
-        assert!(!is_pod_name("../../token") && !is_pod_name("/etc/x-1") && !is_pod_name(".."));
     }
 }

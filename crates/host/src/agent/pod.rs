@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use ebb_api::{Config, OperatorLaunch, Pod, Secret, Volume};
+use ebb_api::{Config, OperatorLaunch, Place, Pod, Secret, Volume};
+use ebb_protocol::ClusterId;
 use ebb_protocol::launch::{LAUNCH_FORMAT, MemberLaunch};
 use jiff::Timestamp;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use super::host::Ended;
@@ -23,8 +24,6 @@ use crate::host_dir::{HELD_DOWN, PodDir};
 use crate::process::{Exit, Process, Role};
 use crate::{FORMAT, files, off_thread};
 
-/// How long a pod found on disk, and not running, waits to hear that it was deleted meanwhile.
-const RESUME_AFTER: Duration = Duration::from_secs(1);
 /// A process that ran for this long is started again at once.
 const STEADY: Duration = Duration::from_secs(3);
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
@@ -34,6 +33,8 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
 struct Record {
     format: u32,
     pod: Pod,
+    /// Missing in the first release.
+    place: Option<Place>,
 }
 
 #[derive(Clone)]
@@ -69,16 +70,22 @@ impl MemberPlan {
 }
 
 impl Plan {
-    /// The pod that an earlier agent was keeping in this folder.
-    pub fn left_in(dir: &PodDir) -> Option<Plan> {
-        let Record { format: FORMAT, pod } = files::read_json(&dir.record()).ok()? else { return None };
+    /// The pod that an earlier agent was keeping in this folder, and where that was.
+    pub fn left_in(dir: &PodDir) -> Option<(Plan, Option<Place>)> {
+        let Record { format: FORMAT, pod, place } = files::read_json(&dir.record()).ok()? else {
+            return None;
+        };
         if pod.cluster().is_none() {
-            return Some(Plan { pod, member: None });
+            return Some((Plan { pod, member: None }, place));
         }
         let launch: MemberLaunch = files::read_json(&dir.launch()).ok()?;
         // A home that was moved or copied must not open the volumes at its old place.
         let is_here = launch.volume.starts_with(dir.0.ancestors().nth(2)?);
-        is_here.then_some(Plan { pod, member: Some(MemberPlan { launch, new_address: false }) })
+        is_here.then_some((Plan { pod, member: Some(MemberPlan { launch, new_address: false }) }, place))
+    }
+
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.member.as_ref().map(|member| member.launch.cluster)
     }
 }
 
@@ -100,15 +107,10 @@ impl Runner {
     }
 
     /// Returns once `wanted` has been dropped and the process has ended.
-    pub async fn run(mut self, predecessor: Option<Ended>, mut wanted: watch::Receiver<bool>) {
-        if let Some(predecessor) = predecessor {
-            predecessor.wait().await;
-        }
-        if self.process.is_none() {
-            let _ = timeout(RESUME_AFTER, wanted.wait_for(|listed| *listed)).await;
-        }
+    pub async fn run(mut self, predecessors: Vec<Ended>, mut wanted: watch::Receiver<()>) {
+        Ended::all(predecessors).await;
         let mut backoff = Duration::ZERO;
-        while wanted.has_changed().is_ok() {
+        while wanted.has_changed().is_ok() || self.process.is_some() {
             let began = Instant::now();
             let pause = match self.live_once(&mut wanted).await {
                 // Nothing is wrong with a process that someone killed.
@@ -135,7 +137,7 @@ impl Runner {
     }
 
     /// `None` if the pod was deleted, or may not start yet.
-    async fn live_once(&mut self, wanted: &mut watch::Receiver<bool>) -> Option<Exit> {
+    async fn live_once(&mut self, wanted: &mut watch::Receiver<()>) -> Option<Exit> {
         let (process, mut sockets) = match self.process.take() {
             Some(adopted) => (adopted, None),
             None => match self.start().await {
@@ -196,7 +198,7 @@ impl Runner {
     }
 }
 
-async fn deleted(wanted: &mut watch::Receiver<bool>) {
+async fn deleted(wanted: &mut watch::Receiver<()>) {
     while wanted.changed().await.is_ok() {}
 }
 
@@ -220,7 +222,8 @@ fn start(agent: &Agent, dir: &PodDir, plan: &mut Plan) -> Result<Option<Started>
         command.process_group(0);
     }
     plan.pod.status.started_at = Some(Timestamp::now());
-    if let Err(error) = files::write_json(&dir.record(), &Record { format: FORMAT, pod: plan.pod.clone() }) {
+    let record = Record { format: FORMAT, pod: plan.pod.clone(), place: Some(agent.place.clone()) };
+    if let Err(error) = files::write_json(&dir.record(), &record) {
         // On a full disk a pod still starts again from the files that it has.
         if !dir.record().exists() {
             bail!(error);

@@ -18,9 +18,9 @@ struct State {
     /// Each pod's latest status, and whether it has been sent.
     pods: BTreeMap<Uid, (PodReport, bool)>,
     removed: Vec<Uid>,
-    /// The step of the watch that `applied` came from.
-    step: u64,
-    applied: Cursor,
+    /// Each with the step of the watch that it came from.
+    applied: (u64, Cursor),
+    labelled: (u64, Cursor),
 }
 
 impl Reporter {
@@ -49,9 +49,17 @@ impl Reporter {
 
     /// Unless it is `urgent`, the news waits for the next report.
     pub fn applied(&self, step: u64, cursor: Cursor, urgent: bool) {
+        self.advance(|state| &mut state.applied, (step, cursor), urgent);
+    }
+
+    pub fn labelled(&self, step: u64, cursor: Cursor, urgent: bool) {
+        self.advance(|state| &mut state.labelled, (step, cursor), urgent);
+    }
+
+    fn advance(&self, field: fn(&mut State) -> &mut (u64, Cursor), to: (u64, Cursor), urgent: bool) {
         let mut state = self.state();
-        if step > state.step {
-            (state.step, state.applied) = (step, cursor);
+        if to.0 > field(&mut state).0 {
+            *field(&mut state) = to;
         }
         if urgent {
             self.changed.notify_one();
@@ -59,10 +67,10 @@ impl Reporter {
     }
 
     /// Reports everything, then every change, until a call fails.
-    pub async fn run(&self, client: &Client, host: &str) -> ebb_api::Error {
+    pub async fn run(&self, client: &Client, host: &str, fingerprint: &str) -> ebb_api::Error {
         self.state().pods.values_mut().for_each(|(_, sent)| *sent = false);
         loop {
-            let report = self.next_report(host);
+            let report = self.next_report(host, fingerprint);
             let removed = report.removed.len();
             if let Err(error) = client.report(report).await {
                 return error;
@@ -72,11 +80,19 @@ impl Reporter {
         }
     }
 
-    fn next_report(&self, host: &str) -> Report {
+    fn next_report(&self, host: &str, fingerprint: &str) -> Report {
         let mut state = self.state();
         let unsent =
             |(report, sent): &mut (PodReport, bool)| (!std::mem::replace(sent, true)).then(|| report.clone());
         let pods = state.pods.values_mut().filter_map(unsent).collect();
-        Report { host: host.into(), applied: state.applied, pods, removed: state.removed.clone() }
+        Report {
+            host: host.into(),
+            fingerprint: fingerprint.into(),
+            applied: state.applied.1,
+            labelled: state.labelled.1,
+            disk: None,
+            pods,
+            removed: state.removed.clone(),
+        }
     }
 }

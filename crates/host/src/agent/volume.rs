@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use ebb_api::{Volume, VolumeLabel};
+use ebb_agent::{Deletion, Step};
+use ebb_api::{Reply, Request, Volume, VolumeLabel};
 use ebb_protocol::launch::MemberLaunch;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -22,6 +23,8 @@ use crate::{FORMAT, files, off_thread};
 /// How soon a label is put back on a disk that was emptied or swapped.
 const RECHECK: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_secs(1);
+/// Ends the name of a folder whose deletion is still to be confirmed.
+const ASIDE: &str = "aside";
 
 #[derive(PartialEq, Serialize, Deserialize)]
 struct LabelFile {
@@ -32,34 +35,43 @@ struct LabelFile {
 
 /// Keeps one folder in being, with a current label.
 pub(super) struct Folder {
-    label: watch::Sender<VolumeLabel>,
+    /// Each label has the next number.
+    label: watch::Sender<(u64, VolumeLabel)>,
+    /// The number of the label last written, and whether that worked.
+    written: watch::Receiver<(u64, bool)>,
     ended: Ended,
 }
 
 impl Folder {
-    pub fn keep(agent: Arc<Agent>, label: VolumeLabel) -> Folder {
+    pub fn keep(agent: Arc<Agent>, label: VolumeLabel, predecessors: Vec<Ended>) -> Folder {
         let path = agent.dir.volumes().join(label.volume.folder_name());
-        let (label, mut labels) = watch::channel(label);
+        let (label, mut labels) = watch::channel((1, label));
+        let (writes, written) = watch::channel((0, false));
         let ended = Ended::spawn(async move {
+            Ended::all(predecessors).await;
             loop {
                 let turn = agent.labelling.acquire().await;
-                let (path, label) = (path.clone(), labels.borrow_and_update().clone());
-                if let Err(error) = off_thread(move || write_label(&path, label)).await {
-                    warn!("{error:#}");
-                }
+                let (path, (number, label)) = (path.clone(), labels.borrow_and_update().clone());
+                let was_saved = writes.borrow().1;
+                let outcome = off_thread(move || write_label(&path, label, was_saved)).await;
+                writes.send_replace((number, outcome.inspect_err(|error| warn!("{error:#}")).is_ok()));
                 drop(turn);
                 if let Ok(Err(_stopped)) = timeout(RECHECK, labels.changed()).await {
                     return;
                 }
             }
         });
-        Folder { label, ended }
+        Folder { label, written, ended }
     }
 
     pub fn relabel(&self, label: VolumeLabel) {
-        if *self.label.borrow() != label {
-            self.label.send_replace(label);
-        }
+        self.label.send_modify(|present| *present = (present.0 + 1, label));
+    }
+
+    /// Whether the present label, or a later one, gets to the disk.
+    pub fn saved(&self) -> impl Future<Output = bool> + use<> {
+        let (wanted, mut written) = (self.label.borrow().0, self.written.clone());
+        async move { written.wait_for(|(number, _)| *number >= wanted).await.is_ok_and(|write| write.1) }
     }
 
     pub fn stop(self) -> Ended {
@@ -67,9 +79,10 @@ impl Folder {
     }
 }
 
-fn write_label(folder: &Path, label: VolumeLabel) -> Result<()> {
+/// A label that merely reads back may be one whose sync failed, so it counts only if this task's last save worked.
+fn write_label(folder: &Path, label: VolumeLabel, was_saved: bool) -> Result<()> {
     let (path, wanted) = (folder.join(LABEL), LabelFile { format: FORMAT, label });
-    if files::read_json::<LabelFile>(&path).is_ok_and(|present| present == wanted) {
+    if was_saved && files::read_json::<LabelFile>(&path).is_ok_and(|present| present == wanted) {
         return Ok(());
     }
     create(folder)?;
@@ -85,8 +98,12 @@ pub(super) fn create(folder: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Makes the folder of volumes, and the path to it from the home's parent, durable.
-pub(super) fn create_root(host: &HostDir) -> Result<()> {
+/// Makes the folder of volumes, and the path to it from the home's parent, durable. A deletion that an earlier agent
+/// left unconfirmed is undone.
+pub(super) fn prepare_root(host: &HostDir) -> Result<()> {
+    for aside in children(&host.volumes()).filter(|folder| folder.extension() == Some(ASIDE.as_ref())) {
+        let _ = rename(&aside, &aside.with_extension("")).inspect_err(|error| warn!("{error:#}"));
+    }
     if children(&host.volumes()).next().is_none() {
         files::create_private_dir(&host.volumes())?;
         host.0.ancestors().take(3).try_for_each(sync)?;
@@ -111,30 +128,70 @@ pub(super) fn labels(host: &HostDir) -> Vec<VolumeLabel> {
     children(&host.volumes()).filter_map(read).collect()
 }
 
-/// Removes a tombstone's folder once its `users` have ended.
-pub(super) async fn destroy(agent: Arc<Agent>, volume: Volume, users: Vec<Ended>, name_is_free: bool) {
-    futures::future::join_all(users.into_iter().map(Ended::wait)).await;
+/// Deletes a tombstone's folder once its `users` have ended, unless `wanted` is dropped first.
+pub(super) async fn delete(
+    agent: Arc<Agent>,
+    volume: Volume,
+    users: Vec<Ended>,
+    name_is_free: bool,
+    mut wanted: watch::Receiver<()>,
+) {
+    Ended::all(users).await;
+    let (uid, folder) = (volume.metadata.uid, agent.dir.volumes().join(volume.folder_name()));
+    let mut deletion = Deletion::default();
     loop {
-        let (agent, volume) = (agent.clone(), volume.clone());
-        match off_thread(move || remove(&agent, &volume, name_is_free)).await {
-            Ok(()) => break,
-            Err(error) => warn!("{error:#}"),
+        let (step, folder) = (deletion.step(), folder.clone());
+        let succeeded = match step {
+            Step::Ask => {
+                let question = Request::MayDelete { host: agent.settings.name.clone(), volume: uid };
+                matches!(agent.client.request(question).await, Ok(Reply::MayDelete(true)))
+            }
+            Step::MoveAside => attempt(move || rename(&folder, &aside(&folder))).await,
+            Step::MoveBack => attempt(move || rename(&aside(&folder), &folder)).await,
+            Step::Wait(pause) => match timeout(pause, wanted.changed()).await {
+                Ok(_) => return,
+                Err(_elapsed) => true,
+            },
+            Step::Discard => {
+                let (agent, volume) = (agent.clone(), volume.clone());
+                attempt(move || discard(&agent, &volume, name_is_free)).await
+            }
+        };
+        if succeeded && step == Step::Discard {
+            info!("removed volume {}", volume.metadata.name);
+            return agent.reporter.removed(uid);
         }
-        sleep(RETRY).await;
+        deletion.advance(succeeded);
     }
-    info!("removed volume {}", volume.metadata.name);
-    agent.reporter.removed(volume.metadata.uid);
+}
+
+async fn attempt(work: impl FnOnce() -> Result<()> + Send + 'static) -> bool {
+    let Err(error) = off_thread(work).await else { return true };
+    warn!("{error:#}");
+    sleep(RETRY).await;
+    false
+}
+
+fn aside(folder: &Path) -> PathBuf {
+    folder.with_added_extension(ASIDE)
+}
+
+/// A folder that isn't there is no error.
+fn rename(from: &Path, to: &Path) -> Result<()> {
+    match fs::rename(from, to) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        outcome => outcome.with_context(|| format!("cannot move {}", from.display())),
+    }
 }
 
 /// The folder is moved first, so that a half-removed volume is never taken for a whole one.
-fn remove(agent: &Agent, volume: &Volume, name_is_free: bool) -> Result<()> {
+fn discard(agent: &Agent, volume: &Volume, name_is_free: bool) -> Result<()> {
     let Agent { dir, ports, trash, .. } = agent;
     let folder = dir.volumes().join(volume.folder_name());
-    match fs::rename(&folder, trash.place_for(&volume.folder_name())?) {
-        Ok(()) => sync(&dir.volumes())?,
-        Err(error) if error.kind() == ErrorKind::NotFound => {}
-        Err(error) => return Err(error).context(format!("cannot remove {}", folder.display())),
+    if aside(&folder).exists() {
+        rename(&aside(&folder), &trash.place_for(&volume.folder_name())?)?;
     }
+    sync(&dir.volumes())?;
     trash.empty_soon();
     files::remove_dir(&ports.memory.marks(&dir.0, volume.cluster_id, volume.member)?)?;
 

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use ebb_api::{Client, validate_name};
 
 use super::Installation;
-use crate::agent::Settings;
+use crate::agent::{Settings, TAKE_OVER};
 use crate::host_dir::HostDir;
 use crate::process::Role;
 use crate::{FORMAT, PortRange, files};
@@ -34,6 +34,9 @@ pub struct JoinOptions {
     /// The ports that members may take, one each
     #[arg(long, value_name = "FIRST-LAST", default_value_t)]
     pub ports: PortRange,
+    /// Take this name and its members from another machine, which you know to be off for good
+    #[arg(long)]
+    pub take_over: bool,
 }
 
 impl Installation {
@@ -50,6 +53,11 @@ impl Installation {
         let dir = HostDir(self.home.host_dir(&name));
         files::create_private_dir(&dir.0)?;
         ensure!(files::lock_soon(&dir.lock())?.is_some(), "the agent of host {name} is already running");
+        let marker = dir.0.join(TAKE_OVER);
+        match options.take_over {
+            true => files::write_json(&marker, &())?,
+            false => drop(std::fs::remove_file(marker)),
+        }
         let JoinOptions { zone, ports, .. } = options;
         let settings = Settings { format: FORMAT, name, zone, ip, ports, url: Some(url), token_file };
         files::write_json(&dir.settings(), &settings)?;

@@ -1,69 +1,130 @@
 //! Rebuilding clusters and volumes from the labels on agents' disks, after the store was lost or put back to an
 //! old copy. With a store that is current, none of this changes anything.
+//!
+//! Hosts join in any order and any label may be old, so the result must not depend on who is first. Histories say
+//! which of two requests is the later, and a cluster's label names the namesakes that were destroyed before it.
 
-use std::collections::BTreeSet;
+use std::{cmp::Ordering, collections::BTreeSet};
 
 use ebb_api::{
-    Change, Cluster, Error, Host, Metadata, Pod, Result, Stage, Volume, VolumeLabel, member_name,
-    validate_name,
+    Change, Cluster, Error, ErrorKind, Host, Metadata, Pod, Result, SetAside, Stage, Volume, VolumeLabel,
+    member_name, validate_name,
 };
+use ebb_protocol::guard::Guard;
 
-use super::Transaction;
+use super::{Entry, Grave, Transaction};
 
 impl Transaction<'_> {
-    pub(super) fn adopt(&mut self, host: &Host, labels: Vec<VolumeLabel>, running: &[Pod]) {
-        let mut clusters = BTreeSet::new();
+    /// Returns the folders that can't be taken for what their labels say.
+    pub(super) fn adopt(&mut self, host: &Host, labels: Vec<VolumeLabel>, running: &[Pod]) -> Vec<SetAside> {
+        let (mut clusters, mut set_aside) = (BTreeSet::new(), Vec::new());
         for label in labels {
             let mut volume = label.volume.clone();
             (volume.host, volume.zone) = (host.metadata.name.clone(), host.zone.clone());
             volume.path = host.volume_root.join(volume.folder_name());
             if self.was_destroyed(&volume) {
-                self.change(Change::Tombstone(volume.metadata.uid, Some(volume)));
-            } else if let Some(clash) = self.clash(&volume) {
-                let message = format!("{} on {} is left alone: {clash}", volume.path.display(), volume.host);
-                self.warn(None, "StrayVolume", message);
+                if !self.objects().tombstones.contains_key(&volume.metadata.uid) {
+                    self.change(Change::Tombstone(volume.metadata.uid, Some(volume)));
+                }
+                continue;
+            }
+            self.drop_predecessor(&label);
+            if let Some(why) = self.clash(&label.volume, host) {
+                let namesake = (why == namesake(&volume.cluster)).then_some(volume.cluster_id);
+                let folder = SetAside { cluster: volume.cluster, path: volume.path, why, namesake };
+                if !host.set_aside.contains(&folder) {
+                    let SetAside { cluster, path, why, .. } = &folder;
+                    let message = format!("{} on {} is left alone: {why}", path.display(), volume.host);
+                    self.warn(Some(cluster), "StrayVolume", message);
+                }
+                set_aside.push(folder);
             } else if self.adopt_volume(&label, volume, running) {
                 clusters.insert(label.volume.cluster);
             }
         }
+        self.core.has_adopted |= !clusters.is_empty();
         for cluster in clusters {
             let message =
                 format!("the store was lost or old; rebuilt from the volumes on {}", host.metadata.name);
             self.warn(Some(&cluster), "Adopted", message);
         }
+        set_aside
+    }
+
+    /// It has not shown its labels since the start, or has folders whose cluster's name is no longer taken by another.
+    pub(super) fn must_rejoin(&self, host: &Host) -> bool {
+        let is_free = |folder: &SetAside| {
+            let holder = self.objects().clusters.get(&folder.cluster);
+            folder.namesake.is_some_and(|own| holder.is_none_or(|holder| holder.id == own))
+        };
+        !self.core.heard.contains_key(&host.metadata.name) || host.set_aside.iter().any(is_free)
     }
 
     /// After a start the store may be an old copy, which only the agents can reveal. So nothing is decided from it
     /// until each has joined or has been given up on.
-    pub(super) fn check_all_rejoined(&self) -> Result<()> {
-        let mut hosts = self.objects().hosts.iter();
-        match hosts.find(|(name, host)| host.ready && !self.core.heard.contains_key(*name)) {
-            Some((name, _)) => {
-                Err(Error::conflict(format!("host {name} has yet to rejoin after the restart")))
-            }
-            None => Ok(()),
-        }
+    fn awaited_host(&self) -> Option<String> {
+        let host = self.objects().hosts.values().find(|host| host.ready && self.must_rejoin(host))?;
+        Some(format!("host {} has yet to rejoin after the restart", host.metadata.name))
     }
 
-    fn was_destroyed(&self, volume: &Volume) -> bool {
+    /// Before a person's request. A store that has proved to be old may not know every host, so it gives those a
+    /// moment too.
+    pub(super) fn check_ready_for_requests(&self) -> Result<()> {
+        let until = self.core.started + self.core.settings.host_timeout / 2;
+        let is_early = self.core.has_adopted && self.now.monotonic < until;
+        let awaited = self.awaited_host().or(is_early.then(|| "the store is being rebuilt".into()));
+        awaited.map_or(Ok(()), |why| Err(Error::new(ErrorKind::NotJoined, format!("{why}; try again"))))
+    }
+
+    /// Before a decision of the operator's, which also needs some label of the cluster to have been seen.
+    pub(super) fn check_store_is_current(&self, cluster: &str) -> Result<()> {
+        let objects = self.objects();
+        let hosts = || {
+            let hosts = objects.volumes_of(cluster).filter_map(|(_, volume)| objects.hosts.get(&volume.host));
+            hosts.filter(|host| !host.forgotten)
+        };
+        let is_unseen = objects.clusters.get(cluster).is_some_and(|cluster| cluster.state.initialised)
+            && hosts().next().is_some()
+            && hosts().all(|host| self.must_rejoin(host));
+        let unseen = is_unseen.then(|| format!("no host of {cluster} has rejoined after the restart"));
+        self.awaited_host().or(unseen).map_or(Ok(()), |why| Err(Error::conflict(why)))
+    }
+
+    pub(super) fn was_destroyed(&self, volume: &Volume) -> bool {
         let mut ledger = self.objects().ledger(volume.cluster_id).iter();
+        let successor = self.objects().clusters.get(&volume.cluster);
         self.core.graves.contains_key(&volume.cluster_id)
+            || successor.is_some_and(|cluster| cluster.predecessors.contains(&volume.cluster_id))
             || ledger.any(|record| record.member_id == volume.member && record.stage == Stage::Destroyed)
     }
 
+    /// The store may hold a cluster that a person destroyed before creating the one in this label.
+    fn drop_predecessor(&mut self, label: &VolumeLabel) {
+        let name = &label.volume.cluster;
+        let known = self.objects().clusters.get(name).filter(|_| Guard::LaterNamesakeWins.holds());
+        if let Some(earlier) = known.filter(|known| label.predecessors.contains(&known.id)).cloned() {
+            self.remove_cluster(&earlier);
+            let message =
+                format!("the store held an earlier {name}, which was destroyed; it has been dropped");
+            self.warn(Some(name), "Superseded", message);
+        }
+    }
+
     /// Why the volume cannot be taken for what its label says.
-    fn clash(&self, volume: &Volume) -> Option<String> {
+    fn clash(&self, volume: &Volume, host: &Host) -> Option<String> {
         let (objects, name) = (self.objects(), &volume.metadata.name);
-        let is_other =
-            |known: &Volume| known.metadata.uid != volume.metadata.uid || known.host != volume.host;
         if validate_name("cluster", &volume.cluster).is_err()
             || *name != member_name(&volume.cluster, volume.member)
         {
             Some("its label is damaged".into())
+        } else if volume.host != host.metadata.name {
+            Some(format!("it is a copy of the volume of {name} on host {}", volume.host))
         } else if objects.clusters.get(&volume.cluster).is_some_and(|cluster| cluster.id != volume.cluster_id)
         {
-            Some(format!("it belongs to an earlier cluster named {}", volume.cluster))
+            Some(namesake(&volume.cluster))
         } else {
+            let is_other =
+                |known: &Volume| known.metadata.uid != volume.metadata.uid || known.host != volume.host;
             objects.volumes.get(name).is_some_and(is_other).then(|| format!("another volume is named {name}"))
         }
     }
@@ -71,40 +132,94 @@ impl Transaction<'_> {
     /// Returns whether the label told the store anything new.
     fn adopt_volume(&mut self, label: &VolumeLabel, volume: Volume, running: &[Pod]) -> bool {
         let name = volume.metadata.name.clone();
-        let known = self.objects().clusters.get(&volume.cluster);
+        let known = self.objects().clusters.get(&volume.cluster).cloned();
         let volume_known = self.objects().volumes.contains_key(&name);
-        let is_current = |cluster: &Cluster| {
-            cluster.metadata.generation >= label.generation
-                && (cluster.state.initialised && !cluster.state.presumed || !label.initialised)
-        };
-        if volume_known && known.is_some_and(is_current) {
-            return false;
-        }
-        let mut cluster = known.cloned().unwrap_or_else(|| self.lost_cluster(label));
-        if label.generation > cluster.metadata.generation {
-            cluster.metadata.generation = label.generation;
-            (cluster.spec, cluster.layout) = (label.spec.clone(), label.layout.clone());
-            cluster.requests.deleted = label.deleted;
-            cluster.requests.origin = None;
-        }
-        cluster.requests.adopted = true;
+        let mut cluster = known.clone().unwrap_or_else(|| self.lost_cluster(label));
+        self.take_spec(&mut cluster, label);
+        self.take_pause(&mut cluster, label);
         // A label can lag, so a volume that the store never knew may hold data whatever its label says.
         cluster.state.presumed |= !cluster.state.initialised && !volume_known;
         cluster.state.presumed &= !label.initialised;
         cluster.state.initialised |= label.initialised || !volume_known;
+        let is_news = !volume_known || known.as_ref() != Some(&cluster);
+        let may_run = !cluster.requests.deleted && !self.objects().pods.contains_key(&name);
+        let pod = running.iter().find(|pod| pod.metadata.name == name && may_run);
+        if !is_news {
+            return false;
+        }
+        cluster.requests.adopted = true;
         cluster.endpoint = cluster.endpoint.or(label.endpoint);
         // A host that has yet to join may hold members that the coordinators never heard of.
         cluster.state.next_member = cluster.state.next_member.max(volume.member.past_lost_ids());
+        if let Some(pod) = pod {
+            cluster.state.configs.extend(pod.config().map(|config| (volume.member, config)));
+            self.put_pod(Pod { host: volume.host.clone(), ..pod.clone() });
+        }
         if !volume_known {
-            let pod = running.iter().find(|pod| pod.metadata.name == name && !cluster.requests.deleted);
-            if let Some(pod) = pod {
-                cluster.state.configs.extend(pod.config().map(|config| (volume.member, config)));
-                self.put_pod(pod.clone());
-            }
             self.put_volume(volume);
+        }
+        if cluster.requests.deleted {
+            self.remove_pods_of(cluster.name());
         }
         self.put_cluster(cluster);
         true
+    }
+
+    /// If neither history includes the other, a person has made a request of this store since it was put back.
+    /// That is the later one, and stands.
+    fn take_spec(&mut self, cluster: &mut Cluster, label: &VolumeLabel) {
+        let (ours, theirs) = (&mut cluster.requests, &label.requests);
+        // Without histories, as in the first release, only a higher generation undoes a deletion.
+        let by_generation =
+            (label.generation, label.deleted).cmp(&(cluster.metadata.generation, ours.deleted));
+        let order = match theirs.spec_history.partial_cmp(&ours.spec_history) {
+            Some(order) if Guard::LaterRequestWins.holds() => Some(order.then(by_generation)),
+            None if Guard::LaterRequestWins.holds() => None,
+            _ => Some(by_generation),
+        };
+        ours.spec_history.merge(&theirs.spec_history);
+        if order == Some(Ordering::Greater) {
+            cluster.metadata.generation = cluster.metadata.generation.max(label.generation);
+            (cluster.spec, cluster.layout) = (label.spec.clone(), label.layout.clone());
+            (cluster.metadata.labels, cluster.metadata.annotations) =
+                (label.labels.clone(), label.annotations.clone());
+            (ours.deleted, ours.replace) = (label.deleted, theirs.replace.clone());
+            (ours.origin, ours.latest) = (theirs.origin.clone(), theirs.latest.clone());
+            ours.pause_unchecked = true;
+        } else if order.is_none() || label.generation > cluster.metadata.generation {
+            // No generation may stand for two specs, or `--if-generation` would pass on the wrong one.
+            cluster.metadata.generation = cluster.metadata.generation.max(label.generation) + 1;
+            ours.spec_history.note_edit(self.core.run);
+            let message = format!(
+                "the store had missed generation {}, with {} members; the request made since then stands",
+                label.generation, label.spec.members
+            );
+            self.warn(Some(&label.volume.cluster), "Overruled", message);
+        }
+    }
+
+    /// Where the order of a pause and a resumption can't be proved, the cluster is paused.
+    fn take_pause(&mut self, cluster: &mut Cluster, label: &VolumeLabel) {
+        let (ours, theirs) = (&mut cluster.requests, &label.requests);
+        let paused = match theirs.pause_history.partial_cmp(&ours.pause_history) {
+            Some(Ordering::Less | Ordering::Equal) => return,
+            Some(Ordering::Greater) => theirs.paused,
+            None => theirs.paused || ours.paused,
+        };
+        ours.pause_history.merge(&theirs.pause_history);
+        if paused && !ours.paused && Guard::PauseSurvivesAdoption.holds() {
+            self.hold(cluster, "its volumes say");
+        } else {
+            ours.paused &= paused;
+        }
+    }
+
+    pub(super) fn hold(&mut self, cluster: &mut Cluster, witness: &str) {
+        cluster.requests.paused = true;
+        let name = cluster.name();
+        let message =
+            format!("{witness} that {name} was paused, so it still is; `ebb resume {name}` ends that");
+        self.warn(Some(name), "Held", message);
     }
 
     fn lost_cluster(&mut self, label: &VolumeLabel) -> Cluster {
@@ -114,6 +229,20 @@ impl Transaction<'_> {
             ..self.new_metadata(name)
         };
         self.change(Change::Secret(name.clone(), Some(label.secret.clone())));
-        Cluster::draft(metadata, label.volume.cluster_id, label.spec.clone())
+        for &id in
+            label.predecessors.iter().filter(|id| !self.core.graves.contains_key(id)).collect::<Vec<_>>()
+        {
+            self.save(Entry::Grave(Grave { id, name: name.clone(), next_member: label.volume.member }));
+        }
+        let cluster = Cluster::draft(metadata, label.volume.cluster_id, label.spec.clone());
+        Cluster { predecessors: label.predecessors.clone(), ..cluster }
     }
+}
+
+/// For a folder of a cluster that can't be shown to be earlier or later than the one that has its name.
+fn namesake(name: &str) -> String {
+    format!(
+        "it belongs to another cluster named {name}, whose members keep running. That one is adopted if the {name} \
+         that `ebb status` shows is destroyed"
+    )
 }

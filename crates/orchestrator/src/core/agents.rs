@@ -3,9 +3,11 @@
 use std::net::SocketAddr;
 
 use ebb_api::{
-    Change, Error, ErrorKind, Host, Join, OPERATOR_POD, Pod, PodReport, PodStatus, Report, Result, Role,
-    Volume, validate_name,
+    Change, Error, ErrorKind, Host, Join, OPERATOR_POD, Pod, PodReport, PodStatus, Reply, Report, Result,
+    Role, Volume, validate_name,
 };
+
+use ebb_protocol::Time;
 
 use super::Transaction;
 use crate::lookup;
@@ -15,46 +17,66 @@ pub(crate) fn not_joined(host: &str) -> Error {
 }
 
 impl Transaction<'_> {
-    pub(super) fn join(&mut self, join: Join) -> Result<()> {
+    /// A refusal is a reply, and no error, because it is recorded.
+    pub(super) fn join(&mut self, join: Join) -> Result<Option<Reply>> {
         validate_name("host", &join.host)?;
         validate_name("zone", &join.zone)?;
-        let known = self.objects().hosts.get(&join.host).cloned();
-        if let Some(known) = &known {
-            self.check_same_host(known, &join)?;
-        }
-        let before = known.unwrap_or_else(|| Host {
-            metadata: self.new_metadata(&join.host),
-            ..Host::new(&join.host, &join.zone)
+        let known = self.known_host(&join);
+        let contest = known.as_ref().and_then(|known| self.contest(known, &join));
+        let must_stop = contest.is_some();
+        let before = known.unwrap_or_else(|| {
+            let zone = join.volumes.first().map_or(&join.zone, |label| &label.volume.zone);
+            let (ip, volume_root) = (join.ip, join.volume_root.clone());
+            Host {
+                metadata: self.new_metadata(&join.host),
+                ip,
+                volume_root,
+                ready: false,
+                ..Host::new(&join.host, zone)
+            }
         });
-        let Join { host: name, zone, ip, pid, volume_root, volumes, pods } = join;
+        if let Some(why) = contest.or_else(|| self.zone_problem(&join)) {
+            self.note_contest(before, &why);
+            return Ok(Some(Reply::Contested { why, must_stop }));
+        }
+        let Join { host: name, zone, ip, pid, volume_root, fingerprint, volumes, pods, .. } = join;
         if before.pid != pid {
             self.notice(None, "HostJoined", format!("host {name} joined in zone {zone}"));
         }
-        let host = Host { zone, ip, pid, volume_root, ready: true, ..before };
+        let mut host = Host { zone, ip, pid, volume_root, fingerprint, ready: true, ..before.clone() };
+        if (&host.zone, host.place()) != (&before.zone, before.place()) {
+            host.history.note_edit(self.core.run);
+        }
+        let stored = self.objects().hosts.get(&name).cloned();
         self.put_host(host.clone());
+        if let Some(stored) = stored.filter(|stored| stored.history != host.history) {
+            if stored.zone != host.zone {
+                self.check_zone_keeps_a_host(&stored.zone, &name)?;
+            }
+            self.void_plans();
+        }
         self.follow_moved_volumes(&host);
-        self.adopt(&host, volumes, &pods);
+        let set_aside = self.adopt(&host, volumes, &pods);
+        if set_aside != host.set_aside {
+            self.put_host(Host { set_aside, ..host });
+        }
         self.take_running_pods(&name, &pods);
         self.core.heard.insert(name, self.now.monotonic);
-        Ok(())
+        Ok(None)
     }
 
-    fn check_same_host(&self, known: &Host, join: &Join) -> Result<()> {
-        let name = &join.host;
-        if known.zone != join.zone && self.volumes_on(name).next().is_some() {
-            return Err(Error::refused(format!(
-                "host {name} holds volumes in zone {}, so it cannot join zone {}; keep its zone, or retire it first",
-                known.zone, join.zone
-            )));
+    fn check_zone_keeps_a_host(&self, zone: &str, leaver: &str) -> Result<()> {
+        let objects = self.objects();
+        let has_host = objects.hosts.values().any(|host| host.zone == zone && !host.is_leaving());
+        let mut running = objects.clusters.values().filter(|cluster| !cluster.requests.deleted);
+        match running.find(|cluster| !has_host && cluster.layout.zones.contains_key(zone)) {
+            Some(cluster) => Err(Error::refused(format!(
+                "{leaver} is the last host in zone {zone}, where {} is to have members; keep its zone, or empty \
+                 the zone first",
+                cluster.name()
+            ))),
+            None => Ok(()),
         }
-        let elsewhere = known.ip != join.ip || known.volume_root != join.volume_root;
-        if elsewhere && known.ready && self.core.heard.contains_key(name) {
-            let ip = known.ip;
-            return Err(Error::refused(format!(
-                "a live host at {ip} is already named {name}; choose another name"
-            )));
-        }
-        Ok(())
     }
 
     pub(super) fn volumes_on(&self, host: &str) -> impl Iterator<Item = &Volume> {
@@ -84,7 +106,8 @@ impl Transaction<'_> {
 
     pub(super) fn report(&mut self, report: Report) -> Result<()> {
         let name = &report.host;
-        *self.core.heard.get_mut(name).ok_or_else(|| not_joined(name))? = self.now.monotonic;
+        self.check_reporter(name, &report.fingerprint)?;
+        self.core.heard.insert(name.clone(), self.now.monotonic);
         if let Some(host) = self.objects().hosts.get(name).filter(|host| !host.ready).cloned() {
             self.notice(None, "HostReady", format!("host {name} is reporting again"));
             self.put_host(Host { ready: true, ..host });
@@ -127,13 +150,16 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// Whether a host's timeout has passed since then, not counting time in which this process heard nobody.
+    pub(super) fn is_long_ago(&self, then: Option<&Time>) -> bool {
+        let then = then.copied().unwrap_or_default().max(self.core.listening_since);
+        self.now.monotonic.saturating_sub(then) > self.core.settings.host_timeout
+    }
+
     pub(super) fn notice_silent_hosts(&mut self) {
-        let core = &self.core;
-        let is_silent = |name: &str| {
-            let heard = core.heard.get(name).copied().unwrap_or_default().max(core.listening_since);
-            self.now.monotonic.saturating_sub(heard) > core.settings.host_timeout
-        };
-        let silent = core.objects.hosts.values().filter(|host| host.ready && is_silent(&host.metadata.name));
+        let is_silent =
+            |host: &&Host| host.ready && self.is_long_ago(self.core.heard.get(&host.metadata.name));
+        let silent = self.objects().hosts.values().filter(is_silent);
         for host in silent.cloned().collect::<Vec<_>>() {
             let name = host.metadata.name.clone();
             let members: Vec<_> = self.volumes_on(&name).map(|volume| volume.metadata.name.clone()).collect();

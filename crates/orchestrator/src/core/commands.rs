@@ -7,6 +7,8 @@ use ebb_api::{
     Result, Volume,
 };
 
+use ebb_protocol::guard::Guard;
+
 use super::{Observations, Transaction, specs::Asker};
 use crate::lookup;
 
@@ -19,8 +21,8 @@ pub fn clusters_to_observe(objects: &Objects, command: &Command) -> BTreeSet<Str
         Command::Scale { cluster, .. } | Command::Replace { cluster, .. } | Command::Cancel { cluster } => {
             [cluster.clone()].into()
         }
-        Command::Retire { hosts, .. } => clusters_on(objects, hosts),
-        Command::Forget { host } => clusters_on(objects, std::slice::from_ref(host)),
+        Command::Retire { hosts, .. } => clusters_near(objects, hosts),
+        Command::Forget { host } => clusters_near(objects, std::slice::from_ref(host)),
         _ => BTreeSet::new(),
     }
 }
@@ -28,6 +30,18 @@ pub fn clusters_to_observe(objects: &Objects, command: &Command) -> BTreeSet<Str
 fn clusters_on(objects: &Objects, hosts: &[String]) -> BTreeSet<String> {
     let volumes = objects.volumes.values().filter(|volume| hosts.contains(&volume.host));
     volumes.map(|volume| volume.cluster.clone()).collect()
+}
+
+/// Those with members on these hosts, and those that may need them for members that are still to be created.
+fn clusters_near(objects: &Objects, hosts: &[String]) -> BTreeSet<String> {
+    let zones = || hosts.iter().filter_map(|name| objects.hosts.get(name)).map(|host| &host.zone);
+    let needs_them = |cluster: &&Cluster| {
+        !cluster.requests.deleted
+            && zones().any(|zone| cluster.layout.zones.contains_key(zone))
+            && Guard::EmptyHostsAreJudged.holds()
+    };
+    let needing = objects.clusters.values().filter(needs_them).map(|cluster| cluster.name().to_owned());
+    needing.chain(clusters_on(objects, hosts)).collect()
 }
 
 fn judged(clusters: Vec<Preview>) -> Outcome {
@@ -46,6 +60,9 @@ impl Transaction<'_> {
         dry_run: bool,
         observed: &Observations,
     ) -> Result<Outcome> {
+        if !dry_run && !matches!(command, Command::DeletePods { .. } | Command::Note { .. }) {
+            self.check_ready_for_requests()?;
+        }
         let by: String = by.chars().filter(|c| !c.is_control()).take(100).collect();
         let asker = Asker { by: &by, observed };
         let outcome = match command {
@@ -63,7 +80,7 @@ impl Transaction<'_> {
             Command::Pause { cluster, paused } => self.pause(&cluster, paused, &by)?,
             Command::Retire { hosts, undo } => self.retire(&hosts, undo, dry_run, asker)?,
             Command::Maintenance { hosts, duration } => self.maintain(&hosts, duration, &by)?,
-            Command::Forget { host } => self.forget(host, asker)?,
+            Command::Forget { host } => self.forget(host, dry_run, asker)?,
             Command::DeletePods { pods, new_addresses } => self.delete_pods(pods, new_addresses, &by)?,
             Command::Note { cluster, reason, message } => {
                 self.warn(Some(&cluster), &reason, format!("{message}, by {by}"));
@@ -79,15 +96,20 @@ impl Transaction<'_> {
     fn pause(&mut self, name: &str, paused: bool, by: &str) -> Result<Outcome> {
         let mut cluster = lookup::running_cluster(self.objects(), name)?.clone();
         let (reason, state) = if paused { ("Paused", "paused") } else { ("Resumed", "running") };
+        cluster.requests.pause_unchecked = false;
         if std::mem::replace(&mut cluster.requests.paused, paused) == paused {
+            cluster.requests.pause_history.reaffirm(self.core.run);
+            if self.objects().clusters[name] != cluster {
+                self.put_cluster(cluster);
+            }
             return Ok(said(format!("{name} is already {state}")));
         }
+        cluster.requests.pause_history.note_edit(self.core.run);
         self.notice(Some(name), reason, format!("by {by}"));
         self.put_cluster(cluster);
         Ok(said(format!("{name} is {state}")))
     }
 
-    /// Also moves every cluster's version, so that no plan made with the old hosts is stored.
     fn edit_hosts(&mut self, names: &[String], edit: impl Fn(&mut Host)) -> Result<()> {
         if names.is_empty() {
             return Err(Error::invalid("name at least one host; `ebb get hosts` lists them"));
@@ -95,18 +117,25 @@ impl Transaction<'_> {
         for name in names {
             let mut host = lookup::host(self.objects(), name)?.clone();
             edit(&mut host);
+            host.history.note_edit(self.core.run);
             self.put_host(host);
         }
-        let clusters: Vec<Cluster> = self.objects().clusters.values().cloned().collect();
-        clusters.into_iter().for_each(|cluster| self.put_cluster(cluster));
+        self.void_plans();
         Ok(())
     }
 
-    /// Has the planner judge each running cluster with members on hosts that are now to be vacated, or no longer.
+    /// Moves every cluster's version, so that no plan made with the old hosts is stored.
+    pub(super) fn void_plans(&mut self) {
+        let clusters: Vec<Cluster> = self.objects().clusters.values().cloned().collect();
+        clusters.into_iter().for_each(|cluster| self.put_cluster(cluster));
+    }
+
+    /// Has the planner judge each running cluster that uses, or may need, hosts that are now to be vacated, or no longer.
     fn replan(&mut self, hosts: &[String], what: &str, asker: Asker) -> Result<Outcome> {
         let vacating = hosts.iter().any(|name| self.objects().hosts[name].is_leaving());
         let mut outcome = Outcome::default();
-        for name in clusters_on(self.objects(), hosts) {
+        let moving = clusters_on(self.objects(), hosts);
+        for name in clusters_near(self.objects(), hosts) {
             let Ok(cluster) = lookup::running_cluster(self.objects(), &name).cloned() else {
                 outcome
                     .warnings
@@ -119,6 +148,9 @@ impl Transaction<'_> {
                 Err(_) if !vacating => Preview::default(),
                 judged => judged?,
             };
+            if !moving.contains(&name) {
+                continue;
+            }
             let (origin, mut cluster) = (snapshot.cluster.revision(), snapshot.cluster);
             outcome.clusters.push(Preview {
                 name,
@@ -147,7 +179,7 @@ impl Transaction<'_> {
         Ok(Outcome { messages: vec![message], ..outcome })
     }
 
-    fn forget(&mut self, name: String, asker: Asker) -> Result<Outcome> {
+    fn forget(&mut self, name: String, dry_run: bool, asker: Asker) -> Result<Outcome> {
         if lookup::host(self.objects(), &name)?.ready {
             return Err(Error::refused(format!(
                 "the agent of {name} has reported in the last {:?}, so the host is not gone; `ebb retire {name}` \
@@ -160,7 +192,8 @@ impl Transaction<'_> {
         let outcome = self.replan(hosts, &format!("forget {name}"), asker)?;
         self.drop_emptied_hosts();
         self.warn(None, "HostForgotten", format!("host {name}, by {}", asker.by));
-        Ok(Outcome { messages: vec![format!("forgot {name}")], ..outcome })
+        let verb = if dry_run { "would forget" } else { "forgot" };
+        Ok(Outcome { messages: vec![format!("{verb} {name}")], ..outcome })
     }
 
     fn maintain(&mut self, hosts: &[String], duration: Duration, by: &str) -> Result<Outcome> {
@@ -210,10 +243,10 @@ impl Transaction<'_> {
         let message = if let Some(repeated) = destroy_data {
             format!("destroyed {name} and its {} volumes", self.destroy_cluster(&cluster, &repeated)?)
         } else {
-            let pods: Vec<_> =
-                self.objects().pods_of(name).map(|(_, pod)| pod.metadata.name.clone()).collect();
-            pods.iter().for_each(|pod| self.remove_pod(pod));
+            self.remove_pods_of(name);
             (cluster.requests.deleted, cluster.requests.paused) = (true, false);
+            cluster.requests.spec_history.note_edit(self.core.run);
+            cluster.requests.pause_history.note_edit(self.core.run);
             self.put_cluster(cluster);
             let kept = self.objects().volumes_of(name).count();
             format!(

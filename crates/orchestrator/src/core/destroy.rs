@@ -1,16 +1,22 @@
 //! The only code that deletes volumes.
+//!
+//! A proof turns a volume into a tombstone. The folder is on a host that may be away, so a tombstone is no order:
+//! its agent must ask, and is allowed to delete only while the proof is as fresh as it had to be for the tombstone.
+//! An agent that asks later has the operator prove it again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_api::words::count;
-use ebb_api::{Change, Cluster, Error, ProofSummary, Record, Result, Stage, Ticket, Volume, member_name};
+use ebb_api::{
+    Change, Cluster, Error, ProofSummary, Record, Result, Stage, Ticket, Uid, Volume, member_name,
+};
 use ebb_protocol::{
     COPIES, MemberId, Time,
     admin::{Observation, Proof},
     guard::Guard,
 };
 
-use super::{Entry, Grave, Transaction};
+use super::{Entry, Grave, Observations, Transaction};
 use crate::lookup;
 
 pub(super) struct IssuedTicket {
@@ -19,6 +25,13 @@ pub(super) struct IssuedTicket {
     at: Time,
     /// Members of the cluster seen to fail since.
     failed: BTreeSet<MemberId>,
+    spent_on: Option<Clearance>,
+}
+
+/// The folders that may go for as long as the ticket lasts, and the members that their proof rests on.
+struct Clearance {
+    volumes: BTreeSet<Uid>,
+    witnesses: BTreeSet<MemberId>,
 }
 
 impl IssuedTicket {
@@ -40,15 +53,31 @@ impl Transaction<'_> {
         members: &BTreeSet<MemberId>,
     ) -> Result<Ticket> {
         self.check_lease(lease)?;
-        let uid_of = |&member| Ok(lookup::volume(self.objects(), cluster, member)?.metadata.uid);
+        let uid_of = |&member| match self.tombstone_of(cluster, member) {
+            Some(gone) => Ok(gone.metadata.uid),
+            None => Ok(lookup::volume(self.objects(), cluster, member)?.metadata.uid),
+        };
         let volumes = members.iter().map(uid_of).collect::<Result<_>>()?;
         let ticket = Ticket { id: self.new_uid().0, lease, volumes };
         let (at, lifetime) = (self.now.monotonic, self.core.settings.ticket_lifetime);
         self.core.tickets.retain(|_, issued| at.saturating_sub(issued.at) < lifetime);
-        let issued =
-            IssuedTicket { ticket: ticket.clone(), cluster: cluster.into(), at, failed: BTreeSet::new() };
+        let issued = IssuedTicket {
+            ticket: ticket.clone(),
+            cluster: cluster.into(),
+            at,
+            failed: BTreeSet::new(),
+            spent_on: None,
+        };
         self.core.tickets.insert(ticket.id, issued);
         Ok(ticket)
+    }
+
+    /// `None` if the member has a volume, which is then what counts.
+    fn tombstone_of(&self, cluster: &str, member: MemberId) -> Option<&Volume> {
+        let objects = self.objects();
+        let id = objects.clusters.get(cluster)?.id;
+        let gone = objects.tombstones.values().find(|gone| (gone.cluster_id, gone.member) == (id, member));
+        gone.filter(|gone| !objects.volumes.contains_key(&gone.metadata.name))
     }
 
     pub(super) fn destroy_proved(
@@ -61,16 +90,30 @@ impl Transaction<'_> {
     ) -> Result<()> {
         self.check_lease(ticket.lease)?;
         let mut cluster = lookup::cluster(self.objects(), name)?.clone();
-        if cluster.requests.paused || cluster.requests.deleted {
-            return Err(Error::refused(format!("{name} is paused or stopped, so no volume goes")));
+        if cluster.requests.hold_removals() {
+            return Err(Error::refused(format!(
+                "{name} is paused, stopped or being adopted, so no volume goes"
+            )));
         }
         let ticket_age =
             if Guard::Ticket.holds() { self.check_ticket(ticket, proof, seen)? } else { Time::ZERO };
+        self.check_store_is_current(name)?;
         self.check_witnesses(name, proof)?;
         let ledger = self.objects().ledger(cluster.id).iter();
         let leaving = ledger.filter(|record| members.contains(&record.member_id));
         let last: BTreeMap<_, _> = leaving.map(|record| (record.member_id, record.clone())).collect();
+        let (mut volumes, mut renewed) = (BTreeSet::new(), 0);
         for &member in members {
+            if let Some(gone) = self.tombstone_of(name, member).cloned() {
+                check_covered(&gone, ticket, proof)?;
+                volumes.insert(gone.metadata.uid);
+                self.change(Change::Tombstone(
+                    gone.metadata.uid,
+                    Some(Volume { needs_proof: false, ..gone }),
+                ));
+                renewed += 1;
+                continue;
+            }
             let (warrant, verified) = self.warrant(name, member, last.get(&member), ticket, proof)?;
             let summary = ProofSummary {
                 ticket_age_ms: Some(ticket_age.as_millis() as u64),
@@ -85,36 +128,86 @@ impl Transaction<'_> {
                 cluster.id,
                 Record { stage, at, lease, reason, proof: Some(summary), ..verified.clone() },
             );
+            volumes.insert(warrant.0.metadata.uid);
             self.delete_volume(warrant);
             cluster.requests.replace.remove(&member);
             cluster.state.configs.remove(&member);
         }
-        let message = format!("destroyed {} on proof {:016x}", count(members.len(), "volume"), proof.nonce);
-        self.notice(Some(name), "VolumesDestroyed", message);
-        self.put_cluster(cluster);
-        self.drop_emptied_hosts();
-        self.core.tickets.remove(&ticket.id);
+        if renewed > 0 {
+            let message = format!("proof {:016x} lets {} go late", proof.nonce, count(renewed, "folder"));
+            self.notice(Some(name), "ProofRenewed", message);
+        }
+        if members.len() > renewed {
+            let volumes = count(members.len() - renewed, "volume");
+            self.notice(
+                Some(name),
+                "VolumesDestroyed",
+                format!("destroyed {volumes} on proof {:016x}", proof.nonce),
+            );
+            self.put_cluster(cluster);
+            self.drop_emptied_hosts();
+        }
+        if let Some(issued) = self.core.tickets.get_mut(&ticket.id) {
+            issued.spent_on = Some(Clearance { volumes, witnesses: proof.replicas.clone() });
+        }
         Ok(())
+    }
+
+    /// An agent asks before it moves a folder aside, and again afterwards. So the folder left its place while the
+    /// proof was fresh, however long the agent was paused, and no clock but this process's is read.
+    pub(super) fn may_delete(&mut self, host: &str, volume: Uid, observed: &Observations) -> Result<bool> {
+        let Some(gone) = self.objects().tombstones.get(&volume).filter(|gone| gone.host == host).cloned()
+        else {
+            return Ok(false);
+        };
+        if self.core.graves.contains_key(&gone.cluster_id) || !Guard::LateDeletionNeedsProof.holds() {
+            return Ok(true);
+        }
+        let cluster = self.objects().clusters.get(&gone.cluster).filter(|it| it.id == gone.cluster_id);
+        let seen = observed.get(&gone.cluster);
+        let clears = |issued: &IssuedTicket| {
+            let clearance = issued.spent_on.as_ref().filter(|clearance| clearance.volumes.contains(&volume));
+            clearance.is_some_and(|clearance| self.check_fresh(issued, &clearance.witnesses, seen).is_ok())
+        };
+        let is_allowed = seen.is_some()
+            && cluster.is_some_and(|cluster| !cluster.requests.hold_removals())
+            && self.core.tickets.values().any(clears);
+        if !is_allowed && !gone.needs_proof {
+            let message =
+                format!("the folder of {} stays on {host} until there is a new proof", gone.metadata.name);
+            self.notice(Some(&gone.cluster), "ProofLapsed", message);
+            self.change(Change::Tombstone(volume, Some(Volume { needs_proof: true, ..gone })));
+        }
+        Ok(is_allowed)
     }
 
     /// Returns the ticket's age.
     fn check_ticket(&self, ticket: &Ticket, proof: &Proof, seen: Option<&Observation>) -> Result<Time> {
-        let lapsed = |why: String| Err(Error::refused(format!("the ticket is void: {why}")));
-        let Some(issued) = self.core.tickets.get(&ticket.id).filter(|issued| issued.ticket == *ticket) else {
-            return lapsed("it was spent, has expired, or is from before a restart".into());
-        };
+        let is_unspent = |issued: &&IssuedTicket| issued.ticket == *ticket && issued.spent_on.is_none();
+        match self.core.tickets.get(&ticket.id).filter(is_unspent) {
+            Some(issued) => self.check_fresh(issued, &proof.replicas, seen),
+            None => Err(void("it was spent, has expired, or is from before a restart")),
+        }
+    }
+
+    fn check_fresh(
+        &self,
+        issued: &IssuedTicket,
+        witnesses: &BTreeSet<MemberId>,
+        seen: Option<&Observation>,
+    ) -> Result<Time> {
         let (age, lifetime) =
             (self.now.monotonic.saturating_sub(issued.at), self.core.settings.ticket_lifetime);
         if age >= lifetime {
-            return lapsed(format!("it is {age:.1?} old, and lasts {lifetime:?}"));
+            return Err(void(&format!("it is {age:.1?} old, and lasts {lifetime:?}")));
         }
         // The coordinators notice a lost zone seconds before its hosts count as silent here.
         let views = seen.iter().flat_map(|seen| &seen.members);
         let unsteady = views.filter(|view| !view.up || u128::from(view.steady_millis) < age.as_millis());
         let mut failed = issued.failed.iter().copied().chain(unsteady.map(|view| view.spec.id));
-        match failed.find(|member| proof.replicas.contains(member)) {
+        match failed.find(|member| witnesses.contains(member)) {
             Some(failed) => {
-                lapsed(format!("{} has failed since the proof", member_name(&issued.cluster, failed)))
+                Err(void(&format!("{} has failed since the proof", member_name(&issued.cluster, failed))))
             }
             None => Ok(age),
         }
@@ -149,15 +242,11 @@ impl Transaction<'_> {
             return refuse("the ledger does not have it as verified");
         };
         let nonce = ProofSummary::of(proof, member).nonce;
-        if !proof.leavers.iter().any(|(leaver, _)| *leaver == member) {
-            refuse("the proof does not cover it")
-        } else if Guard::FreshProof.holds() && verified.proof.as_ref().is_some_and(|old| old.nonce == nonce) {
-            refuse("the proof is the one that verified it, not a new one")
-        } else if Guard::Ticket.holds() && !ticket.volumes.contains(&volume.metadata.uid) {
-            refuse("the ticket does not name it")
-        } else {
-            Ok((Warrant(volume.clone()), verified))
+        if Guard::FreshProof.holds() && verified.proof.as_ref().is_some_and(|old| old.nonce == nonce) {
+            return refuse("the proof is the one that verified it, not a new one");
         }
+        check_covered(volume, ticket, proof)?;
+        Ok((Warrant(volume.clone()), verified))
     }
 
     /// The one exception to proofs. `repeated` is the name as the person typed it a second time.
@@ -168,6 +257,12 @@ impl Transaction<'_> {
                 "to destroy the data of {name}, repeat its name, not {repeated:?}"
             )));
         }
+        Ok(self.remove_cluster(cluster))
+    }
+
+    /// For a cluster that a person has destroyed. Returns how many volumes it had.
+    pub(super) fn remove_cluster(&mut self, cluster: &Cluster) -> usize {
+        let name = cluster.name();
         let warrants: Vec<_> =
             self.objects().volumes_of(name).map(|(_, volume)| Warrant(volume.clone())).collect();
         let destroyed = warrants.len();
@@ -180,12 +275,27 @@ impl Transaction<'_> {
         self.change(Change::Cluster(name.into(), None));
         self.change(Change::Secret(name.into(), None));
         self.drop_emptied_hosts();
-        Ok(destroyed)
+        destroyed
     }
 
     fn delete_volume(&mut self, Warrant(volume): Warrant) {
         self.remove_pod(&volume.metadata.name);
         self.change(Change::Volume(volume.metadata.name.clone(), None));
         self.change(Change::Tombstone(volume.metadata.uid, Some(volume)));
+    }
+}
+
+fn void(why: &str) -> Error {
+    Error::refused(format!("the ticket is void: {why}"))
+}
+
+fn check_covered(volume: &Volume, ticket: &Ticket, proof: &Proof) -> Result<()> {
+    let refuse = |why| Err(Error::refused(format!("volume {} stays: {why}", volume.metadata.name)));
+    if !proof.leavers.iter().any(|(leaver, _)| *leaver == volume.member) {
+        refuse("the proof does not cover it")
+    } else if Guard::Ticket.holds() && !ticket.volumes.contains(&volume.metadata.uid) {
+        refuse("the ticket does not name it")
+    } else {
+        Ok(())
     }
 }

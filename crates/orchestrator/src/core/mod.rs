@@ -1,11 +1,17 @@
 //! The orchestrator's decisions, with no I/O: state, a request and the time go in; a reply and the writes to
 //! persist come out. The caller makes the writes that a reply promises durable before it passes on the reply
 //! or shows them.
+//!
+//! Every change of stored state is made in one [`Transaction`], whose entries alone rebuild the state. What is kept
+//! only in memory (who has joined, tickets, contests) may be forgotten at any time: that delays decisions, and
+//! never permits one.
 
 mod adoption;
 mod agents;
 mod commands;
 mod destroy;
+mod identity;
+mod invariants;
 mod operate;
 mod saved;
 mod specs;
@@ -15,10 +21,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 pub(crate) use agents::not_joined;
 pub use commands::clusters_to_observe;
-use ebb_api::{Objects, Reply, Request, Result};
+use ebb_api::{Objects, Reply, Request, Result, Uid};
 use ebb_protocol::{ClusterId, Time, admin::Observation};
 use jiff::Timestamp;
-use rand::{SeedableRng, rngs::StdRng};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 pub use saved::{Entry, Grave};
 use transaction::Transaction;
 
@@ -59,6 +65,13 @@ pub struct Core {
     settings: Settings,
     random: StdRng,
     // The rest is lost in a restart.
+    /// Names this run in [`ebb_api::History`].
+    run: Uid,
+    started: Time,
+    /// The store has proved to be lost or old.
+    has_adopted: bool,
+    /// When each host's name was last claimed by an agent that was refused.
+    contested: BTreeMap<String, Time>,
     /// When each agent that has joined since the start was last heard.
     heard: BTreeMap<String, Time>,
     /// Silence before this is the orchestrator's own fault: it was down, or paused.
@@ -70,12 +83,17 @@ pub struct Core {
 impl Core {
     /// `saved` is the newest entry for each [`Entry::key`], in key order; or every entry ever written, in order.
     pub fn restore(saved: impl IntoIterator<Item = Entry>, settings: Settings, seed: u64, now: Now) -> Core {
+        let mut random = StdRng::seed_from_u64(seed);
         let mut core = Core {
+            run: Uid(random.random()),
+            started: now.monotonic,
+            has_adopted: false,
+            contested: BTreeMap::new(),
             objects: Objects::default(),
             graves: BTreeMap::new(),
             last_event: 0,
             settings,
-            random: StdRng::seed_from_u64(seed),
+            random,
             heard: BTreeMap::new(),
             listening_since: now.monotonic,
             last_tick: now.monotonic,
@@ -86,6 +104,11 @@ impl Core {
                 Entry::Change(change) => core.objects.apply(*change),
                 entry => core.absorb(&entry),
             }
+        }
+        // The first release kept only the graves.
+        for cluster in core.objects.clusters.values_mut().filter(|cluster| cluster.predecessors.is_empty()) {
+            let namesakes = core.graves.values().filter(|grave| grave.name == cluster.metadata.name);
+            cluster.predecessors = namesakes.map(|grave| grave.id).collect();
         }
         core
     }
@@ -116,6 +139,7 @@ impl Core {
         self.last_tick = now.monotonic;
         let mut transaction = Transaction::begin(self, now);
         transaction.notice_silent_hosts();
+        transaction.end_contests();
         transaction.finish(true)
     }
 
@@ -142,7 +166,10 @@ impl Transaction<'_> {
             Request::TakeTicket { lease, cluster, members } => {
                 Some(Reply::Ticket(self.take_ticket(lease, &cluster, &members)?))
             }
-            Request::Join(join) => self.join(join).map(|()| None)?,
+            Request::Join(join) => self.join(join)?,
+            Request::MayDelete { host, volume } => {
+                Some(Reply::MayDelete(self.may_delete(&host, volume, observed)?))
+            }
             Request::Report(report) => self.report(report).map(|()| None)?,
             Request::SetEndpoint { cluster, address } => {
                 self.set_endpoint(&cluster, address).map(|()| None)?

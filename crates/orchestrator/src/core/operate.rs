@@ -6,7 +6,7 @@ use ebb_api::{
     Batch, Change, Cluster, Config, Error, ErrorKind, Lease, OPERATOR_POD, OperatorState, Pod, PodStatus,
     Record, Result, Role, Rollback, Stage, Uid, Volume, Write, member_name,
 };
-use ebb_protocol::MemberId;
+use ebb_protocol::{MemberId, guard::Guard};
 
 use super::Transaction;
 use crate::lookup;
@@ -60,7 +60,7 @@ impl Transaction<'_> {
         }
         // An empty batch asks whether the store can be relied on.
         if decides || batch.writes.is_empty() {
-            self.check_all_rejoined()?;
+            self.check_store_is_current(&batch.cluster)?;
         }
         let stale = batch.if_version.is_some_and(|version| version != cluster.metadata.resource_version);
         if stale || cluster.id != batch.cluster_id {
@@ -99,13 +99,25 @@ impl Transaction<'_> {
                 let (at, lease) = (self.now.wall, self.objects().lease.number);
                 self.record(
                     working,
-                    Record { operation, member, member_id, stage, at, by, reason, lease, proof },
+                    Record {
+                        operation,
+                        member,
+                        member_id,
+                        stage,
+                        at,
+                        by,
+                        reason,
+                        lease,
+                        proof,
+                        folder_remains_on: None,
+                    },
                 )?;
             }
             Write::RollBack { spec, layout, reason } => {
                 let from_generation = cluster.metadata.generation;
                 let to_generation = from_generation + 1;
                 (cluster.metadata.generation, cluster.spec, cluster.layout) = (to_generation, spec, layout);
+                cluster.requests.spec_history.note_edit(self.core.run);
                 self.warn(
                     Some(cluster.name()),
                     "RolledBack",
@@ -116,6 +128,13 @@ impl Transaction<'_> {
             }
             Write::Finish => cluster.requests.origin = None,
             Write::ConfirmAdoption => cluster.requests.adopted = false,
+            Write::CheckPause { paused } => {
+                cluster.requests.pause_unchecked = false;
+                if paused && !cluster.requests.paused && Guard::PauseSurvivesAdoption.holds() {
+                    cluster.requests.pause_history.note_edit(self.core.run);
+                    self.hold(cluster, "its coordinators say");
+                }
+            }
             Write::Event { warning, reason, message } => {
                 self.event(Some(cluster.name()), warning, &reason, message)
             }

@@ -79,6 +79,7 @@ impl Transaction<'_> {
         let id = ClusterId(self.core.random.random_range(1..1 << 53));
         let mut cluster = Cluster::draft(self.new_metadata(name), id, spec.clone());
         let namesakes = self.core.graves.values().filter(|grave| grave.name == name);
+        cluster.predecessors = namesakes.clone().map(|grave| grave.id).collect();
         cluster.state.next_member = namesakes.map(|grave| grave.next_member).fold(MemberId(1), Ord::max);
         let mut word = |length| rand::distr::Alphanumeric.sample_string(&mut self.core.random, length);
         let secret = Secret { password: word(32), peer_key: word(43) };
@@ -111,7 +112,12 @@ impl Transaction<'_> {
             let origin = if effect == Effect::Created { cluster.revision() } else { before };
             self.begin_operation(&mut cluster, origin, what, asker.by);
         }
-        if self.objects().clusters.get(&name) != Some(&cluster) {
+        let stored = self.objects().clusters.get(&name);
+        if stored != Some(&cluster) {
+            cluster.requests.spec_history.note_edit(self.core.run);
+        }
+        cluster.requests.spec_history.reaffirm(self.core.run);
+        if stored != Some(&cluster) {
             self.put_cluster(cluster);
         }
         Preview { name, generation, effect, ..preview }

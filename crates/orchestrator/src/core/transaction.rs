@@ -30,6 +30,7 @@ impl<'a> Transaction<'a> {
             return Vec::new();
         }
         self.place_operator();
+        super::invariants::check(self.objects(), &self.undo);
         self.undo.clear();
         for (cluster, member) in self.failed.iter().filter_map(|name| split_member_name(name)) {
             self.core.tickets.values_mut().for_each(|ticket| ticket.note_failure(cluster, member));
@@ -94,6 +95,11 @@ impl<'a> Transaction<'a> {
             self.note_failure(name);
             self.change(Change::Pod(name.into(), None));
         }
+    }
+
+    pub fn remove_pods_of(&mut self, cluster: &str) {
+        let pods = self.objects().pods_of(cluster).map(|(_, pod)| pod.metadata.name.clone());
+        Vec::from_iter(pods).iter().for_each(|pod| self.remove_pod(pod));
     }
 
     pub fn append(&mut self, cluster: ClusterId, record: Record) {

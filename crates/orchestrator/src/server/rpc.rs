@@ -52,7 +52,7 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
         ),
         Query::Ledger { cluster } => {
             let objects = &view().objects;
-            json(objects.ledger(lookup::cluster(objects, &cluster)?.id))
+            json(objects.audit_trail(lookup::cluster(objects, &cluster)?.id))
         }
         Query::Changes { filter, after, wait } => json(service.changes(&filter, after, wait).await?),
         Query::Status { cluster } => json(service.prompt_status(&cluster).await?),

@@ -111,6 +111,7 @@ fn a_destroyed_cluster_shares_nothing_with_the_next_of_its_name() {
     story.command(delete(Some("db"))).unwrap();
     assert_eq!((story.objects().volumes.len(), story.objects().tombstones.len()), (0, 10));
     story.restart();
+    story.rejoin();
     story.apply("db", ClusterSpec::new(10)).unwrap();
     assert!(story.cluster().id != id && story.objects().secrets["db"] != secret);
     assert_eq!(story.cluster().state.next_member, MemberId(11));

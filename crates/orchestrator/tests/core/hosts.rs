@@ -58,13 +58,14 @@ fn after_a_restart_everything_is_back_and_agents_must_join_again() {
 #[test]
 fn a_host_keeps_its_name_and_zone() {
     let mut story = Story::with_cluster();
-    assert_fails(
-        story.send(Request::Join(Join { zone: "z".into(), ..join_of("a") })),
-        ErrorKind::Refused,
-        "zone a",
+    assert!(story.contest(Join { zone: "z".into(), ..join_of("a") }).contains("zone a"));
+    assert!(
+        story.contest(Join { volume_root: "/elsewhere".into(), ..join_of("a") }).contains("already named")
     );
-    let twin = Join { volume_root: "/elsewhere".into(), ..join_of("a") };
-    assert_fails(story.send(Request::Join(twin)), ErrorKind::Refused, "already named");
+    assert_eq!(
+        (story.objects().hosts["a-1"].place(), &*story.objects().hosts["a-1"].zone),
+        (join_of("a").place(), "a")
+    );
     assert_fails(story.send(Request::Join(join_of("../x"))), ErrorKind::Invalid, "host name");
 }
 

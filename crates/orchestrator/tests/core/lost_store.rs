@@ -6,7 +6,14 @@ use super::{
 /// Every agent joins with what it would have on disk and running if `disks` were the truth.
 fn rejoin(story: &mut Story, disks: &Objects) {
     for zone in ZONES {
-        let label = |volume| VolumeLabel::new(volume, &disks.clusters["db"], &disks.secrets["db"]);
+        let label = |volume| {
+            VolumeLabel::new(
+                volume,
+                &disks.clusters["db"],
+                &disks.secrets["db"],
+                disks.hosts.get(&format!("{zone}-1")),
+            )
+        };
         let volumes = disks.volumes.values().filter(|volume| volume.zone == zone).map(label).collect();
         story.join(zone, volumes, disks.pods.values().filter(|pod| pod.zone == zone).cloned().collect());
     }
@@ -107,6 +114,7 @@ fn a_new_cluster_leaves_the_volumes_of_an_unknown_namesake_alone() {
     let disks = Story::with_cluster().objects().clone();
     let mut story = Story::with_hosts();
     story.restart();
+    story.rejoin();
     story.apply("db", ClusterSpec::new(5)).unwrap();
     rejoin(&mut story, &disks);
     assert!(story.objects().volumes.is_empty() && story.objects().tombstones.is_empty());

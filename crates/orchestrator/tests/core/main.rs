@@ -38,7 +38,7 @@ impl Story {
     /// One host in each of five zones, and an operator.
     fn with_hosts() -> Story {
         let mut story = Story::empty();
-        ZONES.into_iter().for_each(|zone| story.join(zone, Vec::new(), Vec::new()));
+        story.rejoin();
         story.take_lease();
         story
     }
@@ -91,6 +91,19 @@ impl Story {
             self.objects().version + 2,
             self.now,
         );
+    }
+
+    /// With empty lists, which change no volume.
+    fn rejoin(&mut self) {
+        ZONES.into_iter().for_each(|zone| self.join(zone, Vec::new(), Vec::new()));
+    }
+
+    /// Returns why it is refused.
+    fn contest(&mut self, join: Join) -> String {
+        match self.send(Request::Join(join)) {
+            Ok(Reply::Contested { why, .. }) => why,
+            other => panic!("{other:?}"),
+        }
     }
 
     fn command(&mut self, command: Command) -> Result<Outcome> {
@@ -162,16 +175,7 @@ impl Story {
 }
 
 fn join_of(zone: &str) -> Join {
-    let (host, ip) = (format!("{zone}-1"), [127, 0, 0, 1].into());
-    Join {
-        volume_root: format!("/{host}").into(),
-        host,
-        zone: zone.into(),
-        ip,
-        pid: 1,
-        volumes: vec![],
-        pods: vec![],
-    }
+    Join::new(&format!("{zone}-1"), zone)
 }
 
 #[track_caller]

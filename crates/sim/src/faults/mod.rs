@@ -1,5 +1,6 @@
 //! What goes wrong, and when. Each fault is aimed near one member, at a random time or at a delicate moment.
 
+mod control;
 mod disks;
 mod requests;
 mod schemes;
@@ -14,6 +15,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tracing::info;
 
+pub use self::control::{ControlScheme, ControlStep};
 pub use self::disks::DiskFault;
 pub use self::requests::UserRequest;
 pub use self::schemes::{Scheme, Sequel};
@@ -45,6 +47,7 @@ pub enum Fault {
     CrashOrchestrator,
     Disk(DiskFault),
     Scheme(Scheme),
+    Control(ControlScheme),
     Request(UserRequest),
 }
 
@@ -107,6 +110,12 @@ impl Fault {
         (Fault::Scheme(Scheme::FailedVoterSyncs), 1),
         (Fault::Scheme(Scheme::DamagedVoters), 1),
         (Fault::Scheme(Scheme::OldSoleWitness), 1),
+        (Fault::Control(ControlScheme::LateDeletion), 1),
+        (Fault::Control(ControlScheme::PausedDeletion), 1),
+        (Fault::Control(ControlScheme::LostPause), 1),
+        (Fault::Control(ControlScheme::RequestOnOldStore), 1),
+        (Fault::Control(ControlScheme::ClonedMachine), 1),
+        (Fault::Control(ControlScheme::RetiredZone), 1),
         (Fault::Request(UserRequest::Scale), 6),
         (Fault::Request(UserRequest::Zones), 1),
         (Fault::Request(UserRequest::Coordinators), 1),
@@ -164,6 +173,7 @@ pub struct Nemesis {
     /// When the last fault so far will have been repaired.
     pub repaired_at: Time,
     pub losses: disks::Losses,
+    pub control: control::Control,
     pub crippled: Option<MemberId>,
     ambushes: Vec<(Moment, Fault)>,
     delays_destruction: bool,
@@ -252,6 +262,7 @@ impl World {
                 self.within(reach, member).into_iter().for_each(|it| self.hold_orders(it, length))
             }
             Fault::Scheme(scheme) => self.begin_scheme(scheme),
+            Fault::Control(scheme) => self.begin_control_scheme(scheme, member),
             Fault::ClockJump => self.jump_a_clock(member),
             Fault::ConfigDrift => {
                 let config = ebb_protocol::MemberConfig { cache_size: 12_345_678, ..Default::default() };
@@ -388,6 +399,7 @@ impl World {
             Repair::ResumeOperator(id) => self.resume_operator(id),
             Repair::RefreshView => self.show_operators(),
             Repair::StartOrchestrator => {
+                self.note_store();
                 self.orchestrator.start(&mut self.env);
                 self.show_operators();
             }

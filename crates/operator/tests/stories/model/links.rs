@@ -56,6 +56,10 @@ impl Orchestrator for Link<'_, '_> {
     }
 
     async fn request(&mut self, request: Request) -> Result<Reply> {
+        // An empty batch is only a question.
+        if matches!(&request, Request::Operate(batch) if batch.writes.is_empty()) {
+            return self.0.borrow_mut().handle(request);
+        }
         let reply = self.0.borrow_mut().effect(|model| model.handle(request));
         reply.unwrap_or_else(|| Err(Error::new(ErrorKind::Unreachable, "the operator is dead")))
     }

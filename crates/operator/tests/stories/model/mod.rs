@@ -128,8 +128,7 @@ impl Model {
         for (host, zone) in self.hosts.clone() {
             let volumes = self.folders.values().filter(|label| label.volume.host == host).cloned().collect();
             let pods = running.iter().filter(|pod| pod.host == host).cloned().collect();
-            let (ip, volume_root) = ([127, 0, 0, 1].into(), format!("/{host}").into());
-            self.handle(Request::Join(Join { host, zone, ip, pid: 1, volume_root, volumes, pods })).unwrap();
+            self.handle(Request::Join(Join { volumes, pods, ..Join::new(&host, &zone) })).unwrap();
         }
     }
 
@@ -150,7 +149,13 @@ impl Model {
 
     #[track_caller]
     pub fn ask(&mut self, command: Command) -> Outcome {
-        self.command(command, false).unwrap()
+        loop {
+            match self.command(command.clone(), false) {
+                // The orchestrator's service waits in the same way after a restart.
+                Err(error) if error.kind == ErrorKind::NotJoined => self.step(),
+                outcome => return outcome.unwrap(),
+            }
+        }
     }
 
     /// Returns the reason, having checked that nothing changed.
@@ -200,7 +205,12 @@ impl Model {
         let lit = self.hosts.keys().filter(|host| !self.dark.contains(*host));
         reports.extend(lit.map(|host| (host, Report { host: host.clone(), ..Default::default() })));
         for volume in objects.volumes.values() {
-            let label = VolumeLabel::new(volume, &objects.clusters[NAME], &objects.secrets[NAME]);
+            let label = VolumeLabel::new(
+                volume,
+                &objects.clusters[NAME],
+                &objects.secrets[NAME],
+                objects.hosts.get(&volume.host),
+            );
             self.folders.insert(volume.metadata.uid, label);
         }
         for (&uid, gone) in &objects.tombstones {
