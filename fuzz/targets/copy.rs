@@ -15,7 +15,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     // Inputs are small enough for the socket's buffer.
     sending.write_all(&ebb_fuzz::sealed(input, |body, _| ebb_fuzz::storage_value(body))).unwrap();
     sending.shutdown(Shutdown::Write).unwrap();
-    let Ok(copy) = running.store.import(SHARD).receive(&mut receiving, |_| Ok(())) else { return };
+    let Ok(copy) = running.store.import(SHARD).receive(&mut receiving, &mut ebb_storage::Unlimited) else { return };
     running.store.install(SHARD, copy);
     ebb_fuzz::read_everything(&mut running.store, SHARD);
     running.sync();

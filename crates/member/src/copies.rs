@@ -1,41 +1,36 @@
-//! Shard copies between members. The bytes move on threads of their own, which yield to client traffic.
+//! Carries out the node's copies. The bytes move on threads of their own, which yield to client traffic.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
+use std::net::Shutdown;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
-use ebb_net::{Channel, FrameReader, FrameWriter, Handshake};
-use ebb_protocol::ShardId;
-use ebb_replication::CopyRequest;
-use ebb_storage::{DiskCopy, Export};
-use serde::{Deserialize, Serialize};
+use ebb_net::{Channel, FrameReader, FrameWriter, Gate, Handshake};
+use ebb_protocol::capacity::Purpose;
+use ebb_protocol::copy::{CopyFailure, FilesWanted};
+use ebb_protocol::{MemberId, ShardId};
+use ebb_replication::{CopyRequest, CopyStream, Verdict};
+use ebb_storage::{Admission, DiskCopy, Export};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
-use tokio::task::spawn_local;
+use tokio::task::{JoinHandle, spawn_local};
 use tracing::{debug, info};
 
 use crate::intake::Intake;
 use crate::member::Member;
+use crate::space::{Reservation, Space};
 
-const SILENCE: Duration = Duration::from_secs(10);
-/// The source may hear of a commit a moment after it is asked for files that cover it.
-const EXPORT_PATIENCE: Duration = Duration::from_secs(1);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(2);
 const NICENESS: i32 = 5;
-
-#[derive(Serialize, Deserialize)]
-struct FilesWanted {
-    shard: ShardId,
-    min_index: u64,
-}
 
 #[derive(Default)]
 pub struct Copies {
-    /// The copies being received, by id, each with the flag that cancels it.
-    under_way: RefCell<BTreeMap<u64, Arc<AtomicBool>>>,
+    tasks: RefCell<BTreeMap<CopyStream, JoinHandle<()>>>,
     intake: Arc<Intake>,
     /// Lets the coordinators hear of the bytes before they hear that the drain is over.
     pub finished: tokio::sync::Notify,
@@ -47,7 +42,7 @@ impl Copies {
     }
 
     pub fn is_receiving(&self) -> bool {
-        !self.under_way.borrow().is_empty()
+        self.tasks.borrow().keys().any(|stream| matches!(stream, CopyStream::Incoming(_)))
     }
 
     pub fn pace(&self, bytes_per_second: Option<u64>) {
@@ -55,88 +50,170 @@ impl Copies {
     }
 
     pub fn start(&self, member: &Rc<Member>, request: CopyRequest) {
-        let cancelled = Arc::<AtomicBool>::default();
-        self.under_way.borrow_mut().insert(request.id, cancelled.clone());
-        member.meter.note_copy_start();
-        let member = member.clone();
-        spawn_local(async move {
-            let CopyRequest { id, shard, from, .. } = request;
-            let started = Instant::now();
-            let copy = fetch(&member, request, cancelled).await;
-            match &copy {
-                Ok(_) => info!("copied shard {shard} from member {from} in {:.0?}", started.elapsed()),
-                Err(error) => info!("the copy of shard {shard} from member {from} ended early: {error:#}"),
-            }
-            member.meter.note_copy_end(copy.is_ok());
-            member.copies.under_way.borrow_mut().remove(&id);
-            member.feed().copy_finished(request, copy.ok());
-            member.copies.finished.notify_one();
-        });
+        self.tasks
+            .borrow_mut()
+            .insert(CopyStream::Incoming(request.id), spawn_local(receive(member.clone(), request)));
     }
 
-    pub fn cancel(&self, id: u64) {
-        if let Some(cancelled) = self.under_way.borrow().get(&id) {
-            self.intake.cancel(cancelled);
-        }
+    pub fn cancel(&self, stream: CopyStream) {
+        self.tasks.borrow_mut().remove(&stream).inspect(JoinHandle::abort);
     }
+}
+
+/// Counts an attempt's end, however it comes.
+struct Metered {
+    member: Rc<Member>,
+    is_whole: bool,
+}
+
+impl Drop for Metered {
+    fn drop(&mut self) {
+        self.member.meter.note_copy_end(self.is_whole);
+    }
+}
+
+async fn receive(member: Rc<Member>, request: CopyRequest) {
+    let CopyRequest { id, shard, from, .. } = request;
+    let started = Instant::now();
+    member.meter.note_copy_start();
+    let mut metered = Metered { member: member.clone(), is_whole: false };
+    let fetched = fetch(&member, request).await;
+    match &fetched {
+        Ok(_) => info!("copied shard {shard} from member {from} in {:.0?}", started.elapsed()),
+        Err(failure) => info!("the copy of shard {shard} from member {from} ended early: {failure}"),
+    }
+    metered.is_whole = fetched.is_ok();
+    member.copies.tasks.borrow_mut().remove(&CopyStream::Incoming(id));
+    let copy = fetched.map(|(copy, reservation)| {
+        reservation.into_iter().for_each(Reservation::installed);
+        copy
+    });
+    member.feed().copy_finished(request, copy);
+    member.copies.finished.notify_one();
 }
 
 async fn fetch(
     member: &Member,
     request: CopyRequest,
-    cancelled: Arc<AtomicBool>,
-) -> anyhow::Result<DiskCopy> {
+) -> Result<(DiskCopy, Option<Reservation>), CopyFailure> {
     let CopyRequest { shard, from, min_index, .. } = request;
     let address = member.node.borrow().routing().peer(from).and_then(|peer| peer.address);
-    let (_, mut stream) =
-        member.endpoint.dial(from, address.context("its address is unknown")?, Channel::Copy).await?;
-    let gate = member.endpoint.gate(from);
-    FrameWriter::new(&mut stream, gate.clone()).send(&FilesWanted { shard, min_index }).await?;
+    let address = address.ok_or_else(|| CopyFailure::at_source("its address is unknown"))?;
+    let dialled = member.endpoint.dial(from, address, Channel::Copy).await;
+    let (_, mut stream) = dialled.map_err(CopyFailure::at_source)?;
+    let (gate, intake) = (member.endpoint.gate(from), member.copies.intake.clone());
+    let wanted = FilesWanted { shard, min_index, most_row_bytes: intake.piece_bytes() };
+    FrameWriter::new(&mut stream, gate.clone()).send(&wanted).await.map_err(CopyFailure::at_source)?;
+
+    let cancel = CancelOnDrop(intake.clone(), Arc::default());
+    let mut limits = Limits {
+        shard,
+        purpose: request.purpose,
+        space: member.space.clone(),
+        reservation: None,
+        intake,
+        is_paced: request.is_paced,
+        cancelled: cancel.1.clone(),
+        gate: gate.reversed(),
+    };
     let import = member.feed().store_mut().import(shard);
-    let intake = member.copies.intake.clone();
-    let on_bytes = move |bytes| {
-        intake.take(bytes, &cancelled);
-        let goes_on = !cancelled.load(Ordering::Relaxed) && gate.reversed().is_open();
-        if goes_on { Ok(()) } else { Err(io::Error::other("cancelled")) }
-    };
-    on_own_thread(stream, move |stream| import.receive(stream, on_bytes)).await
+    let work =
+        move |stream: &mut _| import.receive(stream, &mut limits).map(|copy| (copy, limits.reservation));
+    on_own_thread(stream, work).await.map_err(CopyFailure::at_receiver)?
 }
 
-/// Sends a shard's files to the peer that asks for them.
-pub async fn serve(member: Rc<Member>, peer: Handshake, mut stream: TcpStream) {
-    let sent = async {
-        let wanted = tokio::time::timeout(SILENCE, FrameReader::new(&mut stream).next()).await??;
-        let export = export(&member, wanted).await?;
-        on_own_thread(stream, move |stream| export.send(stream)).await
-    };
-    if let Err(error) = sent.await {
-        debug!("a copy to member {} ended early: {error:#}", peer.member);
+/// What an incoming copy may take.
+struct Limits {
+    shard: ShardId,
+    purpose: Purpose,
+    space: Arc<Space>,
+    reservation: Option<Reservation>,
+    intake: Arc<Intake>,
+    is_paced: bool,
+    cancelled: Arc<AtomicBool>,
+    gate: Gate,
+}
+
+impl Admission for Limits {
+    fn reserve(&mut self, bytes: u64) -> io::Result<()> {
+        self.reservation =
+            Some(self.space.reserve(self.shard, bytes, self.purpose).map_err(io::Error::other)?);
+        Ok(())
     }
-}
 
-async fn export(member: &Member, FilesWanted { shard, min_index }: FilesWanted) -> io::Result<Export> {
-    let started = Instant::now();
-    loop {
-        let export = member.feed().store_mut().export(shard, min_index);
-        if export.is_ok() || started.elapsed() > EXPORT_PATIENCE {
-            return export;
+    fn admit(&mut self, most: usize) -> io::Result<usize> {
+        let admitted = if self.is_paced {
+            self.intake.take(most, &self.cancelled)
+        } else {
+            self.intake.take_at_once(most)
+        };
+        match (self.cancelled.load(Ordering::Relaxed), self.gate.is_open()) {
+            (true, _) => Err(io::Error::other("cancelled")),
+            (_, false) => Err(io::Error::other("the link is cut")),
+            _ => Ok(admitted),
         }
-        tokio::time::sleep(Duration::from_millis(2)).await;
     }
 }
 
+struct CancelOnDrop(Arc<Intake>, Arc<AtomicBool>);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.cancel(&self.1);
+    }
+}
+
+/// Sends a shard's files to the peer that asks for them, for as long as that takes. Only the peer can tell a slow
+/// copy from a dead one, and it then asks again.
+pub async fn serve(member: Rc<Member>, peer: Handshake, mut stream: TcpStream) {
+    let request = tokio::time::timeout(REQUEST_TIMEOUT, FrameReader::new(&mut stream).next()).await;
+    let Ok(Ok(wanted @ FilesWanted { shard, .. })) = request else { return };
+    let (to, sender) = (peer.member, member.clone());
+    let name = CopyStream::Outgoing(shard, to);
+    member.copies.cancel(name);
+    let task = spawn_local(async move {
+        if let Err(error) = send(&sender, to, wanted, stream).await {
+            debug!("a copy to member {to} ended early: {error}");
+        }
+        sender.copies.tasks.borrow_mut().remove(&name);
+    });
+    member.copies.tasks.borrow_mut().insert(name, task);
+}
+
+async fn send(member: &Member, to: MemberId, wanted: FilesWanted, mut stream: TcpStream) -> io::Result<()> {
+    let asked = Instant::now();
+    loop {
+        let verdict = member.feed().consider_sending(to, wanted, asked.elapsed());
+        match verdict {
+            Verdict::Send => break,
+            Verdict::Wait => tokio::time::sleep(ASK_AGAIN_AFTER).await,
+            Verdict::Refuse(why) => return stream.write_all(&Export::refusal(why)).await,
+        }
+    }
+    let export = member.feed().store_mut().export(wanted.shard, wanted.min_index)?;
+    on_own_thread(stream, move |stream| export.send(stream)).await?
+}
+
+/// Dropping the future ends the work's reads and writes.
 async fn on_own_thread<T: Send + 'static>(
     stream: TcpStream,
-    work: impl FnOnce(&mut std::net::TcpStream) -> io::Result<T> + Send + 'static,
-) -> anyhow::Result<T> {
+    work: impl FnOnce(&mut std::net::TcpStream) -> T + Send + 'static,
+) -> io::Result<T> {
     let mut stream = stream.into_std()?;
     stream.set_nonblocking(false)?;
-    stream.set_read_timeout(Some(SILENCE))?;
-    stream.set_write_timeout(Some(SILENCE))?;
+    let _hang_up = HangUpOnDrop(stream.try_clone()?);
     let (done, result) = tokio::sync::oneshot::channel();
     std::thread::Builder::new().name("copy".into()).spawn(move || {
         let _ = rustix::process::nice(NICENESS);
         let _ = done.send(work(&mut stream));
     })?;
-    Ok(result.await??)
+    result.await.map_err(io::Error::other)
+}
+
+struct HangUpOnDrop(std::net::TcpStream);
+
+impl Drop for HangUpOnDrop {
+    fn drop(&mut self) {
+        let _ = self.0.shutdown(Shutdown::Both);
+    }
 }

@@ -1,8 +1,12 @@
-//! Counts and paces the bytes of all incoming copies.
+//! Paces the bytes of all incoming copies.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
+
+/// A copy moves in pieces that take about this long at its pace, so that it is seen to move, and a fault loses little.
+const PIECES_A_SECOND: u64 = 10;
+const LARGEST_PIECE_BYTES: u64 = 4 << 20;
 
 #[derive(Default)]
 pub struct Intake {
@@ -44,6 +48,17 @@ impl Intake {
         self.account().taken
     }
 
+    pub fn take_at_once(&self, bytes: usize) -> usize {
+        let mut account = self.account();
+        account.taken += bytes as u64;
+        account.allowed += bytes as f64;
+        bytes
+    }
+
+    pub fn piece_bytes(&self) -> u64 {
+        (self.account().bytes_per_second.unwrap_or(u64::MAX) / PIECES_A_SECOND).clamp(1, LARGEST_PIECE_BYTES)
+    }
+
     pub fn set_rate(&self, bytes_per_second: Option<u64>) {
         let mut account = self.account();
         account.bytes_per_second = bytes_per_second.map(|rate| rate.max(1));
@@ -56,15 +71,17 @@ impl Intake {
         self.changed.notify_all();
     }
 
-    /// Blocks until the rate allows these bytes. The time that they took to arrive counts toward that.
-    pub fn take(&self, bytes: u64, cancelled: &AtomicBool) {
+    /// Blocks until the rate allows some of these bytes, and returns how many. The time that the last ones took to
+    /// arrive counts toward that.
+    pub fn take(&self, most: usize, cancelled: &AtomicBool) -> usize {
+        let bytes = most.min(self.piece_bytes() as usize);
         let mut account = self.account();
-        account.taken += bytes;
+        account.taken += bytes as u64;
         let due = account.taken;
         loop {
             account.update(Instant::now());
             let Some(wait) = account.wait_for(due).filter(|_| !cancelled.load(Ordering::Relaxed)) else {
-                return;
+                return bytes;
             };
             account = self.changed.wait_timeout(account, wait).unwrap_or_else(PoisonError::into_inner).0;
         }
@@ -88,15 +105,15 @@ mod tests {
     }
 
     #[test]
-    fn a_copy_that_would_wait_for_days_wakes_when_the_cap_is_lifted_or_it_is_cancelled() {
+    fn a_copy_that_would_wait_for_long_wakes_when_the_cap_is_lifted_or_it_is_cancelled() {
         let wakers: [fn(&Intake, &AtomicBool); 2] = [|intake, _| intake.set_rate(None), Intake::cancel];
         for wake in wakers {
             let (intake, cancelled) = (Intake::default(), AtomicBool::new(false));
             intake.set_rate(Some(1));
             intake.take(1, &cancelled);
             std::thread::scope(|scope| {
-                let copy = scope.spawn(|| intake.take(1 << 20, &cancelled));
-                while intake.bytes() == 1 {
+                let copy = scope.spawn(|| (0..1000).for_each(|_| _ = intake.take(1, &cancelled)));
+                while intake.account().taken == 1 {
                     std::thread::yield_now();
                 }
                 assert!(!copy.is_finished());

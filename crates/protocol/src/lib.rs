@@ -4,6 +4,7 @@
 pub mod admin;
 pub mod capacity;
 pub mod control;
+pub mod copy;
 mod entry;
 pub mod guard;
 mod ids;

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 
+use crate::copy::{CopyProgress, FilesWanted};
 use crate::log::{Entry, LogShape, Position};
 use crate::{BootId, DiskId, ShardId};
 
@@ -55,7 +56,7 @@ pub type SyncId = u64;
 /// and durable when [`Store::synced`] reaches the [`Store::pending_sync`] read after it. A crash keeps
 /// some prefix of the changes that weren't durable yet. What a store recovers is durable before it is used.
 pub trait Store {
-    /// A shard's files, received whole, checked and synced, but not in use yet. Dropping it removes them.
+    /// A shard's files, received whole, checked and synced, but not in use yet.
     type Copy;
 
     /// Shards whose state is not the default.
@@ -89,6 +90,17 @@ pub trait Store {
     /// About `limit` live keys at or after a [`crate::slots::rank_of`], never splitting one rank.
     fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage>;
 
+    /// While held, the files that a replica has now, or later offers in a copy, aren't merged away.
+    fn hold_files(&mut self, shard: ShardId, hold: bool);
+    /// Whether a copy made now would have few enough rows from memory. If not, a flush is on its way.
+    fn flush_for_copy(&mut self, wanted: FilesWanted) -> bool;
+
+    /// Shards for which files of an unfinished copy are kept. They outlive the process, and an install too.
+    fn partial_copies(&self) -> Vec<ShardId>;
+    fn copy_progress(&self, shard: ShardId) -> CopyProgress;
+    fn drop_partial_copy(&mut self, shard: ShardId);
+    /// Received in copies since this start.
+    fn copied_bytes(&self) -> u64;
     /// The last entry that a copy's files cover.
     fn copy_position(copy: &Self::Copy) -> Position;
     /// Replaces the tree, atomically, and makes the replica full. If the log contains the copy's

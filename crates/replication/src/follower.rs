@@ -55,7 +55,11 @@ impl Follower {
             local.await_sync(self.term, self.matched);
         }
         if std::mem::take(&mut self.owes_ack) {
-            local.answer(self.primary, self.term, Answer::Ack(self.ack));
+            local.answer(
+                self.primary,
+                self.term,
+                Answer::Ack(Ack { is_slow: local.is_sidelined, ..self.ack }),
+            );
         }
     }
 

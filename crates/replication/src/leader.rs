@@ -260,7 +260,9 @@ impl Leader {
     }
 
     fn commit<S: Store, O: Operation>(&mut self, local: &mut Local<S, O::Reply>, waiters: &mut Waiters<O>) {
-        let durable = self.durable_at(self.voices());
+        let limit = self.others.iter().filter_map(|other| other.commit_limit(local.now)).min();
+        let limit = limit.unwrap_or(u64::MAX).max(local.committed(self.term.shard));
+        let durable = self.durable_at(self.voices()).min(limit);
         if durable > local.committed(self.term.shard) {
             local.store.commit(self.term.shard, durable);
             self.overlay.release(durable);

@@ -22,6 +22,7 @@
 //! restarted process refuses them all anyway.
 
 mod candidate;
+mod catch_up;
 mod copying;
 mod follower;
 mod leader;
@@ -34,13 +35,16 @@ mod proof;
 mod receipts;
 mod requests;
 mod routing;
+mod sending;
 mod shard;
 mod stopwatch;
 mod timing;
 
-pub use local::{CopyRequest, Output, Ticket};
+pub use copying::CopyRequest;
+pub use local::{CopyStream, Output, Ticket};
 pub use message::Message;
 pub use node::Node;
 pub use receipts::SESSIONS;
 pub use routing::Routing;
+pub use sending::Verdict;
 pub use timing::TICK;

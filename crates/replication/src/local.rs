@@ -11,6 +11,7 @@ use ebb_protocol::store::{Store, SyncId};
 use ebb_protocol::waits::Waits;
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 
+use crate::copying::CopyRequest;
 use crate::message::{Answer, Ask, BATCH_BYTES, Body, Message, Testimony};
 use crate::routing::Routing;
 use crate::stopwatch::Stopwatch;
@@ -26,16 +27,15 @@ pub enum Output<Reply> {
     Report(Report),
     /// Fetch a shard's files, and pass the result, failure too, to [`crate::Node::copy_finished`].
     StartCopy(CopyRequest),
-    /// The copy with this id is no longer wanted.
-    CancelCopy(u64),
+    /// Closes a connection. What the receiver has of the copy stays.
+    CancelCopy(CopyStream),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CopyRequest {
-    pub id: u64,
-    pub shard: ShardId,
-    pub from: MemberId,
-    pub min_index: u64,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CopyStream {
+    /// The attempt with this id.
+    Incoming(u64),
+    Outgoing(ShardId, MemberId),
 }
 
 /// A shard in one epoch: what a message, report or sync is about.
@@ -61,6 +61,7 @@ pub(crate) struct Local<S, Reply> {
     pub routing: Routing,
     pub outputs: Vec<Output<Reply>>,
     pub copies_started: u64,
+    pub is_sidelined: bool,
     pub value_bytes_read: usize,
     pub waits: Waits,
     syncing: VecDeque<(SyncId, Durable)>,
@@ -78,6 +79,7 @@ impl<S: Store, Reply> Local<S, Reply> {
             routing,
             outputs: Vec::new(),
             copies_started: 0,
+            is_sidelined: false,
             value_bytes_read: 0,
             waits: Waits::default(),
             syncing: VecDeque::new(),

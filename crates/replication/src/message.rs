@@ -2,7 +2,7 @@
 
 use ebb_protocol::log::{Entry, LogShape, Position};
 use ebb_protocol::map::Activation;
-use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
+use ebb_protocol::{BootId, DiskId, EpochNumber, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// One batch of entries stays about this small, so that catching up doesn't hold up other shards.
@@ -77,15 +77,18 @@ pub(crate) struct Ack {
     pub round: u64,
     /// Durably so.
     pub full: bool,
+    /// It is out of epochs for being slow, so no write is to wait for it.
+    pub is_slow: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct CopyCall {
-    pub from: MemberId,
     /// The files must cover this index.
     pub min_index: u64,
     /// For a learner, the end of the log that the copy supersedes. `None` fills a stand-in.
     pub replacing: Option<Position>,
+    /// Half the room for the log behind the copy is gone.
+    pub is_outrun: bool,
 }
 
 /// What a member says of its own copy, once it refuses older epochs.

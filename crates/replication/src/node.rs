@@ -3,16 +3,19 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use ebb_protocol::control::{Holding, Order, Report};
+use ebb_protocol::copy::{CopyFailure, CopyReport, FilesWanted};
 use ebb_protocol::map::MapUpdate;
 use ebb_protocol::operation::{Operation, Outcome};
 use ebb_protocol::store::Store;
 use ebb_protocol::waits::{Sidelined, Waits};
 use ebb_protocol::{BootId, MemberId, ShardId, Time};
 
-use crate::local::{CopyRequest, Local, Output, Term, Ticket};
+use crate::copying::CopyRequest;
+use crate::local::{Local, Output, Term, Ticket};
 use crate::message::{Body, Message};
 use crate::requests::Request;
 use crate::routing::Routing;
+use crate::sending::Verdict;
 use crate::shard::Shard;
 use crate::timing;
 
@@ -54,7 +57,9 @@ impl<O: Operation> Shards<O> {
 }
 
 impl<S: Store, O: Operation> Node<S, O> {
-    pub fn new(me: MemberId, boot: BootId, store: S, now: Time) -> Self {
+    pub fn new(me: MemberId, boot: BootId, mut store: S, now: Time) -> Self {
+        // Until the map says otherwise, any of them may be half way to a receiver.
+        store.shards().into_iter().for_each(|shard| store.hold_files(shard, true));
         let shards = Shards { all: BTreeMap::new(), touched: Vec::new() };
         Self {
             local: Local::new(me, boot, store, now),
@@ -160,7 +165,9 @@ impl<S: Store, O: Operation> Node<S, O> {
                 self.shards.touch_each(|shard| !shard.is_idle(), Shard::forget_reports);
                 self.muster = Some(round);
             }
-            Order::Sidelined(sidelined) => self.sidelined = sidelined,
+            Order::Sidelined(sidelined) => {
+                (self.sidelined, self.local.is_sidelined) = (sidelined, sidelined.is_some())
+            }
             _ => {}
         }
     }
@@ -176,6 +183,11 @@ impl<S: Store, O: Operation> Node<S, O> {
         for record in update.shards {
             self.shards.touch(record.id).learn(local, record);
         }
+        for shard in if update.complete { local.store.partial_copies() } else { Vec::new() } {
+            if !self.shards.touch(shard).is_receiving() {
+                local.store.drop_partial_copy(shard);
+            }
+        }
         if was_leaving && !is_leaving(local) {
             self.shards.touch_each(|_| true, |shard| shard.drop_if_unneeded(local));
         }
@@ -183,9 +195,18 @@ impl<S: Store, O: Operation> Node<S, O> {
         std::mem::take(&mut self.unrouted).into_iter().for_each(|request| self.route(request));
     }
 
-    /// `None` if the copy failed. The primary calls for it again.
-    pub fn copy_finished(&mut self, request: CopyRequest, copy: Option<S::Copy>) {
-        self.shards.touch(request.shard).copy_finished(&mut self.local, request, copy);
+    pub fn copy_finished(&mut self, request: CopyRequest, result: Result<S::Copy, CopyFailure>) {
+        self.shards.touch(request.shard).copy_finished(&mut self.local, request, result);
+    }
+
+    /// Whether to export a shard to a member that asked for it `waited` ago.
+    pub fn consider_sending(&mut self, to: MemberId, wanted: FilesWanted, waited: Time) -> Verdict {
+        self.shards.touch(wanted.shard).consider_sending(&mut self.local, to, wanted, waited)
+    }
+
+    /// For the next heartbeat.
+    pub fn copy_reports(&self) -> Vec<CopyReport> {
+        self.shards.all.values().filter_map(|shard| shard.copy_report(&self.local)).collect()
     }
 
     /// An idle node needs no ticks.

@@ -3,17 +3,17 @@
 use std::collections::VecDeque;
 
 use ebb_protocol::log::{Entry, Position};
-use ebb_protocol::store::Store;
+use ebb_protocol::store::{HELD_LOG_BYTES, Store, held_log_room};
 use ebb_protocol::{BootId, MemberId, Time};
 
+use crate::catch_up::{Behind, CatchUp, Marks};
 use crate::local::{Local, Term};
 use crate::message::{Ack, Answer, Append, Ask, BATCH_BYTES, CopyCall, Testimony};
 use crate::stopwatch::Stopwatch;
 use crate::timing;
 
-/// Unsynced bytes that may be in flight to a replica. A learner gets less, as no client waits for it.
-const REPLICA_WINDOW: usize = 16 << 20;
-const LEARNER_WINDOW: usize = 4 * BATCH_BYTES;
+/// Unsynced bytes that may be in flight. With less than a replica's, a learner could never catch up with one.
+const WINDOW: usize = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stream {
@@ -53,6 +53,9 @@ pub(crate) struct Progress {
     /// The log's end when the stream first reached it.
     caught_up_at: Option<u64>,
     copy_called: Option<Time>,
+    /// The size of the log at the first call.
+    backlog_before_copy: Option<u64>,
+    catch_up: CatchUp,
     probed: Time,
     heard: Time,
     /// Since when it has owed an acknowledgement without making progress.
@@ -79,6 +82,8 @@ impl Progress {
             sent_committed: 0,
             caught_up_at: None,
             copy_called: None,
+            backlog_before_copy: None,
+            catch_up: CatchUp::default(),
             probed: now,
             heard: now,
             owing_since: None,
@@ -162,6 +167,10 @@ impl Progress {
             let usable = theirs.full || !self.is_learner();
             mine.log.meeting_point(&theirs.log).filter(|meeting| usable && meeting.index >= theirs.committed)
         };
+        let has_moved = self.stream != Stream::Unconnected(theirs.log.last());
+        if start.is_none() && theirs.full && has_moved && self.copy_called.is_some() {
+            self.catch_up.note_outrun();
+        }
         self.stream = match start {
             Some(sent) => Stream::Flowing { sent, may_start_log: theirs.has_no_data() },
             None => Stream::Unconnected(theirs.log.last()),
@@ -183,6 +192,7 @@ impl Progress {
         }
         self.ack.durable = self.ack.durable.max(ack.durable);
         self.ack.round = self.ack.round.max(ack.round);
+        self.ack.is_slow = ack.is_slow;
         while let Some((_, bytes)) = self.in_flight.pop_front_if(|(index, _)| *index <= ack.durable) {
             self.in_flight_bytes -= bytes;
             self.untimed_bytes += bytes;
@@ -201,9 +211,8 @@ impl Progress {
     pub fn flush<S: Store, R>(&mut self, local: &mut Local<S, R>, round: u64, share_commit: bool) {
         let round = if self.is_learner() { 0 } else { round };
         let last = local.log(self.term.shard).last().index;
-        let window = if self.is_learner() { LEARNER_WINDOW } else { REPLICA_WINDOW };
         while let Stream::Flowing { sent, .. } = self.stream {
-            let has_entries = sent.index < last && self.in_flight_bytes < window;
+            let has_entries = sent.index < last && self.in_flight_bytes < WINDOW;
             let has_commit = share_commit && self.sent_committed != local.committed(self.term.shard);
             if sent.index == last {
                 self.caught_up_at.get_or_insert(last);
@@ -256,14 +265,33 @@ impl Progress {
             _ => return false,
         };
         let is_due = self.copy_called.is_none_or(|called| local.since(called) > timing::RESEND);
-        let Some(from) = self.copy_source.filter(|_| is_due) else { return false };
+        if self.copy_source.is_none() || !is_due {
+            return false;
+        }
         self.copy_called = Some(local.now);
         let min_index = local.committed(self.term.shard);
-        local.ask(self.member, self.term, Ask::Copy(CopyCall { from, min_index, replacing }));
+        let usage = local.store.usage(self.term.shard);
+        let logged =
+            usage.backlog_bytes.saturating_sub(*self.backlog_before_copy.get_or_insert(usage.backlog_bytes));
+        let is_outrun = logged >= held_log_room(HELD_LOG_BYTES, usage.bytes) / 2;
+        local.ask(self.member, self.term, Ask::Copy(CopyCall { min_index, replacing, is_outrun }));
         true
     }
 
+    /// The last entry that may be committed now, if it is a learner that the writes are outrunning.
+    pub fn commit_limit(&self, now: Time) -> Option<u64> {
+        self.catch_up.commit_limit(now).filter(|_| self.behind().is_some())
+    }
+
+    /// A member that is out of the epoch for being slow must not slow the shard all the same.
+    fn behind(&self) -> Option<Behind> {
+        let is_behind = self.is_learner() && self.caught_up_at.is_none() && !self.ack.is_slow;
+        is_behind.then(|| if self.is_unconnected() { Behind::InFiles } else { Behind::InLog })
+    }
+
     pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>) {
+        let (last, committed) = (local.log(self.term.shard).last().index, local.committed(self.term.shard));
+        self.catch_up.tick(local.now, self.behind(), Marks { last, committed, synced: self.ack.durable });
         // A stand-in's news that it is full can get lost like any other acknowledgement.
         let awaits_fill = self.copy_source.is_some() && !self.ack.full;
         let waiting_since = self.owing_since.or(awaits_fill.then_some(self.heard));

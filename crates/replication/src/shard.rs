@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use ebb_protocol::control::ShardNews;
+use ebb_protocol::copy::{CopyFailure, CopyReport, FilesWanted};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
 use ebb_protocol::map::{Activation, Epoch, Proposal, ShardRecord};
@@ -11,12 +12,13 @@ use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 
 use crate::candidate::Candidate;
-use crate::copying::Copying;
+use crate::copying::{CopyRequest, Copying};
 use crate::follower::Follower;
 use crate::leader::Leader;
-use crate::local::{CopyRequest, Durable, Local, Term};
+use crate::local::{Durable, Local, Term};
 use crate::message::{Answer, Ask, BATCH_BYTES};
 use crate::requests::{Request, Waiters};
+use crate::sending::{self, Verdict};
 use crate::timing;
 
 const TOO_FEW_ZONES: &str = "writes need replicas in 3 zones, and fewer are available";
@@ -54,7 +56,7 @@ impl<O: Operation> Shard<O> {
             record: ShardRecord { id, ..ShardRecord::default() },
             promised: 0,
             role: Role::Bystander,
-            copying: Copying::Idle,
+            copying: Copying::new(id),
             copy_caller: None,
             held: VecDeque::new(),
             waiters: Waiters::new(),
@@ -78,9 +80,8 @@ impl<O: Operation> Shard<O> {
             Role::Candidate(_) => false,
             Role::Leader(leader) => leader.is_idle(),
         };
-        let is_installing = matches!(self.copying, Copying::Installing);
         role_is_idle
-            && !is_installing
+            && self.copying.is_idle()
             && self.held.is_empty()
             && self.waiters.is_empty()
             && self.reported.is_empty()
@@ -104,9 +105,9 @@ impl<O: Operation> Shard<O> {
 
     pub fn learn<S: Store>(&mut self, local: &mut Local<S, O::Reply>, record: ShardRecord) {
         local.store.hold_log(self.id, !record.is_settled() || !record.copies.is_empty());
-        if record.copies.iter().all(|order| order.to != local.me) {
-            self.copying.cancel(local);
-        }
+        let source = record.copies.iter().find(|order| order.to == local.me).map(|order| order.from);
+        self.copying.follow_order(local, source);
+        sending::follow_orders(local, &self.record, &record);
         if let Some(active) = &record.active {
             self.promise(local, active.epoch.number);
             self.settle(local, active.activation, active.epoch.takes_writes());
@@ -176,13 +177,14 @@ impl<O: Operation> Shard<O> {
         }
         if is_staying {
             local.store.discard(self.id);
-            (self.role, self.copying) = (Role::Bystander, Copying::Idle);
+            (self.role, self.copying) = (Role::Bystander, Copying::new(self.id));
         } else {
             local.store.let_cool(self.id);
         }
     }
 
     pub fn routing_changed<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
+        self.copying.routing_changed(local);
         if let Role::Leader(leader) = &mut self.role
             && leader.serving_since.is_some()
         {
@@ -216,7 +218,7 @@ impl<O: Operation> Shard<O> {
             }
             Ask::Copy(call) => {
                 self.copy_caller = Some((from, term));
-                self.copying.call(local, self.id, call);
+                self.copying.call(local, call);
             }
             Ask::HandOver(activation) => {
                 self.settle(local, activation, true);
@@ -266,20 +268,36 @@ impl<O: Operation> Shard<O> {
         &mut self,
         local: &mut Local<S, O::Reply>,
         request: CopyRequest,
-        copy: Option<S::Copy>,
+        result: Result<S::Copy, CopyFailure>,
     ) {
         // A copy that replaces the log would pull it from under an epoch that this member is opening.
         let is_leading = matches!(self.role, Role::Candidate(_) | Role::Leader(_));
-        self.copying.finish(local, request, copy.filter(|_| !is_leading));
+        self.copying.finish(local, request, result, !is_leading);
+    }
+
+    pub fn is_receiving(&self) -> bool {
+        self.copying.is_ordered()
+    }
+
+    pub fn copy_report<S: Store>(&self, local: &Local<S, O::Reply>) -> Option<CopyReport> {
+        self.copying.report(local)
+    }
+
+    pub fn consider_sending<S: Store>(
+        &self,
+        local: &mut Local<S, O::Reply>,
+        to: MemberId,
+        wanted: FilesWanted,
+        waited: Time,
+    ) -> Verdict {
+        sending::consider(local, &self.record, to, wanted, waited)
     }
 
     pub fn damaged(&mut self) {
         if matches!(self.role, Role::Leader(_)) {
             self.role = Role::Bystander;
         }
-        if matches!(self.copying, Copying::Installing) {
-            self.copying = Copying::Idle;
-        }
+        self.copying.damaged();
     }
 
     pub fn request<S: Store>(&mut self, local: &mut Local<S, O::Reply>, request: Request<O>) {
@@ -318,8 +336,7 @@ impl<O: Operation> Shard<O> {
     }
 
     pub fn flush<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
-        if matches!(self.copying, Copying::Installing) && !local.store.state(self.id).log_only {
-            self.copying = Copying::Idle;
+        if self.copying.flush(local, &self.record) {
             let last = local.log(self.id).last();
             local.report(Term { shard: self.id, epoch: self.promised }, ShardNews::Installed { last });
             if let Some((primary, term)) = self.copy_caller.filter(|(_, term)| term.epoch == self.promised) {
@@ -356,6 +373,7 @@ impl<O: Operation> Shard<O> {
             Role::Leader(leader) => leader.tick(local, was_held_up),
             Role::Bystander | Role::Follower(_) => {}
         }
+        self.copying.tick(local, was_held_up);
         self.waiters.expire(local);
         // All go together: a later request on a key must not overtake an earlier one that was refused.
         if self.held.front().is_some_and(|request| local.since(request.arrived) > timing::HOLD) {

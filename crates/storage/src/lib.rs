@@ -9,7 +9,10 @@ mod memtable;
 mod removal;
 mod rules;
 
-pub use disk::{DISK_FAILURE_EXIT_CODE, DiskCopy, DiskStore, Export, Import, Limits, Options, Warming};
+pub use disk::{
+    Admission, DISK_FAILURE_EXIT_CODE, DiskCopy, DiskStore, Export, Import, Limits, Options, Unlimited,
+    Warming,
+};
 pub use disk_usage::{DISK_USAGE_FILE, Owner, SpaceMeter};
 pub use mark::Mark;
 pub use memory::{MemoryCopy, MemoryDisk, MemoryStore};

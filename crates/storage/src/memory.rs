@@ -1,31 +1,23 @@
 //! A deterministic [`Store`] in memory. Its owner decides when syncs finish, when logs are trimmed, and
 //! what a crash keeps.
 
+mod copies;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
-use std::io;
 
 use bytes::Bytes;
+use ebb_protocol::copy::{CopyProgress, FilesWanted};
 use ebb_protocol::log::{Entry, Position, receipt_rank};
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{Damage, KeyPage, ReplicaState, ReplicaUsage, Store, SyncId};
 use ebb_protocol::{BootId, DiskId, ShardId};
 
+use self::copies::FilesName;
+pub use self::copies::MemoryCopy;
 use crate::mark::{Found, Mark, Reach};
 use crate::memtable::{self, Memtable};
 use crate::rules;
-
-#[derive(Clone, Debug)]
-pub struct MemoryCopy {
-    position: Position,
-    tree: Memtable,
-}
-
-impl MemoryCopy {
-    pub fn bytes(&self) -> u64 {
-        self.tree.bytes
-    }
-}
 
 #[derive(Clone, Debug)]
 enum Change {
@@ -34,6 +26,8 @@ enum Change {
     StartLog(Position),
     Trim(u64),
     Install(MemoryCopy),
+    Pad(u64),
+    Merge,
     LoseTree,
     Discard,
 }
@@ -44,6 +38,8 @@ struct Replica {
     /// Those after the log's base.
     entries: VecDeque<Entry>,
     tree: Memtable,
+    padding_bytes: u64,
+    merges: u64,
 }
 
 impl Replica {
@@ -70,12 +66,14 @@ impl Replica {
                 if !rules::install(&mut self.state, copy.position) {
                     self.entries.clear();
                 }
-                self.tree = copy.tree.clone();
+                (self.tree, self.padding_bytes) = (copy.tree.clone(), copy.padding_bytes);
                 self.apply_after(copy.position.index);
             }
+            Change::Pad(bytes) => self.padding_bytes = *bytes,
+            Change::Merge => self.merges += 1,
             Change::LoseTree => {
                 self.state.log_only = true;
-                self.tree = Memtable::default();
+                (self.tree, self.padding_bytes) = (Memtable::default(), 0);
             }
             Change::Discard => *self = Self::default(),
         }
@@ -100,6 +98,7 @@ pub struct MemoryDisk {
     id: DiskId,
     reach: Reach,
     replicas: BTreeMap<ShardId, Replica>,
+    partial_copies: BTreeMap<ShardId, (FilesName, CopyProgress)>,
     /// Trees with damage that nothing has found yet.
     rotten: BTreeSet<ShardId>,
     log_damaged: bool,
@@ -113,6 +112,7 @@ impl MemoryDisk {
             id,
             reach: Reach::default(),
             replicas: BTreeMap::new(),
+            partial_copies: BTreeMap::new(),
             rotten: BTreeSet::new(),
             log_damaged: false,
             on_device: None,
@@ -156,6 +156,8 @@ pub struct MemoryStore {
     mark: Mark,
 
     released: BTreeSet<ShardId>,
+    held_files: BTreeSet<ShardId>,
+    copied_bytes: u64,
     newly_damaged: Vec<ShardId>,
     synced: SyncId,
     started: SyncId,
@@ -180,6 +182,8 @@ impl MemoryStore {
             unsynced: VecDeque::new(),
             mark,
             released: BTreeSet::new(),
+            held_files: BTreeSet::new(),
+            copied_bytes: 0,
             newly_damaged: Vec::new(),
             synced: 0,
             started: 0,
@@ -265,12 +269,6 @@ impl MemoryStore {
         }
     }
 
-    /// A copy to `install` in another store. It fails unless the replica is full and has reached `min_index`.
-    pub fn export(&mut self, shard: ShardId, min_index: u64) -> io::Result<MemoryCopy> {
-        let position = rules::export_position(self.state(shard), min_index)?;
-        Ok(MemoryCopy { position, tree: self.tree(shard).map_err(io::Error::other)?.clone() })
-    }
-
     fn keep(&mut self, changes: usize) {
         for (_, shard, change) in self.unsynced.drain(..changes) {
             self.durable.change(shard, &change);
@@ -310,7 +308,7 @@ impl Store for MemoryStore {
 
     fn usage(&self, shard: ShardId) -> ReplicaUsage {
         self.visible.replicas.get(&shard).map_or_else(ReplicaUsage::default, |replica| ReplicaUsage {
-            bytes: replica.tree.bytes,
+            bytes: replica.tree.bytes + replica.padding_bytes,
             backlog_bytes: replica.entries.iter().map(|entry| entry.size() as u64).sum(),
             keys: replica.tree.live_keys(),
         })
@@ -359,6 +357,31 @@ impl Store for MemoryStore {
     fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
         let Ok(page) = memtable::page(self.tree(shard)?.rows_from(from_rank).map(Ok::<_, Infallible>), limit);
         Ok(page)
+    }
+
+    fn hold_files(&mut self, shard: ShardId, hold: bool) {
+        self.held_files.remove(&shard);
+        self.held_files.extend(hold.then_some(shard));
+    }
+
+    fn flush_for_copy(&mut self, _: FilesWanted) -> bool {
+        true
+    }
+
+    fn partial_copies(&self) -> Vec<ShardId> {
+        self.durable.partial_copies.keys().copied().collect()
+    }
+
+    fn copy_progress(&self, shard: ShardId) -> CopyProgress {
+        self.durable.partial_copies.get(&shard).map(|(_, progress)| *progress).unwrap_or_default()
+    }
+
+    fn drop_partial_copy(&mut self, shard: ShardId) {
+        self.durable.partial_copies.remove(&shard);
+    }
+
+    fn copied_bytes(&self) -> u64 {
+        self.copied_bytes
     }
 
     fn copy_position(copy: &MemoryCopy) -> Position {

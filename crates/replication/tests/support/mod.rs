@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use ebb_protocol::control::{Order, Report, ShardNews};
+use ebb_protocol::copy::CopyFailure;
 use ebb_protocol::map::{ActiveEpoch, CopyOrder, Epoch, MapUpdate, Peer, Proposal, Replica, ShardRecord};
 use ebb_protocol::operation::{Keys, Operation, Outcome};
 use ebb_protocol::store::{Damage, ReplicaState, Store};
@@ -239,9 +240,9 @@ impl Cluster {
                 Output::StartCopy(request) => {
                     // Like a real source, it first takes in what it has been sent.
                     self.step(request.from.0);
-                    let copy = self.store(request.from.0).export(SHARD, request.min_index).ok();
-                    self.copies_made += usize::from(copy.is_some());
-                    self.node(member).copy_finished(request, copy);
+                    let copy = self.store(request.from.0).export(SHARD, request.min_index);
+                    self.copies_made += usize::from(copy.is_ok());
+                    self.node(member).copy_finished(request, copy.map_err(CopyFailure::at_source));
                 }
                 _ => {}
             }

@@ -14,11 +14,12 @@ use ebb_protocol::admin::AdminRequest;
 use ebb_protocol::control::{Order, Report, ShardNews};
 use ebb_protocol::store::{Store, SyncId};
 use ebb_protocol::{BootId, MemberConfig, MemberId, ShardId, Time};
-use ebb_replication::{CopyRequest, Message, Node, Output, TICK};
-use ebb_storage::{MemoryCopy, MemoryStore};
+use ebb_replication::{CopyStream, Message, Node, Output, TICK};
+use ebb_storage::MemoryStore;
 use rand::Rng;
 use tracing::{debug, info, trace};
 
+use self::copies::CopyInput;
 pub use self::disk::{Disk, Marks};
 use self::link::Link;
 pub use self::seat::Seat;
@@ -38,9 +39,7 @@ pub enum Input {
     Report(u64, Option<Report>),
     Quorum(quorum::Input),
     Admin(Caller, AdminRequest),
-    /// Who wants them, and how often they have been refused.
-    FilesWanted(MemberId, BootId, CopyRequest, u32),
-    Files(CopyRequest, Option<MemoryCopy>),
+    Copy(CopyInput),
     Tick,
     Heartbeat,
     SeekLeader(u32),
@@ -230,9 +229,7 @@ impl World {
         match input {
             Input::Client(access) => self.checks.history.forget(access.ticket),
             Input::Admin(caller, _) => caller.answer(id, Err("connection refused".into()), &mut self.env),
-            Input::FilesWanted(to, boot, request, _) => {
-                self.env.remind((to, boot), millis(1), Input::Files(request, None));
-            }
+            Input::Copy(input) => self.refuse_copy(input),
             _ => {}
         }
     }
@@ -253,8 +250,7 @@ impl World {
             Input::Report(session, report) => self.take_report(id, session, report),
             Input::Quorum(input) => self.take_quorum_input(id, input),
             Input::Admin(caller, request) => self.take_admin_request(id, caller, request),
-            Input::FilesWanted(to, boot, request, tries) => self.export(id, (to, boot), request, tries),
-            Input::Files(request, files) => self.import(id, request, files),
+            Input::Copy(input) => self.take_copy_input(id, input),
             Input::Tick => {
                 process.is_ticking = false;
                 process.node.tick();
@@ -297,6 +293,7 @@ impl World {
                 store.overflow_log(shard);
             } else if env.chance(env.conditions.trim) {
                 store.flush(shard);
+                store.merge(shard);
             }
         }
         if env.chance(0.2) {
@@ -338,7 +335,7 @@ impl World {
                 }
             }
             Output::StartCopy(request) => process.start_copy(request, env),
-            Output::CancelCopy(copy) => drop(process.copies.remove(&copy)),
+            Output::CancelCopy(stream) => process.copies.retain(|id| CopyStream::Incoming(*id) != stream),
         }
     }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use ebb_protocol::log::{Effect, Entry, Position};
 use ebb_protocol::store::{Store, SyncId};
 use ebb_protocol::{BootId, ClusterId, MemberId, ShardId};
-use ebb_storage::{DiskCopy, DiskStore, Export, Import, Options};
+use ebb_storage::{DiskCopy, DiskStore, Export, Import, Options, Unlimited};
 use rand::{Rng, RngCore};
 
 #[derive(Clone, Copy)]
@@ -94,7 +94,7 @@ pub fn transfer(export: Export, import: Import) -> DiskCopy {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut sending = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     let sender = std::thread::spawn(move || export.send(&mut sending).unwrap());
-    let copy = import.receive(&mut listener.accept().unwrap().0, |_| Ok(())).unwrap();
+    let copy = import.receive(&mut listener.accept().unwrap().0, &mut Unlimited).unwrap();
     sender.join().unwrap();
     copy
 }

@@ -38,35 +38,62 @@ pub fn read(mut file: File, mut take: impl FnMut(&[u8])) -> io::Result<()> {
     Ok(())
 }
 
-/// Writes `bytes` that `fill` supplies piece by piece, at the governor's pace, and doesn't sync them.
-/// Only about the last `cached_end` bytes go through the cache.
-pub fn write(
-    mut file: &File,
-    bytes: u64,
-    cached_end: u64,
-    mut fill: impl FnMut(&mut [u8]) -> io::Result<()>,
-) -> io::Result<()> {
-    let direct_writes = bytes.saturating_sub(cached_end) / DIRECT_WRITE_BYTES as u64;
-    if direct_writes > 0 {
-        let mut pieces = zeroed(DIRECT_WRITE_BYTES);
-        bypass_cache(file);
-        for _ in 0..direct_writes {
-            pieces.chunks_mut(WRITE_BEHIND_BYTES as usize).try_for_each(&mut fill)?;
-            GOVERNOR.wait_for_turn();
-            file.write_all(&pieces)?;
+/// Adds to the end of a file at the governor's pace, and doesn't sync it.
+pub struct Appender<'a> {
+    file: &'a File,
+    buffer: Blocks,
+    filled: usize,
+    /// How much more goes past the cache.
+    direct_bytes: u64,
+}
+
+impl<'a> Appender<'a> {
+    /// Of `bytes`, only about the last `cached_end` go through the cache, or all if the file ends inside a block.
+    pub fn new(file: &'a File, bytes: u64, cached_end: u64) -> io::Result<Self> {
+        let is_aligned = file.metadata()?.len().is_multiple_of(BLOCK_BYTES as u64);
+        let direct_bytes = if is_aligned { bytes.saturating_sub(cached_end) } else { 0 };
+        let direct_bytes = direct_bytes - direct_bytes % DIRECT_WRITE_BYTES as u64;
+        if direct_bytes > 0 {
+            bypass_cache(file);
         }
-        rustix::fs::fcntl_setfl(file, OFlags::empty())?;
+        let piece = if direct_bytes > 0 { DIRECT_WRITE_BYTES as u64 } else { bytes.min(WRITE_BEHIND_BYTES) };
+        Ok(Self { file, buffer: zeroed(piece as usize), filled: 0, direct_bytes })
     }
-    let mut left = bytes - direct_writes * DIRECT_WRITE_BYTES as u64;
-    let mut piece = vec![0; left.min(WRITE_BEHIND_BYTES) as usize];
-    while left > 0 {
-        piece.truncate(left as usize);
-        fill(&mut piece)?;
-        file.write_all(&piece)?;
-        write_behind(file)?;
-        left -= piece.len() as u64;
+
+    /// Where the next bytes are to be put.
+    pub fn space(&mut self) -> &mut [u8] {
+        let piece = if self.direct_bytes > 0 { self.direct_bytes } else { WRITE_BEHIND_BYTES };
+        let end = piece.min(self.buffer.len() as u64) as usize;
+        &mut self.buffer[self.filled..end]
     }
-    Ok(())
+
+    pub fn advance(&mut self, bytes: usize) -> io::Result<()> {
+        self.filled += bytes;
+        if self.space().is_empty() { self.flush() } else { Ok(()) }
+    }
+
+    /// Part of a block may stay behind, though not at the end.
+    pub fn flush(&mut self) -> io::Result<()> {
+        let is_direct = self.direct_bytes > 0;
+        let bytes = if is_direct { self.filled - self.filled % BLOCK_BYTES } else { self.filled };
+        if bytes == 0 {
+            return Ok(());
+        }
+        if is_direct {
+            GOVERNOR.wait_for_turn();
+        }
+        self.file.write_all(&self.buffer[..bytes])?;
+        self.buffer.copy_within(bytes..self.filled, 0);
+        self.filled -= bytes;
+        if !is_direct {
+            return write_behind(self.file);
+        }
+        self.direct_bytes -= bytes as u64;
+        if self.direct_bytes == 0 {
+            rustix::fs::fcntl_setfl(self.file, OFlags::empty())?;
+        }
+        Ok(())
+    }
 }
 
 #[cfg(test)]
@@ -82,7 +109,17 @@ mod tests {
             for cached_end in [0, 1, direct as u64, u64::MAX] {
                 let path = folder.path().join(format!("{length}-{cached_end}"));
                 let (file, mut source) = (File::create_new(&path).unwrap(), &bytes[..]);
-                write(&file, length as u64, cached_end, |piece| source.read_exact(piece)).unwrap();
+                let mut appender = Appender::new(&file, length as u64, cached_end).unwrap();
+                while !source.is_empty() {
+                    let space = appender.space();
+                    let most = space.len().min(100_003);
+                    let read = source.read(&mut space[..most]).unwrap();
+                    appender.advance(read).unwrap();
+                    if source.len() % 7 == 0 {
+                        appender.flush().unwrap();
+                    }
+                }
+                appender.flush().unwrap();
                 assert!(std::fs::read(&path).unwrap() == bytes, "{length} bytes, {cached_end} cached");
             }
         }

@@ -10,11 +10,13 @@ mod direct;
 mod entry;
 mod garbage;
 mod governor;
+mod import;
 mod jobs;
 mod log;
 mod merges;
 mod open_tables;
 mod options;
+mod parts;
 mod recovery;
 mod replica;
 mod sealed;
@@ -35,12 +37,14 @@ use std::sync::Arc;
 use ebb_protocol::store::{Damage, Store, SyncId};
 use ebb_protocol::{DiskId, ShardId};
 
-pub use self::copy::{DiskCopy, Export, Import};
+pub use self::copy::Export;
+pub use self::import::{Admission, DiskCopy, Import, Unlimited};
 use self::jobs::Jobs;
 use self::log::record::Record;
 use self::log::segments::{MarkFile, Segments};
 use self::log::{Log, Orders};
 pub use self::options::{Limits, Options};
+use self::parts::PartialCopies;
 use self::recovery::Recovered;
 use self::replica::{Replica, Stamp};
 use self::table::{BadTable, Shelf, Table};
@@ -62,6 +66,7 @@ pub struct DiskStore {
     shelf: Arc<Shelf>,
     limits: Limits,
     replicas: BTreeMap<ShardId, Replica>,
+    partial_copies: PartialCopies,
     mark: Mark,
     temperature: Arc<Temperature>,
 
@@ -123,6 +128,7 @@ impl DiskStore {
             least_sync_cycle: Default::default(),
             log: start_log(segments, &found, mark.disk, options)?,
             jobs: Jobs::new(shelf.clone(), options.wake.clone()),
+            partial_copies: PartialCopies::find(shelf.volume.clone())?,
             shelf,
             limits,
             replicas: found.replicas,
@@ -167,13 +173,15 @@ impl DiskStore {
     /// Takes a full replica as it is at its commit point, which must have reached `min_index`.
     pub fn export(&mut self, shard: ShardId, min_index: u64) -> io::Result<Export> {
         let position = rules::export_position(self.state(shard), min_index)?;
-        let tree = &self.replicas.entry(shard).or_default().tree;
+        let replica = self.replicas.entry(shard).or_default();
+        replica.hold_offered_runs();
+        let tree = &replica.tree;
         let (bytes, memtables, runs) = (tree.bytes(), tree.memtables.clone(), tree.runs.clone());
         Ok(Export { shard, position, bytes, memtables, runs, reporter: self.jobs.reporter.clone() })
     }
 
-    pub fn import(&self, shard: ShardId) -> Import {
-        Import { shard, shelf: self.shelf.clone() }
+    pub fn import(&mut self, shard: ShardId) -> Import {
+        Import { shard, shelf: self.shelf.clone(), partial: self.partial_copies.want(shard) }
     }
 
     fn replica(&mut self, shard: ShardId) -> &mut Replica {
@@ -235,6 +243,7 @@ impl DiskStore {
         let Some((&shard, replica)) = self.replicas.iter_mut().find(|(_, it)| it.tables().any(is_bad)) else {
             return;
         };
+        self.partial_copies.suspect(shard);
         let was_treeless = replica.treeless;
         match replica.backlog.spills.iter().find(|spill| is_bad(spill)) {
             Some(spill) => replica.lose_entries(backlog::last_index(spill)),

@@ -11,6 +11,9 @@ use super::table::{BadTable, Shelf, Table, TableMeta};
 use super::tree::{Run, Tree};
 use crate::rules;
 
+/// Runs that a copy may keep from merging. The oldest have nearly all the bytes, and more would slow reads.
+const MOST_HELD_RUNS: usize = 20;
+
 /// A point in the process's log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Stamp {
@@ -32,8 +35,9 @@ pub struct Replica {
     /// The cost of the entries in the memtables.
     pub unflushed_cost: u64,
     pub released: bool,
+    pub holds_files: bool,
     pub flushing: bool,
-    /// A segment that may have held recent entries has gone from the folder.
+    /// A copy waits for it, or a segment that may have held recent entries has gone from the folder.
     pub must_flush: bool,
     /// The sync that makes good such a loss.
     pub repair: SyncId,
@@ -142,6 +146,12 @@ impl Replica {
         self.incarnation = rand::random();
         self.flushing = false;
         self.unflushed_cost = 0;
+    }
+
+    pub fn hold_offered_runs(&mut self) {
+        for (age, run) in self.tree.runs.iter_mut().rev().enumerate() {
+            run.held = self.holds_files && age < MOST_HELD_RUNS;
+        }
     }
 
     pub fn keeps_flushed_entries(&self) -> bool {

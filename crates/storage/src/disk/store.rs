@@ -1,6 +1,7 @@
 //! What replication calls.
 
 use bytes::Bytes;
+use ebb_protocol::copy::{CopyProgress, FilesWanted};
 use ebb_protocol::log::{Entry, Position, receipt_rank};
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{Damage, KeyPage, ReplicaState, ReplicaUsage, Store, SyncId};
@@ -128,6 +129,42 @@ impl Store for DiskStore {
 
     fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
         self.read(shard, |tree, _| tree.scan(from_rank, limit))
+    }
+
+    fn hold_files(&mut self, shard: ShardId, hold: bool) {
+        let replica = self.replica(shard);
+        if std::mem::replace(&mut replica.holds_files, hold) != hold {
+            replica.hold_offered_runs();
+            self.upkeep.due = true;
+        }
+    }
+
+    fn flush_for_copy(&mut self, wanted: FilesWanted) -> bool {
+        let replica = self.replica(wanted.shard);
+        let row_bytes: u64 = replica.tree.memtables.iter().map(|memtable| memtable.bytes).sum();
+        // Under heavy writes, memory has filled again by the time that a flush ends.
+        if row_bytes <= wanted.most_row_bytes || replica.tree.flushed >= wanted.min_index {
+            return true;
+        }
+        replica.must_flush |= !replica.flushing;
+        self.upkeep.due = true;
+        false
+    }
+
+    fn partial_copies(&self) -> Vec<ShardId> {
+        self.partial_copies.shards()
+    }
+
+    fn copy_progress(&self, shard: ShardId) -> CopyProgress {
+        self.partial_copies.progress(shard)
+    }
+
+    fn drop_partial_copy(&mut self, shard: ShardId) {
+        self.partial_copies.remove(shard);
+    }
+
+    fn copied_bytes(&self) -> u64 {
+        self.partial_copies.received_bytes()
     }
 
     fn copy_position(copy: &DiskCopy) -> Position {

@@ -35,6 +35,8 @@ pub struct Run {
     pub values: u64,
     deletions: u64,
     pub merging: bool,
+    /// A receiver may have part of it, so it isn't merged.
+    pub held: bool,
 }
 
 impl Run {
@@ -42,7 +44,15 @@ impl Run {
         let sum = |field: fn(&TableMeta) -> u64| tables.iter().map(|table| field(&table.meta)).sum();
         let (bytes, deletions) = (sum(|meta| meta.bytes), sum(|meta| meta.deletions));
         let values = sum(|meta| meta.rows - meta.deletions);
-        (!tables.is_empty()).then_some(Self { tables, shadow, bytes, values, deletions, merging: false })
+        (!tables.is_empty()).then_some(Self {
+            tables,
+            shadow,
+            bytes,
+            values,
+            deletions,
+            merging: false,
+            held: false,
+        })
     }
 
     pub fn id(&self) -> u64 {
@@ -150,7 +160,7 @@ impl Tree {
     /// The runs that are worth merging now. All are, once garbage has reached `garbage_ratio` of the live
     /// data: that bounds the space used. Otherwise `fan_in` runs of about one size are: that bounds reads.
     pub fn runs_to_merge(&self, garbage_ratio: f64, fan_in: usize) -> [Option<Range<usize>>; 2] {
-        let free = self.runs.iter().take_while(|run| !run.merging).count();
+        let free = self.runs.iter().take_while(|run| !run.merging && !run.held).count();
         let all = free == self.runs.len() && self.space().garbage_ratio() >= garbage_ratio;
         let alike = (0..free).find_map(|first| {
             let largest = 3 * self.runs[first].bytes.max(SMALL_RUN_BYTES);

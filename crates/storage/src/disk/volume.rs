@@ -106,6 +106,10 @@ impl Volume {
         Ok(Identity { cluster: options.cluster, member: options.member, disk: DiskId(rand::random()) })
     }
 
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
     pub fn path(&self, kind: Kind, number: u64) -> PathBuf {
         self.dir.join(format!("{number:016x}.{}", kind.extension()))
     }

@@ -156,7 +156,7 @@ impl<'a> Pair<'a> {
         model.append(shard, &entries);
         model.commit(shard, index);
         self.memory.install(shard, model.export(shard, index).unwrap());
-        let copy = copy(&mut self.source, &self.disk, shard);
+        let copy = copy(&mut self.source, &mut self.disk, shard);
         self.disk.store.install(shard, copy);
         self.sync();
     }

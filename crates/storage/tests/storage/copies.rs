@@ -3,13 +3,16 @@
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
+use ebb_protocol::copy::{CopyFailure, End, FilesWanted};
 use ebb_protocol::slots::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use ebb_protocol::store::Store;
-use ebb_storage::{DiskStore, Limits};
+use ebb_storage::{Admission, DiskCopy, DiskStore, Limits, Unlimited};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::support::{Home, SHARD, TINY, at, copy, put, socket_pair, transfer};
+use crate::support::{
+    Home, Running, SHARD, TINY, all_is_wanted, at, copy, flip_bit, put, socket_pair, transfer,
+};
 
 #[test]
 fn a_copy_is_the_shard_at_its_export_whatever_the_source_does_next() {
@@ -22,7 +25,7 @@ fn a_copy_is_the_shard_at_its_export_whatever_the_source_does_next() {
     source.store.discard(SHARD);
     source.sync();
 
-    let copy = transfer(export, target.store.import(SHARD), |_| Ok(())).1.unwrap();
+    let copy = transfer(export, target.store.import(SHARD), Unlimited).1.unwrap();
     assert_eq!(DiskStore::copy_position(&copy), at(1, 305));
     target.store.install(SHARD, copy);
     target.sync();
@@ -37,7 +40,7 @@ fn a_copy_is_the_shard_at_its_export_whatever_the_source_does_next() {
 fn a_shard_without_keys_is_a_position_and_no_files() {
     let (source_home, home) = (Home::new(), Home::new());
     let (mut source, mut target) = (source_home.open(TINY), home.open(TINY));
-    let copy = copy(&mut source, &target, SHARD);
+    let copy = copy(&mut source, &mut target, SHARD);
     target.store.start_log(SHARD, at(0, 0));
     target.store.install(SHARD, copy);
     assert!(!target.store.state(SHARD).log_only && home.files("table").is_empty());
@@ -53,7 +56,7 @@ fn a_stand_in_becomes_full_once_it_has_applied_a_long_backlog() {
     target.write(SHARD, 101..=20_000);
     assert!(target.store.export(SHARD, 0).is_err());
 
-    let copy = copy(&mut source, &target, SHARD);
+    let copy = copy(&mut source, &mut target, SHARD);
     target.store.install(SHARD, copy);
     assert!(target.store.state(SHARD).log_only);
     target.write(SHARD, 20_001..=20_010);
@@ -75,7 +78,7 @@ fn the_largest_key_and_value_survive_a_flush_a_copy_and_a_restart() {
     source.store.commit(SHARD, 1);
     source.until(|store| store.state(SHARD).log.base.index == 1);
     source.store.commit(SHARD, 2);
-    let copy = copy(&mut source, &target, SHARD);
+    let copy = copy(&mut source, &mut target, SHARD);
     target.store.install(SHARD, copy);
     target.sync();
     drop(target);
@@ -84,21 +87,142 @@ fn the_largest_key_and_value_survive_a_flush_a_copy_and_a_restart() {
     assert!(target.store.get(SHARD, b"in memory").unwrap() == Some(value));
 }
 
+/// Lets this many bytes through.
+struct CutAfter(usize);
+
+impl Admission for CutAfter {
+    fn admit(&mut self, most: usize) -> io::Result<usize> {
+        let bytes = most.min(self.0);
+        self.0 -= bytes;
+        if bytes == 0 { Err(io::Error::other("cut")) } else { Ok(bytes) }
+    }
+}
+
+const ROOMY: Limits =
+    Limits { window_bytes: 1 << 20, segment_bytes: 64 << 10, table_bytes: 100 << 10, ..TINY };
+const ENTRIES: u64 = 6000;
+
+/// A source with everything in several tables, which it holds.
+fn flushed_source(home: &Home) -> Running {
+    let mut source = home.open(ROOMY);
+    source.write(SHARD, 1..=ENTRIES);
+    source.store.hold_files(SHARD, true);
+    flush(&mut source, ENTRIES);
+    source
+}
+
+fn flush(source: &mut Running, min_index: u64) {
+    while !source.store.flush_for_copy(FilesWanted { shard: SHARD, min_index, most_row_bytes: 0 }) {
+        source.sync();
+    }
+    source.sync();
+}
+
+/// Also returns the bytes that crossed.
+fn attempt(source: &mut Running, target: &mut Running, bytes: usize) -> (Result<DiskCopy, CopyFailure>, u64) {
+    let before = target.store.copied_bytes();
+    let export = source.store.export(SHARD, 0).unwrap();
+    let (_, received) = transfer(export, target.store.import(SHARD), CutAfter(bytes));
+    (received, target.store.copied_bytes() - before)
+}
+
 #[test]
-fn a_cancelled_or_dropped_copy_leaves_nothing_and_blames_nobody() {
+fn a_copy_that_is_cut_again_and_again_goes_on_through_restarts_of_both_ends() {
+    let (source_home, home) = (Home::in_memory(), Home::new());
+    let mut source = flushed_source(&source_home);
+    let size = source.store.usage(SHARD).bytes;
+    // Less than a table, in whole blocks.
+    let (step, mut moved) = (40 << 10, 0);
+    let (copy, mut target) = loop {
+        let mut target = home.open(ROOMY);
+        assert!(target.store.copy_progress(SHARD).held_bytes >= moved * 9 / 10);
+        let (received, bytes) = attempt(&mut source, &mut target, step);
+        moved += bytes;
+        assert!(moved <= size * 11 / 10, "{moved} bytes have moved for a shard of {size}");
+        if let Ok(copy) = received {
+            break (copy, target);
+        }
+        drop(source);
+        source = source_home.open(ROOMY);
+        source.store.hold_files(SHARD, true);
+    };
+    target.store.install(SHARD, copy);
+    target.store.drop_partial_copy(SHARD);
+    target.eventually(|| home.files("part").is_empty());
+    target.sync();
+    drop(target);
+    home.open(ROOMY).assert_holds(SHARD, 1..=ENTRIES);
+}
+
+#[test]
+fn a_source_that_is_written_to_keeps_the_files_that_it_offered_until_it_is_released() {
+    let (source_home, home) = (Home::in_memory(), Home::in_memory());
+    let (mut source, mut target) = (flushed_source(&source_home), home.open(ROOMY));
+    let (first, size) = attempt(&mut source, &mut target, usize::MAX);
+    drop(first.unwrap());
+    let offered = source_home.files("table");
+    source.store.hold_log(SHARD, false);
+    let mut index = ENTRIES;
+    let mut delete_a_tenth = |source: &mut Running, tenth: u64| {
+        for key in tenth * ENTRIES / 10 + 1..=(tenth + 1) * ENTRIES / 10 {
+            index += 1;
+            source.store.append(SHARD, &[put(at(1, index), format!("key {key}"), None)]);
+        }
+        source.sync();
+        source.store.commit(SHARD, index);
+        flush(source, index);
+    };
+    source.store.keep_compact([SHARD].into());
+    (0..9).for_each(|tenth| delete_a_tenth(&mut source, tenth));
+
+    let (second, bytes) = attempt(&mut source, &mut target, usize::MAX);
+    assert!(
+        bytes < size / 2 && target.store.copy_progress(SHARD).held_bytes >= size + bytes,
+        "{bytes} of {size}"
+    );
+    target.store.install(SHARD, second.unwrap());
+    assert_eq!(target.store.get(SHARD, b"key 1"), Ok(None));
+    target.assert_holds(SHARD, ENTRIES * 9 / 10 + 1..=ENTRIES);
+
+    source.store.hold_files(SHARD, false);
+    source.eventually(|| offered.iter().all(|table| !table.exists()));
+}
+
+#[test]
+fn kept_files_that_the_disk_has_spoilt_are_fetched_again_and_the_source_is_not_blamed() {
+    let source_home = Home::in_memory();
+    let mut source = flushed_source(&source_home);
+    let size = source.store.usage(SHARD).bytes;
+    let home = Home::new();
+    assert!(attempt(&mut source, &mut home.open(ROOMY), size as usize * 2 / 3).0.is_err());
+    let (image, parts) = (home.image(), home.files("part"));
+    assert!(parts.len() > 1);
+    for part in parts {
+        home.restore(&image);
+        home.lose_mark();
+        flip_bit(&part, 10, 0);
+        let mut target = home.open(ROOMY);
+        let failure = attempt(&mut source, &mut target, usize::MAX).0.err().unwrap();
+        assert!(failure.cause.contains("fails its checksum"), "{failure}");
+        let copy = attempt(&mut source, &mut target, usize::MAX).0.unwrap();
+        assert!(target.store.copied_bytes() < size);
+        target.store.install(SHARD, copy);
+        target.assert_holds(SHARD, 1..=ENTRIES);
+        assert_eq!(source.store.maintain(), []);
+    }
+}
+
+#[test]
+fn a_copy_that_is_given_up_leaves_nothing_and_blames_nobody() {
     let (source_home, home) = (Home::new(), Home::new());
     let (mut source, mut target) = (source_home.open(TINY), home.open(TINY));
     source.write(SHARD, 1..=400);
-    let mut received = 0;
-    let cancel = |bytes| {
-        received += bytes;
-        if received > 15_000 { Err(io::Error::other("cancelled")) } else { Ok(()) }
-    };
-    let (_, cancelled) = transfer(source.store.export(SHARD, 0).unwrap(), target.store.import(SHARD), cancel);
-    assert_eq!(cancelled.err().unwrap().to_string(), "cancelled");
-    drop(copy(&mut source, &target, SHARD));
-    target.eventually(|| home.files("table").is_empty());
-    assert_eq!(source.store.maintain(), []);
+    let failure = attempt(&mut source, &mut target, 15_000).0.err().unwrap();
+    assert_eq!((failure.end, failure.cause.as_str()), (End::Source, "cut"));
+    drop(copy(&mut source, &mut target, SHARD));
+    target.store.drop_partial_copy(SHARD);
+    target.eventually(|| home.files("part").is_empty() && home.files("table").is_empty());
+    assert_eq!((source.store.maintain(), target.store.partial_copies()), (vec![], vec![]));
 }
 
 #[test]
@@ -107,17 +231,23 @@ fn a_stream_that_is_cut_or_altered_is_refused() {
     let (mut source, mut target) = (source_home.open(TINY), home.open(TINY));
     source.write(SHARD, 1..=205);
     let (mut sending, mut recording) = socket_pair();
-    recording.write_all(&[1; 64]).unwrap();
+    recording.write_all(&all_is_wanted()).unwrap();
     source.store.export(SHARD, 0).unwrap().send(&mut sending).unwrap();
     sending.shutdown(std::net::Shutdown::Write).unwrap();
     let mut stream = Vec::new();
     recording.read_to_end(&mut stream).unwrap();
 
-    let receive = |bytes: &[u8]| {
+    let mut receive = |bytes: &[u8]| {
         let (mut sending, mut receiving) = socket_pair();
         sending.write_all(bytes).unwrap();
         sending.shutdown(std::net::Shutdown::Write).unwrap();
-        target.store.import(SHARD).receive(&mut receiving, |_| Ok(())).is_ok()
+        let is_taken = target.store.import(SHARD).receive(&mut receiving, &mut Unlimited).is_ok();
+        // The recording is of a source that was asked for everything.
+        target.store.drop_partial_copy(SHARD);
+        while !home.files("part").is_empty() {
+            std::thread::yield_now();
+        }
+        is_taken
     };
     assert!(receive(&stream));
     let mut rng = StdRng::seed_from_u64(1);

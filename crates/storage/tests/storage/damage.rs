@@ -6,6 +6,7 @@ use std::time::Duration;
 use ebb_protocol::DiskId;
 use ebb_protocol::store::Store;
 use ebb_storage::Limits;
+use ebb_storage::Unlimited;
 
 use crate::support::{Home, Image, Running, SHARD, TINY, at, flip_bit, numbered, transfer};
 
@@ -146,7 +147,7 @@ fn a_flipped_bit_anywhere_in_a_table_is_never_served() {
         if read.is_ok() {
             // No read needs this byte, but it is still not passed on.
             let (sent, _) =
-                transfer(running.store.export(SHARD, 0).unwrap(), running.store.import(SHARD), |_| Ok(()));
+                transfer(running.store.export(SHARD, 0).unwrap(), running.store.import(SHARD), Unlimited);
             assert!(sent.is_err(), "flip at {offset} of {length}");
         }
         assert_eq!(running.store.maintain(), [SHARD]);
@@ -174,7 +175,7 @@ fn a_damaged_table_is_not_copied_and_the_source_finds_out() {
     let (mut source, mut target) = (flush_one_table(&home, TINY), target_home.open(TINY));
     flip_bit(&home.files("table")[0], 100, 0);
     let (sent, received) =
-        transfer(source.store.export(SHARD, 60).unwrap(), target.store.import(SHARD), |_| Ok(()));
+        transfer(source.store.export(SHARD, 60).unwrap(), target.store.import(SHARD), Unlimited);
     assert!(sent.unwrap_err().to_string().contains("damaged at the source"));
     assert!(received.err().unwrap().to_string().contains("fails its checksum"));
     assert_eq!(source.store.maintain(), [SHARD]);

@@ -31,7 +31,7 @@ fn losing_power_at_any_sync_loses_nothing_that_was_acknowledged() {
         }
         device.acknowledged.store(last, SeqCst);
         if last == 250 {
-            let copy = copy(&mut source, &running, STAND_IN);
+            let copy = copy(&mut source, &mut running, STAND_IN);
             running.store.install(STAND_IN, copy);
         }
     }
@@ -166,7 +166,7 @@ fn tables_made_by_short_writes_pass_their_checksums() {
     running.until(|store| store.state(SHARD).log.base.index > 0);
 
     let mut receiver = target.open(TINY);
-    let copy = copy(&mut running, &receiver, SHARD);
+    let copy = copy(&mut running, &mut receiver, SHARD);
     receiver.store.install(SHARD, copy);
     assert_eq!(receiver.store.get(SHARD, b"large").unwrap(), Some(value));
     assert_eq!(running.damaged, []);

@@ -8,10 +8,11 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use ebb_protocol::copy::CopyFailure;
 use ebb_protocol::log::{Effect, Entry, Position};
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, ClusterId, MemberId, ShardId};
-use ebb_storage::{DiskCopy, DiskStore, Export, Import, Limits, Options};
+use ebb_storage::{Admission, DiskCopy, DiskStore, Export, Import, Limits, Options, Unlimited};
 use tempfile::TempDir;
 
 pub const SHARD: ShardId = ShardId(7);
@@ -186,21 +187,26 @@ pub fn socket_pair() -> (TcpStream, TcpStream) {
     (TcpStream::connect(listener.local_addr().unwrap()).unwrap(), listener.accept().unwrap().0)
 }
 
+/// All that a receiver which has nothing says to a source of up to 64 tables.
+pub fn all_is_wanted() -> Vec<u8> {
+    [ebb_files::Seal { tag: 1u32.to_le_bytes(), seed: 1 }.encode(&vec![0u64; 64]), vec![1; 64]].concat()
+}
+
 pub fn transfer(
     export: Export,
     import: Import,
-    on_bytes: impl FnMut(u64) -> io::Result<()>,
-) -> (io::Result<()>, io::Result<DiskCopy>) {
+    mut admission: impl Admission,
+) -> (io::Result<()>, Result<DiskCopy, CopyFailure>) {
     let (mut sending, mut receiving) = socket_pair();
     let sender = std::thread::spawn(move || export.send(&mut sending));
-    let received = import.receive(&mut receiving, on_bytes);
+    let received = import.receive(&mut receiving, &mut admission);
     drop(receiving);
     (sender.join().unwrap(), received)
 }
 
-pub fn copy(source: &mut Running, target: &Running, shard: ShardId) -> DiskCopy {
+pub fn copy(source: &mut Running, target: &mut Running, shard: ShardId) -> DiskCopy {
     let (sent, received) =
-        transfer(source.store.export(shard, 0).unwrap(), target.store.import(shard), |_| Ok(()));
+        transfer(source.store.export(shard, 0).unwrap(), target.store.import(shard), Unlimited);
     sent.unwrap();
     received.unwrap()
 }

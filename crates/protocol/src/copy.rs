@@ -1,0 +1,80 @@
+//! A copy of a shard, as its source, its receiver and the coordinators' leader speak of it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{MemberId, ShardId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum CopyStage {
+    /// For its turn, for the primary's call, or to try again.
+    Waiting,
+    /// The source's files are crossing.
+    Shipping,
+    /// The receiver has the files, and is taking the log that follows them.
+    CatchingUp,
+    /// The primary has found the receiver full and level with the log, so the next epoch can name it.
+    Ready,
+}
+
+/// What a receiver asks of a source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FilesWanted {
+    pub shard: ShardId,
+    /// The copy must cover this entry.
+    pub min_index: u64,
+    /// Rows in the source's memory can't be resumed, so it first writes them to a file if they exceed this.
+    pub most_row_bytes: u64,
+}
+
+/// What a receiver's disk has of an unfinished copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CopyProgress {
+    /// Synced, so that no fault makes them cross again.
+    pub held_bytes: u64,
+    /// Of the files that the source last offered. 0 until this process has had an offer.
+    pub total_bytes: u64,
+    /// Rises while anything is received or checked.
+    pub work: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum End {
+    /// The link counts as the source's, since another source would use another.
+    Source,
+    Receiver,
+}
+
+/// Why an attempt to ship a copy ended early.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{cause}")]
+pub struct CopyFailure {
+    pub end: End,
+    pub cause: String,
+}
+
+impl CopyFailure {
+    pub fn at_source(cause: impl ToString) -> Self {
+        Self { end: End::Source, cause: cause.to_string() }
+    }
+
+    pub fn at_receiver(cause: impl ToString) -> Self {
+        Self { end: End::Receiver, cause: cause.to_string() }
+    }
+}
+
+/// A receiver's account of one copy. Every heartbeat has them all, so a new leader misses nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyReport {
+    pub shard: ShardId,
+    pub from: MemberId,
+    pub stage: CopyStage,
+    pub held_bytes: u64,
+    /// 0 if it isn't known yet.
+    pub total_bytes: u64,
+    /// Since it last got any further.
+    pub idle: Duration,
+    /// The latest attempt that failed in that time, and how many did.
+    pub failure: Option<(CopyFailure, u32)>,
+}

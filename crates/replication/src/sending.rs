@@ -1,0 +1,53 @@
+//! The sending end of a shard's copies. A source serves those that the map orders of it, and keeps its files as they
+//! are meanwhile, so that a receiver that comes back finds them again.
+
+use std::time::Duration;
+
+use ebb_protocol::MemberId;
+use ebb_protocol::copy::FilesWanted;
+use ebb_protocol::map::{CopyOrder, ShardRecord};
+use ebb_protocol::store::Store;
+
+use crate::local::{CopyStream, Local, Output};
+
+/// A request may overtake the order for it, or the commit that it is to cover, or have to wait for a flush.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// What a source does about a request for files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Send,
+    /// Ask again in a moment.
+    Wait,
+    Refuse(&'static str),
+}
+
+pub(crate) fn follow_orders<S: Store, R>(local: &mut Local<S, R>, old: &ShardRecord, new: &ShardRecord) {
+    let me = local.me;
+    let ended = old.copies.iter().filter(|order| order.from == me && !new.copies.contains(order));
+    local.outputs.extend(ended.map(|order| Output::CancelCopy(CopyStream::Outgoing(new.id, order.to))));
+    local.store.hold_files(new.id, new.copies.iter().any(|order| order.from == me));
+}
+
+pub(crate) fn consider<S: Store, R>(
+    local: &mut Local<S, R>,
+    record: &ShardRecord,
+    to: MemberId,
+    wanted: FilesWanted,
+    waited: Duration,
+) -> Verdict {
+    let is_patient = waited < PATIENCE;
+    let wait_or_refuse = |why| if is_patient { Verdict::Wait } else { Verdict::Refuse(why) };
+    let state = local.store.state(wanted.shard);
+    if !record.copies.contains(&CopyOrder { to, from: local.me }) {
+        wait_or_refuse("the source has no order for this copy")
+    } else if state.log_only {
+        wait_or_refuse("the source has lost its files")
+    } else if state.committed < wanted.min_index {
+        wait_or_refuse("the source is behind the primary")
+    } else if is_patient && !local.store.flush_for_copy(wanted) {
+        Verdict::Wait
+    } else {
+        Verdict::Send
+    }
+}

@@ -1,0 +1,378 @@
+//! The receiving end of a copy's stream. It asks only for what its parts lack, and keeps whatever arrives.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use ebb_protocol::ShardId;
+use ebb_protocol::copy::{CopyFailure, End};
+use ebb_protocol::log::Position;
+use ebb_protocol::slots::{MAX_KEY_BYTES, rank_of};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use super::copy::{FAILED_CHECKSUM, Offer, Opening, RowChunk, SOUND, joins_two_machines, row_bytes};
+use super::direct::{self, Appender, BLOCK_BYTES};
+use super::governor::{GOVERNOR, Purpose};
+use super::parts::{PartialCopy, Parts};
+use super::sealed;
+use super::table::{Shelf, Table, TableMeta, TableWriter};
+use super::tree::Run;
+use super::volume::WRITE_BEHIND_BYTES;
+use crate::memtable::Row;
+
+/// What has arrived is synced this often, or once it fills this many files.
+const SYNC_INTERVAL: Duration = Duration::from_millis(500);
+const FILES_IN_A_SYNC: usize = 8;
+/// Of a table from another machine, only this much is cached: its index and filter, or all of a small table,
+/// whose rows are the newest. New pages for the rest would cost more processor time than the copy itself.
+/// On one machine the source frees as many pages, and later reads would crowd the disk that all share.
+const CACHED_END_BYTES: u64 = 2 << 20;
+
+type Result<T> = std::result::Result<T, CopyFailure>;
+
+fn at_source(error: io::Error) -> CopyFailure {
+    match error.kind() {
+        io::ErrorKind::UnexpectedEof => CopyFailure::at_source("the source closed the connection"),
+        _ => CopyFailure::at_source(error),
+    }
+}
+
+fn here(error: io::Error) -> CopyFailure {
+    CopyFailure::at_receiver(error)
+}
+
+/// A shard's files, received whole, checked and synced, but not in use yet.
+pub struct DiskCopy {
+    pub(super) shard: ShardId,
+    pub(super) position: Position,
+    pub(super) runs: Vec<Run>,
+}
+
+impl DiskCopy {
+    pub fn bytes(&self) -> u64 {
+        self.runs.iter().map(|run| run.bytes).sum()
+    }
+}
+
+pub struct Import {
+    pub(super) shard: ShardId,
+    pub(super) shelf: Arc<Shelf>,
+    pub(super) partial: Arc<PartialCopy>,
+}
+
+/// What an incoming copy may take. An error ends the attempt.
+pub trait Admission {
+    /// Called once, with the bytes that are still to come.
+    fn reserve(&mut self, _bytes: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// How many of `most` bytes may be read now, at least one. It paces the copy by sleeping.
+    fn admit(&mut self, most: usize) -> io::Result<usize> {
+        Ok(most)
+    }
+}
+
+pub struct Unlimited;
+
+impl Admission for Unlimited {}
+
+impl Import {
+    /// Blocks until the copy is durable.
+    pub fn receive(self, stream: &mut TcpStream, admission: &mut dyn Admission) -> Result<DiskCopy> {
+        Purpose::Copy.adopt();
+        stream.set_nodelay(true).map_err(at_source)?;
+        let offer = self.read_offer(stream)?;
+        let tables: Vec<TableMeta> = offer.runs.iter().rev().flat_map(|run| run.tables.clone()).collect();
+        let mut parts = self.partial.lock();
+        if !self.partial.is_wanted() {
+            return Err(CopyFailure::at_receiver("cancelled"));
+        }
+        let held = self.take_stock(&mut parts, &tables);
+        let missing = tables.iter().zip(&held).map(|(table, held)| table.bytes - held);
+        admission.reserve(missing.fold(offer.row_bytes, u64::saturating_add)).map_err(here)?;
+        stream.write_all(&sealed::encode(&held)).map_err(at_source)?;
+
+        let is_unchecked = |table: &TableMeta| {
+            !parts.sound.contains(&table.checksum) && self.partial.length(table.checksum) == table.bytes
+        };
+        let unchecked: Vec<TableMeta> = tables.iter().copied().filter(is_unchecked).collect();
+        let mut attempt = Attempt {
+            import: &self,
+            parts: &mut parts,
+            stream,
+            admission,
+            unsynced: Vec::new(),
+            synced_at: Instant::now(),
+        };
+        let newest = attempt.run(tables.iter().zip(held), &unchecked);
+        self.count_held(&parts);
+        self.assemble(offer, newest?).map_err(|error| {
+            parts.sound.clear();
+            here(error)
+        })
+    }
+
+    fn read_offer(&self, stream: &mut TcpStream) -> Result<Offer> {
+        let offer = sealed::read::<Opening>(stream).map_err(at_source)?.map_err(CopyFailure::at_source)?;
+        if offer.shard != self.shard {
+            let (asked, sent) = (self.shard, offer.shard);
+            return Err(CopyFailure::at_source(format!(
+                "asked for shard {asked}, and was sent shard {sent}"
+            )));
+        }
+        super::sense::check_copy(offer.position, offer.shadow, &offer.runs).map_err(at_source)?;
+        Ok(offer)
+    }
+
+    /// Gives up the parts that weren't offered, and returns how much of each table needn't be sent.
+    fn take_stock(&self, parts: &mut Parts, tables: &[TableMeta]) -> Vec<u64> {
+        let partial = &self.partial;
+        let fitting = tables.iter().filter(|table| partial.length(table.checksum) <= table.bytes);
+        partial.keep_only(parts, &fitting.map(|table| table.checksum).collect());
+        self.count_held(parts);
+        partial.total_bytes.store(tables.iter().map(|it| it.bytes).fold(0, u64::saturating_add), Relaxed);
+        let mut seen = BTreeSet::new();
+        let held = |table: &TableMeta| match partial.length(table.checksum) {
+            _ if !seen.insert(table.checksum) => table.bytes,
+            length if length == table.bytes => length,
+            length => length.min(table.bytes) / BLOCK_BYTES as u64 * BLOCK_BYTES as u64,
+        };
+        tables.iter().map(held).collect()
+    }
+
+    fn count_held(&self, parts: &Parts) {
+        let held = parts.present.iter().map(|checksum| self.partial.length(*checksum)).sum();
+        self.partial.held_bytes.store(held, Relaxed);
+    }
+
+    /// Hashes a part as the device has it. After a failed sync, the kernel's cache holds bytes that the device doesn't.
+    fn hash_stored(&self, checksum: u128) -> io::Result<Xxh3Default> {
+        let file = File::open(self.partial.path(checksum))?;
+        file.sync_all()?;
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        direct::bypass_cache(&file);
+        let mut hasher = Xxh3Default::new();
+        direct::read(file, |piece| {
+            hasher.update(piece);
+            self.partial.work.fetch_add(1, Relaxed);
+            GOVERNOR.wait_for_turn();
+        })?;
+        Ok(hasher)
+    }
+
+    /// Says of each table whether its part is sound, until `stop` is set.
+    fn check_kept(&self, tables: &[TableMeta], stop: &AtomicBool) -> Vec<(u128, bool)> {
+        Purpose::Copy.adopt();
+        let is_sound =
+            |checksum| self.hash_stored(checksum).is_ok_and(|hasher| hasher.digest128() == checksum);
+        let checksums = tables.iter().map(|table| table.checksum).take_while(|_| !stop.load(Relaxed));
+        checksums.map(|checksum| (checksum, is_sound(checksum))).collect()
+    }
+
+    fn assemble(&self, offer: Offer, newest: TableWriter) -> io::Result<DiskCopy> {
+        let mut runs = Vec::new();
+        for run in offer.runs {
+            let link = |meta: TableMeta| {
+                let table = Table::new(&self.shelf, meta);
+                fs::hard_link(self.partial.path(meta.checksum), table.path()).map(|()| Arc::new(table))
+            };
+            runs.extend(Run::new(run.tables.into_iter().map(link).collect::<io::Result<_>>()?, run.shadow));
+        }
+        match Run::new(newest.finish()?, offer.shadow) {
+            Some(newest) => runs.insert(0, newest),
+            None if runs.is_empty() => {}
+            None => self.shelf.volume.sync_folder()?,
+        }
+        for table in runs.iter().flat_map(|run| &run.tables) {
+            table.open().map_err(|bad| sealed::invalid(bad.cause))?;
+        }
+        Ok(DiskCopy { shard: self.shard, position: offer.position, runs })
+    }
+}
+
+struct Attempt<'a> {
+    import: &'a Import,
+    parts: &'a mut Parts,
+    stream: &'a mut TcpStream,
+    admission: &'a mut dyn Admission,
+    /// Whole parts that have passed their checksum.
+    unsynced: Vec<(u128, File)>,
+    synced_at: Instant,
+}
+
+impl Attempt<'_> {
+    /// Takes what is missing, and meanwhile checks what an earlier process left. Returns the rows.
+    fn run<'t>(
+        &mut self,
+        tables: impl Iterator<Item = (&'t TableMeta, u64)>,
+        unchecked: &[TableMeta],
+    ) -> Result<TableWriter> {
+        let (import, stop) = (self.import, AtomicBool::new(false));
+        std::thread::scope(|scope| {
+            let check =
+                || std::thread::Builder::new().spawn_scoped(scope, || import.check_kept(unchecked, &stop));
+            let checker = (!unchecked.is_empty()).then(check).transpose().map_err(here)?;
+            let received = self.receive_rows().and_then(|rows| {
+                let mut missing = tables.filter(|(table, held)| *held < table.bytes);
+                missing.try_for_each(|(table, held)| self.receive_table(table, held)).map(|()| rows)
+            });
+            let synced = self.sync(None);
+            stop.store(received.is_err(), Relaxed);
+            let mut checked = Ok(());
+            for (checksum, is_sound) in
+                checker.into_iter().flat_map(|it| it.join().expect("a check doesn't panic"))
+            {
+                if is_sound {
+                    self.parts.sound.insert(checksum);
+                } else {
+                    import.partial.discard(self.parts, checksum);
+                    checked = Err(CopyFailure::at_receiver("a file that was kept fails its checksum"));
+                }
+            }
+            received.and_then(|rows| synced.and(checked).map(|()| rows))
+        })
+    }
+
+    fn count(&self, bytes: usize) {
+        self.import.partial.received_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    fn admit(&mut self, most: usize) -> Result<usize> {
+        let admitted = self.admission.admit(most).map_err(at_source)?;
+        self.import.partial.work.fetch_add(1, Relaxed);
+        Ok(admitted.clamp(1, most))
+    }
+
+    fn receive_rows(&mut self) -> Result<TableWriter> {
+        let mut writer = TableWriter::new(&self.import.shelf);
+        let mut last = None;
+        loop {
+            let chunk: RowChunk = sealed::read(self.stream).map_err(at_source)?;
+            if chunk.is_empty() {
+                return Ok(writer);
+            }
+            let mut unpaid: usize = chunk.iter().map(|(key, value)| row_bytes(key, value)).sum();
+            while unpaid > 0 {
+                let paid = self.admit(unpaid)?;
+                self.count(paid);
+                unpaid -= paid;
+            }
+            for (key, value) in chunk {
+                let rank = rank_of(&key);
+                let place = Some((rank, key.clone()));
+                if key.len() > MAX_KEY_BYTES || place <= last {
+                    return Err(CopyFailure::at_source(
+                        "rows arrived out of order, or with a key that is too long",
+                    ));
+                }
+                last = place;
+                writer.push(Row { rank, key, value }).map_err(here)?;
+            }
+        }
+    }
+
+    /// A part is given up if its own disk fails, or its checksum. It is kept if only the stream does.
+    fn receive_table(&mut self, table: &TableMeta, held: u64) -> Result<()> {
+        self.parts.sound.remove(&table.checksum);
+        self.parts.present.insert(table.checksum);
+        let written = self.write_part(table, held);
+        let is_spoilt = match &written {
+            Ok((_, checksum)) => *checksum != table.checksum,
+            Err(failure) => failure.end == End::Receiver,
+        };
+        if is_spoilt {
+            self.import.partial.discard(self.parts, table.checksum);
+        }
+        let (file, _) = written?;
+        if is_spoilt {
+            self.stream.write_all(&[FAILED_CHECKSUM]).map_err(at_source)?;
+            return Err(CopyFailure::at_source("a table of the copy fails its checksum"));
+        }
+        self.unsynced.push((table.checksum, file));
+        self.stream.write_all(&[SOUND]).map_err(at_source)?;
+        if self.unsynced.len() == FILES_IN_A_SYNC { self.sync(None) } else { Ok(()) }
+    }
+
+    /// Returns the file, which isn't synced to its end, and its checksum.
+    fn write_part(&mut self, table: &TableMeta, held: u64) -> Result<(File, u128)> {
+        let path = self.import.partial.path(table.checksum);
+        let mut file = File::options().write(true).create(true).truncate(false).open(path).map_err(here)?;
+        if file.metadata().map_err(here)?.len() != held {
+            file.set_len(held).map_err(here)?;
+        }
+        let mut hasher = Xxh3Default::new();
+        if held > 0 {
+            hasher = self.import.hash_stored(table.checksum).map_err(here)?;
+            file.seek(io::SeekFrom::Start(held)).map_err(here)?;
+        }
+        let is_remote = joins_two_machines(self.stream).map_err(at_source)?;
+        let mut left = table.bytes - held;
+        let mut appender =
+            Appender::new(&file, left, if is_remote { CACHED_END_BYTES } else { u64::MAX }).map_err(here)?;
+        while left > 0 {
+            let space = appender.space();
+            let most = left.min(space.len() as u64).min(WRITE_BEHIND_BYTES) as usize;
+            let piece = match self.read_piece(&mut space[..most]) {
+                Ok(piece) => piece,
+                Err(failure) => {
+                    appender.flush().map_err(here)?;
+                    return self.sync(Some(&file)).and(Err(failure));
+                }
+            };
+            hasher.update(&space[..piece]);
+            appender.advance(piece).map_err(here)?;
+            left -= piece as u64;
+            if self.synced_at.elapsed() >= SYNC_INTERVAL {
+                appender.flush().map_err(here)?;
+                self.sync(Some(&file))?;
+            }
+        }
+        appender.flush().map_err(here)?;
+        Ok((file, hasher.digest128()))
+    }
+
+    fn read_piece(&mut self, space: &mut [u8]) -> Result<usize> {
+        let piece = self.admit(space.len())?;
+        self.stream.read_exact(&mut space[..piece]).map_err(at_source)?;
+        self.count(piece);
+        Ok(piece)
+    }
+
+    /// Parts whose sync fails are given up, since a later one might succeed without writing them.
+    fn sync(&mut self, unfinished: Option<&File>) -> Result<()> {
+        let whole = std::mem::take(&mut self.unsynced);
+        let files: Vec<&File> = whole.iter().map(|(_, file)| file).chain(unfinished).collect();
+        let mut synced = sync_together(&files);
+        // The end of a copy syncs the folder anyway.
+        if unfinished.is_some() {
+            synced = synced.and_then(|()| self.import.shelf.volume.sync_folder());
+        }
+        for (checksum, _) in whole {
+            match synced {
+                Ok(()) => drop(self.parts.sound.insert(checksum)),
+                Err(_) => self.import.partial.discard(self.parts, checksum),
+            }
+        }
+        self.import.count_held(self.parts);
+        self.import.partial.work.fetch_add(1, Relaxed);
+        self.synced_at = Instant::now();
+        synced.map_err(here)
+    }
+}
+
+/// Syncs that wait together share the device's flushes, which are most of their time.
+fn sync_together(files: &[&File]) -> io::Result<()> {
+    let Some((first, others)) = files.split_first() else { return Ok(()) };
+    std::thread::scope(|scope| {
+        let start = |file| std::thread::Builder::new().spawn_scoped(scope, move || File::sync_all(file));
+        let others = others.iter().copied().map(start).collect::<io::Result<Vec<_>>>()?;
+        first.sync_all()?;
+        others.into_iter().try_for_each(|sync| sync.join().expect("a sync doesn't panic"))
+    })
+}
