@@ -190,12 +190,7 @@ impl Director {
     fn on_heartbeat(&mut self, map: &ClusterMap, member: MemberId, heartbeat: Heartbeat) {
         self.health.note_heartbeat(self.now, &self.roster, member, heartbeat.waits);
         let Some(presence) = self.roster.get_mut(member) else { return };
-        let disk = ebb_protocol::capacity::DiskSpace {
-            id: member.0,
-            free: heartbeat.disk_free_bytes,
-            ..Default::default()
-        };
-        self.copies.changed |= presence.disk.replace(disk).is_none();
+        self.copies.changed |= presence.disk.replace(heartbeat.disk).is_none();
         let Some(session) = &mut presence.session else { return };
         let copied = heartbeat.copied_bytes.saturating_sub(session.copied_bytes);
         session.copied_bytes = heartbeat.copied_bytes;

@@ -57,8 +57,8 @@ impl Rooms {
         purpose.limit().of(volume_size).max(if purpose == Purpose::Repair { self.fullest } else { 0 })
     }
 
-    fn refuse(&mut self, cause: Cause, member: MemberId, shard: ShardId) {
-        self.shards.insert(shard, Room::None);
+    fn refuse(&mut self, cause: Cause, member: MemberId, (shard, room): (ShardId, Room)) {
+        self.shards.entry(shard).and_modify(|worst| *worst = room.max(*worst)).or_insert(room);
         let (members, shards) = self.refusals.entry(cause).or_default();
         members.insert(member);
         shards.insert(shard);
@@ -67,18 +67,18 @@ impl Rooms {
 
 /// The shards whose writes a volume refuses. An outsized shard counts by half against the others, so that one full
 /// hash tag doesn't stop them.
-fn refused_by_volume(sizes: &[(ShardId, u64)], volume_size: u64) -> impl Iterator<Item = ShardId> {
+fn refused_by_volume(sizes: &[(ShardId, u64)], volume_size: u64) -> impl Iterator<Item = (ShardId, Room)> {
     let (total, others) = (sizes.iter().map(|(_, bytes)| bytes).sum::<u64>(), sizes.len().max(2) as u64 - 1);
     let is_outsized =
         move |bytes: u64| bytes > volume_size / 4 && bytes > (total - bytes) / others * OUTSIZED_RATIO;
     let outsized: u64 = sizes.iter().map(|(_, bytes)| *bytes).filter(|bytes| is_outsized(*bytes)).sum();
-    let counted = move |bytes| {
-        if is_outsized(bytes) { total } else { total - outsized + outsized.min(volume_size) / 2 }
-    };
-    sizes
-        .iter()
-        .filter(move |(_, bytes)| counted(*bytes) >= Limit::Write.of(volume_size))
-        .map(|(shard, _)| *shard)
+    let is_full = move |bytes| bytes >= Limit::Write.of(volume_size);
+    sizes.iter().filter_map(move |&(shard, bytes)| {
+        match is_full(total - outsized + outsized.min(volume_size) / 2) {
+            true => Some((shard, Room::None)),
+            false => (is_full(total) && is_outsized(bytes)).then_some((shard, Room::Outsized)),
+        }
+    })
 }
 
 impl Director {
@@ -126,11 +126,11 @@ impl Director {
         for shard in shards.iter().copied().filter(takes_writes) {
             rooms.shards.entry(shard).or_insert(Room::Little);
             if !can_fail_over && disk.is_some_and(|disk| disk.refuses_writes_to(self.known(shard).bytes)) {
-                rooms.refuse(Cause::Disk, id, shard);
+                rooms.refuse(Cause::Disk, id, (shard, Room::None));
             }
         }
-        for shard in refused_by_volume(&sizes, volume_size).filter(takes_writes) {
-            rooms.refuse(Cause::Volume, id, shard);
+        for refused in refused_by_volume(&sizes, volume_size).filter(|(shard, _)| takes_writes(shard)) {
+            rooms.refuse(Cause::Volume, id, refused);
         }
     }
 

@@ -60,6 +60,9 @@ fn obey(member: &Member, order: Order, allowance: &mut Allowance) {
         update.peers.iter().for_each(|peer| member.peers.notice(peer));
         member.topology.note_led_here(&update.led_here);
     }
+    if let Order::VolumeSize(bytes) = order {
+        member.space.set_volume_size(bytes);
+    }
     let is_pace = matches!(order, Order::Pace { .. });
     member.feed().obey(order);
     if is_pace {
@@ -75,5 +78,5 @@ fn heartbeat(member: &Member, meter: &mut LoadMeter) -> Report {
     let disk =
         member.space.measure(store.shards().into_iter().map(|shard| (shard, store.usage(shard).bytes)));
     let (load, copied_bytes) = (meter.take(store.throttle()), member.copies.received_bytes());
-    core.heartbeat(Measured { disk_free_bytes: disk.free, copied_bytes, load })
+    core.heartbeat(Measured { disk, copied_bytes, load })
 }

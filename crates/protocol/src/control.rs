@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::capacity::DiskSpace;
 use crate::log::Position;
 use crate::map::{Activation, MapUpdate};
 use crate::waits::{Sidelined, Waits};
@@ -66,8 +67,8 @@ pub struct Holding {
 pub struct Heartbeat {
     /// Replicas whose size changed noticeably since the session last heard of them.
     pub sizes: Vec<ReplicaSize>,
-    /// Free space on the volume's file system.
-    pub disk_free_bytes: u64,
+    /// The volume's file system.
+    pub disk: DiskSpace,
     /// Bytes received in shard copies since this boot.
     pub copied_bytes: u64,
     /// Since this boot.
@@ -186,6 +187,8 @@ pub enum Order {
 pub enum Room {
     /// Its replicas give back the space of overwritten and deleted values promptly.
     Little,
-    /// They do, and its primary refuses writes that may add data.
+    /// They do, and its primary refuses the slots that go on growing. One of them has filled it.
+    Outsized,
+    /// They do, and its primary refuses all writes that may add data.
     None,
 }

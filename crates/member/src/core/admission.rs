@@ -4,7 +4,7 @@
 //! too many answers to send. Then it waits, and so do its link's later requests on that slot. Other slots pass it,
 //! since one link carries many clients.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use ebb_gateway::wire::{Answer, CopyId, Forward, Verdict};
 use ebb_protocol::operation::Outcome;
@@ -14,6 +14,7 @@ use ebb_replication::{Node, Ticket};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use super::room::Rooms;
 use super::{Command, Forwarded, MemberStore, RequestMeter};
 
 /// Past this many bytes of started requests in all, each shard gets only a small share, so that one that is stalled
@@ -33,8 +34,7 @@ const STARTS_IN_A_BATCH: usize = 1024;
 pub type LinkId = u64;
 
 pub(super) struct Admission<C> {
-    /// Shards that take no more data.
-    pub without_room: BTreeSet<ShardId>,
+    pub rooms: Rooms,
     pub answers: Vec<(LinkId, Answer)>,
     pub meter: RequestMeter,
     started: Slab<Started>,
@@ -70,11 +70,10 @@ struct Started {
 
 impl<C> Default for Admission<C> {
     fn default() -> Self {
-        let (without_room, answers, meter, started, started_bytes_of, links, lines, turns) =
-            Default::default();
+        let (rooms, answers, meter, started, started_bytes_of, links, lines, turns) = Default::default();
         let (started_bytes, starts_left) = (0, STARTS_IN_A_BATCH);
         Self {
-            without_room,
+            rooms,
             answers,
             meter,
             started,
@@ -188,9 +187,10 @@ impl<C: Command> Admission<C> {
         let (bytes, arrived) = (request.bytes(), request.arrived);
         let Forward { id, stamp, operation: command } = request.forward;
         let shard = node.routing().shard_of(stamp.slot);
-        let lacks_room = shard
-            .is_some_and(|shard| self.without_room.contains(&shard) && node.may_serve(shard))
-            && command.as_ref().is_some_and(C::may_add_data);
+        let adding = command.as_ref().filter(|command| command.may_add_data());
+        let lacks_room = shard.zip(adding).is_some_and(|(shard, command)| {
+            self.rooms.refuses(shard, stamp.slot, command.bytes()) && node.may_serve(shard)
+        });
         // A full disk shouldn't have to log each refusal.
         if lacks_room && stamp.turn.is_none_or(|turn| !turn.is_repeat) {
             self.meter.note(&Outcome::NoRoom, Some(true), Time::ZERO);

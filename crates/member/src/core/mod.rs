@@ -11,6 +11,7 @@
 mod admission;
 mod forwarded;
 mod meter;
+mod room;
 mod ticker;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use std::net::SocketAddr;
 use std::ops::{Deref, DerefMut};
 
 use ebb_gateway::wire::{Answer, CopyId, Forward};
+use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::control::{Heartbeat, Order, Registration, ReplicaSize, Report, Room};
 use ebb_protocol::store::Store;
 use ebb_protocol::waits::Load;
@@ -67,7 +69,7 @@ pub struct Identity {
 
 /// What only the process can measure for a heartbeat.
 pub struct Measured {
-    pub disk_free_bytes: u64,
+    pub disk: DiskSpace,
     pub copied_bytes: u64,
     pub load: Load,
 }
@@ -112,19 +114,19 @@ impl<S: MemberStore, C: Command> Core<S, C> {
     /// The first report of a new session with the coordinators' leader.
     pub fn register(&mut self) -> Report {
         self.reported_sizes.clear();
-        self.note_room(&BTreeMap::new());
+        self.note_room(BTreeMap::new());
         let Identity { member, boot, address, config } = self.identity;
         let (disk, sidelined) = (self.node.store().disk_id(), self.node.sidelined());
         let holdings = self.node.open_session();
         Report::Register(Registration { member, boot, disk, address, config, holdings, sidelined })
     }
 
-    pub fn heartbeat(&mut self, Measured { disk_free_bytes, copied_bytes, load }: Measured) -> Report {
+    pub fn heartbeat(&mut self, Measured { disk, copied_bytes, load }: Measured) -> Report {
         let now = self.node.now();
         let mut waits = self.node.take_waits(now);
         waits.load = Load { bytes: waits.load.bytes + load.bytes, ..load };
         let (sizes, answered) = (self.changed_sizes(), self.admission.meter.answered());
-        Report::Heartbeat(Heartbeat { sizes, disk_free_bytes, copied_bytes, answered, waits })
+        Report::Heartbeat(Heartbeat { sizes, disk, copied_bytes, answered, waits })
     }
 
     fn changed_sizes(&mut self) -> Vec<ReplicaSize> {
@@ -154,15 +156,15 @@ impl<S: MemberStore, C: Command> Core<S, C> {
     pub fn obey(&mut self, order: Order) {
         match order {
             Order::Pace { bytes_per_second, fixed } => self.pace = Pace { bytes_per_second, fixed },
-            Order::Room(shards) => self.note_room(&shards),
+            Order::Room(shards) => self.note_room(shards),
+            Order::VolumeSize(bytes) => self.admission.rooms.volume_size = Some(bytes),
             order => self.node.order(order),
         }
     }
 
-    fn note_room(&mut self, shards: &BTreeMap<ShardId, Room>) {
-        let without_room = shards.iter().filter(|(_, room)| **room == Room::None);
-        self.admission.without_room = without_room.map(|(shard, _)| *shard).collect();
+    fn note_room(&mut self, shards: BTreeMap<ShardId, Room>) {
         self.node.store_mut().keep_compact(shards.keys().copied().collect());
+        self.admission.rooms.set(shards);
     }
 
     /// For incoming copies.

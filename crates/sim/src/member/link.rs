@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, ReplicaSize, Report};
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, MemberId, Time};
@@ -52,7 +53,7 @@ impl Process {
         };
         let heartbeat = Heartbeat {
             sizes: store.shards().into_iter().map(size).collect(),
-            disk_free_bytes: 1 << 40,
+            disk: DiskSpace { id: self.id.0.0, size: 1 << 40, free: 1 << 40, ..DiskSpace::default() },
             waits,
             copied_bytes: self.copied_bytes,
             ..Heartbeat::default()

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use ebb_director::{Action, ClusterMap, Command, Director, Event, RequestId, SessionId, Settings};
 use ebb_protocol::admin::AdminReply;
+use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::control::{
     Answered, HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, Report, ShardNews,
 };
@@ -159,7 +160,9 @@ impl Cluster {
             process.heartbeat_at = now + HEARTBEAT_INTERVAL;
             let (answered, copied_bytes) = (process.answered, process.copied_bytes);
             let waits = self.waits(id);
-            let heartbeat = Heartbeat { sizes: Vec::new(), disk_free_bytes, copied_bytes, answered, waits };
+            let disk =
+                DiskSpace { id: id.0, size: disk_free_bytes, free: disk_free_bytes, ..DiskSpace::default() };
+            let heartbeat = Heartbeat { sizes: Vec::new(), disk, copied_bytes, answered, waits };
             self.report(id, Report::Heartbeat(heartbeat));
         }
     }

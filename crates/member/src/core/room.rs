@@ -1,0 +1,38 @@
+//! Which writes are refused for lack of room.
+
+use std::collections::BTreeMap;
+
+use ebb_protocol::ShardId;
+use ebb_protocol::control::Room;
+
+/// In an outsized shard, each slot may still add one part in this many of the volume. The hash tag that filled the
+/// shard uses that up at once, and the shard's other keys hardly ever do.
+const SLOT_ALLOWANCE_PARTS: u64 = 1024;
+
+#[derive(Default)]
+pub(super) struct Rooms {
+    pub volume_size: Option<u64>,
+    shards: BTreeMap<ShardId, Room>,
+    added: BTreeMap<(ShardId, u16), u64>,
+}
+
+impl Rooms {
+    pub fn set(&mut self, shards: BTreeMap<ShardId, Room>) {
+        self.added.retain(|(shard, _), _| shards.get(shard) >= Some(&Room::Outsized));
+        self.shards = shards;
+    }
+
+    /// For a write that may add `bytes`, which are counted if it passes.
+    pub fn refuses(&mut self, shard: ShardId, slot: u16, bytes: usize) -> bool {
+        match self.shards.get(&shard) {
+            None | Some(Room::Little) => false,
+            Some(Room::None) => true,
+            Some(Room::Outsized) => {
+                let added = self.added.entry((shard, slot)).or_default();
+                let is_used_up = *added >= self.volume_size.unwrap_or(0) / SLOT_ALLOWANCE_PARTS;
+                *added += if is_used_up { 0 } else { bytes as u64 };
+                is_used_up
+            }
+        }
+    }
+}
