@@ -13,6 +13,7 @@ use std::time::Instant;
 use anyhow::{Result, bail};
 use itertools::Itertools;
 use rand::RngCore;
+use rand::seq::SliceRandom;
 use rustix::fs::OFlags;
 use tempfile::TempDir;
 
@@ -22,7 +23,8 @@ use super::workers::Workers;
 const PIECE_BYTES: u64 = 128 << 20;
 const BLOCK_BYTES: usize = 1 << 20;
 const ALIGNMENT: usize = 4096;
-const STREAMS: usize = 4;
+/// Four left the network of the machines measured a fifth idle; see journal/machines-benchmark.md.
+const STREAMS: usize = 8;
 
 /// Copies about `bytes` into each receiver at once, and returns each one's rate in bytes a second.
 pub async fn rates(
@@ -42,7 +44,10 @@ pub async fn rates(
             _ => bail!("a worker offered nothing"),
         })
         .try_collect()?;
-    let from = |number: usize| addresses.iter().copied().cycle().skip(number * each).take(each).collect();
+    // In any regular order, receivers would all ask the same few sources at once.
+    let mut order = addresses.into_iter().cycle().take(each * receivers.len()).collect_vec();
+    order.shuffle(&mut rand::rng());
+    let from = |number: usize| order[number * each..][..each].to_vec();
     let replies = workers.ask_hosts(&receivers, |number| Request::Fetch { from: from(number) }).await?;
     replies
         .into_iter()
