@@ -41,6 +41,19 @@ fn units_and_words_may_be_written_loosely() {
 }
 
 #[test]
+fn a_small_size_needs_its_unit() {
+    for (line, key) in [
+        ("volumeSize: 500", "volumeSize: 500 has no unit"),
+        ("volumeSize: 1.5", "volumeSize: 1.5 has no unit"),
+        ("drainRate: 50/s", "drainRate: 50 has no unit"),
+        ("config: {cacheSize: '512'}", "cacheSize: 512 has no unit"),
+    ] {
+        assert_rejected(document("db", &format!("  members: 9\n  {line}")), &["line 7", key, "MiB"]);
+    }
+    assert_eq!(spec("  members: 9\n  config: {cacheSize: 512B}").config.cache_size, Size(512));
+}
+
+#[test]
 fn a_size_prints_as_it_was_written_and_reads_back_exactly() {
     for text in ["64MiB", "50MB", "256GiB", "1536MiB", "4097B", "0B", "3PiB"] {
         assert_eq!(text.parse::<Size>().unwrap().to_string(), text);

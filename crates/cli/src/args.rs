@@ -115,7 +115,7 @@ pub enum Change {
         #[arg(long, value_name = "RATE")]
         drain_rate: Option<DrainRate>,
         /// Each member's capacity [default: as now]
-        #[arg(long, value_name = "SIZE")]
+        #[arg(long, value_name = "SIZE", value_parser = Size::parse_large)]
         volume_size: Option<Size>,
         #[command(flatten)]
         mode: DryRun,

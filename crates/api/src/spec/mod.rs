@@ -69,10 +69,10 @@ pub struct ClusterSpec {
     #[schemars(range(min = 1, max = MOST_SHARDS))]
     pub shards: Option<u32>,
     /// A member's capacity.
-    #[serde(default = "default_volume_size")]
+    #[serde(default = "default_volume_size", deserialize_with = "units::volume_size")]
     pub volume_size: Size,
     /// `auto`, or a cap on what each member copies in a second.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "units::drain_rate")]
     pub drain_rate: DrainRate,
     /// How long a member may stay dead before a new one takes its place.
     #[serde(default = "default_replace_after")]
@@ -90,6 +90,7 @@ pub struct Config {
     #[schemars(with = "String", extend("enum" = units::LOG_LEVELS))]
     pub log_level: LogLevel,
     /// Memory for cached table blocks.
+    #[serde(deserialize_with = "units::cache_size")]
     pub cache_size: Size,
 }
 

@@ -8,7 +8,7 @@ use jiff::SignedDuration;
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-/// A number of bytes, written `64MiB`, `50 GB` or `4096`. It prints exactly, in the largest unit that divides it.
+/// A number of bytes, written `64MiB`, `50 GB` or `4096B`. It prints exactly, in the largest unit that divides it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Size(pub u64);
 
@@ -31,6 +31,22 @@ impl FromStr for Size {
             Ok(ByteSize(bytes)) if bytes < u64::MAX => Ok(Size(bytes)),
             _ => Err(format!("{text:?} is not a size; write one such as 64MiB or 256GiB")),
         }
+    }
+}
+
+impl Size {
+    /// A number without a unit is taken as bytes only from here on. Below, it was surely meant as MiB or GiB.
+    const LEAST_WITHOUT_A_UNIT: u64 = 1_000_000;
+
+    /// Reads a size that is rarely as small as a few bytes.
+    pub fn parse_large(text: &str) -> Result<Size, String> {
+        let (size, text) = (text.parse::<Size>()?, text.trim());
+        if (1..Self::LEAST_WITHOUT_A_UNIT).contains(&size.0) && !text.ends_with(char::is_alphabetic) {
+            return Err(format!(
+                "{text} has no unit; write {text}MiB or {text}GiB, or {text}B if you mean bytes"
+            ));
+        }
+        Ok(size)
     }
 }
 
@@ -69,11 +85,12 @@ impl FromStr for DrainRate {
         if text.eq_ignore_ascii_case("auto") {
             return Ok(DrainRate::Auto);
         }
-        match text.trim_end_matches("/s").parse() {
+        let size = text.trim_end_matches("/s");
+        match size.parse() {
             Ok(Size(0)) => {
                 Err("a drain rate of 0 would never finish; use `ebb pause` to hold a drain".into())
             }
-            Ok(size) => Ok(DrainRate::PerSecond(size)),
+            Ok(_) => Size::parse_large(size).map(DrainRate::PerSecond),
             Err(_) => Err(format!("{text:?} is not a drain rate; write auto, or a size such as 50MiB")),
         }
     }
@@ -112,10 +129,22 @@ pub(super) fn log_level<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Lo
     })
 }
 
-/// Reads a string or a bare number through `FromStr`.
-struct Text<T>(std::marker::PhantomData<T>);
+pub(super) fn volume_size<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Size, D::Error> {
+    deserializer.deserialize_any(Text("volumeSize: ", Size::parse_large))
+}
 
-impl<T: FromStr<Err = String>> de::Visitor<'_> for Text<T> {
+pub(super) fn cache_size<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Size, D::Error> {
+    deserializer.deserialize_any(Text("cacheSize: ", Size::parse_large))
+}
+
+pub(super) fn drain_rate<'de, D: Deserializer<'de>>(deserializer: D) -> Result<DrainRate, D::Error> {
+    deserializer.deserialize_any(Text("drainRate: ", str::parse))
+}
+
+/// Reads a string or a bare number. It holds what an error starts with, and the parser.
+struct Text<T>(&'static str, fn(&str) -> Result<T, String>);
+
+impl<T> de::Visitor<'_> for Text<T> {
     type Value = T;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -123,10 +152,14 @@ impl<T: FromStr<Err = String>> de::Visitor<'_> for Text<T> {
     }
 
     fn visit_str<E: de::Error>(self, text: &str) -> Result<T, E> {
-        text.parse().map_err(E::custom)
+        self.1(text).map_err(|why| E::custom(format!("{}{why}", self.0)))
     }
 
     fn visit_u64<E: de::Error>(self, number: u64) -> Result<T, E> {
+        self.visit_str(&number.to_string())
+    }
+
+    fn visit_f64<E: de::Error>(self, number: f64) -> Result<T, E> {
         self.visit_str(&number.to_string())
     }
 }
@@ -141,7 +174,7 @@ macro_rules! written_as_text {
 
         impl<'de> Deserialize<'de> for $type {
             fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                deserializer.deserialize_any(Text(std::marker::PhantomData))
+                deserializer.deserialize_any(Text("", str::parse))
             }
         }
 
