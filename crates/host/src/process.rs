@@ -184,7 +184,10 @@ pub(crate) struct Found {
 
 /// This user's other Ebb processes whose role and path are `wanted`.
 pub(crate) fn find(wanted: impl Fn(Role, &Path) -> bool) -> Result<Vec<Found>> {
-    let user = rustix::process::geteuid().as_raw();
+    find_run_by(rustix::process::geteuid().as_raw(), wanted)
+}
+
+pub(crate) fn find_run_by(user: u32, wanted: impl Fn(Role, &Path) -> bool) -> Result<Vec<Found>> {
     let mut found = Vec::new();
     for entry in fs::read_dir("/proc").context("cannot list /proc")?.flatten() {
         let Some(pid) = entry.file_name().to_str().and_then(|name| name.parse().ok()) else { continue };

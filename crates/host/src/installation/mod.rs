@@ -4,13 +4,15 @@ mod connect;
 mod join;
 mod up;
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use ebb_api::Home;
+use rustix::process::geteuid;
 use tokio::time::{Instant, sleep};
 
 pub use self::connect::ConnectOptions;
@@ -57,11 +59,26 @@ impl Installation {
     pub(crate) fn processes(&self) -> Result<Vec<Found>> {
         limits::raise();
         let hosts = self.home.hosts_dir();
-        process::find(|role, path| match role {
+        let is_of_this_home = |role, path: &Path| match role {
             Role::Orchestrator | Role::Endpoint => path == self.home.root(),
             Role::Agent | Role::Operator | Role::Member => path.starts_with(&hosts),
             Role::Guard => false,
-        })
+        };
+        // Acting as another user, even root, would miss the processes and leave files that their owner can't write.
+        let owner = match hosts.metadata() {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => self.home.root().metadata(),
+            folder => folder,
+        };
+        if let Some(owner) =
+            owner.ok().map(|folder| folder.uid()).filter(|owner| *owner != geteuid().as_raw())
+            && !process::find_run_by(owner, is_of_this_home)?.is_empty()
+        {
+            let home = self.home.root().display();
+            bail!(
+                "{home} is run by another user; give the command as that user: `sudo -u '#{owner}' ebb --home {home} ...`"
+            );
+        }
+        process::find(is_of_this_home)
     }
 
     /// Makes `up` and `down` take turns.
