@@ -88,7 +88,7 @@ fn kubectl_creates_watches_shrinks_and_deletes_every_pod() {
         ("pods -l ebb/cluster=db", 7),
         ("volumes", 7),
         ("clusters", 1),
-        ("all", 16),
+        ("all", 8),
     ] {
         assert_eq!(
             kubectl
@@ -153,4 +153,43 @@ fn kubectl_meets_the_same_refusals_as_ebb() {
     kubectl.ok("apply -f db.yaml --dry-run=server");
     kubectl.ok("delete cluster db --dry-run=server");
     assert_eq!((ebb.json("get clusters"), ebb.list("get volumes").len()), (before, 5));
+}
+
+#[test]
+fn a_change_that_was_rolled_back_never_settles() {
+    let ebb = Ebb::with_three_members(4);
+    let kubectl = Kubectl::new(&ebb);
+    let apply = |size: &str| {
+        kubectl.write_spec(&format!("members: 3, coordinators: 3, config: {{cacheSize: {size}}}"));
+        kubectl.ok("apply -f db.yaml");
+    };
+    apply("100TiB");
+    kubectl.ok("wait cluster db --for condition=RolledBack --timeout 120s");
+    eventually("the old config to run", || (ebb.status("db")["converged"] == true).then_some(()));
+    kubectl.fails("wait cluster db --for condition=Settled --timeout 1s", "timed out");
+    assert!(kubectl.ok("get cluster db -o yaml").contains("was rolled back: db-"));
+    apply("48MiB");
+    kubectl.ok("wait cluster db --for condition=Settled --timeout 120s");
+
+    let watch = kubectl.follow("get clusters -w");
+    watch.prints_line_with(&["db", "Settled"]);
+    ebb.ok("chaos down b c");
+    watch.prints_line_with(&["db", "Down"]);
+}
+
+#[test]
+fn kubectl_changes_nothing_that_it_was_not_asked_to() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1,d=1");
+    let kubectl = Kubectl::new(&ebb);
+    kubectl.write_spec("members: 4, zones: {a: 1, b: 1, c: 1, d: 1}, coordinators: 3, volumeSize: 9GiB");
+    kubectl.ok("apply --server-side -f db.yaml");
+    ebb.wait("db");
+    let pods = ebb.json("get pods");
+    kubectl.ok("delete all --all -n staging");
+    assert_eq!(ebb.json("get pods"), pods);
+
+    kubectl.write_spec("members: 3, zones: {a: 1, b: 1, c: 1}");
+    kubectl.ok("apply --server-side -f db.yaml");
+    let spec = &ebb.list("get clusters")[0]["spec"];
+    assert!(spec["members"] == 3 && spec["volumeSize"] == "9GiB" && spec["coordinators"] == 3, "{spec}");
 }

@@ -35,7 +35,8 @@ fn resource(name: &str, kind: &str, short_names: &[&str], writes: &[&str]) -> Va
         "kind": kind,
         "namespaced": kind == "Pod",
         "shortNames": short_names,
-        "categories": if kind == "Node" { [].as_slice() } else { &["all"] },
+        // `kubectl delete all -n OTHER` would take anything in this category that has no namespace.
+        "categories": if kind == "Pod" { ["all"].as_slice() } else { &[] },
         "verbs": ([&READ, writes].concat()),
     })
 }

@@ -1,5 +1,6 @@
 //! Enough of the Kubernetes API for an unmodified `kubectl`.
 
+mod conditions;
 mod discovery;
 mod read;
 mod render;
@@ -38,6 +39,7 @@ pub fn routes() -> Router<App> {
     let scale = get(write::get_scale).put(write::update_scale).patch(write::update_scale);
     router
         .route("/api/v1/pods", list(Kind::Pod))
+        .route("/api/v1/namespaces/{other}/pods", get(Json(Kind::Pod.as_list(Vec::new(), 0))))
         .route(&format!("{PODS}/{{name}}/log"), get(read::log))
         .route(CLUSTERS, list(Kind::Cluster).merge(post(write::create_cluster)))
         .route(&format!("{CLUSTERS}/{{name}}"), cluster)

@@ -1,6 +1,6 @@
 //! `get`, with selectors and watches, and `logs`.
 
-use std::{convert::Infallible, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 use axum::{
     Json,
@@ -13,13 +13,17 @@ use ebb_api::{Error, LogPosition};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use super::{
-    Answer, not_found,
+    Answer, conditions, not_found,
     render::{Kind, Rendered},
 };
 use crate::{feed::View, server::App};
 
+/// How often a watch of clusters has them judged again.
+const JUDGEMENT_POLL: Duration = Duration::from_millis(500);
+const PHASE: &str = "/status/phase";
 const LOG_POLL: Duration = Duration::from_millis(200);
 
 #[derive(Deserialize, Default)]
@@ -59,10 +63,26 @@ impl Selector {
         Ok(Selector(terms.map(parse).collect::<Result<_, _>>()?))
     }
 
-    fn matches(&self, item: &Rendered) -> bool {
-        let value_at = |pointer| item.object.pointer(pointer).and_then(Value::as_str);
-        self.0.iter().all(|(pointer, equal, value)| (value_at(pointer) == Some(value)) == *equal)
+    /// Keeps the items that match, complete with their conditions.
+    async fn select<T>(&self, app: &App, mut items: Vec<(T, Rendered)>) -> Vec<(T, Rendered)> {
+        // Only clusters that may match are worth judging.
+        items.retain(|(_, item)| self.matches(item, |pointer| pointer != PHASE));
+        conditions::add(app, items.iter_mut().map(|(_, item)| item).collect()).await;
+        items.retain(|(_, item)| self.matches(item, |_| true));
+        items
     }
+
+    fn matches(&self, item: &Rendered, counts: fn(&str) -> bool) -> bool {
+        let value_at = |pointer| item.object.pointer(pointer).and_then(Value::as_str);
+        let mut terms = self.0.iter().filter(|(pointer, ..)| counts(pointer));
+        terms.all(|(pointer, equal, value)| (value_at(pointer) == Some(value)) == *equal)
+    }
+}
+
+/// Every object of the kind as this type of event, and the store's version.
+fn every(kind: Kind, app: &App, event: &'static str) -> (Vec<Event>, u64) {
+    let objects = &app.service.feed.read().objects;
+    (kind.list(objects).into_iter().map(|item| (event, item)).collect(), objects.version)
 }
 
 fn wants_table(headers: &HeaderMap) -> bool {
@@ -73,9 +93,15 @@ fn wants_table(headers: &HeaderMap) -> bool {
 }
 
 pub async fn get(kind: Kind, State(app): State<App>, Path(name): Path<String>, headers: HeaderMap) -> Answer {
-    let objects = &app.service.feed.read().objects;
-    let item = kind.get(objects, &name).ok_or_else(|| not_found(kind, &name))?;
-    Ok(Json(if wants_table(&headers) { kind.as_table(vec![item], objects.version) } else { item.object }))
+    let version = app.service.feed.read().objects.version;
+    let item = complete(&app, kind, &name).await?;
+    Ok(Json(if wants_table(&headers) { kind.as_table(vec![item], version) } else { item.object }))
+}
+
+pub async fn complete(app: &App, kind: Kind, name: &str) -> Answer<Rendered> {
+    let mut item = kind.get(&app.service.feed.read().objects, name).ok_or_else(|| not_found(kind, name))?;
+    conditions::add(app, vec![&mut item]).await;
+    Ok(item)
 }
 
 pub async fn list(
@@ -86,33 +112,44 @@ pub async fn list(
 ) -> Answer<Response> {
     let (selector, table) = (Selector::parse(&options)?, wants_table(&headers));
     if matches!(options.watch.as_str(), "true" | "1") {
-        return Ok(watch(app, Watcher { kind, selector, table, version: 0 }, &options));
+        let watcher = Watcher { app, kind, selector, table, version: 0, statuses: BTreeMap::new() };
+        return Ok(watch(watcher, &options).await);
     }
-    let objects = &app.service.feed.read().objects;
-    let items = kind.list(objects).into_iter().filter(|item| selector.matches(item)).collect();
+    let (items, version) = every(kind, &app, "ADDED");
+    let items = selector.select(&app, items).await.into_iter().map(|(_, item)| item).collect();
     let shape = if table { Kind::as_table } else { Kind::as_list };
-    Ok(Json(shape(kind, items, objects.version)).into_response())
+    Ok(Json(shape(kind, items, version)).into_response())
 }
 
+/// Its type, and its object.
+type Event = (&'static str, Rendered);
+
 struct Watcher {
+    app: App,
     kind: Kind,
     selector: Selector,
     table: bool,
     version: u64,
+    /// Each cluster's status as last sent.
+    statuses: BTreeMap<String, Value>,
 }
 
 impl Watcher {
-    fn lines(&self, events: impl Iterator<Item = (&'static str, Rendered)>) -> String {
-        let line = |(event, item): (_, Rendered)| {
+    fn lines(&mut self, events: Vec<Event>) -> String {
+        let line = |(event, item): Event| {
+            if self.kind == Kind::Cluster {
+                self.statuses.insert(item.name().into(), item.object["status"].clone());
+            }
             let object = if self.table { self.kind.as_table(vec![item], self.version) } else { item.object };
             format!("{}\n", json!({"type": event, "object": object}))
         };
-        events.filter(|(_, item)| self.selector.matches(item)).map(line).collect()
+        events.into_iter().map(line).collect()
     }
 
-    fn everything(&mut self, view: &View, with_bookmark: bool) -> String {
-        self.version = view.objects.version;
-        let mut lines = self.lines(self.kind.list(&view.objects).into_iter().map(|item| ("ADDED", item)));
+    async fn everything(&mut self, with_bookmark: bool) -> String {
+        let events;
+        (events, self.version) = every(self.kind, &self.app, "ADDED");
+        let mut lines = self.lines(self.selector.select(&self.app, events).await);
         if with_bookmark {
             let annotations = json!({"k8s.io/initial-events-end": "true"});
             let metadata = json!({"resourceVersion": self.version.to_string(), "annotations": annotations});
@@ -122,29 +159,49 @@ impl Watcher {
         lines
     }
 
-    /// The next lines to send, if there are any yet, and whether the watch can go on after them.
-    fn news(&mut self, view: &View) -> Option<(String, bool)> {
-        let Some(recent) = view.since(self.version) else {
-            let expired = super::status(410, "Expired", "that resourceVersion is too old; list again");
-            return Some((format!("{}\n", json!({"type": "ERROR", "object": expired})), false));
+    /// The next lines to send, which may be none. `None` if the changes that it needs are no longer kept.
+    async fn news(&mut self) -> Option<String> {
+        let (kind, version) = (self.kind, &mut self.version);
+        let stored = self.app.service.feed.until(|view: &View| {
+            let Some(recent) = view.since(*version) else { return Some(None) };
+            *version = view.objects.version;
+            let events: Vec<_> = recent.filter_map(|logged| kind.event(&view.objects, logged)).collect();
+            (!events.is_empty()).then_some(Some(events))
+        });
+        let patience = if kind == Kind::Cluster { JUDGEMENT_POLL } else { Duration::MAX };
+        let events = match timeout(patience, stored).await {
+            Ok(events) => self.selector.select(&self.app, events?).await,
+            Err(_) => Vec::new(),
         };
-        self.version = view.objects.version;
-        let lines = self.lines(recent.filter_map(|logged| self.kind.event(&view.objects, logged)));
-        (!lines.is_empty()).then_some((lines, true))
+        let mut lines = self.lines(events);
+        if kind == Kind::Cluster {
+            let mut judged = self.selector.select(&self.app, every(kind, &self.app, "MODIFIED").0).await;
+            // One that has changed in the store meanwhile comes in its turn.
+            let stored_at =
+                |item: &Rendered| item.object["metadata"]["resourceVersion"].as_str()?.parse().ok();
+            judged.retain(|(_, item)| stored_at(item) <= Some(self.version));
+            judged.retain(|(_, item)| self.statuses.get(item.name()) != Some(&item.object["status"]));
+            lines += &self.lines(judged);
+        }
+        Some(lines)
     }
 }
 
-fn watch(app: App, mut watcher: Watcher, options: &ListOptions) -> Response {
+async fn watch(mut watcher: Watcher, options: &ListOptions) -> Response {
     watcher.version = options.resource_version.parse().unwrap_or(0);
-    let from_nothing = watcher.version == 0 || options.send_initial_events;
-    let first =
-        from_nothing.then(|| watcher.everything(&app.service.feed.read(), options.send_initial_events));
-    let rest = stream::unfold(Some((app, watcher)), async |state| {
-        let (app, mut watcher) = state?;
-        let (lines, goes_on) = app.service.feed.until(|view| watcher.news(view)).await;
-        Some((lines, goes_on.then_some((app, watcher))))
+    let first = match watcher.version == 0 || options.send_initial_events {
+        true => watcher.everything(options.send_initial_events).await,
+        false => String::new(),
+    };
+    let rest = stream::unfold(Some(watcher), async |watcher| {
+        let mut watcher = watcher?;
+        let Some(lines) = watcher.news().await else {
+            let expired = super::status(410, "Expired", "that resourceVersion is too old; list again");
+            return Some((format!("{}\n", json!({"type": "ERROR", "object": expired})), None));
+        };
+        Some((lines, Some(watcher)))
     });
-    let body = Body::from_stream(stream::iter(first).chain(rest).map(Ok::<_, Infallible>));
+    let body = Body::from_stream(stream::iter([first]).chain(rest).map(Ok::<_, Infallible>));
     ([(header::CONTENT_TYPE, "application/json")], body).into_response()
 }
 

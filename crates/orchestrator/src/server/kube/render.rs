@@ -24,6 +24,19 @@ pub struct Rendered {
     cells: Vec<Value>,
 }
 
+impl Rendered {
+    pub fn name(&self) -> &str {
+        self.object["metadata"]["name"].as_str().unwrap_or_default()
+    }
+
+    /// For a cluster.
+    pub fn set_phase(&mut self, phase: String) {
+        let column = Kind::Cluster.columns().split(' ').position(|column| column == "Phase");
+        self.object["status"]["phase"] = phase.into();
+        self.cells[column.expect("a cluster has that column")] = self.object["status"]["phase"].clone();
+    }
+}
+
 impl Kind {
     pub fn name(self) -> String {
         format!("{self:?}")
@@ -220,27 +233,15 @@ fn volume(volume: &Volume) -> Rendered {
     )
 }
 
+/// Without its phase and conditions, which the store doesn't hold.
 fn cluster(objects: &Objects, cluster: &Cluster) -> Rendered {
-    let Cluster { metadata, spec, requests, endpoint, .. } = cluster;
+    let Cluster { metadata, spec, endpoint, .. } = cluster;
     let members = objects.volumes_of(cluster.name()).count();
-    let settled = requests.origin.is_none();
-    let phase = if requests.paused {
-        "Paused"
-    } else if settled {
-        "Settled"
-    } else {
-        "Changing"
-    };
     Kind::Cluster.render(
         metadata,
         &[],
         json!(spec),
-        json!({
-            "members": members,
-            "phase": phase,
-            "observedGeneration": metadata.generation,
-            "conditions": condition("Settled", settled),
-        }),
-        json!([metadata.name, spec.members, members, metadata.generation, phase, age(metadata), endpoint]),
+        json!({"members": members}),
+        json!([metadata.name, spec.members, members, metadata.generation, "", age(metadata), endpoint]),
     )
 }

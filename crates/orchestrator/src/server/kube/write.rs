@@ -6,11 +6,11 @@ use axum::{
     extract::{Path, Query, State},
     http::{HeaderMap, header},
 };
-use ebb_api::{Command, Error, Manifest, PodSelection, Scale, parse_manifests};
+use ebb_api::{Command, Error, Manifest, PodSelection, Scale};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{Answer, not_found, render::Kind};
+use super::{Answer, not_found, read, render::Kind};
 use crate::server::App;
 
 const SET_BY_SERVER: [&str; 4] = ["uid", "resourceVersion", "generation", "creationTimestamp"];
@@ -42,7 +42,12 @@ fn updated(mut object: Value, headers: &HeaderMap, body: &[u8]) -> Answer<Value>
     let content_type =
         headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
     if content_type.contains("apply-patch") {
-        object = json!(parse_manifests(body)?[0]);
+        // A server-side apply leaves the fields that it doesn't name as they are, but the zones are one field.
+        let patch: Value = serde_saphyr::from_slice(body).map_err(invalid)?;
+        if let Some(zones) = patch.pointer("/spec/zones").and(object.pointer_mut("/spec/zones")) {
+            zones.take();
+        }
+        json_patch::merge(&mut object, &patch);
     } else if content_type.contains("json-patch") {
         let patch: json_patch::Patch = serde_json::from_slice(body).map_err(invalid)?;
         json_patch::patch(&mut object, &patch).map_err(invalid)?;
@@ -70,7 +75,7 @@ fn manifest(mut object: Value) -> Answer<Manifest> {
 
 async fn apply(app: &App, options: &WriteOptions, manifest: Manifest, if_generation: Option<u64>) -> Answer {
     options.run(app, Command::Apply { manifests: vec![manifest.clone()], if_generation }).await?;
-    let stored = current(app, Kind::Cluster, &manifest.metadata.name);
+    let stored = read::complete(app, Kind::Cluster, &manifest.metadata.name).await.map(|item| item.object);
     if options.dry_run.is_none() {
         return stored.map(Json);
     }

@@ -1,0 +1,55 @@
+//! A cluster's phase and conditions. They come from the same fresh judgement as `ebb status`, so they can change
+//! with no change in the store.
+
+use ebb_api::{State, Status};
+use futures::future::join_all;
+use serde_json::{Value, json};
+
+use super::render::{Kind, Rendered};
+use crate::server::App;
+
+/// Completes those of the items that are clusters.
+pub async fn add(app: &App, mut items: Vec<&mut Rendered>) {
+    items.retain(|item| item.object["kind"] == Kind::Cluster.name());
+    let mut judging = Vec::new();
+    for item in &items {
+        judging.push(app.service.glance(item.name()));
+    }
+    let statuses = join_all(judging).await;
+    for (item, status) in items.into_iter().zip(statuses) {
+        let Ok(status) = status else { continue };
+        item.object["status"]["observedGeneration"] = status.generation.into();
+        item.object["status"]["conditions"] = conditions(&status);
+        item.set_phase(phase(status.state));
+    }
+}
+
+fn phase(state: State) -> String {
+    match state {
+        State::Converged => "Settled".into(),
+        State::Creating | State::Converging => "Changing".into(),
+        other => format!("{other:?}"),
+    }
+}
+
+/// The messages hold no figure that changes, which would make `kubectl diff` find a difference.
+fn conditions(status: &Status) -> Value {
+    let condition = |name: &str, holds: Option<bool>, message: Option<&String>| {
+        json!({
+            "type": name,
+            "status": holds.map_or("Unknown", |holds| if holds { "True" } else { "False" }),
+            "observedGeneration": status.generation,
+            "reason": phase(status.state),
+            "message": message.map_or("", String::as_str),
+        })
+    };
+    let undone = status.rollback.as_ref();
+    let undone = undone.map(|it| format!("generation {} was rolled back: {}", it.from_generation, it.reason));
+    let advice = (!status.is_settled()).then(|| format!("`ebb status {}` says why", status.name));
+    let is_writable = status.shards.total > 0 && status.shards.writable == status.shards.total;
+    json!([
+        condition("Settled", Some(status.is_settled()), undone.as_ref().or(advice.as_ref())),
+        condition("RolledBack", Some(undone.is_some()), undone.as_ref()),
+        condition("Writable", status.database_up.then_some(is_writable), None),
+    ])
+}
