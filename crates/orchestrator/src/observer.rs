@@ -11,6 +11,7 @@ use ebb_api::{Error, Result};
 use ebb_net::{
     Endpoint, OPERATOR,
     admin::{AdminClient, AdminError},
+    open_file_limit,
 };
 use ebb_protocol::{
     BootId, ClusterId, MemberId,
@@ -19,7 +20,10 @@ use ebb_protocol::{
 };
 
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 
 use crate::{feed::Feed, lookup, probe};
 
@@ -48,6 +52,8 @@ type SharedLine = Arc<tokio::sync::Mutex<Line>>;
 
 pub struct Observer {
     feed: Arc<Feed>,
+    /// One for each question that has a connection of its own.
+    askers: Semaphore,
     lines: Mutex<BTreeMap<(ClusterId, Evidence), SharedLine>>,
     /// What each cluster said when it last answered.
     last_words: Mutex<BTreeMap<ClusterId, LastWord>>,
@@ -114,7 +120,9 @@ pub fn answered(cluster: &str, reply: Result<AdminReply, AdminError>) -> Result<
 impl Observer {
     pub fn new(feed: Arc<Feed>) -> Self {
         let (lines, last_words, copied, leaderless) = Default::default();
-        Observer { feed, lines, last_words, copied, leaderless }
+        // A search for the leader dials every coordinator.
+        let askers = Semaphore::new((open_file_limit() / 128).clamp(1, 256));
+        Observer { feed, askers, lines, last_words, copied, leaderless }
     }
 
     pub async fn observe(&self, cluster: &str) -> Option<Arc<Observation>> {
@@ -221,6 +229,7 @@ impl Observer {
     }
 
     pub async fn ask(&self, cluster: &str, request: &AdminRequest) -> Result<AdminReply> {
+        let _turn = self.askers.acquire().await;
         answered(cluster, self.client(cluster)?.request_following(request, || self.directory(cluster)).await)
     }
 

@@ -8,18 +8,21 @@ use std::{
 };
 
 use ebb_api::OperatorMetrics;
-use ebb_net::{Channel, Endpoint, FrameReader, OPERATOR};
+use ebb_net::{Channel, Endpoint, FrameReader, OPERATOR, open_file_limit};
 use ebb_protocol::{
     BootId, MemberId,
     metrics::{Histogram, MemberMetrics},
 };
 use futures::{StreamExt, stream};
 use serde::Serialize;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 
 use crate::feed::Feed;
 
-/// For each cluster. It bounds the orchestrator's open files.
+/// For each cluster, so that one whose members are silent holds up no other.
 const ASKED_AT_ONCE: usize = 64;
 const MEMBER_PATIENCE: Duration = Duration::from_secs(1);
 /// Well inside Prometheus's default timeout of 10 s.
@@ -48,23 +51,30 @@ struct Window {
 
 pub struct Survey {
     feed: Arc<Feed>,
+    /// One for each connection to a member, over all clusters and callers.
+    descriptors: Semaphore,
     windows: Mutex<BTreeMap<String, Window>>,
     operator: Mutex<Option<(Instant, OperatorMetrics)>>,
 }
 
 impl Survey {
     pub fn new(feed: Arc<Feed>) -> Self {
-        Survey { feed, windows: Mutex::default(), operator: Mutex::default() }
+        let descriptors = Semaphore::new((open_file_limit() / 8).min(Semaphore::MAX_PERMITS));
+        Survey { feed, descriptors, windows: Mutex::default(), operator: Mutex::default() }
     }
 
     pub async fn members(&self, cluster: &str) -> Answers {
         let Some((endpoint, running)) = self.running_members(cluster) else { return Answers::new() };
         let ask = |(member, address)| {
             let endpoint = endpoint.clone();
-            timeout(MEMBER_PATIENCE, async move {
+            let exchange = async move {
                 let (peer, stream) = endpoint.dial(member, address, Channel::Metrics).await.ok()?;
                 Some((member, (peer.boot, FrameReader::new(stream).next().await.ok()?)))
-            })
+            };
+            async move {
+                let _descriptor = self.descriptors.acquire().await;
+                timeout(MEMBER_PATIENCE, exchange).await
+            }
         };
         let answers = stream::iter(running).map(ask).buffer_unordered(ASKED_AT_ONCE);
         answers.take_until(sleep(CLUSTER_PATIENCE)).filter_map(async |answer| answer.ok()?).collect().await

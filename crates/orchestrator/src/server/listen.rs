@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use axum::{Extension, Router};
+use axum::{Extension, Router, middleware::map_response};
 use ebb_net::{Lobby, Place, open_file_limit};
 use hyper::server::conn::http1;
 use hyper_util::{
@@ -19,11 +19,13 @@ use hyper_util::{
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 use tower_layer::Layer;
+
+use super::unsent::Unsent;
 
 /// Below the ports of members and of outgoing connections, so that none of those takes it during a restart.
 const PORTS: Range<u16> = 10_000..12_000;
@@ -31,6 +33,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than a client keeps an idle connection, so that no request is sent into a closing one.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const LARGEST_HEAD: usize = 64 << 10;
+const MOST_UNSENT_BYTES: usize = 256 << 20;
 
 /// Listens on the address in the file, or on a free port of loopback, and records where.
 pub fn bind_remembered(file: &Path) -> Result<TcpListener> {
@@ -70,7 +73,8 @@ pub struct Caller {
 }
 
 impl Caller {
-    /// Token holders get half of the process's descriptors. Any more of them stay among the strangers.
+    /// Token holders get half of the process's descriptors. Any more of them stay among the strangers, where they
+    /// are served until they are displaced.
     pub fn note_token(&self) {
         if self.seat.get().is_none()
             && let Ok(seat) = self.seats.clone().try_acquire_owned()
@@ -83,7 +87,7 @@ impl Caller {
 
 /// Serves `secure` over TLS. Browsers don't know our CA, so this machine alone may also have `plain`, without TLS.
 pub async fn serve(listener: TcpListener, tls: TlsAcceptor, secure: Router, plain: Router) {
-    let lobby = Lobby::default();
+    let (lobby, unsent) = (Lobby::default(), Unsent::new(MOST_UNSENT_BYTES));
     let seats = Arc::new(Semaphore::new((open_file_limit() / 2).min(Semaphore::MAX_PERMITS)));
     loop {
         let (stream, peer) = match listener.accept().await {
@@ -97,15 +101,15 @@ pub async fn serve(listener: TcpListener, tls: TlsAcceptor, secure: Router, plai
             }
         };
         let _ = stream.set_nodelay(true);
-        let (tls, secure, plain) = (tls.clone(), secure.clone(), plain.clone());
+        let (tls, secure, plain, unsent) = (tls.clone(), secure.clone(), plain.clone(), unsent.clone());
         let caller =
             Arc::new(Caller { place: lobby.enter(peer.ip()), seats: seats.clone(), seat: OnceLock::new() });
         tokio::spawn(async move {
             let serve = async {
                 if is_plain_and_local(&stream).await {
-                    converse(stream, plain, &caller).await;
+                    converse(stream, plain, &caller, unsent).await;
                 } else if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
-                    converse(stream, secure, &caller).await;
+                    converse(stream, secure, &caller, unsent).await;
                 }
             };
             caller.place.hold(serve).await;
@@ -127,10 +131,19 @@ async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     router: Router,
     caller: &Arc<Caller>,
+    unsent: Arc<Unsent>,
 ) {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(LARGEST_HEAD);
-    let service = TowerToHyperService::new(Extension(caller.clone()).layer(router));
-    // A connection that breaks is its client's business.
-    let _ = http.serve_connection(TokioIo::new(stream), service).await;
+    let close = Arc::new(Notify::new());
+    let count = {
+        let close = close.clone();
+        map_response(move |response| std::future::ready(unsent.clone().count(response, close.clone())))
+    };
+    let service = TowerToHyperService::new(count.layer(Extension(caller.clone()).layer(router)));
+    tokio::select! {
+        // A connection that breaks is its client's business.
+        _ = http.serve_connection(TokioIo::new(stream), service) => {}
+        () = close.notified() => {}
+    }
 }

@@ -5,6 +5,7 @@ mod kube;
 mod listen;
 mod metrics;
 mod rpc;
+mod unsent;
 mod viewer;
 
 use std::sync::Arc;

@@ -1,13 +1,18 @@
 //! The read-only paths: the web page, its data, and metrics.
 
+use std::sync::Arc;
+
 use axum::{
     Json, Router,
-    extract::{Path, State},
-    http::header,
+    extract::{Path, Request, State},
+    http::{StatusCode, header},
+    middleware::{self, Next},
     response::{Html, IntoResponse, Response},
     routing::get,
 };
+use ebb_api::Error;
 use serde_json::json;
+use tokio::sync::Semaphore;
 
 use super::{App, metrics, rpc::failure};
 
@@ -22,6 +27,8 @@ const PAGE: &str = concat!(
 const POLICY: &str = "default-src 'none'; script-src 'unsafe-inline'; style-src 'unsafe-inline'; connect-src 'self'; \
                       img-src data:; frame-ancestors 'none'";
 const EVENTS_SHOWN: usize = 12;
+/// Each may ask every member of the fleet, and gather megabytes.
+const MOST_AT_ONCE: usize = 16;
 
 pub fn routes() -> Router<App> {
     // The address holds the key, so it is neither passed on nor cached.
@@ -35,6 +42,17 @@ pub fn routes() -> Router<App> {
         .route("/ui/v1/fleet", get(fleet))
         .route("/ui/v1/clusters/{name}", get(cluster))
         .route("/metrics", get(scrape))
+        .route_layer(middleware::from_fn_with_state(Arc::new(Semaphore::new(MOST_AT_ONCE)), take_turn))
+}
+
+async fn take_turn(State(turns): State<Arc<Semaphore>>, request: Request, next: Next) -> Response {
+    let Ok(_turn) = turns.try_acquire() else {
+        let busy =
+            format!("{MOST_AT_ONCE} requests for the web page or metrics are being answered; try again");
+        let headers = [(header::RETRY_AFTER, "1")];
+        return (StatusCode::TOO_MANY_REQUESTS, headers, Json(Error::failed(busy))).into_response();
+    };
+    next.run(request).await
 }
 
 async fn fleet(State(app): State<App>) -> Response {
