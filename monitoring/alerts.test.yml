@@ -77,3 +77,23 @@ tests:
         exp_alerts:
           - exp_labels: {member: db-1, host: a-1, severity: ticket}
             exp_annotations: {summary: "Syncs of db-1 on a-1 are slow, and the writes of its shards wait for them."}
+
+  - name: a cluster that cannot be reached is not reported as down
+    interval: 1m
+    input_series:
+      - {series: 'ebb_cluster_up{cluster="down"}', values: 0+0x9}
+      - {series: 'ebb_cluster_state{cluster="down", state="down"}', values: 1+0x9}
+      - {series: 'ebb_cluster_up{cluster="far"}', values: 0+0x9}
+      - {series: 'ebb_cluster_state{cluster="far", state="down"}', values: 0+0x9}
+    alert_rule_test:
+      - alertname: EbbClusterDown
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {cluster: down, state: down, severity: page}
+            exp_annotations: {summary: "The coordinators of down have no leader. Run: ebb status down"}
+      - alertname: EbbClusterUnreachable
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {cluster: far, severity: page}
+            exp_annotations:
+              summary: The orchestrator cannot reach the coordinators of far, which may still serve clients.

@@ -3,11 +3,33 @@ groups:
   - name: ebb
     rules:
       - alert: EbbClusterDown
-        expr: ebb_cluster_up == 0
+        expr: ebb_cluster_state{state="down"} == 1
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "The coordinators of {{ $labels.cluster }} do not answer. Run: ebb status {{ $labels.cluster }}"
+          summary: "The coordinators of {{ $labels.cluster }} have no leader. Run: ebb status {{ $labels.cluster }}"
+
+      # The state may flip between these two, so this one goes by the silence that they share.
+      - alert: EbbClusterUnreachable
+        expr: ebb_cluster_up == 0 unless on (cluster) min_over_time(ebb_cluster_state{state="down"}[1m]) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The orchestrator cannot reach the coordinators of {{ $labels.cluster }}, which may still serve clients."
+
+      - alert: EbbDataAtRisk
+        expr: ebb_cluster_at_risk == 1 unless sum without (copies) (ebb_shards_by_copies{copies=~"0|1"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Copies of {{ $labels.cluster }} cannot be relied on. Run: ebb status {{ $labels.cluster }}"
+
+      - alert: EbbClusterBlocked
+        expr: ebb_cluster_state{state=~"blocked|rolledBack"} == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.cluster }} is {{ $labels.state }}, and may need a person. Run: ebb status {{ $labels.cluster }}"
 
       - alert: EbbShardsNotWritable
         expr: ebb_shards - ebb_shards_writable > 0

@@ -2,7 +2,7 @@
 
 use std::io::IsTerminal;
 use std::process::Stdio;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use console::Term;
@@ -18,6 +18,8 @@ use crate::wait;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(200);
+/// A pod that is being recreated has no log for a moment.
+const LOG_PATIENCE: Duration = Duration::from_secs(5);
 
 pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
     match action {
@@ -114,6 +116,7 @@ async fn logs(client: &Client, pod: &str, follow: bool, tail: Option<usize>, for
     let mut chunk = client.log(pod, tail.map_or(LogPosition::Offset(0), LogPosition::LastLines)).await?;
     let mut lines = Vec::new();
     let mut unfinished = String::new();
+    let (mut outage, mut failing_since) = (Outage::default(), None);
     loop {
         unfinished += &chunk.text;
         let at_end = chunk.text.is_empty();
@@ -129,11 +132,12 @@ async fn logs(client: &Client, pod: &str, follow: bool, tail: Option<usize>, for
         if at_end {
             sleep(FOLLOW_INTERVAL).await;
         }
-        match client.log(pod, LogPosition::Offset(chunk.next)).await {
-            Ok(next) => chunk = next,
-            // The pod may be between a deletion and its return, or the orchestrator restarting.
-            Err(_) if follow => chunk.text.clear(),
-            Err(error) => return Err(error.into()),
+        let next = client.log(pod, LogPosition::Offset(chunk.next)).await;
+        chunk.text.clear();
+        match if follow { outage.ride_out(next) } else { Ok(Some(next?)) } {
+            Ok(next) => (chunk, failing_since) = (next.unwrap_or(chunk), None),
+            Err(_) if failing_since.get_or_insert_with(Instant::now).elapsed() < LOG_PATIENCE => {}
+            Err(error) => return Err(error),
         }
     }
 }
