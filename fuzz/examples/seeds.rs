@@ -71,11 +71,9 @@ fn unsealed(mut bytes: &[u8], header_bytes: usize, most: usize) -> Vec<u8> {
 fn coordinator_log() -> Vec<u8> {
     let (member, found) = (MemberId(1), Recovered::read(&[], &[]).unwrap());
     let mut core = Coordinator::new(Time::ZERO, member, 0, found, Settings::default()).unwrap();
-    core.bootstrap(
-        Time::ZERO,
-        MemberSpec { id: member, zone: "a".into(), host: "a-1".into(), capacity_bytes: 1 },
-        1,
-    );
+    let seed = MemberSpec { id: member, zone: "a".into(), host: "a-1".into(), capacity_bytes: 1 };
+    let call = ebb_net::admin::DirectCall::Bootstrap { seed, fence: 1 };
+    core.handle(Time::ZERO, Input::Direct { id: 0, call, has_session: false });
     let mut log = Vec::new();
     for now in (0..100).map(|step| Time::from_millis(10 * step)) {
         for output in core.poll(now) {

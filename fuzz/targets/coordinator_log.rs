@@ -3,7 +3,7 @@
 
 #![no_main]
 
-use ebb_coordinator::quorum::{Coordinator, Memory, Recovered, Settings};
+use ebb_coordinator::quorum::{Coordinator, Integrity, Recovered, Settings};
 use ebb_protocol::{MemberId, Time};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,7 +17,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let mut again = Recovered::read(&log[..found.intact_bytes], mark).unwrap();
         // Only damage that is still there shows that something was lost.
         for read in [&mut found, &mut again] {
-            (read.memory, read.is_damaged, read.unproved) = (Memory::Whole, false, None);
+            (read.integrity, read.is_damaged, read.unproved) = (Integrity::Whole, false, None);
         }
         assert_eq!(found, again);
         let _ = Coordinator::new(Time::ZERO, MemberId(1), 0, found, Settings::default());

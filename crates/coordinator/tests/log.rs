@@ -1,6 +1,7 @@
 //! Reading a log that was cut, damaged or put back.
 
-use ebb_coordinator::quorum::{Coordinator, Input, Memory, Output, Recovered, Settings};
+use ebb_coordinator::quorum::{Coordinator, Input, Integrity, Output, Recovered, Settings};
+use ebb_net::admin::DirectCall;
 use ebb_protocol::admin::MemberSpec;
 use ebb_protocol::{MemberId, Time};
 use proptest::prelude::*;
@@ -21,7 +22,10 @@ fn states(settings: &Settings) -> Vec<(Vec<u8>, Vec<u8>)> {
     for seed in 0..6 {
         let mut core = start_with(&log, &mark, seed, settings.clone());
         let spec = MemberSpec { id: MEMBER, zone: "a".into(), host: "a-1".into(), capacity_bytes: 1 };
-        core.bootstrap(Time::ZERO, spec, 1);
+        core.handle(
+            Time::ZERO,
+            Input::Direct { id: 0, call: DirectCall::Bootstrap { seed: spec, fence: 1 }, has_session: false },
+        );
         let mut now = Time::ZERO;
         while core.serving_term().is_none() {
             for output in core.poll(now) {
@@ -50,7 +54,7 @@ fn a_kill_between_a_compaction_and_its_mark_raises_no_doubt() {
     for pair in states.windows(2) {
         let found = Recovered::read(&pair[1].0, &pair[0].1).unwrap();
         let appended = pair[1].0.starts_with(&pair[0].0).then_some(pair[0].0.len()..pair[1].0.len());
-        assert_eq!((found.memory, found.unproved), (Memory::Whole, appended));
+        assert_eq!((found.integrity, found.unproved), (Integrity::Whole, appended));
     }
 }
 
@@ -61,7 +65,7 @@ fn a_log_cut_at_any_byte_keeps_its_whole_records() {
         let whole = steps.iter().rfind(|(end, _)| *end <= length);
         let (end, mark) = whole.cloned().unwrap_or_default();
         let found = Recovered::read(&log[..length], &mark).unwrap();
-        assert_eq!((found.intact_bytes, found.memory), (end, Memory::Whole));
+        assert_eq!((found.intact_bytes, found.integrity), (end, Integrity::Whole));
         assert_eq!(start(&log[..length], &mark, 9).survivor().is_some(), whole.is_some());
     }
 }
@@ -70,10 +74,10 @@ fn a_log_cut_at_any_byte_keeps_its_whole_records() {
 fn the_mark_tells_an_old_log_from_one_that_is_ahead() {
     let (log, steps) = history();
     let (first, last) = (&steps[0], &steps[steps.len() - 1]);
-    let memory = |log: &[u8], mark: &[u8]| Recovered::read(log, mark).unwrap().memory;
-    assert_eq!(memory(&log[..first.0], &last.1), Memory::Lost);
-    assert_eq!(memory(&log, &first.1), Memory::Whole);
-    assert_eq!(memory(&log, &[]), Memory::Unconfirmed);
+    let integrity = |log: &[u8], mark: &[u8]| Recovered::read(log, mark).unwrap().integrity;
+    assert_eq!(integrity(&log[..first.0], &last.1), Integrity::Lost);
+    assert_eq!(integrity(&log, &first.1), Integrity::Whole);
+    assert_eq!(integrity(&log, &[]), Integrity::Unconfirmed);
 }
 
 #[test]
@@ -85,7 +89,10 @@ fn a_flipped_bit_is_never_read_and_never_taken_for_a_torn_tail() {
         damaged[at] ^= 1 << (at % 8);
         let found = Recovered::read(&damaged, &[]).unwrap();
         assert!(found.intact_bytes <= at);
-        assert_eq!(found.memory, if at < start_of_last { Memory::Lost } else { Memory::Unconfirmed });
+        assert_eq!(
+            found.integrity,
+            if at < start_of_last { Integrity::Lost } else { Integrity::Unconfirmed }
+        );
     }
 }
 
@@ -101,15 +108,15 @@ fn replaced(log: &[u8], mark: &[u8]) -> Vec<u8> {
 fn a_loss_is_still_known_after_the_mark_that_showed_it_is_gone() {
     let (log, steps) = history();
     let log = replaced(&log[..steps[1].0], &steps[2].1);
-    assert_eq!(Recovered::read(&log, &[]).unwrap().memory, Memory::Lost);
-    assert_eq!(Recovered::read(&replaced(&log, &[]), &[]).unwrap().memory, Memory::Lost);
+    assert_eq!(Recovered::read(&log, &[]).unwrap().integrity, Integrity::Lost);
+    assert_eq!(Recovered::read(&replaced(&log, &[]), &[]).unwrap().integrity, Integrity::Lost);
 }
 
 #[test]
 fn a_torn_log_is_replaced_by_one_that_still_meets_the_old_mark() {
     let (log, steps) = history();
     let log = replaced(&log[..log.len() - 1], &steps[0].1);
-    assert_eq!(Recovered::read(&log, &steps[0].1).unwrap().memory, Memory::Whole);
+    assert_eq!(Recovered::read(&log, &steps[0].1).unwrap().integrity, Integrity::Whole);
 }
 
 #[test]

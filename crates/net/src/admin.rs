@@ -47,6 +47,15 @@ pub enum DirectReply {
     Inspected(Option<Survivor>),
 }
 
+impl From<DirectReply> for AdminReply {
+    fn from(reply: DirectReply) -> Self {
+        match reply {
+            DirectReply::Refused(refusal) => Self::Refused(refusal),
+            DirectReply::Done | DirectReply::Inspected(_) => Self::Done,
+        }
+    }
+}
+
 /// A member that holds a coordinator's log. The greatest has the best one.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Survivor {
@@ -174,10 +183,7 @@ impl AdminClient {
     }
 
     async fn order(&self, member: MemberId, call: DirectCall) -> Result<AdminReply, AdminError> {
-        Ok(match self.call(member, call).await? {
-            DirectReply::Refused(refusal) => AdminReply::Refused(refusal),
-            DirectReply::Done | DirectReply::Inspected(_) => AdminReply::Done,
-        })
+        Ok(self.call(member, call).await?.into())
     }
 
     fn call(

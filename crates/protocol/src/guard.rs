@@ -33,6 +33,10 @@ pub enum Guard {
     RewriteCoordinatorLog,
     DamagedMajorityWaits,
     SoleWitnessWaits,
+    SettledDirectory,
+    EveryKnownMember,
+    NoBootstrapBesideLeader,
+    NoForceBesideLeader,
     CensusAtRestart,
     IdsPassedOver,
     Receipts,
@@ -46,7 +50,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 32] = [
+    pub const ALL: [Guard; 36] = [
         Guard::TwoRestartedWitnesses,
         Guard::BootIds,
         Guard::ActivationBeforeServing,
@@ -77,6 +81,10 @@ impl Guard {
         Guard::RewriteCoordinatorLog,
         Guard::DamagedMajorityWaits,
         Guard::SoleWitnessWaits,
+        Guard::SettledDirectory,
+        Guard::EveryKnownMember,
+        Guard::NoBootstrapBesideLeader,
+        Guard::NoForceBesideLeader,
         Guard::CensusAtRestart,
         Guard::IdsPassedOver,
     ];

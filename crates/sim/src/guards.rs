@@ -60,6 +60,10 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::RewriteCoordinatorLog => vec![Fault::Scheme(Scheme::FailedVoterSyncs)],
         Guard::DamagedMajorityWaits => vec![Fault::Scheme(Scheme::DamagedVoters)],
         Guard::SoleWitnessWaits => vec![Fault::Scheme(Scheme::OldSoleWitness)],
+        Guard::SettledDirectory => vec![Fault::Scheme(Scheme::SeedWithRebuiltDirectory)],
+        Guard::EveryKnownMember => vec![Fault::Scheme(Scheme::SeedWithPartialDirectory)],
+        Guard::NoBootstrapBesideLeader => vec![Fault::Scheme(Scheme::LateBootstrap)],
+        Guard::NoForceBesideLeader => vec![Fault::Scheme(Scheme::NeedlessRecovery)],
         Guard::CensusAtRestart | Guard::IdsPassedOver => vec![Fault::Scheme(Scheme::Amnesia)],
     }
 }

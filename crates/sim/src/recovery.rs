@@ -1,6 +1,7 @@
 //! `ebb recover`, run once by a person who accepts the loss of data. The cluster must then converge.
 
 use bytes::Bytes;
+use ebb_coordinator::quorum::DirectCall;
 use ebb_orchestrator::QuorumRestart;
 use ebb_protocol::ShardId;
 use ebb_protocol::admin::AdminRequest;
@@ -41,11 +42,13 @@ impl World {
         let snapshot = self.orchestrator.snapshot().expect("the faults have stopped");
         let QuorumRestart { founder, census, .. } = QuorumRestart::plan(&snapshot, &answers)
             .unwrap_or_else(|error| fail(Promise::Convergence, format!("`ebb recover` is refused: {error}")));
-        let (seat, now, _) = self.take_seat(founder);
-        let log = seat.core.survivor();
+        let log = self.take_seat(founder).0.core.survivor();
         info!("the quorum is restarted on member {founder}, from {log:?}");
-        seat.core.force_quorum(now, census);
-        let lineage = seat.core.survivor().expect("it has just begun a log").lineage;
+        self.call_directly(founder, Caller::NOBODY, DirectCall::ForceQuorum(census));
+        let lineage = self.take_seat(founder).0.core.survivor().map(|log| log.lineage);
+        let Some(lineage) = lineage.filter(|_| lineage > log.as_ref().map(|log| log.lineage)) else {
+            fail(Promise::Convergence, format!("member {founder} refuses to restart the quorum"));
+        };
         self.checks.follow_lineage(lineage);
         self.story.had_no_log = log.is_none();
     }

@@ -267,13 +267,13 @@ impl World {
         };
         let seats = || self.members.values().filter_map(|member| member.awake()?.seat.as_ref());
         let is_led = seats().any(|seat| seat.core.serving_term().is_some());
-        let is_in_doubt = seats().any(|seat| seat.core.is_in_doubt());
+        let is_rejoining = seats().any(|seat| seat.core.is_rejoining());
         match self.nemesis.losses.may_be_stuck {
             true => !is_led || !self.checks.records.iter().all(|record| is_served(record.id)),
             false if is_led => {
                 self.checks.records.iter().any(|it| !is_served(it.id) && self.has_sole_witness(it))
             }
-            false => is_in_doubt && self.may_have_lost_too_much(),
+            false => is_rejoining && self.may_have_lost_too_much(),
         }
     }
 

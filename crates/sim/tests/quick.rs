@@ -2,6 +2,8 @@
 
 use ebb_api::Stage;
 use ebb_protocol::MemberId;
+use ebb_protocol::guard::Guard;
+use ebb_sim::guards::stress;
 use ebb_sim::sweep;
 use rayon::prelude::*;
 
@@ -12,10 +14,11 @@ fn every_promise_holds_under_faults() {
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
-/// The seed's log is cut back to when it was the sole voter, and a rebuilt store omits the other voters.
 #[test]
 fn a_partial_list_of_members_does_not_confirm_a_sole_voter() {
-    assert_eq!(ebb_sim::run(2_014_095).err(), None);
+    for guard in [Guard::SettledDirectory, Guard::EveryKnownMember] {
+        (0..30).into_par_iter().for_each(|seed| assert_eq!(stress(guard, seed).err(), None, "seed {seed}"));
+    }
 }
 
 #[test]

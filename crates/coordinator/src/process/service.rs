@@ -1,6 +1,6 @@
 //! The coordinator's thread: it carries inputs to the [`Coordinator`] and its outputs away.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use ebb_net::leader::{FromLeader, Greeting};
 use ebb_net::search::Whereabouts;
 use ebb_net::{Channel, Handshake, NetError};
 use ebb_protocol::MemberId;
-use ebb_protocol::admin::{AdminRequest, Refusal};
+use ebb_protocol::admin::AdminRequest;
 use ebb_protocol::control::Report;
 use ebb_protocol::launch::CONTROL_NICENESS;
 use tokio::net::TcpStream;
@@ -24,8 +24,6 @@ use super::peers::Peers;
 use super::{Shared, stop_process};
 use crate::quorum::{Coordinator, Input, Output, Settings, Write};
 
-/// The thread of a member that isn't a coordinator ends after this long without a leader.
-const UNNEEDED: Duration = Duration::from_secs(5);
 /// Bounds how long a stream of input can put off a poll, and with it the leader's heartbeats.
 const LONGEST_GATHERING: Duration = Duration::from_millis(5);
 
@@ -97,7 +95,7 @@ fn run(shared: &Arc<Shared>, arrivals: &mut mpsc::UnboundedReceiver<Arrival>) ->
     let core =
         Coordinator::new(Duration::ZERO, shared.launch.member, rand::random(), found, Settings::default())
             .map_err(io::Error::other)?;
-    if core.is_in_doubt() {
+    if core.is_rejoining() {
         tracing::info!("this coordinator can't tell that its disk is current, so it asks the others");
     }
     let (events, inbox) = mpsc::unbounded_channel();
@@ -113,7 +111,8 @@ fn run(shared: &Arc<Shared>, arrivals: &mut mpsc::UnboundedReceiver<Arrival>) ->
         callers: Callers::new(shared.endpoint.clone(), events.clone()),
         known: Whereabouts::default(),
         has_news: true,
-        founders: Vec::new(),
+        calls: BTreeMap::new(),
+        last_call: 0,
         core,
         events,
         writes,
@@ -137,8 +136,9 @@ struct Service {
     known: Whereabouts,
     /// Something happened that calls for a poll. A member's heartbeat can wait for the next tick.
     has_news: bool,
-    /// Who asked for a new quorum. They are answered once it has a leader, and so is durable.
-    founders: Vec<oneshot::Sender<DirectReply>>,
+    /// Direct calls that have no answer yet.
+    calls: BTreeMap<u64, oneshot::Sender<DirectReply>>,
+    last_call: u64,
 }
 
 impl Service {
@@ -147,8 +147,7 @@ impl Service {
         arrivals: &mut mpsc::UnboundedReceiver<Arrival>,
         mut inbox: mpsc::UnboundedReceiver<Event>,
     ) {
-        let mut last_arrival = Instant::now();
-        while last_arrival.elapsed() < UNNEEDED || self.is_needed() {
+        while self.is_needed() {
             if std::mem::take(&mut self.has_news) || self.started.elapsed() >= self.core.deadline() {
                 self.poll();
             }
@@ -156,7 +155,6 @@ impl Service {
                 arrival = arrivals.recv() => {
                     let Some(arrival) = arrival else { break };
                     self.accept(arrival);
-                    last_arrival = Instant::now();
                 }
                 Some(event) = inbox.recv() => self.handle(event),
                 () = sleep_until(self.started + self.core.deadline()) => self.has_news = true,
@@ -175,17 +173,14 @@ impl Service {
         self.shared.believe(|belief| belief.serving = false);
     }
 
-    /// Ending is always safe: the log stays, and any coordinator that calls starts the thread again.
     fn is_needed(&self) -> bool {
-        if self.core.leaderless_since().is_none_or(|since| self.started.elapsed() < since + UNNEEDED) {
-            return true;
-        }
         let (me, belief) = (self.shared.launch.member, self.shared.belief.borrow());
-        let was_left_out = belief.linked && belief.known.coordinators.iter().all(|(member, _)| *member != me);
-        self.core.coordinators().contains(&me) && !was_left_out
+        let is_left_out = belief.linked && belief.known.coordinators.iter().all(|(member, _)| *member != me);
+        self.core.is_needed(self.started.elapsed(), is_left_out)
     }
 
     fn accept(&mut self, (peer, stream): Arrival) {
+        self.core.handle(self.started.elapsed(), Input::Connected);
         let Ok(stream) = TcpStream::from_std(stream) else { return };
         match (peer.channel, self.core.serving_term()) {
             (Channel::Raft, _) => self.peers.accept(peer.member, stream),
@@ -215,7 +210,11 @@ impl Service {
                 }
                 Input::SessionClosed(caller)
             }
-            Event::Direct(call, reply) => return self.handle_direct(call, reply),
+            Event::Direct(call, reply) => {
+                self.last_call += 1;
+                self.calls.insert(self.last_call, reply);
+                Input::Direct { id: self.last_call, call, has_session: self.shared.belief.borrow().linked }
+            }
         };
         if let Input::Peer { from, .. } = &input {
             self.peers.heard_from(*from);
@@ -223,42 +222,12 @@ impl Service {
         self.core.handle(self.started.elapsed(), input);
     }
 
-    fn handle_direct(&mut self, call: DirectCall, reply: oneshot::Sender<DirectReply>) {
-        let now = self.started.elapsed();
-        let has_leader = self.core.leader().is_some() || self.shared.belief.borrow().linked;
-        let refusal = |reason: &str| DirectReply::Refused(Refusal::Invalid(reason.into()));
-        let answer = match call {
-            DirectCall::Inspect => DirectReply::Inspected(self.core.survivor()),
-            DirectCall::Bootstrap { seed, .. } if seed.id != self.shared.launch.member => {
-                refusal("only the seed itself can start the coordinators")
-            }
-            DirectCall::Bootstrap { .. } if self.shared.belief.borrow().linked => DirectReply::Done,
-            DirectCall::Bootstrap { seed, fence } => {
-                self.core.bootstrap(now, seed, fence);
-                return self.founders.push(reply);
-            }
-            DirectCall::ForceQuorum(_) if has_leader => {
-                refusal("the coordinators have a leader, so their quorum isn't lost")
-            }
-            DirectCall::ForceQuorum(census) => {
-                tracing::warn!("restarting the coordinators from this member alone");
-                self.core.force_quorum(now, census);
-                return self.founders.push(reply);
-            }
-        };
-        let _ = reply.send(answer);
-    }
-
     fn poll(&mut self) {
-        if self.core.is_in_doubt() {
+        if self.core.is_rejoining() {
             let directory = self.peers.directory();
-            let members: BTreeSet<_> =
-                directory.members.keys().chain(&directory.coordinators).copied().collect();
-            // One that doesn't list this member yet says nothing about the others. One that names no coordinator
-            // is being rebuilt after the orchestrator lost its store, and lacks the members on hosts that are down.
-            if members.contains(&self.shared.launch.member) && !directory.coordinators.is_empty() {
-                self.core.handle(self.started.elapsed(), Input::Members(members));
-            }
+            let members = directory.members.keys().chain(&directory.coordinators).copied().collect();
+            let names_coordinators = !directory.coordinators.is_empty();
+            self.core.handle(self.started.elapsed(), Input::Directory { members, names_coordinators });
         }
         for output in self.core.poll(self.started.elapsed()) {
             match output {
@@ -266,6 +235,8 @@ impl Service {
                 Output::Write(write) => self.writes.send(write).expect("the writer outlives the service"),
                 Output::Order { session, order } => self.callers.send(session, &order),
                 Output::Reply { id, reply } => self.callers.reply(id, &reply),
+                // A caller that has hung up needs no answer.
+                Output::Answer { id, reply } => drop(self.calls.remove(&id).map(|caller| caller.send(reply))),
                 Output::Close { session, reason } => {
                     tracing::debug!(session, reason, "closing a session");
                     self.callers.close(session);
@@ -274,9 +245,6 @@ impl Service {
             }
         }
         self.publish();
-        if self.core.leader().is_some() && self.core.applied().index > 1 {
-            self.founders.drain(..).for_each(|founder| drop(founder.send(DirectReply::Done)));
-        }
     }
 
     fn publish(&mut self) {

@@ -41,10 +41,10 @@ pub(super) struct Election {
     silent_ticks: u32,
     ticks_under_leader: u32,
     earned_ticks: u32,
-    vacancy: Option<Vacancy>,
+    leaderless: Option<Leaderless>,
 }
 
-struct Vacancy {
+struct Leaderless {
     since: Time,
     stand_at: Time,
     ballots: u32,
@@ -55,7 +55,7 @@ impl Election {
     /// A vote found on disk is long over.
     pub fn at_start(now: Time, node: &Node) -> Self {
         Self {
-            vacancy: Some(Vacancy { voted_in: node.term(), ..Vacancy::new(now, node) }),
+            leaderless: Some(Leaderless { voted_in: node.term(), ..Leaderless::new(now, node) }),
             next_tick: now,
             ..Self::default()
         }
@@ -96,8 +96,7 @@ impl Election {
 
     fn tick(&mut self, node: &mut Node) {
         if node.leads() {
-            node.raw.raft.election_elapsed += self.skipped_ticks as usize;
-            node.raw.tick();
+            node.raft.tick(self.skipped_ticks);
         } else if node.leader().is_some() {
             self.silent_ticks += 1 + self.skipped_ticks;
             self.ticks_under_leader = self.ticks_under_leader.saturating_add(1);
@@ -108,54 +107,55 @@ impl Election {
             }
             if self.silent_ticks >= SILENT_TICKS + extra_ticks as u32 + self.earned_ticks {
                 // Harmless if wrong: voters that still hear the leader ignore a request for their vote.
-                node.stand_back();
+                node.step_down();
             }
         }
     }
 
     /// Lets another voter's attempt run its course.
     pub fn give_way(&mut self, now: Time) {
-        if let Some(vacancy) = &mut self.vacancy {
-            vacancy.stand_at = vacancy.stand_at.max(now + 2 * QUICKEST_RETRY);
+        if let Some(leaderless) = &mut self.leaderless {
+            leaderless.stand_at = leaderless.stand_at.max(now + 2 * QUICKEST_RETRY);
         }
     }
 
     pub fn poll(&mut self, now: Time, node: &mut Node, may_stand: bool, random: &mut StdRng) {
         if node.leader().is_some() {
-            if let Some(vacancy) = self.vacancy.take() {
+            if let Some(leaderless) = self.leaderless.take() {
                 // Whatever made the election slow will slow its winner too.
-                let ticks = now.saturating_sub(vacancy.since).div_duration_f32(TICK) as u32;
+                let ticks = now.saturating_sub(leaderless.since).div_duration_f32(TICK) as u32;
                 self.earned_ticks =
                     self.earned_ticks.max(ticks.saturating_sub(SILENT_TICKS).min(MOST_EARNED_TICKS / 2));
             }
             return;
         }
         self.ticks_under_leader = 0;
-        let vacancy = self.vacancy.get_or_insert_with(|| Vacancy::new(now, node));
+        let leaderless = self.leaderless.get_or_insert_with(|| Leaderless::new(now, node));
         let mut jittered = |wait: Duration| now + random.random_range(wait..2 * wait);
-        if node.raw.raft.vote != raft::INVALID_ID && node.term() > vacancy.voted_in {
-            vacancy.voted_in = node.term();
-            vacancy.stand_at = jittered(FIRST_BALLOT * (1 << vacancy.ballots.min(MOST_DOUBLINGS)));
-            vacancy.ballots += 1;
+        if node.raft.vote().is_some() && node.term() > leaderless.voted_in {
+            leaderless.voted_in = node.term();
+            leaderless.stand_at = jittered(FIRST_BALLOT * (1 << leaderless.ballots.min(MOST_DOUBLINGS)));
+            leaderless.ballots += 1;
         }
-        if now >= vacancy.stand_at {
-            vacancy.stand_at = jittered(((now - vacancy.since) / 16).clamp(QUICKEST_RETRY, SLOWEST_RETRY));
+        if now >= leaderless.stand_at {
+            leaderless.stand_at =
+                jittered(((now - leaderless.since) / 16).clamp(QUICKEST_RETRY, SLOWEST_RETRY));
             if may_stand && node.is_at_rest() && node.membership().votes(node.id()) {
-                node.raw.campaign().expect("a voter at rest can always campaign");
+                node.raft.campaign();
             }
         }
     }
 
     pub fn leaderless_since(&self) -> Option<Time> {
-        self.vacancy.as_ref().map(|vacancy| vacancy.since)
+        self.leaderless.as_ref().map(|leaderless| leaderless.since)
     }
 
     pub fn deadline(&self) -> Time {
-        self.vacancy.as_ref().map_or(Time::MAX, |vacancy| vacancy.stand_at).min(self.next_tick)
+        self.leaderless.as_ref().map_or(Time::MAX, |leaderless| leaderless.stand_at).min(self.next_tick)
     }
 }
 
-impl Vacancy {
+impl Leaderless {
     fn new(now: Time, node: &Node) -> Self {
         let turn = node.membership().all_voters().take_while(|voter| **voter != node.id()).count();
         // A vote cast for a known candidate that never came to lead is a ballot still under way.

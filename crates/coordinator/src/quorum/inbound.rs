@@ -21,7 +21,7 @@ impl Coordinator {
             self.start_over(now, Record { promises, ..Record::default() });
         }
         let is_idle = matches!(message.body, Body::IdleRaft(_));
-        match (message.body, &mut self.doubt, &mut self.leadership) {
+        match (message.body, &mut self.rejoin, &mut self.leadership) {
             (Body::Raft(bytes) | Body::IdleRaft(bytes), ..) => match Message::parse_from_bytes(&bytes) {
                 Ok(message) if member_of(message.from) == from => self.receive_raft(now, message, is_idle),
                 _ => tracing::warn!(%from, "dropped a malformed message from a coordinator"),
@@ -29,18 +29,18 @@ impl Coordinator {
             (Body::WhoAreYou, ..) => self.node.tell(from, Body::IAm(self.node.id())),
             (Body::IAm(node), _, Some(leadership)) if member_of(node) == from => leadership.announce(node),
             (Body::Ask(question), ..) => self.receive_question(from, question),
-            (Body::AnyNews(theirs), ..) => self.give_news(from, &theirs),
-            (Body::News(checkpoint), ..) => self.take_news(now, checkpoint),
-            (Body::Notes { nonce, notes }, Some(doubt), _) => doubt.hear(nonce, notes),
-            (Body::Vouch { nonce, fresh }, Some(doubt), _) => doubt.vouched(nonce, fresh),
+            (Body::AskForCheckpoint(theirs), ..) => self.give_checkpoint(from, &theirs),
+            (Body::Checkpoint(checkpoint), ..) => self.take_checkpoint(now, checkpoint),
+            (Body::LogSummary { nonce, summary }, Some(rejoin), _) => rejoin.hear(nonce, summary),
+            (Body::Vouch { nonce, fresh }, Some(rejoin), _) => rejoin.vouched(nonce, fresh),
             _ => {}
         }
         self.enter_least_term();
     }
 
     pub(super) fn enter_least_term(&mut self) {
-        if let Some(doubt) = &self.doubt {
-            self.node.raise_term(doubt.least_term());
+        if let Some(rejoin) = &self.rejoin {
+            self.node.raise_term(rejoin.least_term());
         }
     }
 
@@ -60,8 +60,8 @@ impl Coordinator {
         if message.to != self.node.id() {
             return self.node.tell(member_of(from), Body::IAm(self.node.id()));
         }
-        if let Some(doubt) = self.doubt.as_mut().filter(|doubt| doubt.floor().is_none()) {
-            return doubt.called_by(member_of(from));
+        if let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| rejoin.floor().is_none()) {
+            return rejoin.called_by(member_of(from));
         }
         if !self.admit(now, &mut message) {
             return;
@@ -72,8 +72,7 @@ impl Coordinator {
                 message.msg_type,
                 MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgSnapshot
             );
-        // The library refuses only answers from nodes that have left, which nobody waits for.
-        let _ = self.node.raw.step(message);
+        self.node.raft.step(message);
         if acts_as_leader {
             self.election.heard_leader(now, is_idle);
         }
@@ -84,7 +83,7 @@ impl Coordinator {
 
     fn admit(&mut self, now: Time, message: &mut Message) -> bool {
         let offered = LogPosition { term: message.log_term, index: message.index };
-        let reaches_floor = self.doubt.as_ref().is_none_or(|doubt| doubt.floor() <= Some(offered));
+        let reaches_floor = self.rejoin.as_ref().is_none_or(|rejoin| rejoin.floor() <= Some(offered));
         match message.msg_type {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote if !reaches_floor => return false,
             MessageType::MsgRequestPreVote if self.node.leader().is_none() => {
@@ -98,45 +97,32 @@ impl Coordinator {
                 // The library won't campaign with a membership change or a snapshot still to apply. Nor may
                 // it win with entries still to sync, which it has if the call comes late.
                 self.advance(now);
-                let log = &self.node.raw.raft.raft_log;
-                return self.doubt.is_none()
+                let log = self.node.raft.indexes();
+                return self.rejoin.is_none()
                     && log.applied == self.node.store().applied.index
-                    && log.persisted == log.last_index();
+                    && log.durable == log.last;
             }
             // The leader may credit this node with entries that an old disk doesn't have.
             MessageType::MsgHeartbeat => {
                 let last = self.node.last();
                 message.commit = if last.term == message.term { message.commit.min(last.index) } else { 0 };
             }
-            MessageType::MsgAppendResponse if message.reject => self.believe_rejection(message),
+            MessageType::MsgAppendResponse if message.reject => self.node.raft.believe_rejection(message),
             _ => {}
         }
         true
     }
 
     fn consider(&mut self, now: Time, request: &Message, offered: LogPosition) {
-        // Comparing notes relies on this: whoever backs a candidate is at most one term behind it.
+        // Comparing logs relies on this: whoever backs a candidate is at most one term behind it.
         self.node.raise_term(request.term.saturating_sub(1));
         let own = self.node.last();
         if request.term > self.node.term() && offered >= own {
             self.election.give_way(now);
-            let is_rival = self.node.raw.raft.state == StateRole::PreCandidate;
+            let is_rival = self.node.raft.role() == StateRole::PreCandidate;
             if is_rival && (offered > own || request.from < self.node.id()) {
-                self.node.stand_back();
+                self.node.step_down();
             }
-        }
-    }
-
-    /// The library assumes that a follower's log never shrinks, and would never resend what it lost.
-    fn believe_rejection(&mut self, rejection: &Message) {
-        if !self.node.leads() || rejection.term != self.node.term() {
-            return;
-        }
-        let peer = self.node.raw.raft.mut_prs().get_mut(rejection.from);
-        if let Some(peer) = peer.filter(|peer| rejection.reject_hint < peer.matched) {
-            peer.matched = 0;
-            peer.become_probe();
-            peer.next_idx = rejection.index + 1;
         }
     }
 }

@@ -22,7 +22,7 @@ const CLOSE_ENOUGH: u64 = 64;
 const REPEAT_QUESTION: Duration = Duration::from_millis(50);
 /// A leader applies only what its own disk holds, so one whose disk trails the others' hands over.
 const SLOW_DISK: Duration = Duration::from_secs(2);
-/// Under overload the heir's disk is likely to be as slow, and every member would have to register again.
+/// Under overload the successor's disk is likely to be as slow, and every member would have to register again.
 const SLOWEST_DISK: Duration = Duration::from_secs(15);
 /// Where the followers' disks are slow too, it is given this many times what their last commit took besides.
 const SLOW_COMMITS: u32 = 20;
@@ -106,7 +106,7 @@ impl Leadership {
 
     pub fn vouch_for(&mut self, node: &mut Node, asker: MemberId, nonce: u64) {
         let is_under_way = self.vouching.get(&asker).is_some_and(|(earlier, _)| *earlier == nonce);
-        if !is_under_way && node.raw.propose(Vec::new(), Vec::new()).is_ok() {
+        if !is_under_way && node.raft.propose(Vec::new()).is_ok() {
             self.vouching.insert(asker, (nonce, node.last()));
         }
     }
@@ -142,9 +142,9 @@ impl Leadership {
                 Action::Reply { id, reply } => node.outputs.push(Output::Reply { id, reply }),
             }
         }
-        if !self.unproposed.is_empty() && !is_handing_over(node) {
+        if !self.unproposed.is_empty() && !node.raft.is_handing_over() {
             let batch = encode(&std::mem::take(&mut self.unproposed));
-            node.raw.propose(Vec::new(), batch).expect("a leader that stays takes every proposal");
+            node.raft.propose(batch).expect("a leader that stays takes every proposal");
         }
     }
 
@@ -153,7 +153,7 @@ impl Leadership {
             // With a context used twice, a late answer to the first use would confirm the second.
             self.rounds_begun += 1;
             let context = encode(&(self.term, self.rounds_begun));
-            node.raw.read_index(context.clone());
+            node.raft.read_index(context.clone());
             self.rounds.push_back(ReadRound {
                 context,
                 index: None,
@@ -185,12 +185,12 @@ impl Leadership {
             announced: &self.announced,
             keeping_up: &keeping_up,
         };
-        let (strangers, is_changing, step) =
-            (situation.strangers(), !situation.is_settled(), situation.next_step());
+        let (unidentified, is_changing, step) =
+            (situation.unidentified(), !situation.is_settled(), situation.next_step());
         if self.was_changing.replace(is_changing) != Some(is_changing) {
             self.inform(now, node.map(), Event::QuorumChanging(is_changing));
         }
-        for member in strangers {
+        for member in unidentified {
             if self.asked.get(&member).is_none_or(|at| now >= *at + REPEAT_QUESTION) {
                 self.asked.insert(member, now);
                 node.tell(member, Body::WhoAreYou);
@@ -198,9 +198,9 @@ impl Leadership {
         }
         let disk_is_slow = self.disk_is_slow(now, node);
         match step {
-            _ if is_handing_over(node) => {}
+            _ if node.raft.is_handing_over() => {}
             _ if disk_is_slow => hand_over(node, &keeping_up),
-            _ if node.raw.raft.has_pending_conf() => {}
+            _ if node.raft.has_pending_change() => {}
             Some(Step::HandOver) => {
                 ebb_breakpoint::reach("hand-over");
                 hand_over(node, &keeping_up);
@@ -209,9 +209,7 @@ impl Leadership {
                 tracing::info!(?change, "changing the coordinators");
                 ebb_breakpoint::reach(change.name());
                 let change = change.for_raft(node.membership());
-                node.raw
-                    .propose_conf_change(Vec::new(), change)
-                    .expect("a leader that stays takes every proposal");
+                node.raft.propose_change(change).expect("a leader that stays takes every proposal");
             }
             None => self.hand_over_before_rest(node, &keeping_up),
         }
@@ -221,48 +219,46 @@ impl Leadership {
     fn hand_over_before_rest(&mut self, node: &mut Node, keeping_up: &BTreeSet<NodeId>) {
         let rests = |id: NodeId| node.map().resting().contains(&member_of(id));
         if !self.has_offered_lead && rests(node.id()) {
-            let heirs = keeping_up.iter().copied().filter(|&heir| !rests(heir)).collect();
-            hand_over(node, &heirs);
-            self.has_offered_lead = is_handing_over(node);
+            let successors = keeping_up.iter().copied().filter(|&successor| !rests(successor)).collect();
+            hand_over(node, &successors);
+            self.has_offered_lead = node.raft.is_handing_over();
         }
     }
 
     fn keeping_up(&self, now: Time, node: &Node) -> BTreeSet<NodeId> {
-        let raft = &node.raw.raft;
+        let committed = node.raft.indexes().committed;
         let answers =
-            |id: NodeId| id == raft.id || self.heard.get(&id).is_some_and(|at| now <= *at + RECENTLY);
-        let is_close = |matched: u64| matched > 0 && matched + CLOSE_ENOUGH >= raft.raft_log.committed;
-        raft.prs()
-            .iter()
-            .filter(|(id, peer)| answers(**id) && is_close(peer.matched))
-            .map(|(id, _)| *id)
-            .collect()
+            |id: NodeId| id == node.id() || self.heard.get(&id).is_some_and(|at| now <= *at + RECENTLY);
+        let is_close = |matched: u64| matched > 0 && matched + CLOSE_ENOUGH >= committed;
+        node.raft.matched().filter(|(id, index)| answers(*id) && is_close(*index)).map(|(id, _)| id).collect()
     }
 
     fn disk_is_slow(&mut self, now: Time, node: &Node) -> bool {
-        let log = &node.raw.raft.raft_log;
-        self.trailing.take_if(|(index, _)| *index <= log.persisted);
+        let log = node.raft.indexes();
+        self.trailing.take_if(|(index, _)| *index <= log.durable);
         if let Some((_, since)) = self.uncommitted.take_if(|(index, _)| *index <= log.committed) {
             self.commit_time = now - since;
         }
-        if log.last_index() > log.committed {
-            self.uncommitted.get_or_insert((log.last_index(), now));
+        if log.last > log.committed {
+            self.uncommitted.get_or_insert((log.last, now));
         }
         let limit =
             (SLOW_DISK + self.commit_time * SLOW_COMMITS).max(self.director.patience()).min(SLOWEST_DISK);
-        log.committed > log.persisted && now >= self.trailing.get_or_insert((log.committed, now)).1 + limit
+        log.committed > log.durable && now >= self.trailing.get_or_insert((log.committed, now)).1 + limit
     }
 }
 
-fn is_handing_over(node: &Node) -> bool {
-    node.raw.raft.lead_transferee.is_some()
-}
-
 fn hand_over(node: &mut Node, keeping_up: &BTreeSet<NodeId>) {
-    let matched = |heir: &NodeId| node.raw.raft.prs().get(*heir).map(|peer| peer.matched);
-    let heirs = node.membership().voters.intersection(keeping_up).copied().filter(|heir| *heir != node.id());
-    if let Some(heir) = heirs.max_by_key(matched) {
-        tracing::info!(to = %member_of(heir), "handing over the lead of the coordinators");
-        node.raw.transfer_leader(heir);
+    let matched =
+        |successor: &NodeId| node.raft.matched().find(|(id, _)| id == successor).map(|(_, index)| index);
+    let successors = node
+        .membership()
+        .voters
+        .intersection(keeping_up)
+        .copied()
+        .filter(|successor| *successor != node.id());
+    if let Some(successor) = successors.max_by_key(matched) {
+        tracing::info!(to = %member_of(successor), "handing over the lead of the coordinators");
+        node.raft.hand_over(successor);
     }
 }

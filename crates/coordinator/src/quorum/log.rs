@@ -94,7 +94,7 @@ fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, LogError> {
 
 /// How far a coordinator can rely on what it read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Memory {
+pub enum Integrity {
     /// The log matches the mark, or there is no log and so a new node.
     Whole,
     /// There is no mark to compare with.
@@ -110,7 +110,7 @@ pub struct Recovered {
     pub(super) state: Option<Record>,
     /// What the next record follows. It is the mark if the log reaches that, as the mark stays until the next sync.
     pub(super) last_checksum: u64,
-    pub memory: Memory,
+    pub integrity: Integrity,
     /// The file itself shows the loss, so it is worth keeping for a person to look at.
     pub is_damaged: bool,
     pub intact_bytes: usize,
@@ -143,15 +143,15 @@ impl Recovered {
             Some(_) => !meets_mark && (mark.is_some() || resumes_later()),
             None => !log.is_empty(),
         };
-        let memory = match &state {
-            None => Memory::Whole,
-            Some(state) if is_damaged || state.has_lost_writes => Memory::Lost,
-            Some(_) if meets_mark => Memory::Whole,
-            Some(_) => Memory::Unconfirmed,
+        let integrity = match &state {
+            None => Integrity::Whole,
+            Some(state) if is_damaged || state.has_lost_writes => Integrity::Lost,
+            Some(_) if meets_mark => Integrity::Whole,
+            Some(_) => Integrity::Unconfirmed,
         };
         let unproved = proved_bytes.filter(|_| !is_torn && !is_damaged).map(|proved| proved..intact_bytes);
         let last_checksum = mark.filter(|_| meets_mark).unwrap_or(last_checksum);
-        Ok(Self { state, last_checksum, memory, is_damaged, intact_bytes, unproved })
+        Ok(Self { state, last_checksum, integrity, is_damaged, intact_bytes, unproved })
     }
 }
 
@@ -183,8 +183,8 @@ mod tests {
             SEAL.encode(&(1u8, 0u64, Promises::default(), 0u64, &checkpoint, Vec::<StoredEntry>::new()));
         let found = Recovered::read(&log, &SEAL.encode(&(1u8, checksum_of(&log)))).unwrap();
         assert_eq!(
-            (found.state, found.memory),
-            (Some(Record { checkpoint, ..Record::default() }), Memory::Whole)
+            (found.state, found.integrity),
+            (Some(Record { checkpoint, ..Record::default() }), Integrity::Whole)
         );
     }
 

@@ -23,9 +23,9 @@ pub(super) enum Body {
     /// Also the answer to a message that was meant for another incarnation or lineage.
     IAm(NodeId),
     Ask(Question),
-    Notes {
+    LogSummary {
         nonce: u64,
-        notes: Notes,
+        summary: LogSummary,
     },
     /// The leader committed this entry after the question arrived.
     Vouch {
@@ -34,8 +34,8 @@ pub(super) enum Body {
     },
     /// From a node without a leader. Answered by one that has applied entries that it lacks, or another
     /// membership.
-    AnyNews(Notes),
-    News(Checkpoint),
+    AskForCheckpoint(LogSummary),
+    Checkpoint(Checkpoint),
 }
 
 /// From a coordinator that may have forgotten votes and entries.
@@ -49,17 +49,17 @@ pub(super) struct Question {
 
 /// One coordinator's durable state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Notes {
+pub(super) struct LogSummary {
     pub node: NodeId,
     pub term: u64,
     pub last: LogPosition,
     pub applied: LogPosition,
     pub membership: Membership,
     /// It knows that its disk lost something.
-    pub forgetful: bool,
+    pub has_lost_writes: bool,
 }
 
-impl Notes {
+impl LogSummary {
     pub fn is_empty(&self) -> bool {
         self.last.index == 0
     }

@@ -1,43 +1,58 @@
 //! One coordinator, with time, randomness and I/O passed in.
 //!
-//! Its host reads the log and the mark into a [`Recovered`], passes every waiting [`Input`] to
+//! The coordinators keep one history of the cluster map. No committed change is lost, and no two of them lead in
+//! one term, through any crash, pause or partition, and with one disk that is an old copy and doesn't show it.
+//! Where too few logs are left to be sure of that, they elect no one until a person restarts the quorum.
+//!
+//! `node` turns what Raft has ready into writes and messages, and reaches the library only through `adapter`.
+//! `election` says when to stand. `leadership` hosts the director and changes the `voters`. `rejoin` keeps a node
+//! out of Raft until others have confirmed its log, `catch_up` informs one that missed its own removal, and
+//! `founding` starts a quorum.
+//!
+//! The host reads the log and the mark into a [`Recovered`], passes every waiting [`Input`] to
 //! [`Coordinator::handle`], then calls [`Coordinator::poll`] and carries out the [`Output`]s. It polls
-//! again after more input, or at [`Coordinator::deadline`]. Any member may be sent a [`PeerMessage`]:
-//! that is how it becomes a coordinator.
+//! again after more input, or at [`Coordinator::deadline`], for as long as [`Coordinator::is_needed`]. Any member
+//! may be sent a [`PeerMessage`]: that is how it becomes a coordinator.
 
-mod doubt;
+mod adapter;
+mod catch_up;
 mod election;
+mod founding;
 mod inbound;
 mod leadership;
 mod log;
 mod membership;
 mod message;
 mod node;
+mod rejoin;
 mod store;
-mod straggler;
 mod voters;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use ebb_director::{ClusterMap, Command, Director, Event, RequestId, SessionId};
-use ebb_net::admin::Survivor;
-use ebb_protocol::admin::{AdminReply, AdminRequest, Census, MemberSpec, Refusal};
+use ebb_director::{ClusterMap, Director, Event, RequestId, SessionId};
+pub use ebb_net::admin::{DirectCall, DirectReply};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Refusal};
 use ebb_protocol::control::{Order, Report};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::{MemberId, Time};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use doubt::Doubt;
 use election::Election;
 use leadership::Leadership;
-use log::{Checkpoint, Promises, Record};
-pub use log::{LogError, LogPosition, Memory, Recovered};
+pub use log::{Integrity, LogError, LogPosition, Recovered};
+use log::{Promises, Record};
 pub use membership::{Membership, members_of};
 use membership::{NodeId, member_of, node_id};
 pub use message::PeerMessage;
-use message::{Body, Notes};
+use message::{Body, LogSummary};
 use node::Node;
+use rejoin::Rejoin;
+
+/// A member that isn't a coordinator stops running one after this long with no leader and no caller.
+const UNNEEDED: Duration = Duration::from_secs(5);
 
 pub type WriteId = u64;
 
@@ -62,9 +77,20 @@ pub enum Input {
     },
     /// Its connection closed. Only a hint, which speeds up an election.
     PeerLost(MemberId),
-    /// Everyone in the host's directory. Needed only while [`Coordinator::is_in_doubt`], and again when
+    /// Everyone in the host's directory. Needed only while [`Coordinator::is_rejoining`], and again when
     /// it changes.
-    Members(BTreeSet<MemberId>),
+    Directory {
+        members: BTreeSet<MemberId>,
+        names_coordinators: bool,
+    },
+    /// A connection has arrived, whose first message may be on its way.
+    Connected,
+    Direct {
+        id: RequestId,
+        call: DirectCall,
+        /// This member has a session with a leader.
+        has_session: bool,
+    },
     /// This write and all before it are durable, and its mark is in place.
     Written(WriteId),
     Report {
@@ -98,6 +124,11 @@ pub enum Output {
         id: RequestId,
         reply: AdminReply,
     },
+    /// To an [`Input::Direct`].
+    Answer {
+        id: RequestId,
+        reply: DirectReply,
+    },
     /// Close every session, and fail every request that has no reply yet.
     Resigned,
 }
@@ -120,11 +151,14 @@ pub struct Coordinator {
     random: StdRng,
     node: Node,
     election: Election,
-    doubt: Option<Doubt>,
+    rejoin: Option<Rejoin>,
     leadership: Option<Leadership>,
-    /// Who waits for this node's notes, and their nonces.
+    /// Who waits for this node's summary, and their nonces.
     askers: BTreeMap<MemberId, u64>,
-    asked_for_news: Time,
+    asked_for_checkpoint: Time,
+    /// Who asked for a new quorum, and waits for it to be durable.
+    founders: Vec<RequestId>,
+    last_connection: Time,
 }
 
 impl Coordinator {
@@ -146,73 +180,28 @@ impl Coordinator {
         let mut node =
             Node::new(state, found.unproved.map_or(0, |bytes| bytes.end), settings.compact_after_bytes)?;
         node.last_checksum = found.last_checksum;
-        node.memory = if Guard::CoordinatorRestartRule.holds() { found.memory } else { Memory::Whole };
+        node.integrity =
+            if Guard::CoordinatorRestartRule.holds() { found.integrity } else { Integrity::Whole };
         // It makes no promise until this write is durable.
         if must_replace_log {
             node.write(Vec::new());
         }
         node.advance(|_, _| {});
-        let doubt = (node.memory != Memory::Whole).then(|| Doubt::new(now, random.random(), notes(&node)));
+        let rejoin =
+            (node.integrity != Integrity::Whole).then(|| Rejoin::new(now, random.random(), summary(&node)));
         Ok(Self {
             election: Election::at_start(now, &node),
             leadership: None,
             askers: BTreeMap::new(),
-            asked_for_news: now,
+            asked_for_checkpoint: now,
+            founders: Vec::new(),
+            last_connection: now,
             member,
             settings,
             random,
             node,
-            doubt,
+            rejoin,
         })
-    }
-
-    /// Starts a new cluster's quorum with this member as its sole voter. Does nothing if it has a log.
-    pub fn bootstrap(&mut self, now: Time, seed: MemberSpec, fence: u64) {
-        if self.survivor().is_none() {
-            let mut map = ClusterMap::default();
-            map.apply(Command::bootstrap(seed, fence));
-            self.found_quorum(now, map, self.node.lineage);
-        }
-    }
-
-    /// What this member could contribute to restarting a lost quorum. `None` if it has no log.
-    pub fn survivor(&self) -> Option<Survivor> {
-        let LogPosition { term, index } = self.node.last();
-        let voters = members_of(self.node.membership().all_voters());
-        (index > 0).then_some(Survivor {
-            lineage: self.node.lineage,
-            term,
-            index,
-            member: self.member,
-            voters,
-        })
-    }
-
-    /// The last resort: restarts the quorum from the census and this log, if any, uncommitted entries included.
-    /// Coordinators of the old lineage drop their logs as they hear of it.
-    pub fn force_quorum(&mut self, now: Time, census: Census) {
-        self.advance(now);
-        let mut map = self.node.map().clone();
-        for entry in self.node.store().unapplied().iter().filter(|entry| !entry.changes_membership) {
-            store::apply_commands(&mut map, &entry.data, |_, _| {});
-        }
-        map.restart(census);
-        // The random half orders two lineages that were started at once.
-        let lineage = ((self.node.lineage >> 32) + 1) << 32 | u64::from(self.random.random::<u32>());
-        self.found_quorum(now, map, lineage);
-    }
-
-    fn found_quorum(&mut self, now: Time, mut map: ClusterMap, lineage: u64) {
-        let node = self.draw_node_id();
-        map.set_quorum([self.member].into(), BTreeSet::new());
-        let at = LogPosition { term: self.node.term() + 1, index: 1 };
-        let checkpoint =
-            Checkpoint { at, membership: Membership::sole(node), map: store::encode(&map).into() };
-        let promises = Promises { node, lineage, term: at.term, vote: raft::INVALID_ID, last: at };
-        self.start_over(
-            now,
-            Record { promises, commit: at.index, checkpoint: Some(checkpoint), ..Record::default() },
-        );
     }
 
     fn draw_node_id(&mut self) -> NodeId {
@@ -220,10 +209,10 @@ impl Coordinator {
     }
 
     fn start_over(&mut self, now: Time, state: Record) {
-        self.node.start_over(state, Memory::Whole);
+        self.node.start_over(state, Integrity::Whole);
         self.election = Election::at_start(now, &self.node);
-        self.doubt = None;
-        self.notice_deposition();
+        self.rejoin = None;
+        self.notice_lost_lead();
     }
 
     pub fn handle(&mut self, now: Time, input: Input) {
@@ -232,15 +221,17 @@ impl Coordinator {
             (Input::PeerLost(member), Some(leadership)) => leadership.lost(member),
             (Input::PeerLost(member), None) => {
                 if member != self.member && self.leader() == Some(member) {
-                    self.node.stand_back();
+                    self.node.step_down();
                 }
             }
-            (Input::Members(members), _) => {
-                if let Some(doubt) = &mut self.doubt {
-                    doubt.add_members(members.into_iter().chain(self.node.map().active_members()));
+            (Input::Directory { members, names_coordinators }, _) => {
+                if let Some(rejoin) = &mut self.rejoin {
+                    rejoin.read_directory(members, names_coordinators, self.node.map());
                 }
                 self.enter_least_term();
             }
+            (Input::Connected, _) => self.last_connection = now,
+            (Input::Direct { id, call, has_session }, _) => self.take_call(now, id, call, has_session),
             (Input::Written(id), _) => self.node.written(id),
             (Input::Report { session, member, report }, Some(leadership)) => {
                 leadership.inform(now, self.node.map(), Event::Report { session, member, report });
@@ -258,35 +249,41 @@ impl Coordinator {
                 self.node.outputs.push(Output::Reply { id, reply });
             }
         }
-        self.notice_deposition();
+        self.notice_lost_lead();
     }
 
     pub fn poll(&mut self, now: Time) -> Vec<Output> {
         self.node.is_idle = self.leadership.as_mut().is_some_and(|held| held.is_idle(now, &self.node));
         self.election.keep_time(now, &mut self.node);
         self.advance(now);
-        self.pursue_doubt(now);
-        self.ask_for_news(now);
-        self.election.poll(now, &mut self.node, self.doubt.is_none(), &mut self.random);
+        self.pursue_rejoin(now);
+        self.ask_for_checkpoint(now);
+        self.election.poll(now, &mut self.node, self.rejoin.is_none(), &mut self.random);
         loop {
             self.advance(now);
             self.lead(now);
-            if !self.node.raw.has_ready() {
+            if !self.node.raft.has_ready() {
                 break;
             }
         }
         self.answer_askers();
+        self.answer_founders();
+        assert_eq!(
+            self.rejoin.is_none(),
+            self.node.integrity == Integrity::Whole,
+            "only a confirmed log has a mark"
+        );
         std::mem::take(&mut self.node.outputs)
     }
 
     pub fn deadline(&self) -> Time {
-        let doubt = self.doubt.as_ref().map(Doubt::deadline);
+        let rejoin = self.rejoin.as_ref().map(Rejoin::deadline);
         let leadership = self.leadership.as_ref().map(Leadership::deadline);
-        doubt.into_iter().chain(leadership).fold(self.election.deadline(), Time::min)
+        rejoin.into_iter().chain(leadership).fold(self.election.deadline(), Time::min)
     }
 
     fn advance(&mut self, now: Time) {
-        self.notice_deposition();
+        self.notice_lost_lead();
         self.node.advance(|map, outcome| {
             if let Some(leadership) = &mut self.leadership {
                 leadership.inform(now, map, Event::Applied(outcome));
@@ -294,12 +291,12 @@ impl Coordinator {
         });
         // The library would let it lead on after a change that it inherited took its vote away.
         if self.node.leads() && !self.node.membership().votes(self.node.id()) {
-            self.node.stand_back();
-            self.notice_deposition();
+            self.node.step_down();
+            self.notice_lost_lead();
         }
     }
 
-    fn notice_deposition(&mut self) {
+    fn notice_lost_lead(&mut self) {
         let node = &mut self.node;
         if let Some(ended) = self.leadership.take_if(|held| !node.leads() || held.term != node.term()) {
             tracing::info!(term = ended.term, "no longer leading the coordinators");
@@ -312,6 +309,7 @@ impl Coordinator {
         if !self.node.leads() || self.node.store().applied.term != term {
             return;
         }
+        assert!(self.rejoin.is_none(), "a node whose log is unconfirmed never leads");
         let leadership = self.leadership.get_or_insert_with(|| {
             tracing::info!(term, "leading the coordinators");
             let (seed, settings) = (self.random.random(), self.settings.director.clone());
@@ -320,30 +318,30 @@ impl Coordinator {
         leadership.poll(now, &mut self.node);
     }
 
-    fn pursue_doubt(&mut self, now: Time) {
-        let Some(doubt) = &mut self.doubt else { return };
-        if doubt.floor().is_none_or(|floor| self.node.last() < floor) {
-            for (member, question) in doubt.questions(now) {
+    fn pursue_rejoin(&mut self, now: Time) {
+        let Some(rejoin) = &mut self.rejoin else { return };
+        if rejoin.floor().is_none_or(|floor| self.node.last() < floor) {
+            for (member, question) in rejoin.questions(now) {
                 self.node.tell(member, Body::Ask(question));
             }
             return;
         }
         tracing::info!("this coordinator's log is confirmed, so it takes part again");
-        self.doubt = None;
-        self.node.memory = Memory::Whole;
+        self.rejoin = None;
+        self.node.integrity = Integrity::Whole;
         self.node.write(Vec::new());
         self.election = Election::at_start(now, &self.node);
     }
 
-    fn notes(&self) -> Notes {
-        notes(&self.node)
+    fn summary(&self) -> LogSummary {
+        summary(&self.node)
     }
 
     fn answer_askers(&mut self) {
         if !self.askers.is_empty() && self.node.is_at_rest() {
-            let notes = self.notes();
+            let summary = self.summary();
             for (asker, nonce) in std::mem::take(&mut self.askers) {
-                self.node.tell(asker, Body::Notes { nonce, notes: notes.clone() });
+                self.node.tell(asker, Body::LogSummary { nonce, summary: summary.clone() });
             }
         }
     }
@@ -357,8 +355,13 @@ impl Coordinator {
         self.node.leader().map(member_of)
     }
 
-    pub fn leaderless_since(&self) -> Option<Time> {
-        self.election.leaderless_since()
+    /// Whether its host should keep it running. Ending is always safe: the log stays, and any coordinator that
+    /// calls starts it again. `is_left_out` if this member has a session, with a leader that doesn't count it as a
+    /// coordinator.
+    pub fn is_needed(&self, now: Time, is_left_out: bool) -> bool {
+        let Some(leaderless_since) = self.election.leaderless_since() else { return true };
+        let is_coordinator = self.coordinators().contains(&self.member) && !is_left_out;
+        is_coordinator || now < leaderless_since.max(self.last_connection) + UNNEEDED
     }
 
     /// Voters and learners, as far as this member knows.
@@ -372,8 +375,8 @@ impl Coordinator {
     }
 
     /// It waits for others to confirm that its disk isn't old.
-    pub fn is_in_doubt(&self) -> bool {
-        self.doubt.is_some()
+    pub fn is_rejoining(&self) -> bool {
+        self.rejoin.is_some()
     }
 
     pub fn membership(&self) -> &Membership {
@@ -391,13 +394,13 @@ impl Coordinator {
     }
 }
 
-fn notes(node: &Node) -> Notes {
-    Notes {
+fn summary(node: &Node) -> LogSummary {
+    LogSummary {
         node: node.id(),
         term: node.term(),
         last: node.last(),
         applied: node.store().applied,
         membership: node.membership().clone(),
-        forgetful: node.memory == Memory::Lost,
+        has_lost_writes: node.integrity == Integrity::Lost,
     }
 }

@@ -7,17 +7,14 @@ use ebb_director::{ClusterMap, Outcome};
 use ebb_protocol::MemberId;
 use protobuf::Message as _;
 use raft::eraftpb::{ConfChangeV2, Message, MessageType};
-use raft::{RawNode, ReadState, SnapshotStatus, StateRole};
+use raft::{ReadState, StateRole};
 
-use super::log::{LogError, LogPosition, Memory, Promises, Record, StoredEntry, checksum_of, seal};
+use super::adapter::Raft;
+use super::log::{Integrity, LogError, LogPosition, Promises, Record, StoredEntry, checksum_of, seal};
 use super::membership::{Membership, NodeId, member_of};
 use super::message::{Body, PeerMessage};
 use super::store::{Store, apply_commands};
 use super::{Output, Write, WriteId};
-
-/// A leader that hears from no majority in this many ticks steps down.
-const QUORUM_CHECK_TICKS: usize = 10;
-const MAX_MESSAGE_BYTES: u64 = 1 << 20;
 
 struct PendingWrite {
     id: WriteId,
@@ -42,10 +39,10 @@ impl Compaction {
 }
 
 pub(super) struct Node {
-    pub raw: RawNode<Store>,
+    pub raft: Raft,
     pub lineage: u64,
     /// It keeps a mark only while this is `Whole`.
-    pub memory: Memory,
+    pub integrity: Integrity,
     /// It leads an idle cluster.
     pub is_idle: bool,
     pub last_checksum: u64,
@@ -53,6 +50,7 @@ pub(super) struct Node {
     pub confirmed_reads: Vec<ReadState>,
     pending: VecDeque<PendingWrite>,
     last_write: WriteId,
+    last_promises: Promises,
     durable_term: u64,
     compaction: Compaction,
 }
@@ -60,30 +58,20 @@ pub(super) struct Node {
 impl Node {
     /// `file_bytes` is the length of the file that `state` was read from, or 0 if the next write is to replace it.
     pub fn new(state: Record, file_bytes: usize, compact_after_bytes: usize) -> Result<Self, LogError> {
-        let Promises { node, lineage, term, .. } = state.promises;
+        let last_promises @ Promises { node, lineage, term, .. } = state.promises;
         let checkpoint = state.checkpoint.as_ref().map(|checkpoint| (checkpoint.at, checkpoint.map.len()));
         let store = Store::new(state)?;
-        let config = raft::Config {
-            id: node,
-            applied: store.applied.index,
-            heartbeat_tick: 1,
-            election_tick: QUORUM_CHECK_TICKS,
-            pre_vote: true,
-            check_quorum: true,
-            max_size_per_msg: MAX_MESSAGE_BYTES,
-            ..raft::Config::default()
-        };
-        let quiet = slog::Logger::root(slog::Discard, slog::o!());
         Ok(Self {
-            raw: RawNode::new(&config, store, &quiet).map_err(|_| LogError::Senseless)?,
+            raft: Raft::new(node, store)?,
             lineage,
-            memory: Memory::Whole,
+            integrity: Integrity::Whole,
             is_idle: false,
             last_checksum: 0,
             outputs: Vec::new(),
             confirmed_reads: Vec::new(),
             pending: VecDeque::new(),
             last_write: 0,
+            last_promises,
             durable_term: if file_bytes > 0 { term } else { 0 },
             compaction: Compaction {
                 least_bytes: compact_after_bytes,
@@ -94,32 +82,32 @@ impl Node {
     }
 
     /// Takes another state, which replaces the file.
-    pub fn start_over(&mut self, state: Record, memory: Memory) {
+    pub fn start_over(&mut self, state: Record, integrity: Integrity) {
         let fresh = Self::new(state, 0, self.compaction.least_bytes).expect("the state was just built");
         let (outputs, last_write, last_checksum) =
             (std::mem::take(&mut self.outputs), self.last_write, self.last_checksum);
-        *self = Self { outputs, last_write, last_checksum, memory, ..fresh };
+        *self = Self { outputs, last_write, last_checksum, integrity, ..fresh };
         self.write(Vec::new());
     }
 
     pub fn id(&self) -> NodeId {
-        self.raw.raft.id
+        self.raft.id()
     }
 
     pub fn term(&self) -> u64 {
-        self.raw.raft.term
+        self.raft.term()
     }
 
     pub fn leader(&self) -> Option<NodeId> {
-        Some(self.raw.raft.leader_id).filter(|leader| *leader != raft::INVALID_ID)
+        self.raft.leader()
     }
 
     pub fn leads(&self) -> bool {
-        self.raw.raft.state == StateRole::Leader
+        self.raft.role() == StateRole::Leader
     }
 
     pub fn store(&self) -> &Store {
-        self.raw.store()
+        self.raft.store()
     }
 
     pub fn map(&self) -> &ClusterMap {
@@ -131,36 +119,33 @@ impl Node {
     }
 
     pub fn last(&self) -> LogPosition {
-        let log = &self.raw.raft.raft_log;
-        LogPosition { term: log.last_term(), index: log.last_index() }
+        self.raft.last()
     }
 
     pub fn promises(&self) -> Promises {
-        let raft = &self.raw.raft;
         Promises {
-            node: raft.id,
+            node: self.id(),
             lineage: self.lineage,
-            term: raft.term,
-            vote: raft.vote,
+            term: self.term(),
+            vote: self.raft.vote().unwrap_or(raft::INVALID_ID),
             last: self.store().last(),
         }
     }
 
     /// Everything is durable, and everything known to be committed is applied.
     pub fn is_at_rest(&self) -> bool {
-        self.pending.is_empty() && !self.raw.has_ready()
+        self.pending.is_empty() && !self.raft.has_ready()
     }
 
     pub fn raise_term(&mut self, term: u64) {
         if term > self.term() {
-            self.raw.raft.become_follower(term, raft::INVALID_ID);
+            self.raft.become_follower(term);
         }
     }
 
     /// Stops leading, following or campaigning, within the same term.
-    pub fn stand_back(&mut self) {
-        let term = self.term();
-        self.raw.raft.become_follower(term, raft::INVALID_ID);
+    pub fn step_down(&mut self) {
+        self.raft.become_follower(self.term());
     }
 
     pub fn tell(&mut self, to: MemberId, body: Body) {
@@ -168,40 +153,40 @@ impl Node {
     }
 
     pub fn written(&mut self, through: WriteId) {
+        assert!(through <= self.last_write, "only a write that was asked for can finish");
         while let Some(write) = self.pending.pop_front_if(|write| write.id <= through) {
             self.durable_term = write.term;
-            self.raw.on_persist_ready(write.ready);
+            self.raft.persisted(write.ready);
             write.messages.into_iter().for_each(|message| self.transmit(&message));
         }
     }
 
     /// Carries out all that the library has ready.
     pub fn advance(&mut self, mut observe: impl FnMut(&ClusterMap, Outcome)) {
-        while self.raw.has_ready() {
-            let mut ready = self.raw.ready();
+        while self.raft.has_ready() {
+            let mut ready = self.raft.ready();
             if !ready.snapshot().is_empty() {
-                self.raw.mut_store().restore(ready.snapshot());
+                self.raft.store_mut().restore(ready.snapshot());
                 self.compaction.checkpoint = None;
             }
             if ready.must_sync() {
                 let entries: Vec<_> = ready.take_entries().into_iter().map(StoredEntry::from).collect();
-                self.raw.mut_store().append(&entries);
+                self.raft.store_mut().append(&entries);
                 self.write(entries);
             }
             let (number, committed) = (ready.number(), ready.take_committed_entries());
             let (prompt, after_sync) = (ready.take_messages(), ready.take_persisted_messages());
             self.confirmed_reads.append(&mut ready.take_read_states());
-            self.raw.advance_append_async(ready);
+            self.raft.appended(ready);
             match self.pending.back_mut() {
                 Some(write) => write.ready = number,
-                None => self.raw.on_persist_ready(number),
+                None => self.raft.persisted(number),
             }
             prompt.into_iter().for_each(|message| self.send(message, false));
             after_sync.into_iter().for_each(|message| self.send(message, true));
             self.apply(committed.into_iter().map(StoredEntry::from), &mut observe);
         }
-        let applied = self.store().applied.index.min(self.raw.raft.raft_log.persisted);
-        self.raw.advance_apply_to(applied);
+        self.raft.note_applied();
     }
 
     fn apply(
@@ -211,15 +196,20 @@ impl Node {
     ) {
         let mut membership_changed = false;
         for entry in entries {
+            assert_eq!(
+                entry.at.index,
+                self.store().applied.index + 1,
+                "each entry is applied once, in order"
+            );
             if entry.changes_membership {
                 let change = ConfChangeV2::parse_from_bytes(&entry.data).expect("the library encoded it");
-                let state = self.raw.apply_conf_change(&change).expect("leaders propose only valid changes");
-                self.raw.mut_store().set_membership((&state).into());
+                let state = self.raft.apply_change(&change);
+                self.raft.store_mut().set_membership((&state).into());
                 membership_changed = true;
             } else {
-                apply_commands(&mut self.raw.mut_store().map, &entry.data, &mut observe);
+                apply_commands(&mut self.raft.store_mut().map, &entry.data, &mut observe);
             }
-            self.raw.mut_store().applied = entry.at;
+            self.raft.store_mut().applied = entry.at;
         }
         // Otherwise the commit index rides on the next entry, which saves a sync for each commit.
         if membership_changed {
@@ -229,8 +219,9 @@ impl Node {
 
     /// Records the present vote and commit index, with the entries just added to the store.
     pub fn write(&mut self, entries: Vec<StoredEntry>) {
-        let (promises, commit) = (self.promises(), self.raw.raft.raft_log.committed);
-        let (follows, has_lost_writes) = (self.last_checksum, self.memory == Memory::Lost);
+        let (promises, commit) = (self.promises(), self.raft.indexes().committed);
+        self.check_against_last_write(promises);
+        let (follows, has_lost_writes) = (self.last_checksum, self.integrity == Integrity::Lost);
         let mut record = Record { follows, promises, commit, checkpoint: None, entries, has_lost_writes };
         let replaces_log = self.compaction.is_due();
         if replaces_log {
@@ -242,15 +233,23 @@ impl Node {
         let id = self.last_write;
         self.pending.push_back(PendingWrite { id, ready: 0, term: promises.term, messages: Vec::new() });
         self.last_checksum = checksum_of(&bytes);
-        let mark = (self.memory == Memory::Whole).then(|| seal(&self.last_checksum));
+        let mark = (self.integrity == Integrity::Whole).then(|| seal(&self.last_checksum));
         self.outputs.push(Output::Write(Write { id, replaces_log, bytes, mark }));
+    }
+
+    fn check_against_last_write(&mut self, now: Promises) {
+        let before = std::mem::replace(&mut self.last_promises, now);
+        assert!(now.term >= before.term, "a term never goes back");
+        let may_vote = now.term > before.term || before.vote == raft::INVALID_ID;
+        assert!(may_vote || now.vote == before.vote, "a node votes once in a term");
+        assert!(self.store().applied.index <= now.last.index, "an applied entry stays in the log");
     }
 
     fn compact_into(&mut self, record: &mut Record) {
         let checkpoint = self.store().checkpoint();
         // Entries since the checkpoint before stay in memory, for followers that are a little behind.
         if let Some((before, _)) = self.compaction.checkpoint.replace((checkpoint.at, checkpoint.map.len())) {
-            self.raw.mut_store().forget_through(before);
+            self.raft.store_mut().forget_through(before);
         }
         self.compaction.appended_bytes = 0;
         record.entries = self.store().unapplied().to_vec();
@@ -259,8 +258,7 @@ impl Node {
 
     fn send(&mut self, message: Message, is_after_sync: bool) {
         if message.msg_type == MessageType::MsgSnapshot {
-            // If it is lost, the follower rejects the next append and gets another.
-            self.raw.report_snapshot(message.to, SnapshotStatus::Finish);
+            self.raft.snapshot_sent(message.to);
         }
         let is_term_durable = self.durable_term == self.term();
         let must_wait = match message.msg_type {
@@ -277,6 +275,12 @@ impl Node {
     }
 
     fn transmit(&mut self, message: &Message) {
+        let promises_something =
+            matches!(message.msg_type, MessageType::MsgRequestVoteResponse | MessageType::MsgAppendResponse);
+        assert!(
+            !promises_something || message.term <= self.durable_term,
+            "a promise waits for its term to be durable"
+        );
         let bytes = message.write_to_bytes().expect("the library's messages always encode");
         let body = if self.is_idle && self.leads() { Body::IdleRaft } else { Body::Raft };
         self.tell(member_of(message.to), body(bytes.into()));

@@ -45,7 +45,7 @@ impl Situation<'_> {
         self.target.iter().filter_map(|member| self.node_of(*member)).collect()
     }
 
-    pub fn strangers(&self) -> Vec<MemberId> {
+    pub fn unidentified(&self) -> Vec<MemberId> {
         self.target.iter().copied().filter(|member| self.node_of(*member).is_none()).collect()
     }
 

@@ -6,6 +6,7 @@ mod world;
 
 use std::collections::BTreeSet;
 
+use ebb_net::admin::DirectCall;
 use ebb_protocol::MemberId;
 use ebb_protocol::guard::Guard;
 use world::{MEMBERS, World, ids, millis};
@@ -299,8 +300,7 @@ fn a_lost_quorum_waits_until_it_is_restarted_by_force() {
     assert_eq!(world.leader(), None);
 
     let best = five().into_iter().filter_map(|member| world.core(member).survivor()).max().unwrap();
-    let now = world.now;
-    world.core(best.member).force_quorum(now, Default::default());
+    world.call(best.member, DirectCall::ForceQuorum(Default::default()));
     world.settle_on(&five());
     world.write_and_read();
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ebb_coordinator::quorum::{Coordinator, Input, LogPosition, Output, Recovered, Settings, Write};
 use ebb_director::ClusterMap;
+use ebb_net::admin::DirectCall;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, MemberSpec, Policy};
 use ebb_protocol::{MemberId, Time};
 use rand::rngs::StdRng;
@@ -92,7 +93,7 @@ impl World {
             counter: 0,
         };
         world.start_all();
-        world.core(MemberId(1)).bootstrap(Time::ZERO, spec(MemberId(1)), 1);
+        world.call(MemberId(1), DirectCall::Bootstrap { seed: spec(MemberId(1)), fence: 1 });
         world.run_until("the seed leads", |world| world.leader().is_some());
         world.change(Change::Admit(ids(1..=MEMBERS).into_iter().map(spec).collect()), Pending::Other);
         world.run_for(millis(50));
@@ -114,6 +115,11 @@ impl World {
         self.machine(member).core.as_mut().expect("it is running")
     }
 
+    pub fn call(&mut self, member: MemberId, call: DirectCall) {
+        let now = self.now;
+        self.core(member).handle(now, Input::Direct { id: 0, call, has_session: false });
+    }
+
     pub fn start(&mut self, member: MemberId) {
         let (now, seed) = (self.now, self.random.random());
         let machine = self.machine(member);
@@ -121,7 +127,7 @@ impl World {
             let found = Recovered::read(&machine.log, &machine.mark).unwrap();
             let settings = Settings { compact_after_bytes: 2000, ..Settings::default() };
             let core = machine.core.insert(Coordinator::new(now, member, seed, found, settings).unwrap());
-            core.handle(now, Input::Members(ids(1..=MEMBERS)));
+            core.handle(now, Input::Directory { members: ids(1..=MEMBERS), names_coordinators: true });
         }
     }
 
@@ -223,7 +229,7 @@ impl World {
         let is_settled = |world: &Self| {
             let core = |member: &MemberId| world.machines[member].core.as_ref().unwrap();
             let Some(leader) = world.leader().as_ref().map(core) else { return false };
-            let agrees = |core: &Coordinator| core.applied() == leader.applied() && !core.is_in_doubt();
+            let agrees = |core: &Coordinator| core.applied() == leader.applied() && !core.is_rejoining();
             leader.is_settled() && leader.coordinators() == *voters && voters.iter().map(core).all(agrees)
         };
         let ask = |world: &mut Self| {
@@ -365,8 +371,8 @@ impl World {
     fn describe(&self) -> String {
         let line = |(id, machine): (&MemberId, &Machine)| {
             let core = machine.core.as_ref()?;
-            let (leader, doubt, applied) = (core.leader(), core.is_in_doubt(), core.applied());
-            Some(format!("{id}: leader {leader:?}, in doubt {doubt}, {applied:?}, {:?}\n", core.survivor()))
+            let (leader, rejoin, applied) = (core.leader(), core.is_rejoining(), core.applied());
+            Some(format!("{id}: leader {leader:?}, rejoining {rejoin}, {applied:?}, {:?}\n", core.survivor()))
         };
         self.machines.iter().filter_map(line).collect()
     }

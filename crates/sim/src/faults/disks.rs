@@ -35,10 +35,11 @@ pub enum DiskFault {
 
 #[derive(Default)]
 pub struct Losses {
-    last_at: Option<Time>,
+    pub last_at: Option<Time>,
     /// A loss came while the cluster wasn't whole.
     pub may_be_stuck: bool,
     pub store_was_hit: bool,
+    pub(super) seed_logs: Option<super::voters::SeedLogs>,
 }
 
 impl World {
@@ -62,7 +63,9 @@ impl World {
         let is_current = |voter: &MemberId| {
             let process = self.members.get(voter).and_then(|member| member.process.as_ref());
             let core = process.and_then(|process| process.seat.as_ref()).map(|seat| &seat.core);
-            core.is_some_and(|core| !core.is_in_doubt() && core.applied().index == self.checks.last_applied())
+            core.is_some_and(|core| {
+                !core.is_rejoining() && core.applied().index == self.checks.last_applied()
+            })
         };
         let since = self.nemesis.losses.last_at.map_or(Time::ZERO, |at| at + millis(1000));
         // An observation may be a second old, and from before a wiped voter's swap began.

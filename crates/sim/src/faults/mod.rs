@@ -5,6 +5,7 @@ mod disks;
 mod requests;
 mod schemes;
 mod slowness;
+mod voters;
 
 use std::time::Duration;
 
@@ -110,6 +111,9 @@ impl Fault {
         (Fault::Scheme(Scheme::FailedVoterSyncs), 1),
         (Fault::Scheme(Scheme::DamagedVoters), 1),
         (Fault::Scheme(Scheme::OldSoleWitness), 1),
+        (Fault::Scheme(Scheme::SeedWithRebuiltDirectory), 1),
+        (Fault::Scheme(Scheme::LateBootstrap), 1),
+        (Fault::Scheme(Scheme::NeedlessRecovery), 1),
         (Fault::Control(ControlScheme::LateDeletion), 1),
         (Fault::Control(ControlScheme::PausedDeletion), 1),
         (Fault::Control(ControlScheme::LostPause), 1),

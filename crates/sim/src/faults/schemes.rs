@@ -37,6 +37,14 @@ pub enum Scheme {
     DamagedVoters,
     /// One replica returns on an old disk with no mark, and the other two on empty disks.
     OldSoleWitness,
+    /// The seed returns on its very first log, while its host's directory is being rebuilt and lists no one else.
+    SeedWithRebuiltDirectory,
+    /// It returns on its last log as sole voter, and the directory looks settled but lists no one else.
+    SeedWithPartialDirectory,
+    /// A call to bootstrap reaches a member of a working cluster.
+    LateBootstrap,
+    /// So does a call to restart the quorum by force.
+    NeedlessRecovery,
 }
 
 /// The second step of a scheme.
@@ -81,6 +89,10 @@ impl World {
                 primary.into_iter().for_each(|primary| self.crash_member(primary, millis(100)));
                 self.env.between(millis(200), millis(2000))
             }
+            Scheme::SeedWithRebuiltDirectory | Scheme::SeedWithPartialDirectory => {
+                return self.put_back_seed_log(scheme);
+            }
+            Scheme::LateBootstrap | Scheme::NeedlessRecovery => return self.call_for_second_quorum(scheme),
             Scheme::DeposedPrimary => {
                 self.isolate(&cast[..2], millis(3000));
                 millis(2999)

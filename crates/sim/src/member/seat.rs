@@ -3,21 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ebb_coordinator::quorum::{self, Coordinator, Output, Recovered, Settings, Write};
+use ebb_coordinator::quorum::{self, Coordinator, DirectCall, Output, Recovered, Settings, Write};
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change};
 use ebb_protocol::control::{Order, Report};
 use ebb_protocol::{BootId, MemberId, Time};
 use rand::Rng;
 use tracing::{debug, trace};
 
-use super::Input;
+use super::{Input, Process};
 use crate::environment::{Environment, Site, millis};
 use crate::faults::{DiskFault, Fault, Moment};
 use crate::operator::Caller;
 use crate::world::{Event, World};
-
-/// The thread of a member that isn't a coordinator ends after this long without a leader.
-const UNNEEDED: Duration = Duration::from_secs(5);
 
 pub struct Seat {
     pub core: Coordinator,
@@ -26,11 +23,10 @@ pub struct Seat {
     /// How many of `unwritten` the running sync covers.
     writing: usize,
     requests: BTreeMap<u64, Caller>,
-    founders: Vec<Caller>,
+    calls: BTreeMap<u64, Caller>,
     /// When the earliest reminder of its deadline comes.
     wakes_at: Time,
     needs_poll: bool,
-    called_at: Time,
 }
 
 impl Seat {
@@ -65,6 +61,12 @@ impl Seat {
     }
 }
 
+impl Process {
+    pub fn has_session(&self) -> bool {
+        self.link.is_some()
+    }
+}
+
 impl World {
     /// The seat, the time on its process's clock, and the environment.
     fn seated(&mut self, id: MemberId) -> Option<(&mut Seat, Time, &mut Environment)> {
@@ -77,37 +79,32 @@ impl World {
             let member = self.members.get_mut(&id).expect("it runs");
             let found =
                 Recovered::read(&member.disk.quorum_log.bytes, &member.marks.quorum).expect("its own log");
-            debug!("reads its coordinator's log: {:?}", found.memory);
+            debug!("reads its coordinator's log: {:?}", found.integrity);
             found.unproved.iter().for_each(|bytes| member.disk.quorum_log.rewrite(bytes));
             let (process, env) = self.running(id);
             let settings =
                 Settings { compact_after_bytes: env.conditions.compact_after_bytes, ..Settings::default() };
             let core =
                 Coordinator::new(process.clock.read(env.now), id, env.random.random(), found, settings);
-            let (sessions, unwritten, requests, founders) = Default::default();
+            let (sessions, unwritten, requests, calls) = Default::default();
             process.seat = Some(Seat {
                 core: core.expect("its own log"),
                 sessions,
                 unwritten,
                 writing: 0,
                 requests,
-                founders,
+                calls,
                 wakes_at: Time::MAX,
                 needs_poll: true,
-                called_at: env.now,
             });
         }
         self.seated(id).expect("it was just seated")
     }
 
     pub(super) fn leave_seat_if_unneeded(&mut self, id: MemberId, is_left_out: bool) {
-        let Some((seat, now, env)) = self.seated(id) else { return };
-        let is_lonely = seat.core.leaderless_since().is_some_and(|since| now > since + UNNEEDED);
-        if is_lonely
-            && env.now > seat.called_at + UNNEEDED
-            && seat.unwritten.is_empty()
-            && (is_left_out || !seat.core.coordinators().contains(&id))
-        {
+        let Some((seat, now, _)) = self.seated(id) else { return };
+        // A real thread waits for its last writes as it ends.
+        if !seat.core.is_needed(now, is_left_out) && seat.unwritten.is_empty() {
             self.running(id).0.seat = None;
         }
     }
@@ -121,9 +118,20 @@ impl World {
     }
 
     pub(super) fn take_quorum_input(&mut self, id: MemberId, input: quorum::Input) {
-        let (seat, now, env) = self.take_seat(id);
-        seat.called_at = env.now;
+        let (seat, now, _) = self.take_seat(id);
         seat.handle(now, input);
+    }
+
+    /// The member must be running.
+    pub fn call_directly(&mut self, id: MemberId, caller: Caller, call: DirectCall) {
+        let has_session = self.running(id).0.has_session();
+        let (seat, now, env) = self.take_seat(id);
+        let number = env.new_id();
+        seat.calls.insert(number, caller);
+        seat.handle(now, quorum::Input::Connected);
+        seat.handle(now, quorum::Input::Direct { id: number, call, has_session });
+        let (process, env) = self.running(id);
+        env.remind(process.id, Time::ZERO, Input::EndOfBatch);
     }
 
     pub(super) fn take_report(&mut self, id: MemberId, session: u64, report: Option<Report>) {
@@ -143,14 +151,7 @@ impl World {
             return;
         }
         if let AdminRequest::Change { fence, change: Change::Bootstrap { seed } } = request {
-            if self.running(id).0.link.is_some() {
-                return caller.answer(id, Ok(AdminReply::Done), &mut self.env);
-            }
-            let (seat, now, _) = self.take_seat(id);
-            seat.core.bootstrap(now, seed, fence);
-            seat.founders.push(caller);
-            seat.needs_poll = true;
-            return;
+            return self.call_directly(id, caller, DirectCall::Bootstrap { seed, fence });
         }
         match self.seated(id).filter(|(seat, ..)| seat.core.serving_term().is_some()) {
             Some((seat, now, env)) => {
@@ -167,19 +168,22 @@ impl World {
         let writes: Vec<Write> = seat.unwritten.drain(..std::mem::take(&mut seat.writing)).collect();
         let last = writes.last().expect("a sync covers a write");
         seat.handle(now, quorum::Input::Written(last.id));
+        let is_sole_voter = seat.core.survivor().is_some_and(|log| log.voters == [id].into());
         let member = self.members.get_mut(&id).expect("it runs");
         writes.iter().for_each(|write| member.disk.quorum_log.write(write));
         member.marks.quorum = last.mark.clone().unwrap_or_default();
+        if is_sole_voter && self.checks.history.acknowledged == 0 {
+            self.keep_seed_log(id);
+        }
     }
 
     pub(super) fn poll_seat(&mut self, id: MemberId) {
-        let is_in_doubt =
-            self.seated(id).is_some_and(|(seat, ..)| seat.needs_poll && seat.core.is_in_doubt());
-        let member = &self.members[&id];
-        if is_in_doubt && member.directory.contains(&id) && member.directory_names_coordinators {
-            let members = member.directory.clone();
+        if self.seated(id).is_some_and(|(seat, ..)| seat.needs_poll && seat.core.is_rejoining()) {
+            let member = &self.members[&id];
+            let (members, names_coordinators) =
+                (member.directory.clone(), member.directory_names_coordinators);
             let (seat, now, _) = self.take_seat(id);
-            seat.handle(now, quorum::Input::Members(members));
+            seat.handle(now, quorum::Input::Directory { members, names_coordinators });
         }
         let Some((seat, now, _)) = self.seated(id).filter(|(seat, ..)| seat.needs_poll) else { return };
         seat.needs_poll = false;
@@ -190,9 +194,6 @@ impl World {
 
         let me = self.running(id).0.id;
         let (seat, now, env) = self.seated(id).expect("it was polled");
-        if seat.core.leader().is_some() && seat.core.applied().index > 1 {
-            seat.founders.drain(..).for_each(|founder| founder.answer(id, Ok(AdminReply::Done), env));
-        }
         let delay = seat.core.deadline().saturating_sub(now).max(millis(1));
         if env.now + delay < seat.wakes_at {
             seat.wakes_at = env.now + delay;
@@ -237,6 +238,10 @@ impl World {
                     _ => {}
                 }
                 caller.answer(id, Ok(reply), &mut self.env);
+            }
+            Output::Answer { id: call, reply } => {
+                let caller = seat.calls.remove(&call).expect("a call is answered once");
+                caller.answer(id, Ok(reply.into()), env);
             }
             Output::Resigned => seat.close_all(id, env),
         }

@@ -3,7 +3,7 @@
 //! It stays out of Raft until it has a *floor*: a log position that covers every committed entry that
 //! it may have forgotten. Then it takes entries again, but votes only for logs that reach the floor,
 //! and doesn't stand until its own does. The floor comes from a leader that commits a fresh entry
-//! without it, or from comparing notes in two rounds:
+//! without it, or from comparing logs in two rounds:
 //!
 //! 1. It learns the highest term from enough others to meet every majority. A candidate needs a
 //!    majority in the term before its own, so no forgotten vote is more than one term higher.
@@ -19,18 +19,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ebb_director::ClusterMap;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::{MemberId, Time};
 
 use super::log::LogPosition;
 use super::membership::{Membership, NodeId, member_of, members_of};
-use super::message::{Notes, Question};
+use super::message::{LogSummary, Question};
 
 const QUICKEST_REPEAT: Duration = Duration::from_millis(20);
 const SLOWEST_REPEAT: Duration = Duration::from_millis(200);
 const FIRST_WARNING: Duration = Duration::from_secs(3);
 
-pub(super) struct Doubt {
+pub(super) struct Rejoin {
     node: NodeId,
     nonce: u64,
     /// The newest membership that anyone has shown, and the index as of which they did.
@@ -40,7 +41,7 @@ pub(super) struct Doubt {
     callers: BTreeSet<MemberId>,
     /// All of the cluster's members, once the host has said who they are.
     members: Option<BTreeSet<MemberId>>,
-    replies: BTreeMap<MemberId, Notes>,
+    replies: BTreeMap<MemberId, LogSummary>,
     highest_term: u64,
     /// Set once the first round is over.
     new_term: Option<u64>,
@@ -48,11 +49,11 @@ pub(super) struct Doubt {
     since: Time,
     ask_at: Time,
     warn_after: Duration,
-    forgetful: bool,
+    has_lost_writes: bool,
 }
 
-impl Doubt {
-    pub fn new(now: Time, nonce: u64, own: Notes) -> Self {
+impl Rejoin {
+    pub fn new(now: Time, nonce: u64, own: LogSummary) -> Self {
         Self {
             node: own.node,
             nonce,
@@ -67,7 +68,7 @@ impl Doubt {
             since: now,
             ask_at: now,
             warn_after: FIRST_WARNING,
-            forgetful: own.forgetful,
+            has_lost_writes: own.has_lost_writes,
         }
     }
 
@@ -88,9 +89,20 @@ impl Doubt {
         self.callers.insert(member);
     }
 
-    /// None is ever taken off: an orchestrator that has lost its store lists only those on the hosts that are up.
-    pub fn add_members(&mut self, members: impl Iterator<Item = MemberId>) {
-        self.members.get_or_insert_default().extend(members);
+    /// Learns whom a sole voter must hear from. An orchestrator that has lost its store lists only the members on
+    /// hosts that are up, and names no coordinator until it has rebuilt the store.
+    pub fn read_directory(&mut self, listed: BTreeSet<MemberId>, names_coordinators: bool, map: &ClusterMap) {
+        let may_be_complete = names_coordinators && listed.contains(&member_of(self.node));
+        if !may_be_complete && Guard::SettledDirectory.holds() {
+            return;
+        }
+        // Even then a list may be partial, so no member that was ever known is taken off.
+        let members = self.members.get_or_insert_default();
+        members.extend(map.active_members());
+        if !Guard::EveryKnownMember.holds() {
+            members.clear();
+        }
+        members.extend(listed);
         self.conclude();
     }
 
@@ -98,12 +110,12 @@ impl Doubt {
         self.membership.all_voters().eq([&self.node])
     }
 
-    /// Whose notes it needs.
-    pub fn audience(&self) -> BTreeSet<MemberId> {
-        let mut audience = members_of(self.membership.all_voters());
-        audience.extend(self.members.iter().flatten().filter(|_| self.is_sole_voter()));
-        audience.remove(&member_of(self.node));
-        audience
+    /// Whose summaries it needs.
+    pub fn whom_to_ask(&self) -> BTreeSet<MemberId> {
+        let mut whom_to_ask = members_of(self.membership.all_voters());
+        whom_to_ask.extend(self.members.iter().flatten().filter(|_| self.is_sole_voter()));
+        whom_to_ask.remove(&member_of(self.node));
+        whom_to_ask
     }
 
     /// Asking goes on after there is a floor, as a later reply can lower it: the best log at first
@@ -116,7 +128,7 @@ impl Doubt {
         self.warn_if_stuck(now);
         let least_term = self.new_term.unwrap_or(0);
         let question = Question { nonce: self.nonce, least_term, wants_vouch: self.floor.is_none() };
-        let mut asked = self.audience();
+        let mut asked = self.whom_to_ask();
         asked.append(&mut self.callers);
         asked.into_iter().map(|member| (member, question)).collect()
     }
@@ -124,7 +136,7 @@ impl Doubt {
     fn warn_if_stuck(&mut self, now: Time) {
         if self.floor.is_none() && now - self.since >= self.warn_after {
             self.warn_after *= 4;
-            let silent = self.audience().into_iter().filter(|member| !self.replies.contains_key(member));
+            let silent = self.whom_to_ask().into_iter().filter(|member| !self.replies.contains_key(member));
             let silent: Vec<u32> = silent.map(|member| member.0).collect();
             tracing::warn!(
                 ?silent,
@@ -141,24 +153,24 @@ impl Doubt {
         }
     }
 
-    pub fn hear(&mut self, nonce: u64, notes: Notes) {
+    pub fn hear(&mut self, nonce: u64, summary: LogSummary) {
         let was_vouched_for = self.floor.is_some() && self.new_term.is_none();
         if nonce != self.nonce || was_vouched_for {
             return;
         }
-        if notes.applied.index > self.membership_as_of {
-            if notes.membership != self.membership {
+        if summary.applied.index > self.membership_as_of {
+            if summary.membership != self.membership {
                 if self.floor.is_some() {
                     return;
                 }
-                self.membership = notes.membership.clone();
+                self.membership = summary.membership.clone();
                 self.new_term = None;
                 self.ask_at = self.since;
             }
-            self.membership_as_of = notes.applied.index;
+            self.membership_as_of = summary.applied.index;
         }
-        self.highest_term = self.highest_term.max(notes.term);
-        self.replies.insert(member_of(notes.node), notes);
+        self.highest_term = self.highest_term.max(summary.term);
+        self.replies.insert(member_of(summary.node), summary);
         self.conclude();
     }
 
@@ -169,31 +181,32 @@ impl Doubt {
         }
         let Some(new_term) = self.new_term else { return };
         let is_alone = self.is_sole_voter();
-        let vouches_for = |notes: &Notes| if is_alone { notes.applied } else { notes.last };
+        let vouches_for = |summary: &LogSummary| if is_alone { summary.applied } else { summary.last };
         let positions = self.replies.values().map(vouches_for).chain([LogPosition::default()]);
         let floors = positions.filter(|floor| {
-            self.meet_every_majority(|notes| notes.term >= new_term && vouches_for(notes) <= *floor)
+            self.meet_every_majority(|summary| summary.term >= new_term && vouches_for(summary) <= *floor)
         });
         self.floor = floors.chain(self.floor).min();
     }
 
-    fn meet_every_majority(&self, counts: impl Fn(&Notes) -> bool) -> bool {
+    fn meet_every_majority(&self, counts: impl Fn(&LogSummary) -> bool) -> bool {
         if self.is_sole_voter() {
-            let has_answered =
-                |member| self.replies.get(member).is_some_and(|notes| notes.is_empty() || counts(notes));
-            let may_have_lost_a_commit = self.forgetful && Guard::DamagedMajorityWaits.holds();
+            let has_answered = |member| {
+                self.replies.get(member).is_some_and(|summary| summary.is_empty() || counts(summary))
+            };
+            let may_have_lost_a_commit = self.has_lost_writes && Guard::DamagedMajorityWaits.holds();
             return !may_have_lost_a_commit
                 && self.members.is_some()
-                && self.audience().iter().all(has_answered);
+                && self.whom_to_ask().iter().all(has_answered);
         }
         let meets = |voters: &BTreeSet<NodeId>| {
             let (mut silent, mut witnesses) = (0, 0);
-            let own_log = usize::from(voters.contains(&self.node) && !self.forgetful);
+            let own_log = usize::from(voters.contains(&self.node) && !self.has_lost_writes);
             for &voter in voters.iter().filter(|voter| **voter != self.node) {
                 match self.replies.get(&member_of(voter)) {
                     _ if member_of(voter) == member_of(self.node) => {}
-                    Some(notes) if notes.node != voter || notes.is_empty() => {}
-                    Some(notes) if counts(notes) => witnesses += usize::from(!notes.forgetful),
+                    Some(summary) if summary.node != voter || summary.is_empty() => {}
+                    Some(summary) if counts(summary) => witnesses += usize::from(!summary.has_lost_writes),
                     _ => silent += 1,
                 }
             }

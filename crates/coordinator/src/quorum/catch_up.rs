@@ -8,52 +8,51 @@ use std::time::Duration;
 use ebb_protocol::{MemberId, Time};
 
 use super::Coordinator;
-use super::doubt::Doubt;
 use super::election::Election;
 use super::log::{Checkpoint, Promises, Record};
-use super::message::{Body, Notes};
+use super::message::{Body, LogSummary};
+use super::rejoin::Rejoin;
 
 /// Longer than an election, so that an ordinary one moves no checkpoints.
 const PATIENCE: Duration = Duration::from_millis(500);
 
 impl Coordinator {
-    pub(super) fn ask_for_news(&mut self, now: Time) {
-        let is_adrift =
-            self.leaderless_since().is_some_and(|since| now >= since.max(self.asked_for_news) + PATIENCE);
-        if is_adrift && self.node.membership().contains(self.node.id()) {
-            self.asked_for_news = now;
-            let question = Body::AnyNews(self.notes());
+    pub(super) fn ask_for_checkpoint(&mut self, now: Time) {
+        let is_overdue = self
+            .election
+            .leaderless_since()
+            .is_some_and(|since| now >= since.max(self.asked_for_checkpoint) + PATIENCE);
+        if is_overdue && self.node.membership().contains(self.node.id()) {
+            self.asked_for_checkpoint = now;
+            let question = Body::AskForCheckpoint(self.summary());
             let mut asked = self.coordinators();
-            asked.extend(self.doubt.iter().flat_map(Doubt::audience));
+            asked.extend(self.rejoin.iter().flat_map(Rejoin::whom_to_ask));
             for member in asked.into_iter().filter(|member| *member != self.member) {
                 self.node.tell(member, question.clone());
             }
         }
     }
 
-    pub(super) fn give_news(&mut self, to: MemberId, theirs: &Notes) {
+    pub(super) fn give_checkpoint(&mut self, to: MemberId, theirs: &LogSummary) {
         let has_moved_on = self.applied() > theirs.applied && *self.node.membership() != theirs.membership;
         if has_moved_on || self.applied() > theirs.last {
-            self.node.tell(to, Body::News(self.node.store().checkpoint()));
+            self.node.tell(to, Body::Checkpoint(self.node.store().checkpoint()));
         }
     }
 
     /// A checkpoint is committed, whoever sends it.
-    pub(super) fn take_news(&mut self, now: Time, checkpoint: Checkpoint) {
+    pub(super) fn take_checkpoint(&mut self, now: Time, checkpoint: Checkpoint) {
         let at = checkpoint.at;
         if self.node.leader().is_some() {
             return;
         }
         self.node.raise_term(at.term);
-        self.node.stand_back();
-        let raft = &mut self.node.raw.raft;
-        if raft.raft_log.match_term(at.index, at.term) {
-            raft.raft_log.commit_to(at.index);
-        } else if at > self.node.last() {
+        self.node.step_down();
+        if !self.node.raft.commit_if_held(at) && at > self.node.last() {
             let promises = Promises { last: at, ..self.node.promises() };
             let state =
                 Record { promises, commit: at.index, checkpoint: Some(checkpoint), ..Record::default() };
-            self.node.start_over(state, self.node.memory);
+            self.node.start_over(state, self.node.integrity);
             self.election = Election::at_start(now, &self.node);
         }
     }

@@ -1,0 +1,69 @@
+//! Schemes that try to start a second quorum of coordinators beside the first.
+
+use std::collections::BTreeSet;
+
+use ebb_coordinator::quorum::DirectCall;
+use ebb_orchestrator::QuorumRestart;
+use ebb_protocol::MemberId;
+
+use super::Scheme;
+use crate::environment::millis;
+use crate::member::Marks;
+use crate::operator::Caller;
+use crate::world::World;
+
+/// The seed's log while it was the sole voter.
+pub struct SeedLogs {
+    seed: MemberId,
+    /// It names no other member.
+    first: Vec<u8>,
+    last: Vec<u8>,
+}
+
+impl World {
+    /// After each sync of a coordinator that is the sole voter.
+    pub fn keep_seed_log(&mut self, seed: MemberId) {
+        let log = self.members[&seed].disk.quorum_log.bytes.clone();
+        let logs = &mut self.nemesis.losses.seed_logs;
+        let logs = logs.get_or_insert_with(|| SeedLogs { seed, first: log.clone(), last: Vec::new() });
+        if logs.seed == seed {
+            logs.last = log;
+        }
+    }
+
+    /// The seed's host lists only the seed, and hears nothing better while the orchestrator is down.
+    pub(super) fn put_back_seed_log(&mut self, scheme: Scheme) {
+        let Some(SeedLogs { seed, first, last }) = &self.nemesis.losses.seed_logs else { return };
+        let names_coordinators = scheme == Scheme::SeedWithPartialDirectory;
+        let (seed, log) = (*seed, if names_coordinators { last } else { first }.clone());
+        if !self.members.contains_key(&seed) || !self.may_lose_disks(true) {
+            return;
+        }
+        self.stop_orchestrator(millis(3000));
+        self.crash_member(seed, millis(10));
+        let member = self.members.get_mut(&seed).expect("it exists");
+        (member.disk.quorum_log, member.marks) = (log.into(), Marks::default());
+        (member.directory, member.directory_names_coordinators) =
+            (BTreeSet::from([seed]), names_coordinators);
+    }
+
+    /// Asks a member that has a session with the leader, and no log of its own, to start a quorum.
+    pub(super) fn call_for_second_quorum(&mut self, scheme: Scheme) {
+        let Some(snapshot) = self.orchestrator.snapshot() else { return };
+        let is_fit = |id: &MemberId| {
+            self.members.get(id).is_some_and(|member| {
+                member.disk.quorum_log.is_empty()
+                    && member.awake().is_some_and(|process| process.has_session())
+            })
+        };
+        let fit = Vec::from_iter(snapshot.volumes.keys().copied().filter(is_fit));
+        let Some(id) = self.env.pick(fit) else { return };
+        let answers = snapshot.volumes.keys().map(|member| (*member, None)).collect();
+        let Ok(QuorumRestart { census, .. }) = QuorumRestart::plan(&snapshot, &answers) else { return };
+        let call = match census.members.iter().find(|spec| spec.id == id && scheme == Scheme::LateBootstrap) {
+            Some(seed) => DirectCall::Bootstrap { seed: seed.clone(), fence: 0 },
+            None => DirectCall::ForceQuorum(census),
+        };
+        self.call_directly(id, Caller::NOBODY, call);
+    }
+}
