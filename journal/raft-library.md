@@ -57,6 +57,10 @@ The first version synced the log and its folder at start, then the candidate's v
 and the leader's first entry, one after another. Now a log that ends at its mark is known to be synced,
 and voters sync alongside the candidate. No run in either column had a second election.
 
+With 1,000 members, in 4 runs at a load average of 70 to 140, a killed leader was replaced in 727 to 1,085 ms (286 to 451 of that to
+elect), and a frozen one in 1,010 to 1,281 ms. After every pod was deleted, the last session opened 448 to 740 ms after the last start, or
+48 to 92 ms with 30 members. With 15 members and a saturating load all pinned to 2 cores, there was no election in 45 s.
+
 ## Handing over before a restart
 
 In a rolling change of config, the batch that held the leader stalled its shards' writes for an election as well as an epoch

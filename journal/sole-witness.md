@@ -1,0 +1,44 @@
+# When too little is left, wait
+
+Two rules let Ebb go on once everyone had answered, on the reasoning that nothing better exists. That is true, and it isn't
+proof. Both served old data and reported a healthy cluster.
+
+## One witness
+
+Copy a member's disk, write on, put the copy back with its mark gone, and wipe the other two replicas. The old disk was the
+only witness, all three had answered, and clients read the old values.
+
+Nothing inside the cluster tells this from a power cut in which two zones lose their disks and the third is sound.
+
+| Option | Against |
+| --- | --- |
+| Go on, and warn | Stale reads, and new writes on top of them, before anyone sees the warning |
+| Keep each shard's commit point in the coordinators | It would lag by a heartbeat, so it narrows the window and proves nothing |
+| Keep the mark on a disk | It is copied and put back with the machine |
+| **Wait for a person** | Two wiped zones with a reboot of the third no longer heal by themselves |
+
+A person knows whether a disk was restored, so `status` says that going on loses nothing unless it was. Two wiped zones without
+a reboot still heal, since the survivor's mark vouches for it.
+
+Simply deleting the rule would have made a shard wait after any reboot while it had one replica. An epoch with fewer than three
+takes no writes and escorts none, so a log that reaches its first entry has every acknowledged write. One witness is enough there.
+
+## Coordinators that know their logs are short
+
+A coordinator that rejoins with no leader needs half the voters, rounded up, to show logs that aren't known to have lost
+anything. The exception for "all have answered" dropped that count altogether, so three damaged logs elected a leader from a map that
+had gone back in time. `ebb recover` then saw a leader and didn't restart the quorum, and about 590 of 1,024
+shards stayed unwritable.
+
+Now the node's own log joins the count when all have answered, unless it is known to be short, and the count must still be met. With no
+leader, `ebb recover` restarts the quorum, blanks the records and leaps past every epoch that members hold. All 1,024 shards take writes again,
+and that half needed no change.
+
+Writing the test showed a second fault. A start cut the damaged log and removed the mark, so the next start saw a clean log after what
+looked like a reboot. The loss is now a flag in the log, and the file that showed the damage stays until one with the flag replaces it.
+
+## What is left
+
+- With five voters, two wiped logs and one old disk that no mark reveals are a majority, and can lose a commit that the other two missed.
+  Waiting there would make every power cut that wipes two zones need a forced restart of the quorum.
+- Two old disks that no mark reveals, on one shard or among the coordinators, are still beyond the promises.
