@@ -8,6 +8,7 @@ use std::{
 
 use ebb_protocol::{
     ClusterId, MemberId,
+    capacity::Claims,
     launch::{Directory, LAUNCH_FORMAT},
 };
 use serde::{Deserialize, Serialize};
@@ -191,12 +192,20 @@ impl Objects {
     pub fn snapshot_with(&self, cluster: Cluster) -> Snapshot {
         let name = cluster.name();
         let mut host_load = BTreeMap::<&str, u32>::new();
-        for volume in self.volumes.values() {
-            *host_load.entry(&volume.host).or_default() += 1;
+        let others = || self.clusters.values().filter(|other| other.name() != name);
+        for other in others() {
+            let claims = &other.requests.claims;
+            let present =
+                self.volumes_of(other.name()).take_while(|_| claims.is_empty()).map(|(_, it)| &it.host);
+            for host in present.chain(claims.values().map(|claim| &claim.host)) {
+                *host_load.entry(host).or_default() += 1;
+            }
         }
+        let changing = others().filter(|other| !other.requests.claims.is_empty() && !other.requests.deleted);
         Snapshot {
             hosts: self.hosts.clone(),
             host_load: host_load.into_iter().map(|(host, count)| (host.into(), count)).collect(),
+            claims_of_others: changing.map(|other| (other.id, other.requests.claims.clone())).collect(),
             volumes: self.volumes_of(name).map(|(id, volume)| (id, volume.clone())).collect(),
             pods: self.pods_of(name).map(|(id, pod)| (id, pod.clone())).collect(),
             tombstones: self
@@ -240,8 +249,9 @@ pub struct Snapshot {
     pub cluster: Cluster,
     /// Every host, whether or not this cluster uses it.
     pub hosts: BTreeMap<String, Host>,
-    /// Volumes of all clusters on each host that has any.
+    /// Other clusters' members on each host, once their accepted changes are done.
     pub host_load: BTreeMap<String, u32>,
+    pub claims_of_others: Vec<(ClusterId, Claims)>,
     /// The roster.
     pub volumes: BTreeMap<MemberId, Volume>,
     pub pods: BTreeMap<MemberId, Pod>,

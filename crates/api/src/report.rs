@@ -165,6 +165,8 @@ pub struct Preview {
     pub bytes_to_move: u64,
     pub eta_seconds: Option<f64>,
     pub zones: Vec<ZonePreview>,
+    /// Those that hold members afterwards, the fullest first.
+    pub hosts: Vec<HostPreview>,
     pub coordinators_before: Vec<String>,
     pub coordinators_after: Vec<String>,
     pub warnings: Vec<String>,
@@ -203,7 +205,20 @@ pub struct ZonePreview {
     pub name: String,
     pub members_before: u32,
     pub members_after: u32,
-    /// How full its survivors get, from 0 to 1.
+    /// Of its fullest volume or disk. Writes are refused at 1.
+    pub fullness_after: f64,
+}
+
+/// A host's disk, with the data of all clusters on it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct HostPreview {
+    pub name: String,
+    pub zone: String,
+    /// The data at which writes are refused.
+    pub capacity_bytes: u64,
+    pub fullness_before: f64,
+    /// Once this change and all others that have been accepted are done.
     pub fullness_after: f64,
 }
 

@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use ebb_protocol::capacity::Claims;
 use ebb_protocol::{ClusterId, MemberId, admin::Proof, capacity::DiskReport};
 use serde::{Deserialize, Serialize};
 
@@ -297,7 +298,7 @@ pub enum Write {
         layout: Layout,
         reason: String,
     },
-    /// The cluster has converged: clears `requests.origin`.
+    /// The cluster has converged: clears `requests.origin` and `requests.claims`.
     Finish,
     /// Every member that the coordinators know has its volume again: clears `requests.adopted`.
     ConfirmAdoption,
@@ -320,5 +321,6 @@ pub struct Admission {
     pub layout: Layout,
     /// The new value of `requests.replace`.
     pub replace: BTreeSet<MemberId>,
+    pub claims: Claims,
     pub preview: Preview,
 }

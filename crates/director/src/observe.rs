@@ -124,7 +124,12 @@ impl Director {
             steady_millis: if answers { steady_for.as_millis() as u64 } else { 0 },
             config: presence.live_session().map(|session| session.config),
             bytes: self.bytes_on(map, id),
-            disk_free_bytes: presence.disk.map_or(0, |disk| disk.free),
+            largest_shard: records()
+                .filter(|it| it.names(id))
+                .map(|it| self.known(it.id).bytes)
+                .max()
+                .unwrap_or(0),
+            disk: presence.disk,
             replicas: records().filter(|record| record.names(id)).count(),
             primaries: records()
                 .flat_map(|record| &record.active)

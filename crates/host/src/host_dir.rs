@@ -8,7 +8,7 @@ use ebb_protocol::ClusterId;
 /// ```text
 /// agent.json  lock  log
 /// volumes/MEMBER.UID/     a member's state, and label.json, which says whose it is
-/// trash/                  destroyed volumes, while they are being removed
+/// volumes/.trash-*/       destroyed volumes, while they are being removed
 /// pods/NAME/              pod.json, launch.json, lock and log
 /// clusters/ID.json        where the cluster's members listen
 /// ```
@@ -40,7 +40,8 @@ impl HostDir {
         self.0.join("volumes")
     }
 
-    pub fn trash(&self) -> PathBuf {
+    /// Where earlier releases put destroyed volumes. What they left there is still removed.
+    pub fn old_trash(&self) -> PathBuf {
         self.0.join("trash")
     }
 

@@ -1,17 +1,19 @@
 //! Judging a request: it is accepted whole, or refused whole with the nearest one that would work.
 //!
-//! The check is against the target alone, never the cluster's health, so a fix is accepted while things are broken.
+//! The check is against the target and the disks alone, never the cluster's health, so a fix is accepted while things are broken.
 
 use std::collections::BTreeSet;
 
 use ebb_api::{Admission, ClusterSpec, Error, Layout, Preview, Result, Scale, Snapshot};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::{Observation, default_shard_count};
+use ebb_protocol::capacity::Claims;
 use jiff::Timestamp;
 
-use crate::membership::keepers_by_zone;
+use crate::capacity::Forecast;
+use crate::membership::{Membership, keepers_by_zone};
 use crate::preview::preview;
-use crate::target::{Target, usable_zones};
+use crate::target::{ADMISSION, Target, usable_zones};
 use crate::world::World;
 use crate::zones::{self, ZoneCounts};
 
@@ -94,16 +96,28 @@ pub fn cancel(snapshot: &Snapshot, seen: Option<&Observation>, now: Timestamp) -
     Ok(Some(admission))
 }
 
-/// Judges a snapshot in which hosts have just been retired, forgotten or brought back.
-pub fn check_hosts(snapshot: &Snapshot, seen: Option<&Observation>, now: Timestamp) -> Result<Preview> {
-    let world = World::new(snapshot, seen, now);
+/// Judges a snapshot in which hosts have just been retired, forgotten or brought back. Only a retirement
+/// `needs_room`, since the members of a host that is gone are lost either way.
+pub fn check_hosts(
+    snapshot: &Snapshot,
+    seen: Option<&Observation>,
+    needs_room: bool,
+    now: Timestamp,
+) -> Result<(Preview, Claims)> {
+    let mut snapshot = snapshot.clone();
+    snapshot.cluster.requests.claims.clear();
+    let world = World::new(&snapshot, seen, now);
     let target = Target::of(&world);
-    match target.host_problem(&world).filter(|_| !world.cluster.requests.deleted) {
-        Some(problem) => {
-            let problem = format!("{problem}. Add a host to that zone, or empty the zone first");
-            Err(refusal(&world, &target, problem, Wording::ScaleCommand))
-        }
-        None => Ok(preview(&world, snapshot)),
+    let lacks_room = || {
+        let problem = Forecast::new(&world, &Membership::plan(&world), ADMISSION).problem(&world)?;
+        needs_room.then(|| format!("{problem}. Add a host, or free disk space"))
+    };
+    let lacks_a_host = target
+        .host_problem(&world)
+        .map(|it| format!("{it}. Add a host to that zone, or empty the zone first"));
+    match lacks_a_host.or_else(lacks_room).filter(|_| !world.cluster.requests.deleted) {
+        Some(problem) => Err(refusal(&world, &target, problem, Wording::ScaleCommand)),
+        None => Ok(preview(&world, &snapshot)),
     }
 }
 
@@ -121,7 +135,9 @@ fn scaled_zones(world: &World, spec: &ClusterSpec) -> ZoneCounts {
         None if present.len() == members as usize => zones::even(spec.members, usable_zones(world), &keepers),
         None => zones::even(spec.members, present.keys().map(String::as_str), &keepers),
     };
-    let works = |zones: &ZoneCounts| Target::new(spec, zones.clone()).problem(world).is_none();
+    let works = |zones: &ZoneCounts| {
+        Target::new(spec, zones.clone(), cluster.requests.replace.clone()).problem(world).is_none()
+    };
     std::iter::successors(Some(wished.clone()), zones::flatten).find(works).unwrap_or(wished)
 }
 
@@ -133,7 +149,7 @@ fn admit(
     wording: Wording,
 ) -> Result<Admission> {
     let shards = shard_count(world, &spec)?;
-    let target = Target::new(&spec, zones);
+    let target = Target::new(&spec, zones, replace.clone());
     if usable_zones(world).is_empty() {
         return Err(Error::refused(
             "no host can take members; start some with `ebb up` or `ebb agent --join`",
@@ -142,12 +158,16 @@ fn admit(
     if let Some(problem) = target.problem(world) {
         return Err(refusal(world, &target, problem, wording));
     }
-    let layout = Layout { zones: target.zones, shards };
     let mut after = world.snapshot.clone();
+    if !target.moves_nothing(world) {
+        after.cluster.requests.claims.clear();
+    }
+    let layout = Layout { zones: target.zones, shards };
     (after.cluster.spec, after.cluster.layout) = (spec.clone(), layout.clone());
     after.cluster.requests.replace.clone_from(&replace);
     after.cluster.requests.adopted = false;
-    Ok(Admission { spec, layout, replace, preview: preview(world, &after) })
+    let (preview, claims) = preview(world, &after);
+    Ok(Admission { spec, layout, replace, claims, preview })
 }
 
 fn shard_count(world: &World, spec: &ClusterSpec) -> Result<u32> {

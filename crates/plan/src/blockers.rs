@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_api::words::{count, list};
-use ebb_api::{Harm, OPERATOR_POD, Size};
+use ebb_api::{Harm, OPERATOR_POD};
 use ebb_protocol::admin::{Blockage, Hindrance};
 use ebb_protocol::{MemberId, ShardId};
 
@@ -59,11 +59,11 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
         Hindrance::TooFewZones => revive(world, &down).or_else(|| Some("ebb get hosts".into())),
         Hindrance::NoRoom => {
             text += "; raise volumeSize, add members or free disk space";
-            revive(world, &down).or_else(|| Some(make_room(world)))
+            revive(world, &down).or_else(|| Some(crate::disks::remedy(world)))
         }
         Hindrance::Full => {
             text += "; delete keys, raise volumeSize, add members or free disk space";
-            Some(make_room(world))
+            Some(crate::disks::remedy(world))
         }
         Hindrance::SlowCopies | Hindrance::Sidelined | Hindrance::SlowMember => {
             Some(format!("ebb replace {name} {}", words(world, &concerned)))
@@ -71,22 +71,6 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
         _ => None,
     };
     Wait { text, members: members.clone(), shards: shards.clone(), help, harm: harm_of(*kind) }
-}
-
-/// Larger volumes help only while the disks under them have space.
-fn make_room(world: &World) -> String {
-    let (name, spec) = (world.cluster.name(), &world.cluster.spec);
-    let mut disks = world.staying().filter(|member| member.is_up()).filter_map(|member| member.view);
-    match &world.cluster.requests.origin {
-        _ if disks.all(|view| view.disk_free_bytes > spec.volume_size.0) => {
-            let larger = Size(spec.volume_size.0.saturating_mul(2));
-            format!("ebb scale {name} --members {} --volume-size {larger}", spec.members)
-        }
-        Some(origin) if origin.spec.members > spec.members => format!("ebb cancel {name}"),
-        _ => {
-            format!("ebb scale {name} --members {}", spec.members as usize + world.cluster.layout.zones.len())
-        }
-    }
 }
 
 /// The command that would bring these members back, if there is one.

@@ -10,7 +10,9 @@
 
 mod admission;
 mod blockers;
+mod capacity;
 pub mod coordinators;
+mod disks;
 mod drain;
 mod judgement;
 mod membership;

@@ -1,14 +1,17 @@
 //! Who leaves, who comes back and who joins, so that each zone reaches its count.
 
+use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_api::{Host, Stage};
-use ebb_protocol::MemberId;
 use ebb_protocol::admin::{Hindrance, Standing};
+use ebb_protocol::capacity::Limit;
+use ebb_protocol::{COPIES, MemberId};
 
-use crate::target::Target;
+use crate::capacity::{Disks, Forecast, Goal};
+use crate::disks::fault_of;
 use crate::world::{Member, World};
 use crate::zones::{ZoneCounts, tally};
 
@@ -47,7 +50,9 @@ impl Cause {
             Cause::Dead => format!("it has been down for over {}", world.cluster.spec.replace_after),
             _ if wanted == 0 => format!("zone {zone} is being emptied"),
             Cause::SurplusDown => format!("zone {zone} shrinks to {wanted}, and it is down"),
-            Cause::Surplus => format!("zone {zone} shrinks to {wanted}, and it costs the least to move"),
+            Cause::Surplus => {
+                format!("zone {zone} shrinks to {wanted}, and it has the fullest host or the least to move")
+            }
         }
     }
 }
@@ -84,12 +89,13 @@ impl<'a> Membership<'a> {
         for member in world.members().filter(|member| !plan.leavers.contains_key(&member.id)) {
             zones.entry(member.zone()).or_default().push(member);
         }
+        let disks = OnceCell::new();
         for (zone, members) in zones {
-            plan.size_zone(world, zone, members);
+            plan.size_zone(world, &disks, zone, members);
         }
         if plan.obstacle.is_none() && plan.leavers.values().any(|cause| matches!(cause, Cause::Surplus)) {
-            let present = tally(world.staying().map(Member::zone));
-            plan.obstacle = Target::of(world).room_problem(world, &present);
+            // The request may have been admitted while the size of the data was unknown.
+            plan.obstacle = Forecast::new(world, &plan, Goal::NoWorse(Limit::Move)).problem(world);
         }
         plan
     }
@@ -125,7 +131,14 @@ impl<'a> Membership<'a> {
         self.leavers.extend(dead);
     }
 
-    fn size_zone(&mut self, world: &World<'a>, zone: &str, members: Vec<&Member>) {
+    fn size_zone(
+        &mut self,
+        world: &World<'a>,
+        disks: &OnceCell<Disks<'a>>,
+        zone: &str,
+        members: Vec<&Member<'a>>,
+    ) {
+        let disks = || disks.get_or_init(|| Disks::new(world));
         let wanted = world.cluster.layout.zones.get(zone).map_or(0, |&count| count as usize);
         let voters = world.voters();
         let undone =
@@ -133,47 +146,119 @@ impl<'a> Membership<'a> {
         let (mut kept, mut marked): (Vec<_>, Vec<_>) =
             members.into_iter().partition(|member| member.stage.is_none() || undone(member));
 
-        kept.sort_by_key(|member| Reverse(worth(world, member, &voters)));
-        for member in kept.drain(wanted.min(kept.len())..).filter(|member| member.stage.is_none()) {
-            self.leavers.insert(member.id, if is_out(member) { Cause::SurplusDown } else { Cause::Surplus });
+        if kept.len() > wanted {
+            for member in
+                take_surplus(world, disks(), &mut kept, wanted).into_iter().filter(|it| it.stage.is_none())
+            {
+                self.leavers
+                    .insert(member.id, if is_out(member) { Cause::SurplusDown } else { Cause::Surplus });
+            }
         }
 
         marked.retain(|member| may_return(world, member));
-        marked.sort_by_key(|member| Reverse(worth(world, member, &voters)));
+        marked.sort_by_key(|member| Reverse((fitness(world, member), cost_to_move(member, &voters))));
         kept.extend(marked.into_iter().take(wanted - kept.len()));
         self.recalled.extend(kept.iter().filter(|member| member.stage.is_some()).map(|member| member.id));
 
         let in_zone = world.strays.iter().filter(|stray| stray.spec.zone == zone);
         let strays =
             in_zone.filter(|stray| stray.standing == Standing::Active && !world.is_lost(stray)).count();
-        self.add_joiners(world, zone, wanted.saturating_sub(kept.len() + strays));
+        if let missing @ 1.. = wanted.saturating_sub(kept.len() + strays) {
+            self.add_joiners(world, Tenancy::new(world, disks(), &kept), zone, missing);
+        }
     }
 
-    /// Spreads new members over the zone's hosts.
-    fn add_joiners(&mut self, world: &World<'a>, zone: &str, count: usize) {
-        if count == 0 {
-            return;
-        }
+    /// Puts new members where the accepted change has claimed room, or else where there is most.
+    fn add_joiners(&mut self, world: &World<'a>, mut tenancy: Tenancy<'_, 'a>, zone: &str, count: usize) {
         let own = tally(world.members().map(|member| member.volume.host.as_str()));
-        let crowding = |host: &'a Host| {
-            let name = &host.metadata.name;
-            let on_it = |counts: &BTreeMap<String, u32>| counts.get(name).copied().unwrap_or(0);
-            (host, !host.ready, host.in_maintenance(world.now), on_it(&own), on_it(&world.snapshot.host_load))
-        };
-        let mut hosts: Vec<_> = hosts_in(world, zone).map(crowding).collect();
+        let mut hosts: Vec<(&Host, u32)> = hosts_in(world, zone)
+            .map(|host| (host, own.get(&host.metadata.name).copied().unwrap_or(0)))
+            .collect();
         // An old store may not know of every id that was used.
         let admitted = world.observation.map_or(0, |seen| seen.last_member.0);
         let first = world.state.next_member.0.max(admitted + 1);
         for _ in 0..count {
-            let Some(best) = hosts.iter_mut().min_by_key(|host| (host.1, host.2, host.3, host.4)) else {
+            let id = MemberId(first + self.joiners.len() as u32);
+            let claimed = world.cluster.requests.claims.get(&id).map(|claim| claim.host.as_str());
+            let best = hosts.iter_mut().min_by_key(|(host, own)| {
+                let (name, is_away) =
+                    (host.metadata.name.as_str(), (!host.ready, host.in_maintenance(world.now)));
+                (is_away, claimed != Some(name), tenancy.fullness(name, 1), *own, tenancy.members(name))
+            });
+            let Some((host, own)) = best else {
                 self.obstacle =
                     Some(format!("zone {zone} needs new members, and has no host that can take one"));
                 return;
             };
-            best.3 += 1;
-            self.joiners.push(Joiner { id: MemberId(first + self.joiners.len() as u32), host: best.0 });
+            *own += 1;
+            tenancy.change(&host.metadata.name, 1);
+            self.joiners.push(Joiner { id, host });
         }
     }
+}
+
+/// What the hosts of one zone carry, over all clusters, while this one's members there are chosen.
+struct Tenancy<'w, 'a> {
+    world: &'w World<'a>,
+    disks: &'w Disks<'a>,
+    /// What each member is to hold, on average.
+    share: u64,
+    on_host: BTreeMap<&'a str, i32>,
+    on_disk: BTreeMap<usize, i32>,
+}
+
+impl<'w, 'a> Tenancy<'w, 'a> {
+    fn new(world: &'w World<'a>, disks: &'w Disks<'a>, members: &[&Member<'a>]) -> Self {
+        let share =
+            world.data_bytes().unwrap_or(0) * COPIES as u64 / u64::from(world.cluster.spec.members.max(1));
+        let mut tenancy = Tenancy { world, disks, share, on_host: BTreeMap::new(), on_disk: BTreeMap::new() };
+        members.iter().for_each(|member| tenancy.change(&member.volume.host, 1));
+        tenancy
+    }
+
+    fn change(&mut self, host: &'a str, members: i32) {
+        *self.on_host.entry(host).or_default() += members;
+        *self.on_disk.entry(self.disks.index(host)).or_default() += members;
+    }
+
+    /// Of the host's disk, with `more` members on it.
+    fn fullness(&self, host: &str, more: i32) -> u32 {
+        let disk = self.disks.index(host);
+        let members = self.on_disk.get(&disk).unwrap_or(&0) + more;
+        self.disks.fullness_with(disk, self.share.saturating_mul(members as u64))
+    }
+
+    fn members(&self, host: &str) -> i32 {
+        let others = self.world.snapshot.host_load.get(host).copied().unwrap_or(0);
+        others as i32 + self.on_host.get(host).unwrap_or(&0)
+    }
+}
+
+/// Of members that are equally fit, those on the fullest disks leave first, and then those on the busiest hosts.
+fn take_surplus<'m, 'a>(
+    world: &World<'a>,
+    disks: &Disks<'a>,
+    kept: &mut Vec<&'m Member<'a>>,
+    wanted: usize,
+) -> Vec<&'m Member<'a>> {
+    let (voters, mut tenancy) = (world.voters(), Tenancy::new(world, disks, kept));
+    let mut left = Vec::from_iter(kept.drain(..).map(|member| (member, fitness(world, member))));
+    let mut surplus = Vec::new();
+    while left.len() > wanted {
+        let first_to_go = (0..left.len()).min_by_key(|&index| {
+            let ((member, fitness), host) = (&left[index], &left[index].0.volume.host);
+            (
+                fitness,
+                Reverse((tenancy.fullness(host, 0), tenancy.members(host))),
+                cost_to_move(member, &voters),
+            )
+        });
+        let (member, _) = left.swap_remove(first_to_go.expect("there are more than are wanted"));
+        tenancy.change(&member.volume.host, -1);
+        surplus.push(member);
+    }
+    kept.extend(left.into_iter().map(|(member, _)| member));
+    surplus
 }
 
 /// The members that cost nothing to keep. A zone with fewer of them is the one to round down.
@@ -214,27 +299,29 @@ fn may_return(world: &World, member: &Member) -> bool {
     !too_late && !is_dead(world, member) && displacement(world, member).is_none()
 }
 
-/// Of a zone's members, those worth the least leave first and come back last.
-fn worth(world: &World, member: &Member, voters: &BTreeSet<MemberId>) -> impl Ord + use<> {
+/// Of a zone's members, the least fit leave first and come back last. A claim holds the operator to the choice that
+/// was admitted, however disks have changed since.
+fn fitness(world: &World, member: &Member) -> [bool; 7] {
     let undone = member.stage.is_some() && world.state.displaced.contains(&member.id);
     let newcomer = world.is_newcomer(member);
     let is_slow = [Hindrance::Sidelined, Hindrance::SlowMember]
         .into_iter()
         .any(|kind| world.reported(kind, member.id).is_some());
     let included = member.standing != Some(Standing::Excluded);
-    (
-        undone,
-        included,
-        !is_out(member),
-        !is_slow,
-        !newcomer,
-        voters.contains(&member.id),
-        member.bytes(),
-        Reverse(member.id),
-    )
+    let has_sound_disk = member.host.and_then(fault_of).is_none();
+    let is_claimed = world.cluster.requests.claims.contains_key(&member.id);
+    [undone, included, !is_out(member), has_sound_disk, !is_slow, !newcomer, is_claimed]
+}
+
+fn cost_to_move(member: &Member, voters: &BTreeSet<MemberId>) -> impl Ord + use<> {
+    (voters.contains(&member.id), member.bytes(), Reverse(member.id))
 }
 
 /// The zone's hosts that may take new members.
 pub fn hosts_in<'a>(world: &World<'a>, zone: &str) -> impl Iterator<Item = &'a Host> {
-    world.snapshot.hosts.values().filter(move |host| host.zone == zone && !host.is_leaving())
+    world
+        .snapshot
+        .hosts
+        .values()
+        .filter(move |host| host.zone == zone && !host.is_leaving() && fault_of(host).is_none())
 }

@@ -3,18 +3,23 @@
 use std::collections::BTreeSet;
 
 use ebb_api::words::bytes;
-use ebb_api::{Cluster, Joiner, Leaver, Preview, Snapshot, ZonePreview, split_member_name};
+use ebb_api::{Cluster, HostPreview, Joiner, Leaver, Preview, Snapshot, ZonePreview, split_member_name};
 use ebb_protocol::admin::{self, AdminRequest, MemberSpec, Observation};
+use ebb_protocol::capacity::Claims;
 use ebb_protocol::{COPIES, MemberId};
 
+use crate::capacity::Forecast;
 use crate::membership::Membership;
+use crate::target::ADMISSION;
 use crate::world::{Member, World};
 use crate::{drain, quorum, zones};
 
 /// `after` is the snapshot with the request in it.
-pub fn preview(before: &World, after: &Snapshot) -> Preview {
+pub fn preview(before: &World, after: &Snapshot) -> (Preview, Claims) {
     let world = World::new(after, before.observation, before.now);
     let plan = Membership::plan(&world);
+    let forecast = Forecast::new(&world, &plan, ADMISSION);
+    let hosts = forecast.hosts();
     let leaver = |member: &Member| Leaver {
         member: world.name(member.id),
         host: member.volume.host.clone(),
@@ -37,7 +42,8 @@ pub fn preview(before: &World, after: &Snapshot) -> Preview {
         joining: joining.collect(),
         staying: world.names(plan.recalled.iter().copied()),
         restarts: world.members().filter(restarts).count() as u32,
-        zones: zone_previews(&world),
+        zones: zone_previews(&world, &forecast, &hosts),
+        hosts,
         coordinators_before: world.names(world.voters()),
         coordinators_after: world.names(quorum::eventual_voters(&world, &plan)),
         warnings: warnings(&world, &plan),
@@ -49,7 +55,7 @@ pub fn preview(before: &World, after: &Snapshot) -> Preview {
     preview.bytes_to_move = held.max(share * preview.joining.len() as u64);
     preview.eta_seconds =
         world.observation.map(|_| preview.bytes_to_move as f64 / copy_rate(&world, &preview) as f64);
-    preview
+    (preview, forecast.claims())
 }
 
 /// Asks the coordinators how their placement would carry out a previewed change.
@@ -80,7 +86,7 @@ pub fn refine_preview(preview: &mut Preview, snapshot: &Snapshot, volume_size: u
         let in_zone =
             |id| snapshot.volumes.get(&id).map_or_else(|| joins(id), |volume| volume.zone == zone.name);
         let fullest = placed.bytes_after.iter().filter(|(id, _)| in_zone(*id)).map(|(_, bytes)| *bytes).max();
-        zone.fullness_after = fullest.unwrap_or(0) as f64 / volume_size as f64;
+        zone.fullness_after = fullness(&zone.name, fullest, volume_size, &preview.hosts);
     }
     if placed.unplaced_bytes > 0 {
         let short = bytes(placed.unplaced_bytes);
@@ -116,18 +122,22 @@ fn changes(before: &Cluster, after: &Cluster) -> Vec<String> {
     keys(before).into_iter().zip(keys(after)).filter_map(change).collect()
 }
 
-fn zone_previews(world: &World) -> Vec<ZonePreview> {
+/// Of the zone's fullest volume or disk.
+fn fullness(zone: &str, most_bytes: Option<u64>, volume_size: u64, hosts: &[HostPreview]) -> f64 {
+    let disks = hosts.iter().filter(|host| host.zone == zone).map(|host| host.fullness_after);
+    disks.fold(most_bytes.unwrap_or(0) as f64 / volume_size as f64, f64::max)
+}
+
+fn zone_previews(world: &World, forecast: &Forecast, hosts: &[HostPreview]) -> Vec<ZonePreview> {
     let (before, after) = (zones::tally(world.members().map(Member::zone)), &world.cluster.layout.zones);
-    let data = world.data_bytes().unwrap_or(0);
-    let fullest = zones::fullest_member(after, data);
     let zone_preview = |name: &String| {
         let members_after = after.get(name).copied().unwrap_or(0);
-        let each = data.checked_div(members_after.into()).unwrap_or(0).min(fullest);
+        let most_bytes = forecast.shares.iter().filter(|it| it.zone == name).map(|it| it.bytes).max();
         ZonePreview {
             name: name.clone(),
             members_before: before.get(name).copied().unwrap_or(0),
             members_after,
-            fullness_after: each as f64 / world.cluster.spec.volume_size.0 as f64,
+            fullness_after: fullness(name, most_bytes, world.cluster.spec.volume_size.0, hosts),
         }
     };
     before.keys().chain(after.keys()).collect::<BTreeSet<_>>().into_iter().map(zone_preview).collect()

@@ -13,7 +13,7 @@ use crate::judgement::{Judgement, judge};
 use crate::membership::Membership;
 use crate::waits::Wait;
 use crate::world::{Member, World};
-use crate::{blockers, drain, quorum};
+use crate::{blockers, disks, drain, quorum};
 
 /// What a running orchestrator knows besides its store. It is for showing, never for deciding.
 #[derive(Clone, Copy, Default)]
@@ -81,7 +81,7 @@ pub fn status_with(
         coordinators: world.names(world.voters()),
         coordinator_health: coordinator_health(&world),
         zones: zone_rows(&world, &members),
-        free_bytes: free_bytes(&world, |_| true),
+        free_bytes: disks::room_on(world.staying()),
         members,
         survives_zone_losses,
         shards,
@@ -103,9 +103,7 @@ fn member_rows(world: &World) -> Vec<MemberStatus> {
         up: member.is_up(),
         sidelined: world.reported(Hindrance::Sidelined, member.id).is_some(),
         bytes: member.bytes(),
-        free_bytes: member
-            .view
-            .map_or(0, |view| member.volume.size.saturating_sub(view.bytes).min(view.disk_free_bytes)),
+        free_bytes: disks::room_on([member]),
         stage: member.stage,
         config: member.reported(),
         coordinator: voters.contains(&member.id),
@@ -129,22 +127,10 @@ fn zone_rows(world: &World, members: &[MemberStatus]) -> Vec<ZoneStatus> {
     }
     let finish = |(name, zone): (&str, ZoneStatus)| ZoneStatus {
         name: name.into(),
-        free_bytes: free_bytes(world, |member| member.zone() == name),
+        free_bytes: disks::room_on(world.staying().filter(|member| member.zone() == name)),
         ..zone
     };
     zones.into_iter().map(finish).collect()
-}
-
-/// The room on staying members' volumes. Those at one address are taken to share a disk, which counts once.
-fn free_bytes(world: &World, counts: impl Fn(&Member) -> bool) -> u64 {
-    let mut machines: BTreeMap<_, (u64, u64)> = BTreeMap::new();
-    for member in world.staying().filter(|member| counts(member)) {
-        let Some(view) = member.view else { continue };
-        let (on_volumes, on_disk) = machines.entry(member.host.map(|host| host.ip)).or_default();
-        *on_volumes = on_volumes.saturating_add(member.volume.size.saturating_sub(view.bytes));
-        *on_disk = view.disk_free_bytes.max(*on_disk);
-    }
-    machines.into_values().map(|(on_volumes, on_disk)| on_volumes.min(on_disk)).fold(0, u64::saturating_add)
 }
 
 fn shard_counts(seen: &Observation) -> ShardCounts {
@@ -170,6 +156,7 @@ fn coordinator_health(world: &World) -> CoordinatorHealth {
 fn warnings(world: &World, converged: bool) -> Vec<String> {
     let mut warnings = Vec::new();
     warnings.extend(blockers::reported(world).filter(|_| converged).map(|wait| wait.text));
+    warnings.extend(disks::warnings(world));
     let unattended = world.members().filter(|member| member.is_up() && !member.host_is_ready());
     let unattended: BTreeSet<&str> = unattended.map(|member| member.volume.host.as_str()).collect();
     if !unattended.is_empty() {

@@ -166,9 +166,11 @@ fn resume_creation(world: &World, mut draft: Draft) -> Step {
 fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> Step {
     let plan = Membership::plan(world);
     let paused = world.cluster.requests.paused;
+    let held = crate::disks::held_leavers(world, &plan);
     let next = |member: &Member| {
         let next = removal::next(member.stage?, Seen::of(member), plan.recalled.contains(&member.id));
-        Some((member.id, next.unless_paused(world.cluster.requests.hold_removals())))
+        let is_held = world.cluster.requests.hold_removals() || held.contains(&member.id);
+        Some((member.id, next.unless_paused(is_held)))
     };
     let removals: BTreeMap<MemberId, Next> = world.members().filter_map(next).collect();
 

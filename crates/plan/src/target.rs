@@ -2,22 +2,25 @@
 
 use std::collections::BTreeSet;
 
-use ebb_api::words::{bytes, list};
+use ebb_api::words::list;
 use ebb_api::{ClusterSpec, MOST_MEMBERS, Size};
-use ebb_protocol::COPIES;
+use ebb_protocol::capacity::Limit;
+use ebb_protocol::{COPIES, MemberId};
 
+use crate::capacity::{Forecast, Goal};
 use crate::coordinators::Spread;
+use crate::membership::Membership;
 use crate::world::World;
 use crate::zones::{self, ZoneCounts};
 
-/// The rest of a volume is left for the log, compaction and uneven shards.
-const USABLE_PERCENT: u64 = 85;
+pub const ADMISSION: Goal = Goal::NoWorse(Limit::Admit);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Target {
     pub zones: ZoneCounts,
     pub spread: Spread,
     pub volume_size: u64,
+    pub replace: BTreeSet<MemberId>,
 }
 
 pub fn spread_of(spec: &ClusterSpec) -> Spread {
@@ -30,13 +33,17 @@ pub fn usable_zones<'a>(world: &World<'a>) -> BTreeSet<&'a str> {
 }
 
 impl Target {
-    pub fn new(spec: &ClusterSpec, mut zones: ZoneCounts) -> Self {
+    pub fn new(spec: &ClusterSpec, mut zones: ZoneCounts, replace: BTreeSet<MemberId>) -> Self {
         zones.retain(|_, count| *count > 0);
-        Target { zones, spread: spread_of(spec), volume_size: spec.volume_size.0 }
+        Target { zones, spread: spread_of(spec), volume_size: spec.volume_size.0, replace }
     }
 
     pub fn of(world: &World) -> Self {
-        Target::new(&world.cluster.spec, world.cluster.layout.zones.clone())
+        Target::new(
+            &world.cluster.spec,
+            world.cluster.layout.zones.clone(),
+            world.cluster.requests.replace.clone(),
+        )
     }
 
     pub fn members(&self) -> u32 {
@@ -44,8 +51,7 @@ impl Target {
     }
 
     pub fn problem(&self, world: &World) -> Option<String> {
-        let room = || self.room_problem(world, &world.cluster.layout.zones);
-        self.host_problem(world).or_else(|| self.spread_problem()).or_else(room)
+        self.host_problem(world).or_else(|| self.spread_problem()).or_else(|| self.room_problem(world))
     }
 
     pub fn host_problem(&self, world: &World) -> Option<String> {
@@ -80,24 +86,61 @@ impl Target {
         })
     }
 
-    /// A change that leaves members no fuller than with `present` passes, so a full cluster can still be grown.
-    pub fn room_problem(&self, world: &World, present: &ZoneCounts) -> Option<String> {
-        let data = world.data_bytes()?;
-        let (fullest, limit) =
-            (zones::fullest_member(&self.zones, data), self.volume_size / 100 * USABLE_PERCENT);
-        let shrinks_volumes = self.volume_size < world.cluster.spec.volume_size.0;
-        if fullest <= limit || (fullest <= zones::fullest_member(present, data) && !shrinks_volumes) {
+    /// Whether it keeps the members that the cluster is to have anyway, on volumes that are no smaller.
+    pub fn moves_nothing(&self, world: &World) -> bool {
+        let present = Target::of(world);
+        (&self.zones, &self.replace) == (&present.zones, &present.replace)
+            && self.volume_size >= present.volume_size
+    }
+
+    /// A change that lacks no more room than the one under way passes, so a shrink that is stuck can be eased.
+    fn room_problem(&self, world: &World) -> Option<String> {
+        if self.moves_nothing(world) {
             return None;
         }
-        let (smallest, _) = self.zones.iter().min_by_key(|(_, count)| **count)?;
-        Some(format!(
-            "the data won't fit: with zones {}, {COPIES} copies of {} put {} on each member of zone {smallest}, \
-             over {USABLE_PERCENT}% of the volumeSize of {}",
-            zones::show(&self.zones),
-            bytes(data),
-            bytes(fullest),
-            Size(self.volume_size)
-        ))
+        let (shortfall, problem) =
+            self.forecast(world, ADMISSION, |after, it| (it.shortfall, it.problem(after)));
+        problem.filter(|_| shortfall > Target::of(world).shortfall(world, ADMISSION))
+    }
+
+    pub fn shortfall(&self, world: &World, goal: Goal) -> u64 {
+        self.forecast(world, goal, |_, forecast| forecast.shortfall)
+    }
+
+    fn forecast<T>(&self, world: &World, goal: Goal, read: impl FnOnce(&World, Forecast) -> T) -> T {
+        let mut after = world.snapshot.clone();
+        let (spec, requests) = (&mut after.cluster.spec, &mut after.cluster.requests);
+        (spec.members, spec.volume_size) = (self.members(), Size(self.volume_size));
+        (requests.replace, requests.adopted) = (self.replace.clone(), false);
+        if !self.moves_nothing(world) {
+            requests.claims.clear();
+        }
+        after.cluster.layout.zones.clone_from(&self.zones);
+        let after = World::new(&after, world.observation, world.now);
+        read(&after, Forecast::new(&after, &Membership::plan(&after), goal))
+    }
+
+    /// Adds members where they bring the most room, until the data fits.
+    pub fn grown_to_fit(mut self, world: &World, goal: Goal) -> Option<Target> {
+        let (mut shortfall, mut step) = (self.shortfall(world, goal), 1);
+        while shortfall > 0 {
+            let grown = |zone: &String| {
+                let mut grown = self.clone();
+                grown.zones.insert(zone.clone(), self.zones[zone] + step);
+                (grown.shortfall(world, goal), self.zones[zone], grown)
+            };
+            let (left, _, best) =
+                self.zones.keys().map(grown).min_by_key(|(left, size, _)| (*left, *size))?;
+            let gain_each = shortfall.saturating_sub(left) / u64::from(step);
+            // Members on disks that are full bring nothing but rounding.
+            if gain_each <= shortfall / u64::from(MOST_MEMBERS) || best.members() > MOST_MEMBERS {
+                return None;
+            }
+            // Longer steps while far off keep a large cluster's search short.
+            step = (left / gain_each / 4).min((best.members() / 20).into()).max(1) as u32;
+            (self, shortfall) = (best, left);
+        }
+        Some(self)
     }
 
     /// Keeps the size if fewer coordinator zones are enough, and otherwise adds the fewest members.
@@ -110,13 +153,13 @@ impl Target {
             near.grow_to(near.members() + 1, &usable);
         }
         near.spread.zones = near.spread.zones.min(near.zones.len()).max(COPIES);
-        while near.zones.len() >= COPIES && near.members() <= MOST_MEMBERS {
-            if near.problem(world).is_none() {
-                return Some(near);
+        while near.spread_problem().is_some() {
+            if near.zones.len() < COPIES || near.members() >= MOST_MEMBERS {
+                return None;
             }
             near.grow_to(near.members() + 1, &BTreeSet::new());
         }
-        None
+        near.grown_to_fit(world, ADMISSION).filter(|near| near.problem(world).is_none())
     }
 
     /// Adds to the smallest zones. Those of `spare` are opened only as far as the coordinators need.

@@ -9,7 +9,7 @@ use ebb_protocol::{COPIES, MemberId, ShardId};
 
 use crate::membership::Membership;
 use crate::world::{Member, World, ids};
-use crate::{blockers, quorum, rollout};
+use crate::{blockers, disks, quorum, rollout};
 
 pub struct Wait {
     pub text: String,
@@ -127,14 +127,14 @@ fn removals(world: &World, seen: &Observation, plan: &Membership) -> Vec<Wait> {
             count(short, "shard")
         ),
     });
-    let on_a_ready_host =
-        |host| world.snapshot.hosts.get(host).is_some_and(|host| host.ready && !host.forgotten);
+    let can_remove = |host: &ebb_api::Host| host.ready && !host.forgotten && disks::fault_of(host).is_none();
+    let on_a_ready_host = |host| world.snapshot.hosts.get(host).is_some_and(can_remove);
     let folders = world.snapshot.tombstones.iter().filter(|gone| on_a_ready_host(&gone.host));
     let (late, folders): (Vec<_>, Vec<_>) = folders.partition(|gone| gone.needs_proof);
     let waits = [
         Wait::about(world, at(&[Stage::Marked]), |names| format!("{names} to be excluded")),
         Wait::about(world, at(&[Stage::Excluded]), |names| format!("{names} to drain ({left} left)")),
-        proof.map(|wait| blockers::unprovable(world, wait)),
+        disks::held_removals(world, plan).or_else(|| proof.map(|wait| blockers::unprovable(world, wait))),
         Wait::about(world, late.iter().map(|gone| gone.member).collect(), |names| {
             format!("a new proof, without which the folders of {names} stay on their hosts")
         }),

@@ -3,8 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use ebb_protocol::COPIES;
-
 /// Members in each zone. Zones without members are left out.
 pub type ZoneCounts = BTreeMap<String, u32>;
 
@@ -51,19 +49,6 @@ pub fn flatten(counts: &ZoneCounts) -> Option<ZoneCounts> {
     (most - fewest > 1).then_some(flatter)
 }
 
-/// The bytes on a member of the fullest zone, once `data` (one copy of everything) is spread as evenly as the
-/// zones allow. A zone holds one copy at most, so the room in a large zone doesn't help a small one.
-pub fn fullest_member(counts: &ZoneCounts, data: u64) -> u64 {
-    let mut sizes: Vec<u64> = counts.values().map(|&count| u64::from(count)).collect();
-    sizes.sort_by_key(|&size| Reverse(size));
-    let with_full_zones = |full: usize| {
-        let others: u64 = sizes.iter().skip(full).sum();
-        let left = data.saturating_mul((COPIES - full) as u64);
-        if others == 0 { u64::MAX } else { left.div_ceil(others) }
-    };
-    (0..COPIES).map(with_full_zones).max().unwrap_or(0)
-}
-
 /// As `--zones` takes it: `a=3,b=3,c=2`.
 pub fn show(counts: &ZoneCounts) -> String {
     counts.iter().map(|(zone, count)| format!("{zone}={count}")).collect::<Vec<_>>().join(",")
@@ -101,13 +86,5 @@ mod tests {
     #[test]
     fn odd_members_stay_where_they_are() {
         assert_eq!(even(4, ["a", "b", "c"], &counts(&[1, 1, 2])), counts(&[1, 1, 2]));
-    }
-
-    #[test]
-    fn room_is_judged_by_zone() {
-        assert_eq!(fullest_member(&counts(&[2, 2, 2, 2, 2]), 100), 30);
-        assert_eq!(fullest_member(&counts(&[8, 1, 1]), 100), 100);
-        assert_eq!(fullest_member(&counts(&[20, 2, 1, 1]), 100), 50);
-        assert_eq!(fullest_member(&counts(&[5, 5]), 100), u64::MAX);
     }
 }

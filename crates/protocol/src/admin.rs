@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::capacity::DiskSpace;
 use crate::map::ShardRecord;
 use crate::{MemberConfig, MemberId, ShardId};
 
@@ -219,7 +220,9 @@ pub struct MemberView {
     /// As reported by the running process.
     pub config: Option<MemberConfig>,
     pub bytes: u64,
-    pub disk_free_bytes: u64,
+    pub largest_shard: u64,
+    /// `None` until it has reported.
+    pub disk: Option<DiskSpace>,
     /// Active or proposed epochs and copy orders that name it.
     pub replicas: usize,
     pub primaries: usize,

@@ -6,6 +6,7 @@ use std::{
     net::SocketAddr,
 };
 
+use ebb_protocol::capacity::Claims;
 use ebb_protocol::{ClusterId, MemberId};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -75,6 +76,9 @@ pub struct Requests {
     /// The spec that the running operation started from. Set when a change is accepted, and cleared by
     /// [`crate::Write::Finish`].
     pub origin: Option<Revision>,
+    /// The room that the running operation was admitted with. Other clusters' requests count it as taken.
+    #[serde(skip_serializing_if = "Claims::is_empty")]
+    pub claims: Claims,
     /// The newest accepted request that changes members or their config.
     pub latest: Asked,
     /// Stopped, with its volumes kept. It has no pods until its spec is applied again.

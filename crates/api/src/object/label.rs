@@ -60,7 +60,12 @@ impl VolumeLabel {
             endpoint: cluster.endpoint,
             deleted: cluster.requests.deleted,
             initialised: cluster.state.initialised && !cluster.state.presumed,
-            requests: Requests { adopted: false, pause_unchecked: false, ..cluster.requests.clone() },
+            requests: Requests {
+                adopted: false,
+                pause_unchecked: false,
+                claims: Default::default(),
+                ..cluster.requests.clone()
+            },
             labels: cluster.metadata.labels.clone(),
             annotations: cluster.metadata.annotations.clone(),
             predecessors: cluster.predecessors.clone(),

@@ -5,6 +5,7 @@ use ebb_api::{Effect, Outcome, Preview, Recovery};
 use super::units::{bytes, count, estimate, some_of};
 use super::{Facts, indent, table};
 
+const FULLEST_HOSTS: usize = 5;
 const DRY_RUN: &str = "This was a dry run: nothing changed.\n";
 
 pub fn outcome(outcome: &Outcome) -> String {
@@ -75,6 +76,17 @@ fn details(preview: &Preview) -> String {
             [zone.name.clone(), members, format!("{:.1}%", zone.fullness_after * 100.0)]
         });
         text += &format!("\n{}\n", indent(&table(["ZONE", "MEMBERS", "FULL AFTERWARDS"], rows)));
+    }
+    if !preview.hosts.is_empty() {
+        let rows = preview.hosts.iter().take(FULLEST_HOSTS).map(|host| {
+            let [before, after] =
+                [host.fullness_before, host.fullness_after].map(|it| format!("{:.1}%", it * 100.0));
+            [host.name.clone(), bytes(host.capacity_bytes), before, after]
+        });
+        text += &format!(
+            "{}\n",
+            indent(&table(["FULLEST HOST", "DISK CAPACITY", "FULL NOW", "AFTERWARDS"], rows))
+        );
     }
     text
 }

@@ -4,6 +4,7 @@
 //! their last instructions while the orchestrator is away.
 
 mod directories;
+mod disk;
 mod host;
 mod place;
 mod pod;
@@ -101,7 +102,7 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
         executable: installation.executable().into(),
         labelling: Semaphore::new(LABELS_AT_ONCE),
         reporter: Reporter::default(),
-        trash: Trash::start(dir.trash())?,
+        trash: Trash::start(&dir)?,
         vacancies: Vacancies::default(),
         settings,
         dir,
@@ -113,6 +114,7 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
         tokio::spawn(installation.keep_endpoint_running());
     }
     tokio::spawn(agent.vacancies.clone().yield_wanted_ports(agent.ports.memory.clone()));
+    tokio::spawn(disk::watch(agent.clone()));
     tokio::spawn(tidy(agent.dir.clone()));
     let resume_pods = async {
         sleep(RESUME_AFTER).await;

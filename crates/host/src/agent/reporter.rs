@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use ebb_api::{Client, Cursor, HEARTBEAT, Pod, PodReport, PodStatus, Report, Uid};
+use ebb_protocol::capacity::DiskReport;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -18,6 +19,8 @@ struct State {
     /// Each pod's latest status, and whether it has been sent.
     pods: BTreeMap<Uid, (PodReport, bool)>,
     removed: Vec<Uid>,
+    /// Until it has been sent.
+    disk: Option<DiskReport>,
     /// Each with the step of the watch that it came from.
     applied: (u64, Cursor),
     labelled: (u64, Cursor),
@@ -40,6 +43,11 @@ impl Reporter {
 
     pub fn forget(&self, pod: Uid) {
         self.state().pods.remove(&pod);
+    }
+
+    pub fn disk(&self, disk: DiskReport) {
+        self.state().disk = Some(disk);
+        self.changed.notify_one();
     }
 
     pub fn removed(&self, volume: Uid) {
@@ -76,7 +84,7 @@ impl Reporter {
                 return error;
             }
             self.state().removed.drain(..removed);
-            let _ = timeout(HEARTBEAT / 2, self.changed.notified()).await;
+            let _ = timeout(HEARTBEAT * 3 / 4, self.changed.notified()).await;
         }
     }
 
@@ -90,7 +98,7 @@ impl Reporter {
             fingerprint: fingerprint.into(),
             applied: state.applied.1,
             labelled: state.labelled.1,
-            disk: None,
+            disk: state.disk.take(),
             pods,
             removed: state.removed.clone(),
         }

@@ -1,13 +1,16 @@
 //! Frees the space of destroyed volumes in the background. Removing 36 volumes at once from one disk held
 //! the other members' syncs for 50 to 125 ms each, for several seconds.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
 use anyhow::{Context, Result};
 use tracing::warn;
 
-use crate::host_dir::children;
+use crate::host_dir::{HostDir, children};
+
+/// Destroyed volumes stay in the folder of volumes under this prefix, since that may be a mount of its own.
+const PREFIX: &str = ".trash-";
 
 /// Pauses are this many times as long as the steps, so that 15 hosts on one disk free about one file at a time.
 const PATIENCE: u32 = 12;
@@ -17,13 +20,20 @@ pub(super) struct Trash {
     filled: mpsc::SyncSender<()>,
 }
 
+pub(super) fn is_trash(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(PREFIX.as_bytes()))
+}
+
 impl Trash {
     /// Begins with whatever an earlier agent left.
-    pub fn start(folder: PathBuf) -> Result<Trash> {
+    pub fn start(host: &HostDir) -> Result<Trash> {
         let (filled, wakes) = mpsc::sync_channel(1);
-        let trash = Trash { folder: folder.clone(), filled };
+        let (trash, host) = (Trash { folder: host.volumes(), filled }, host.clone());
+        let contents = move || {
+            children(&host.volumes()).filter(|path| is_trash(path)).chain(children(&host.old_trash()))
+        };
         let empty = move || {
-            for volume in wakes.iter().flat_map(|()| children(&folder)) {
+            for volume in wakes.iter().flat_map(|()| contents()) {
                 if let Err(error) = ebb_storage::remove_gently(&volume, PATIENCE) {
                     warn!("cannot remove {}: {error}", volume.display());
                 }
@@ -35,9 +45,8 @@ impl Trash {
     }
 
     /// A path to move a folder to, which nothing else in the trash has.
-    pub fn place_for(&self, name: &str) -> Result<PathBuf> {
-        crate::files::create_private_dir(&self.folder)?;
-        Ok(self.folder.join(format!("{name}.{:08x}", rand::random::<u32>())))
+    pub fn place_for(&self, name: &str) -> PathBuf {
+        self.folder.join(format!("{PREFIX}{name}.{:08x}", rand::random::<u32>()))
     }
 
     pub fn empty_soon(&self) {

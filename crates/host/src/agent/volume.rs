@@ -125,7 +125,7 @@ pub(super) fn labels(host: &HostDir) -> Vec<VolumeLabel> {
             files::read_json(&folder.join(LABEL)).inspect_err(|error| warn!("{error:#}")).ok()?;
         (file.format == FORMAT && folder.ends_with(file.label.volume.folder_name())).then_some(file.label)
     };
-    children(&host.volumes()).filter_map(read).collect()
+    children(&host.volumes()).filter(|folder| !super::trash::is_trash(folder)).filter_map(read).collect()
 }
 
 /// Deletes a tombstone's folder once its `users` have ended, unless `wanted` is dropped first.
@@ -189,7 +189,7 @@ fn discard(agent: &Agent, volume: &Volume, name_is_free: bool) -> Result<()> {
     let Agent { dir, ports, trash, .. } = agent;
     let folder = dir.volumes().join(volume.folder_name());
     if aside(&folder).exists() {
-        rename(&aside(&folder), &trash.place_for(&volume.folder_name())?)?;
+        rename(&aside(&folder), &trash.place_for(&volume.folder_name()))?;
     }
     sync(&dir.volumes())?;
     trash.empty_soon();

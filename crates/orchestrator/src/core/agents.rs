@@ -112,6 +112,7 @@ impl Transaction<'_> {
             self.notice(None, "HostReady", format!("host {name} is reporting again"));
             self.put_host(Host { ready: true, ..host });
         }
+        report.disk.into_iter().for_each(|disk| self.note_disk(name, disk));
         report.pods.into_iter().for_each(|pod| self.update_pod(name, pod));
         for uid in report.removed {
             if self.objects().tombstones.get(&uid).is_some_and(|volume| volume.host == *name) {

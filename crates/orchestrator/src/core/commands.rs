@@ -133,6 +133,7 @@ impl Transaction<'_> {
     /// Has the planner judge each running cluster that uses, or may need, hosts that are now to be vacated, or no longer.
     fn replan(&mut self, hosts: &[String], what: &str, asker: Asker) -> Result<Outcome> {
         let vacating = hosts.iter().any(|name| self.objects().hosts[name].is_leaving());
+        let retiring = vacating && hosts.iter().all(|name| !self.objects().hosts[name].forgotten);
         let mut outcome = Outcome::default();
         let moving = clusters_on(self.objects(), hosts);
         for name in clusters_near(self.objects(), hosts) {
@@ -143,15 +144,18 @@ impl Transaction<'_> {
                 continue;
             };
             let (snapshot, observed) = self.view(cluster, asker);
-            let preview = match ebb_plan::check_hosts(&snapshot, observed, self.now.wall) {
-                // Lifting a retirement only adds choices, so it is never refused.
-                Err(_) if !vacating => Preview::default(),
-                judged => judged?,
-            };
+            let needs_room = retiring && moving.contains(&name);
+            let (preview, claims) =
+                match ebb_plan::check_hosts(&snapshot, observed, needs_room, self.now.wall) {
+                    // Lifting a retirement only adds choices, so it is never refused.
+                    Err(_) if !vacating => Default::default(),
+                    judged => judged?,
+                };
             if !moving.contains(&name) {
                 continue;
             }
             let (origin, mut cluster) = (snapshot.cluster.revision(), snapshot.cluster);
+            cluster.requests.claims = claims;
             outcome.clusters.push(Preview {
                 name,
                 generation: origin.generation,

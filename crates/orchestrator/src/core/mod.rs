@@ -10,6 +10,7 @@ mod adoption;
 mod agents;
 mod commands;
 mod destroy;
+mod disks;
 mod identity;
 mod invariants;
 mod operate;

@@ -88,7 +88,7 @@ impl Transaction<'_> {
     }
 
     fn accept(&mut self, mut cluster: Cluster, admission: Admission, what: String, asker: Asker) -> Preview {
-        let Admission { spec, layout, replace, preview } = admission;
+        let Admission { spec, layout, replace, claims, preview } = admission;
         let revised = spec != cluster.spec || layout != cluster.layout;
         let effect = match cluster.metadata.generation {
             0 => Effect::Created,
@@ -108,6 +108,7 @@ impl Transaction<'_> {
         cluster.state.rollback = None;
         let (name, generation) = (cluster.name().to_owned(), cluster.metadata.generation);
         if effect != Effect::Unchanged {
+            cluster.requests.claims = claims;
             let what = if what == "apply" { format!("apply generation {generation}") } else { what };
             let origin = if effect == Effect::Created { cluster.revision() } else { before };
             self.begin_operation(&mut cluster, origin, what, asker.by);

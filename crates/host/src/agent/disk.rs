@@ -1,0 +1,73 @@
+//! Measures the file system that holds the host's volumes, and finds out whether it still takes writes.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use ebb_api::HEARTBEAT;
+use ebb_protocol::capacity::DiskReport;
+use ebb_storage::SpaceMeter;
+use rustix::fs::{StatVfsMountFlags, statvfs};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Agent;
+use crate::off_thread;
+
+/// A trial write syncs, which a busy disk should be spared at every measurement.
+const TRIAL_INTERVAL: Duration = Duration::from_secs(5);
+/// Far longer than any sync of a disk that is merely busy.
+const HUNG: Duration = Duration::from_secs(30);
+
+/// Keeps the reporter's figures current.
+pub(super) async fn watch(agent: Arc<Agent>) {
+    let (mut report, mut next_trial) = (DiskReport::default(), Instant::now() + TRIAL_INTERVAL);
+    loop {
+        let with_trial = Instant::now() >= next_trial || report.fault.is_some();
+        if with_trial {
+            next_trial = Instant::now() + TRIAL_INTERVAL;
+        }
+        let for_thread = agent.clone();
+        let mut looking = std::pin::pin!(off_thread(move || look(&for_thread, with_trial)));
+        let looked = loop {
+            if let Ok(looked) = timeout(HUNG, &mut looking).await {
+                break looked;
+            }
+            let fault = Some(format!("it has not answered for {HUNG:?}"));
+            agent.reporter.disk(DiskReport { fault, ..report.clone() });
+        };
+        // Without the machine's memory folder nothing is known, and no pod starts either.
+        if let Ok(looked) = looked {
+            report = looked;
+            agent.reporter.disk(report.clone());
+        }
+        sleep(HEARTBEAT / 2).await;
+    }
+}
+
+fn look(agent: &Agent, with_trial: bool) -> Result<DiskReport> {
+    let volumes = agent.dir.volumes();
+    let is_full =
+        |error: &io::Error| matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+    let fault = takes_writes(&volumes, with_trial).err().filter(|it| !is_full(it)).map(|it| it.to_string());
+    let measured = SpaceMeter::new(&volumes, &agent.ports.memory.of_host(&agent.dir.0)?).measure();
+    let (space, members) = if fault.is_some() { measured.unwrap_or_default() } else { measured? };
+    let held = members.into_iter().map(|((cluster, member), usage)| (cluster, member, usage.data)).collect();
+    Ok(DiskReport { space, held, fault })
+}
+
+fn takes_writes(folder: &Path, with_trial: bool) -> io::Result<()> {
+    if statvfs(folder)?.f_flag.contains(StatVfsMountFlags::RDONLY) {
+        return Err(rustix::io::Errno::ROFS.into());
+    }
+    if with_trial {
+        let path = folder.join(".trial");
+        let mut file = File::create(&path)?;
+        fs::remove_file(path)?;
+        file.write_all(b"trial")?;
+        file.sync_data()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,247 @@
+//! Whether a cluster's data fits, on real disks that it shares with other clusters.
+//!
+//! A [`Forecast`] spreads the data over the members that a [`Membership`] leaves, by the rule that placement uses.
+//! Each accepted change is stored with its forecast as [`Claims`], and every later forecast treats the bytes that
+//! are claimed and have yet to arrive as taken. So changes that are admitted one after another, in one transaction or
+//! in many, fit as a set. Leavers' space counts as taken until they are destroyed.
+
+use std::collections::BTreeMap;
+
+use ebb_api::words::{bytes, list};
+use ebb_api::{Host, HostPreview, Size};
+use ebb_protocol::capacity::{Claim, Claims, DiskSpace, Holder, Limit, spread, weight};
+use ebb_protocol::{COPIES, ClusterId, MemberId};
+
+use crate::membership::Membership;
+use crate::world::{Member, World};
+
+/// Disks that are within this much of each other count as equally full, so that noise decides nothing.
+const FULLNESS_STEP: f64 = 0.05;
+
+/// The file systems that hosts report. Hosts that share one have the same index.
+pub struct Disks<'a> {
+    of_host: BTreeMap<&'a str, usize>,
+    disks: Vec<Disk>,
+}
+
+#[derive(Default)]
+struct Disk {
+    /// `None` until an agent has reported it, and then it is no limit.
+    space: Option<DiskSpace>,
+    /// What other clusters' accepted changes have yet to bring.
+    promised: u64,
+    /// This cluster's part of the data in `space`.
+    own: u64,
+}
+
+fn reported(host: &Host, cluster: ClusterId, member: MemberId) -> u64 {
+    let mut held = host.disk.iter().flat_map(|disk| &disk.held);
+    held.find(|it| (it.0, it.1) == (cluster, member)).map_or(0, |it| it.2)
+}
+
+impl<'a> Disks<'a> {
+    pub fn new(world: &World<'a>) -> Self {
+        let (mut by_id, mut all) = (BTreeMap::new(), Disks { of_host: BTreeMap::new(), disks: Vec::new() });
+        let hosts = &world.snapshot.hosts;
+        for (name, host) in
+            hosts.iter().filter(|(_, it)| it.ready).chain(hosts.iter().filter(|(_, it)| !it.ready))
+        {
+            let (space, next) = (host.disk.as_ref().map(|disk| disk.space), all.disks.len());
+            let index = space.map_or(next, |space| *by_id.entry(space.id).or_insert(next));
+            all.disks.extend((index == next).then(|| Disk { space, ..Disk::default() }));
+            all.of_host.insert(name, index);
+        }
+        // For a member whose host has been dropped.
+        all.disks.push(Disk::default());
+        for (cluster, claims) in &world.snapshot.claims_of_others {
+            let mut gains: BTreeMap<usize, i64> = BTreeMap::new();
+            for (&member, claim) in claims {
+                let held = hosts.get(&claim.host).map_or(0, |host| reported(host, *cluster, member));
+                *gains.entry(all.index(&claim.host)).or_default() += claim.bytes as i64 - held as i64;
+            }
+            gains.into_iter().for_each(|(disk, gain)| all.disks[disk].promised += gain.max(0) as u64);
+        }
+        for member in world.members() {
+            let disk = all.index(&member.volume.host);
+            all.disks[disk].own += on_disk(world, member);
+        }
+        all
+    }
+
+    pub fn index(&self, host: &str) -> usize {
+        self.of_host.get(host).copied().unwrap_or(self.disks.len() - 1)
+    }
+
+    /// How full the disk would be, in steps, if this cluster kept `bytes` on it.
+    pub fn fullness_with(&self, disk: usize, bytes: u64) -> u32 {
+        (self.disks[disk].fullness_with(bytes) / FULLNESS_STEP) as u32
+    }
+}
+
+impl Disk {
+    fn fullness_with(&self, own: u64) -> f64 {
+        self.space.map_or(0.0, |mut space| {
+            let freed = self.own.min(space.usage.data);
+            (space.usage.data, space.free) = (space.usage.data - freed, space.free.saturating_add(freed));
+            space.fullness_with(own.saturating_add(self.promised))
+        })
+    }
+}
+
+/// As its agent last saw it, which agrees with the rest of that agent's figures.
+fn on_disk(world: &World, member: &Member) -> u64 {
+    member.host.map_or(0, |host| reported(host, world.cluster.id, member.id))
+}
+
+/// What is asked of a forecast.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Goal {
+    /// Nothing that gains data passes the limit on the way. What is past it already may stay so, or else a full
+    /// cluster could never be grown.
+    NoWorse(Limit),
+    /// All is under the limit once the leavers are gone.
+    EndsUnder(Limit),
+}
+
+pub struct Share<'a> {
+    pub id: MemberId,
+    pub host: &'a str,
+    pub zone: &'a str,
+    pub bytes: u64,
+}
+
+pub struct Forecast<'a> {
+    pub shares: Vec<Share<'a>>,
+    /// The bytes that have no place.
+    pub shortfall: u64,
+    /// One copy of everything.
+    data: u64,
+    limit: Limit,
+    disks: Disks<'a>,
+    /// The indexes of those that are at the limit.
+    full_disks: Vec<usize>,
+}
+
+impl<'a> Forecast<'a> {
+    /// While the size of the data is unknown, everything fits.
+    pub fn new(world: &World<'a>, plan: &Membership<'a>, goal: Goal) -> Self {
+        let (Goal::NoWorse(limit) | Goal::EndsUnder(limit)) = goal;
+        let (data, volume_size) = (world.data_bytes().unwrap_or(0), world.cluster.spec.volume_size.0);
+        let (kept, leavers): (Vec<&Member>, Vec<_>) = world.members().partition(|member| plan.keeps(member));
+        let staying = kept.iter().map(|it| Share {
+            id: it.id,
+            host: &it.volume.host,
+            zone: it.zone(),
+            bytes: it.bytes(),
+        });
+        let joining = plan.joiners.iter().map(|it| Share {
+            id: it.id,
+            host: &it.host.metadata.name,
+            zone: &it.host.zone,
+            bytes: 0,
+        });
+        let mut shares = Vec::from_iter(staying.chain(joining));
+        let largest_to_move =
+            leavers.iter().filter_map(|it| it.view).map(|it| it.largest_shard).max().unwrap_or(0);
+
+        let disks = Disks::new(world);
+        let (mut members_on, mut held_on, mut freed_on) = <(Vec<u64>, Vec<u64>, Vec<u64>)>::default();
+        [&mut members_on, &mut held_on, &mut freed_on]
+            .into_iter()
+            .for_each(|sums| sums.resize(disks.disks.len(), 0));
+        for share in &shares {
+            members_on[disks.index(share.host)] += 1;
+            held_on[disks.index(share.host)] += share.bytes;
+        }
+        for member in world.members().filter(|it| plan.keeps(it) || goal == Goal::EndsUnder(limit)) {
+            freed_on[disks.index(&member.volume.host)] += on_disk(world, member);
+        }
+        let left_at = |limit: Limit, index: usize| {
+            let Disk { space, promised, .. } = &disks.disks[index];
+            space.map_or(u64::MAX, |space| {
+                let taken = space.usage.data.saturating_sub(freed_on[index]).saturating_add(*promised);
+                limit.of(space.with_shard(largest_to_move).capacity()).saturating_sub(taken)
+            })
+        };
+        let may_stay = |bytes: u64| if goal == Goal::NoWorse(limit) { bytes } else { 0 };
+        let disk_limits =
+            (0..disks.disks.len()).map(|disk| left_at(limit, disk).max(may_stay(held_on[disk])));
+        let disk_limits = Vec::from_iter(disk_limits);
+
+        let (total, mut zones) = (data.saturating_mul(COPIES as u64), BTreeMap::new());
+        let holder = |share: &Share<'a>| {
+            let (disk, next_zone) = (disks.index(share.host), zones.len());
+            let part_of_disk = left_at(Limit::Write, disk) / members_on[disk];
+            let is_resized = world.members.get(&share.id).is_some_and(|it| it.volume.size > volume_size);
+            Holder {
+                zone: *zones.entry(share.zone).or_insert(next_zone),
+                disk,
+                weight: weight(volume_size, part_of_disk, total / shares.len() as u64),
+                limit: limit.of(volume_size).max(if is_resized { 0 } else { may_stay(share.bytes) }),
+            }
+        };
+        let holders = Vec::from_iter(shares.iter().map(holder));
+        let spread = spread(&holders, &disk_limits, &vec![data; zones.len()], total);
+
+        let mut left = disk_limits;
+        for ((share, holder), &bytes) in shares.iter_mut().zip(&holders).zip(&spread) {
+            share.bytes = bytes;
+            left[holder.disk] = left[holder.disk].saturating_sub(bytes);
+        }
+        // Sizes are rounded, and come from different moments.
+        let noise = total / 1000 + shares.len() as u64;
+        let unplaced = Some(total.saturating_sub(spread.iter().sum())).filter(|bytes| *bytes > noise);
+        let too_large = largest_to_move.saturating_sub(Limit::Move.of(volume_size));
+        let full_disks =
+            (0..left.len()).filter(|&disk| members_on[disk] > 0 && left[disk] <= members_on[disk]).collect();
+        Forecast { shares, shortfall: unplaced.unwrap_or(0).max(too_large), data, limit, disks, full_disks }
+    }
+
+    pub fn claims(&self) -> Claims {
+        self.shares
+            .iter()
+            .map(|share| (share.id, Claim { host: share.host.into(), bytes: share.bytes }))
+            .collect()
+    }
+
+    /// Why the data doesn't fit, if it doesn't.
+    pub fn problem(&self, world: &World) -> Option<String> {
+        let on_full_disk = |share: &&Share| self.full_disks.contains(&self.disks.index(share.host));
+        let hosts =
+            std::collections::BTreeSet::from_iter(self.shares.iter().filter(on_full_disk).map(|it| it.host));
+        let bound = match hosts.len() {
+            0 => format!("the volumeSize of {}", Size(world.cluster.spec.volume_size.0)),
+            _ => format!("the disk space of {}, other clusters and their changes included", list(hosts)),
+        };
+        (self.shortfall > 0).then(|| {
+            format!(
+                "the data won't fit: with zones {}, {COPIES} copies of {} lack {} of room within {}% of {bound}",
+                crate::zones::show(&world.cluster.layout.zones),
+                bytes(self.data),
+                bytes(self.shortfall),
+                self.limit as u8,
+            )
+        })
+    }
+
+    /// The hosts that hold members afterwards and have reported their disks, the fullest first.
+    pub fn hosts(&self) -> Vec<HostPreview> {
+        let mut own = vec![0; self.disks.disks.len()];
+        self.shares.iter().for_each(|share| own[self.disks.index(share.host)] += share.bytes);
+        let row = |(host, zone): (&str, &str)| {
+            let index = self.disks.index(host);
+            let (disk, space) = (&self.disks.disks[index], self.disks.disks[index].space?);
+            Some(HostPreview {
+                name: host.into(),
+                zone: zone.into(),
+                capacity_bytes: space.capacity(),
+                fullness_before: space.fullness_with(0),
+                fullness_after: disk.fullness_with(own[index]),
+            })
+        };
+        let hosts = BTreeMap::from_iter(self.shares.iter().map(|share| (share.host, share.zone)));
+        let mut rows = Vec::from_iter(hosts.into_iter().filter_map(row));
+        rows.sort_by(|a, b| b.fullness_after.total_cmp(&a.fullness_after));
+        rows
+    }
+}
