@@ -1,4 +1,4 @@
-//! Decides whom to ask where the coordinators' leader is. No I/O happens here.
+//! Decides whom to ask where the coordinators' leader is, and when. No I/O happens here.
 //!
 //! Every suspected coordinator is asked at once and kept on the line, so a frozen one delays nothing
 //! and a new leader announces itself the moment it is elected. Other members are sampled, ever more
@@ -12,11 +12,18 @@ use ebb_protocol::launch::Directory;
 use ebb_protocol::{MemberId, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::leader::SUSPICION;
+
 const FIRST_RETRY: Duration = Duration::from_millis(10);
 const RETRY_PER_MEMBER: Duration = Duration::from_micros(100);
 const SLOWEST_RETRY: Duration = Duration::from_millis(500);
 const FIRST_SAMPLE: Duration = Duration::from_millis(150);
 const SAMPLE_SIZE: usize = 2;
+const PAUSE_STEP: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const DELAY_STEP: Duration = Duration::from_millis(300);
+const LONGEST_DELAY: Duration = Duration::from_millis(1500);
+const DELAY_WEARS_OFF: Duration = Duration::from_millis(25);
 
 pub type Contact = (MemberId, SocketAddr);
 
@@ -119,5 +126,36 @@ impl Search {
     fn patience(&self, searched_for: Duration) -> Duration {
         let least = FIRST_RETRY + RETRY_PER_MEMBER * self.directory.members.len() as u32;
         (searched_for / 16).max(least).min(SLOWEST_RETRY)
+    }
+}
+
+/// When a member starts its next search. It lasts as long as the process.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Backoff {
+    pause: Duration,
+    delay: Duration,
+}
+
+impl Backoff {
+    /// Returns how long to wait before searching. A leader hangs up on a member that isn't admitted yet, so each
+    /// session in a row that brought no order adds to the wait.
+    pub fn session_ended(&mut self, was_served: bool) -> Duration {
+        let pause = if was_served { Duration::ZERO } else { LONGEST_PAUSE.min(self.pause + PAUSE_STEP) };
+        *self = Self { pause, delay: Duration::ZERO };
+        pause
+    }
+
+    /// A search costs the coordinators a handshake each, just when the leader is too busy to speak. So each false
+    /// alarm puts the next search off, and each word in time takes a little of that back.
+    pub fn leader_spoke(&mut self, after: Duration) {
+        self.delay = match after >= SUSPICION {
+            true => LONGEST_DELAY.min(self.delay + DELAY_STEP),
+            false => self.delay.saturating_sub(DELAY_WEARS_OFF),
+        };
+    }
+
+    /// How long past [`SUSPICION`] a leader may be quiet before the search for a newer one starts.
+    pub fn delay(&self) -> Duration {
+        self.delay
     }
 }

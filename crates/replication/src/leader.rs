@@ -54,6 +54,8 @@ impl Leader {
     pub fn open<S: Store, R>(local: &mut Local<S, R>, candidate: &Candidate) -> Self {
         let (term, epoch) = (candidate.term, candidate.proposal.epoch.clone());
         let log = local.log(term.shard);
+        assert!(log.last().epoch < term.epoch, "an epoch is opened once, after every epoch in the log");
+        assert!(local.is_full(term.shard), "only a full replica leads");
         let inherited = candidate.old.as_ref().and_then(|old| {
             Some(Position { epoch: old.epoch.number, index: log.last_index_up_to(old.epoch.number)? })
         });
@@ -175,12 +177,14 @@ impl Leader {
         waiters: &mut Waiters<O>,
         request: Request<O>,
     ) {
+        assert!(self.serving_since.is_some(), "no request runs before the epoch serves");
         let mut view = View::new(self.term.shard, &mut local.store, &mut self.overlay);
         let Ok(reply) = request.operation.run_once(&mut view) else {
             return local.reply(request.ticket, Outcome::TryAgain(DAMAGED));
         };
         local.value_bytes_read += view.bytes_read;
         let (effects, receipts, observed) = view.finish();
+        assert!(effects.is_empty() || self.epoch.takes_writes(), "no write runs on too few replicas");
         let (index, round) = if effects.is_empty() && receipts.is_empty() {
             self.wants_round = true;
             (if Guard::CommittedReplies.holds() { observed } else { 0 }, self.round + 1)
@@ -231,6 +235,10 @@ impl Leader {
     }
 
     pub fn synced(&mut self, durable: Durable) {
+        assert!(
+            (self.durable..=self.syncing).contains(&durable.index),
+            "syncs finish in the order asked for"
+        );
         self.durable = durable.index;
         self.unsynced_since = None;
     }
@@ -260,6 +268,11 @@ impl Leader {
     }
 
     fn commit<S: Store, O: Operation>(&mut self, local: &mut Local<S, O::Reply>, waiters: &mut Waiters<O>) {
+        assert_eq!(
+            self.replicas().count() + 1,
+            self.epoch.replicas.len(),
+            "a commit waits for every replica"
+        );
         let limit = self.others.iter().filter_map(|other| other.commit_limit(local.now)).min();
         let limit = limit.unwrap_or(u64::MAX).max(local.committed(self.term.shard));
         let durable = self.durable_at(self.voices()).min(limit);

@@ -149,7 +149,9 @@ impl<S: Store, Reply> Local<S, Reply> {
             return false;
         }
         if !fresh.is_empty() {
+            let committed = state.committed;
             self.store.append(shard, fresh);
+            assert!(self.log(shard).last().index > committed, "a committed entry stays in the log");
         }
         true
     }

@@ -32,7 +32,7 @@ pub struct Host {
     /// Its agent is paused for this long the next time that it is allowed to delete a folder.
     pub pause_in_deletion: Option<Duration>,
     pods: BTreeMap<String, Pod>,
-    directories: BTreeMap<ClusterId, Directory>,
+    pub directories: BTreeMap<ClusterId, Directory>,
     /// `None` while the host is off, and before its first turn.
     agent: Option<Agent>,
     is_waking: bool,

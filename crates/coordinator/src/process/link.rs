@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ebb_net::leader::{Heard, LeaderLine, SUSPICION, find_leader, listen};
-use ebb_net::search::Whereabouts;
+use ebb_net::leader::{Heard, LeaderLine, find_leader, listen};
+use ebb_net::search::{Backoff, Whereabouts};
 use ebb_net::{Channel, FrameWriter, NetError};
 use ebb_protocol::control::Report;
 use tokio::net::tcp::OwnedWriteHalf;
@@ -12,15 +12,6 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use super::directory::DirectoryFile;
 use super::{LinkEvent, Shared};
-
-/// A leader hangs up on a member that isn't admitted yet. Each such session adds to the next pause.
-const PAUSE_STEP: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_millis(500);
-/// A search costs the coordinators a handshake each, just when the leader is too busy to speak. So each false
-/// alarm puts the next search off, and each word in time takes a little of that back.
-const DELAY_STEP: Duration = Duration::from_millis(300);
-const LONGEST_DELAY: Duration = Duration::from_millis(1500);
-const DELAY_WEARS_OFF: Duration = Duration::from_millis(25);
 
 struct Link {
     shared: Arc<Shared>,
@@ -33,7 +24,7 @@ pub(super) async fn run(
     events: UnboundedSender<LinkEvent>,
 ) {
     let link = Link { shared, events };
-    let (mut successor, mut pause) = (None, Duration::ZERO);
+    let (mut successor, mut backoff, mut pause) = (None, Backoff::default(), Duration::ZERO);
     loop {
         let search = async {
             if let Some(line) = successor.take() {
@@ -50,8 +41,8 @@ pub(super) async fn run(
             () = async { while reports.recv().await.is_some() {} } => return,
         };
         let mut was_served = false;
-        successor = link.hold_session(line, &mut reports, &mut was_served).await;
-        pause = if was_served { Duration::ZERO } else { LONGEST_PAUSE.min(pause + PAUSE_STEP) };
+        successor = link.hold_session(line, &mut reports, &mut backoff, &mut was_served).await;
+        pause = backoff.session_ended(was_served);
     }
 }
 
@@ -67,6 +58,7 @@ impl Link {
         &self,
         line: LeaderLine,
         reports: &mut UnboundedReceiver<Report>,
+        backoff: &mut Backoff,
         was_served: &mut bool,
     ) -> Option<LeaderLine> {
         let LeaderLine { term, mut known, mut reader, writer } = line;
@@ -74,18 +66,14 @@ impl Link {
         self.shared.believe(|belief| (belief.linked, belief.known) = (true, known.clone()));
         self.emit(LinkEvent::SessionOpened);
         let take_orders = async {
-            let mut delay = Duration::ZERO;
             loop {
-                let began = Instant::now();
+                let (began, delay) = (Instant::now(), backoff.delay());
                 let find_newer = |known| async move {
                     tokio::time::sleep(delay).await;
                     self.find(known, term + 1).await
                 };
                 let heard = listen(&mut reader, &mut known, find_newer).await;
-                delay = match began.elapsed() >= SUSPICION {
-                    true => LONGEST_DELAY.min(delay + DELAY_STEP),
-                    false => delay.saturating_sub(DELAY_WEARS_OFF),
-                };
+                backoff.leader_spoke(began.elapsed());
                 match heard {
                     Heard::Item(order) => {
                         *was_served = true;
