@@ -67,6 +67,24 @@ Seeds are those of the version at the time.
 - **A kill in mid-compaction looked like an old disk** (found by reading). The new file no longer held
   the record that the mark named. Each record now carries the checksum of the one before.
 
+## Rules that were written twice
+
+The check of the host's list, the refusals of a bootstrap and of a forced restart, and the end of a coordinator's thread were in its
+process, and again in the simulator. With the shipped check of the list switched off, every test passed. The one regression test was a
+bare seed, which failed only with both of its fixes reverted. These rules are now in the core, and each has a scheme.
+
+| Guard switched off | Seeds of its scheme that break a promise, of 40 |
+| --- | --- |
+| `SettledDirectory` | 13 |
+| `EveryKnownMember` | 34 |
+| `NoBootstrapBesideLeader` | 37 |
+| `NoForceBesideLeader` | 37 |
+| `DamagedMajorityWaits` | 38 |
+| `RewriteCoordinatorLog` | 33 |
+
+With the guards on, none of 150 did for any scheme. The scheme for `EveryKnownMember` hands a host a list that no agent would publish
+today, so it runs only in that guard's tests and not among the random faults.
+
 ## What is left
 
 - The rule covers one undetected old disk. An old disk, beside enough empty ones and coordinators that
