@@ -198,6 +198,8 @@ pub struct Join {
     pub takes_over: bool,
     /// Every volume on its disk. Those that the store lacks are adopted.
     pub volumes: Vec<VolumeLabel>,
+    /// The clusters whose folders it has deleted because a person destroyed them.
+    pub destroyed: BTreeSet<ClusterId>,
     /// The pods it is running. Those on adopted volumes are adopted too, so that they keep running.
     pub pods: Vec<Pod>,
 }
@@ -215,6 +217,7 @@ impl Join {
             vacated: BTreeSet::new(),
             takes_over: false,
             volumes: Vec::new(),
+            destroyed: BTreeSet::new(),
             pods: Vec::new(),
         }
     }

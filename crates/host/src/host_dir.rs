@@ -11,6 +11,7 @@ use ebb_protocol::ClusterId;
 /// volumes/.trash-*/       destroyed volumes, while they are being removed
 /// pods/NAME/              pod.json, launch.json, lock and log
 /// clusters/ID.json        where the cluster's members listen
+/// destroyed/ID            a cluster that a person destroyed
 /// ```
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct HostDir(pub PathBuf);
@@ -43,6 +44,10 @@ impl HostDir {
     /// Where earlier releases put destroyed volumes. What they left there is still removed.
     pub fn old_trash(&self) -> PathBuf {
         self.0.join("trash")
+    }
+
+    pub fn destroyed(&self) -> PathBuf {
+        self.0.join("destroyed")
     }
 
     pub fn clusters(&self) -> PathBuf {

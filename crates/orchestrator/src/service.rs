@@ -290,7 +290,9 @@ impl Service {
             (objects.snapshot_with(lookup::cluster(objects, name)?.clone()), objects.version)
         };
         let last_seen = self.observer.last_seen(snapshot.cluster.id);
+        let awaited = snapshot.hosts.iter().find(|(name, host)| host.ready && !self.relay.has_joined(name));
         let hindsight = ebb_plan::Hindsight {
+            awaited_host: awaited.map(|(name, _)| name.as_str()),
             last_seen: last_seen.as_deref(),
             last_copied: self.observer.last_copied(snapshot.cluster.id),
             operator_away: self.operator.away_for(),

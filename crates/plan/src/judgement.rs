@@ -96,6 +96,8 @@ fn waits(world: &World, plan: &Membership, hindsight: Hindsight, is_down: bool) 
         waits.extend(blockers::outgrown_drain(world));
         waits.splice(..0, blockers::absent_operator(world, hindsight.operator_away));
     }
+    let rejoin = |host| Wait::on(format!("host {host} to rejoin, and show that the store is current"));
+    waits.extend(hindsight.awaited_host.map(rejoin));
     waits.splice(..0, hindsight.age.map(old_figures));
     waits.sort_by_key(|wait| Reverse(wait.harm));
     waits

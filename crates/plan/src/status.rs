@@ -28,6 +28,8 @@ pub struct Hindsight<'a> {
     pub leaderless: &'a [MemberId],
     /// Set if the observation is an old one, shown because the coordinators are slow to answer.
     pub age: Option<Duration>,
+    /// A host that counts as ready, but has not shown its labels since the start. The store may be an old copy.
+    pub awaited_host: Option<&'a str>,
 }
 
 pub fn status(snapshot: &Snapshot, observation: Option<&Observation>, now: Timestamp) -> Status {

@@ -138,6 +138,9 @@ pub struct Volume {
     /// Of a tombstone: its agent asked to delete the folder too late, and waits for the operator to prove it again.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub needs_proof: bool,
+    /// Of a tombstone: a person destroyed its whole cluster.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cluster_destroyed: bool,
 }
 
 impl Volume {
@@ -154,6 +157,7 @@ impl Volume {
             address: None,
             new_address: false,
             needs_proof: false,
+            cluster_destroyed: false,
         };
         volume.path = host.volume_root.join(volume.folder_name());
         volume

@@ -167,9 +167,14 @@ async fn join(agent: &Arc<Agent>, host: &RefCell<Host>) -> ebb_api::Result<(Repl
     let dir = agent.dir.clone();
     let look = move || {
         let volumes = volume::labels(&dir);
-        Ok((place::origins(&dir, &volumes)?, dir.0.join(TAKE_OVER).exists(), volumes))
+        Ok((
+            place::origins(&dir, &volumes)?,
+            dir.0.join(TAKE_OVER).exists(),
+            volumes,
+            volume::destroyed(&dir),
+        ))
     };
-    let (origins, was_told, volumes) =
+    let (origins, was_told, volumes, destroyed) =
         off_thread(look).await.map_err(|error| ebb_api::Error::failed(error.to_string()))?;
     let (Place { ip, volume_root, fingerprint }, has_volumes) = (agent.place.clone(), !volumes.is_empty());
     let join = Join {
@@ -181,6 +186,7 @@ async fn join(agent: &Arc<Agent>, host: &RefCell<Host>) -> ebb_api::Result<(Repl
         takes_over: (was_told || agent.settings.url.is_none()) && origins.in_use.is_empty(),
         vacated: origins.vacated,
         volumes,
+        destroyed,
         pods: host.borrow().pods(),
         ..Join::new(&agent.settings.name, &agent.settings.zone)
     };

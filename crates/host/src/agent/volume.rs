@@ -1,5 +1,6 @@
 //! Volume folders: creating, labelling and destroying them.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -9,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use ebb_agent::{Deletion, Step};
 use ebb_api::{Reply, Request, Volume, VolumeLabel};
+use ebb_protocol::ClusterId;
 use ebb_protocol::launch::MemberLaunch;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -128,6 +130,12 @@ pub(super) fn labels(host: &HostDir) -> Vec<VolumeLabel> {
     children(&host.volumes()).filter(|folder| !super::trash::is_trash(folder)).filter_map(read).collect()
 }
 
+/// For [`ebb_api::Join::destroyed`].
+pub(super) fn destroyed(host: &HostDir) -> BTreeSet<ClusterId> {
+    let id = |path: PathBuf| u64::from_str_radix(path.file_name()?.to_str()?, 16).ok();
+    children(&host.destroyed()).filter_map(id).map(ClusterId).collect()
+}
+
 /// Deletes a tombstone's folder once its `users` have ended, unless `wanted` is dropped first.
 pub(super) async fn delete(
     agent: Arc<Agent>,
@@ -188,6 +196,11 @@ fn rename(from: &Path, to: &Path) -> Result<()> {
 fn discard(agent: &Agent, volume: &Volume, name_is_free: bool) -> Result<()> {
     let Agent { dir, ports, trash, .. } = agent;
     let folder = dir.volumes().join(volume.folder_name());
+    if volume.cluster_destroyed {
+        // A full disk must not keep its own space from being freed.
+        let note = dir.destroyed().join(volume.cluster_id.to_string());
+        let _ = files::create_private_dir(&dir.destroyed()).and_then(|()| Ok(File::create(note)?));
+    }
     if aside(&folder).exists() {
         rename(&aside(&folder), &trash.place_for(&volume.folder_name()))?;
     }

@@ -10,7 +10,7 @@ use ebb_api::{
     Change, Cluster, Error, ErrorKind, Host, Metadata, Pod, Result, SetAside, Stage, Volume, VolumeLabel,
     member_name, validate_name,
 };
-use ebb_protocol::guard::Guard;
+use ebb_protocol::{ClusterId, guard::Guard};
 
 use super::{Entry, Grave, Transaction};
 
@@ -49,6 +49,33 @@ impl Transaction<'_> {
             self.warn(Some(&cluster), "Adopted", message);
         }
         set_aside
+    }
+
+    /// An old store would start a destroyed cluster again on empty folders. It is only stopped, and a host that has
+    /// its folders is not believed, because a person may be restoring it from a backup.
+    pub(super) fn stop_destroyed(
+        &mut self,
+        host: &str,
+        destroyed: &BTreeSet<ClusterId>,
+        labels: &[VolumeLabel],
+    ) {
+        let is_gone = |cluster: &&Cluster| {
+            destroyed.contains(&cluster.id)
+                && !cluster.requests.deleted
+                && labels.iter().all(|label| label.volume.cluster_id != cluster.id)
+        };
+        for mut cluster in Vec::from_iter(self.objects().clusters.values().filter(is_gone).cloned()) {
+            let name = cluster.name().to_owned();
+            let message = format!(
+                "{host} has seen {name} destroyed, so the store is old and {name} stays stopped; \
+                 `ebb delete cluster {name} --destroy-data {name}` frees its name"
+            );
+            self.warn(Some(&name), "ClusterDeleted", message);
+            self.remove_pods_of(&name);
+            cluster.requests.deleted = true;
+            cluster.requests.spec_history.note_edit(self.core.run);
+            self.put_cluster(cluster);
+        }
     }
 
     /// It has not shown its labels since the start, or has folders whose cluster's name is no longer taken by another.
@@ -142,9 +169,17 @@ impl Transaction<'_> {
         cluster.state.presumed &= !label.initialised;
         cluster.state.initialised |= label.initialised || !volume_known;
         let is_news = !volume_known || known.as_ref() != Some(&cluster);
-        let may_run = !cluster.requests.deleted && !self.objects().pods.contains_key(&name);
-        let pod = running.iter().find(|pod| pod.metadata.name == name && may_run);
-        if !is_news {
+        // The pods in an old store may have been replaced since. Going back to them would restart every member.
+        let is_old = is_news || (self.core.has_adopted && cluster.requests.adopted);
+        let stored = self.objects().pods.get(&name).map(|pod| &pod.metadata);
+        let replaces = |pod: &&Pod| {
+            stored.is_none_or(|it| {
+                it.uid != pod.metadata.uid && it.resource_version <= self.core.restored_version
+            })
+        };
+        let pod = running.iter().find(|pod| pod.metadata.name == name).filter(replaces);
+        let pod = pod.filter(|_| is_old && !cluster.requests.deleted);
+        if !is_news && pod.is_none() {
             return false;
         }
         cluster.requests.adopted = true;

@@ -39,7 +39,7 @@ impl Transaction<'_> {
             self.note_contest(before, &why);
             return Ok(Some(Reply::Contested { why, must_stop }));
         }
-        let Join { host: name, zone, ip, pid, volume_root, fingerprint, volumes, pods, .. } = join;
+        let Join { host: name, zone, ip, pid, volume_root, fingerprint, volumes, destroyed, pods, .. } = join;
         if before.pid != pid {
             self.notice(None, "HostJoined", format!("host {name} joined in zone {zone}"));
         }
@@ -56,6 +56,7 @@ impl Transaction<'_> {
             self.void_plans();
         }
         self.follow_moved_volumes(&host);
+        self.stop_destroyed(&name, &destroyed, &volumes);
         let set_aside = self.adopt(&host, volumes, &pods);
         if set_aside != host.set_aside {
             self.put_host(Host { set_aside, ..host });

@@ -263,8 +263,11 @@ impl Transaction<'_> {
     /// For a cluster that a person has destroyed. Returns how many volumes it had.
     pub(super) fn remove_cluster(&mut self, cluster: &Cluster) -> usize {
         let name = cluster.name();
-        let warrants: Vec<_> =
-            self.objects().volumes_of(name).map(|(_, volume)| Warrant(volume.clone())).collect();
+        let warrants: Vec<_> = self
+            .objects()
+            .volumes_of(name)
+            .map(|(_, volume)| Warrant(Volume { cluster_destroyed: true, ..volume.clone() }))
+            .collect();
         let destroyed = warrants.len();
         warrants.into_iter().for_each(|warrant| self.delete_volume(warrant));
         self.save(Entry::Grave(Grave {

@@ -69,6 +69,8 @@ pub struct Core {
     /// Names this run in [`ebb_api::History`].
     run: Uid,
     started: Time,
+    /// The store's version at the start.
+    restored_version: u64,
     /// The store has proved to be lost or old.
     has_adopted: bool,
     /// When each host's name was last claimed by an agent that was refused.
@@ -88,6 +90,7 @@ impl Core {
         let mut core = Core {
             run: Uid(random.random()),
             started: now.monotonic,
+            restored_version: 0,
             has_adopted: false,
             contested: BTreeMap::new(),
             objects: Objects::default(),
@@ -106,6 +109,7 @@ impl Core {
                 entry => core.absorb(&entry),
             }
         }
+        core.restored_version = core.objects.version;
         // The first release kept only the graves.
         for cluster in core.objects.clusters.values_mut().filter(|cluster| cluster.predecessors.is_empty()) {
             let namesakes = core.graves.values().filter(|grave| grave.name == cluster.metadata.name);

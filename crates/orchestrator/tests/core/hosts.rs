@@ -78,3 +78,35 @@ fn only_a_silent_host_can_be_forgotten() {
     story.command(forget).unwrap();
     assert!(!story.objects().hosts.contains_key("e-1"));
 }
+
+#[test]
+fn a_zone_keeps_its_last_host_though_that_one_is_still_empty() {
+    let mut story = Story::with_cluster();
+    story.send(Request::Join(Join::new("b-2", "b"))).unwrap();
+    let retire = |host: &str| Command::Retire { hosts: vec![host.into()], undo: false };
+    story.command(retire("b-1")).unwrap();
+    assert_fails(story.command(retire("b-2")), ErrorKind::Refused, "zone b");
+    assert_fails(story.send(Request::Join(Join::new("b-2", "c"))), ErrorKind::Refused, "last host in zone b");
+    story.pass(6, &["b-2"]);
+    assert_fails(story.command(Command::Forget { host: "b-2".into() }), ErrorKind::Refused, "zone b");
+}
+
+#[test]
+fn a_silent_hosts_name_passes_only_on_evidence_or_a_persons_word() {
+    let copy = Join { ip: [10, 0, 0, 2].into(), fingerprint: "copy".into(), ..join_of("a") };
+    let moved = Join { volume_root: "/moved".into(), fingerprint: "copy".into(), ..join_of("a") };
+    let vacated = [join_of("a").volume_root].into();
+    for (refused, accepted) in
+        [(copy.clone(), Join { takes_over: true, ..copy }), (moved.clone(), Join { vacated, ..moved })]
+    {
+        let mut story = Story::with_cluster();
+        assert!(story.contest(accepted.clone()).contains("a live host"));
+        story.pass(6, &["a-1"]);
+        assert_eq!(story.objects().hosts["a-1"].contest, None, "a contest ends by itself");
+        assert!(story.contest(refused).contains("--take-over"));
+        story.send(Request::Join(accepted.clone())).unwrap();
+        assert_eq!(story.objects().hosts["a-1"].place(), accepted.place());
+        let from_the_original = Report { host: "a-1".into(), ..Default::default() };
+        assert_fails(story.send(Request::Report(from_the_original)), ErrorKind::NotJoined, "a-1");
+    }
+}

@@ -185,3 +185,37 @@ fn an_id_is_never_used_twice_and_a_cluster_is_initialised_once() {
         "already",
     );
 }
+
+#[test]
+fn a_folder_may_go_only_while_its_proof_is_fresh_and_a_new_proof_adds_no_record() {
+    let lapses: [fn(&mut Story); 4] = [
+        |story| story.pass(3, &[]),
+        |story| story.report_pid(3, None),
+        |story| drop(story.observed.remove("db")),
+        |story| {
+            story.restart();
+            story.rejoin();
+        },
+    ];
+    for lapse in lapses {
+        let mut story = Story::with_verified_leaver();
+        let volume = story.objects().volumes["db-10"].metadata.uid;
+        let may_delete = |story: &mut Story| {
+            matches!(
+                story.send(Request::MayDelete { host: "e-1".into(), volume }),
+                Ok(Reply::MayDelete(true))
+            )
+        };
+        for nonce in [2, 3] {
+            story.observed.insert("db".into(), Observation::default());
+            let ticket = story.ticket(LEAVER);
+            story.destroy(ticket, proof(nonce)).unwrap();
+            assert!(may_delete(&mut story));
+            lapse(&mut story);
+            assert!(!may_delete(&mut story) && story.objects().tombstones[&volume].needs_proof);
+            story.report_pid(3, Some(103));
+        }
+        let trail = story.objects().audit_trail(story.cluster().id);
+        assert_eq!((trail.len(), trail[4].folder_remains_on.as_deref()), (5, Some("e-1")));
+    }
+}

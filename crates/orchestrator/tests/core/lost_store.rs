@@ -5,18 +5,14 @@ use super::{
 
 /// Every agent joins with what it would have on disk and running if `disks` were the truth.
 fn rejoin(story: &mut Story, disks: &Objects) {
-    for zone in ZONES {
-        let label = |volume| {
-            VolumeLabel::new(
-                volume,
-                &disks.clusters["db"],
-                &disks.secrets["db"],
-                disks.hosts.get(&format!("{zone}-1")),
-            )
-        };
-        let volumes = disks.volumes.values().filter(|volume| volume.zone == zone).map(label).collect();
-        story.join(zone, volumes, disks.pods.values().filter(|pod| pod.zone == zone).cloned().collect());
-    }
+    ZONES.iter().for_each(|zone| rejoin_zone(story, zone, disks));
+}
+
+fn rejoin_zone(story: &mut Story, zone: &str, disks: &Objects) {
+    let host = disks.hosts.get(&format!("{zone}-1"));
+    let label = |volume| VolumeLabel::new(volume, &disks.clusters["db"], &disks.secrets["db"], host);
+    let volumes = disks.volumes.values().filter(|volume| volume.zone == zone).map(label).collect();
+    story.join(zone, volumes, disks.pods.values().filter(|pod| pod.zone == zone).cloned().collect());
 }
 
 fn member_pods(objects: &Objects) -> Vec<(Uid, Option<u32>)> {
@@ -118,4 +114,73 @@ fn a_new_cluster_leaves_the_volumes_of_an_unknown_namesake_alone() {
     story.apply("db", ClusterSpec::new(5)).unwrap();
     rejoin(&mut story, &disks);
     assert!(story.objects().volumes.is_empty() && story.objects().tombstones.is_empty());
+}
+
+fn pause(paused: bool) -> Command {
+    Command::Pause { cluster: "db".into(), paused }
+}
+
+/// Host `a-1` has the labels of `first`, and the others those of `rest`.
+fn rejoin_unevenly(story: &mut Story, first: &Objects, rest: &Objects) {
+    rejoin_zone(story, "a", first);
+    ZONES[1..].iter().for_each(|zone| rejoin_zone(story, zone, rest));
+}
+
+#[test]
+fn the_later_of_a_pause_and_a_resumption_wins_whichever_host_is_first() {
+    for paused in [false, true] {
+        let mut story = Story::with_cluster();
+        story.command(pause(!paused)).unwrap();
+        let stale = story.objects().clone();
+        story.command(pause(paused)).unwrap();
+        for (first, rest) in [(&stale, story.objects()), (story.objects(), &stale)] {
+            let mut rebuilt = Story::empty();
+            rejoin_unevenly(&mut rebuilt, first, rest);
+            assert_eq!(rebuilt.cluster().requests.paused, paused);
+        }
+    }
+}
+
+#[test]
+fn the_coordinators_restore_a_pause_that_no_label_has() {
+    let mut story = Story::empty();
+    rejoin(&mut story, Story::with_cluster().objects());
+    story.take_lease();
+    assert!(story.cluster().requests.pause_unchecked);
+    story.write([Write::CheckPause { paused: true }, Write::ConfirmAdoption]).unwrap();
+    assert!(story.cluster().requests.paused);
+}
+
+#[test]
+fn asking_an_old_store_for_the_spec_that_it_has_outranks_the_labels() {
+    let mut story = Story::with_cluster();
+    let old_copy = story.disk.clone();
+    story.apply("db", ClusterSpec::new(7)).unwrap();
+    story.command(pause(true)).unwrap();
+    let disks = story.objects().clone();
+    story.disk = old_copy;
+    story.restart();
+    assert_fails(story.apply("db", ClusterSpec::new(10)), ErrorKind::NotJoined, "yet to rejoin");
+
+    (0..6).for_each(|_| story.advance(Duration::from_secs(1)));
+    story.apply("db", ClusterSpec::new(10)).unwrap();
+    story.restart();
+    rejoin(&mut story, &disks);
+    let cluster = story.cluster();
+    assert_eq!((cluster.spec.members, cluster.requests.paused), (10, true));
+    assert!(cluster.metadata.generation > disks.clusters["db"].metadata.generation);
+}
+
+#[test]
+fn labels_from_the_first_release_are_ordered_by_generation() {
+    let mut disks = Story::with_cluster().objects().clone();
+    disks.clusters.get_mut("db").unwrap().requests = Requests::default();
+    let mut newer = disks.clone();
+    let cluster = newer.clusters.get_mut("db").unwrap();
+    (cluster.metadata.generation, cluster.spec.members) = (2, 7);
+    for (first, rest) in [(&disks, &newer), (&newer, &disks)] {
+        let mut story = Story::empty();
+        rejoin_unevenly(&mut story, first, rest);
+        assert_eq!((story.cluster().metadata.generation, story.cluster().spec.members), (2, 7));
+    }
 }

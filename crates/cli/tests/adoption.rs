@@ -1,0 +1,194 @@
+//! A store that is lost or put back, on real processes.
+
+mod support;
+
+use std::fs;
+
+use serde_json::Value;
+use support::{Ebb, check, eventually, items, text};
+
+const THREE: &str = "members: 3, coordinators: 3, shards: 4";
+const SIX: &str = "members: 6, coordinators: 3, shards: 8";
+const STORE: &str = "orchestrator/store.redb";
+
+fn back_up_store(ebb: &Ebb) {
+    ebb.ok("chaos kill orchestrator");
+    fs::copy(ebb.home().join(STORE), ebb.home().join("old-store")).unwrap();
+    ebb.ok("up");
+}
+
+fn put_store_back(ebb: &Ebb) {
+    ebb.ok("chaos kill orchestrator");
+    fs::copy(ebb.home().join("old-store"), ebb.home().join(STORE)).unwrap();
+    ebb.ok("up");
+}
+
+fn lose_store(ebb: &Ebb) {
+    ebb.ok("chaos kill orchestrator");
+    fs::remove_file(ebb.home().join(STORE)).unwrap();
+    ebb.ok("up");
+}
+
+fn field(rows: Vec<Value>, field: &str) -> Vec<Value> {
+    rows.iter().map(|row| row[field].clone()).collect()
+}
+
+fn folders(ebb: &Ebb) -> usize {
+    let hosts = fs::read_dir(ebb.home().join("hosts")).unwrap().flatten();
+    hosts.map(|host| fs::read_dir(host.path().join("volumes")).unwrap().count()).sum()
+}
+
+#[test]
+fn an_old_store_with_a_destroyed_namesake_leaves_the_live_cluster_running() {
+    let ebb = Ebb::with_three_members(4);
+    back_up_store(&ebb);
+    ebb.ok("delete cluster db --destroy-data db");
+    ebb.create("db", THREE);
+    let (load, pids) = (ebb.load("db", 1), field(ebb.member_pods(), "pid"));
+
+    put_store_back(&ebb);
+    ebb.wait("db");
+    assert_eq!(field(ebb.member_pods(), "pid"), pids);
+    check(load);
+}
+
+#[test]
+fn a_host_that_slept_through_a_destruction_does_not_decide_what_a_lost_store_adopts() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1,d=1");
+    ebb.create("db", "members: 4, coordinators: 3, shards: 4");
+    ebb.ok("chaos down d-1");
+    ebb.ok("delete cluster db --destroy-data db");
+    ebb.create("db", &format!("{THREE}, zones: {{a: 1, b: 1, c: 1}}"));
+    let (load, pods) = (ebb.load("db", 1), ebb.member_pods());
+
+    let agents = field(ebb.list("get hosts"), "pid");
+    let signal_agents =
+        |signal| agents[..3].iter().for_each(|pid| support::signal(support::number(pid) as i32, signal));
+    signal_agents(rustix::process::Signal::STOP);
+    ebb.ok("chaos kill orchestrator");
+    fs::remove_file(ebb.home().join(STORE)).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| ebb.ok("chaos revive d-1"));
+        eventually("the sleeper's volume to be adopted", || {
+            ebb.run("get volumes").stdout.contains("db-4").then_some(())
+        });
+        signal_agents(rustix::process::Signal::CONT);
+    });
+    eventually("the earlier cluster's folder to go", || (folders(&ebb) == 3).then_some(()));
+    ebb.wait("db");
+    assert_eq!(field(ebb.member_pods(), "pid"), field(pods, "pid"));
+    check(load);
+}
+
+#[test]
+fn a_request_made_of_an_old_store_stands_when_the_hosts_return() {
+    let ebb = Ebb::with_three_members(4);
+    back_up_store(&ebb);
+    ebb.ok("scale db --members 4");
+    ebb.ok("scale db --members 6");
+    ebb.wait("db");
+
+    ebb.ok("chaos down a b c");
+    put_store_back(&ebb);
+    ebb.ok("scale db --members 5");
+    ebb.ok("chaos heal");
+    ebb.wait("db");
+    assert_eq!(ebb.list("get volumes").len(), 5);
+    assert!(ebb.ok("events db").contains("the request made since then stands"));
+}
+
+#[test]
+fn an_old_store_restarts_no_member_and_is_not_called_converged_before_the_hosts_rejoin() {
+    let ebb = Ebb::with_three_members(4);
+    back_up_store(&ebb);
+    ebb.create("db", &format!("{THREE}, config: {{cacheSize: 8MiB}}"));
+    let pids = field(ebb.member_pods(), "pid");
+    put_store_back(&ebb);
+    ebb.wait("db");
+    assert_eq!(field(ebb.member_pods(), "pid"), pids);
+
+    ebb.ok("chaos kill orchestrator");
+    let agent = support::processes_under(&ebb.home().join("hosts/c-1/agent.json"))[0];
+    support::signal(agent, rustix::process::Signal::STOP);
+    std::thread::scope(|scope| {
+        scope.spawn(|| ebb.ok("up"));
+        let status = eventually("an answer", || Some(ebb.run("status db")).filter(|it| it.code == Some(0)));
+        support::signal(agent, rustix::process::Signal::CONT);
+        assert!(status.stdout.contains("to rejoin"), "{}", status.stdout);
+    });
+}
+
+#[test]
+fn an_old_store_restarts_no_cluster_that_was_deleted_or_destroyed() {
+    let ebb = Ebb::with_three_members(4);
+    ebb.create("gone", THREE);
+    back_up_store(&ebb);
+    ebb.ok("delete cluster db");
+    ebb.ok("delete cluster gone --destroy-data gone");
+    eventually("the destroyed folders to go", || (folders(&ebb) == 3).then_some(()));
+
+    put_store_back(&ebb);
+    assert!(ebb.member_pods().is_empty());
+    assert!(ebb.ok("events gone").contains("has seen gone destroyed"));
+    ebb.create("db", THREE);
+}
+
+#[test]
+fn a_lost_store_keeps_a_pause_a_retirement_the_labels_and_the_way_back() {
+    let ebb = Ebb::up_with("a=2,b=1,c=1");
+    let document = format!(
+        "apiVersion: ebb/v1\nkind: Cluster\nmetadata: {{name: db, labels: {{tier: gold}}}}\nspec: {{{SIX}}}"
+    );
+    ebb.run_with_input("apply -f -", document).exited(0, "apply");
+    ebb.wait("db");
+    ebb.ok("pause db");
+    ebb.ok("retire a-2");
+    ebb.ok("scale db --members 3");
+    eventually("the retirement to be in a label", || {
+        let mut volumes = fs::read_dir(ebb.home().join("hosts/a-2/volumes")).unwrap().flatten();
+        let label = fs::read_to_string(volumes.next()?.path().join("label.json")).ok()?;
+        label.contains("\"retiring\": true").then_some(())
+    });
+
+    lose_store(&ebb);
+    ebb.fails(4, "wait db --timeout 3s");
+    assert_eq!((&ebb.status("db")["paused"], folders(&ebb)), (&true.into(), 6));
+    assert_eq!(field(ebb.list("get hosts"), "retiring"), [false, true, false, false]);
+    ebb.ok("cancel db");
+    ebb.ok("resume db");
+    ebb.wait("db");
+    let volumes = ebb.list("get volumes");
+    let newest = volumes.iter().find(|volume| text(&volume["name"]).len() > "db-1000".len()).unwrap();
+    let label = fs::read_to_string(format!("{}/label.json", text(&newest["path"]))).unwrap();
+    assert_eq!((volumes.len(), label.contains("gold")), (6, true));
+}
+
+#[test]
+fn a_folder_on_a_host_that_was_away_goes_only_on_a_new_proof() {
+    let ebb = Ebb::up_with("a=2,b=1,c=1");
+    ebb.create("db", SIX);
+    let volume = ebb.list("get volumes").into_iter().find(|volume| volume["host"] == "a-2").unwrap();
+    let (load, path) = (ebb.load("db", 1), std::path::Path::new(text(&volume["path"])));
+    let remains_on = || ebb.list("ledger db").last().unwrap()["folderRemainsOn"].clone();
+
+    ebb.ok("chaos down a-2");
+    ebb.ok("retire a-2");
+    ebb.wait("db");
+    assert_eq!(remains_on(), "a-2");
+    assert!(ebb.ok("ledger db").contains("its folder is still on a-2"));
+    eventually("status to name the host", || ebb.ok("status db").contains("still on host a-2").then_some(()));
+
+    ebb.ok("chaos down c");
+    ebb.ok("chaos revive a-2");
+    let waits_for_proof = |wait: &Value| text(wait).contains("a new proof");
+    eventually("the deletion to wait", || {
+        items(&ebb.status("db")["waitingOn"]).iter().any(waits_for_proof).then_some(())
+    });
+    ebb.fails(4, "wait db --timeout 2s");
+    assert!(path.exists());
+
+    ebb.ok("chaos heal");
+    ebb.wait("db");
+    assert_eq!((path.exists(), remains_on()), (false, Value::Null));
+    check(load);
+}
