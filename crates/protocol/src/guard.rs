@@ -47,10 +47,11 @@ pub enum Guard {
     ReadsBeforeWrites,
     LoneRefusals,
     RedirectFence,
+    ShortEpochReceipts,
 }
 
 impl Guard {
-    pub const ALL: [Guard; 36] = [
+    pub const ALL: [Guard; 45] = [
         Guard::TwoRestartedWitnesses,
         Guard::BootIds,
         Guard::ActivationBeforeServing,
@@ -87,6 +88,15 @@ impl Guard {
         Guard::NoForceBesideLeader,
         Guard::CensusAtRestart,
         Guard::IdsPassedOver,
+        Guard::Receipts,
+        Guard::LateCopies,
+        Guard::ForgottenSessions,
+        Guard::DoubtIsNoRefusal,
+        Guard::Predecessors,
+        Guard::ReadsBeforeWrites,
+        Guard::LoneRefusals,
+        Guard::RedirectFence,
+        Guard::ShortEpochReceipts,
     ];
 }
 

@@ -36,8 +36,9 @@ pub enum Recall {
     Ran(Receipt),
     /// The request that it must follow has not run.
     Early,
-    /// A later request has run, so its gateway has its answer or has given it up.
-    Superseded,
+    /// It must not run, and there is no reply to give. Either a later request has run, so that its gateway no longer
+    /// waits for it, or it has run and is not known to be on 3 disks yet.
+    Unknown,
     /// The slot will never take another request of this session, and knows of none past this generation.
     Forgotten {
         newest: u64,

@@ -19,7 +19,7 @@ use crate::overlay::{Overlay, View};
 use crate::progress::{Part, Progress};
 use crate::proof::Proof;
 use crate::requests::{Request, Waiter, Waiters};
-use crate::timing;
+use crate::{receipts, timing};
 
 const DAMAGED: &str = "this copy of the shard is damaged, and another is taking over";
 
@@ -76,7 +76,9 @@ impl Leader {
             wants_round: false,
             wants_commit_shared: false,
         };
-        leader.append(local, Vec::new(), None, &[]);
+        let is_short = !leader.epoch.takes_writes();
+        let marks = if is_short { receipts::mark_short(&mut local.store, term.shard) } else { Vec::new() };
+        leader.append(local, Vec::new(), None, &marks);
         let mut parts: Vec<_> =
             leader.epoch.replicas.iter().map(|replica| (*replica, Part::Replica)).collect();
         if let Some(old) =
@@ -178,7 +180,8 @@ impl Leader {
         request: Request<O>,
     ) {
         assert!(self.serving_since.is_some(), "no request runs before the epoch serves");
-        let mut view = View::new(self.term.shard, &mut local.store, &mut self.overlay);
+        let is_whole = self.epoch.takes_writes() && self.replicas().all(|other| other.ack.full);
+        let mut view = View::new(self.term.shard, &mut local.store, &mut self.overlay, is_whole);
         let Ok(reply) = request.operation.run_once(&mut view) else {
             return local.reply(request.ticket, Outcome::TryAgain(DAMAGED));
         };

@@ -47,18 +47,21 @@ pub(crate) struct View<'a, S> {
     overlay: &'a mut Overlay,
     writes: BTreeMap<Bytes, Option<Bytes>>,
     receipts: Vec<Effect>,
+    /// The epoch has 3 full replicas.
+    is_whole: bool,
     observed: u64,
     pub bytes_read: usize,
 }
 
 impl<'a, S: Store> View<'a, S> {
-    pub fn new(shard: ShardId, store: &'a mut S, overlay: &'a mut Overlay) -> Self {
+    pub fn new(shard: ShardId, store: &'a mut S, overlay: &'a mut Overlay, is_whole: bool) -> Self {
         Self {
             shard,
             store,
             overlay,
             writes: BTreeMap::new(),
             receipts: Vec::new(),
+            is_whole,
             observed: 0,
             bytes_read: 0,
         }
@@ -79,7 +82,7 @@ impl<S: Store> operation::Receipts for View<'_, S> {
     fn recall(&mut self, stamp: &Stamp) -> Result<Recall, Damage> {
         // What it learns may rest on any entry so far, and so must not be told until they are all committed.
         self.observed = self.last_index();
-        let recall = self.overlay.receipts.recall(self.store, self.shard, stamp)?;
+        let recall = self.overlay.receipts.recall(self.store, self.shard, stamp, self.is_whole)?;
         if let Recall::Ran(Receipt::Reply(reply)) = &recall {
             self.bytes_read += reply.len();
         }

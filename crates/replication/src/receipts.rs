@@ -9,9 +9,13 @@
 //!
 //! A slot keeps only its highest sessions. Once the list is full its lowest entry can only rise, so a session that was
 //! dropped is never taken for a new one, and none of its requests runs again.
+//!
+//! A reply from a receipt acknowledges a write, which must then be on 3 disks. A committed entry has been, unless an
+//! epoch with fewer replicas inherited it. Such an epoch marks those receipts as *short* in its first entry, and they
+//! answer only while 3 replicas are full.
 
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::{BufMut, Bytes};
 use ebb_protocol::ShardId;
@@ -22,12 +26,17 @@ use ebb_protocol::store::{Damage, Store};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::message::BATCH_BYTES;
+
 /// For each slot.
 pub const SESSIONS: usize = 64;
 /// In a key, in place of a session's place in the list.
 const LIST: u8 = u8::MAX;
 /// The reply to most writes, which is stored as one bit.
 const OK: &[u8] = b"+OK\r\n";
+
+/// In a cell's first byte.
+const SHORT: u8 = 4;
 
 /// Part of the stored format, as are the keys and [`encode`].
 #[derive(Serialize, Deserialize)]
@@ -56,11 +65,13 @@ struct Cell {
 }
 
 impl Receipts {
+    /// `is_whole` says that the epoch has 3 full replicas.
     pub fn recall<S: Store>(
         &mut self,
         store: &mut S,
         shard: ShardId,
         stamp: &Stamp,
+        is_whole: bool,
     ) -> Result<Recall, Damage> {
         let list = self.list(store, shard, stamp.slot)?;
         let mut last = 0;
@@ -72,10 +83,13 @@ impl Receipts {
                 && Guard::Receipts.holds()
             {
                 let Ok(found) = cells.binary_search_by_key(&number, |cell| cell.number) else {
-                    return Ok(if Guard::LateCopies.holds() { Recall::Superseded } else { Recall::Due });
+                    return Ok(if Guard::LateCopies.holds() { Recall::Unknown } else { Recall::Due });
                 };
                 let Cell { place, index, .. } = cells[found];
-                return read(store, shard, &key(stamp.slot, seat as u8, place), index).map(Recall::Ran);
+                let stored = read(store, shard, &key(stamp.slot, seat as u8, place), index)?;
+                let (_, receipt) = decode(&stored).ok_or_else(|| malformed(shard))?;
+                let is_durable = is_whole || stored[0] & SHORT == 0 || !Guard::ShortEpochReceipts.holds();
+                return Ok(if is_durable { Recall::Ran(receipt) } else { Recall::Unknown });
             }
         } else if stamp.turn.is_some()
             && list.len() >= SESSIONS
@@ -99,11 +113,14 @@ impl Receipts {
         let mut rows = Vec::with_capacity(1);
         let list = self.list(store, shard, slot)?;
         let known = list.iter().position(|listed| listed.session == session);
-        if known.is_none() && list.len() < SESSIONS {
-            list.push(Listed { session, cells: Some(VecDeque::new()) });
-        }
-        let lowest = || (0..list.len()).min_by_key(|&seat| list[seat].session).expect("the list is full");
-        let seat = known.or_else(|| list.iter().position(|it| it.session == session)).unwrap_or_else(lowest);
+        let seat = match known {
+            Some(seat) => seat,
+            None if list.len() < SESSIONS => {
+                list.push(Listed { session, cells: Some(VecDeque::new()) });
+                list.len() - 1
+            }
+            None => (0..list.len()).min_by_key(|&seat| list[seat].session).expect("the list is full"),
+        };
         let cells = list[seat].cells(store, shard, slot, seat)?;
         let is_answered = |cell: &Cell| cell.number < turn.oldest_open;
         if known.is_none() || (receipt.is_none() && cells.back().is_some_and(is_answered)) {
@@ -162,15 +179,33 @@ impl Listed {
     }
 }
 
+/// The rows that mark the receipts of all uncommitted entries as short. Damage ends the primary's role before it serves.
+pub(crate) fn mark_short<S: Store>(store: &mut S, shard: ShardId) -> Vec<Effect> {
+    let (mut next, last) = (store.state(shard).committed + 1, store.state(shard).log.last().index);
+    let mut rows = BTreeMap::new();
+    while next <= last
+        && let Ok(entries) = store.entries(shard, next, BATCH_BYTES)
+    {
+        next += entries.len() as u64;
+        rows.extend(entries.iter().flat_map(|entry| entry.receipts()).map(|row| (row.key, row.value)));
+    }
+    let marked = |(key, value): (Bytes, Option<Bytes>)| {
+        let mut stored = value.filter(|_| key[2] != LIST)?.to_vec();
+        *stored.first_mut()? |= SHORT;
+        Some(Effect { key, value: Some(stored.into()) })
+    };
+    rows.into_iter().filter_map(marked).collect()
+}
+
 /// A row, as entry `index` left it.
-fn read<S: Store>(store: &mut S, shard: ShardId, key: &[u8], index: u64) -> Result<Receipt, Damage> {
+fn read<S: Store>(store: &mut S, shard: ShardId, key: &[u8], index: u64) -> Result<Bytes, Damage> {
     let stored = if index > store.state(shard).committed {
         let entries = store.entries(shard, index, 0)?;
         entries.first().and_then(|entry| entry.receipts().find(|row| row.key == key)?.value)
     } else {
         store.receipt(shard, key)?
     };
-    stored.and_then(|stored| Some(decode(&stored)?.1)).ok_or_else(|| malformed(shard))
+    stored.ok_or_else(|| malformed(shard))
 }
 
 /// The slot, the session's place in the list, and the cell's place without its leading zeros.
@@ -179,7 +214,7 @@ fn key(slot: u16, seat: u8, place: u32) -> Bytes {
     [&slot.to_be_bytes()[..], &[seat], place].concat().into()
 }
 
-/// One number, whose two low bits say what follows.
+/// One varint, whose two low bits say what follows. The next is [`SHORT`], and the rest is the number.
 fn encode(number: u64, receipt: Option<&Receipt>) -> Bytes {
     let (kind, reply) = match receipt {
         Some(Receipt::Reply(reply)) if reply != OK => (1, &reply[..]),
@@ -187,7 +222,7 @@ fn encode(number: u64, receipt: Option<&Receipt>) -> Bytes {
         _ => (0, &[][..]),
     };
     let mut head = [0; 10];
-    let head = postcard::to_slice(&(number << 2 | kind), &mut head).expect("it fits any number");
+    let head = postcard::to_slice(&(number << 3 | kind), &mut head).expect("it fits any number");
     let mut stored = Vec::with_capacity(head.len() + reply.len());
     stored.put_slice(head);
     stored.put_slice(reply);
@@ -202,7 +237,7 @@ fn decode(stored: &Bytes) -> Option<(u64, Receipt)> {
         2 => Receipt::NoRoom,
         _ => return None,
     };
-    Some((head >> 2, receipt))
+    Some((head >> 3, receipt))
 }
 
 fn malformed(shard: ShardId) -> Damage {

@@ -3,7 +3,7 @@
 use ebb_protocol::guard::Guard;
 
 use crate::environment::millis;
-use crate::faults::{ControlScheme, Fault, Reach, Scheme, UserRequest};
+use crate::faults::{ControlScheme, Fault, GatewayFault, Reach, Scheme, UserRequest};
 use crate::scenario::{Plot, Scenario};
 use crate::world::World;
 use crate::{Broken, Summary, verdict};
@@ -24,14 +24,15 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::WitnessReachesActivation => vec![Fault::Scheme(Scheme::OldAndEmptyWitnesses)],
         Guard::BootIds | Guard::ConfirmingRound => vec![Fault::Scheme(Scheme::DeposedPrimary)],
         Guard::FencedDrop => vec![Fault::Scheme(Scheme::LateMap)],
-        Guard::Receipts
-        | Guard::LateCopies
-        | Guard::ForgottenSessions
-        | Guard::DoubtIsNoRefusal
-        | Guard::Predecessors
-        | Guard::ReadsBeforeWrites
-        | Guard::LoneRefusals
-        | Guard::RedirectFence => vec![Fault::Crash(Reach::Member), Fault::Partition(Reach::Member)],
+        Guard::Receipts | Guard::LateCopies | Guard::DoubtIsNoRefusal | Guard::ReadsBeforeWrites => {
+            vec![Fault::Gateway(GatewayFault::LateLinks), Fault::Crash(Reach::Member)]
+        }
+        Guard::ForgottenSessions => vec![Fault::Gateway(GatewayFault::Crowd)],
+        Guard::Predecessors | Guard::LoneRefusals => {
+            vec![Fault::Crash(Reach::Shard), Fault::Pause(Reach::Member)]
+        }
+        Guard::ShortEpochReceipts => vec![Fault::PowerLoss(Reach::Shard), Fault::Crash(Reach::Shard)],
+        Guard::RedirectFence => vec![Fault::Gateway(GatewayFault::Flapping)],
         Guard::CommittedTrees => vec![Fault::Partition(Reach::Member)],
         Guard::CommittedReplies => vec![Fault::HangDisk, Fault::PowerLoss(Reach::Everything)],
         Guard::ActivationBeforeServing

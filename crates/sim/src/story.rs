@@ -304,6 +304,8 @@ impl World {
         if self.story.act != Act::Epilogue {
             self.enter(Act::Epilogue);
         }
+        // A write that was left in doubt could otherwise come after the last one.
+        let is_quiet = self.are_clients_quiet();
         for (shard, key) in self.clients.keys.clone() {
             if !self
                 .story
@@ -312,14 +314,13 @@ impl World {
                 .is_some_and(|ticket| self.checks.history.is_finished(*ticket))
             {
                 self.story.steady_since = now;
-                if let Some(primary) = self.env.pick(self.would_serve(shard)) {
+                if let Some(primary) = self.env.pick(self.would_serve(shard)).filter(|_| is_quiet) {
                     let kind = if self.env.chance(0.5) { Kind::Write } else { Kind::Delete };
-                    let ticket = self.send_request(primary, key.clone(), kind, None);
+                    let ticket = self.send_request(primary, (shard, key.clone()), kind);
                     self.story.last_writes.insert(key, ticket);
                 }
             }
         }
-        let is_quiet = self.checks.history.unanswered().is_empty();
         if now >= self.story.steady_since + STEADY && (is_quiet || now > self.story.deadline) {
             self.check_final_state();
             self.enter(Act::Over);

@@ -7,7 +7,8 @@ use ebb_protocol::{BootId, MemberId};
 
 use crate::agent::Host;
 use crate::checks::Checks;
-use crate::clients::Clients;
+use crate::clients::gateways::{GatewayId, GatewayInput, Gateways};
+use crate::clients::pipelines::{Clients, PipelineId};
 use crate::environment::{Environment, HostId, Site, Zone, millis};
 use crate::faults::{ControlStep, Fault, Nemesis, Repair, Sequel};
 use crate::member::{Input, Member};
@@ -28,6 +29,8 @@ pub enum Event {
     /// Twice a second: the orchestrator's and agents' timers, and the story's next turn.
     Pulse,
     Client,
+    Pipeline(PipelineId),
+    Gateway(GatewayId, GatewayInput),
     NextFault,
     Strike(Fault, MemberId),
     Sequel(Sequel),
@@ -56,6 +59,7 @@ pub struct World {
     pub operators: BTreeMap<u64, Operator>,
     pub orchestrator: Orchestrator,
     pub clients: Clients,
+    pub gateways: Gateways,
     pub checks: Checks,
     pub nemesis: Nemesis,
     pub story: Story,
@@ -73,6 +77,7 @@ impl World {
             operators: BTreeMap::new(),
             orchestrator: Orchestrator::new(&mut env),
             clients: Clients::new(scenario.shards()),
+            gateways: Gateways::default(),
             checks: Checks::new(&scenario),
             nemesis: Nemesis::default(),
             story: Story::new(&scenario),
@@ -81,11 +86,16 @@ impl World {
         }
     }
 
-    pub fn run(mut self) -> Summary {
+    pub fn run(self) -> Summary {
+        self.run_with(|_| {})
+    }
+
+    pub fn run_with(mut self, mut before_step: impl FnMut(&mut World)) -> Summary {
         self.begin();
         self.env.after(millis(100), Event::Pulse);
         self.env.after(millis(1), Event::Client);
         while !self.story.is_over() {
+            before_step(&mut self);
             let event = self.env.next();
             self.begin_step();
             trace::enter(self.env.now, event.site(&self));
@@ -108,6 +118,8 @@ impl World {
                 self.advance_story();
             }
             Event::Client => self.send_requests(),
+            Event::Pipeline(id) => self.advance_pipeline(id),
+            Event::Gateway(id, input) => self.deliver_to_gateway(id, input),
             Event::NextFault => self.next_fault(),
             Event::Strike(fault, member) => self.strike(fault, member),
             Event::Sequel(sequel) => self.finish_scheme(sequel),

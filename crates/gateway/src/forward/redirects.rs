@@ -18,9 +18,16 @@ const REMEMBERED_REQUESTS: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Redirects {
-    /// Slots for which the client may still have to act on a `MOVED`, with the hashes of the last requests that were
-    /// the first of their burst to get one.
-    fences: FxHashMap<u16, VecDeque<u64>>,
+    /// Slots for which the client may still have to act on a `MOVED`.
+    fences: FxHashMap<u16, Fence>,
+}
+
+#[derive(Default)]
+struct Fence {
+    /// Of the last few requests that were the first of their burst to be redirected.
+    hashes: VecDeque<u64>,
+    /// The last of them stood alone.
+    was_lone: bool,
 }
 
 impl Redirects {
@@ -45,12 +52,14 @@ impl Redirects {
             let hash = xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(operation).expect("memory takes it"));
             let fence = self.fences.entry(slot).or_default();
             // The slot is back. Until the client shows that it has read its `MOVED`, it gets more, to this address.
-            if !is_elsewhere && (is_lone || fence.contains(&hash) || !Guard::RedirectFence.holds()) {
+            let has_read = fence.hashes.contains(&hash) || (is_lone && fence.was_lone);
+            if !is_elsewhere && (has_read || !Guard::RedirectFence.holds()) {
                 self.fences.remove(&slot);
                 continue;
             }
-            fence.truncate(REMEMBERED_REQUESTS - 1);
-            fence.push_front(hash);
+            fence.hashes.truncate(REMEMBERED_REQUESTS - 1);
+            fence.hashes.push_front(hash);
+            fence.was_lone = is_lone;
             redirected.insert(slot);
         }
         redirected

@@ -63,7 +63,7 @@ impl<C: Command> Operation for Forwarded<C> {
             Recall::Due => {}
             Recall::Ran(receipt) => return Ok(verdict(receipt)),
             Recall::Early => return Ok(Verdict::Early),
-            Recall::Superseded => return Ok(Verdict::Uncertain),
+            Recall::Unknown => return Ok(Verdict::Uncertain),
             Recall::Forgotten { newest } => return Ok(Verdict::Forgotten { newest }),
         }
         let Some(turn) = turn else { return self.run(shard) };

@@ -1,12 +1,13 @@
-//! Promise 3: every answer fits one order of each key's writes that respects real time.
+//! Promise 3: every answer fits one order of each key's writes that respects real time and each pipeline.
+//! No write counts twice, and none that was refused counts at all.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use ebb_protocol::MemberId;
-use ebb_protocol::operation::Outcome;
+use ebb_gateway::forward::Reply;
 use ebb_replication::Ticket;
 
+use crate::clients::pipelines::PipelineId;
 use crate::clients::{Access, Seen};
 use crate::verdict::{Promise, fail, require};
 
@@ -18,21 +19,32 @@ pub struct History {
     /// Requests that were told that they had no effect.
     without_effect: BTreeSet<Ticket>,
     open: BTreeMap<Ticket, Open>,
-    /// The count that each finished request found, and the one it left.
-    finished: BTreeMap<Ticket, (u64, u64)>,
-    /// The request that follows each in its pipeline.
-    next: BTreeMap<Ticket, Ticket>,
+    finished: BTreeSet<Ticket>,
+    places: BTreeMap<Ticket, Place>,
+    /// What is known of the runs of each pipeline's requests on a key, by their places.
+    pipelines: BTreeMap<(PipelineId, Bytes), BTreeMap<usize, Run>>,
+    /// Requests that were left in doubt, or refused for anything but a full shard.
+    pub failed: u64,
     pub acknowledged: u64,
     /// Each key's count on the best copies that `ebb recover` had to go on from.
     pub left: BTreeMap<Bytes, u64>,
 }
 
+type Place = (PipelineId, usize);
+
 struct Open {
     key: Bytes,
-    /// The latest count that had been shown when it was sent.
-    floor: u64,
-    after: Option<Ticket>,
-    member: Option<MemberId>,
+    /// The latest count that had been shown when it was sent. `None` if data may have been lost since.
+    floor: Option<u64>,
+}
+
+#[derive(Clone, Copy)]
+struct Run {
+    ticket: Ticket,
+    found: u64,
+    wrote: bool,
+    /// Otherwise its client may have been left in doubt, and then a later read need not see it.
+    is_answered: bool,
 }
 
 impl History {
@@ -45,57 +57,52 @@ impl History {
     /// Forgets every answer so far.
     pub fn start_over(&mut self) {
         let mut open = std::mem::take(&mut self.open);
-        open.values_mut().for_each(|open| open.floor = 0);
+        open.values_mut().for_each(|open| open.floor = None);
         let left = std::mem::take(&mut self.left);
         *self = History { open, left, acknowledged: self.acknowledged, ..History::default() };
     }
 
-    pub fn sent(&mut self, access: &Access, after: Option<Ticket>) {
-        let (key, floor) = (access.key.clone(), self.latest(&access.key).0);
-        self.next.extend(after.map(|earlier| (earlier, access.ticket)));
-        self.open.insert(access.ticket, Open { key, floor, after, member: None });
+    pub fn sent(&mut self, access: &Access, place: Place) {
+        let (key, floor) = (access.key.clone(), Some(self.latest(&access.key).0));
+        self.places.insert(access.ticket, place);
+        self.open.insert(access.ticket, Open { key, floor });
     }
 
-    pub fn arrived(&mut self, ticket: Ticket, member: MemberId) {
-        self.open.entry(ticket).and_modify(|open| open.member = Some(member));
-    }
-
-    pub fn forget(&mut self, ticket: Ticket) {
-        self.open.remove(&ticket);
-    }
-
-    pub fn forget_requests_to(&mut self, member: MemberId) {
-        self.open.retain(|_, open| open.member != Some(member));
-    }
-
-    /// Requests that a running process has taken in and not answered.
-    pub fn unanswered(&self) -> Vec<(Ticket, MemberId)> {
-        self.open.iter().filter_map(|(ticket, open)| Some((*ticket, open.member?))).collect()
+    pub fn unanswered(&self) -> Vec<Ticket> {
+        self.open.keys().copied().collect()
     }
 
     pub fn is_finished(&self, ticket: Ticket) -> bool {
-        self.finished.contains_key(&ticket)
+        self.finished.contains(&ticket)
     }
 
-    /// Returns who answered.
-    pub fn answered(&mut self, ticket: Ticket, outcome: &Outcome<Seen>) -> MemberId {
-        let Some(open) = self.open.remove(&ticket) else {
+    pub fn answered(&mut self, ticket: Ticket, reply: &Reply) {
+        let Some(Open { key, floor }) = self.open.remove(&ticket) else {
             fail(Promise::Invariant, format!("request {ticket} was answered twice"))
         };
-        if let Outcome::Done(seen) = outcome {
-            self.judge(ticket, &open, *seen);
+        let Some(floor) = floor else { return };
+        self.failed +=
+            u64::from(matches!(reply, Reply::Uncertain | Reply::ClusterDown(_) | Reply::Dropped(_)));
+        let seen = if let Reply::Done(reply) = reply { Seen::decode(reply) } else { None };
+        if let Some(seen) = seen {
+            require!(
+                Linearizable,
+                seen.ticket == ticket,
+                "request {ticket} got the reply to {}",
+                seen.ticket
+            );
+            self.judge(&key, floor, seen);
         }
-        if !matches!(outcome, Outcome::Uncertain | Outcome::Done(Seen { wrote: true, .. })) {
+        if *reply != Reply::Uncertain && !seen.is_some_and(|seen| seen.wrote) {
             require!(Linearizable, !self.counts.contains_key(&ticket), "refused request {ticket} was read");
             self.without_effect.insert(ticket);
         }
-        open.member.expect("it arrived")
     }
 
-    fn judge(&mut self, ticket: Ticket, Open { key, floor, after, .. }: &Open, Seen { found, wrote }: Seen) {
+    fn judge(&mut self, key: &Bytes, floor: u64, Seen { ticket, found, wrote }: Seen) {
         require!(
             Linearizable,
-            found.count >= *floor,
+            found.count >= floor,
             "request {ticket} found {key:?} at count {}, but {floor} was shown before it began",
             found.count
         );
@@ -107,21 +114,30 @@ impl History {
             found.count
         );
         self.show(key, found.count, found.writer);
-        let left = found.count + u64::from(wrote);
         if wrote {
             self.acknowledged += 1;
-            self.show(key, left, ticket);
+            self.show(key, found.count + 1, ticket);
         }
-        self.finished.insert(ticket, (found.count, left));
-        let pairs = after.map(|earlier| (earlier, ticket)).into_iter();
-        for (earlier, later) in pairs.chain(self.next.get(&ticket).map(|later| (ticket, *later))) {
-            if let (Some(first), Some(second)) = (self.finished.get(&earlier), self.finished.get(&later)) {
-                require!(
-                    Linearizable,
-                    first.1 <= second.0,
-                    "request {later} overtook {earlier} in a pipeline"
-                );
-            }
+        self.finished.insert(ticket);
+        self.check_order(key, Run { ticket, found: found.count, wrote, is_answered: true });
+    }
+
+    fn check_order(&mut self, key: &Bytes, run: Run) {
+        let Some(&(pipeline, place)) = self.places.get(&run.ticket) else { return };
+        let runs = self.pipelines.entry((pipeline, key.clone())).or_default();
+        if run.is_answered || !runs.contains_key(&place) {
+            runs.insert(place, run);
+        }
+        let earlier = runs.range(..place).map(|(_, earlier)| (*earlier, run));
+        for (first, second) in earlier.chain(runs.range(place + 1..).map(|(_, later)| (run, *later))) {
+            let is_in_order = first.found + u64::from(first.wrote) <= second.found;
+            require!(
+                Linearizable,
+                is_in_order || !(first.is_answered || second.wrote),
+                "request {} overtook {} in a pipeline",
+                second.ticket,
+                first.ticket
+            );
         }
     }
 
@@ -142,5 +158,6 @@ impl History {
             !self.without_effect.contains(&writer),
             "refused request {writer} took effect"
         );
+        self.check_order(key, Run { ticket: writer, found: count - 1, wrote: true, is_answered: false });
     }
 }

@@ -36,15 +36,17 @@ pub struct Logs {
     decided: Vec<BTreeMap<u64, EpochNumber>>,
     /// The last entry seen of each epoch.
     newest: BTreeMap<(ShardId, EpochNumber), u64>,
-    unanswered: BTreeMap<Ticket, Tracked>,
+    /// A write has an entry in each epoch that ran a copy of it.
+    unanswered: BTreeMap<Ticket, Vec<Tracked>>,
+    answered: BTreeSet<Ticket>,
     /// Only full replicas count as holders.
     proofs: Vec<Tracked>,
 }
 
 impl Logs {
     pub fn new(shards: usize) -> Logs {
-        let (newest, unanswered, proofs) = Default::default();
-        Logs { decided: vec![BTreeMap::new(); shards], newest, unanswered, proofs }
+        let (newest, unanswered, answered, proofs) = Default::default();
+        Logs { decided: vec![BTreeMap::new(); shards], newest, unanswered, answered, proofs }
     }
 
     /// Takes in what a member has appended and committed since the last call.
@@ -71,8 +73,9 @@ impl Logs {
     fn track(&mut self, shard: ShardId, entry: &Entry, now: Time) {
         let tracked =
             || Tracked { shard, position: entry.position, written_at: now, holders: BTreeMap::new() };
-        for effect in entry.effects().filter(|effect| effect.value.is_some()) {
-            self.unanswered.insert(Version::decode(effect.value).writer, tracked());
+        let writer = entry.effects().find_map(|effect| Some(Version::decode(Some(effect.value?)).writer));
+        if let Some(writer) = writer.filter(|writer| !self.answered.contains(writer)) {
+            self.unanswered.entry(writer).or_default().push(tracked());
         }
         if entry.proof_nonce().is_some() {
             self.proofs.retain(|proof| now < proof.written_at + PROOFS_KEPT);
@@ -90,7 +93,7 @@ impl Logs {
     }
 
     pub fn note_durable(&mut self, member: MemberId, zone: Zone, disk: &MemoryDisk) {
-        let writes = self.unanswered.values_mut();
+        let writes = self.unanswered.values_mut().flatten();
         let proofs = self.proofs.iter_mut();
         for tracked in writes.chain(proofs.filter(|proof| !disk.state(proof.shard).log_only)) {
             let (state, Position { epoch, index }) = (disk.state(tracked.shard), tracked.position);
@@ -106,11 +109,15 @@ impl Logs {
         }
     }
 
+    /// Only the first answer is judged, whether a member gives it or a gateway.
     pub fn answered(&mut self, ticket: Ticket, is_acknowledged: bool) {
-        let write = self.unanswered.remove(&ticket);
-        if !is_acknowledged {
+        let entries = self.unanswered.remove(&ticket).unwrap_or_default();
+        if !self.answered.insert(ticket) || !is_acknowledged {
             return;
         }
+        let write = entries.into_iter().max_by_key(|Tracked { shard, position, .. }| {
+            self.decided[usize::from(shard.0)].get(&position.index) == Some(&position.epoch)
+        });
         let Some(Tracked { shard, position, holders, .. }) = write else {
             fail(Promise::Saved, format!("write {ticket} is acknowledged, but in no log"))
         };

@@ -2,6 +2,7 @@
 
 mod control;
 mod disks;
+mod gateways;
 mod requests;
 mod schemes;
 mod slowness;
@@ -18,6 +19,7 @@ use tracing::info;
 
 pub use self::control::{ControlScheme, ControlStep};
 pub use self::disks::DiskFault;
+pub use self::gateways::GatewayFault;
 pub use self::requests::UserRequest;
 pub use self::schemes::{Scheme, Sequel};
 pub use self::slowness::Slowness;
@@ -46,6 +48,7 @@ pub enum Fault {
     /// The operator's next call to delete volumes is held up until its ticket has lapsed.
     LateDestruction,
     CrashOrchestrator,
+    Gateway(GatewayFault),
     Disk(DiskFault),
     Scheme(Scheme),
     Control(ControlScheme),
@@ -91,6 +94,12 @@ impl Fault {
         (Fault::StaleView, 1),
         (Fault::LateDestruction, 1),
         (Fault::CrashOrchestrator, 1),
+        (Fault::Gateway(GatewayFault::Restart), 1),
+        (Fault::Gateway(GatewayFault::Impatience), 1),
+        (Fault::Gateway(GatewayFault::LateLinks), 3),
+        (Fault::Gateway(GatewayFault::Crowd), 1),
+        (Fault::Gateway(GatewayFault::Flapping), 2),
+        (Fault::Gateway(GatewayFault::NoRoom), 2),
         (Fault::Disk(DiskFault::Old), 5),
         (Fault::Disk(DiskFault::Empty), 3),
         (Fault::Disk(DiskFault::TwoZonesEmpty), 1),
@@ -278,6 +287,7 @@ impl World {
             Fault::CrashOperator | Fault::PauseOperator | Fault::CutOperator | Fault::StaleView => {
                 self.strike_operator(fault, length);
             }
+            Fault::Gateway(fault) => self.strike_gateway(fault, member, length),
             Fault::Disk(fault) => self.strike_disk(fault, member, length),
             Fault::Request(request) => self.make_request(request, member),
         }

@@ -3,9 +3,10 @@
 
 use std::time::Duration;
 
+use ebb_member::core::Measured;
 use ebb_protocol::capacity::DiskSpace;
-use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, ReplicaSize, Report};
-use ebb_protocol::store::Store;
+use ebb_protocol::control::{HEARTBEAT_INTERVAL, Order, Report};
+use ebb_protocol::waits::Load;
 use ebb_protocol::{BootId, MemberId, Time};
 use tracing::{debug, trace};
 
@@ -45,20 +46,10 @@ impl Process {
     }
 
     fn send_heartbeat(&mut self, env: &mut Environment) {
-        let waits = self.node.take_waits(self.clock.read(env.now));
-        let store = self.node.store();
-        let size = |shard| {
-            let usage = store.usage(shard);
-            ReplicaSize { shard, bytes: usage.bytes, backlog_bytes: usage.backlog_bytes }
-        };
-        let heartbeat = Heartbeat {
-            sizes: store.shards().into_iter().map(size).collect(),
-            disk: DiskSpace { id: self.id.0.0, size: 1 << 40, free: 1 << 40, ..DiskSpace::default() },
-            waits,
-            copied_bytes: self.copied_bytes,
-            ..Heartbeat::default()
-        };
-        self.report(Report::Heartbeat(heartbeat), env);
+        let disk = DiskSpace { id: self.id.0.0, size: 1 << 40, free: 1 << 40, ..DiskSpace::default() };
+        let heartbeat =
+            self.node.heartbeat(Measured { disk, copied_bytes: self.copied_bytes, load: Load::default() });
+        self.report(heartbeat, env);
     }
 }
 
@@ -95,16 +86,9 @@ impl World {
         let (session, me) = (env.new_id(), process.id);
         process.hang_up(env);
         process.link = Some(Link { session, leader, term, heard: env.now, tries });
-        let registration = Registration {
-            member: id,
-            boot: me.1,
-            disk: process.node.store().disk_id(),
-            address: process.address,
-            config: process.config,
-            holdings: process.node.open_session(),
-            sidelined: process.node.sidelined(),
-        };
-        process.report(Report::Register(registration), env);
+        let registration = process.node.register();
+        process.room = Order::Room(Default::default());
+        process.report(registration, env);
         process.send_heartbeat(env);
         self.running(leader.0).0.seat.as_mut().expect("a leader has a seat").sessions.insert(session, me);
     }
@@ -131,7 +115,10 @@ impl World {
         let Some(order) = order else { return self.break_session(id) };
         trace!("{order:?}");
         (link.heard, link.tries) = (env.now, 0);
-        process.node.order(order);
+        if matches!(order, Order::Room(_)) {
+            process.room = order.clone();
+        }
+        process.node.obey(order);
     }
 
     pub(super) fn heartbeat(&mut self, id: MemberId) {

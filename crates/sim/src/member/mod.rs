@@ -1,20 +1,24 @@
-//! A member: the shipped replication node and coordinator, and stand-ins for the sockets, threads and
+//! A member: the shipped core and coordinator, and stand-ins for the sockets, threads and
 //! disks that its real process gives them.
 
 mod copies;
 mod disk;
 mod link;
+mod requests;
 mod seat;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::rc::Rc;
 
 use ebb_coordinator::quorum;
+use ebb_gateway::wire::Verdict;
+use ebb_member::core::{Core, Identity, LinkId, Outputs};
 use ebb_protocol::admin::AdminRequest;
 use ebb_protocol::control::{Order, Report, ShardNews};
 use ebb_protocol::store::{Store, SyncId};
 use ebb_protocol::{BootId, MemberConfig, MemberId, ShardId, Time};
-use ebb_replication::{CopyStream, Message, Node, Output, TICK};
+use ebb_replication::{CopyStream, Message, Output};
 use ebb_storage::MemoryStore;
 use rand::Rng;
 use tracing::{debug, info, trace};
@@ -22,6 +26,7 @@ use tracing::{debug, info, trace};
 use self::copies::CopyInput;
 pub use self::disk::{Disk, Marks};
 use self::link::Link;
+pub use self::requests::LinkInput;
 pub use self::seat::Seat;
 use crate::checks::Progress;
 use crate::clients::Access;
@@ -32,7 +37,9 @@ use crate::world::World;
 
 #[derive(Debug)]
 pub enum Input {
-    Client(Access),
+    Gateway(LinkId, LinkInput),
+    /// Ends [`crate::faults::GatewayFault::NoRoom`].
+    RoomAgain,
     Shard(MemberId, BootId, Message),
     /// On a session. `None` closes it.
     Order(u64, Option<Order>),
@@ -40,7 +47,8 @@ pub enum Input {
     Quorum(quorum::Input),
     Admin(Caller, AdminRequest),
     Copy(CopyInput),
-    Tick,
+    /// For the core's flush that was due at this time.
+    Wake(Time),
     Heartbeat,
     SeekLeader(u32),
     /// Every sync up to this one has finished.
@@ -70,18 +78,21 @@ pub struct Member {
 
 pub struct Process {
     pub id: (MemberId, BootId),
-    pub node: Node<MemoryStore, Access>,
+    pub node: Core<MemoryStore, Access>,
     pub seat: Option<Seat>,
     pub config: MemberConfig,
     pub clock: Clock,
     /// While it is paused: since when, and what has come for it.
     pub paused: Option<(Time, Vec<Input>)>,
-    address: SocketAddr,
+    /// The copies of requests that it has yet to answer, by link, request and copy.
+    owed: BTreeMap<(LinkId, u64, u32), Option<Rc<()>>>,
+    /// The latest [`Order::Room`] of this session.
+    room: Order,
     link: Option<Link>,
     copies: BTreeSet<u64>,
     copied_bytes: u64,
     progress: Vec<Progress>,
-    is_ticking: bool,
+    wake_at: Option<Time>,
     is_syncing: bool,
     is_batching: bool,
 }
@@ -149,17 +160,18 @@ impl World {
         self.checks.logs.note_durable(id, member.host.zone, store.disk());
         member.process = Some(Box::new(Process {
             id: (id, boot),
-            node: Node::new(id, boot, store, Time::ZERO),
+            node: Core::new(Identity { member: id, boot, address, config }, store),
             seat: None,
             config,
             clock: Clock::starting(env.now),
             paused: None,
-            address,
+            owed: BTreeMap::new(),
+            room: Order::Room(BTreeMap::new()),
             link: None,
             copies: BTreeSet::new(),
             copied_bytes: 0,
             progress: vec![Progress::default(); self.scenario.shards()],
-            is_ticking: false,
+            wake_at: None,
             is_syncing: false,
             is_batching: false,
         }));
@@ -182,9 +194,9 @@ impl World {
         if let Some(seat) = &mut process.seat {
             member.disk.tear(&seat.unwritten, &mut self.env);
         }
-        self.checks.history.forget_requests_to(id);
         if end == End::Killed {
             process.hang_up(&mut self.env);
+            self.close_links_to(id);
             if let Some(mut seat) = process.seat {
                 seat.close_all(id, &mut self.env);
                 self.tell_coordinators_of_loss(id);
@@ -227,7 +239,9 @@ impl World {
 
     fn refuse_connection(&mut self, id: MemberId, input: Input) {
         match input {
-            Input::Client(access) => self.checks.history.forget(access.ticket),
+            Input::Gateway(link, LinkInput::Request(..)) if self.process(id).is_some() => {
+                self.answer_on(link, None)
+            }
             Input::Admin(caller, _) => caller.answer(id, Err("connection refused".into()), &mut self.env),
             Input::Copy(input) => self.refuse_copy(input),
             _ => {}
@@ -237,11 +251,8 @@ impl World {
     fn take_in(&mut self, id: MemberId, input: Input) {
         let (process, _) = self.running(id);
         match input {
-            Input::Client(access) => {
-                let ticket = access.ticket;
-                process.node.request(ticket, access);
-                self.checks.history.arrived(ticket, id);
-            }
+            Input::Gateway(link, input) => self.take_from_link(id, link, input),
+            Input::RoomAgain => process.node.obey(process.room.clone()),
             Input::Shard(from, boot, message) => {
                 trace!("from {from}: {message:?}");
                 process.node.receive(from, boot, message);
@@ -251,10 +262,7 @@ impl World {
             Input::Quorum(input) => self.take_quorum_input(id, input),
             Input::Admin(caller, request) => self.take_admin_request(id, caller, request),
             Input::Copy(input) => self.take_copy_input(id, input),
-            Input::Tick => {
-                process.is_ticking = false;
-                process.node.tick();
-            }
+            Input::Wake(at) => drop(process.wake_at.take_if(|due| *due == at)),
             Input::Heartbeat => {
                 self.heartbeat(id);
                 self.do_housekeeping(id);
@@ -302,9 +310,11 @@ impl World {
     }
 
     fn flush(&mut self, id: MemberId) {
-        let outputs: Vec<_> = self.running(id).0.node.flush().collect();
+        let mut outputs = Outputs::default();
+        self.running(id).0.node.flush(&mut outputs);
         self.watch_logs(id);
-        outputs.into_iter().for_each(|output| self.carry_out(id, output));
+        outputs.answers.into_iter().for_each(|(link, answer)| self.give_answer(id, link, answer));
+        outputs.others.into_iter().for_each(|output| self.carry_out(id, output));
         self.poll_seat(id);
 
         let (env, member) = (&mut self.env, self.members.get_mut(&id).expect("it runs"));
@@ -315,16 +325,16 @@ impl World {
             process.is_syncing = true;
             env.remind(process.id, sync_time, Input::Synced(process.node.store().pending_sync()));
         }
-        if !process.is_ticking && !process.node.is_idle() {
-            process.is_ticking = true;
-            env.remind(process.id, TICK, Input::Tick);
+        if let Some(due) = process.node.flush_due().filter(|due| process.wake_at != Some(*due)) {
+            process.wake_at = Some(due);
+            env.remind(process.id, due.saturating_sub(process.clock.read(env.now)), Input::Wake(due));
         }
     }
 
-    fn carry_out(&mut self, id: MemberId, output: Output<crate::clients::Seen>) {
+    fn carry_out(&mut self, id: MemberId, output: Output<Verdict>) {
         let (process, env) = self.running(id);
         match output {
-            Output::Reply(ticket, outcome) => self.take_reply(ticket, outcome),
+            Output::Reply(..) => unreachable!("the core makes answers of them"),
             Output::Send(to, message) => env.send(id, to, || Input::Shard(id, process.id.1, message.clone())),
             Output::Report(report) => {
                 debug!("{report:?}");

@@ -1,0 +1,143 @@
+//! What clients ask. Each value names its writer and counts the writes before it, so any answer can be judged at once.
+//!
+//! A deleted value could carry no count. So each key has a *twin* in its slot, which every write sets or deletes
+//! in the same entry, and the key's value says which it did.
+
+pub mod gateways;
+pub mod pipelines;
+
+use bytes::{Buf, BufMut, Bytes};
+use ebb_member::core::Command;
+use ebb_protocol::operation::{Keys, Operation};
+use ebb_protocol::store::Damage;
+use ebb_protocol::{ShardId, slots};
+use ebb_replication::Ticket;
+use serde::{Deserialize, Serialize};
+
+use crate::verdict::require;
+
+const KEYS_PER_SHARD: usize = 2;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    pub count: u64,
+    pub writer: Ticket,
+    pub has_twin: bool,
+}
+
+impl Version {
+    pub fn decode(value: Option<Bytes>) -> Version {
+        value.map_or_else(Version::default, |mut value| Version {
+            count: value.get_u64(),
+            writer: value.get_u64(),
+            has_twin: value.get_u8() == 1,
+        })
+    }
+
+    fn encode(self, bytes: usize) -> Bytes {
+        let mut value = Vec::new();
+        value.put_u64(self.count);
+        value.put_u64(self.writer);
+        value.put_u8(self.has_twin.into());
+        value.resize(bytes.max(value.len()), 0);
+        value.into()
+    }
+
+    /// Reads a key, and checks its twin against it.
+    pub fn read(
+        key: &Bytes,
+        mut get: impl FnMut(&Bytes) -> Result<Option<Bytes>, Damage>,
+    ) -> Result<Version, Damage> {
+        let (version, twin) = (Version::decode(get(key)?), get(&twin_of(key))?);
+        let (twin, expected) =
+            (twin.map(|twin| Version::decode(Some(twin))), version.has_twin.then_some(version));
+        require!(Linearizable, twin == expected, "the twin of {key:?} is {twin:?}, not {expected:?}");
+        Ok(version)
+    }
+}
+
+fn twin_of(key: &[u8]) -> Bytes {
+    [b"{", key, b"}twin"].concat().into()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Kind {
+    Read,
+    Write,
+    /// A conditional write, which fails on an odd count.
+    WriteIfEven,
+    /// A write that deletes the twin.
+    Delete,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Access {
+    pub ticket: Ticket,
+    pub key: Bytes,
+    pub kind: Kind,
+    pub value_bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    pub ticket: Ticket,
+    pub found: Version,
+    pub wrote: bool,
+}
+
+impl Operation for Access {
+    type Reply = Seen;
+
+    fn slot(&self) -> u16 {
+        slots::slot_of(&self.key)
+    }
+
+    fn may_write(&self) -> bool {
+        self.kind != Kind::Read
+    }
+
+    fn run(&self, keys: &mut dyn Keys) -> Result<Seen, Damage> {
+        let found = Version::read(&self.key, |key| keys.get(key))?;
+        let wrote = self.may_write() && (self.kind != Kind::WriteIfEven || found.count.is_multiple_of(2));
+        if wrote {
+            let has_twin = self.kind != Kind::Delete;
+            let version = Version { count: found.count + 1, writer: self.ticket, has_twin };
+            keys.set(self.key.clone(), Some(version.encode(self.value_bytes)));
+            keys.set(twin_of(&self.key), has_twin.then(|| version.encode(0)));
+        }
+        Ok(Seen { ticket: self.ticket, found, wrote })
+    }
+}
+
+impl Command for Access {
+    fn bytes(&self) -> usize {
+        self.value_bytes
+    }
+
+    fn may_add_data(&self) -> bool {
+        self.may_write() && self.kind != Kind::Delete
+    }
+
+    /// Large values come with large replies, whose receipts a gateway has dropped.
+    fn encode(&self, seen: Seen) -> Bytes {
+        let mut reply = postcard::to_stdvec(&seen).expect("memory takes it");
+        reply.resize(reply.len() + self.value_bytes / 64, 0);
+        reply.into()
+    }
+}
+
+impl Seen {
+    /// `None` for the answer to a request that no client made.
+    pub fn decode(reply: &[u8]) -> Option<Seen> {
+        postcard::from_bytes(reply).ok()
+    }
+}
+
+pub fn keys_for(shards: usize) -> Vec<(ShardId, Bytes)> {
+    let keys_of = |shard| {
+        let names = (0..).map(|number| Bytes::from(format!("k{number}")));
+        let placed = names.map(move |key| (slots::shard_of(slots::slot_of(&key), shards), key));
+        placed.filter(move |(home, _)| *home == ShardId(shard)).take(KEYS_PER_SHARD)
+    };
+    (0..shards as u16).flat_map(keys_of).collect()
+}

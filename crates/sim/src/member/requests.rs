@@ -1,0 +1,60 @@
+//! A member's end of the gateways' links.
+
+use std::rc::Rc;
+
+use ebb_gateway::wire::{Answer, CopyId, Forward, Verdict};
+use ebb_member::core::LinkId;
+use ebb_protocol::MemberId;
+
+use super::Input;
+use crate::clients::{Access, Seen};
+use crate::faults::Moment;
+use crate::verdict::require;
+use crate::world::World;
+
+/// Of a request having to wait for the disk before it starts.
+const COLD: f64 = 0.05;
+
+#[derive(Debug)]
+pub enum LinkInput {
+    /// With a token that is kept until it is answered.
+    Request(Forward<Access>, Rc<()>),
+    Warmed(u16, CopyId),
+    Closed,
+}
+
+impl World {
+    pub(super) fn take_from_link(&mut self, id: MemberId, link: LinkId, input: LinkInput) {
+        let (process, env) = self.running(id);
+        match input {
+            LinkInput::Request(forward, token) => {
+                let (copy, is_cold) = (forward.id, env.chance(COLD));
+                if is_cold {
+                    let (read, warmed) =
+                        (env.up_to(env.conditions.sync), LinkInput::Warmed(forward.stamp.slot, copy));
+                    env.remind(process.id, read, Input::Gateway(link, warmed));
+                }
+                process.owed.insert((link, copy.request, copy.copy), Some(token));
+                process.node.take(link, forward, is_cold);
+            }
+            LinkInput::Warmed(slot, copy) => process.node.warmed(link, slot, copy),
+            LinkInput::Closed => {
+                process.node.link_closed(link);
+                let owed = process.owed.iter_mut().filter(|((owed_on, ..), _)| *owed_on == link);
+                owed.for_each(|(_, token)| *token = None);
+            }
+        }
+    }
+
+    pub(super) fn give_answer(&mut self, id: MemberId, link: LinkId, answer: Answer) {
+        let owed = self.running(id).0.owed.remove(&(link, answer.id.request, answer.id.copy));
+        require!(Invariant, owed.is_some(), "member {id} answers {:?} twice", answer.id);
+        if let Verdict::Done(reply) = &answer.verdict
+            && let Some(Seen { wrote: true, ticket, .. }) = Seen::decode(reply)
+        {
+            self.checks.logs.answered(ticket, !self.checks.are_waived);
+            self.notice(Moment::WriteAcknowledged, id);
+        }
+        self.answer_on(link, Some(answer));
+    }
+}
