@@ -224,8 +224,11 @@ impl Progress {
                 self.probe(local);
                 break;
             }
+            // Mending the stream takes two round trips, and on a bad network only the next message is sure to connect.
+            // Unless that one carries more than was logged meanwhile, the other never catches up.
+            let most = if self.sent_round == u64::MAX { 8 * BATCH_BYTES } else { BATCH_BYTES };
             let entries = match has_entries {
-                true => local.store.entries(self.term.shard, sent.index + 1, BATCH_BYTES),
+                true => local.store.entries(self.term.shard, sent.index + 1, most),
                 false => Ok(Vec::new()),
             };
             // The store reports the damage, which ends this member's role.
