@@ -53,7 +53,9 @@ impl Director {
                 self.musters.rounds.insert(number, round);
                 continue;
             }
-            let silent: BTreeSet<MemberId> = self.silent_in(&round).collect();
+            // In a cluster that is slow all over, a late answer is no sign that a member is gone.
+            let counts = |_: &MemberId| self.health.patience() <= QUIET;
+            let silent: BTreeSet<MemberId> = self.silent_in(&round).filter(counts).collect();
             let reply = AdminReply::Observation(Box::new(self.observe(map, &silent)));
             self.actions.push(Action::Reply { id: round.request, reply });
         }
