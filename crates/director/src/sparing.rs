@@ -9,7 +9,7 @@ use ebb_protocol::{COPIES, MemberId};
 use crate::health::{Surroundings, grace};
 use crate::{ClusterMap, Director};
 
-/// How full the others may become, in percent: for a member to be sidelined, and for it to stay so.
+/// How full the others may become, in percent: for a member to be emptied, and for it to stay so.
 const FULLEST_TO_BEGIN: u64 = 75;
 const FULLEST_TO_GO_ON: u64 = 85;
 
@@ -47,17 +47,19 @@ impl Surroundings for Sparing<'_> {
         grace(least, director.bytes_on(map, member))
     }
 
-    fn can_do_without(&self, members: &BTreeSet<MemberId>) -> bool {
-        let all = || self.director.roster.members.iter();
-        let leavers = all().filter(|(_, it)| it.is_leaving()).map(|(id, _)| *id);
+    fn has_zones_without(&self, members: &BTreeSet<MemberId>) -> bool {
+        let all = self.director.roster.members.iter();
+        let others = all.filter(|(id, it)| it.is_up() && !it.is_leaving() && !members.contains(id));
+        BTreeSet::from_iter(others.map(|(_, it)| it.zone)).len() >= COPIES
+    }
+
+    fn has_room_without(&self, members: &BTreeSet<MemberId>) -> bool {
+        let leavers =
+            self.director.roster.members.iter().filter(|(_, it)| it.is_leaving()).map(|(id, _)| *id);
         let without = BTreeSet::from_iter(leavers.chain(members.iter().copied()));
-        let zones = all().filter(|(id, it)| it.is_up() && !without.contains(id)).map(|(_, it)| it.zone);
-        if BTreeSet::from_iter(zones).len() < COPIES || self.is_cramped() {
-            return false;
-        }
         let preview = self.director.preview(self.map, &without, &[]);
         let fits = |&(member, bytes): &(MemberId, u64)| bytes <= self.share_of(member, FULLEST_TO_BEGIN);
-        preview.unplaced_bytes == 0 && preview.bytes_after.iter().all(fits)
+        !self.is_cramped() && preview.unplaced_bytes == 0 && preview.bytes_after.iter().all(fits)
     }
 
     fn is_cramped(&self) -> bool {

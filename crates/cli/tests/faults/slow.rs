@@ -40,6 +40,25 @@ fn a_slow_disk_is_sidelined_and_let_back_in_once_a_restart_has_cured_it() {
 }
 
 #[test]
+fn a_member_behind_a_150_ms_link_is_sidelined_and_comes_back_with_no_copy() {
+    let trial = Trial::start(TEN_MEMBERS);
+    let slow = trial.a_primary();
+    trial.chaos(&format!("slow {slow} --link 150ms"));
+    eventually("others to lead its shards", || {
+        let out = trial.members(|member| member["sidelined"] == true && number(&member["primaries"]) == 0);
+        out.contains(&slow).then_some(())
+    });
+    trial.chaos("heal");
+    eventually("it to lead again", || {
+        trial.members(|member| number(&member["primaries"]) > 0).contains(&slow).then_some(())
+    });
+    trial.await_status("every shard to be whole, with nothing moved", |status| {
+        number(&status["shards"]["fullyReplicated"]) == 20 && number(&status["drain"]["bytesMoved"]) == 0
+    });
+    trial.finish(10);
+}
+
+#[test]
 fn a_shard_whose_followers_both_hang_goes_on_with_its_primary() {
     let trial = Trial::start(TEN_MEMBERS);
     let shard = &trial.ebb.list("shards db")[0];

@@ -184,7 +184,7 @@ impl Evidence {
     }
 
     /// A slow link is laid at the end that has clearly more of them, so one bad link is neither end's fault. A
-    /// sidelined member has few links, and no such excuse.
+    /// sidelined member may have only one, and gets no benefit of the doubt.
     fn slow_networks(
         &mut self,
         now: Time,
@@ -199,11 +199,12 @@ impl Evidence {
         let mut slow = BTreeMap::new();
         for (mut ends, of_each_end) in slow_links {
             let trouble = |end: &MemberId| self.members[end].link_trouble;
-            ends.sort_by_key(|end| (is_sidelined(*end), trouble(end)));
-            let [partner, suspect] = ends;
-            if is_sidelined(suspect) || 2 * trouble(&suspect) > 3 * trouble(&partner) {
-                slow.extend(of_each_end.get(&suspect).map(|slowness| (suspect, *slowness)));
-            }
+            ends.sort_by_key(trouble);
+            let suspect = match 2 * trouble(&ends[1]) > 3 * trouble(&ends[0]) {
+                true => Some(ends[1]),
+                false => ends.into_iter().rev().find(|end| is_sidelined(*end)),
+            };
+            slow.extend(suspect.and_then(|suspect| Some((suspect, *of_each_end.get(&suspect)?))));
         }
         slow
     }

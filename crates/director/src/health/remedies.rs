@@ -28,8 +28,10 @@ use crate::roster::Roster;
 pub(crate) trait Surroundings {
     /// How long the member is waited for before its data is moved.
     fn grace(&self, member: MemberId) -> Duration;
-    /// Whether the other members have the zones and the room for all the data.
-    fn can_do_without(&self, members: &BTreeSet<MemberId>) -> bool;
+    /// Whether the members that stay, apart from these, span three zones.
+    fn has_zones_without(&self, members: &BTreeSet<MemberId>) -> bool;
+    /// Whether they could also hold all the data. It takes a whole plan to find out.
+    fn has_room_without(&self, members: &BTreeSet<MemberId>) -> bool;
     /// Whether the members that aren't sidelined have run short of either.
     fn is_cramped(&self) -> bool;
     /// Whether a repair or a drain is under way.
@@ -89,6 +91,10 @@ impl Case {
         !matches!(self.phase, Phase::Needed { .. })
     }
 
+    fn was_emptied(&self) -> bool {
+        matches!(self.phase, Phase::Emptied { .. } | Phase::OnTrial { .. })
+    }
+
     fn has_been_quick(&self, now: Time) -> bool {
         let needed = if self.is_steady { QUICK_FOR } else { MEMORY };
         now >= self.unproven_at + needed * if matches!(self.phase, Phase::OnTrial { .. }) { 2 } else { 1 }
@@ -130,8 +136,8 @@ fn hold_down(earlier_offences: u32) -> Duration {
 impl Health {
     /// What to do now. The caller passes each change to [`Self::apply`].
     pub fn remedies(&self, now: Time, roster: &Roster, around: &impl Surroundings) -> Vec<Change> {
-        let is_cramped = self.cases.open.values().any(Case::is_sidelined) && around.is_cramped();
-        let review = |(&member, &case): (&MemberId, &Case)| match is_cramped && case.is_sidelined() {
+        let is_cramped = self.cases.open.values().any(Case::was_emptied) && around.is_cramped();
+        let review = |(&member, &case): (&MemberId, &Case)| match is_cramped && case.was_emptied() {
             true => Some(Change { member, case: Some(Case { phase: needed(now), ..case }) }),
             false => self.next_phase(now, roster, around, member, case),
         };
@@ -161,11 +167,19 @@ impl Health {
             Phase::Sidelined { slow_since: since } | Phase::OnTrial { since }
                 if is_slow && now >= since + around.grace(member) =>
             {
-                enter(Phase::Emptied { until: now + hold_down(self.cases.offences(member)) })
+                // Stand-ins keep their whole logs, so a member whose data has nowhere to go can't stay out for good.
+                enter(match around.has_room_without(&self.sidelined_with(member)) {
+                    true => Phase::Emptied { until: now + hold_down(self.cases.offences(member)) },
+                    false => needed(now),
+                })
             }
             Phase::OnTrial { .. } if around.is_receiving(member) => enter(case.phase),
             _ => case.has_been_quick(now).then_some(Change { member, case: None }),
         }
+    }
+
+    fn sidelined_with(&self, member: MemberId) -> BTreeSet<MemberId> {
+        self.cases.open.keys().copied().filter(|other| self.is_sidelined(*other)).chain([member]).collect()
     }
 
     /// The worst alone, as others may only have looked slow beside it.
@@ -178,11 +192,13 @@ impl Health {
             self.evidence.findings().filter(|(member, finding)| finding.is_lasting && is_due(*member));
         let (member, finding) = lasting.max_by_key(|(_, finding)| finding.score)?;
 
-        let sidelined = self.cases.open.keys().copied().filter(|other| self.is_sidelined(*other));
-        let without = BTreeSet::from_iter(sidelined.chain([member]));
+        let without = self.sidelined_with(member);
         let troubles = without.iter().filter(|other| roster.is_up(**other)).map(|other| [*other; 2]);
-        let phase = match fits_budget(&Vec::from_iter(troubles), roster, 1) && around.can_do_without(&without)
-        {
+        let was_needed = self.cases.open.contains_key(&member);
+        let can_be_spared = fits_budget(&Vec::from_iter(troubles), roster, 1)
+            && around.has_zones_without(&without)
+            && (!was_needed || around.has_room_without(&without));
+        let phase = match can_be_spared {
             true => Phase::Sidelined { slow_since: now.saturating_sub(SCORE_MARGIN) },
             false => needed(now),
         };
@@ -221,7 +237,7 @@ impl Health {
     /// What the member is to keep for the next leader.
     pub fn record(&self, member: MemberId) -> Option<Sidelined> {
         let case = self.cases.open.get(&member).filter(|case| case.is_sidelined())?;
-        let is_emptied = !matches!(case.phase, Phase::Sidelined { .. });
+        let is_emptied = case.was_emptied();
         Some(Sidelined { slowness: case.slowness, is_emptied, offences: self.cases.offences(member) })
     }
 

@@ -217,10 +217,25 @@ fn a_slow_member_stays_if_its_data_has_no_other_zone_or_no_room() {
     nearly_full.change(Change::Admit(specs.collect()));
     slow_disks(&mut nearly_full, [MemberId(1)]);
 
+    // Keeping it off the path for a while takes no room.
+    assert!(nearly_full.run_until(|cluster| !serves(cluster, MemberId(1))) <= seconds(3));
+    nearly_full.run_until(|cluster| serves(cluster, MemberId(1)));
+    nearly_full.run_for(seconds(1));
+
     for mut cluster in [alone_in_its_zone, nearly_full] {
-        watch(&mut cluster, seconds(10), |cluster| cluster.epoch_changes() == 0);
+        let changes = cluster.epoch_changes();
+        watch(&mut cluster, seconds(70), |it| it.epoch_changes() == changes && it.totals.copied_bytes == 0);
         assert_eq!(named_as(&mut cluster, Hindrance::SlowMember), [MemberId(1)].into());
     }
+}
+
+#[test]
+fn a_zones_only_member_is_found_once_its_link_is_slower_than_it_was() {
+    let mut cluster = loaded(&[1; 5], MIB);
+    cluster.run_for(seconds(1));
+    timing(&mut cluster).links.insert(SLOW, millis(150));
+    assert!(cluster.run_until(|cluster| !serves(cluster, SLOW)) <= seconds(3));
+    watch(&mut cluster, seconds(90), |cluster| !serves(cluster, SLOW));
 }
 
 #[test]
