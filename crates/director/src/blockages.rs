@@ -135,8 +135,16 @@ impl Director {
         let lagging = if self.unfinished.is_empty() { Vec::new() } else { self.laggards.members() };
         let space = about(Hindrance::NoRoom, short, |names| format!("copies wait for space on {names}"));
         let lag = about(Hindrance::SlowCopies, lagging, |names| {
-            format!("copies to {names} are slow or stuck; check the disk and network")
+            format!("copies to {names} are slow; check the disk and network")
         });
-        space.into_iter().chain(lag)
+        let is_leaving = |member: &MemberId| self.roster.is(*member, Presence::is_leaving);
+        let has_work =
+            !self.unfinished.is_empty() || map.shards.iter().flat_map(|it| &it.home).any(is_leaving);
+        let barred = self.transfers.barred().filter(move |_| has_work).map(|(member, cause)| {
+            let text =
+                format!("{} can't take copies: {cause}; check its disk and network", list_members(&[member]));
+            Blockage { members: [member].into(), ..blockage(Hindrance::SlowCopies, text) }
+        });
+        space.into_iter().chain(lag).chain(barred)
     }
 }

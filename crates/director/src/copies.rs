@@ -4,16 +4,18 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ebb_protocol::admin::Standing;
+use ebb_protocol::copy::CopyStage;
 use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{COPIES, MemberId, ShardId, Time};
 
 use crate::command::ShardStep;
+use crate::knowledge::{FINDING_LASTS, Fault};
 use crate::room::Holdings;
 use crate::situation::Situation;
+use crate::transfers::{Transfers, WAIT_WITH_ONE_COPY};
 use crate::{ClusterMap, Director};
 
-/// A shard with one copy left waits only long enough to tell a loss from a restart.
-const WAIT_WITH_ONE_COPY: Duration = Duration::from_secs(2);
 /// Past this, a log held for an absent replica costs more than a new copy.
 const LARGE_BACKLOG_BYTES: u64 = 128 << 20;
 /// Into one member, while they are short. Of long ones, `Pace::copies_for_each` says how many.
@@ -83,12 +85,7 @@ struct Inflow {
 
 impl CopyQueue {
     pub fn receivers(&self) -> BTreeSet<MemberId> {
-        self.receivers_of(|_| true)
-    }
-
-    pub fn receivers_of(&self, wanted: impl Fn(ShardId) -> bool) -> BTreeSet<MemberId> {
-        let orders = self.running.iter().filter(|(shard, _)| wanted(**shard)).flat_map(|(_, orders)| orders);
-        orders.map(|copy| copy.to).collect()
+        self.running.values().flatten().map(|copy| copy.to).collect()
     }
 
     pub fn is_queued(&self, shard: ShardId) -> bool {
@@ -142,6 +139,8 @@ impl Situation<'_> {
         targets.retain(|member| {
             !self.is_leaving(*member) || self.is_returning(*member) || self.is_ordered(*member)
         });
+        let unplanned = self.record.former.iter().filter(|member| !targets.contains(member));
+        targets.extend(unplanned.copied().filter(|member| self.can_repair(*member)).collect::<Vec<_>>());
         let home_can_help =
             targets.iter().any(|member| self.roster.is_up(*member) && !self.has_stalled(*member));
         for replica in self.replicas().iter().filter(|replica| !replica.full) {
@@ -151,6 +150,15 @@ impl Situation<'_> {
             }
         }
         targets
+    }
+
+    /// Whether a former replica would restore a zone by taking the log that it missed, though it may not stay.
+    fn can_repair(&self, member: MemberId) -> bool {
+        let zone = |member: MemberId| self.roster.get(member).map(|member| member.zone);
+        self.is_returning(member)
+            && self.live_copies() < COPIES
+            && self.map.standing(member) != Some(Standing::Retired)
+            && self.sources().all(|source| zone(source) != zone(member))
     }
 
     pub fn is_ordered(&self, member: MemberId) -> bool {
@@ -169,10 +177,15 @@ impl Situation<'_> {
     }
 
     /// Leavers and followers have the fewest clients to disturb.
-    fn best_source(&self, busy: &BTreeMap<MemberId, Outflow>) -> Option<MemberId> {
+    fn best_source(
+        &self,
+        busy: &BTreeMap<MemberId, Outflow>,
+        may_send: impl Fn(MemberId) -> bool,
+    ) -> Option<MemberId> {
         let primary = self.active()?.primary;
         let sending = |member: &MemberId| busy.get(member).copied().unwrap_or_default();
-        let free = self.sources().filter(|member| sending(member).copies < COPIES_PER_SOURCE);
+        let free =
+            self.sources().filter(|member| may_send(*member) && sending(member).copies < COPIES_PER_SOURCE);
         free.min_by_key(|&it| {
             let cost = (sending(&it).load + 1) * if self.is_leaving(it) { 1 } else { COST_OF_A_SURVIVOR };
             (self.is_sidelined(it), cost, !self.is_leaving(it), it == primary)
@@ -180,13 +193,16 @@ impl Situation<'_> {
     }
 
     /// The orders that need no place in the queue: those still wanted, and returning members'.
-    fn standing_orders(&self, targets: &[MemberId]) -> Vec<CopyOrder> {
+    fn standing_orders(&self, targets: &[MemberId], transfers: &Transfers) -> Vec<CopyOrder> {
         let order = |&to: &MemberId| {
             let old = self.record.copies.iter().find(|copy| copy.to == to).copied();
-            if old.is_some_and(|copy| self.sources().any(|source| source == copy.from)) {
+            let may_send = |from| !transfers.has_failed(self.record.id, CopyOrder { to, from });
+            if old.is_some_and(|copy| may_send(copy.from)) {
                 return old;
             }
-            let from = self.best_source(&BTreeMap::new()).filter(|_| old.is_some() || self.is_returning(to));
+            let from = self
+                .best_source(&BTreeMap::new(), may_send)
+                .filter(|_| old.is_some() || self.is_returning(to));
             from.map(|from| CopyOrder { to, from }).or(old)
         };
         targets.iter().filter_map(order).collect()
@@ -222,7 +238,7 @@ impl Director {
             return None;
         }
         let mut targets = situation.copy_targets();
-        let orders = situation.standing_orders(&targets);
+        let orders = situation.standing_orders(&targets, &self.transfers);
         let unchanged = orders.len() == copies.len() && orders.iter().all(|order| copies.contains(order));
         let running: Vec<CopyOrder> =
             orders.iter().copied().filter(|copy| situation.is_running(copy)).collect();
@@ -231,6 +247,27 @@ impl Director {
         self.copies.set_running(shard, running);
         self.copies.set_waiting(shard, waiting);
         (!unchanged).then_some(ShardStep::SetCopies(orders))
+    }
+
+    /// Looks for copies that get no further, and for those that aren't worth their bytes.
+    pub(crate) fn review_copies(&mut self, map: &ClusterMap) {
+        let mut transfers = std::mem::take(&mut self.transfers);
+        let running = self.copies.running.iter().flat_map(|(shard, orders)| {
+            let situation = self.situation(map, *shard);
+            orders.iter().map(move |order| (situation, *order))
+        });
+        let is_futile = |(situation, order): &(Situation, CopyOrder)| {
+            let is_passing = !situation.home.contains(&order.to) && situation.is_returning(order.to);
+            is_passing && transfers.stage(*situation, *order) == CopyStage::Shipping
+        };
+        let futile: Vec<_> =
+            running.clone().filter(is_futile).map(|(it, order)| (it.record.id, order.to)).collect();
+        self.planning.in_doubt |= transfers.review(self.now, running);
+        self.transfers = transfers;
+        let until = self.now + FINDING_LASTS;
+        for (shard, member) in futile {
+            self.known_mut(shard).mark(member, Fault::Unconnected, until);
+        }
     }
 
     /// Starts every waiting copy that has room.
@@ -271,7 +308,7 @@ impl Director {
                 let (own, host) = self.inflows(&usage, to);
                 if !self.has_room_for_copy(map, &mut holdings, (to, shard), (own.bytes, host.bytes)) {
                     short_of_space.insert(to);
-                } else if let Some(from) = situation.best_source(&usage.sources) {
+                } else if let Some(from) = situation.best_source(&usage.sources, |_| true) {
                     self.count(&mut usage, shard, &CopyOrder { to, from }, 1);
                     started.entry(shard).or_default().push(CopyOrder { to, from });
                 }

@@ -24,6 +24,7 @@ use crate::room::Rooms;
 use crate::roster::{Liveness, Roster};
 use crate::situation::Situation;
 use crate::sparing::Sparing;
+use crate::transfers::Transfers;
 use crate::{Action, ClusterMap, Event, RequestId, SessionId, Settings};
 
 /// How often timeouts are checked. Nothing that an event can start waits for this.
@@ -51,6 +52,7 @@ pub struct Director {
     pub(crate) planning: Planning,
     pub(crate) copies: CopyQueue,
     pub(crate) health: Health,
+    pub(crate) transfers: Transfers,
     pub(crate) laggards: Laggards,
     pub(crate) musters: Musters,
     pub(crate) pace: Pace,
@@ -81,6 +83,7 @@ impl Director {
             planning: Planning::default(),
             copies: CopyQueue::default(),
             health: Health::default(),
+            transfers: Transfers::default(),
             laggards: Laggards::default(),
             musters: Musters::default(),
             restart: Restart::new(now),
@@ -172,7 +175,8 @@ impl Director {
             self.give_up_on_absent_members(map);
         }
         let receivers = self.copies.receivers();
-        self.laggards.review(self.now, &receivers, self.pace.expected_rate());
+        self.review_copies(map);
+        self.laggards.review(self.now, &receivers);
         self.pace.adjust(self.now, !receivers.is_empty());
         self.send_pace(map);
         self.review_room(map);

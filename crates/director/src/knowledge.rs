@@ -6,15 +6,12 @@ use std::time::Duration;
 
 use ebb_protocol::control::Obstacle;
 use ebb_protocol::log::Position;
-use ebb_protocol::map::{Activation, ShardRecord};
-use ebb_protocol::store::{HELD_LOG_BYTES, held_log_room};
+use ebb_protocol::map::Activation;
 use ebb_protocol::{MemberId, Time};
 
 #[derive(Debug, Default)]
 pub(crate) struct Knowledge {
     pub bytes: u64,
-    /// How much its primary has logged since it last had no copy order.
-    logged_while_copying: u64,
     /// Who has any data for the shard.
     pub holders: BTreeMap<MemberId, Holder>,
     /// Who is sent its record.
@@ -104,21 +101,6 @@ impl Knowledge {
         self.filled.remove(&member);
         self.damaged.remove(&member);
         self.unmark(|marked, _| marked == member);
-    }
-
-    pub fn note_backlog(&mut self, record: &ShardRecord, member: MemberId, bytes: u64) {
-        let before = std::mem::replace(&mut self.holders.entry(member).or_default().backlog_bytes, bytes);
-        if record.copies.is_empty() {
-            self.logged_while_copying = 0;
-        } else if before > 0 && record.active.as_ref().is_some_and(|active| active.epoch.primary == member) {
-            self.logged_while_copying += bytes.saturating_sub(before);
-        }
-    }
-
-    /// Its primary has used half the room that it has for the log behind a copy. Once that is gone, the copy
-    /// is of no use, and the next one would fare no better.
-    pub fn outruns_its_copy(&self) -> bool {
-        self.logged_while_copying >= held_log_room(HELD_LOG_BYTES, self.bytes) / 2
     }
 
     pub fn backlog_bytes(&self) -> u64 {

@@ -39,6 +39,7 @@ mod room;
 mod roster;
 mod situation;
 mod sparing;
+mod transfers;
 
 use std::time::Duration;
 

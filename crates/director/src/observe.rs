@@ -8,6 +8,7 @@ use ebb_protocol::{COPIES, MemberId, ShardId};
 
 use crate::map::{Member, named};
 use crate::situation::Situation;
+use crate::transfers::Transfers;
 use crate::{ClusterMap, Director};
 
 /// How many shards or members a sentence names.
@@ -30,15 +31,17 @@ pub(crate) fn list_members(members: &[MemberId]) -> String {
 }
 
 impl Situation<'_> {
-    /// Copies that the shard still needs, including those that have no destination yet.
-    fn copies_left(&self) -> usize {
-        let in_place = |member: MemberId| {
+    /// What its copies still have to ship, including those that have no destination yet.
+    fn bytes_left(&self, transfers: &Transfers) -> u64 {
+        let left = |&member: &MemberId| {
             let has_data = self.is_full_replica(member) || self.record.former.contains(&member);
-            has_data && !self.is_leaving(member)
+            match self.record.copies.iter().find(|order| order.to == member) {
+                _ if has_data && !self.is_leaving(member) => 0,
+                Some(order) if !self.is_leaving(member) => transfers.bytes_left(*self, *order),
+                _ => self.known.bytes,
+            }
         };
-        let copied = |member: MemberId| self.is_ordered(member) && self.has_files(member);
-        let done = self.home.iter().filter(|member| in_place(**member) || copied(**member));
-        COPIES - done.count()
+        self.home.iter().map(left).sum::<u64>() + (COPIES - self.home.len()) as u64 * self.known.bytes
     }
 
     /// Whether it takes writes, and no failover has begun or is about to.
@@ -76,7 +79,7 @@ impl Director {
             shards.writable += usize::from(writable && !full.contains(&situation.record.id));
             shards.fully_replicated += usize::from(writable && copies == COPIES);
             shards.by_copies[copies] += 1;
-            bytes_left += situation.copies_left() as u64 * situation.known.bytes;
+            bytes_left += situation.bytes_left(&self.transfers);
             moving |= !situation.record.is_settled()
                 || !situation.record.copies.is_empty()
                 || situation.owed().next().is_some();
@@ -135,7 +138,10 @@ impl Director {
                 .flat_map(|record| &record.active)
                 .filter(|it| it.epoch.primary == id)
                 .count(),
-            drained: presence.is_leaving() && map.check_drained(id).is_ok(),
+            // A shard forgets its former replicas only once it has three full ones.
+            drained: presence.is_leaving()
+                && map.check_drained(id).is_ok()
+                && member.held.iter().all(|shard| !map.shard(*shard).record.former.contains(&id)),
         }
     }
 

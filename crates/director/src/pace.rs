@@ -209,10 +209,8 @@ impl Director {
     pub(crate) fn send_pace(&mut self, map: &ClusterMap) {
         let receivers = self.copies.receivers();
         let cap = self.pace.share_out(map.policy.drain_rate, receivers.len());
-        let hurried = self.copies.receivers_of(|shard| self.known(shard).outruns_its_copy());
+        let fixed = map.policy.drain_rate.is_some();
         for member in receivers {
-            let (cap, fixed) =
-                if hurried.contains(&member) { (None, true) } else { (cap, map.policy.drain_rate.is_some()) };
             let is_near = |&(told, was_fixed): &(Option<u64>, bool)| match (told, cap) {
                 (Some(told), Some(cap)) if !fixed && !was_fixed => told.abs_diff(cap) < cap / 10,
                 _ => (told, was_fixed) == (cap, fixed),

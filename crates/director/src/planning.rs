@@ -9,7 +9,6 @@ use ebb_protocol::{COPIES, MemberId, Time};
 
 use crate::command::Step;
 use crate::health::grace;
-use crate::laggards::Lag;
 use crate::placement::{Goals, Item, Site, Slot, Tie, place};
 use crate::room::Rooms;
 use crate::roster::Presence;
@@ -204,12 +203,11 @@ impl Director {
             presence.zone == self.roster.members[&id].zone
                 && presence.is_up()
                 && !presence.is_leaving()
-                && self.laggards.lag(*other).is_none()
+                && !self.laggards.is_slow(*other)
+                && !self.transfers.is_barred(*other)
         };
-        match self.laggards.lag(id) {
-            Some(Lag::Slow) => self.roster.members.iter().any(is_alternative),
-            lag => lag.is_some(),
-        }
+        self.transfers.is_barred(id)
+            || (self.laggards.is_slow(id) && self.roster.members.iter().any(is_alternative))
     }
 
     fn run_placement(&self, map: &ClusterMap, candidates: &Candidates, rebalance: bool) -> Vec<Vec<usize>> {
@@ -223,7 +221,7 @@ impl Director {
         let Situation { map, record, home, .. } = situation;
         let at_home =
             |test: &dyn Fn(MemberId) -> bool| home.iter().copied().filter(|it| test(*it)).collect::<Vec<_>>();
-        let works = |member| self.laggards.lag(member) != Some(Lag::Stuck);
+        let works = |member| !self.transfers.is_barred(member);
         let under_way = |member| record.names(member) || record.former.contains(&member);
         let goes_on =
             |member| !map.policy.paused || !situation.is_fully_replicated() || situation.has_files(member);

@@ -45,6 +45,7 @@ impl Director {
         match report {
             Report::Heartbeat(heartbeat) => self.on_heartbeat(map, member, heartbeat),
             Report::Gateway(address) => self.publisher.note_gateway(member, address),
+            Report::Copies(reports) => self.transfers.note_reports(member, reports),
             Report::Present { round } => self.musters.on_present(member, round),
             Report::Shard { shard, epoch, news } if self.roster.is_up(member) && self.exists(shard) => {
                 self.on_news(map, member, shard, epoch, news);
@@ -128,13 +129,14 @@ impl Director {
             self.note_size(map, member, holding.shard, holding.bytes);
         }
         self.sessions.insert(id, member);
+        self.transfers.note_reports(member, Vec::new());
         self.roster.note_registration(self.now, restarted);
         self.health.note_registration(self.now, member, sidelined, restarted);
         if self.health.record(member) != sidelined {
             self.send_verdict(member);
         }
         if restarted {
-            self.laggards.pardon(member);
+            self.transfers.note_restart(member);
         }
         if committed.start == Some(start) && !committed.lost {
             return self.come_up(member);
@@ -200,12 +202,12 @@ impl Director {
         }
         if copied > 0 {
             self.proposer.note_copied(member, session.start.boot, heartbeat.copied_bytes);
-            self.laggards.note_progress(self.now, member, copied);
+            self.laggards.note_progress(member, copied);
         }
         for size in heartbeat.sizes.iter().filter(|size| usize::from(size.shard.0) < map.shards.len()) {
             if self.known(size.shard).watchers.contains(&member) {
-                let record = &map.shard(size.shard).record;
-                self.known_mut(size.shard).note_backlog(record, member, size.backlog_bytes);
+                self.known_mut(size.shard).holders.entry(member).or_default().backlog_bytes =
+                    size.backlog_bytes;
                 self.note_size(map, member, size.shard, size.bytes);
             }
         }
@@ -261,9 +263,7 @@ impl Director {
             ShardNews::Filled { member, boot } if active.is_some() => {
                 let is_that_process = self.roster.session(member).is_some_and(|it| it.start.boot == boot);
                 if is_that_process && record.copies.iter().any(|copy| copy.to == member) {
-                    if known.filled.insert(member) {
-                        self.laggards.note_progress(now, member, 0);
-                    }
+                    known.filled.insert(member);
                     known.damaged.remove(&member);
                     known.holders.entry(member).or_default().full = true;
                     known.unmark(|marked, fault| marked == member && !matches!(fault, Fault::Stalled { .. }));

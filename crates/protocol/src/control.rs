@@ -11,6 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::capacity::DiskSpace;
+use crate::copy::CopyReport;
 use crate::log::Position;
 use crate::map::{Activation, MapUpdate};
 use crate::waits::{Sidelined, Waits};
@@ -32,6 +33,8 @@ pub enum Report {
         epoch: EpochNumber,
         news: ShardNews,
     },
+    /// Every copy that it is to receive. Sent as often as heartbeats while there are any, and once after.
+    Copies(Vec<CopyReport>),
     /// Answers [`Order::Muster`].
     Present {
         round: u64,

@@ -64,7 +64,7 @@ impl CopyFailure {
     }
 }
 
-/// A receiver's account of one copy. Every heartbeat has them all, so a new leader misses nothing.
+/// A receiver's account of one copy. It is repeated, so a new leader misses nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyReport {
     pub shard: ShardId,

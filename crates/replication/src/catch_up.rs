@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use ebb_protocol::Time;
 
+use crate::timing::TICK;
+
 const PERIOD: Duration = Duration::from_secs(1);
 
 /// Indexes in the shard's log.
@@ -68,7 +70,69 @@ impl CatchUp {
     /// The last entry that may be committed now.
     pub fn commit_limit(&self, now: Time) -> Option<u64> {
         let (allowance, (since, marks)) = (self.allowance?, self.period?);
-        let periods = now.saturating_sub(since).div_duration_f64(PERIOD);
+        // Nothing may look again before the next tick.
+        let periods = (now.saturating_sub(since) + TICK).div_duration_f64(PERIOD);
         Some(marks.committed.saturating_add((allowance as f64 * periods).ceil() as u64))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A hundred clients write as fast as they may, up to `demand` entries a tick, and a learner that starts 100,000
+    /// behind syncs `speed` a tick. Returns the ticks until it has caught up, and the entries written in them.
+    fn chase(demand: u64, speed: u64) -> Option<(u64, u64)> {
+        let (mut catch_up, start) = (CatchUp::default(), 100_001);
+        let mut marks = Marks { last: start, committed: start, synced: 1 };
+        for tick in 1..100_000 {
+            let now = TICK * tick;
+            catch_up.tick(now, Some(Behind::InLog), marks);
+            marks.committed = catch_up
+                .commit_limit(now)
+                .unwrap_or(u64::MAX)
+                .clamp(marks.committed, marks.committed + demand);
+            marks.last = marks.committed + 100;
+            marks.synced += speed;
+            if marks.synced >= marks.last {
+                return Some((tick.into(), marks.committed - start));
+            }
+        }
+        None
+    }
+
+    #[test]
+    fn writes_that_outrun_a_learner_are_slowed_to_most_of_its_speed_until_it_has_caught_up() {
+        let (ticks, written) = chase(1000, 400).unwrap();
+        assert!(written >= ticks * 290, "{written} in {ticks} ticks");
+    }
+
+    #[test]
+    fn writes_that_a_learner_gains_on_are_not_slowed() {
+        let (ticks, written) = chase(250, 400).unwrap();
+        assert!(written >= (ticks - 5) * 250, "{written} in {ticks} ticks");
+    }
+
+    #[test]
+    fn a_learner_that_has_stopped_slows_nothing() {
+        let (mut catch_up, marks) = (CatchUp::default(), Marks { last: 900, committed: 800, synced: 5 });
+        (0..3).for_each(|period| catch_up.tick(PERIOD * period, Some(Behind::InLog), marks));
+        assert_eq!(catch_up.commit_limit(PERIOD * 2), None);
+    }
+
+    #[test]
+    fn files_that_are_too_old_a_second_time_halve_the_writes() {
+        let mut catch_up = CatchUp::default();
+        let limits = [1, 2, 3].map(|period| {
+            let entries = 1000 * u64::from(period);
+            catch_up.tick(
+                PERIOD * period,
+                Some(Behind::InFiles),
+                Marks { last: entries, committed: entries, synced: 0 },
+            );
+            catch_up.note_outrun();
+            catch_up.commit_limit(PERIOD * (period + 1) - TICK)
+        });
+        assert_eq!(limits, [None, None, Some(3500)]);
     }
 }

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use ebb_protocol::control::{Holding, Order, Report};
-use ebb_protocol::copy::{CopyFailure, CopyReport, FilesWanted};
+use ebb_protocol::control::{HEARTBEAT_INTERVAL, Holding, Order, Report};
+use ebb_protocol::copy::{CopyFailure, FilesWanted};
 use ebb_protocol::map::MapUpdate;
 use ebb_protocol::operation::{Operation, Outcome};
 use ebb_protocol::store::Store;
@@ -29,6 +29,8 @@ pub struct Node<S, O: Operation> {
     unrouted: VecDeque<Request<O>>,
     requests: u64,
     ticked: Time,
+    /// `None` if the leader was last told that there are none.
+    copies_reported_at: Option<Time>,
     /// The leader's latest muster, until it is answered.
     muster: Option<u64>,
     sidelined: Option<Sidelined>,
@@ -67,6 +69,7 @@ impl<S: Store, O: Operation> Node<S, O> {
             unrouted: VecDeque::new(),
             requests: 0,
             ticked: now,
+            copies_reported_at: None,
             muster: None,
             sidelined: None,
         }
@@ -204,14 +207,24 @@ impl<S: Store, O: Operation> Node<S, O> {
         self.shards.touch(wanted.shard).consider_sending(&mut self.local, to, wanted, waited)
     }
 
-    /// For the next heartbeat.
-    pub fn copy_reports(&self) -> Vec<CopyReport> {
-        self.shards.all.values().filter_map(|shard| shard.copy_report(&self.local)).collect()
+    fn report_copies(&mut self) {
+        if self.copies_reported_at.is_some_and(|at| self.local.since(at) < HEARTBEAT_INTERVAL) {
+            return;
+        }
+        let reports: Vec<_> =
+            self.shards.all.values().filter_map(|shard| shard.copy_report(&self.local)).collect();
+        let had_any =
+            std::mem::replace(&mut self.copies_reported_at, reports.first().map(|_| self.local.now));
+        if !reports.is_empty() || had_any.is_some() {
+            self.local.outputs.push(Output::Report(Report::Copies(reports)));
+        }
     }
 
     /// An idle node needs no ticks.
     pub fn is_idle(&self) -> bool {
-        self.unrouted.is_empty() && self.shards.all.values().all(|shard| shard.is_idle())
+        self.unrouted.is_empty()
+            && self.copies_reported_at.is_none()
+            && self.shards.all.values().all(|shard| shard.is_idle())
     }
 
     /// Resends, reports and times out. Due every [`timing::TICK`].
@@ -224,6 +237,7 @@ impl<S: Store, O: Operation> Node<S, O> {
                 .drain(..)
                 .for_each(|request| local.reply(request.ticket, Outcome::ClusterDown(NO_MAP)));
         }
+        self.report_copies();
     }
 
     /// Ends a batch of calls. Also due whenever the store asks to be woken.

@@ -1,6 +1,7 @@
 //! The director's behaviour, against a seeded model of members. All times are simulated.
 
 mod congestion;
+mod copies;
 mod failover;
 mod moves;
 mod random;

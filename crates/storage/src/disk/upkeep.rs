@@ -105,6 +105,8 @@ impl DiskStore {
         let logged = self.clock - self.upkeep.clock_at_last_look;
         if std::mem::take(&mut self.upkeep.due) || logged >= self.limits.window_bytes / 512 {
             self.upkeep.clock_at_last_look = self.clock;
+            // So that a replica gains on its log, however quickly that grows.
+            self.continue_catching_up(CATCH_UP_SLICE_BYTES + 2 * logged as usize);
             self.look_at_replicas();
         }
     }
@@ -113,7 +115,6 @@ impl DiskStore {
         for bad in std::mem::take(&mut self.bad_tables) {
             self.give_up_table(&bad);
         }
-        self.continue_catching_up();
         let held_log_bytes = self.limits.held_log_bytes;
         let trimmed =
             self.replicas.iter_mut().filter_map(|(&shard, it)| it.trim(held_log_bytes).then_some(shard));
@@ -135,7 +136,7 @@ impl DiskStore {
         self.replicas.values().map(Replica::memory).sum()
     }
 
-    fn continue_catching_up(&mut self) {
+    fn continue_catching_up(&mut self, slice_bytes: usize) {
         // One that has filled its memtable waits for the flush, whose report brings us back here.
         let limit = self.limits.window_bytes / 3;
         let has_room = self.memory() < self.limits.window_bytes;
@@ -143,7 +144,7 @@ impl DiskStore {
             |replica: &Replica| replica.unflushed_cost < limit && (has_room || replica.unflushed_cost == 0);
         let behind = self.replicas.iter().find(|(_, replica)| replica.is_catching_up() && may_go_on(replica));
         if let Some((&shard, _)) = behind {
-            self.catch_up(shard, CATCH_UP_SLICE_BYTES);
+            self.catch_up(shard, slice_bytes);
             self.look_again_soon();
         }
     }
@@ -287,6 +288,10 @@ impl DiskStore {
             runs.iter().position(|run| run.id() == inputs[0]).expect("runs stay while they are merged");
         let inputs = first..first + inputs.len();
         match merged {
+            // It began before a copy did, which must find the same files if it is resumed.
+            Ok(_) if runs[inputs.clone()].iter().any(|run| run.held) => {
+                runs[inputs].iter_mut().for_each(|run| run.merging = false);
+            }
             Ok(run) => {
                 runs.splice(inputs, run);
                 self.log_manifest(subject.shard);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use ebb_director::SessionId;
 use ebb_protocol::admin::MemberSpec;
 use ebb_protocol::control::{Holding, Obstacle, ShardNews};
+use ebb_protocol::copy::{CopyFailure, CopyReport, CopyStage};
 use ebb_protocol::log::Position;
 use ebb_protocol::map::{Activation, Epoch, MapUpdate, Proposal, Replica, ShardRecord};
 use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId, Time};
@@ -50,6 +51,7 @@ pub struct Process {
     pub busy: BTreeSet<ShardId>,
     /// Bytes received of each unfinished copy, and from whom.
     pub incoming: BTreeMap<ShardId, (MemberId, u64)>,
+    pub received_at: BTreeMap<ShardId, Time>,
     pub copied_bytes: u64,
     pub pace: Option<u64>,
     pub sidelined: Option<ebb_protocol::waits::Sidelined>,
@@ -192,9 +194,7 @@ impl Cluster {
                 self.member(copy.to).data.insert(shard, Data { full: true, last });
                 self.process_mut(copy.to).incoming.remove(&shard);
                 news.push(ShardNews::Filled { member: copy.to, boot: self.process(copy.to).boot });
-            } else if !can_fetch {
-                self.process_mut(copy.to).incoming.remove(&shard);
-            } else if received.is_none() {
+            } else if can_fetch && received.is_none() {
                 self.process_mut(copy.to).incoming.insert(shard, (copy.from, 0));
             }
         }
@@ -219,8 +219,29 @@ impl Cluster {
         reports
     }
 
+    pub(super) fn copy_reports(&self, me: MemberId) -> Vec<CopyReport> {
+        let process = self.process(me);
+        let report = |(record, _): &(ShardRecord, Time)| {
+            let (shard, from) = (record.id, record.copies.iter().find(|copy| copy.to == me)?.from);
+            let received = process.incoming.get(&shard).filter(|(source, _)| *source == from);
+            Some(CopyReport {
+                shard,
+                from,
+                stage: if received.is_some() { CopyStage::Shipping } else { CopyStage::Waiting },
+                held_bytes: received.map_or(0, |(_, bytes)| *bytes),
+                total_bytes: self.sizes[usize::from(shard.0)],
+                idle: self.now - process.received_at.get(&shard).copied().unwrap_or_default(),
+                failure: (!self.reaches(me, from)).then(|| (CopyFailure::at_source("no answer"), 1)),
+            })
+        };
+        process.records.values().filter_map(report).collect()
+    }
+
     /// For each of the member's outgoing copies, if it is slow to send.
-    fn sent_in_a_step(&self, source: MemberId) -> Option<u64> {
+    fn sent_in_a_step(&self, source: MemberId, to: MemberId) -> Option<u64> {
+        if !self.reaches(to, source) {
+            return Some(0);
+        }
         let rate = self.members[&source].slow_to_send?;
         let processes = self.members.values().filter_map(|member| member.process.as_ref());
         let copies =
@@ -232,7 +253,7 @@ impl Cluster {
     pub(super) fn receive(&mut self, me: MemberId, bytes: u64) -> u64 {
         let sources = self.process(me).incoming.values().map(|(from, _)| *from);
         let limits: BTreeMap<_, _> =
-            sources.filter_map(|from| Some((from, self.sent_in_a_step(from)?))).collect();
+            sources.filter_map(|from| Some((from, self.sent_in_a_step(from, me)?))).collect();
         let (sizes, Some(process)) = (&self.sizes, &mut self.members.get_mut(&me).unwrap().process) else {
             return 0;
         };
@@ -241,6 +262,7 @@ impl Cluster {
             let share = limits.get(from).map_or(share, |limit| share.min(*limit));
             let taken = share.min(sizes[usize::from(shard.0)] - *received);
             *received += taken;
+            process.received_at.extend((taken > 0).then_some((*shard, self.now)));
             process.copied_bytes += taken;
         }
         process.copied_bytes - before

@@ -164,6 +164,7 @@ impl Cluster {
                 DiskSpace { id: id.0, size: disk_free_bytes, free: disk_free_bytes, ..DiskSpace::default() };
             let heartbeat = Heartbeat { sizes: Vec::new(), disk, copied_bytes, answered, waits };
             self.report(id, Report::Heartbeat(heartbeat));
+            self.report(id, Report::Copies(self.copy_reports(id)));
         }
     }
 

@@ -1,0 +1,154 @@
+//! What receivers say of their copies, and what follows when one gets no further.
+//!
+//! A copy that changes its source starts again, since replicas' files differ. So a source is waited for, the longer
+//! the more it has sent. Then each other source has a turn. A receiver is given up on when none of them does better,
+//! or when the fault is plainly its own, and its copies are placed elsewhere.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ebb_protocol::copy::{CopyReport, CopyStage, End};
+use ebb_protocol::map::CopyOrder;
+use ebb_protocol::{MemberId, ShardId, Time};
+
+use crate::situation::Situation;
+
+/// How long a source is waited for. It gets a second more for each `BYTES_WORTH_A_SECOND` that would be lost.
+const WAIT_FOR_SOURCE: Duration = Duration::from_secs(10);
+const BYTES_WORTH_A_SECOND: u64 = 256 << 20;
+/// A shard with one copy left waits only long enough to tell a loss from a restart.
+pub(crate) const WAIT_WITH_ONE_COPY: Duration = Duration::from_secs(2);
+/// A receiver that fails this often by its own fault, with no progress in between, is given up on.
+const OWN_FAILURES: u32 = 5;
+/// So is one that is idle for this long and names no fault.
+const STUCK_AFTER: Duration = Duration::from_secs(30);
+const BARRED_FOR: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct Transfers {
+    reports: BTreeMap<MemberId, Vec<CopyReport>>,
+    running: BTreeMap<(ShardId, MemberId), Running>,
+    /// Receivers that are given no copies: until when, and why.
+    barred: BTreeMap<MemberId, (Time, String)>,
+}
+
+struct Running {
+    from: MemberId,
+    since: Time,
+    failed_sources: BTreeSet<MemberId>,
+}
+
+impl Transfers {
+    pub fn note_reports(&mut self, receiver: MemberId, reports: Vec<CopyReport>) {
+        self.reports.remove(&receiver);
+        self.reports.extend((!reports.is_empty()).then_some((receiver, reports)));
+    }
+
+    /// A restart may have cured it.
+    pub fn note_restart(&mut self, member: MemberId) {
+        self.barred.remove(&member);
+    }
+
+    pub fn report(&self, shard: ShardId, order: CopyOrder) -> Option<&CopyReport> {
+        self.reports.get(&order.to)?.iter().find(|report| (report.shard, report.from) == (shard, order.from))
+    }
+
+    pub fn stage(&self, situation: Situation, order: CopyOrder) -> CopyStage {
+        if situation.known.filled.contains(&order.to) {
+            return CopyStage::Ready;
+        }
+        self.report(situation.record.id, order).map_or(CopyStage::Waiting, |report| report.stage)
+    }
+
+    pub fn bytes_left(&self, situation: Situation, order: CopyOrder) -> u64 {
+        let bytes = situation.known.bytes;
+        match self.report(situation.record.id, order) {
+            _ if self.stage(situation, order) >= CopyStage::CatchingUp => 0,
+            Some(report) if report.total_bytes > 0 => {
+                report.total_bytes.saturating_sub(report.held_bytes).min(bytes)
+            }
+            Some(report) => bytes.saturating_sub(report.held_bytes),
+            None => bytes,
+        }
+    }
+
+    pub fn has_failed(&self, shard: ShardId, order: CopyOrder) -> bool {
+        self.running.get(&(shard, order.to)).is_some_and(|it| it.failed_sources.contains(&order.from))
+    }
+
+    pub fn is_barred(&self, member: MemberId) -> bool {
+        self.barred.contains_key(&member)
+    }
+
+    /// Each with the cause.
+    pub fn barred(&self) -> impl Iterator<Item = (MemberId, &str)> {
+        self.barred.iter().map(|(member, (_, cause))| (*member, cause.as_str()))
+    }
+
+    /// Judges the copies that could be at work. Returns whether the receivers that are barred have changed.
+    pub fn review<'a>(
+        &mut self,
+        now: Time,
+        orders: impl Iterator<Item = (Situation<'a>, CopyOrder)>,
+    ) -> bool {
+        let mut has_changed = self.barred.extract_if(.., |_, (until, _)| now >= *until).count() > 0;
+        let mut earlier = std::mem::take(&mut self.running);
+        for (situation, order) in orders {
+            let key = (situation.record.id, order.to);
+            let fresh = Running { from: order.from, since: now, failed_sources: BTreeSet::new() };
+            let mut running = match earlier.remove(&key) {
+                Some(running) if running.from == order.from => running,
+                Some(Running { failed_sources, .. }) => Running { failed_sources, ..fresh },
+                None => fresh,
+            };
+            if let Some(cause) = running.judge(situation, self.report(key.0, order))
+                && !self.is_barred(order.to)
+            {
+                tracing::warn!(member = %order.to, shard = %key.0, cause, "a member can't take copies");
+                self.barred.insert(order.to, (now + BARRED_FOR, cause));
+                has_changed = true;
+                (running.since, running.failed_sources) = (now, BTreeSet::new());
+            }
+            self.running.insert(key, running);
+        }
+        has_changed
+    }
+}
+
+impl Running {
+    /// Notes a source that has failed. Returns why the receiver is to be given up on, if it is.
+    fn judge(&mut self, situation: Situation, report: Option<&CopyReport>) -> Option<String> {
+        let age = situation.now.saturating_sub(self.since);
+        let idle = report.map_or(age, |report| report.idle.min(age));
+        let is_source_away = !situation.sources().any(|source| source == self.from);
+        let failure = report.and_then(|report| report.failure.as_ref());
+        let held_bytes = report.map(|report| report.held_bytes);
+        let patience = match held_bytes {
+            _ if is_source_away && situation.live_copies() <= 1 => WAIT_WITH_ONE_COPY,
+            _ => WAIT_FOR_SOURCE + Duration::from_secs(held_bytes.unwrap_or(0) / BYTES_WORTH_A_SECOND),
+        };
+        let has_nothing_to_lose =
+            report.is_some_and(|it| it.stage == CopyStage::Waiting && it.held_bytes == 0);
+        match failure {
+            Some((failure, count)) if failure.end == End::Receiver => {
+                (*count >= OWN_FAILURES && idle >= WAIT_WITH_ONE_COPY).then(|| failure.cause.clone())
+            }
+            _ if is_source_away && (has_nothing_to_lose || idle >= patience) => {
+                self.failed_sources.insert(self.from);
+                (idle >= patience + STUCK_AFTER).then(|| "no source is left to try".into())
+            }
+            Some((failure, _)) if idle >= patience => {
+                self.failed_sources.insert(self.from);
+                let has_tried_all = situation.sources().all(|source| self.failed_sources.contains(&source));
+                has_tried_all.then(|| format!("no source gets through ({failure})"))
+            }
+            None if idle >= STUCK_AFTER && !is_source_away => {
+                Some(format!("nothing arrived for {STUCK_AFTER:?}"))
+            }
+            _ => {
+                self.failed_sources.remove(&self.from);
+                None
+            }
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Faults in the middle of one long copy.
+
+use ebb_protocol::MemberId;
+use ebb_protocol::admin::Policy;
+use ebb_protocol::map::CopyOrder;
+
+use crate::support::{Cluster, GIB, MIB, millis, seconds};
+
+/// One shard, a follower of which is leaving, with its copy a quarter done.
+fn in_mid_copy() -> (Cluster, CopyOrder) {
+    let mut cluster = Cluster::new(&[2; 5], 1, 4 * GIB);
+    let epoch = cluster.epochs().next().unwrap().clone();
+    let leaver = epoch.replicas.iter().map(|it| it.member).find(|it| *it != epoch.primary).unwrap();
+    cluster.exclude(&[leaver].into());
+    cluster.run_until(|cluster| cluster.totals.copied_bytes > GIB);
+    let order = cluster.map.records().next().unwrap().copies[0];
+    assert_eq!(order.from, leaver);
+    (cluster, order)
+}
+
+fn replicas(cluster: &Cluster) -> Vec<MemberId> {
+    cluster.epochs().next().unwrap().replicas.iter().map(|replica| replica.member).collect()
+}
+
+#[test]
+fn a_pause_or_restart_of_any_replica_costs_a_copy_nothing_and_keeps_its_receiver_off_the_writes_path() {
+    for (place, restarts) in (0..3).flat_map(|place| [(place, false), (place, true)]) {
+        let (mut cluster, order) = in_mid_copy();
+        let member = replicas(&cluster)[place];
+        if restarts {
+            cluster.kill(member);
+        } else {
+            cluster.disturb(member, |member| member.frozen = true);
+        }
+        cluster.run_for(seconds(4));
+        assert!(!replicas(&cluster).contains(&member) && !replicas(&cluster).contains(&order.to));
+        cluster.start(member);
+        cluster.disturb(member, |member| member.frozen = false);
+        let back_after = cluster.run_until(|cluster| cluster.is_whole());
+        assert!(back_after < seconds(3), "replica {place} was back after {back_after:?}");
+        cluster.settle();
+        assert_eq!(cluster.totals.copied_bytes, cluster.sizes[0], "replica {place}");
+    }
+}
+
+#[test]
+fn a_source_that_stays_away_is_replaced_and_is_not_called_drained_until_its_data_is_elsewhere() {
+    let (mut cluster, order) = in_mid_copy();
+    let is_drained = |cluster: &mut Cluster| {
+        cluster.observe().members.iter().any(|it| it.spec.id == order.from && it.drained)
+    };
+    cluster.kill(order.from);
+    cluster.run_for(seconds(20));
+    assert_ne!(cluster.map.records().next().unwrap().copies[0].from, order.from);
+    assert!(!is_drained(&mut cluster));
+    cluster.settle();
+    assert!(is_drained(&mut cluster) && replicas(&cluster).contains(&order.to));
+}
+
+#[test]
+fn bytes_left_fall_while_a_copy_runs_and_a_new_leader_knows_them() {
+    let (mut cluster, _) = in_mid_copy();
+    cluster.set_policy(Policy { drain_rate: Some(20 * MIB), ..Policy::default() });
+    for _ in 0..3 {
+        cluster.run_for(seconds(10));
+        cluster.change_leader();
+        cluster.run_for(millis(600));
+        let (shown, moved) = (cluster.observe().bytes_left, cluster.totals.copied_bytes);
+        assert!(shown.abs_diff(cluster.sizes[0] - moved) < 100 * MIB, "{shown} are left");
+    }
+}
