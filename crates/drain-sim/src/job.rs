@@ -1,0 +1,220 @@
+//! What is asked of the cluster, what goes wrong meanwhile, and what is measured.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::time::Duration;
+
+use clap::Parser;
+use ebb_protocol::admin::{Change, Policy};
+use ebb_protocol::{COPIES, MemberId, Time};
+use rand::Rng;
+
+use crate::world::{SENDING_COST, World};
+
+const MB: f64 = 1e6;
+const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+const PAUSE: Duration = Duration::from_millis(1600);
+const CALM: Duration = Duration::from_secs(10);
+/// The slowest and the quickest machine, in parts of the median, as a plain copy between cloud machines found them.
+const SPEEDS: std::ops::Range<f64> = 0.58..1.42;
+/// What one connection carries, in parts of the median machine's speed.
+pub(crate) const STREAM_SPEEDS: std::ops::Range<f64> = 0.25..0.75;
+
+#[derive(Clone, Copy, Debug, Parser)]
+pub struct Job {
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// Members before, each on a machine of its own, in 5 zones
+    #[arg(long, default_value_t = 90)]
+    pub from: u32,
+    /// Members after
+    #[arg(long, default_value_t = 54)]
+    pub to: u32,
+    /// On each member of the larger cluster
+    #[arg(long, default_value_t = 200.0)]
+    pub gigabytes: f64,
+    #[arg(long, default_value_t = 512)]
+    pub shards: u32,
+    /// What the median machine can receive, in MB/s
+    #[arg(long, default_value_t = 300.0)]
+    pub speed: f64,
+    /// Seconds between two pauses of a member. 0 is never
+    #[arg(long, default_value_t = 60)]
+    pub pause_every: u64,
+    /// Don't delete every pod half way
+    #[arg(long)]
+    pub no_deletion: bool,
+    /// Hold one source to this many MB/s
+    #[arg(long)]
+    pub slow_source: Option<f64>,
+    /// Hold one receiver to this many MB/s
+    #[arg(long)]
+    pub slow_receiver: Option<f64>,
+    /// The spec's `drainRate`, in MB/s
+    #[arg(long)]
+    pub drain_rate: Option<f64>,
+    /// Writes a second, in all. They only have to show latency
+    #[arg(long, default_value_t = 1000)]
+    pub writes: u32,
+    /// How many times as long a sync takes on a machine whose bandwidth is all in use
+    #[arg(long, default_value_t = 2.0)]
+    pub queueing: f64,
+    /// Print progress, and the leader's log
+    #[arg(short, long)]
+    pub verbose: bool,
+}
+
+impl Default for Job {
+    fn default() -> Self {
+        Self::parse_from([""])
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Outcome {
+    pub took: Duration,
+    /// If every receiver, or every machine, were busy from beginning to end.
+    pub shortest: Duration,
+    pub last_percent: Duration,
+    pub moved_bytes: u64,
+    /// What the leavers held, or what the newcomers came to hold.
+    pub least_bytes: u64,
+    /// Summed over the shards.
+    pub short_of_copies: Duration,
+    pub p99_before: Duration,
+    pub p99_during: Duration,
+    /// The most that a member holds in the end, in parts of the mean.
+    pub imbalance: f64,
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let took = self.took.as_secs_f64();
+        write!(
+            f,
+            "{took:.1} s ({:.2} of the shortest), {:.0} GB ({:.3} of the least), last 1% {:.1}% of the time, \
+             p99 {:.1?} to {:.1?}, {:.0} shard-seconds short, fullest {:.2}",
+            took / self.shortest.as_secs_f64(),
+            self.moved_bytes as f64 / 1e9,
+            self.moved_bytes as f64 / self.least_bytes as f64,
+            100.0 * self.last_percent.as_secs_f64() / took,
+            self.p99_before,
+            self.p99_during,
+            self.short_of_copies.as_secs_f64(),
+            self.imbalance,
+        )
+    }
+}
+
+impl Job {
+    pub fn run(self) -> Outcome {
+        let mut world = self.create();
+        world.run_for(CALM);
+        let p99_before = world.take_p99();
+        let (began, moved_before) = (world.now, world.moved_bytes);
+        let (sources, receivers) = self.request(&mut world);
+        let held_by_sources = world.bytes_on(&sources);
+        let mut outcome = Outcome { p99_before, ..Outcome::default() };
+        let share = f64::from(self.from.abs_diff(self.to)) / f64::from(self.from.max(self.to));
+        let half = moved_before + (self.total_bytes() * share / 2.0) as u64;
+        let progress = self.watch(&mut world, half, &mut outcome);
+
+        outcome.took = world.now - began;
+        outcome.moved_bytes = world.moved_bytes - moved_before;
+        outcome.least_bytes = if self.to < self.from { held_by_sources } else { world.bytes_on(&receivers) };
+        let nearly_all = world.moved_bytes - outcome.moved_bytes / 100;
+        outcome.last_percent =
+            world.now - progress.iter().find(|(_, moved)| *moved >= nearly_all).expect("it ended").0;
+        outcome.p99_during = world.take_p99();
+        let speed =
+            |members: &BTreeSet<MemberId>| members.iter().map(|id| world.machine(*id).speed).sum::<f64>();
+        let rate = speed(&receivers).min((speed(&receivers) + speed(&sources)) / (1.0 + SENDING_COST));
+        outcome.shortest = Duration::from_secs_f64(outcome.least_bytes as f64 / rate);
+        let fullest = (1..=self.to).map(|id| world.bytes_on(&[MemberId(id)].into())).max().unwrap_or(0);
+        outcome.imbalance = fullest as f64 * f64::from(self.to) / self.total_bytes();
+        outcome
+    }
+
+    fn total_bytes(&self) -> f64 {
+        self.gigabytes * 1e9 * f64::from(self.from.max(self.to))
+    }
+
+    fn create(self) -> World {
+        let mut world = World::new(self);
+        self.add_members(&mut world, 1..=self.from);
+        world.change(Change::CreateShards { count: self.shards });
+        while !world.is_at_rest() {
+            world.run_for(LOOK_INTERVAL);
+        }
+        world.pad_shards(self.total_bytes() / (COPIES as f64 * f64::from(self.shards)));
+        world.start_clients();
+        world
+    }
+
+    fn add_members(&self, world: &mut World, ids: std::ops::RangeInclusive<u32>) {
+        let speeds = ids.map(|id| (MemberId(id), self.speed * MB * world.random.random_range(SPEEDS)));
+        let speeds: Vec<_> = speeds.collect();
+        world.add_machines(&speeds);
+    }
+
+    /// Returns the members that are to give, and those that are to take.
+    fn request(&self, world: &mut World) -> (BTreeSet<MemberId>, BTreeSet<MemberId>) {
+        let ids = |range: std::ops::RangeInclusive<u32>| range.map(MemberId).collect::<BTreeSet<_>>();
+        let drain_rate = self.drain_rate.map(|rate| (rate * MB) as u64);
+        let (sources, receivers) = if self.to < self.from {
+            let (leavers, if_version) = (ids(self.to + 1..=self.from), world.observe().exclusion_version);
+            world.change(Change::SetPolicy(Policy { drain_rate, ..Policy::default() }));
+            world.change(Change::Exclude { if_version, members: leavers.clone() });
+            (leavers, ids(1..=self.to))
+        } else {
+            let newcomers = ids(self.from + 1..=self.to);
+            world.change(Change::SetPolicy(Policy {
+                drain_rate,
+                awaited: newcomers.clone(),
+                ..Policy::default()
+            }));
+            self.add_members(world, self.from + 1..=self.to);
+            (ids(1..=self.from), newcomers)
+        };
+        let last = |members: &BTreeSet<MemberId>| *members.last().expect("the size changes");
+        world.machine_mut(last(&sources)).most_sent =
+            self.slow_source.map_or(f64::INFINITY, |rate| rate * MB);
+        world.machine_mut(last(&receivers)).most_received =
+            self.slow_receiver.map_or(f64::INFINITY, |rate| rate * MB);
+        (sources, receivers)
+    }
+
+    /// Injects the faults until nothing is left to move. Returns the bytes moved by each moment.
+    fn watch(&self, world: &mut World, half: u64, outcome: &mut Outcome) -> Vec<(Time, u64)> {
+        let (began, gap) = (world.now, Duration::from_secs(self.pause_every));
+        let (mut progress, mut is_deleted) = (Vec::new(), self.no_deletion);
+        let mut next_pause = began + gap.mul_f64(world.random.random());
+        let longest = Duration::from_secs_f64(
+            60.0 + self.gigabytes * 1e3 / self.drain_rate.unwrap_or(10.0).min(10.0) * 2.0,
+        );
+        loop {
+            world.run_for(LOOK_INTERVAL);
+            progress.push((world.now, world.moved_bytes));
+            outcome.short_of_copies += LOOK_INTERVAL * world.shards_short_of_copies() as u32;
+            if world.is_at_rest() {
+                return progress;
+            }
+            assert!(world.now < began + longest, "the drain doesn't end: {:?}", world.observe().blocked);
+            if !gap.is_zero() && world.now >= next_pause {
+                next_pause += gap;
+                let member = MemberId(world.random.random_range(1..=self.from.max(self.to)));
+                world.pause(member, PAUSE);
+            }
+            if !is_deleted && world.moved_bytes >= half {
+                is_deleted = true;
+                world.delete_every_pod();
+            }
+            if self.verbose && progress.len() % (self.gigabytes as usize / 4).max(4) == 0 {
+                let seen = world.observe();
+                let (left, rate) = (seen.bytes_left as f64 / 1e9, seen.copy_bytes_per_second as f64 / MB);
+                let (seconds, streams) = ((world.now - began).as_secs_f64(), world.streams());
+                println!("{seconds:7.1} s: {left:7.1} GB left, {rate:6.0} MB/s in {streams} streams");
+            }
+        }
+    }
+}
