@@ -6,8 +6,9 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
-use ebb_check::{Client, Value::Error};
+use ebb_check::Client;
 use rustix::process::Signal;
 use support::{BINARY, Ebb, Outcome, Tool, eventually, number, signal, text};
 
@@ -39,12 +40,15 @@ fn signal_members(ebb: &Ebb, which: Signal) {
 fn no_view_says_that_all_is_well_while_writes_are_refused() {
     let ebb = Ebb::up_with("a=1,b=1,c=1");
     ebb.create("db", "members: 3, coordinators: 3, shards: 1, volumeSize: 1MiB");
-    let (mut client, value, mut key) =
-        (Client::connect(&ebb.endpoint("db")).unwrap(), "v".repeat(32 << 10), 0);
+    let (mut client, value, mut key) = (
+        Client::connect(&ebb.endpoint("db")).unwrap().with_patience(Duration::from_secs(2)),
+        "v".repeat(32 << 10),
+        0,
+    );
     eventually("a refusal", || {
         key += 1;
         let reply = client.call(&["SET", &key.to_string(), &value]);
-        (matches!(&reply, Ok(Error(error)) if error.starts_with("OOM")) || reply.is_err()).then_some(())
+        format!("{reply:?}").contains("OOM").then_some(())
     });
 
     let status = &ebb.list("status")[0];
@@ -170,4 +174,12 @@ fn root_is_told_that_a_running_home_is_another_users() {
     }
     as_owner("down");
     assert_eq!(ebb.processes(), [0; 0]);
+}
+
+#[test]
+fn a_dry_run_of_forget_does_not_say_that_it_forgot() {
+    let ebb = Ebb::up_with("a=1,b=1");
+    ebb.ok("chaos down b-1");
+    let said = ebb.ok("forget b-1 --dry-run");
+    assert!(said.contains("would forget b-1") && !said.contains("forgot"), "{said}");
 }

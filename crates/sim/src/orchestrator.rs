@@ -91,6 +91,7 @@ impl World {
         let now = self.orchestrator.now(&self.env);
         let entries = self.orchestrator.core.as_mut().map(|core| core.tick(now));
         self.commit(entries.unwrap_or_default());
+        self.check_status();
     }
 
     fn commit(&mut self, entries: Vec<Entry>) {

@@ -14,7 +14,9 @@ pub enum Promise {
     Linearizable,
     ZoneSpread,
     Convergence,
-    /// Not one of the five: an assertion failed, or coordinators disagreed.
+    /// Not one of the five: `status` went on saying what was not so.
+    TrueReports,
+    /// Nor this: an assertion failed, or coordinators disagreed.
     Invariant,
 }
 

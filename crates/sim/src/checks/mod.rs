@@ -2,6 +2,7 @@
 
 mod history;
 mod logs;
+mod reports;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +28,7 @@ use crate::world::World;
 pub struct Checks {
     pub history: History,
     pub logs: Logs,
+    reports: reports::Reports,
     /// As of the last entry that any coordinator has applied.
     pub records: Vec<ShardRecord>,
     pub voters: BTreeSet<MemberId>,
@@ -56,6 +58,7 @@ impl Checks {
         Checks {
             history,
             logs,
+            reports: Default::default(),
             records,
             voters,
             membership: Membership::default(),
