@@ -48,7 +48,7 @@ impl World {
         let suggests_recovery = status.waiting_on.iter().any(|wait| wait.contains("ebb recover"))
             || status.blockers.iter().flat_map(|blocker| &blocker.help).any(|help| help.contains("recover"));
         let claims = [
-            ("it has converged", status.converged, self.check_converged(&snapshot).is_ok() && is_sound),
+            ("it has converged", status.converged, is_sound && self.runs_the_spec(&snapshot)),
             ("the data is safe", status.safety == Safety::Safe, is_sound),
             ("more shards take writes than do", true, status.shards.writable as usize <= writable),
             (
@@ -75,6 +75,14 @@ impl World {
         let hindsight = Hindsight { leaderless: &leaderless, ..Hindsight::default() };
         let seen = self.story.fresh_observation(self.env.now);
         ebb_plan::status_with(snapshot, seen, hindsight, self.orchestrator.now(&self.env).wall)
+    }
+
+    fn runs_the_spec(&self, snapshot: &Snapshot) -> bool {
+        let spec = &snapshot.cluster.spec;
+        let config = |id| Some(self.members.get(id)?.awake()?.config);
+        snapshot.volumes.len() == spec.members as usize
+            && snapshot.volumes.keys().all(|id| config(id) == Some(spec.config.into()))
+            && self.checks.voters.len() == spec.coordinators as usize
     }
 
     fn is_led(&self) -> bool {
