@@ -41,6 +41,7 @@ pub fn apply(
         }
         None => zones::even(spec.members, usable_zones(&world), &keepers_by_zone(&world)),
     };
+    let zones = (zones, None);
     admit(&world, spec.clone(), zones, world.cluster.requests.replace.clone(), Wording::SpecKeys)
 }
 
@@ -63,7 +64,12 @@ pub fn scale(
     if spec.zones.is_none() && (world.cluster.spec.zones.is_some() || !is_default) {
         spec.zones = Some(zones.clone());
     }
-    admit(&world, spec, zones, world.cluster.requests.replace.clone(), Wording::ScaleCommand)
+    let is_rounded = scale.zones.is_none() && spec.zones.is_some() && zones != world.cluster.layout.zones;
+    let zones = (zones, is_rounded.then(|| proportions(&world)));
+    let replace = world.cluster.requests.replace.clone();
+    let mut admission = admit(&world, spec, zones, replace, Wording::ScaleCommand)?;
+    admission.layout.scaled_from.take_if(|_| scale.zones.is_some());
+    Ok(admission)
 }
 
 pub fn replace(
@@ -75,15 +81,20 @@ pub fn replace(
     let world = World::new(snapshot, seen, now);
     let cluster = world.cluster;
     let replace = members | &cluster.requests.replace;
-    admit(&world, cluster.spec.clone(), cluster.layout.zones.clone(), replace, Wording::ScaleCommand)
+    admit(&world, cluster.spec.clone(), (cluster.layout.zones.clone(), None), replace, Wording::ScaleCommand)
 }
 
 /// `None` if no operation is running.
 pub fn cancel(snapshot: &Snapshot, seen: Option<&Observation>, now: Timestamp) -> Result<Option<Admission>> {
     let world = World::new(snapshot, seen, now);
     let Some(origin) = world.cluster.requests.origin.clone() else { return Ok(None) };
-    let mut admission =
-        admit(&world, origin.spec, origin.layout.zones, BTreeSet::new(), Wording::ScaleCommand)?;
+    let mut admission = admit(
+        &world,
+        origin.spec,
+        (origin.layout.zones, origin.layout.scaled_from),
+        BTreeSet::new(),
+        Wording::ScaleCommand,
+    )?;
     let retiring = world.members().filter_map(|member| member.host).filter(|host| host.retiring);
     let retiring: BTreeSet<&str> = retiring.map(|host| host.metadata.name.as_str()).collect();
     if !retiring.is_empty() {
@@ -121,17 +132,22 @@ pub fn check_hosts(
     }
 }
 
-/// The present proportions, evened out as far as the coordinators and the data need.
+/// Going by what a person last gave keeps one size's rounding from passing for a wish at the next.
+fn proportions(world: &World) -> ZoneCounts {
+    let (layout, usable) = (&world.cluster.layout, usable_zones(world));
+    let mut given = layout.scaled_from.clone().unwrap_or_else(|| layout.zones.clone());
+    given.retain(|zone, _| layout.zones.contains_key(zone) || usable.contains(zone.as_str()));
+    given
+}
+
+/// The cluster's proportions, evened out as far as the coordinators and the data need.
 fn scaled_zones(world: &World, spec: &ClusterSpec) -> ZoneCounts {
     let cluster = world.cluster;
     let (present, members) = (&cluster.layout.zones, cluster.spec.members);
-    let origin = cluster.requests.origin.as_ref().map(|origin| &origin.layout.zones);
-    // Scaling from where the operation began keeps rounding errors from adding up.
-    let base =
-        origin.filter(|origin| zones::proportional(members, origin, present) == *present).unwrap_or(present);
     let keepers = keepers_by_zone(world);
     let wished = match cluster.spec.zones {
-        Some(_) => zones::proportional(spec.members, base, &keepers),
+        Some(_) if spec.members == members => present.clone(),
+        Some(_) => zones::proportional(spec.members, &proportions(world), &keepers),
         None if present.len() == members as usize => zones::even(spec.members, usable_zones(world), &keepers),
         None => zones::even(spec.members, present.keys().map(String::as_str), &keepers),
     };
@@ -141,10 +157,11 @@ fn scaled_zones(world: &World, spec: &ClusterSpec) -> ZoneCounts {
     std::iter::successors(Some(wished.clone()), zones::flatten).find(works).unwrap_or(wished)
 }
 
+/// `zones` comes with the sizes that it was rounded from, if it was.
 fn admit(
     world: &World,
     spec: ClusterSpec,
-    zones: ZoneCounts,
+    (zones, scaled_from): (ZoneCounts, Option<ZoneCounts>),
     replace: BTreeSet<MemberId>,
     wording: Wording,
 ) -> Result<Admission> {
@@ -162,7 +179,10 @@ fn admit(
     if !target.moves_nothing(world) {
         after.cluster.requests.claims.clear();
     }
-    let layout = Layout { zones: target.zones, shards };
+    let present = &world.cluster.layout;
+    let scaled_from =
+        scaled_from.or_else(|| present.scaled_from.clone().filter(|_| target.zones == present.zones));
+    let layout = Layout { zones: target.zones, shards, scaled_from };
     (after.cluster.spec, after.cluster.layout) = (spec.clone(), layout.clone());
     after.cluster.requests.replace.clone_from(&replace);
     after.cluster.requests.adopted = false;

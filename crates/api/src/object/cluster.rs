@@ -56,6 +56,9 @@ pub struct Layout {
     /// Members wanted in each zone.
     pub zones: BTreeMap<String, u32>,
     pub shards: u32,
+    /// The zones' sizes as a person last gave them, if `zones` has been rounded from them since.
+    #[serde(default, rename = "scaledFrom", skip_serializing_if = "Option::is_none")]
+    pub scaled_from: Option<BTreeMap<String, u32>>,
 }
 
 /// A spec as it was at one generation.

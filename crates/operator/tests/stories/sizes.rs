@@ -257,3 +257,16 @@ fn a_shrink_rounds_down_the_zone_of_a_retiring_host() {
         assert_eq!(model.reached(Stage::Destroyed), retiring);
     }
 }
+
+#[test]
+fn the_rounding_of_one_size_is_not_carried_to_the_next() {
+    for (zones, smaller) in [("a: 3, b: 3, c: 3, d: 3, e: 3", 9), ("a: 7, b: 3, c: 2, d: 2, e: 1", 6)] {
+        let mut model = Model::cluster(&format!("members: 15, zones: {{{zones}}}"));
+        let given = model.snapshot().cluster.layout.zones;
+        for members in [smaller, 11, 15] {
+            model.ask(scale(members));
+            model.converge();
+        }
+        assert_eq!(model.snapshot().cluster.layout.zones, given);
+    }
+}

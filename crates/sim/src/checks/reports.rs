@@ -11,7 +11,7 @@ use ebb_protocol::map::ShardRecord;
 use ebb_protocol::store::Store;
 use ebb_protocol::{COPIES, MemberId, Time};
 
-use crate::environment::{Site, Zone};
+use crate::environment::{HostId, Site, Zone};
 use crate::verdict::require;
 use crate::world::World;
 
@@ -80,7 +80,12 @@ impl World {
     fn runs_the_spec(&self, snapshot: &Snapshot) -> bool {
         let spec = &snapshot.cluster.spec;
         let config = |id| Some(self.members.get(id)?.awake()?.config);
+        let is_away = |host: HostId| snapshot.hosts.get(&host.to_string()).is_none_or(|host| !host.ready);
         snapshot.volumes.len() == spec.members as usize
+            && self
+                .members
+                .iter()
+                .all(|(id, member)| snapshot.volumes.contains_key(id) || is_away(member.host))
             && snapshot.volumes.keys().all(|id| config(id) == Some(spec.config.into()))
             && self.checks.voters.len() == spec.coordinators as usize
     }
