@@ -69,8 +69,9 @@ impl Rooms {
 /// hash tag doesn't stop them.
 fn refused_by_volume(sizes: &[(ShardId, u64)], volume_size: u64) -> impl Iterator<Item = (ShardId, Room)> {
     let (total, others) = (sizes.iter().map(|(_, bytes)| bytes).sum::<u64>(), sizes.len().max(2) as u64 - 1);
-    let is_outsized =
-        move |bytes: u64| bytes > volume_size / 4 && bytes > (total - bytes) / others * OUTSIZED_RATIO;
+    let is_outsized = move |bytes: u64| {
+        sizes.len() > 1 && bytes > volume_size / 4 && bytes > (total - bytes) / others * OUTSIZED_RATIO
+    };
     let outsized: u64 = sizes.iter().map(|(_, bytes)| *bytes).filter(|bytes| is_outsized(*bytes)).sum();
     let is_full = move |bytes| bytes >= Limit::Write.of(volume_size);
     sizes.iter().filter_map(move |&(shard, bytes)| {
@@ -215,6 +216,10 @@ mod tests {
     #[test]
     fn a_full_volume_refuses_an_outsized_shard_first_and_even_shards_together() {
         assert_eq!([refused(&[333; 3]), refused(&[334; 3]), refused(&[1000])], [0, 3, 1]);
+        assert_eq!(
+            Vec::from_iter(refused_by_volume(&[(ShardId(0), 1000)], 1000)),
+            [(ShardId(0), Room::None)]
+        );
         let with_tag = |tag, each| refused(&[&[tag][..], &[each; 20]].concat());
         assert_eq!(
             [with_tag(700, 10), with_tag(800, 10), with_tag(5000, 10), with_tag(800, 30)],

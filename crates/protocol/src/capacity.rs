@@ -140,9 +140,9 @@ impl DiskSpace {
         self.free = self.free.saturating_add_signed(-bytes);
     }
 
-    /// The room for a copy of a shard of this size. A third copy is worth more than room to merge it.
+    /// The room for a copy of a shard of this size.
     pub fn room_for_copy(&self, shard_bytes: u64, purpose: Purpose) -> u64 {
-        self.with_shard(if purpose == Purpose::Move { shard_bytes } else { 0 }).room(purpose.limit())
+        self.with_shard(shard_bytes).room(purpose.limit())
     }
 }
 
@@ -193,7 +193,12 @@ impl Account {
 
     pub fn usage(&self) -> Usage {
         let held = self.held.values().map(|&data| Usage { data, reserved: 0, largest_shard: data });
-        held.chain(self.reserved.values().map(|&(_, reserved)| Usage { reserved, ..Usage::default() })).sum()
+        held.chain(self.reserved.values().map(|&(_, reserved)| Usage {
+            data: 0,
+            reserved,
+            largest_shard: reserved,
+        }))
+        .sum()
     }
 
     /// `publish` shows this member's usage to the others on its disk, and then measures the disk. In that order, two

@@ -68,7 +68,7 @@ pub struct ClusterSpec {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schemars(range(min = 1, max = MOST_SHARDS))]
     pub shards: Option<u32>,
-    /// A member's capacity.
+    /// The most that a member may hold, whatever its disk has.
     #[serde(default = "default_volume_size", deserialize_with = "units::volume_size")]
     pub volume_size: Size,
     /// `auto`, or a cap on what each member copies in a second.
@@ -103,7 +103,7 @@ fn default_coordinators() -> u32 {
 }
 
 fn default_volume_size() -> Size {
-    Size(256 << 30)
+    Size(1 << 40)
 }
 
 fn default_replace_after() -> Period {

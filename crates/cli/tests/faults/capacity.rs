@@ -1,8 +1,10 @@
 //! A cluster that has reached its `volumeSize`.
 
-use ebb_check::{Client, Connection, Value};
+use std::time::Duration;
 
-use crate::support::{Ebb, PATIENCE, eventually, log_in_at, text};
+use ebb_check::{CallError, Client, Connection, Value};
+
+use crate::support::{Ebb, PATIENCE, eventually, log_in_at, number, text};
 
 const SPEC: &str = "members: 3, coordinators: 3, shards: 1";
 static VALUE: [u8; 32 << 10] = [b'v'; 32 << 10];
@@ -68,4 +70,39 @@ fn a_transaction_is_refused_whole_unless_it_only_reads_and_deletes() {
     assert!(is_refusal(&transaction(["DEL", "0"], ["INCR", "{0}count"])));
     let replies = transaction(["EXISTS", "{0}count"], ["DEL", "0"]);
     assert_eq!(replies, Value::Array(vec![Value::Integer(0), Value::Integer(1)]));
+}
+
+/// Writes under one hash tag until `count` values are in, or one is refused. Returns whether one was.
+fn fill_tag(client: &mut Client, count: usize) -> bool {
+    (0..count).any(|key| match client.call(&[b"SET", format!("{{tag}}{key}").as_bytes(), &VALUE]) {
+        Err(CallError::Refused(error)) if error.contains("OOM") => true,
+        reply => reply.map(|_| false).unwrap(),
+    })
+}
+
+#[test]
+fn one_full_hash_tag_refuses_no_other_key() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1");
+    ebb.create("db", "members: 3, coordinators: 3, shards: 8, volumeSize: 8MiB");
+    let mut client = Client::connect(&ebb.endpoint("db")).unwrap().with_patience(Duration::from_secs(3));
+    assert!(fill_tag(&mut client, 100_000));
+    // An eighth of these are in the tag's own shard.
+    for key in 0..200 {
+        assert_eq!(client.call(&["SET", &format!("other{key}"), "v"]), Ok(Value::Status("OK".into())));
+    }
+    assert!(fill_tag(&mut client, 1));
+}
+
+#[test]
+fn a_shard_of_over_half_the_volume_is_rebuilt_on_its_emptied_member() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1");
+    ebb.create("db", &format!("{SPEC}, volumeSize: 8MiB"));
+    let mut client = Client::connect(&ebb.endpoint("db")).unwrap().with_patience(PATIENCE);
+    assert!(!fill_tag(&mut client, (6 << 20) / VALUE.len()));
+    eventually("its size to be known", || {
+        (number(&ebb.status("db")["members"][2]["bytes"]) > 5 << 20).then_some(())
+    });
+    ebb.ok("chaos wipe db-3");
+    eventually("a copy", || (number(&ebb.status("db")["drain"]["bytesMoved"]) > 5 << 20).then_some(()));
+    ebb.wait("db");
 }

@@ -20,11 +20,11 @@ fn wants_ext4() -> bool {
 }
 
 #[track_caller]
-fn run(command: &mut Command) {
+pub fn run(command: &mut Command) {
     assert!(command.status().unwrap().success(), "{command:?}");
 }
 
-fn in_namespace(test: impl FnOnce()) {
+pub fn in_namespace(test: impl FnOnce()) {
     if std::env::var_os(IN_NAMESPACE).is_some() {
         return test();
     }
@@ -37,10 +37,10 @@ fn in_namespace(test: impl FnOnce()) {
     run(again.env(IN_NAMESPACE, "1").env("TMPDIR", homes.path()));
 }
 
-struct Disk(PathBuf);
+pub struct Disk(PathBuf);
 
 impl Disk {
-    fn mount(ebb: &Ebb, folder: &str, mebibytes: u64) -> Disk {
+    pub fn mount(ebb: &Ebb, folder: &str, mebibytes: u64) -> Disk {
         let path = ebb.home().join(folder);
         fs::create_dir_all(&path).unwrap();
         if wants_ext4() {
@@ -80,7 +80,7 @@ fn three_small_disks() -> (Ebb, [Disk; 3]) {
     (ebb, disks)
 }
 
-fn await_status(ebb: &Ebb, part: &str) {
+pub fn await_status(ebb: &Ebb, part: &str) {
     eventually(&format!("status to say {part:?}"), || ebb.ok("status db").contains(part).then_some(()));
 }
 

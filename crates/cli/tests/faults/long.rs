@@ -1,6 +1,7 @@
 //! The fault scenarios that `scripts/test` leaves out. Run them with `scripts/test --test long_faults`.
 
 mod full_disks;
+mod real_disks;
 #[path = "../support/mod.rs"]
 mod support;
 mod trial;

@@ -1,7 +1,7 @@
 //! Measures the file system that holds the host's volumes, and finds out whether it still takes writes.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use ebb_api::HEARTBEAT;
 use ebb_protocol::capacity::DiskReport;
 use ebb_storage::SpaceMeter;
 use rustix::fs::{StatVfsMountFlags, statvfs};
+use rustix::io::Errno;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Agent;
@@ -49,9 +50,10 @@ pub(super) async fn watch(agent: Arc<Agent>) {
 
 fn look(agent: &Agent, with_trial: bool) -> Result<DiskReport> {
     let volumes = agent.dir.volumes();
-    let is_full =
-        |error: &io::Error| matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
-    let fault = takes_writes(&volumes, with_trial).err().filter(|it| !is_full(it)).map(|it| it.to_string());
+    // A full disk still works, and the rest are the agent's own troubles.
+    let harmless = [Errno::NOSPC, Errno::DQUOT, Errno::MFILE, Errno::NFILE, Errno::NOMEM];
+    let is_fault = |error: &io::Error| Errno::from_io_error(error).is_none_or(|it| !harmless.contains(&it));
+    let fault = takes_writes(&volumes, with_trial).err().filter(is_fault).map(|error| error.to_string());
     let measured = SpaceMeter::new(&volumes, &agent.ports.memory.of_host(&agent.dir.0)?).measure();
     let (space, members) = if fault.is_some() { measured.unwrap_or_default() } else { measured? };
     let held = members.into_iter().map(|((cluster, member), usage)| (cluster, member, usage.data)).collect();
@@ -60,7 +62,7 @@ fn look(agent: &Agent, with_trial: bool) -> Result<DiskReport> {
 
 fn takes_writes(folder: &Path, with_trial: bool) -> io::Result<()> {
     if statvfs(folder)?.f_flag.contains(StatVfsMountFlags::RDONLY) {
-        return Err(rustix::io::Errno::ROFS.into());
+        return Err(Errno::ROFS.into());
     }
     if with_trial {
         let path = folder.join(".trial");

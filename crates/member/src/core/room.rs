@@ -8,6 +8,7 @@ use ebb_protocol::control::Room;
 /// In an outsized shard, each slot may still add one part in this many of the volume. The hash tag that filled the
 /// shard uses that up at once, and the shard's other keys hardly ever do.
 const SLOT_ALLOWANCE_PARTS: u64 = 1024;
+const LEAST_SLOT_ALLOWANCE: u64 = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct Rooms {
@@ -29,7 +30,9 @@ impl Rooms {
             Some(Room::None) => true,
             Some(Room::Outsized) => {
                 let added = self.added.entry((shard, slot)).or_default();
-                let is_used_up = *added >= self.volume_size.unwrap_or(0) / SLOT_ALLOWANCE_PARTS;
+                let allowance =
+                    (self.volume_size.unwrap_or(0) / SLOT_ALLOWANCE_PARTS).max(LEAST_SLOT_ALLOWANCE);
+                let is_used_up = *added + bytes as u64 > allowance;
                 *added += if is_used_up { 0 } else { bytes as u64 };
                 is_used_up
             }

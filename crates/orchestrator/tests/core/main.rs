@@ -1,6 +1,7 @@
 //! The orchestrator's core, driven by hand as agents, an operator and people would.
 
 mod admission;
+mod capacity;
 mod hosts;
 mod ledger;
 mod lost_store;

@@ -1,0 +1,174 @@
+//! Several clusters on shared disks.
+
+use ebb_protocol::admin::{MemberSpec, MemberView, Observation, ShardCounts, Standing};
+use ebb_protocol::capacity::{DiskReport, DiskSpace, LOG_RESERVE_BYTES, Usage};
+
+use super::*;
+
+const GIB: u64 = 1 << 30;
+
+struct Fleet {
+    story: Story,
+    /// Each host's capacity in GiB.
+    disks: BTreeMap<String, u64>,
+}
+
+impl Fleet {
+    /// Zones a, b and c, each with hosts of these capacities.
+    fn new(capacities: &[u64]) -> Fleet {
+        let mut fleet = Fleet { story: Story::empty(), disks: BTreeMap::new() };
+        (1..).zip(capacities).for_each(|(number, &capacity)| fleet.add_hosts(number, capacity));
+        fleet.story.take_lease();
+        fleet
+    }
+
+    fn add_hosts(&mut self, number: u32, capacity: u64) {
+        for zone in ["a", "b", "c"] {
+            self.story.send(Request::Join(Join::new(&format!("{zone}-{number}"), zone))).unwrap();
+            self.disks.insert(format!("{zone}-{number}"), capacity);
+        }
+        self.report(None);
+    }
+
+    /// A settled cluster with a member on the first `hosts` hosts of each zone.
+    fn add_cluster(&mut self, name: &str, hosts: u32, gibibytes_each: u64) {
+        self.story.apply(name, ClusterSpec { coordinators: 3, ..ClusterSpec::new(3 * hosts) }).unwrap();
+        let places =
+            ["a", "b", "c"].into_iter().flat_map(|zone| (1..=hosts).map(move |number| (zone, number)));
+        let view = |(id, (zone, number)): (u32, (&str, u32))| MemberView {
+            spec: MemberSpec {
+                id: MemberId(id),
+                zone: zone.into(),
+                host: format!("{zone}-{number}"),
+                capacity_bytes: 0,
+            },
+            standing: Standing::Active,
+            address: None,
+            up: true,
+            steady_millis: 60_000,
+            config: None,
+            bytes: gibibytes_each * GIB,
+            largest_shard: 0,
+            disk: None,
+            replicas: 1,
+            primaries: 0,
+            drained: false,
+        };
+        let members = Vec::from_iter((1..).zip(places).map(view));
+        let volumes =
+            members.iter().map(|it| Write::CreateVolume { member: it.spec.id, host: it.spec.host.clone() });
+        let cluster = &self.story.objects().clusters[name];
+        let batch = Batch {
+            lease: self.story.lease,
+            cluster: name.into(),
+            cluster_id: cluster.id,
+            if_version: Some(cluster.metadata.resource_version),
+            writes: volumes.chain([Write::Finish]).collect(),
+        };
+        self.story.send(Request::Operate(batch)).unwrap();
+        let shards = ShardCounts { total: 64, writable: 64, fully_replicated: 64, by_copies: [0, 0, 0, 64] };
+        let last_member = MemberId(3 * hosts);
+        self.story
+            .observed
+            .insert(name.into(), Observation { members, shards, last_member, ..Default::default() });
+        self.report(None);
+    }
+
+    fn report(&mut self, failed: Option<&str>) {
+        for (id, (host, capacity)) in (0..).zip(self.disks.clone()) {
+            let mut held = Vec::new();
+            for (name, seen) in &self.story.observed {
+                let (cluster, here) = (self.story.objects().clusters[name].id, seen.members.iter());
+                held.extend(here.filter(|it| it.spec.host == host).map(|it| (cluster, it.spec.id, it.bytes)));
+            }
+            let usage = Usage { data: held.iter().map(|(.., bytes)| bytes).sum(), ..Usage::default() };
+            let size = capacity * GIB + LOG_RESERVE_BYTES;
+            let space = DiskSpace { id, size, free: size - usage.data, usage };
+            let fault = (failed == Some(&host)).then(|| "Input/output error".into());
+            let disk = Some(DiskReport { space, held, fault });
+            self.story.send(Request::Report(Report { host, disk, ..Default::default() })).unwrap();
+        }
+    }
+
+    fn scale(&mut self, name: &str, members: u32) -> Result<Preview> {
+        let command = Command::Scale { cluster: name.into(), scale: Scale { members, ..Default::default() } };
+        Ok(self.story.command(command)?.clusters.remove(0))
+    }
+
+    fn hosts_kept(&self, name: &str) -> Vec<&str> {
+        self.story.objects().clusters[name]
+            .requests
+            .claims
+            .values()
+            .map(|claim| claim.host.as_str())
+            .collect()
+    }
+}
+
+#[test]
+fn shrinks_that_fit_one_at_a_time_are_not_all_accepted() {
+    // Each host holds 60. A shrink adds 20 to one host of each zone, and the leavers' space isn't back yet.
+    let mut fleet = Fleet::new(&[110, 110]);
+    ["x", "y", "z"].into_iter().for_each(|name| fleet.add_cluster(name, 2, 20));
+    fleet.scale("x", 3).unwrap();
+    let second = fleet.scale("y", 3).unwrap();
+    assert!(fleet.hosts_kept("x").iter().all(|host| !fleet.hosts_kept("y").contains(host)));
+    assert_eq!((second.hosts[0].fullness_after * 110.0).round(), 80.0);
+    assert_fails(fleet.scale("z", 3), ErrorKind::Refused, "disk space of");
+    assert_fails(fleet.scale("z", 3), ErrorKind::Refused, "--members 6 --zones a=2,b=2,c=2");
+
+    fleet.story.command(Command::Cancel { cluster: "x".into() }).unwrap();
+    fleet.scale("z", 3).unwrap();
+}
+
+#[test]
+fn one_file_with_several_shrinks_is_refused_whole() {
+    let mut fleet = Fleet::new(&[110, 110]);
+    ["x", "y", "z"].into_iter().for_each(|name| fleet.add_cluster(name, 2, 20));
+    let manifests = ["x", "y", "z"]
+        .map(|name| Manifest::new(name, ClusterSpec { coordinators: 3, ..ClusterSpec::new(3) }));
+    let applied = fleet.story.command(Command::Apply { manifests: manifests.into(), if_generation: None });
+    assert_fails(applied, ErrorKind::Refused, "z: the data won't fit");
+}
+
+#[test]
+fn a_fleet_on_empty_disks_does_not_shrink_onto_the_same_hosts() {
+    let mut fleet = Fleet::new(&[1000; 3]);
+    let names = ["x", "y", "z"];
+    names.into_iter().for_each(|name| fleet.add_cluster(name, 3, 0));
+    names.into_iter().for_each(|name| drop(fleet.scale(name, 3).unwrap()));
+    let hosts =
+        std::collections::BTreeSet::from_iter(names.into_iter().flat_map(|name| fleet.hosts_kept(name)));
+    assert_eq!(hosts.len(), 9);
+}
+
+#[test]
+fn new_members_go_where_there_is_room_and_the_disk_works() {
+    let mut fleet = Fleet::new(&[100, 100]);
+    fleet.add_cluster("x", 2, 70);
+    fleet.add_cluster("y", 1, 20);
+    fleet.add_hosts(3, 20);
+    fleet.add_hosts(4, 200);
+    fleet.report(Some("c-4"));
+    let joining = fleet.scale("x", 9).unwrap().joining;
+    assert_eq!(Vec::from_iter(joining.iter().map(|it| &it.host[..]))[..2], ["a-4", "b-4"]);
+    assert_ne!(joining[2].host, "c-4");
+}
+
+#[test]
+fn a_retirement_needs_room_for_every_cluster_on_the_host() {
+    let retire = || Command::Retire { hosts: vec!["a-1".into()], undo: false };
+    let mut fleet = Fleet::new(&[100, 100]);
+    ["x", "y"].into_iter().for_each(|name| fleet.add_cluster(name, 2, 25));
+    assert_fails(fleet.story.command(retire()), ErrorKind::Refused, "y: the data won't fit");
+    fleet.add_hosts(3, 100);
+    fleet.story.command(retire()).unwrap();
+}
+
+#[test]
+fn default_settings_admit_the_shrink_of_18_terabytes() {
+    let mut fleet = Fleet::new(&[600; 30]);
+    fleet.add_cluster("x", 30, 187);
+    let preview = fleet.scale("x", 54).unwrap();
+    assert_eq!((preview.leaving.len(), (preview.hosts[0].fullness_after * 100.0).round()), (36, 52.0));
+}
