@@ -243,3 +243,112 @@ fn decode(stored: &Bytes) -> Option<(u64, Receipt)> {
 fn malformed(shard: ShardId) -> Damage {
     Damage { shard, cause: "a receipt is missing or malformed".into() }
 }
+
+#[cfg(test)]
+mod tests {
+    use ebb_protocol::log::{Entry, Position};
+    use ebb_protocol::{BootId, DiskId};
+    use ebb_storage::{MemoryDisk, MemoryStore};
+
+    use super::*;
+
+    const SHARD: ShardId = ShardId(0);
+
+    struct Primary {
+        store: MemoryStore,
+        receipts: Receipts,
+    }
+
+    impl Primary {
+        fn new() -> Self {
+            let store = MemoryStore::open(MemoryDisk::empty(DiskId(1)), None, BootId(1));
+            Self { store, receipts: Receipts::default() }
+        }
+
+        fn recall(&mut self, stamp: Stamp) -> Recall {
+            self.receipts.recall(&mut self.store, SHARD, &stamp, true).unwrap()
+        }
+
+        /// Returns the bytes that the receipt adds to its entry.
+        fn run(&mut self, stamp: Stamp, receipt: Option<Receipt>) -> usize {
+            assert_eq!(self.recall(stamp), Recall::Due);
+            let position = Position { epoch: 1, index: self.store.state(SHARD).log.last().index + 1 };
+            let (entry, request) = ((SHARD, position.index), (stamp, stamp.turn.unwrap()));
+            let rows = self.receipts.keep(&mut self.store, entry, request, receipt.as_ref()).unwrap();
+            let entry = Entry::with_receipts(position, &[], None, &rows);
+            self.store.append(SHARD, std::slice::from_ref(&entry));
+            entry.size() - Entry::new(position, &[], None).size()
+        }
+
+        /// Goes on as another primary would, from the tree alone. Returns the tree's size.
+        fn fail_over(&mut self) -> u64 {
+            self.store.commit(SHARD, u64::MAX);
+            self.receipts = Receipts::default();
+            self.store.usage(SHARD).bytes
+        }
+    }
+
+    fn stamp(generation: u64, number: u64, oldest_open: u64) -> Stamp {
+        let turn = Some(Turn { number, oldest_open, is_repeat: false });
+        Stamp { slot: 9000, session: Session { generation, id: u64::MAX }, after: 0, turn }
+    }
+
+    fn reply(bytes: impl Into<Bytes>) -> Option<Receipt> {
+        Some(Receipt::Reply(bytes.into()))
+    }
+
+    #[test]
+    fn every_open_request_gets_its_own_reply_before_its_commit_and_after_a_failover() {
+        let mut primary = Primary::new();
+        let receipts = [reply(OK), reply(":7\r\n"), Some(Receipt::NoRoom), reply(vec![1; 8 << 20])];
+        let numbered = || (1..).zip(receipts.iter().cycle()).take(300).filter(|(n, _)| n % 4 > 0 || *n < 9);
+        numbered().for_each(|(number, receipt)| _ = primary.run(stamp(1, number, 1), receipt.clone()));
+        for _ in 0..2 {
+            for (number, receipt) in numbered() {
+                assert!(primary.recall(stamp(1, number, 1)) == Recall::Ran(receipt.clone().unwrap()));
+            }
+            // It was given up, and later ones have run.
+            assert_eq!(primary.recall(stamp(1, 12, 1)), Recall::Unknown);
+            primary.fail_over();
+        }
+    }
+
+    #[test]
+    fn a_plain_write_costs_nine_bytes_of_log_and_none_of_the_tree() {
+        let mut primary = Primary::new();
+        primary.run(stamp(1, 5000, 5000), reply(OK));
+        let size = primary.fail_over();
+        for number in 5001..6000 {
+            assert_eq!(primary.run(stamp(1, number, number), reply(OK)), 9);
+        }
+        assert_eq!(primary.fail_over(), size);
+    }
+
+    #[test]
+    fn large_replies_go_when_their_gateway_says_so() {
+        let mut primary = Primary::new();
+        (1..=20).for_each(|number| _ = primary.run(stamp(1, number, 1), reply(vec![1; 100_000])));
+        assert!(primary.fail_over() > 2_000_000);
+        primary.run(stamp(1, 21, 21), None);
+        assert!(primary.fail_over() < 200);
+        assert_eq!(primary.recall(stamp(1, 3, 1)), Recall::Unknown);
+    }
+
+    #[test]
+    fn a_slot_remembers_only_its_highest_sessions_and_never_takes_a_forgotten_one_back() {
+        let mut primary = Primary::new();
+        let last = 10 * SESSIONS as u64;
+        for generation in 1..=last {
+            (1..=3).for_each(|number| _ = primary.run(stamp(generation, number, 1), reply(OK)));
+        }
+        assert!(primary.fail_over() < 32 * SESSIONS as u64);
+        let oldest = last + 1 - SESSIONS as u64;
+        assert_eq!(primary.recall(stamp(oldest, 2, 1)), Recall::Ran(reply(OK).unwrap()));
+        for number in [1, 4] {
+            assert_eq!(primary.recall(stamp(oldest - 1, number, number)), Recall::Forgotten { newest: last });
+        }
+        primary.run(stamp(last + 1, 1, 1), reply(OK));
+        primary.fail_over();
+        assert_eq!(primary.recall(stamp(last + 1, 2, 1)), Recall::Due);
+    }
+}

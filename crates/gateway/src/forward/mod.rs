@@ -94,7 +94,7 @@ struct Request<O> {
     /// `None` for the gateway's own request to drop receipts.
     work: Option<Work<O>>,
     slot: u16,
-    deadline: Time,
+    arrived: Time,
     stage: Stage,
     /// How many have been sent. The last is under way if `is_under_way`.
     copies: u32,
@@ -123,6 +123,11 @@ impl<O: Operation> Request<O> {
         if let Stage::Numbered(number) = self.stage { Some(number) } else { None }
     }
 
+    fn deadline(&self, clients: &FxHashMap<ClientId, Client>) -> Time {
+        let client = self.work.as_ref().and_then(|work| clients.get(&work.client));
+        client.map_or(self.arrived + PATIENCE, |client| self.arrived.max(client.served_at) + client.patience)
+    }
+
     fn is_in_doubt(&self) -> bool {
         self.copies_in_doubt > 0 && self.work.as_ref().is_some_and(|work| work.operation.may_write())
     }
@@ -130,6 +135,8 @@ impl<O: Operation> Request<O> {
 
 struct Client {
     patience: Duration,
+    /// When its oldest open request last got a true reply. A client that gets replies doesn't time out.
+    served_at: Time,
     /// From the oldest open request on. Later ones may be finished.
     requests: VecDeque<RequestId>,
     /// A request that came when none was open, and after which nothing has come.
@@ -207,8 +214,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
             client.requests.push_back(self.last_request);
             self.lanes.entry((client_id, slot)).or_default().push(self.last_request, operation.may_write());
             let work = Work { client: client_id, tag, operation };
-            self.requests
-                .insert(self.last_request, Request::new(Some(work), slot, self.now + client.patience));
+            self.requests.insert(self.last_request, Request::new(Some(work), slot, self.now));
         }
         for id in first..=self.last_request {
             self.admit(client_id, self.requests[&id].slot);
@@ -268,6 +274,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
             Verdict::Done(reply) => {
                 let lane = request.work.as_ref().and_then(|work| self.lanes.get(&(work.client, slot)));
                 if lane.is_some_and(|lane| lane.is_first_read(id)) {
+                    stream.note_read();
                     return self.finish(id, Reply::Done(reply));
                 }
             }
@@ -415,7 +422,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
         let stamp = match request.stage {
             Stage::Queued => unreachable!("a request is admitted before it is sent"),
             Stage::Read { follows } => stream.stamp_read(slot, session, follows),
-            Stage::Numbered(_) if !is_repeat && self.now + LAST_CALL > request.deadline => {
+            Stage::Numbered(_) if !is_repeat && self.now + LAST_CALL > request.deadline(&self.clients) => {
                 return self.give_up(id);
             }
             Stage::Numbered(number) => {
@@ -463,7 +470,8 @@ impl<O: Operation + Serialize> Forwarder<O> {
     /// Ends the requests that are past their deadlines, and has bulky receipts dropped.
     fn sweep(&mut self) {
         let now = self.now;
-        let overdue = self.requests.iter().filter(|(_, request)| request.deadline <= now + SWEEP);
+        let overdue =
+            self.requests.iter().filter(|(_, request)| request.deadline(&self.clients) <= now + SWEEP);
         let mut overdue: Vec<_> = overdue.map(|(id, _)| *id).collect();
         overdue.sort_unstable();
         overdue.into_iter().for_each(|id| self.give_up(id));
@@ -473,8 +481,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 self.last_request += 1;
                 let stage = Stage::Numbered(stream.add_numbered(self.last_request));
                 stream.has_bulky_receipts = false;
-                self.requests
-                    .insert(self.last_request, Request { stage, ..Request::new(None, slot, now + PATIENCE) });
+                self.requests.insert(self.last_request, Request { stage, ..Request::new(None, slot, now) });
                 self.fresh.push(self.last_request);
             }
         }
@@ -501,17 +508,21 @@ impl<O: Operation + Serialize> Forwarder<O> {
         if !matches!(request.stage, Stage::Queued) {
             let stream = stream_of(&mut self.streams, slot, self.session);
             stream.remove(id, request.number());
-            // A write that is given up may have left a receipt of any size.
-            stream.has_bulky_receipts |= request.is_in_doubt() && reply == Reply::Uncertain;
+            // A write that is given up may have left a receipt of any size. The release also stops its late copies.
+            let is_failed_release = request.work.is_none() && !matches!(reply, Reply::Done(_));
+            stream.has_bulky_receipts |= is_failed_release || reply == Reply::Uncertain;
             if stream.has_bulky_receipts && stream.is_empty() {
                 self.releases.insert(slot, self.now + RELEASE_DELAY);
             }
         }
         let Some(Work { client, tag, .. }) = request.work else { return };
-        self.replies.push((client, tag, reply));
-        if let Some(Client { requests, .. }) = self.clients.get_mut(&client) {
+        if let Some(Client { requests, served_at, .. }) = self.clients.get_mut(&client) {
+            if requests.front() == Some(&id) && matches!(reply, Reply::Done(_)) {
+                *served_at = self.now;
+            }
             while requests.pop_front_if(|id| !self.requests.contains_key(id)).is_some() {}
         }
+        self.replies.push((client, tag, reply));
         match self.lanes.get_mut(&(client, slot)).expect("an open request has a lane").remove(id) {
             true => self.admit(client, slot),
             false => drop(self.lanes.remove(&(client, slot))),
@@ -520,24 +531,21 @@ impl<O: Operation + Serialize> Forwarder<O> {
 }
 
 impl<O> Request<O> {
-    fn new(work: Option<Work<O>>, slot: u16, deadline: Time) -> Self {
+    fn new(work: Option<Work<O>>, slot: u16, arrived: Time) -> Self {
         let stage = Stage::Queued;
-        Self {
-            work,
-            slot,
-            deadline,
-            stage,
-            copies: 0,
-            is_under_way: false,
-            copies_in_doubt: 0,
-            generation: 0,
-        }
+        Self { work, slot, arrived, stage, copies: 0, is_under_way: false, copies_in_doubt: 0, generation: 0 }
     }
 }
 
 impl Client {
     fn new() -> Self {
-        Self { patience: PATIENCE, requests: VecDeque::new(), lone: None, redirects: Redirects::default() }
+        Self {
+            patience: PATIENCE,
+            served_at: Time::ZERO,
+            requests: VecDeque::new(),
+            lone: None,
+            redirects: Redirects::default(),
+        }
     }
 }
 

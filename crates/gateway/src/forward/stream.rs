@@ -66,6 +66,13 @@ impl Stream {
         self.failures = 0;
     }
 
+    /// A shard that serves reads may still refuse writes.
+    pub fn note_read(&mut self) {
+        if self.numbered.is_empty() {
+            self.failures = 0;
+        }
+    }
+
     /// In the order in which to send them.
     pub fn requests(&self) -> Vec<RequestId> {
         self.numbered.iter().map(|(_, id)| *id).chain(self.reads.iter().copied()).collect()

@@ -23,8 +23,6 @@ pub struct History {
     places: BTreeMap<Ticket, Place>,
     /// What is known of the runs of each pipeline's requests on a key, by their places.
     pipelines: BTreeMap<(PipelineId, Bytes), BTreeMap<usize, Run>>,
-    /// Requests that were left in doubt, or refused for anything but a full shard.
-    pub failed: u64,
     pub acknowledged: u64,
     /// Each key's count on the best copies that `ebb recover` had to go on from.
     pub left: BTreeMap<Bytes, u64>,
@@ -81,8 +79,6 @@ impl History {
             fail(Promise::Invariant, format!("request {ticket} was answered twice"))
         };
         let Some(floor) = floor else { return };
-        self.failed +=
-            u64::from(matches!(reply, Reply::Uncertain | Reply::ClusterDown(_) | Reply::Dropped(_)));
         let seen = if let Reply::Done(reply) = reply { Seen::decode(reply) } else { None };
         if let Some(seen) = seen {
             require!(

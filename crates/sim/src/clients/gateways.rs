@@ -130,6 +130,7 @@ impl World {
             GatewayInput::Wake(at) if gateway.wake_at == Some(at) => {
                 gateway.wake_at = None;
                 self.read_map(id);
+                self.reset_old_links(id);
             }
             GatewayInput::Wake(_) => return,
             GatewayInput::Dialled(member) => self.finish_dial(id, member),
@@ -161,6 +162,16 @@ impl World {
         if gateway.routes != routes {
             gateway.routes = routes;
             gateway.core.routes_changed();
+        }
+    }
+
+    /// A machine that lost power resets its old connections once it is back.
+    fn reset_old_links(&mut self, id: GatewayId) {
+        for link in self.gateways.running[&id].links.clone().into_values() {
+            let (member, boot) = self.gateways.links[&link].member;
+            if self.process(member).is_some_and(|process| process.id.1 != boot) {
+                self.break_link(id, member);
+            }
         }
     }
 

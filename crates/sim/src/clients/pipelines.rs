@@ -13,6 +13,8 @@ use tracing::debug;
 use crate::clients::gateways::GatewayId;
 use crate::clients::{Access, Kind, keys_for};
 use crate::environment::{HostId, millis};
+use crate::scenario::Plot;
+use crate::verdict::require;
 use crate::world::{Event, World};
 
 const KINDS: [Kind; 7] =
@@ -171,6 +173,9 @@ impl World {
 
     pub fn take_reply(&mut self, id: ClientId, ticket: Ticket, reply: Reply) {
         debug!("request {ticket} gets {reply:?}");
+        let is_served = matches!(reply, Reply::Done(_) | Reply::Moved { .. });
+        let is_only_a_delay = matches!(self.scenario.plot, Plot::Shrink { .. });
+        require!(Convergence, is_served || !is_only_a_delay, "request {ticket} got {reply:?} in a shrink");
         self.checks.history.answered(ticket, &reply);
         self.checks.logs.answered(ticket, false);
         let pipeline = self.clients.pipelines.get_mut(&id).expect("only an open request is answered");

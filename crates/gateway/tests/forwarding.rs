@@ -1,0 +1,274 @@
+//! The forwarding core, with the test playing clients and members. The simulator runs it against real shards.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ebb_gateway::forward::{ClientId, Forwarder, PATIENCE, Reply, Shell, Submission, Tag};
+use ebb_gateway::wire::{Answer, Forward, Verdict};
+use ebb_protocol::operation::{Keys, Operation, Session};
+use ebb_protocol::store::Damage;
+use ebb_protocol::{MemberId, Time};
+use serde::Serialize;
+
+const HERE: MemberId = MemberId(1);
+const THERE: MemberId = MemberId(2);
+const OK: Bytes = Bytes::from_static(b"+OK\r\n");
+
+/// With a slot, and for a write a value.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+enum Op {
+    Get(u16),
+    Set(u16, u32),
+}
+
+impl Operation for Op {
+    type Reply = ();
+
+    fn slot(&self) -> u16 {
+        let (Op::Get(slot) | Op::Set(slot, _)) = self;
+        *slot
+    }
+
+    fn may_write(&self) -> bool {
+        matches!(self, Op::Set(..))
+    }
+
+    fn run(&self, _: &mut dyn Keys) -> Result<(), Damage> {
+        unreachable!("a gateway runs nothing")
+    }
+}
+
+#[derive(Default)]
+struct Outside {
+    primary: MemberId,
+    dials: Vec<MemberId>,
+    sent: Vec<(MemberId, Forward<Op>)>,
+    replies: Vec<Reply>,
+}
+
+impl Shell<Op> for Outside {
+    fn primary(&self, _: u16) -> Option<MemberId> {
+        Some(self.primary)
+    }
+
+    fn dial(&mut self, member: MemberId) {
+        self.dials.push(member);
+    }
+
+    fn hang_up(&mut self, _: MemberId) {}
+
+    fn send(&mut self, member: MemberId, &Forward { id, stamp, operation }: &Forward<&Op>) {
+        self.sent.push((member, Forward { id, stamp, operation: operation.copied() }));
+    }
+
+    fn reply(&mut self, _: ClientId, _: Tag, reply: Reply) {
+        self.replies.push(reply);
+    }
+}
+
+struct Gateway {
+    core: Forwarder<Op>,
+    outside: Outside,
+    now: Time,
+    due: Option<Time>,
+}
+
+impl Gateway {
+    fn new() -> Self {
+        let mut core = Forwarder::new(Session { generation: 5, id: 0x1234_5678_9abc });
+        [HERE, THERE].into_iter().for_each(|member| core.link_opened(member));
+        Self { core, outside: Outside { primary: HERE, ..Outside::default() }, now: Time::ZERO, due: None }
+    }
+
+    fn flush(&mut self) {
+        self.due = self.core.flush(&mut self.outside);
+    }
+
+    /// `elsewhere` lists the slots that belong to another gateway.
+    fn submit(&mut self, client: ClientId, ops: impl IntoIterator<Item = Op>, elsewhere: &[u16]) {
+        let submission =
+            |op: Op| Submission { tag: 0, operation: op, is_elsewhere: elsewhere.contains(&op.slot()) };
+        self.core.submit(client, &mut ops.into_iter().map(submission).collect(), false);
+        self.flush();
+    }
+
+    /// Answers all that has been sent, and returns it.
+    fn answer(&mut self, verdict: Verdict) -> Vec<(MemberId, Forward<Op>)> {
+        let sent = std::mem::take(&mut self.outside.sent);
+        for (member, forward) in &sent {
+            self.core.receive(*member, Answer { id: forward.id, verdict: verdict.clone() });
+        }
+        self.flush();
+        sent
+    }
+
+    /// Flushes only when the core asks for it. Every dial fails.
+    fn wait(&mut self, length: Duration, mut meanwhile: impl FnMut(&mut Self)) -> usize {
+        let (end, mut dials) = (self.now + length, 0);
+        loop {
+            meanwhile(self);
+            if let Some(member) = self.outside.dials.pop() {
+                dials += 1;
+                self.core.link_closed(member);
+            } else {
+                self.now = self.due.unwrap_or(end).min(end);
+                self.core.set_time(self.now);
+            }
+            self.flush();
+            if self.now == end {
+                return dials;
+            }
+        }
+    }
+
+    fn refuse_for(&mut self, length: Duration) {
+        self.wait(length, |gateway| {
+            while !gateway.outside.sent.is_empty() {
+                gateway.answer(Verdict::Unavailable("no primary".into()));
+            }
+        });
+    }
+
+    fn replies(&mut self) -> Vec<Reply> {
+        std::mem::take(&mut self.outside.replies)
+    }
+}
+
+#[test]
+fn a_write_follows_its_shard_to_another_member_under_the_same_number() {
+    let mut gateway = Gateway::new();
+    gateway.submit(1, [Op::Set(7, 1)], &[]);
+    let first = gateway.outside.sent.remove(0).1;
+    gateway.outside.primary = THERE;
+    gateway.core.routes_changed();
+    gateway.flush();
+    let [(THERE, second)] = &gateway.answer(Verdict::Done(OK))[..] else { panic!("it is sent once more") };
+    let (first, second) = (first.stamp.turn.unwrap(), second.stamp.turn.unwrap());
+    assert!(first.number == second.number && !first.is_repeat && second.is_repeat);
+    assert_eq!(gateway.replies(), [Reply::Done(OK)]);
+    gateway.wait(2 * PATIENCE, |_| {});
+    assert_eq!(gateway.due, None, "an idle gateway needs no timer");
+}
+
+#[test]
+fn only_a_request_that_stands_alone_and_never_ran_gets_a_refusal_on_which_clients_resend() {
+    let mut gateway = Gateway::new();
+    gateway.submit(1, [Op::Set(7, 1)], &[]);
+    gateway.refuse_for(PATIENCE);
+    assert_eq!(gateway.replies(), [Reply::ClusterDown("no primary".into())]);
+
+    gateway.submit(1, (0..1100).map(|value| Op::Set(7, value)), &[]);
+    gateway.refuse_for(PATIENCE);
+    let replies = gateway.replies();
+    assert!(replies.len() == 1100 && replies.iter().all(|reply| matches!(reply, Reply::Dropped(_))));
+
+    gateway.submit(1, [Op::Set(7, 1)], &[]);
+    gateway.answer(Verdict::Uncertain);
+    gateway.refuse_for(PATIENCE);
+    assert_eq!(gateway.replies(), [Reply::Uncertain]);
+}
+
+#[test]
+fn a_frozen_member_delays_no_reply_past_the_clients_patience() {
+    let mut gateway = Gateway::new();
+    gateway.core.set_patience(3, 2 * PATIENCE);
+    [Op::Set(7, 1), Op::Get(7), Op::Get(8)]
+        .into_iter()
+        .zip(1..)
+        .for_each(|(op, id)| gateway.submit(id, [op], &[]));
+    gateway.wait(PATIENCE, |_| {});
+    assert!(matches!(&gateway.replies()[..], [Reply::Uncertain, Reply::ClusterDown(_)]));
+    gateway.wait(PATIENCE, |_| {});
+    assert!(matches!(&gateway.replies()[..], [Reply::ClusterDown(_)]));
+}
+
+#[test]
+fn a_slow_pipeline_goes_on_for_as_long_as_its_client_gets_replies() {
+    let mut gateway = Gateway::new();
+    gateway.submit(1, (0..5).map(|value| Op::Set(7, value)), &[]);
+    for (member, forward) in std::mem::take(&mut gateway.outside.sent) {
+        gateway.wait(PATIENCE / 2, |_| {});
+        gateway.core.receive(member, Answer { id: forward.id, verdict: Verdict::Done(OK) });
+    }
+    gateway.flush();
+    assert_eq!(gateway.replies(), vec![Reply::Done(OK); 5]);
+}
+
+#[test]
+fn a_thousand_clients_make_no_more_dials_than_one() {
+    let dials = |clients: u16| {
+        let mut gateway = Gateway::new();
+        gateway.core.link_closed(HERE);
+        (0..clients).for_each(|client| gateway.submit(client.into(), [Op::Set(client, 1)], &[]));
+        gateway.wait(Duration::from_secs(3), |_| {})
+    };
+    assert!(dials(1000) == dials(1) && dials(1) < 20, "{}", dials(1));
+}
+
+#[test]
+fn a_shard_that_refuses_writes_is_still_read() {
+    let mut gateway = Gateway::new();
+    gateway.submit(1, [Op::Set(7, 1)], &[]);
+    gateway.refuse_for(Duration::from_secs(1));
+    gateway.submit(2, [Op::Get(7)], &[]);
+    let read = gateway.outside.sent.pop().unwrap().1;
+    assert_eq!((read.operation, read.stamp.after, read.stamp.turn), (Some(Op::Get(7)), 0, None));
+}
+
+#[test]
+fn reads_and_writes_of_one_pipeline_go_in_one_round_trip() {
+    let mut gateway = Gateway::new();
+    gateway.submit(1, [Op::Get(7), Op::Set(7, 1), Op::Get(7)], &[]);
+    let stamps =
+        gateway.outside.sent.iter().map(|(_, it)| (it.stamp.after, it.stamp.turn.map(|turn| turn.number)));
+    assert!(stamps.eq([(0, Some(1)), (1, Some(2)), (2, None)]));
+}
+
+#[test]
+fn a_forgotten_session_is_renewed_unless_its_write_is_in_doubt() {
+    let mut gateway = Gateway::new();
+    gateway.submit(1, [Op::Set(7, 1)], &[]);
+    gateway.answer(Verdict::Forgotten { newest: 80 });
+    assert_eq!(gateway.answer(Verdict::Uncertain)[0].1.stamp.session.generation, 81);
+    gateway.wait(Duration::from_millis(50), |_| {});
+    gateway.answer(Verdict::Forgotten { newest: 200 });
+    assert_eq!(gateway.replies(), [Reply::Uncertain]);
+}
+
+#[test]
+fn the_receipt_of_a_large_reply_is_dropped_soon() {
+    let mut gateway = Gateway::new();
+    gateway.submit(1, [Op::Set(7, 1)], &[]);
+    gateway.answer(Verdict::Done(vec![0; 1 << 20].into()));
+    gateway.wait(Duration::from_secs(2), |_| {});
+    let [(HERE, release)] = &gateway.answer(Verdict::Done(Bytes::new()))[..] else { panic!("one is sent") };
+    assert!(release.operation.is_none() && release.stamp.turn.unwrap().oldest_open == 2);
+    gateway.wait(PATIENCE, |_| {});
+    assert!(gateway.outside.sent.is_empty() && gateway.due.is_none());
+}
+
+#[test]
+fn a_burst_is_redirected_whole_or_not_at_all() {
+    let mut gateway = Gateway::new();
+    gateway.submit(1, [Op::Set(7, 1), Op::Set(8, 1)], &[8]);
+    assert_eq!(gateway.answer(Verdict::Done(OK)).len(), 2);
+    gateway.replies();
+    gateway.submit(1, [Op::Set(7, 1), Op::Set(8, 1)], &[7, 8]);
+    assert_eq!(gateway.replies(), [Reply::Moved { slot: 7 }, Reply::Moved { slot: 8 }]);
+}
+
+#[test]
+fn a_slot_that_comes_back_is_served_only_once_the_client_has_read_its_redirection() {
+    let mut gateway = Gateway::new();
+    gateway.submit(1, [Op::Set(7, 1), Op::Set(7, 2)], &[7]);
+    gateway.submit(1, [Op::Set(7, 3), Op::Set(7, 4)], &[]);
+    gateway.submit(1, [Op::Set(7, 5)], &[]);
+    assert_eq!(gateway.replies(), vec![Reply::Moved { slot: 7 }; 5]);
+    gateway.submit(1, [Op::Set(7, 1), Op::Set(7, 2)], &[]);
+    assert_eq!(gateway.outside.sent.len(), 2);
+
+    // A client that waits for each reply is never sent back.
+    gateway.submit(2, [Op::Get(8)], &[8]);
+    gateway.submit(2, [Op::Set(8, 1)], &[]);
+    assert_eq!((gateway.replies().len(), gateway.outside.sent.len()), (1, 3));
+}
