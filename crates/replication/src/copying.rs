@@ -184,7 +184,7 @@ impl Copying {
         false
     }
 
-    pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>, was_held_up: bool) {
+    pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>, lost: Time) {
         if self.source.is_none() {
             return;
         }
@@ -195,9 +195,7 @@ impl Copying {
             self.history.activity.1
         };
         self.history.note(local.now, local.store.copy_progress(self.shard), log_end);
-        if was_held_up {
-            self.history.active_at = local.now;
-        }
+        self.history.active_at = local.now.min(self.history.active_at + lost);
         let patience = SILENCE * (1 << self.history.silences.min(8));
         match self.step {
             Step::Applying => self.history.advanced_at = local.now,

@@ -308,13 +308,11 @@ impl Leader {
         self.others.iter().filter(|other| !other.is_learner())
     }
 
-    pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>, was_held_up: bool) {
+    pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>, lost: Time) {
         // Under load, the next append carries the commit index anyway.
         self.wants_commit_shared |= self.durable == self.syncing;
-        if was_held_up {
-            self.unsynced_since = None;
-            self.others.iter_mut().for_each(|other| other.forgive(local.now));
-        }
+        self.unsynced_since = self.unsynced_since.map(|since| local.now.min(since + lost));
+        self.others.iter_mut().for_each(|other| other.forgive(local.now, lost));
         self.others.iter_mut().for_each(|other| other.tick(local));
     }
 

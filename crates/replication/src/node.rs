@@ -19,6 +19,8 @@ use crate::sending::Verdict;
 use crate::shard::Shard;
 use crate::timing;
 
+/// The most that the time between two ticks counts against a peer. The rest is this process's own pause or overload.
+const LONGEST_TICK: Time = Time::from_millis(400);
 const NO_MAP: &str = "this member has not heard from the coordinators yet";
 
 /// Nothing leaves a node, and no sync starts, until [`Node::flush`].
@@ -230,8 +232,9 @@ impl<S: Store, O: Operation> Node<S, O> {
     /// Resends, reports and times out. Due every [`timing::TICK`].
     pub fn tick(&mut self) {
         let local = &mut self.local;
-        let was_held_up = local.since(std::mem::replace(&mut self.ticked, local.now)) > timing::SILENCE / 2;
-        self.shards.touch_each(|shard| !shard.is_idle(), |shard| shard.tick(local, was_held_up));
+        let gap = local.since(std::mem::replace(&mut self.ticked, local.now));
+        let lost = gap.saturating_sub(LONGEST_TICK);
+        self.shards.touch_each(|shard| !shard.is_idle(), |shard| shard.tick(local, lost));
         if self.unrouted.front().is_some_and(|request| local.since(request.arrived) > timing::HOLD) {
             self.unrouted
                 .drain(..)

@@ -131,9 +131,10 @@ impl Progress {
         self.heard.saturating_sub(waiting_since).clamp(timing::RESEND, timing::SLOWEST_RESEND)
     }
 
-    /// After this process was itself held up, the silence says nothing about the other.
-    pub fn forgive(&mut self, now: Time) {
-        self.owing_since = self.owing_since.map(|_| now);
+    /// Silence while this process was itself held up says nothing about the other.
+    pub fn forgive(&mut self, now: Time, lost: Time) {
+        self.owing_since = self.owing_since.map(|since| now.min(since + lost));
+        self.heard = now.min(self.heard + lost);
     }
 
     pub fn probe<S: Store, R>(&mut self, local: &mut Local<S, R>) {

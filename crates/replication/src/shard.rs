@@ -367,13 +367,13 @@ impl<O: Operation> Shard<O> {
         self.report(local);
     }
 
-    pub fn tick<S: Store>(&mut self, local: &mut Local<S, O::Reply>, was_held_up: bool) {
+    pub fn tick<S: Store>(&mut self, local: &mut Local<S, O::Reply>, lost: Time) {
         match &mut self.role {
             Role::Candidate(candidate) => candidate.tick(local),
-            Role::Leader(leader) => leader.tick(local, was_held_up),
+            Role::Leader(leader) => leader.tick(local, lost),
             Role::Bystander | Role::Follower(_) => {}
         }
-        self.copying.tick(local, was_held_up);
+        self.copying.tick(local, lost);
         self.waiters.expire(local);
         // All go together: a later request on a key must not overtake an earlier one that was refused.
         if self.held.front().is_some_and(|request| local.since(request.arrived) > timing::HOLD) {

@@ -111,6 +111,18 @@ fn with_two_zones_reads_go_on_and_no_write_is_acknowledged() {
 }
 
 #[test]
+fn a_primary_whose_ticks_are_all_late_still_reports_a_silent_replica_but_not_for_its_own_pause() {
+    let mut cluster = Cluster::new();
+    cluster.wait_seconds(1);
+    cluster.cut_off.insert(3);
+    cluster.send(1, Increment);
+    cluster.wait_with_ticks(4, std::time::Duration::from_secs(4));
+    assert!(!cluster.news.contains(&ShardNews::Stalled(MemberId(3))));
+    cluster.wait_with_ticks(3, std::time::Duration::from_millis(510));
+    assert!(cluster.news.contains(&ShardNews::Stalled(MemberId(3))));
+}
+
+#[test]
 fn a_silent_replica_is_reported_and_a_stand_in_takes_its_place() {
     let mut cluster = Cluster::new();
     cluster.ask(1, Increment);

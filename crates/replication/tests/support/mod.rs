@@ -207,9 +207,13 @@ impl Cluster {
     }
 
     pub fn wait_seconds(&mut self, seconds: u64) {
+        self.wait_with_ticks(seconds, TICK);
+    }
+
+    pub fn wait_with_ticks(&mut self, seconds: u64, gap: Time) {
         let until = self.now + Time::from_secs(seconds);
         while self.now < until {
-            self.now += TICK;
+            self.now += gap;
             for (_, node) in self.nodes.values_mut() {
                 node.set_time(self.now);
                 node.tick();
