@@ -39,6 +39,8 @@ looked like a reboot. The loss is now a flag in the log, and the file that showe
 
 ## What is left
 
-- With five voters, two wiped logs and one old disk that no mark reveals are a majority, and can lose a commit that the other two missed.
-  Waiting there would make every power cut that wipes two zones need a forced restart of the quorum.
+- One old disk that no mark reveals can make a majority with logs that are wiped or damaged: with one of three voters, or two of five. If the
+  remaining voters missed a commit, it is lost. The simulator met this once, when a new scheme put a log back in a run that was also damaging
+  logs without limit. The strict rule would count one unconfirmed log as lost. Then a power cut that wipes one of three voters, or two of five,
+  would always need a forced restart of the quorum, which blanks every shard's record. We kept the weaker rule, and the guarantees state its limit.
 - Two old disks that no mark reveals, on one shard or among the coordinators, are still beyond the promises.

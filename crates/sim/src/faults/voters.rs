@@ -36,7 +36,11 @@ impl World {
         let Some(SeedLogs { seed, first, last }) = &self.nemesis.losses.seed_logs else { return };
         let names_coordinators = scheme == Scheme::SeedWithPartialDirectory;
         let (seed, log) = (*seed, if names_coordinators { last } else { first }.clone());
-        if !self.members.contains_key(&seed) || !self.may_lose_disks(true) {
+        // A run that destroys any number of disks puts none back: the two could add up to most of the voters.
+        if self.env.conditions.loses_disks_freely
+            || !self.members.contains_key(&seed)
+            || !self.may_lose_disks(true)
+        {
             return;
         }
         self.stop_orchestrator(millis(3000));
