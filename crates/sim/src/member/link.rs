@@ -1,9 +1,9 @@
-//! A member's session with the coordinators' leader. It finds any member that believes it leads, a
-//! deposed one too.
+//! A member's session with the coordinators' leader.
 
 use std::time::Duration;
 
 use ebb_member::core::Measured;
+use ebb_net::leader::{LONGEST_SILENCE, SUSPICION};
 use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, Order, Report};
 use ebb_protocol::waits::Load;
@@ -11,12 +11,8 @@ use ebb_protocol::{BootId, MemberId, Time};
 use tracing::{debug, trace};
 
 use super::{Input, Process, Seat};
-use crate::environment::{Environment, Site, millis};
+use crate::environment::{Environment, Site};
 use crate::world::{Event, World};
-
-/// After this much quiet, a newer leader is taken if there is one.
-const SUSPICION: Duration = millis(700);
-const LONGEST_SILENCE: Duration = millis(5700);
 
 #[derive(Clone, Copy)]
 pub struct Link {
@@ -24,8 +20,7 @@ pub struct Link {
     leader: (MemberId, BootId),
     term: u64,
     heard: Time,
-    /// Sessions in a row that ended before their first order.
-    tries: u32,
+    was_served: bool,
 }
 
 impl Process {
@@ -45,6 +40,12 @@ impl Process {
         self.link = None;
     }
 
+    fn hear_leader(&mut self, now: Time) {
+        let link = self.link.as_mut().expect("it has a session");
+        self.seeker.backoff.leader_spoke(now - std::mem::replace(&mut link.heard, now));
+        self.seeker.stop();
+    }
+
     fn send_heartbeat(&mut self, env: &mut Environment) {
         let disk = DiskSpace { id: self.id.0.0, size: 1 << 40, free: 1 << 40, ..DiskSpace::default() };
         let heartbeat =
@@ -54,7 +55,7 @@ impl Process {
 }
 
 impl World {
-    /// A member that leads in `least_term` or later, as far as it knows, and that `from` can connect to.
+    /// For callers other than members: one that leads in `least_term` or later, as far as it knows, and that `from` can connect to.
     pub fn find_leader(&mut self, from: Site, least_term: u64) -> Option<((MemberId, BootId), u64)> {
         let leading = self.members.values().filter_map(|member| {
             let process = member.awake()?;
@@ -67,25 +68,15 @@ impl World {
         self.env.pick(found)
     }
 
-    pub(super) fn seek_leader(&mut self, id: MemberId, tries: u32) {
-        match self.find_leader(Site::Member(id), 0) {
-            Some((leader, term)) => self.open_session(id, leader, term, tries),
-            None => self.seek_again(id, tries + 1),
-        }
-    }
-
-    fn seek_again(&mut self, id: MemberId, tries: u32) {
-        let (process, env) = self.running(id);
-        let pause = env.up_to(millis(15) * (tries + 1).min(20));
-        env.remind(process.id, pause, Input::SeekLeader(tries));
-    }
-
-    fn open_session(&mut self, id: MemberId, leader: (MemberId, BootId), term: u64, tries: u32) {
+    pub(super) fn open_session(&mut self, id: MemberId, leader: (MemberId, BootId), term: u64) {
         debug!("opens a session with {} in term {term}", leader.0);
         let (process, env) = self.running(id);
         let (session, me) = (env.new_id(), process.id);
+        if let Some(old) = process.link {
+            process.seeker.backoff.session_ended(old.was_served);
+        }
         process.hang_up(env);
-        process.link = Some(Link { session, leader, term, heard: env.now, tries });
+        process.link = Some(Link { session, leader, term, heard: env.now, was_served: false });
         let registration = process.node.register();
         process.room = Order::Room(Default::default());
         process.report(registration, env);
@@ -98,7 +89,8 @@ impl World {
         if let Some(link) = self.process(id).and_then(|process| process.link) {
             let (process, env) = self.running(id);
             process.hang_up(env);
-            self.seek_again(id, link.tries + 1);
+            let pause = process.seeker.backoff.session_ended(link.was_served);
+            self.begin_search(id, 0, pause);
         }
     }
 
@@ -114,7 +106,8 @@ impl World {
         let Some(link) = process.link.as_mut().filter(|link| link.session == session) else { return };
         let Some(order) = order else { return self.break_session(id) };
         trace!("{order:?}");
-        (link.heard, link.tries) = (env.now, 0);
+        link.was_served = true;
+        process.hear_leader(env.now);
         if matches!(order, Order::Room(_)) {
             process.room = order.clone();
         }
@@ -131,14 +124,17 @@ impl World {
         self.leave_seat_if_unneeded(id, is_left_out == Some(true));
 
         let Some(link) = link else { return };
+        let quiet = now - link.heard;
         if is_left_out.is_some() {
-            self.running(id).0.link = Some(Link { heard: now, ..link });
-        } else if now > link.heard + LONGEST_SILENCE {
+            let known = self.whereabouts(link.leader.0);
+            let process = self.running(id).0;
+            process.seeker.known = known;
+            process.hear_leader(now);
+        } else if quiet > SUSPICION + LONGEST_SILENCE {
             self.break_session(id);
-        } else if now > link.heard + SUSPICION
-            && let Some((leader, term)) = self.find_leader(Site::Member(id), link.term + 1)
-        {
-            self.open_session(id, leader, term, 0);
+        } else if quiet > SUSPICION && !self.running(id).0.seeker.is_searching() {
+            let delay = self.running(id).0.seeker.backoff.delay();
+            self.begin_search(id, link.term + 1, delay);
         }
     }
 

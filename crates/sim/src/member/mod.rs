@@ -5,6 +5,7 @@ mod copies;
 mod disk;
 mod link;
 mod requests;
+mod search;
 mod seat;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -89,6 +90,8 @@ pub struct Process {
     /// The latest [`Order::Room`] of this session.
     room: Order,
     link: Option<Link>,
+    seeker: search::Seeker,
+    address: SocketAddr,
     copies: BTreeSet<u64>,
     copied_bytes: u64,
     progress: Vec<Progress>,
@@ -168,6 +171,8 @@ impl World {
             owed: BTreeMap::new(),
             room: Order::Room(BTreeMap::new()),
             link: None,
+            seeker: Default::default(),
+            address,
             copies: BTreeSet::new(),
             copied_bytes: 0,
             progress: vec![Progress::default(); self.scenario.shards()],
@@ -175,11 +180,11 @@ impl World {
             is_syncing: false,
             is_batching: false,
         }));
-        env.remind((id, boot), Time::ZERO, Input::SeekLeader(0));
         env.remind((id, boot), millis(100), Input::Heartbeat);
         if !member.disk.quorum_log.is_empty() {
             self.take_seat(id);
         }
+        self.begin_search(id, 0, Time::ZERO);
     }
 
     /// Some of what wasn't synced survives, and the last write may be torn.
@@ -267,7 +272,7 @@ impl World {
                 self.heartbeat(id);
                 self.do_housekeeping(id);
             }
-            Input::SeekLeader(tries) => self.seek_leader(id, tries),
+            Input::SeekLeader(search) => self.seek_leader(id, search),
             Input::Synced(sync) => {
                 process.is_syncing = false;
                 let store = process.node.store_mut();
