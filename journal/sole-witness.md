@@ -37,6 +37,10 @@ and that half needed no change.
 Writing the test showed a second fault. A start cut the damaged log and removed the mark, so the next start saw a clean log after what
 looked like a reboot. The loss is now a flag in the log, and the file that showed the damage stays until one with the flag replaces it.
 
+Waiting makes a false finding of damage expensive, where it used to be harmless. Two came to light. A kill between a new log's first sync and its
+mark left the mark of the wiped log before it, so the first record now follows that mark. And the simulator let a crash keep an append and a later
+compaction with no mark between them, which the real log's thread never does.
+
 ## What is left
 
 - One old disk that no mark reveals can make a majority with logs that are wiped or damaged: with one of three voters, or two of five. If the

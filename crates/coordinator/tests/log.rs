@@ -120,6 +120,19 @@ fn a_torn_log_is_replaced_by_one_that_still_meets_the_old_mark() {
 }
 
 #[test]
+fn a_new_log_is_not_short_of_the_mark_that_a_wiped_one_left() {
+    let old_mark = history().1.pop().unwrap().1;
+    let mut core = start(&[], &old_mark, 9);
+    let seed = MemberSpec { id: MEMBER, zone: "a".into(), host: "a-1".into(), capacity_bytes: 1 };
+    core.handle(
+        Time::ZERO,
+        Input::Direct { id: 0, call: DirectCall::Bootstrap { seed, fence: 1 }, has_session: false },
+    );
+    let Output::Write(first) = core.poll(Time::ZERO).remove(0) else { panic!("it writes first") };
+    assert_eq!(Recovered::read(&first.bytes, &old_mark).unwrap().integrity, Integrity::Whole);
+}
+
+#[test]
 fn another_members_log_is_refused() {
     let found = Recovered::read(&history().0, &[]).unwrap();
     let error = Coordinator::new(Time::ZERO, MemberId(2), 0, found, Settings::default()).err().unwrap();

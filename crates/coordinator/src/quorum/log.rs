@@ -108,7 +108,7 @@ pub enum Integrity {
 pub struct Recovered {
     /// The whole log, folded into one record.
     pub(super) state: Option<Record>,
-    /// What the next record follows. It is the mark if the log reaches that, as the mark stays until the next sync.
+    /// What the next record follows. It is the mark, which stays until the next sync, unless the log falls short of that.
     pub(super) last_checksum: u64,
     pub integrity: Integrity,
     /// The file itself shows the loss, so it is worth keeping for a person to look at.
@@ -150,7 +150,7 @@ impl Recovered {
             Some(_) => Integrity::Unconfirmed,
         };
         let unproved = proved_bytes.filter(|_| !is_torn && !is_damaged).map(|proved| proved..intact_bytes);
-        let last_checksum = mark.filter(|_| meets_mark).unwrap_or(last_checksum);
+        let last_checksum = mark.filter(|_| meets_mark || state.is_none()).unwrap_or(last_checksum);
         Ok(Self { state, last_checksum, integrity, is_damaged, intact_bytes, unproved })
     }
 }

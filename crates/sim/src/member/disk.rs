@@ -27,15 +27,6 @@ impl Disk {
     pub fn empty(env: &mut Environment) -> Disk {
         Disk { data: MemoryDisk::empty(DiskId(env.random.random())), quorum_log: QuorumLog::default() }
     }
-
-    /// Keeps the first few of the coordinator's unfinished writes, and part of the next.
-    pub fn tear(&mut self, unwritten: &[Write], env: &mut Environment) {
-        let (whole, rest) = unwritten.split_at(env.random.random_range(0..=unwritten.len()));
-        whole.iter().for_each(|write| self.quorum_log.write(write));
-        if let Some(torn) = rest.first().filter(|write| !write.replaces_log) {
-            self.quorum_log.bytes.extend(&torn.bytes[..env.random.random_range(0..torn.bytes.len())]);
-        }
-    }
 }
 
 /// The file of a coordinator's log.
@@ -77,6 +68,20 @@ impl QuorumLog {
 }
 
 impl Member {
+    /// Keeps the first few of the coordinator's unfinished writes, and part of the next.
+    pub fn tear(&mut self, unwritten: &[Write], env: &mut Environment) {
+        let (whole, rest) = unwritten.split_at(env.random.random_range(0..=unwritten.len()));
+        let log = &mut self.disk.quorum_log;
+        whole.iter().for_each(|write| log.write(write));
+        if let Some(torn) = rest.first().filter(|write| !write.replaces_log) {
+            log.bytes.extend(&torn.bytes[..env.random.random_range(0..torn.bytes.len())]);
+        }
+        // Only appends share a sync, so the write before a new file was finished, mark and all.
+        if let Some([finished, _]) = whole.windows(2).rfind(|pair| pair[1].replaces_log) {
+            self.marks.quorum = finished.mark.clone().unwrap_or_default();
+        }
+    }
+
     /// Fails whatever its process hasn't synced yet. The caller stops the process.
     pub fn fail_syncs(&mut self) {
         let Some(process) = &mut self.process else { return };

@@ -197,7 +197,7 @@ impl World {
         let (data, mark) = store.clone().crash(kept);
         (member.disk.data, member.marks.data) = (data, Some(mark));
         if let Some(seat) = &mut process.seat {
-            member.disk.tear(&seat.unwritten, &mut self.env);
+            member.tear(&seat.unwritten, &mut self.env);
         }
         if end == End::Killed {
             process.hang_up(&mut self.env);
