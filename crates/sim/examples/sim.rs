@@ -65,6 +65,9 @@ struct Kind {
     /// Make one replica slow for good, and nothing else go wrong
     #[arg(long)]
     limp: bool,
+    /// Load one shard heavily, on slow disks and a lossy network
+    #[arg(long)]
+    rough: bool,
 }
 
 fn parse_guard(name: &str) -> Result<Guard, String> {
@@ -104,6 +107,7 @@ fn run_seed(seed: u64, kind: Kind) -> Result<Summary, Broken> {
     match kind.stress {
         Some(guard) => ebb_sim::guards::stress(guard, seed),
         None if kind.limp => ebb_sim::limp(seed),
+        None if kind.rough => ebb_sim::rough(seed),
         None => ebb_sim::run(seed),
     }
 }

@@ -14,6 +14,7 @@ mod member;
 mod operator;
 mod orchestrator;
 mod recovery;
+mod rough;
 mod scenario;
 mod story;
 pub mod sweep;
@@ -21,6 +22,7 @@ pub mod trace;
 mod verdict;
 mod world;
 
+pub use rough::rough;
 pub use story::Summary;
 pub use verdict::{Broken, Promise};
 

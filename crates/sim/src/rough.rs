@@ -1,0 +1,66 @@
+//! A cluster on which everything is slow and lossy at once, with no single fault to blame.
+
+use std::time::Duration;
+
+use crate::environment::millis;
+use crate::faults::{DiskFault, Fault};
+use crate::scenario::{Conditions, Plot, Scenario};
+use crate::verdict::require;
+use crate::world::World;
+use crate::{Broken, Summary, verdict};
+
+const REPAIR_LIMIT: Duration = Duration::from_secs(60);
+
+/// One shard takes 100 KB values about 60 times a second, on disks that take up to 60 ms to sync and a network that
+/// loses, repeats or delays one message in twenty. A replica loses its disk, and the shard must regain its third copy
+/// before the conditions improve.
+pub fn rough(seed: u64) -> Result<Summary, Broken> {
+    let (members, coordinators) = if seed.is_multiple_of(2) { (7, 5) } else { (8, 3) };
+    let mut scenario = Scenario::shrink(seed, None);
+    scenario.zones = 4;
+    scenario.spec.members = members;
+    scenario.spec.coordinators = coordinators;
+    scenario.spec.coordinator_zones = Some(coordinators.min(4));
+    scenario.spec.shards = Some(1);
+    let conditions = Conditions {
+        latency: millis(20),
+        sync: millis(60),
+        copy: millis(2000),
+        client_gap: millis(30),
+        mishap: 0.05,
+        trim: 0.2,
+        compact_after_bytes: 1 << 20,
+        value_bytes: 100_000,
+        ..scenario.conditions
+    };
+    scenario.conditions = conditions;
+    // The storm only opens the way for the one fault.
+    let (faults, length) = (vec![Fault::BreakSession], millis(1000));
+    scenario.plot = Plot::Storm { faults, length, mean_gap: length, during_creation: false };
+
+    let (mut loss, mut is_repaired) = (None, false);
+    let before_step = |world: &mut World| {
+        let Some(record) = world.checks.records.first().filter(|_| !is_repaired) else { return };
+        let (is_settled, Some(active)) = (record.is_settled(), &record.active) else { return };
+        let (now, epoch, primary) = (world.env.now, active.epoch.number, active.epoch.primary);
+        match loss {
+            None if world.story.is_stormy() && is_settled => {
+                // The fault is held back until the cluster can afford it.
+                world.strike(Fault::Disk(DiskFault::Empty), primary);
+                loss = world.process(primary).is_none().then_some((now, epoch));
+            }
+            None => {}
+            Some((lost_at, old_epoch)) => {
+                is_repaired = epoch > old_epoch && is_settled;
+                require!(
+                    Convergence,
+                    now < lost_at + REPAIR_LIMIT,
+                    "the shard is still short of a full copy"
+                );
+                world.env.conditions.mishap = if is_repaired { 0.0 } else { conditions.mishap };
+                world.env.conditions.client_gap = conditions.client_gap;
+            }
+        }
+    };
+    verdict::catch(|| World::new(scenario).run_with(before_step))
+}
