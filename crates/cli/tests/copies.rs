@@ -39,7 +39,7 @@ fn replace_a_follower(ebb: &Ebb, seconds: u64) -> (String, u64) {
     // Sizes reach the coordinators with the next heartbeat.
     std::thread::sleep(Duration::from_millis(600));
     let least = number(&ebb.json(&format!("replace db {leaver} --dry-run"))["clusters"][0]["bytesToMove"]);
-    ebb.ok(&format!("scale db --members 4 --drain-rate {}", least / seconds));
+    ebb.ok(&format!("scale db --members 4 --drain-rate {}B", least / seconds));
     ebb.wait("db");
     ebb.ok(&format!("replace db {leaver}"));
     (leaver, least)
