@@ -11,6 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ebb_protocol::ShardId;
 use ebb_protocol::log::Position;
+use ebb_protocol::slots::rank_of;
 use serde::{Deserialize, Serialize};
 
 use super::jobs::{Report, Reporter};
@@ -40,8 +41,8 @@ pub(super) struct Offer {
 
 /// A source's first message: its offer, or why it makes none.
 pub(super) type Opening = Result<Offer, String>;
-/// An empty one ends the rows.
-pub(super) type RowChunk = Vec<(Bytes, Option<Bytes>)>;
+/// Each row says first whether it is a receipt, which has another rank. An empty chunk ends the rows.
+pub(super) type RowChunk = Vec<(bool, Bytes, Option<Bytes>)>;
 
 /// A full replica as it was at one position. It keeps its tables from being removed.
 pub struct Export {
@@ -116,9 +117,11 @@ pub(super) fn joins_two_machines(stream: &TcpStream) -> io::Result<bool> {
 }
 
 fn send_rows(memtables: &[Arc<Memtable>], stream: &mut TcpStream) -> io::Result<()> {
-    let mut rows = newest_rows(memtable_rows(memtables, 0)).flatten().map(|row| (row.key, row.value));
+    let mut rows = newest_rows(memtable_rows(memtables, 0))
+        .flatten()
+        .map(|row| (row.rank != rank_of(&row.key), row.key, row.value));
     loop {
-        let chunk: RowChunk = take_bytes(&mut rows, CHUNK_BYTES, |(key, value)| 8 + row_bytes(key, value));
+        let chunk: RowChunk = take_bytes(&mut rows, CHUNK_BYTES, |(_, key, value)| 8 + row_bytes(key, value));
         stream.write_all(&sealed::encode(&chunk))?;
         if chunk.is_empty() {
             return Ok(());

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use ebb_protocol::ShardId;
 use ebb_protocol::copy::{CopyFailure, End};
 use ebb_protocol::log::Position;
+use ebb_protocol::log::receipt_rank;
 use ebb_protocol::slots::{MAX_KEY_BYTES, rank_of};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -257,14 +258,15 @@ impl Attempt<'_> {
             if chunk.is_empty() {
                 return Ok(writer);
             }
-            let mut unpaid: usize = chunk.iter().map(|(key, value)| row_bytes(key, value)).sum();
+            let mut unpaid: usize = chunk.iter().map(|(_, key, value)| row_bytes(key, value)).sum();
             while unpaid > 0 {
                 let paid = self.admit(unpaid)?;
                 self.count(paid);
                 unpaid -= paid;
             }
-            for (key, value) in chunk {
-                let rank = rank_of(&key);
+            for (is_receipt, key, value) in chunk {
+                let rank = if is_receipt { receipt_rank(&key) } else { Some(rank_of(&key)) };
+                let rank = rank.ok_or_else(|| CopyFailure::at_source("a receipt names no slot"))?;
                 let place = Some((rank, key.clone()));
                 if key.len() > MAX_KEY_BYTES || place <= last {
                     return Err(CopyFailure::at_source(
