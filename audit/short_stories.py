@@ -177,9 +177,9 @@ def free_ports(count: int) -> range:
 
 
 def reused_ports(home: Home, seed: int) -> None:
-    """With no port to spare, a new member gets a removed one's, to which a client is still connected."""
+    """With no port to spare, a new member gets a removed one's, while a client keeps its map and its connections."""
     rng, changes, faults = cast(home, seed)
-    ports, zones = free_ports(7), {"a": 2, "b": 2, "c": 2}
+    ports, zones = free_ports(10), {"a": 2, "b": 2, "c": 2}
     spec = {"members": 6, "coordinators": 3, "shards": 12}
     load = create(
         home, f"--hosts a=1,b=1,c=1 --ports {ports[0]}-{ports[-1]}", spec, seed

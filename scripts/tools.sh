@@ -53,4 +53,4 @@ if [ ! -e "$tools/python/installed" ]; then
   "$tools/python/bin/pip" install --quiet --disable-pip-version-check redis ruff mypy
   touch "$tools/python/installed"
 fi
-[ -d "$NODE_PATH/ioredis" ] || npm install --silent --prefix "$tools/node" ioredis
+[ -d "$NODE_PATH/redis" ] || npm install --silent --prefix "$tools/node" ioredis redis

@@ -83,7 +83,7 @@ pub enum Filter {
     /// For an agent: its host; the pods, volumes, tombstones and `verified` records on it; and every cluster, secret
     /// and address. Of a cluster's state, `configs` is left out.
     Host(String),
-    /// For the front process: every cluster (trimmed likewise), secret, address, pod and ledger record.
+    /// For the endpoint: every cluster (trimmed likewise), secret and address.
     Endpoints,
 }
 

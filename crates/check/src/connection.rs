@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use rustix::net::RecvFlags;
 
+use crate::routes::SlotMap;
 use crate::wire::{self, Value};
 
 /// A cluster's lasting address, and its password.
@@ -25,6 +26,11 @@ impl Endpoint {
         let mut addresses = host.to_socket_addrs().with_context(|| format!("cannot resolve {host}"))?;
         let address = addresses.next().with_context(|| format!("{host} has no address"))?;
         Ok(Self { address, password: password.into() })
+    }
+
+    /// The addresses in the cluster's map, in order. A new client can start from any of them.
+    pub fn gateways(&self) -> anyhow::Result<Vec<SocketAddr>> {
+        Ok(SlotMap::first(self)?.addresses().into_iter().collect())
     }
 }
 

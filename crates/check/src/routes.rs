@@ -1,5 +1,6 @@
 //! Which member answers for each slot, and how a client finds out.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
@@ -47,12 +48,15 @@ impl SlotMap {
         }
     }
 
-    /// Asks the endpoint first, because every member may have changed its address.
+    /// Asks a node of this map first, so that clients leave the control machine alone.
     pub fn newer(&self, endpoint: &Endpoint) -> io::Result<Self> {
-        Self::fetch(endpoint.address, &endpoint.password, FETCH_TIMEOUT).or_else(|error| {
-            let (_, member) = self.0.choose(&mut rand::rng()).ok_or(error)?;
-            Self::fetch(*member, &endpoint.password, FETCH_TIMEOUT)
-        })
+        let fetch = |address| Self::fetch(address, &endpoint.password, FETCH_TIMEOUT);
+        let from_node = self.0.choose(&mut rand::rng()).and_then(|(_, node)| fetch(*node).ok());
+        from_node.map_or_else(|| fetch(endpoint.address), Ok)
+    }
+
+    pub fn addresses(&self) -> BTreeSet<SocketAddr> {
+        self.0.iter().map(|(_, address)| *address).collect()
     }
 
     fn fetch(address: SocketAddr, password: &str, timeout: Duration) -> io::Result<Self> {

@@ -127,7 +127,7 @@ fn an_open_loop_follows_moved_shards_and_new_addresses_with_few_map_fetches() {
 fn a_probe_writes_one_key_in_every_slot() {
     let cluster = FakeCluster::start(None);
     ebb_check::probe(&cluster.url(), &Vec::from_iter(0..16_384), Duration::from_secs(60)).unwrap();
-    assert_eq!(ebb_resp::Server::estimated_keys(&cluster), 16_384);
+    assert_eq!(cluster.key_count(), 16_384);
 }
 
 #[test]

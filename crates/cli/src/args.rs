@@ -59,6 +59,7 @@ pub enum Role {
     Member,
     Agent,
     Endpoint,
+    Gateway,
     Guard,
 }
 
@@ -244,7 +245,12 @@ pub enum Read {
     /// List the orchestrator's objects
     Get { kind: Kind },
     /// Print the address and password that Redis clients connect with
-    Endpoint { name: String },
+    Endpoint {
+        name: String,
+        /// Also list the hosts' gateways, from any of which a client can start
+        #[arg(long)]
+        all: bool,
+    },
     /// Print a kubeconfig with which kubectl reaches this orchestrator
     Kubeconfig,
     /// Open the read-only web page

@@ -42,7 +42,8 @@ pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
         Read::Get { kind: Kind::Volumes } => format.print(&client.volumes().await?[..], lists::volumes),
         Read::Get { kind: Kind::Hosts } => format.print(&client.hosts().await?[..], lists::hosts),
         Read::Get { kind: Kind::Clusters } => format.print(&client.clusters().await?[..], lists::clusters),
-        Read::Endpoint { name } => print_url(&client.endpoint(&name).await?, format),
+        Read::Endpoint { name, all: false } => print_url(&client.endpoint(&name).await?, format),
+        Read::Endpoint { name, all: true } => print_all_urls(client.endpoint(&name).await?, format),
         Read::Kubeconfig => {
             let kubeconfig = client.kubeconfig()?;
             format.print(&serde_saphyr::from_str::<serde_json::Value>(&kubeconfig)?, |_| kubeconfig.clone())
@@ -59,6 +60,14 @@ pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
 
 fn print_url(url: &str, format: Format) -> Result<()> {
     format.print(&json!({ "url": url }), |_| format!("{url}\n"))
+}
+
+fn print_all_urls(url: String, format: Format) -> Result<()> {
+    let endpoint = ebb_check::Endpoint::parse(&url)?;
+    let of_gateway = |address| format!("redis://:{}@{address}", endpoint.password);
+    let urls =
+        Vec::from_iter([url.clone()].into_iter().chain(endpoint.gateways()?.into_iter().map(of_gateway)));
+    format.print(&json!({ "url": url, "urls": urls }), |_| urls.join("\n") + "\n")
 }
 
 /// The link is printed anyway, so a machine without a browser is no error.

@@ -20,6 +20,7 @@ pub fn play(role: Role, path: &Path) -> ExitCode {
         Role::Operator => ebb_operator::run,
         Role::Agent => ebb_host::run_agent,
         Role::Endpoint => ebb_host::run_endpoint,
+        Role::Gateway => ebb_host::run_gateway,
         Role::Guard => ebb_host::run_guard,
     };
     start_logging(Level::INFO);

@@ -218,10 +218,10 @@ fn bench_fails_when_an_acknowledged_write_is_taken_away_behind_its_back() {
     let mut bench = bench.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut progress = BufReader::new(bench.stderr.take().unwrap()).lines();
     assert!(progress.any(|line| line.unwrap().contains("reads, 0 wrong")), "the load never started");
-    let mut vandal = ebb_check::Client::connect(&ebb.endpoint("payments")).unwrap();
+    let mut vandal = support::log_in_as_proxy(&ebb.endpoint("payments"));
     let Ok(Reply::Array(page)) = vandal.call(&["SCAN", "0"]) else { panic!("SCAN failed") };
     let Reply::Array(keys) = &page[1] else { panic!("{page:?} is no page of keys") };
-    assert_eq!(vandal.call(&["DEL", keys[0].text().unwrap()]), Ok(Reply::Integer(1)));
+    assert_eq!(vandal.call(&["DEL", keys[0].text().unwrap()]).unwrap(), Reply::Integer(1));
 
     support::signal(bench.id() as i32, rustix::process::Signal::INT);
     let outcome = Outcome::from(bench.wait_with_output().unwrap()).exited(1, "bench");

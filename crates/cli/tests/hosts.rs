@@ -84,31 +84,29 @@ fn the_endpoint_keeps_its_address_and_its_connections_whatever_happens_to_pods()
 fn the_endpoint_leads_old_and_new_connections_away_from_a_member_that_is_cut_off() {
     let ebb = Ebb::with_three_members(4);
     let url = ebb.endpoint("db");
-    let nodes = |connection: &mut Connection| {
-        connection.call(&["CLUSTER", "NODES"]).unwrap().text().unwrap().to_owned()
+    let gateways = |connection: &mut Connection| {
+        let nodes = connection.call(&["CLUSTER", "NODES"]).unwrap();
+        nodes.text().unwrap().lines().filter(|line| !line.ends_with("connected")).count()
     };
     let mut old = connect(&url);
-    let before = nodes(&mut old);
-    let own_line = before.lines().find(|line| line.contains("myself")).unwrap();
-    let is_chosen = |address: &Value| own_line.contains(&format!(" {}@", text(address)));
-    let chosen = members(&ebb, "address").iter().position(is_chosen).unwrap();
-    let (name, id) = (&members(&ebb, "name")[chosen], own_line.split(' ').next().unwrap());
-
-    ebb.ok(&format!("chaos partition {}", text(name)));
-    let gives_it_slots =
-        |map: String| map.lines().any(|line| line.starts_with(id) && !line.ends_with("connected"));
-    assert!(gives_it_slots(before.clone()));
-    eventually("the old connection to see the new map", || (!gives_it_slots(nodes(&mut old))).then_some(()));
-    eventually("a new connection to see the new map", || {
-        (!gives_it_slots(nodes(&mut connect(&url)))).then_some(())
-    });
+    // The endpoint follows the map at one of them.
+    for name in members(&ebb, "name") {
+        eventually("all three to have slots", || (gateways(&mut old) == 3).then_some(()));
+        ebb.ok(&format!("chaos partition {}", text(&name)));
+        eventually("the old connection to see the new map", || (gateways(&mut old) == 2).then_some(()));
+        eventually("a new connection to see the new map", || {
+            (gateways(&mut connect(&url)) == 2).then_some(())
+        });
+        ebb.ok("chaos heal");
+        ebb.wait("db");
+    }
 }
 
 #[test]
 fn a_removed_members_port_goes_to_another_host_that_has_no_other() {
-    // One for the endpoint and four for members, below the ranges that the other tests use.
+    // One for the endpoint, four for gateways and four for members, below the ranges that the other tests use.
     let first = rand::random_range(8000..9990);
-    let ebb = Ebb::up_with(&format!("{HOSTS},d=1 --ports {first}-{}", first + 4));
+    let ebb = Ebb::up_with(&format!("{HOSTS},d=1 --ports {first}-{}", first + 8));
     ebb.create("db", &format!("{SPEC}, zones: {{a: 1, b: 1, c: 1}}"));
     for zones in [
         "4 --zones a=2,b=1,c=1",

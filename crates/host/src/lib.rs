@@ -1,13 +1,13 @@
-//! What runs on a machine besides the database: an agent for each host, the clusters' endpoint, and the
-//! commands that start, stop and disturb them.
+//! What runs on a machine besides the database: an agent and a gateway for each host, the clusters' endpoint,
+//! and the commands that start, stop and disturb them.
 //!
 //! Every process is `ebb internal ROLE PATH`. An [`Installation`] starts the orchestrator, the agents and
-//! the endpoint; an agent starts members and the operator.
+//! the endpoint; an agent starts members, the operator and its gateway.
 
 mod agent;
 pub mod chaos;
-mod endpoint;
 mod files;
+mod gateway;
 mod host_dir;
 mod installation;
 mod limits;
@@ -33,7 +33,12 @@ pub fn run_agent(settings: &Path) -> ExitCode {
 
 /// `ebb internal endpoint HOME`.
 pub fn run_endpoint(home: &Path) -> ExitCode {
-    serve(endpoint::run(home))
+    serve(gateway::run_endpoint(home))
+}
+
+/// `ebb internal gateway FILE`, with the agent's file.
+pub fn run_gateway(settings: &Path) -> ExitCode {
+    serve(gateway::run_on_host(settings))
 }
 
 /// `ebb internal guard HOME`.

@@ -3,9 +3,6 @@
 //! ```text
 //! /dev/shm/ebb-UID/
 //!     ports/PORT             a link to the folder that the port is reserved for
-//!     wanted/PORT            asks an agent that only relays from the port to free it
-//!     disk-usage             what each member takes up on its file system
-//!     marks/HASH/disk-usage  a link to that
 //!     marks/HASH/owner       a link to a host's folder
 //!     marks/HASH/ID-MEMBER/  a member's marks, by its cluster's id and its own
 //!     marks/HASH/copies      where the host's members share out its copy bandwidth
@@ -66,17 +63,7 @@ impl Memory {
             let _ = fs::remove_file(&link);
             symlink(owner, &link).with_context(|| format!("cannot create {}", link.display()))?;
         }
-        let _ = fs::remove_file(self.root.join("wanted").join(port.to_string()));
         Ok(())
-    }
-
-    /// The request stands until the port is next reserved.
-    pub fn ask_for(&self, port: u16) -> Result<()> {
-        Ok(fs::write(self.folder("wanted")?.join(port.to_string()), "")?)
-    }
-
-    pub fn is_wanted(&self, port: u16) -> bool {
-        self.root.join("wanted").join(port.to_string()).exists()
     }
 
     pub fn release(&self, port: u16, owner: &Path) {

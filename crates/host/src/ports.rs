@@ -79,8 +79,7 @@ impl Ports {
         files::soon(|| self.bind(port, owner))
     }
 
-    /// Binds a port that is reserved for no other folder, and is not `avoid`. If all are in use, it fails, and asks
-    /// the machine's agents to free those that they only relay from.
+    /// Binds a port that is reserved for no other folder, and is not `avoid`.
     pub fn bind_any(&self, owner: &Path, avoid: Option<u16>) -> Result<TcpListener> {
         let PortRange { first, last } = self.range;
         let start = rand::random_range(first..=last);
@@ -92,14 +91,11 @@ impl Ports {
         };
         let is_eligible =
             |&port: &u16| Some(port) != avoid && !self.memory.is_reserved_for_another(port, owner);
-        let mut in_use = Vec::new();
         for port in pass(false).chain(pass(true)).filter(is_eligible) {
-            match self.bind(port, owner)? {
-                Some(listener) => return Ok(listener),
-                None => in_use.push(port),
+            if let Some(listener) = self.bind(port, owner)? {
+                return Ok(listener);
             }
         }
-        in_use.into_iter().try_for_each(|port| self.memory.ask_for(port))?;
         bail!("every port in {} is taken; widen the range with --ports", self.range)
     }
 }

@@ -29,20 +29,29 @@ pub(crate) enum Role {
     Orchestrator,
     Agent,
     Endpoint,
+    Gateway,
     Operator,
     Member,
     Guard,
 }
 
 impl Role {
-    const ALL: [Role; 6] =
-        [Role::Orchestrator, Role::Agent, Role::Endpoint, Role::Operator, Role::Member, Role::Guard];
+    const ALL: [Role; 7] = [
+        Role::Orchestrator,
+        Role::Agent,
+        Role::Endpoint,
+        Role::Gateway,
+        Role::Operator,
+        Role::Member,
+        Role::Guard,
+    ];
 
     pub fn name(self) -> &'static str {
         match self {
             Role::Orchestrator => "orchestrator",
             Role::Agent => "agent",
             Role::Endpoint => "endpoint",
+            Role::Gateway => "gateway",
             Role::Operator => "operator",
             Role::Member => "member",
             Role::Guard => "guard",

@@ -46,6 +46,7 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
             Some(LinkEvent::SessionOpened) => {
                 info!("reached the coordinators");
                 member.control.report(member.feed().register());
+                member.map_feed.report().into_iter().for_each(|report| member.control.report(report));
                 heartbeat_due.as_mut().reset(Instant::now());
             }
             Some(LinkEvent::SessionLost) => info!("lost the coordinators"),
@@ -58,7 +59,7 @@ fn obey(member: &Member, order: Order, allowance: &mut Allowance) {
     trace!(?order);
     if let Order::Map(update) = &order {
         update.peers.iter().for_each(|peer| member.peers.notice(peer));
-        member.topology.note_led_here(&update.led_here);
+        member.map_feed.note_update(update);
     }
     if let Order::VolumeSize(bytes) = order {
         member.space.set_volume_size(bytes);

@@ -5,8 +5,6 @@
 
 mod allocator;
 mod cadence;
-mod clients;
-mod connection;
 mod control;
 mod copies;
 pub mod core;
@@ -14,15 +12,14 @@ mod gateways;
 mod huge_pages;
 mod intake;
 mod load;
+mod map_feed;
 mod member;
 mod metrics;
 mod neighbours;
-mod pages;
-mod parting;
 mod peers;
+mod port;
 pub mod space;
 mod start;
-mod topology;
 mod turns;
 mod warmers;
 

@@ -18,15 +18,13 @@ use tokio::time::{Instant, sleep};
 use tracing::debug;
 
 use crate::cadence::Cadence;
-use crate::clients::Clients;
 use crate::copies::Copies;
 use crate::core::{Identity, Outputs};
 use crate::gateways::Gateways;
+use crate::map_feed::MapFeed;
 use crate::metrics::DiskMeter;
-use crate::parting::Parting;
 use crate::peers::Peers;
 use crate::space::Space;
-use crate::topology::TopologyCache;
 
 pub type Core = crate::core::Core<DiskStore, ebb_resp::Request>;
 
@@ -35,14 +33,12 @@ pub struct Member {
     pub endpoint: Endpoint,
     pub control: ControlPlane,
     pub node: RefCell<Core>,
-    pub clients: Clients,
     pub gateways: Gateways,
-    pub parting: Parting,
     pub peers: Peers,
     pub copies: Copies,
     pub space: Arc<Space>,
     pub meter: DiskMeter,
-    pub topology: TopologyCache,
+    pub map_feed: MapFeed,
     wake: Arc<Notify>,
     started: Instant,
 }
@@ -60,11 +56,9 @@ impl Member {
         Self {
             endpoint: Endpoint::for_member(&launch, boot),
             control,
-            topology: TopologyCache::default(),
+            map_feed: MapFeed::default(),
             node: RefCell::new(Core::new(identity, store)),
-            clients: Clients::default(),
             gateways: Gateways::default(),
-            parting: Parting::default(),
             peers: Peers::default(),
             copies: Copies::default(),
             space: Space::new(&launch),
@@ -100,7 +94,7 @@ impl Member {
             let mut node = self.node.borrow_mut();
             node.set_time(now);
             node.flush(&mut outputs);
-            self.topology.follow(&node);
+            self.map_feed.follow(node.routing());
             if std::mem::replace(&mut due, node.flush_due()) != due
                 && let Some(due) = due
             {
@@ -112,12 +106,7 @@ impl Member {
             finished_sync.into_iter().for_each(|took| self.meter.note_sync(took));
             drop(node);
             self.gateways.note_flush();
-            for (link, answer) in outputs.answers.drain(..) {
-                match link {
-                    crate::clients::DIRECT => self.clients.reply(&self, answer),
-                    link => self.gateways.answer(link, &answer),
-                }
-            }
+            outputs.answers.drain(..).for_each(|(link, answer)| self.gateways.answer(link, &answer));
             outputs.others.drain(..).for_each(|output| self.carry_out(output));
         }
     }

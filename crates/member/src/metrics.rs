@@ -43,6 +43,7 @@ fn read(member: &Member) -> MemberMetrics {
         requests: Requests { received_bytes, sent_bytes, ..node.meter().requests().clone() },
         syncs: member.meter.syncs.borrow().clone(),
         copies: Copies { received_bytes: member.copies.received_bytes(), ..*member.meter.copies.borrow() },
+        gateway: member.map_feed.own_gateway(),
         ..MemberMetrics::default()
     };
     for usage in node.store().shards().into_iter().map(|shard| node.store().usage(shard)) {

@@ -7,24 +7,21 @@ use std::path::Path;
 use std::process::ExitCode;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use ebb_coordinator::ControlPlane;
-use ebb_net::{Channel, MAGIC};
 use ebb_protocol::launch::{BAD_CONFIG_EXIT_CODE, LAUNCH_FORMAT, MemberLaunch};
 use ebb_protocol::{BootId, LogLevel};
 use ebb_storage::{DiskStore, Options};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
-use tracing::{Level, debug, error, info, warn};
+use tracing::{Level, error, info};
 
 use crate::cadence::Cadence;
 use crate::member::Member;
-use crate::parting::Notice;
-use crate::{clients, control, copies, gateways, huge_pages, metrics, parting, peers};
+use crate::{control, huge_pages, map_feed, port};
 
 /// Runs until the process is killed, or fails. The launch file says how much to log.
 pub fn run(launch_file: &Path, start_logging: fn(Level)) -> ExitCode {
@@ -89,8 +86,8 @@ fn serve(launch: MemberLaunch) -> anyhow::Result<std::convert::Infallible> {
         let (control, events) = ControlPlane::start(&launch, boot);
         let member = Rc::new(Member::new(launch, boot, store, control, wake));
         spawn_local(control::converse(member.clone(), events));
-        spawn_local(parting::await_removal(member.clone()));
-        spawn_local(listen(member.clone(), listener));
+        spawn_local(map_feed::watch_gateway(member.clone()));
+        spawn_local(port::listen(member.clone(), listener));
         Ok(spawn_local(member.pump(cadence)).await?)
     })
 }
@@ -119,47 +116,4 @@ fn inherited_listener() -> io::Result<TcpListener> {
     let listener = std::net::TcpListener::from(io::stdin().as_fd().try_clone_to_owned()?);
     listener.set_nonblocking(true)?;
     TcpListener::from_std(listener)
-}
-
-async fn listen(member: Rc<Member>, listener: TcpListener) {
-    let mut removal = member.parting.notice();
-    loop {
-        let accepted = tokio::select! {
-            accepted = listener.accept() => accepted,
-            () = removal.given() => return,
-        };
-        match accepted {
-            Ok((stream, _)) => drop(spawn_local(greet(member.clone(), stream, member.parting.notice()))),
-            Err(error) => {
-                warn!("cannot accept a connection: {error}; check the limit on open files (ulimit -n)");
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        }
-    }
-}
-
-/// Clients and peers share the port. The first byte tells them apart.
-async fn greet(member: Rc<Member>, stream: TcpStream, mut removal: Notice) {
-    // A machine that loses power never closes its connections.
-    let _ = rustix::net::sockopt::set_socket_keepalive(&stream, true);
-    let _ = rustix::net::sockopt::set_tcp_keepidle(&stream, Duration::from_secs(300));
-    let mut first = [0];
-    let peek = tokio::time::timeout(clients::TIME_TO_AUTHENTICATE, stream.peek(&mut first));
-    let peeked = tokio::select! {
-        peeked = peek => peeked,
-        () = removal.given() => return member.parting.hand_over(stream, 0).await,
-    };
-    let Ok(Ok(1)) = peeked else { return };
-    if first[0] != MAGIC {
-        return clients::serve(member, stream, removal).await;
-    }
-    drop(removal);
-    match member.endpoint.accept(stream).await {
-        Ok((peer, stream)) if peer.channel == Channel::Shard => peers::serve(member, peer, stream).await,
-        Ok((peer, stream)) if peer.channel == Channel::Copy => copies::serve(member, peer, stream).await,
-        Ok((peer, stream)) if peer.channel == Channel::Metrics => metrics::serve(&member, peer, stream).await,
-        Ok((peer, stream)) if peer.channel == Channel::Gateway => gateways::serve(member, stream).await,
-        Ok((peer, stream)) => member.control.accept(peer, stream),
-        Err(error) => debug!("refused a peer: {error}"),
-    }
 }

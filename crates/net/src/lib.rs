@@ -4,7 +4,6 @@
 //! clients and peers: a connection whose first byte is [`MAGIC`] belongs to [`Endpoint::accept`].
 
 pub mod admin;
-pub mod bequest;
 pub mod cuts;
 mod endpoint;
 pub mod frame;
@@ -13,7 +12,6 @@ mod keepalive;
 pub mod leader;
 mod lobby;
 mod occupants;
-pub mod redis;
 pub mod search;
 
 pub use cuts::Gate;

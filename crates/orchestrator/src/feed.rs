@@ -171,7 +171,7 @@ fn filtered(objects: &Objects, filter: &Filter, change: &Change, removed: Option
             }
             _ => host_of(removed.unwrap_or(change)) == Some(host),
         },
-        Filter::Endpoints => matches!(change, Change::Pod(..) | Change::Record(..)),
+        Filter::Endpoints => false,
     };
     match change {
         _ if wanted => Some(change.clone()),

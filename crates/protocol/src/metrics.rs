@@ -1,5 +1,6 @@
 //! What a member has counted since its process started. It is for showing, never for deciding.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,29 @@ pub struct MemberMetrics {
     pub backlog_bytes: u64,
     /// An estimate, over all of its replicas.
     pub keys: u64,
+    /// What the gateway of its host last told it, and where that listens.
+    pub gateway: Option<(SocketAddr, GatewayMetrics)>,
+}
+
+/// One gateway's figures for one cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayMetrics {
+    pub connections: u64,
+    /// This limit and these bytes are for all of its clusters together.
+    pub most_connections: u64,
+    pub buffered_bytes: u64,
+    /// Connections that it closed: before they had logged in, to let another in, and to free memory.
+    pub refused: u64,
+    pub displaced: u64,
+    pub over_budget: u64,
+    /// Commands and transactions on keys.
+    pub requests: u64,
+    /// Copies of them that went to a member on another host.
+    pub sent_away: u64,
+    pub moved: u64,
+    pub cluster_down: u64,
+    pub uncertain: u64,
+    pub no_room: u64,
 }
 
 /// Commands on keys, timed from being parsed until the reply is ready for the socket.

@@ -16,7 +16,7 @@ pub fn slot_of(key: &[u8]) -> u16 {
     crc16::State::<crc16::XMODEM>::calculate(hash_tag(key).unwrap_or(key)) % SLOTS as u16
 }
 
-fn hash_tag(key: &[u8]) -> Option<&[u8]> {
+pub fn hash_tag(key: &[u8]) -> Option<&[u8]> {
     let after_brace = &key[key.iter().position(|&byte| byte == b'{')? + 1..];
     let tag = &after_brace[..after_brace.iter().position(|&byte| byte == b'}')?];
     (!tag.is_empty()).then_some(tag)

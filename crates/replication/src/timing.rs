@@ -14,7 +14,7 @@ pub const SLOWEST_RESEND: Duration = Duration::from_secs(2);
 /// A replica that answers nothing for this long is reported.
 pub const SILENCE: Duration = ebb_protocol::control::STALL;
 /// How long a request waits for its shard to have a primary.
-pub const HOLD: Duration = Duration::from_secs(3);
+pub const HOLD: Duration = ebb_protocol::operation::HOLD;
 /// How long a write waits to learn its fate.
 pub const FATE: Duration = Duration::from_secs(10);
 /// How long a primary works on one proof.

@@ -31,7 +31,6 @@ pub(crate) fn answer(query: Query, arguments: &[Bytes], server: &dyn Server) -> 
         (Query::Command, arguments) => command(arguments),
         (Query::Cluster, arguments) => cluster(&arguments[0], &arguments[1..], server),
         (Query::Config, arguments) => config(&arguments[0], &arguments[1..]),
-        (Query::DbSize, _) => Reply::Integer(server.estimated_keys() as i64),
         (Query::Select, arguments) => match parse_integer(&arguments[0]) {
             Some(0) => OK,
             Some(_) => Reply::error("ERR SELECT is not allowed in cluster mode"),
@@ -42,12 +41,14 @@ pub(crate) fn answer(query: Query, arguments: &[Bytes], server: &dyn Server) -> 
 }
 
 fn cluster(subcommand: &[u8], arguments: &[Bytes], server: &dyn Server) -> Reply {
+    let asks_for_map = ["slots", "shards"].into_iter().any(|name| is(subcommand, name));
     match arguments {
+        [] if asks_for_map && let Err(no_map) = server.topology().shard_of(0) => no_map,
         [] if is(subcommand, "slots") => server.topology().slots(),
         [] if is(subcommand, "shards") => server.topology().shards(),
-        [] if is(subcommand, "nodes") => server.topology().nodes(server.id()),
+        [] if is(subcommand, "nodes") => server.topology().nodes(),
         [] if is(subcommand, "info") => server.topology().info(server.is_cut_off()),
-        [] if is(subcommand, "myid") => Reply::bulk(server.topology().node_name(server.id())),
+        [] if is(subcommand, "myid") => Reply::bulk(server.topology().own_name()),
         [key] if is(subcommand, "keyslot") => Reply::Integer(slot_of(key).into()),
         _ => unknown_subcommand("CLUSTER", subcommand),
     }
@@ -89,21 +90,21 @@ fn config(subcommand: &[u8], patterns: &[Bytes]) -> Reply {
 
 fn info(wanted: &[Bytes], server: &dyn Server) -> Reply {
     let identity = format!(
-        "redis_version:{REDIS_VERSION}\r\nredis_mode:cluster\r\nserver_name:ebb\r\nebb_version:{}\r\nebb_member:{}",
+        "redis_version:{REDIS_VERSION}\r\nredis_mode:cluster\r\nserver_name:ebb\r\nebb_version:{}",
         env!("CARGO_PKG_VERSION"),
-        server.id()
     );
-    let keyspace = format!("db0:keys={},expires=0,avg_ttl=0", server.estimated_keys());
     let sections = [
         ("Server", identity.as_str()),
         ("Persistence", "loading:0\r\naof_enabled:1"),
         ("Replication", "role:master\r\nconnected_slaves:0"),
         ("Cluster", "cluster_enabled:1"),
-        ("Keyspace", keyspace.as_str()),
     ];
+    let statistics = server.statistics();
+    let sections =
+        sections.into_iter().chain(statistics.iter().map(|(name, fields)| (*name, fields.as_str())));
     let asks_for = |name: &str| wanted.iter().any(|word| is(word, name));
     let everything = wanted.is_empty() || ["all", "default", "everything"].into_iter().any(asks_for);
-    let shown = sections.into_iter().filter(|(name, _)| everything || asks_for(name));
+    let shown = sections.filter(|(name, _)| everything || asks_for(name));
     Reply::Text(
         shown.map(|(name, fields)| format!("# {name}\r\n{fields}\r\n")).collect::<Vec<_>>().join("\r\n"),
     )

@@ -1,17 +1,14 @@
 //! The Redis Cluster protocol and Ebb's commands, free of I/O.
 //!
-//! A member keeps one [`Session`] for each connection and feeds it the bytes that arrive. Each [`Step`] is
-//! a finished reply, or a [`Request`] to run on a shard, whose outcome goes through [`encode`]. The member
+//! A gateway keeps one [`Session`] for each connection and feeds it the bytes that arrive. Each [`Step`] is
+//! a finished reply, or a [`Request`] to run on a shard, whose outcome goes through [`encode`]. The gateway
 //! sends replies in the order of the steps.
 
 mod command;
 mod discovery;
-mod errand;
-mod frames;
 mod glob;
 mod inline;
 mod parser;
-mod receipt;
 mod reply;
 mod request;
 mod scan;
@@ -19,39 +16,30 @@ mod session;
 mod table;
 mod topology;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
-use ebb_protocol::MemberId;
+use ebb_protocol::ShardId;
 
-pub use errand::{Errand, proxy_password};
-pub use frames::{Frames, Replies};
-pub use receipt::{Fate, Receipt};
-pub use reply::{Protocol, Reply, command, encode, moved_to};
+pub use reply::{Protocol, Reply, command, encode};
 pub use request::Request;
-pub use session::{Session, Step, is_same_secret};
-pub use topology::{Node, Topology};
+pub use session::{Session, Step};
+pub use topology::{SlotRange, Topology};
 
-/// The endpoint's question to a member. It needs no login, and tells the member that the connection is relayed.
-pub const PROBE: &str = "EBB.PROBE";
-/// The status with which a member answers [`PROBE`] while its map may be stale. Otherwise it answers `OK`.
-pub const CUT_OFF: &str = "CUTOFF";
-
-/// What a session needs to know about the member that it runs in.
+/// What a session needs to know about the server that it runs in.
 pub trait Server {
     fn password(&self) -> &str;
-    fn id(&self) -> MemberId;
-    /// Called for `CLUSTER`, `SCAN` and each write with a receipt. Return the same value until the map changes,
-    /// because it keeps its encoded replies.
+    /// Return the same value until the map changes, because it keeps its encoded replies.
     fn topology(&self) -> Arc<Topology>;
-    /// The member that a request for this slot would be sent on to.
-    fn redirect(&self, _slot: u16) -> Option<SocketAddr> {
-        None
+    /// Whether this connection's scans read the shard. `continues` is false for a scan's first page.
+    fn scans(&self, _shard: ShardId, _continues: bool) -> bool {
+        true
     }
-    /// The member hears nothing from the coordinators, so its map may be stale.
+    /// The server hears nothing from the coordinators, so its map may be stale.
     fn is_cut_off(&self) -> bool {
         false
     }
-    /// Keys in the shards that this member leads.
-    fn estimated_keys(&self) -> u64;
+    /// The sections of `INFO` that the server fills in, each a name and its `field:value` lines.
+    fn statistics(&self) -> Vec<(&'static str, String)> {
+        Vec::new()
+    }
 }

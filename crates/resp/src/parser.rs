@@ -40,6 +40,7 @@ pub(crate) struct ProtocolError(pub &'static str);
 #[derive(Default)]
 pub(crate) struct Parser {
     arguments: Vec<Bytes>,
+    arguments_bytes: usize,
     /// Zero between requests.
     arguments_left: usize,
     request_bytes: usize,
@@ -69,6 +70,11 @@ impl Parser {
         self.arguments_left == 0
     }
 
+    /// What has arrived of an unfinished request.
+    pub fn held_bytes(&self) -> usize {
+        self.arguments_bytes + self.body.len()
+    }
+
     /// `None` asks for more input.
     pub fn next(
         &mut self,
@@ -81,6 +87,7 @@ impl Parser {
                     break;
                 }
                 if self.arguments_left == 0 && !mem::take(&mut self.discarding) {
+                    self.arguments_bytes = 0;
                     return Ok(Some(Parsed::Request(mem::take(&mut self.arguments))));
                 }
             } else if self.arguments_left > 0 {
@@ -146,7 +153,7 @@ impl Parser {
             _ => return None,
         };
         self.discarding = true;
-        self.arguments = Vec::new();
+        (self.arguments, self.arguments_bytes) = (Vec::new(), 0);
         Some(Parsed::TooLarge(reason))
     }
 
@@ -169,6 +176,7 @@ impl Parser {
         self.body_left = None;
         self.arguments_left -= 1;
         if !self.discarding {
+            self.arguments_bytes += self.body.len() + ARGUMENT_OVERHEAD;
             self.arguments.push(mem::take(&mut self.body).into());
         }
         Ok(true)

@@ -59,13 +59,6 @@ pub fn encode(outcome: &Outcome<Reply>, protocol: Protocol, out: &mut BytesMut) 
     Reply::error(error).write(protocol, out);
 }
 
-/// Where an encoded reply sends its client, if it is `MOVED`.
-pub fn moved_to(reply: &[u8]) -> Option<SocketAddr> {
-    let (_slot, address) = str::from_utf8(reply.strip_prefix(b"-MOVED ")?).ok()?.split_once(' ')?;
-    let (ip, port) = address.trim_end().rsplit_once(':')?;
-    Some(SocketAddr::new(ip.parse().ok()?, port.parse().ok()?))
-}
-
 /// A command as a client sends it.
 pub fn command<W: AsRef<[u8]>>(words: &[W]) -> Bytes {
     let mut out = BytesMut::new();
@@ -80,7 +73,7 @@ impl Reply {
     }
 
     /// Clients split the address at its last colon, and don't expect brackets around IPv6.
-    pub(crate) fn moved(slot: u16, to: SocketAddr) -> Self {
+    fn moved(slot: u16, to: SocketAddr) -> Self {
         Self::error(format!("MOVED {slot} {}:{}", to.ip(), to.port()))
     }
 

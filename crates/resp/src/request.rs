@@ -1,12 +1,10 @@
 //! Work for a shard's primary: one command, a transaction, or a page of a scan.
 
-use bytes::Bytes;
 use ebb_protocol::operation::{Keys, Operation};
 use ebb_protocol::store::Damage;
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, ReplyBudget};
-use crate::receipt::{Receipt, VOIDED};
 use crate::reply::{Protocol, Reply};
 use crate::scan::Page;
 
@@ -16,20 +14,13 @@ pub struct Request {
     pub(crate) protocol: Protocol,
     pub(crate) bytes: usize,
     pub(crate) work: Work,
-    #[serde(skip)]
-    pub(crate) receipt: Option<Receipt>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Work {
     One(Command),
     Transaction(Vec<Command>),
-    /// For a client, whichever member leads the shard.
     Scan(Page),
-    /// For a member that has a client's scan.
-    Page(Page),
-    /// Takes the place of the write that the request's receipt is for.
-    Void,
 }
 
 impl Request {
@@ -43,9 +34,9 @@ impl Request {
         self.bytes
     }
 
-    /// Clients don't follow a redirected `SCAN`. The member sends this command to the slot's primary for them.
-    pub fn to_fetch(&self) -> Option<Bytes> {
-        if let Work::Scan(page) = &self.work { Some(page.to_command()) } else { None }
+    /// Clients don't follow a redirected `SCAN`.
+    pub fn is_scan(&self) -> bool {
+        matches!(self.work, Work::Scan(_))
     }
 
     /// Whether it may write anything other than deletions.
@@ -53,7 +44,7 @@ impl Request {
         match &self.work {
             Work::One(command) => command.may_add_data(),
             Work::Transaction(commands) => commands.iter().any(Command::may_add_data),
-            Work::Scan(_) | Work::Page(_) | Work::Void => false,
+            Work::Scan(_) => false,
         }
     }
 }
@@ -69,30 +60,19 @@ impl Operation for Request {
         match &self.work {
             Work::One(command) => command.may_write(),
             Work::Transaction(commands) => commands.iter().any(Command::may_write),
-            Work::Void => true,
-            Work::Scan(_) | Work::Page(_) => false,
+            Work::Scan(_) => false,
         }
     }
 
-    fn run(&self, keys: &mut dyn Keys) -> Result<Reply, Damage> {
-        match self.receipt {
-            None => self.work.run(keys),
-            Some(receipt) => receipt.run_once(keys, self.protocol, |keys| self.work.run(keys)),
-        }
-    }
-}
-
-impl Work {
     fn run(&self, keys: &mut dyn Keys) -> Result<Reply, Damage> {
         let mut budget = ReplyBudget::new();
-        match self {
+        match &self.work {
             Work::One(command) => command.run(keys, &mut budget),
             Work::Transaction(commands) => {
                 let replies = commands.iter().map(|command| command.run(keys, &mut budget));
                 replies.collect::<Result<_, _>>().map(Reply::Array)
             }
-            Work::Scan(page) | Work::Page(page) => page.run(keys),
-            Work::Void => Ok(Reply::error(VOIDED)),
+            Work::Scan(page) => page.run(keys),
         }
     }
 }

@@ -1,37 +1,22 @@
-//! `SCAN`, which stays complete while shards change their primaries.
-//!
-//! A cluster client scans each address in its map, and nothing tells a member how old that map is. So a member
-//! answers for every shard that was ever led from its address, and fetches the pages of those that have moved
-//! from their new primaries. The server keeps nothing between pages: a cursor is a key's rank.
+//! `SCAN`, a page of one shard at a time. The server keeps nothing between pages: a cursor is a key's rank.
 
 use bytes::Bytes;
 use ebb_protocol::operation::Keys;
-use ebb_protocol::slots::{first_rank, slot_of_rank};
+use ebb_protocol::slots::{first_rank, hash_tag, slot_of, slot_of_rank};
 use ebb_protocol::store::Damage;
 use serde::{Deserialize, Serialize};
 
 use crate::parser::parse_integer;
-use crate::reply::{NOT_AN_INTEGER, Reply, SYNTAX_ERROR, command};
+use crate::reply::{NOT_AN_INTEGER, Reply, SYNTAX_ERROR};
 use crate::table::is;
-use crate::topology::Topology;
-use crate::{glob, receipt};
-
-/// Asks a primary for one page: the cursor to give after its shard, then the arguments of `SCAN`.
-pub(crate) const PAGE: &str = "EBB.PAGE";
+use crate::{Server, glob};
 
 /// A page is read while the member does nothing else, so `COUNT` is capped, and so is a pattern.
 const MAX_COUNT: i64 = 1000;
 const MAX_PATTERN_BYTES: usize = 1024;
 
-/// Whose keys a connection's scans return.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Reach {
-    /// Those that any map, however old, places at this member's address.
-    #[default]
-    Member,
-    /// The connection came through the endpoint, so its client knows of no other member.
-    Cluster,
-}
+/// Begins the keys in which an earlier release kept the outcomes of proxied writes. They are none of the user's.
+const OLD_RECEIPTS: &[u8] = b"\0\xffebb-receipt\x01";
 
 /// One page from one shard.
 #[derive(Debug, Serialize, Deserialize)]
@@ -46,10 +31,17 @@ pub(crate) struct Page {
 
 impl Page {
     /// The next page of a client's scan. `Err` is the whole reply, when no shard needs to be read.
-    pub fn plan(arguments: &[Bytes], topology: &Topology, reach: Reach) -> Result<Self, Reply> {
-        let page = Self::parse(arguments, 0)?;
+    pub fn plan(arguments: &[Bytes], server: &dyn Server) -> Result<Self, Reply> {
+        let (page, topology) = (Self::parse(arguments)?, server.topology());
+        // A client that knows which slot its pattern is for may ask only that slot's node.
+        let pinned = page.pattern.as_deref().and_then(slot_of_pattern).filter(|&slot| topology.is_here(slot));
+        let pinned = pinned.map(|slot| topology.shard_of(slot)).transpose()?;
+        let is_read = |shard| match pinned {
+            Some(only) => shard == only,
+            None => server.scans(shard, page.cursor != 0),
+        };
         let mut starts = (topology.shards_from(topology.shard_of(page.slot)?))
-            .filter(|&(shard, _)| reach == Reach::Cluster || topology.was_led_here(shard))
+            .filter(|&(shard, _)| is_read(shard))
             .map(|(_, first_slot)| first_slot);
         let slot = starts.next().ok_or_else(finished)?.max(page.slot);
         let cursor = page.cursor.max(first_rank(slot));
@@ -57,21 +49,7 @@ impl Page {
         Ok(Self { slot, cursor, cursor_after_shard, ..page })
     }
 
-    /// Reads what [`Page::to_command`] wrote.
-    pub fn from_command(arguments: &[Bytes]) -> Result<Self, Reply> {
-        match arguments {
-            [after, rest @ ..] if !rest.is_empty() => Self::parse(rest, parse_cursor(after)?),
-            _ => Err(Reply::wrong_arity(PAGE)),
-        }
-    }
-
-    pub fn to_command(&self) -> Bytes {
-        let start = format!("{PAGE} {} {} COUNT {}", self.cursor_after_shard, self.cursor, self.count);
-        let pattern = self.pattern.iter().flat_map(|pattern| [b"MATCH", &pattern[..]]);
-        command(&start.split(' ').map(str::as_bytes).chain(pattern).collect::<Vec<_>>())
-    }
-
-    fn parse(arguments: &[Bytes], cursor_after_shard: u64) -> Result<Self, Reply> {
+    fn parse(arguments: &[Bytes]) -> Result<Self, Reply> {
         let cursor = parse_cursor(&arguments[0])?;
         let (mut count, mut pattern, mut wants_strings) = (10, None, true);
         for option in arguments[1..].chunks(2) {
@@ -89,17 +67,23 @@ impl Page {
             return Err(Reply::error("ERR pattern is too large: it may have 1 KiB"));
         }
         let slot = slot_of_rank(cursor).filter(|_| wants_strings).ok_or_else(finished)?;
-        Ok(Self { slot, cursor, count, pattern, cursor_after_shard })
+        Ok(Self { slot, cursor, count, pattern, cursor_after_shard: 0 })
     }
 
     pub fn run(&self, keys: &mut dyn Keys) -> Result<Reply, Damage> {
         let mut found = keys.scan(self.cursor, self.count)?;
-        found.keys.retain(|key| !key.starts_with(receipt::PREFIX));
+        found.keys.retain(|key| !key.starts_with(OLD_RECEIPTS));
         if let Some(pattern) = &self.pattern {
             found.keys.retain(|key| glob::matches(pattern, key));
         }
         Ok(reply(found.next_rank.unwrap_or(self.cursor_after_shard), found.keys))
     }
+}
+
+/// The slot of every key that matches, if the pattern has a hash tag before any wildcard.
+fn slot_of_pattern(pattern: &[u8]) -> Option<u16> {
+    let literal = pattern.split(|byte| b"*?[\\".contains(byte)).next()?;
+    hash_tag(literal).map(|_| slot_of(literal))
 }
 
 fn parse_cursor(word: &[u8]) -> Result<u64, Reply> {

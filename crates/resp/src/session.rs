@@ -1,28 +1,29 @@
 //! One connection's state: its place in the stream, its login, its protocol version and its open transaction.
 
 use bytes::{Bytes, BytesMut};
-use ebb_protocol::operation::Operation;
 use ebb_protocol::slots::{MAX_KEY_BYTES, slot_of};
 use subtle::ConstantTimeEq;
 
+use crate::Server;
 use crate::command::Command;
 use crate::discovery::{self, REDIS_VERSION};
-use crate::errand::{Errand, PROXY_USER, Transcript};
 use crate::parser::{self, MAX_REQUEST_BYTES, Parsed, Parser, ProtocolError, REQUEST_TOO_LARGE};
-use crate::receipt::{ONCE, Receipt, VOID};
 use crate::reply::{CROSS_SLOT, OK, Protocol, Reply, SYNTAX_ERROR, excerpt};
 use crate::request::{Request, Work};
-use crate::scan::{PAGE, Page, Reach};
+use crate::scan::Page;
 use crate::table::{self, Control, Kind, Query, Spec, is, unknown_subcommand};
-use crate::{CUT_OFF, PROBE, Server};
 
 const MAX_CLIENT_NAME_BYTES: usize = 1024;
+/// Asks to be shown a cluster of one node, which takes every request.
+const PROXY_USER: &[u8] = b"proxy";
 
 /// What to do about one request. Each step yields exactly one reply.
 #[derive(Debug)]
 pub enum Step {
     Reply(Bytes),
     Run(Request),
+    /// `DBSIZE`, whose reply is an integer.
+    CountKeys,
     /// Send this after all earlier replies, then close the connection.
     Close(Bytes),
 }
@@ -36,12 +37,8 @@ pub struct Session {
     protocol: Protocol,
     name: Option<Bytes>,
     transaction: Option<Transaction>,
-    reach: Reach,
-    redirected_slot: Option<u16>,
-    /// For the next command or transaction.
-    receipt: Option<Receipt>,
-    /// Only the proxy's sessions keep one.
-    transcript: Option<Transcript>,
+    is_proxied: bool,
+    library: Bytes,
 }
 
 #[derive(Default)]
@@ -60,32 +57,24 @@ impl Session {
         Self { id, ..Self::default() }
     }
 
-    /// A session whose requests are run elsewhere, as [`Errand`]s.
-    pub fn for_proxy() -> Self {
-        Self { transcript: Some(Transcript::default()), ..Self::default() }
+    /// What the client has said it is with `CLIENT SETINFO`, or nothing.
+    pub fn library(&self) -> &[u8] {
+        &self.library
     }
 
-    /// `request` is that of the last step.
-    pub fn errand_for(&mut self, request: &Request) -> Errand {
-        self.transcript
-            .replace(Transcript::default())
-            .expect("this is the proxy's session")
-            .into_errand(request)
+    /// Whether it is in the middle of neither a request nor a transaction.
+    pub fn is_at_rest(&self) -> bool {
+        self.parser.is_between_requests() && self.transaction.is_none()
     }
 
-    /// The slot for which the last step told a transaction to go elsewhere.
-    pub fn take_redirected_slot(&mut self) -> Option<u16> {
-        self.redirected_slot.take()
+    /// The memory that an unfinished request or transaction holds.
+    pub fn held_bytes(&self) -> usize {
+        self.parser.held_bytes() + self.transaction.as_ref().map_or(0, |transaction| transaction.bytes)
     }
 
-    /// The version of RESP, or 0 before `AUTH`. `None` in the middle of a request or a transaction.
-    pub fn login(&self) -> Option<u8> {
-        let is_at_rest = self.parser.is_between_requests() && self.transaction.is_none();
-        is_at_rest.then(|| if self.authenticated { self.protocol_number() as u8 } else { 0 })
-    }
-
-    pub fn is_relayed(&self) -> bool {
-        self.reach == Reach::Cluster
+    /// Whether it logged in as the user `proxy`.
+    pub fn is_proxied(&self) -> bool {
+        self.is_proxied
     }
 
     pub fn is_authenticated(&self) -> bool {
@@ -99,20 +88,15 @@ impl Session {
             return None;
         }
         let parsed = self.parser.next(input, self.authenticated).transpose()?;
-        let receipt = self.receipt.take();
         let step = match parsed {
-            Ok(Parsed::Request(words)) => {
-                self.dispatch(words, server).and_then(|step| attach(receipt, step, server))
-            }
+            Ok(Parsed::Request(words)) => self.dispatch(words, server),
             Ok(Parsed::TooLarge(reason)) => Err(Reply::error(reason)),
             Err(ProtocolError(cause)) => Ok(self.close(Reply::error(format!("ERR Protocol error: {cause}")))),
         };
-        if self.transaction.is_some() {
-            self.receipt = receipt;
-        }
         Some(step.unwrap_or_else(|refusal| {
             if let Some(transaction) = &mut self.transaction {
-                *transaction = Transaction { aborted: true, ..Transaction::default() };
+                let crosses_slots = transaction.crosses_slots;
+                *transaction = Transaction { aborted: true, crosses_slots, ..Transaction::default() };
             }
             self.reply(refusal)
         }))
@@ -122,19 +106,11 @@ impl Session {
     fn dispatch(&mut self, mut arguments: Vec<Bytes>, server: &dyn Server) -> Result<Step, Reply> {
         let bytes = parser::weight(&arguments);
         let name = arguments.remove(0);
-        if name.starts_with(b"EBB.")
-            && let Some(step) = self.internal(&name, &arguments, server)?
-        {
-            return Ok(step);
-        }
         let spec = table::look_up(&name, &arguments)?;
         if !self.authenticated && spec.needs_auth() {
             return Err(Reply::error("NOAUTH Authentication required."));
         }
         let slot = common_slot(spec, &arguments)?;
-        if let Some(step) = self.transcribe(spec, &arguments)? {
-            return Ok(step);
-        }
         let command = match spec.kind {
             Kind::Data(data) => Command::parse(data, arguments)?,
             // Their replies are far larger than the requests, so a transaction could hoard memory.
@@ -149,10 +125,6 @@ impl Session {
             Kind::Control(control) => return self.control(control, spec, &arguments, server),
         };
         if let Some(transaction) = &mut self.transaction {
-            if let Some((slot, to)) = slot.and_then(|slot| Some((slot, server.redirect(slot)?))) {
-                self.redirected_slot = Some(slot);
-                return Err(Reply::moved(slot, to));
-            }
             transaction.queue(command, slot, bytes)?;
             return Ok(Step::Reply(Bytes::from_static(b"+QUEUED\r\n")));
         }
@@ -161,52 +133,6 @@ impl Session {
             (command, Some(slot)) => self.run(slot, bytes, Work::One(command)),
             (command, None) => unreachable!("{command:?} has a key"),
         })
-    }
-
-    /// The commands that Ebb's own processes send to a member.
-    fn internal(
-        &mut self,
-        name: &[u8],
-        arguments: &[Bytes],
-        server: &dyn Server,
-    ) -> Result<Option<Step>, Reply> {
-        if self.transaction.is_some() || self.transcript.is_some() {
-            return Ok(None);
-        }
-        Ok(if name == PROBE.as_bytes() && arguments.is_empty() {
-            self.reach = Reach::Cluster;
-            Some(self.reply(if server.is_cut_off() { Reply::Status(CUT_OFF) } else { OK }))
-        } else if name == PAGE.as_bytes() && self.authenticated {
-            let page = Page::from_command(arguments)?;
-            Some(self.run(page.slot, parser::weight(arguments), Work::Page(page)))
-        } else if name == ONCE.as_bytes() && self.authenticated {
-            self.receipt = Some(Receipt::parse(arguments)?);
-            Some(self.reply(OK))
-        } else if name == VOID.as_bytes() && self.authenticated {
-            let receipt = Receipt::parse(arguments)?;
-            Some(attach(
-                Some(receipt),
-                self.run(receipt.slot, parser::weight(arguments), Work::Void),
-                server,
-            )?)
-        } else {
-            None
-        })
-    }
-
-    /// In the proxy, notes the command. Returns a step if it has no key, and yet needs a member.
-    fn transcribe(&mut self, spec: &Spec, arguments: &[Bytes]) -> Result<Option<Step>, Reply> {
-        let Some(transcript) = &mut self.transcript else { return Ok(None) };
-        let needs_member =
-            matches!(spec.kind, Kind::Control(Control::Scan) | Kind::Query(Query::DbSize | Query::Info));
-        match &self.transaction {
-            None => *transcript = Transcript::default(),
-            Some(_) if needs_member => return Err(not_in_a_transaction(spec)),
-            Some(open) if open.aborted || spec.kind == Kind::Control(Control::Multi) => return Ok(None),
-            Some(_) => {}
-        }
-        transcript.add(spec, arguments);
-        Ok(needs_member.then(|| self.run(0, 0, Work::One(Command::Answered(Bytes::new())))))
     }
 
     fn control(
@@ -219,7 +145,7 @@ impl Session {
         let reply = match control {
             Control::Quit => return Ok(self.close(OK)),
             Control::Reset => {
-                *self = Self { reach: self.reach, transcript: self.transcript.take(), ..Self::new(self.id) };
+                *self = Self::new(self.id);
                 Reply::Status("RESET")
             }
             Control::Exec => match self.transaction.take() {
@@ -242,8 +168,9 @@ impl Session {
             },
             Control::Hello => self.hello(arguments, server)?,
             Control::Client => self.client(&arguments[0], &arguments[1..])?,
+            Control::DbSize => return Ok(Step::CountKeys),
             Control::Scan => {
-                let page = Page::plan(arguments, &server.topology(), self.reach)?;
+                let page = Page::plan(arguments, server)?;
                 return Ok(self.run(page.slot, parser::weight(arguments), Work::Scan(page)));
             }
         };
@@ -251,11 +178,11 @@ impl Session {
     }
 
     fn execute(&self, transaction: Transaction) -> Step {
-        if transaction.aborted {
-            return self.reply(Reply::error("EXECABORT Transaction discarded because of previous errors."));
-        }
         if transaction.crosses_slots {
             return self.reply(CROSS_SLOT);
+        }
+        if transaction.aborted {
+            return self.reply(Reply::error("EXECABORT Transaction discarded because of previous errors."));
         }
         if let Some(slot) = transaction.slot {
             return self.run(slot, transaction.bytes, Work::Transaction(transaction.commands));
@@ -269,12 +196,11 @@ impl Session {
 
     fn log_in(&mut self, user: &[u8], password: &[u8], server: &dyn Server) -> Result<Reply, Reply> {
         // Given `redis://:PASSWORD@HOST`, redis-cli sends an empty user name.
-        if !matches!(user, b"default" | b"" | PROXY_USER)
-            || !is_same_secret(password, server.password().as_bytes())
-        {
+        let is_right: bool = password.ct_eq(server.password().as_bytes()).into();
+        if !matches!(user, b"default" | b"" | PROXY_USER) || !is_right {
             return Err(Reply::error("WRONGPASS invalid username-password pair or user is disabled."));
         }
-        self.authenticated = true;
+        (self.authenticated, self.is_proxied) = (true, user == PROXY_USER);
         Ok(OK)
     }
 
@@ -331,9 +257,14 @@ impl Session {
             [] if is(subcommand, "info") => {
                 let name = String::from_utf8_lossy(self.name.as_deref().unwrap_or_default());
                 let (id, resp) = (self.id, self.protocol_number());
-                Reply::Text(format!("id={id} name={name} db=0 user=default resp={resp}\n"))
+                let user = if self.is_proxied { "proxy" } else { "default" };
+                Reply::Text(format!("id={id} name={name} db=0 user={user} resp={resp}\n"))
             }
             [name] if is(subcommand, "setname") => self.set_name(name)?,
+            [field, name] if is(subcommand, "setinfo") && is(field, "lib-name") => {
+                self.library = Bytes::copy_from_slice(&name[..name.len().min(MAX_CLIENT_NAME_BYTES)]);
+                OK
+            }
             [_, _] if is(subcommand, "setinfo") => OK,
             [_] if is(subcommand, "no-evict") || is(subcommand, "no-touch") => OK,
             _ => unknown_subcommand("CLIENT", subcommand),
@@ -362,7 +293,7 @@ impl Session {
     }
 
     fn run(&self, slot: u16, bytes: usize, work: Work) -> Step {
-        Step::Run(Request { slot, protocol: self.protocol, bytes, work, receipt: None })
+        Step::Run(Request { slot, protocol: self.protocol, bytes, work })
     }
 
     fn close(&mut self, reply: Reply) -> Step {
@@ -386,22 +317,6 @@ impl Transaction {
         self.commands.push(command);
         Ok(())
     }
-}
-
-/// Takes the same time wherever they differ.
-pub fn is_same_secret(one: &[u8], other: &[u8]) -> bool {
-    one.ct_eq(other).into()
-}
-
-fn attach(receipt: Option<Receipt>, mut step: Step, server: &dyn Server) -> Result<Step, Reply> {
-    if let (Some(receipt), Step::Run(request)) = (receipt, &mut step) {
-        let topology = server.topology();
-        if topology.shard_of(receipt.slot)? != topology.shard_of(request.slot)? || !request.may_write() {
-            return Err(Reply::error("ERR a receipt is for a write to its own shard"));
-        }
-        request.receipt = Some(receipt);
-    }
-    Ok(step)
 }
 
 /// The slot of all of a command's keys, or `None` if it has no key.

@@ -39,7 +39,6 @@ pub(crate) enum Query {
     Command,
     Cluster,
     Config,
-    DbSize,
     Select,
     /// Asks for something that always holds in Ebb.
     Nothing,
@@ -57,6 +56,7 @@ pub(crate) enum Control {
     Exec,
     Discard,
     Scan,
+    DbSize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -124,7 +124,7 @@ pub(crate) static COMMANDS: &[Spec] = &[
     query("command", Query::Command, -1),
     query("cluster", Query::Cluster, -2),
     query("config", Query::Config, -2),
-    query("dbsize", Query::DbSize, 1),
+    control("dbsize", Control::DbSize, 1, ANY_TIME),
     query("select", Query::Select, 2),
     query("readonly", Query::Nothing, 1),
     query("readwrite", Query::Nothing, 1),

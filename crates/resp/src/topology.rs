@@ -1,72 +1,122 @@
-//! The shard map as Redis Cluster clients see it. They are told of primaries only, since only those answer.
+//! The slot map as Redis Cluster clients see it. Its nodes are gateways, and none has replicas.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::net::SocketAddr;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
 use ebb_protocol::slots::{SLOTS, shard_of, slots_of};
-use ebb_protocol::{ClusterId, MemberId, ShardId};
+use ebb_protocol::{ClusterId, ShardId};
 
 use crate::reply::{Protocol, Reply};
 
+/// Neighbouring slots at one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SlotRange {
+    pub first: u16,
+    pub last: u16,
+    pub node: SocketAddr,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Node {
-    pub id: MemberId,
-    pub address: SocketAddr,
+struct Node {
+    address: SocketAddr,
+    is_alias: bool,
 }
 
-/// One version of the map.
-#[derive(Debug, Default)]
-pub struct Topology {
-    cluster: ClusterId,
-    version: u64,
-    primaries: Vec<Option<Node>>,
-    led_here: BTreeSet<ShardId>,
-    /// Clients ask for this again after each `MOVED`, so during a shrink they ask all the time.
-    encoded_slots: OnceLock<Bytes>,
-}
-
-/// Neighbouring slots with one primary.
+#[derive(Clone, Copy, Debug)]
 struct Run {
     first: u16,
     last: u16,
     node: Node,
 }
 
+/// One version of the map, as one node shows it.
+#[derive(Debug)]
+pub struct Topology {
+    cluster: ClusterId,
+    version: u64,
+    myself: SocketAddr,
+    shard_count: usize,
+    runs: Vec<Run>,
+    /// Clients ask for this again after each `MOVED`, so during a shrink they ask all the time.
+    encoded_slots: OnceLock<Bytes>,
+}
+
 impl Topology {
-    /// `primaries` has an entry for each shard, in order, or none before the cluster has shards.
-    pub fn new(cluster: ClusterId, version: u64, primaries: Vec<Option<Node>>) -> Self {
-        Self { cluster, version, primaries, ..Self::default() }
+    /// `ranges` come in order, and may leave gaps. `shard_count` is 0 until there is a map.
+    pub fn new(
+        cluster: ClusterId,
+        version: u64,
+        myself: SocketAddr,
+        shard_count: usize,
+        ranges: impl IntoIterator<Item = SlotRange>,
+    ) -> Self {
+        let mut runs: Vec<Run> = Vec::new();
+        for SlotRange { first, last, node } in ranges {
+            match runs.last_mut() {
+                Some(run) if run.node.address == node && run.last + 1 == first => run.last = last,
+                _ => runs.push(Run { first, last, node: Node { address: node, is_alias: false } }),
+            }
+        }
+        Self { cluster, version, myself, shard_count, runs, encoded_slots: OnceLock::new() }
     }
 
-    /// The shards that were ever led from this member's address.
-    pub fn with_led_here(self, led_here: BTreeSet<ShardId>) -> Self {
-        Self { led_here, ..self }
+    /// Every slot is at `myself`, which has two names, because `redis-benchmark --cluster` wants two nodes.
+    pub fn of_one_server(cluster: ClusterId, version: u64, myself: SocketAddr, shard_count: usize) -> Self {
+        const HALF: u16 = SLOTS as u16 / 2;
+        let half = |first| Run {
+            first,
+            last: first + HALF - 1,
+            node: Node { address: myself, is_alias: first > 0 },
+        };
+        Self { runs: vec![half(0), half(HALF)], ..Self::new(cluster, version, myself, shard_count, []) }
     }
 
-    pub(crate) fn was_led_here(&self, shard: ShardId) -> bool {
-        self.led_here.contains(&shard)
+    pub fn node_of(&self, slot: u16) -> Option<SocketAddr> {
+        let run = self.runs.get(self.runs.partition_point(|run| run.last < slot))?;
+        (run.first <= slot).then_some(run.node.address)
+    }
+
+    pub fn lists(&self, node: SocketAddr) -> bool {
+        self.runs.iter().any(|run| run.node.address == node)
+    }
+
+    fn own_node(&self) -> Node {
+        Node { address: self.myself, is_alias: false }
+    }
+
+    pub(crate) fn is_here(&self, slot: u16) -> bool {
+        self.node_of(slot) == Some(self.myself)
     }
 
     /// `Err` until there is a map.
     pub(crate) fn shard_of(&self, slot: u16) -> Result<ShardId, Reply> {
-        match self.primaries.len() {
-            0 => Err(Reply::error("CLUSTERDOWN this member has not heard from the coordinators yet")),
+        match self.shard_count {
+            0 => Err(Reply::error("CLUSTERDOWN this gateway has no slot map yet; see `ebb status`")),
             count => Ok(shard_of(slot, count)),
         }
     }
 
     /// Each shard with its first slot, from `first` on.
     pub(crate) fn shards_from(&self, first: ShardId) -> impl Iterator<Item = (ShardId, u16)> {
-        let count = self.primaries.len();
+        let count = self.shard_count;
         (first.0..count as u16).map(ShardId).map(move |shard| (shard, *slots_of(shard, count).start()))
     }
 
     /// Clients expect 40 hexadecimal digits.
-    pub(crate) fn node_name(&self, member: MemberId) -> String {
-        format!("{:024x}{:016x}", self.cluster.0, member.0)
+    fn node_name(&self, node: Node) -> String {
+        format!(
+            "{:024x}{:016x}",
+            self.cluster.0,
+            xxhash_rust::xxh3::xxh3_64_with_seed(node.address.to_string().as_bytes(), node.is_alias.into())
+        )
+    }
+
+    /// `CLUSTER MYID`
+    pub(crate) fn own_name(&self) -> String {
+        self.node_name(self.own_node())
     }
 
     /// `CLUSTER SLOTS`
@@ -75,7 +125,7 @@ impl Topology {
             let node = vec![
                 Reply::bulk(run.node.address.ip().to_string()),
                 Reply::Integer(run.node.address.port().into()),
-                Reply::bulk(self.node_name(run.node.id)),
+                Reply::bulk(self.node_name(run.node)),
             ];
             Reply::Array(vec![
                 Reply::Integer(run.first.into()),
@@ -84,7 +134,7 @@ impl Topology {
             ])
         };
         let encode =
-            || Reply::Array(self.runs().into_iter().map(describe).collect()).to_bytes(Protocol::Resp2);
+            || Reply::Array(self.runs.iter().copied().map(describe).collect()).to_bytes(Protocol::Resp2);
         Reply::Encoded(self.encoded_slots.get_or_init(encode).clone())
     }
 
@@ -94,7 +144,7 @@ impl Topology {
             let bounds = runs.iter().flat_map(|run| [run.first, run.last]);
             let ip = Reply::bulk(node.address.ip().to_string());
             let node = Reply::Map(vec![
-                ("id", Reply::bulk(self.node_name(node.id))),
+                ("id", Reply::bulk(self.node_name(node))),
                 ("port", Reply::Integer(node.address.port().into())),
                 ("ip", ip.clone()),
                 ("endpoint", ip),
@@ -110,13 +160,14 @@ impl Topology {
         Reply::Array(self.runs_by_node().into_iter().map(describe).collect())
     }
 
-    /// `CLUSTER NODES`
-    pub(crate) fn nodes(&self, me: MemberId) -> Reply {
-        let mut text = String::new();
-        for (node, runs) in self.runs_by_node() {
-            let (name, ip, port) = (self.node_name(node.id), node.address.ip(), node.address.port());
-            let flags = if node.id == me { "myself,master" } else { "master" };
-            let _ = write!(text, "{name} {ip}:{port}@{port} {flags} - 0 0 {} connected", node.id);
+    /// `CLUSTER NODES`. Some clients need the answering node's own line, even if it has no slots.
+    pub(crate) fn nodes(&self) -> Reply {
+        let (mut text, mut nodes) = (String::new(), self.runs_by_node());
+        nodes.entry(self.own_node()).or_default();
+        for (node, runs) in nodes {
+            let (name, ip, port) = (self.node_name(node), node.address.ip(), node.address.port());
+            let flags = if node == self.own_node() { "myself,master" } else { "master" };
+            let _ = write!(text, "{name} {ip}:{port}@{port} {flags} - 0 0 {} connected", self.version);
             for Run { first, last, .. } in runs {
                 let _ =
                     if first == last { write!(text, " {first}") } else { write!(text, " {first}-{last}") };
@@ -138,26 +189,13 @@ impl Topology {
              cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{size}\r\n\
              cluster_size:{size}\r\ncluster_current_epoch:{version}\r\ncluster_my_epoch:{version}\r\n\
              ebb_cut_off:{cut_off}\r\nebb_shards:{}\r\n",
-            self.primaries.len()
+            self.shard_count
         ))
-    }
-
-    fn runs(&self) -> Vec<Run> {
-        let mut runs: Vec<Run> = Vec::new();
-        for (shard, primary) in self.primaries.iter().enumerate() {
-            let Some(node) = *primary else { continue };
-            let (first, last) = slots_of(ShardId(shard as u16), self.primaries.len()).into_inner();
-            match runs.last_mut() {
-                Some(run) if run.node == node && run.last + 1 == first => run.last = last,
-                _ => runs.push(Run { first, last, node }),
-            }
-        }
-        runs
     }
 
     fn runs_by_node(&self) -> BTreeMap<Node, Vec<Run>> {
         let mut by_node = BTreeMap::<_, Vec<_>>::new();
-        for run in self.runs() {
+        for &run in &self.runs {
             by_node.entry(run.node).or_default().push(run);
         }
         by_node

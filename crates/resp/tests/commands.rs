@@ -70,13 +70,12 @@ fn a_scan_returns_each_key_of_the_shards_that_this_member_leads() {
 }
 
 #[test]
-fn a_scan_through_the_endpoint_returns_every_key_once() {
+fn a_scan_returns_every_key_once_and_hides_an_earlier_releases_receipts() {
     let mut connection = Connection::logged_in();
-    connection.say("EBB.PROBE");
-    assert_eq!(PRIMARIES[shard_of_key(b"{d}")], 2);
-    let keys = (0..1500).map(|number| format!("{{a}}{number}")).chain(["{c}".into(), "{d}".into()]);
+    let keys = (0..1500).map(|number| format!("{{a}}{number}")).chain(["{b}".into(), "{c}".into()]);
     let keys = Vec::from_iter(BTreeSet::from_iter(keys));
     keys.iter().for_each(|key| drop(connection.say(&format!("SET {key} v"))));
+    connection.call(&[b"SET", b"\0\xffebb-receipt\x01{a}\0\0\0\0", b"v"]);
     assert_eq!(scan(&mut connection, "COUNT 1"), keys);
 }
 
@@ -95,41 +94,17 @@ fn scan(connection: &mut Connection, options: &str) -> Vec<String> {
 }
 
 #[test]
-fn a_write_with_a_receipt_runs_once_and_not_after_a_later_one() {
-    let mut connection = Connection::logged_in();
-    let mut once = |number: u32, write: &str| connection.say(&format!("EBB.ONCE 0 1 {number}; {write}"));
-    assert_eq!([once(5, "INCR {b}"), once(5, "INCR {b}")], ["+OK $4 :1"; 2]);
-    assert_eq!(
-        [once(7, "MULTI; INCR {b}; EXEC"), once(7, "MULTI; INCR {b}; EXEC")],
-        ["+OK +OK +QUEUED $8 *1 :2"; 2]
-    );
-    assert_eq!(once(6, "INCR {b}"), "+OK -OVERTAKEN 7");
-    assert!(once(8, "INCR {d}").contains("its own shard"));
-    assert!(
-        once(9, "MULTI; BOGUS; EXEC; GET {b}").ends_with("errors. $1 2"),
-        "the receipt went with its request"
-    );
-    assert_eq!(scan(&mut connection, ""), ["{b}"]);
-}
-
-#[test]
-fn voiding_a_receipt_gives_its_reply_or_keeps_its_write_from_running() {
-    let mut connection = Connection::logged_in();
-    assert_eq!(connection.say("EBB.ONCE 0 1 5; INCR {b}; EBB.VOID 0 1 5"), "+OK $4 :1  $4 :1");
-    assert_eq!(connection.say("EBB.VOID 0 1 6"), "$9 -VOIDED");
-    assert_eq!(connection.say("EBB.ONCE 0 1 6; INCR {b}"), "+OK $9 -VOIDED");
-    assert_eq!(connection.say("GET {b}"), "$1 1");
-}
-
-#[test]
 fn the_map_joins_neighbouring_shards_of_one_primary() {
     let mut connection = Connection::logged_in();
-    let [one, two] = [1, 2].map(|member| format!("{:024x}{member:016x}", 0xabc));
+    let nodes = connection.say("CLUSTER NODES");
+    let nodes = nodes.split_once(' ').unwrap().1;
+    let [one, two] = [0, 1].map(|line| &nodes.lines().nth(line).unwrap()[..40]);
+    assert!(one != two && one.starts_with(&format!("{:024x}", 0xabc)));
     assert_eq!(
-        connection.say("CLUSTER NODES").split_once(' ').unwrap().1,
+        nodes,
         format!(
-            "{one} 127.0.0.1:7001@7001 myself,master - 0 0 1 connected 0-8191 12288-16383\n\
-             {two} 127.0.0.1:7002@7002 master - 0 0 2 connected 8192-12287"
+            "{one} 127.0.0.1:7001@7001 myself,master - 0 0 9 connected 0-8191 12288-16383\n\
+             {two} 127.0.0.1:7002@7002 master - 0 0 9 connected 8192-12287"
         )
     );
     let slots = connection.say("CLUSTER SLOTS");

@@ -8,10 +8,10 @@ use std::thread;
 
 use bytes::{Bytes, BytesMut};
 use ebb_protocol::operation::{Keys, Operation, Outcome};
-use ebb_protocol::slots::shard_of;
+use ebb_protocol::slots::{shard_of, slots_of};
 use ebb_protocol::store::{Damage, KeyPage};
-use ebb_protocol::{ClusterId, MemberId};
-use ebb_resp::{Node, Reply, Request, Server, Session, Step, Topology};
+use ebb_protocol::{ClusterId, ShardId};
+use ebb_resp::{Reply, Request, Server, Session, SlotRange, Step, Topology};
 use rand::Rng;
 
 const SHARDS: usize = 8;
@@ -83,6 +83,10 @@ impl FakeCluster {
         keys.remove(&key);
     }
 
+    pub fn key_count(&self) -> usize {
+        self.state.lock().unwrap().keys.current.len()
+    }
+
     pub fn maps_served(&self) -> usize {
         self.state.lock().unwrap().maps_served
     }
@@ -111,6 +115,7 @@ impl FakeCluster {
             while let Some(step) = session.next(&mut input, self) {
                 match step {
                     Step::Reply(reply) | Step::Close(reply) => output.extend_from_slice(&reply),
+                    Step::CountKeys => unreachable!("no check counts keys"),
                     Step::Run(request) => {
                         let protocol = request.protocol();
                         ebb_resp::encode(
@@ -199,22 +204,13 @@ impl Server for FakeCluster {
         "secret"
     }
 
-    fn id(&self) -> MemberId {
-        MemberId(1)
-    }
-
     fn topology(&self) -> Arc<Topology> {
         let mut state = self.state.lock().unwrap();
         state.maps_served += 1;
-        let node = |address: SocketAddr| Some(Node { id: MemberId(address.port().into()), address });
-        Arc::new(Topology::new(
-            ClusterId(1),
-            1,
-            (0..SHARDS).map(|shard| node(state.primary(shard))).collect(),
-        ))
-    }
-
-    fn estimated_keys(&self) -> u64 {
-        self.state.lock().unwrap().keys.current.len() as u64
+        let range = |shard| {
+            let (first, last) = slots_of(ShardId(shard as u16), SHARDS).into_inner();
+            SlotRange { first, last, node: state.primary(shard) }
+        };
+        Arc::new(Topology::new(ClusterId(1), 1, self.endpoint, SHARDS, (0..SHARDS).map(range)))
     }
 }

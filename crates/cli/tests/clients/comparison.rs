@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
-use crate::support::{PATIENCE, Tool, eventually, number, setting, shard_of, text};
+use crate::support::{PATIENCE, Tool, eventually, gateways, number, setting, shard_of, text};
 
 const COMMANDS_IN_A_SEQUENCE: usize = 200;
 const END: &str = "end-of-the-sequence";
@@ -27,7 +27,6 @@ const VALUES: &str = "0 1 7 -3 10 007 +1 -0 1.5 1e3 word '' '1 ' \"\\x00\\xff\\r
 struct Redis {
     _process: Tool,
     address: String,
-    bus_port: String,
     _folder: TempDir,
 }
 
@@ -72,7 +71,7 @@ fn generated_commands_get_the_replies_that_redis_gives() {
 }
 
 #[test]
-fn transactions_sent_to_the_wrong_member_get_the_replies_that_redis_gives() {
+fn a_pipeline_of_transactions_gets_the_replies_that_redis_gives_wherever_its_keys_are() {
     let (ebb, url) = crate::small_cluster();
     let (shards, pods) = (ebb.list("shards db"), ebb.list("get pods"));
     let primary = pods.iter().find(|pod| pod["name"] == shards[0]["primary"]).unwrap();
@@ -82,22 +81,21 @@ fn transactions_sent_to_the_wrong_member_get_the_replies_that_redis_gives() {
     let slot = |key: &String| ebb_protocol::slots::slot_of(key.as_bytes());
     let here = keys().find(|key| u64::from(slot(key)) <= number(&shards[0]["slots"][1])).unwrap();
     let there = keys().find(|key| ours.exchange(&[format!("GET {key}")])[0].starts_with("-MOVED")).unwrap();
-    let [redis, _other] = Redis::start_two(slot(&there));
+    let (redis, mut ours) = (Redis::start(), Peer::connect(&gateways(&url)[0].to_string()));
+    ours.exchange(&[format!("AUTH {}", Endpoint::parse(&url).unwrap().password)]);
     let mut theirs = Peer::connect(&redis.address);
 
     let random = &mut SmallRng::seed_from_u64(0);
     let shapes = "MULTI; MULTI; EXEC; EXEC; DISCARD; PING; INCR H; GET H; INCR T; GET T; MGET H T; GET";
     let shapes = shapes.replace(" H", &format!(" {here}")).replace(" T", &format!(" {there}"));
     let shapes: Vec<_> = shapes.split("; ").map(String::from).collect();
-    let without_address = |reply: &String| reply.split(" 127.0.0.1:").next().unwrap().to_owned();
     let commands: Vec<_> = (0..2000).map(|_| shapes.choose(random).unwrap().clone()).collect();
-    let replies =
+    let [got, expected] =
         [&mut ours, &mut theirs].map(|peer| peer.exchange(&[&commands[..], &["EXEC".into()]].concat()));
-    let [got, expected] = replies.map(|replies| Vec::from_iter(replies.iter().map(without_address)));
     for (place, pair) in got.iter().zip(&expected).enumerate() {
         assert_eq!(pair.0, pair.1, "after {:#?}", &commands[place.saturating_sub(12)..place.min(1999) + 1]);
     }
-    assert!(got.len() == expected.len() && got.iter().any(|reply| reply.starts_with("-MOVED")));
+    assert!(got.len() == expected.len());
 }
 
 /// Inline commands on a few keys in one slot.
@@ -135,17 +133,6 @@ impl Redis {
         redis
     }
 
-    /// A cluster whose second server has only the one slot.
-    fn start_two(slot: u16) -> [Self; 2] {
-        let [first, second] = [Self::spawn(), Self::spawn()];
-        let meet = format!("CLUSTER MEET {} {}", first.address.replace(':', " "), first.bus_port);
-        let ranges = format!("CLUSTER ADDSLOTSRANGE 0 {} {} 16383", slot - 1, slot + 1);
-        Peer::connect(&first.address).exchange(&[ranges]);
-        Peer::connect(&second.address).exchange(&[format!("CLUSTER ADDSLOTS {slot}"), meet]);
-        first.await_cluster();
-        [first, second]
-    }
-
     fn await_cluster(&self) {
         let mut peer = Peer::connect(&self.address);
         eventually("Redis to serve", || {
@@ -164,7 +151,7 @@ impl Redis {
             .stdout(Stdio::null())
             .spawn()
             .expect("redis-server is on PATH; scripts/test installs it");
-        Self { _process: Tool(process), address: format!("127.0.0.1:{port}"), bus_port, _folder: folder }
+        Self { _process: Tool(process), address: format!("127.0.0.1:{port}"), _folder: folder }
     }
 }
 

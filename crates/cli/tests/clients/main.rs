@@ -2,9 +2,11 @@
 
 mod bad_input;
 mod comparison;
+mod counting;
+mod crowds;
+mod gateways;
 mod pipelining;
 mod proxy;
-mod removal;
 mod scanning;
 mod stock;
 #[path = "../support/mod.rs"]

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use ebb_check::{Connection, Endpoint, Value};
+use ebb_protocol::slots::{shard_of, slot_of};
 
 use crate::support::{Ebb, PATIENCE};
 
@@ -14,27 +15,29 @@ fn each_pipelined_write_replaces_the_one_before_it_while_the_cluster_shrinks() {
     let ebb = Ebb::up_with("a=2,b=2,c=2");
     ebb.create("db", "members: 6, coordinators: 3, shards: 12");
     let (endpoint, stopping) = (&Endpoint::parse(&ebb.endpoint("db")).unwrap(), &AtomicBool::new(false));
-    // The leavers stay up, so that no write is uncertain.
-    ebb.break_at("drained");
+    let primaries =
+        || Vec::from_iter(ebb.list("shards db").into_iter().map(|shard| shard["primary"].clone()));
+    let before = primaries();
 
-    let moves: usize = thread::scope(|scope| {
+    thread::scope(|scope| {
         let writers = Vec::from_iter((0..12).map(|key| scope.spawn(move || write(endpoint, key, stopping))));
         let shrink = scope.spawn(|| {
             ebb.ok("scale db --members 3");
-            ebb.await_break();
+            ebb.wait("db");
         });
         let shrunk = shrink.join();
         stopping.store(true, Ordering::Relaxed);
         shrunk.unwrap();
-        writers.into_iter().map(|writer| writer.join().unwrap()).sum()
+        writers.into_iter().for_each(|writer| writer.join().unwrap());
     });
-    assert!(moves > 0, "no key changed its primary");
+    let (after, count) = (primaries(), before.len());
+    let shards = (0..12).map(|key| usize::from(shard_of(slot_of(format!("key{key}").as_bytes()), count).0));
+    assert!(shards.into_iter().any(|shard| before[shard] != after[shard]), "no key changed its primary");
 }
 
-/// Returns how many times the key changed its primary.
-fn write(endpoint: &Endpoint, key: u32, stopping: &AtomicBool) -> usize {
+fn write(endpoint: &Endpoint, key: u32, stopping: &AtomicBool) {
     let connect = |address| Connection::log_in(address, &endpoint.password, PATIENCE).unwrap();
-    let (mut connection, mut last_applied, mut moves) = (connect(endpoint.address), None, 0);
+    let (mut connection, mut last_applied) = (connect(endpoint.address), None);
     for first in (0..).step_by(DEPTH as usize).take_while(|_| !stopping.load(Ordering::Relaxed)) {
         let numbers = first..first + DEPTH;
         let pipeline: String =
@@ -56,8 +59,6 @@ fn write(endpoint: &Endpoint, key: u32, stopping: &AtomicBool) -> usize {
         }
         if let Some(address) = moved_to {
             connection = connect(address);
-            moves += usize::from(last_applied.is_some());
         }
     }
-    moves
 }

@@ -7,7 +7,7 @@ use std::thread;
 use ebb_check::{Connection, Endpoint, Value};
 
 use crate::stock::{User, benchmark_command, blocking_redis_rs, ioredis, redis_cli, redis_py, redis_rs};
-use crate::support::{Ebb, PATIENCE, Tool, eventually, text};
+use crate::support::{Ebb, PATIENCE, Tool, eventually, log_in_as_proxy, text};
 
 const WRITERS: usize = 8;
 const COUNTERS: usize = 12;
@@ -66,7 +66,7 @@ fn each_proxied_increment_counts_once_and_in_order_while_pods_are_killed_under_i
 fn a_write_that_is_cut_off_in_a_full_cluster_is_refused_or_counted() {
     let ebb = Ebb::up_with("a=1,b=1,c=1,d=1");
     ebb.create("db", "members: 4, coordinators: 3, shards: 1, volumeSize: 1KiB");
-    let mut connection = log_in(&ebb.endpoint("db"));
+    let mut connection = log_in_as_proxy(&ebb.endpoint("db"));
     let mut count = 0;
     let mut is_refused = |reply| match reply {
         Value::Error(error) if error.starts_with("OOM ") => true,
@@ -96,7 +96,7 @@ fn the_proxy_serves_nobody_without_the_password() {
         for (words, code) in [(&["AUTH", "proxy", "guess"][..], "WRONGPASS"), (&["GET", "k"], "NOAUTH")] {
             assert!(matches!(stranger.call(words).unwrap(), Value::Error(error) if error.starts_with(code)));
         }
-        assert_eq!(log_in(&url).call(&["STRLEN", "k"]).unwrap(), Value::Integer(0));
+        assert_eq!(log_in_as_proxy(&url).call(&["STRLEN", "k"]).unwrap(), Value::Integer(0));
     }
 }
 
@@ -120,16 +120,9 @@ fn disturb(ebb: &Ebb, mut await_progress: impl FnMut()) {
     }
 }
 
-fn log_in(url: &str) -> Connection {
-    let Endpoint { address, password } = Endpoint::parse(url).unwrap();
-    let mut connection = Connection::open(address, PATIENCE).unwrap();
-    assert_eq!(connection.call(&["AUTH", "proxy", &password]).unwrap(), Value::Status("OK".into()));
-    connection
-}
-
 /// Each round is one pipeline that raises every counter alone, reads it, and raises it in a transaction.
 fn count(url: &str, writer: usize, stopping: &AtomicBool, rounds: &AtomicI64) {
-    let mut connection = log_in(url);
+    let mut connection = log_in_as_proxy(url);
     let steps = ["INCR @\r\n", "GET @\r\n", "MULTI\r\nINCR @\r\nEXEC\r\n"];
     let for_each_key = |step: &str| {
         String::from_iter((0..COUNTERS).map(|key| step.replace('@', &format!("{writer}:{key}"))))

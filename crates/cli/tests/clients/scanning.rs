@@ -1,16 +1,15 @@
 //! A scan returns every key that was there throughout, however shards move meanwhile.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::process::Command;
 
 use ebb_check::{Client, Connection, Endpoint, Value};
 
 use crate::stock::redis_py;
-use crate::support::{Ebb, Outcome, PATIENCE, eventually, items, log_in_at, text};
+use crate::support::{Ebb, Outcome, PATIENCE, eventually, gateways, items, log_in, text};
 
 const KEYS: usize = 600;
-
-type Pod = serde_json::Value;
 
 /// One connection's scan, a page at a time.
 struct Scan {
@@ -23,12 +22,12 @@ struct Scan {
 fn scans_that_a_shrink_interrupts_miss_no_key() {
     let (ebb, url, keys) = filled_cluster("members: 9");
     let Endpoint { address, password } = Endpoint::parse(&url).unwrap();
-    let mut at_members = Vec::from_iter(ebb.member_pods().iter().map(|pod| Scan::on(log_in_at(pod, &url))));
+    let mut at_gateways = Vec::from_iter(gateways(&url).into_iter().map(|at| Scan::on(log_in(at, &url))));
     let mut at_endpoint = Scan::on(Connection::log_in(address, &password, PATIENCE).unwrap());
     let mut python = redis_py(&url, "3");
 
-    // A third of the members are done before anything moves, a third under way, and a third not begun.
-    for (place, scan) in at_members.iter_mut().enumerate() {
+    // A third of the gateways are done before anything moves, a third under way, and a third not begun.
+    for (place, scan) in at_gateways.iter_mut().enumerate() {
         (0..[KEYS, 2, 0][place % 3]).for_each(|_| scan.advance());
     }
     (0..20).for_each(|_| at_endpoint.advance());
@@ -36,7 +35,7 @@ fn scans_that_a_shrink_interrupts_miss_no_key() {
     ebb.break_at("drained");
     ebb.ok("scale db --members 3");
     ebb.await_break();
-    assert_eq!(BTreeSet::from_iter(at_members.into_iter().flat_map(Scan::finish)), keys);
+    assert_eq!(BTreeSet::from_iter(at_gateways.into_iter().flat_map(Scan::finish)), keys);
 
     ebb.ok("chaos thaw operator");
     ebb.wait("db");
@@ -45,17 +44,17 @@ fn scans_that_a_shrink_interrupts_miss_no_key() {
 }
 
 #[test]
-fn a_member_that_restarts_before_its_turn_answers_for_the_shards_that_it_led() {
+fn a_member_that_restarts_before_its_gateways_turn_loses_the_scan_no_key() {
     scan_with_a_restart_before_the_last_turn("delete pods");
 }
 
 #[test]
-fn a_member_that_returns_on_an_empty_disk_answers_for_the_shards_that_it_led() {
+fn a_member_that_returns_on_an_empty_disk_loses_the_scan_no_key() {
     scan_with_a_restart_before_the_last_turn("chaos wipe");
 }
 
 #[test]
-fn a_member_that_returns_on_an_old_disk_answers_for_the_shards_that_it_led() {
+fn a_member_that_returns_on_an_old_disk_loses_the_scan_no_key() {
     // Each disk has fewer shards than its member will lead.
     let (ebb, url, keys) = filled_cluster("members: 12");
     ebb.ok("chaos snapshot a");
@@ -70,12 +69,16 @@ fn scan_with_a_restart_before_the_last_turn(restart: &str) {
 }
 
 fn scan_with_the_last_member_restarted(ebb: &Ebb, url: &str, restart: &str, keys: &BTreeSet<String>) {
-    let (last, others): (Vec<_>, Vec<_>) = ebb.member_pods().into_iter().partition(|pod| pod["zone"] == "a");
+    let member = ebb.member_pods().into_iter().find(|pod| pod["zone"] == "a").unwrap();
+    let (name, host) = (text(&member["name"]), text(&member["host"]));
+    let (last, others): (Vec<_>, Vec<_>) = gateways(url).into_iter().partition(|at| {
+        let served = std::fs::read_to_string(ebb.home().join(format!("hosts/{host}/gateway/served.json")));
+        served.unwrap().contains(&format!("\"port\":{},", at.port()))
+    });
+    assert_eq!(last.len(), 1);
     let mut found = scan_each(&others, url);
 
     // In maintenance, it doesn't get its shards back.
-    let name = text(&last[0]["name"]);
-    let host = text(&last[0]["host"]);
     ebb.ok(&format!("maintenance {host} --for 10m"));
     eventually("its hand-offs", || {
         ebb.list("shards db").iter().all(|shard| shard["primary"] != name).then_some(())
@@ -83,13 +86,13 @@ fn scan_with_the_last_member_restarted(ebb: &Ebb, url: &str, restart: &str, keys
     ebb.ok(&format!("{restart} {name}"));
     eventually("its return", || {
         let pod = ebb.pod(name);
-        (pod["pid"].is_number() && pod["pid"] != last[0]["pid"]).then_some(())
+        (pod["pid"].is_number() && pod["pid"] != member["pid"]).then_some(())
     });
     eventually("it to be up", || {
         items(&ebb.status("db")["members"]).iter().all(|member| member["up"] == true).then_some(())
     });
     found.extend(scan_each(&last, url));
-    assert_eq!(&found, keys);
+    assert_eq!(&BTreeSet::from_iter(found), keys);
 
     // A lost disk is filled again only once the maintenance is over.
     if restart != "delete pods" {
@@ -99,15 +102,29 @@ fn scan_with_the_last_member_restarted(ebb: &Ebb, url: &str, restart: &str, keys
 }
 
 #[test]
+fn a_scan_of_each_node_gives_each_key_once_whatever_went_before() {
+    let (ebb, url, keys) = filled_cluster("members: 9");
+    for command in
+        ["scale db --members 3", "delete pods --all", "scale db --members 12", "scale db --members 6"]
+    {
+        ebb.ok(command);
+        ebb.wait("db");
+    }
+    // A former scanner overlaps with the next for a moment.
+    eventually("a quiet cluster", || (scan_each(&gateways(&url), &url).len() == KEYS).then_some(()));
+    assert_eq!(sorted(scan_each(&gateways(&url), &url)), Vec::from_iter(keys));
+}
+
+#[test]
 fn a_map_from_before_a_growth_and_a_restart_misses_no_key() {
     let (ebb, url, keys) = filled_cluster("members: 3");
-    let old_map = ebb.member_pods();
+    let old_map = gateways(&url);
     // The old members' disks can't have every shard between them.
     ebb.ok("scale db --members 12");
     ebb.wait("db");
     ebb.ok("delete pods --all");
     ebb.wait("db");
-    assert_eq!(scan_each(&old_map, &url), keys);
+    assert_eq!(BTreeSet::from_iter(scan_each(&old_map, &url)), keys);
 }
 
 #[test]
@@ -138,8 +155,8 @@ fn filled_cluster(size: &str) -> (Ebb, String, BTreeSet<String>) {
     (ebb, url, keys)
 }
 
-fn scan_each(pods: &[Pod], url: &str) -> BTreeSet<String> {
-    pods.iter().flat_map(|pod| Scan::on(log_in_at(pod, url)).finish()).collect()
+fn scan_each(nodes: &[SocketAddr], url: &str) -> Vec<String> {
+    nodes.iter().flat_map(|&node| Scan::on(log_in(node, url)).finish()).collect()
 }
 
 fn sorted(mut keys: Vec<String>) -> Vec<String> {

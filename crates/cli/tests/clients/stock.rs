@@ -12,7 +12,9 @@ use ebb_check::{Client, Connection, Endpoint, Value};
 use redis::RedisResult;
 use redis::cluster::ClusterClient;
 
-use crate::support::{Ebb, Outcome, PATIENCE, Tool, eventually, items, text};
+use crate::support::{
+    Ebb, Outcome, PATIENCE, Tool, eventually, gateways, items, log_in, log_in_as_proxy, text,
+};
 
 /// Sets a key to its own name and reads it back. Returns `ok`, `wrong: ...` or `failed: ...`.
 pub type Round = Box<dyn FnMut(&str) -> String + Send>;
@@ -70,42 +72,28 @@ fn stock_clients_see_no_error_during_a_shrink_and_go_on_after_every_pod_is_delet
 }
 
 #[test]
-fn default_redis_py_and_ioredis_wait_out_the_deletion_of_every_pod() {
-    let ebb = Ebb::up_with("a=2,b=2,c=2");
-    ebb.create("db", "members: 6, coordinators: 3, shards: 24");
-    let url = ebb.endpoint("db");
-    let users = [
-        User::start("redis-py-2", redis_py(&url, "2")),
-        User::start("redis-py-3", redis_py(&url, "3")),
-        User::start("ioredis", ioredis(&url, "default")),
-    ];
-    let deletions = ["", "--new-addresses", ""];
-    for flags in deletions {
-        users.iter().for_each(User::await_success);
-        ebb.ok(&format!("delete pods --all {flags}"));
-        ebb.wait("db");
-    }
-    users.iter().for_each(User::await_success);
-    for user in users {
-        // ioredis doesn't resend a transaction that was under way. Only its script names the step that failed.
-        let transactions = user.results_like("failed: MULTI:");
-        assert_eq!(user.results_like("failed"), transactions);
-        assert!(transactions.len() <= deletions.len(), "{transactions:?}");
-        user.check(&url);
-    }
-}
-
-#[test]
 fn redis_benchmark_runs_on_while_the_members_that_it_is_connected_to_are_removed() {
     let ebb = Ebb::up_with("a=2,b=2,c=2");
     ebb.create("db", "members: 6, coordinators: 3, shards: 12");
     let url = ebb.endpoint("db");
-    let mut command = benchmark_command(&url, "-t set -P 4 -n 2000000000");
-    let mut benchmark = Tool(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    let mut command = benchmark_command(&url, "-t set -n 2000000000");
+    let mut benchmark = Tool(command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
     benchmark.await_writes(&url);
+    let before = gateways(&url);
     ebb.ok("scale db --members 3");
     ebb.wait("db");
+    let emptied = *before.iter().find(|gateway| !gateways(&url).contains(gateway)).unwrap();
+    let mut other = log_in(emptied, &url);
+    eventually("other clients to be redirected", || {
+        matches!(other.call(&["GET", "k"]).unwrap(), Value::Error(_)).then_some(())
+    });
     benchmark.await_writes(&url);
+    benchmark.0.kill().unwrap();
+    assert_eq!(
+        warnings(&std::io::read_to_string(benchmark.0.stderr.take().unwrap()).unwrap()),
+        "",
+        "it met no MOVED"
+    );
 }
 
 #[test]
@@ -220,13 +208,9 @@ impl Tool {
         })
     }
 
-    /// Waits for 2,000 more keys: in the cluster for the proxy, and otherwise on the member behind the endpoint.
+    /// Waits for 2,000 more keys.
     pub fn await_writes(&mut self, url: &str) {
-        let Endpoint { address, password } = Endpoint::parse(url).unwrap();
-        let mut connection = Connection::open(address, PATIENCE).unwrap();
-        connection
-            .call(&["AUTH", if url.contains("//proxy:") { "proxy" } else { "default" }, &password])
-            .unwrap();
+        let mut connection = log_in_as_proxy(url);
         let mut keys = || match connection.call(&["DBSIZE"]).unwrap() {
             Value::Integer(keys) => keys,
             other => panic!("{other:?}"),
@@ -246,6 +230,10 @@ pub fn redis_py(url: &str, settings: &str) -> Round {
 
 pub fn ioredis(url: &str, settings: &str) -> Round {
     Tool::script("node", "with_ioredis.js", url, settings)
+}
+
+pub fn node_redis(url: &str) -> Round {
+    Tool::script("node", "with_node_redis.js", url, "default")
 }
 
 pub fn redis_cli(url: &str) -> Round {
@@ -316,7 +304,12 @@ fn judge(key: &str, read: RedisResult<Option<String>>) -> String {
 fn benchmark(url: &str) -> String {
     let outcome = Outcome::from(benchmark_command(url, "-t set,get,incr,mset -n 2000").output().unwrap());
     assert!(outcome.code == Some(0) && outcome.stdout.contains("\"MSET"), "{outcome:#?}");
-    outcome.stderr
+    warnings(&outcome.stderr)
+}
+
+/// What redis-benchmark says on standard error, but for its note that the endpoint has no slots.
+pub fn warnings(stderr: &str) -> String {
+    stderr.lines().filter(|line| !line.contains("has no slots")).collect()
 }
 
 pub fn benchmark_command(url: &str, flags: &str) -> Command {

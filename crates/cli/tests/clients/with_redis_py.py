@@ -31,11 +31,29 @@ def scan(enough: int) -> int:
     return count
 
 
+def count_on(key: str) -> list[object]:
+    """The round that counting.rs describes."""
+    replies: list[object] = [client.incr(key)]
+    for is_transaction, keys in [
+        (False, [key, key]),
+        (True, [key, key]),
+        (False, [key, f"{key}:other"]),
+    ]:
+        with client.pipeline(transaction=is_transaction) as batch:
+            for name in keys:
+                batch.incr(name)
+            replies += batch.execute()
+    return replies
+
+
 for line in sys.stdin:
     key = line.strip()
     try:
         if key.startswith("scan "):
             print(scan(int(key.split()[1])), flush=True)
+            continue
+        if key.startswith("count "):
+            print(*count_on(key.split()[1]), flush=True)
             continue
         if key.startswith("match "):
             names = client.scan_iter(match=key.split()[1], count=100)

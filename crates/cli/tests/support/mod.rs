@@ -9,6 +9,7 @@ mod evidence;
 mod slots;
 
 use std::io::Write;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -266,9 +267,29 @@ pub fn steady(rate: u64) -> Workload {
 /// A connection straight to a member, which retries nothing.
 #[track_caller]
 pub fn log_in_at(pod: &Value, url: &str) -> Connection {
+    log_in(text(&pod["address"]).parse().expect("an address"), url)
+}
+
+#[track_caller]
+pub fn log_in(address: SocketAddr, url: &str) -> Connection {
     let password = Endpoint::parse(url).expect("a URL from `ebb endpoint`").password;
-    let address = text(&pod["address"]).parse().expect("an address");
     Connection::log_in(address, &password, PATIENCE).expect("log in")
+}
+
+/// A connection that is never redirected.
+#[track_caller]
+pub fn log_in_as_proxy(url: &str) -> Connection {
+    let Endpoint { address, password } = Endpoint::parse(url).expect("a URL from `ebb endpoint`");
+    let mut connection = Connection::open(address, PATIENCE).expect("connect");
+    let reply = connection.call(&["AUTH", "proxy", &password]).expect("log in");
+    assert_eq!(reply, ebb_check::Value::Status("OK".into()));
+    connection
+}
+
+/// The addresses in the map that a new client gets, in order.
+#[track_caller]
+pub fn gateways(url: &str) -> Vec<SocketAddr> {
+    Endpoint::parse(url).and_then(|endpoint| endpoint.gateways()).expect("a map")
 }
 
 /// The row of `ebb shards` that holds the key.

@@ -150,7 +150,7 @@ impl Host {
                     let (plan, process) = self.found.remove(&name).expect("only a found pod is resumed");
                     self.run(plan, process);
                 }
-                Action::Stop(pod) => self.stop(objects, &pod),
+                Action::Stop(pod) => self.stop(&pod),
                 Action::Label(label) => match self.folders.get(&label.volume.metadata.uid) {
                     Some((_, folder)) => folder.relabel(*label),
                     None => {
@@ -194,9 +194,8 @@ impl Host {
         self.pods.insert(name, Task::spawn(|wanted| runner.run(predecessors, wanted)));
     }
 
-    fn stop(&mut self, objects: &Objects, pod: &Pod) {
+    fn stop(&mut self, pod: &Pod) {
         let name = &pod.metadata.name;
-        self.agent.vacancies.note_deleted(objects, pod);
         // One that was never resumed still has a record to remove.
         if let Some((plan, process)) = self.found.remove(name) {
             self.run(plan, process);

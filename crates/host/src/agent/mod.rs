@@ -10,7 +10,6 @@ mod place;
 mod pod;
 mod reporter;
 mod trash;
-mod vacancies;
 mod volume;
 
 use std::cell::RefCell;
@@ -23,18 +22,18 @@ use anyhow::{Context, Result, bail};
 use ebb_agent::{RESUME_AFTER, is_pod_name};
 use ebb_api::{Client, ErrorKind, Filter, Home, Join, Place, Reply};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use self::host::Host;
 use self::reporter::Reporter;
 use self::trash::Trash;
-use self::vacancies::Vacancies;
 use crate::host_dir::HostDir;
 use crate::memory::Memory;
 use crate::ports::{PortRange, Ports};
-use crate::{Installation, files, limits, off_thread};
+use crate::process::Role;
+use crate::{Installation, files, gateway, limits, off_thread};
 
 const RECONNECT: Duration = Duration::from_millis(100);
 /// A machine with no volumes stops asking for a name after this long. By then a dead holder counts as silent.
@@ -71,7 +70,8 @@ struct Agent {
     labelling: Semaphore,
     reporter: Reporter,
     trash: Trash,
-    vacancies: Vacancies,
+    /// Told whenever a member runs here.
+    has_member: Notify,
 }
 
 pub(crate) async fn run(settings_file: &Path) -> Result<()> {
@@ -103,7 +103,7 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
         labelling: Semaphore::new(LABELS_AT_ONCE),
         reporter: Reporter::default(),
         trash: Trash::start(&dir)?,
-        vacancies: Vacancies::default(),
+        has_member: Notify::new(),
         settings,
         dir,
         client,
@@ -111,9 +111,11 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
     let host = RefCell::new(Host::resume(agent.clone())?);
 
     if agent.settings.url.is_none() {
-        tokio::spawn(installation.keep_endpoint_running());
+        let (root, folder) =
+            (installation.home().root().into(), gateway::endpoint_folder(installation.home()));
+        tokio::spawn(installation.clone().keep_gateway_running(Role::Endpoint, root, folder));
     }
-    tokio::spawn(agent.vacancies.clone().yield_wanted_ports(agent.ports.memory.clone()));
+    tokio::spawn(keep_gateway(agent.clone(), installation));
     tokio::spawn(disk::watch(agent.clone()));
     tokio::spawn(tidy(agent.dir.clone()));
     let resume_pods = async {
@@ -211,6 +213,15 @@ async fn follow(agent: &Agent, host: &RefCell<Host>) -> ebb_api::Error {
         error = agent.reporter.run(&agent.client, name, &agent.place.fingerprint) => error,
         () = agent.client.serve_logs(name, log_of) => unreachable!("it serves for ever"),
     }
+}
+
+/// A host has a gateway from its first member on, and for good, since clients keep its addresses.
+async fn keep_gateway(agent: Arc<Agent>, installation: Installation) {
+    let folder = gateway::folder_beside(&agent.dir.settings());
+    if !folder.exists() {
+        agent.has_member.notified().await;
+    }
+    installation.keep_gateway_running(Role::Gateway, agent.dir.settings(), folder).await;
 }
 
 async fn tidy(dir: HostDir) {

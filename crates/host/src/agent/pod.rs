@@ -1,6 +1,7 @@
 //! Keeps one pod's process running until the pod is deleted.
 
 use std::net::{SocketAddr, TcpListener};
+use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::Arc;
@@ -18,7 +19,6 @@ use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use super::host::Ended;
-use super::vacancies::Sockets;
 use super::{Agent, volume};
 use crate::host_dir::{HELD_DOWN, PodDir};
 use crate::process::{Exit, Process, Role};
@@ -89,9 +89,6 @@ impl Plan {
     }
 }
 
-/// Only a member has sockets.
-type Started = (Process, Option<Sockets>);
-
 pub(super) struct Runner {
     agent: Arc<Agent>,
     dir: PodDir,
@@ -130,7 +127,6 @@ impl Runner {
                 () = deleted(&mut wanted) => {}
             }
         }
-        self.agent.vacancies.note_ended(&self.plan.pod.metadata.name, self.plan.pod.status.address);
         let record = self.dir.record();
         let _ = off_thread(move || Ok(std::fs::remove_file(record)?)).await;
         self.agent.reporter.forget(self.plan.pod.metadata.uid);
@@ -138,8 +134,8 @@ impl Runner {
 
     /// `None` if the pod was deleted, or may not start yet.
     async fn live_once(&mut self, wanted: &mut watch::Receiver<()>) -> Option<Exit> {
-        let (process, mut sockets) = match self.process.take() {
-            Some(adopted) => (adopted, None),
+        let process = match self.process.take() {
+            Some(adopted) => adopted,
             None => match self.start().await {
                 Ok(started) => started?,
                 Err(error) => {
@@ -148,15 +144,10 @@ impl Runner {
                 }
             },
         };
-        // A frozen member would never answer, so nothing waits for this.
-        let reclaim = async {
-            if let (None, Some(member)) = (&sockets, &self.plan.member) {
-                sockets = Sockets::reclaim(&member.launch.marks).await.ok();
-            }
-            std::future::pending().await
-        };
+        if self.plan.member.is_some() {
+            self.agent.has_member.notify_one();
+        }
         tokio::select! {
-            never = reclaim => never,
             exit = process.ended() => {
                 let last_words = files::last_line(&self.dir.log()).filter(|_| exit != Exit::Signal(9));
                 let message = last_words.map_or(exit.to_string(), |line| format!("{exit}: {line}"));
@@ -164,9 +155,6 @@ impl Runner {
                 Some(exit)
             }
             () = deleted(wanted) => {
-                if let Some(sockets) = sockets {
-                    self.agent.vacancies.take_over(&self.plan.pod.metadata.name, sockets).await;
-                }
                 if let Err(error) = process.signal(Signal::KILL) {
                     warn!("cannot kill pod {}: {error}", self.dir.name());
                 }
@@ -177,10 +165,10 @@ impl Runner {
         }
     }
 
-    async fn start(&mut self) -> Result<Option<Started>> {
+    async fn start(&mut self) -> Result<Option<Process>> {
         let (agent, dir, mut plan) = (self.agent.clone(), self.dir.clone(), self.plan.clone());
         let (started, plan) = off_thread(move || Ok((start(&agent, &dir, &mut plan)?, plan))).await?;
-        if let Some((process, _)) = &started {
+        if let Some(process) = &started {
             info!("started pod {} with pid {}", self.dir.name(), process.pid());
             self.plan = plan;
             self.agent.reporter.pod(&self.plan.pod);
@@ -203,19 +191,19 @@ async fn deleted(wanted: &mut watch::Receiver<()>) {
 }
 
 /// `None` while `ebb chaos` holds the pod down.
-fn start(agent: &Agent, dir: &PodDir, plan: &mut Plan) -> Result<Option<Started>> {
+fn start(agent: &Agent, dir: &PodDir, plan: &mut Plan) -> Result<Option<Process>> {
     files::create_private_dir(&dir.0)?;
     let lock = files::try_lock(&dir.lock())?;
     if lock.is_none() || dir.0.join(HELD_DOWN).exists() {
         return Ok(None);
     }
-    let (mut command, sockets) = match &mut plan.member {
+    let mut command = match &mut plan.member {
         Some(member) => {
-            let (command, sockets) = member_command(agent, dir, member)?;
+            let command = member_command(agent, dir, member)?;
             plan.pod.status.address = Some(member.launch.address);
-            (command, Some(sockets))
+            command
         }
-        None => (operator_command(agent, dir, &plan.pod)?, None),
+        None => operator_command(agent, dir, &plan.pod)?,
     };
     if agent.settings.url.is_some() {
         // This agent runs in the foreground, and its Ctrl-C is not for its pods.
@@ -231,7 +219,7 @@ fn start(agent: &Agent, dir: &PodDir, plan: &mut Plan) -> Result<Option<Started>
     }
     let process = Process::spawn(command)?;
     plan.pod.status.pid = Some(process.pid());
-    Ok(Some((process, sockets)))
+    Ok(Some(process))
 }
 
 fn operator_command(agent: &Agent, dir: &PodDir, pod: &Pod) -> Result<Command> {
@@ -245,7 +233,7 @@ fn operator_command(agent: &Agent, dir: &PodDir, pod: &Pod) -> Result<Command> {
     Role::Operator.logging_to(&agent.executable, &dir.launch(), &dir.log())
 }
 
-fn member_command(agent: &Agent, dir: &PodDir, plan: &mut MemberPlan) -> Result<(Command, Sockets)> {
+fn member_command(agent: &Agent, dir: &PodDir, plan: &mut MemberPlan) -> Result<Command> {
     // A restart runs what the host's file says, even if someone has edited it. The operator notices.
     if dir.record().exists()
         && let Ok(on_disk) = files::read_json::<MemberLaunch>(&dir.launch())
@@ -254,30 +242,27 @@ fn member_command(agent: &Agent, dir: &PodDir, plan: &mut MemberPlan) -> Result<
         plan.launch.config = on_disk.config;
     }
     volume::create(&plan.launch.volume)?;
-    let listener = listen(agent, dir.name(), plan)?;
+    let listener = listen(agent, plan)?;
     plan.new_address = false;
     plan.launch.address = listener.local_addr()?;
     plan.launch.marks = agent.ports.memory.marks(&agent.dir.0, plan.launch.cluster, plan.launch.member)?;
     files::write_json(&dir.launch(), &plan.launch)?;
 
     let mut command = Role::Member.logging_to(&agent.executable, &dir.launch(), &dir.log())?;
-    let sockets = Sockets::share(listener, &mut command)?;
-    Ok((command, sockets))
+    command.stdin(OwnedFd::from(listener));
+    Ok(command)
 }
 
-fn listen(agent: &Agent, pod: &str, plan: &MemberPlan) -> Result<TcpListener> {
+fn listen(agent: &Agent, plan: &MemberPlan) -> Result<TcpListener> {
     let (ports, owner, old) = (&agent.ports, &plan.launch.volume, plan.launch.address.port());
     if !plan.new_address
         && ports.range.contains(old)
         && !ports.memory.is_reserved_for_another(old, owner)
-        && let Some(listener) = (agent.vacancies.take_back(pod, plan.launch.address).map(Ok))
-            .or_else(|| ports.bind_again(old, owner).transpose())
-            .transpose()?
+        && let Some(listener) = ports.bind_again(old, owner)?
     {
         return Ok(listener);
     }
     let listener = ports.bind_any(owner, Some(old))?;
-    agent.vacancies.give_up(pod, Some(plan.launch.address));
     ports.memory.release(old, owner);
     Ok(listener)
 }

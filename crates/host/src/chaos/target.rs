@@ -14,7 +14,7 @@ use crate::{Installation, files};
 #[derive(Clone, Debug, Default, clap::Args)]
 #[group(required = true, multiple = true)]
 pub struct Targets {
-    /// Members, hosts or zones; or `operator`, `orchestrator`, `endpoint` or `all`
+    /// Members, hosts or zones; or `operator`, `orchestrator`, `endpoint` or `all`. `HOST/gateway` is a gateway alone
     #[arg(value_name = "NAME")]
     pub names: Vec<String>,
     /// A zone, should a host or member have the same name
@@ -42,13 +42,21 @@ pub(super) struct Selection<'a> {
     pub hosts: Vec<HostDir>,
     /// Those of `hosts` too.
     pub pods: Vec<PodDir>,
+    /// The hosts whose gateways alone are meant.
+    pub gateways: Vec<HostDir>,
     /// The orchestrator, the endpoint, or the operator wherever it runs.
     pub roles: Vec<Role>,
 }
 
 impl<'a> Selection<'a> {
     fn nothing(installation: &'a Installation) -> Self {
-        Selection { installation, hosts: Vec::new(), pods: Vec::new(), roles: Vec::new() }
+        Selection {
+            installation,
+            hosts: Vec::new(),
+            pods: Vec::new(),
+            gateways: Vec::new(),
+            roles: Vec::new(),
+        }
     }
 
     pub fn everything(installation: &'a Installation) -> Self {
@@ -62,6 +70,7 @@ impl<'a> Selection<'a> {
         for name in &targets.names {
             let found = selection.add_role(name)
                 || selection.add_pod(name)
+                || selection.add_gateway(name)
                 || selection.add_hosts(|host| host.name == *name)
                 || selection.add_hosts(|host| host.zone == *name);
             ensure!(
@@ -101,6 +110,13 @@ impl<'a> Selection<'a> {
         self.pods.len() > before
     }
 
+    fn add_gateway(&mut self, name: &str) -> bool {
+        let wanted = name.strip_suffix("/gateway");
+        let host =
+            self.installation.hosts().find(|host| host.0.file_name().and_then(|it| it.to_str()) == wanted);
+        host.map(|host| self.gateways.push(host)).is_some()
+    }
+
     fn add_hosts(&mut self, wanted: impl Fn(&Settings) -> bool) -> bool {
         let is_wanted = |host: &HostDir| files::read_json(&host.settings()).is_ok_and(|host| wanted(&host));
         let hosts: Vec<_> = self.installation.hosts().filter(is_wanted).collect();
@@ -116,7 +132,12 @@ impl<'a> Selection<'a> {
 
     pub fn processes(&self) -> Result<Vec<Found>> {
         let mut found = self.installation.processes()?;
-        found.retain(|found| self.roles.contains(&found.role) || self.covers(&found.path));
+        let is_chosen_gateway = |found: &Found| {
+            found.role == Role::Gateway && self.gateways.iter().any(|host| found.path.starts_with(&host.0))
+        };
+        found.retain(|found| {
+            self.roles.contains(&found.role) || self.covers(&found.path) || is_chosen_gateway(found)
+        });
         Ok(found)
     }
 
@@ -133,7 +154,7 @@ impl<'a> Selection<'a> {
 
     /// The folders of the hosts, and of the pods that are on other hosts.
     pub fn holdable(&self) -> Result<Vec<PathBuf>> {
-        if !self.roles.is_empty() {
+        if !self.roles.is_empty() || !self.gateways.is_empty() {
             bail!(Error::invalid("only members, hosts and zones can be held down; try `freeze` or `kill`"));
         }
         let pods = self.pods.iter().filter(|pod| !self.hosts.iter().any(|host| pod.0.starts_with(&host.0)));

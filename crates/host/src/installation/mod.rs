@@ -22,7 +22,7 @@ pub use self::up::{Layout, UpOptions, UpReport};
 use crate::host_dir::{HostDir, children};
 use crate::memory::Memory;
 use crate::process::{self, Found, Process, Role};
-use crate::{endpoint, files, limits, off_thread};
+use crate::{files, limits, off_thread};
 
 /// What a guard is told, if it is to remove the home too.
 const REMOVE_HOME: &[u8] = b"remove";
@@ -61,7 +61,7 @@ impl Installation {
         let hosts = self.home.hosts_dir();
         let is_of_this_home = |role, path: &Path| match role {
             Role::Orchestrator | Role::Endpoint => path == self.home.root(),
-            Role::Agent | Role::Operator | Role::Member => path.starts_with(&hosts),
+            Role::Agent | Role::Gateway | Role::Operator | Role::Member => path.starts_with(&hosts),
             Role::Guard => false,
         };
         // Acting as another user, even root, would miss the processes and leave files that their owner can't write.
@@ -108,29 +108,25 @@ impl Installation {
         Ok(Guard(child))
     }
 
-    /// The running endpoint, or a new one. `None` while someone else is starting it.
-    fn start_endpoint(&self) -> Result<Option<Process>> {
-        let folder = endpoint::folder(&self.home);
+    /// The running endpoint or host's gateway, or a new one. `None` while someone else is starting it.
+    fn start_gateway(&self, role: Role, path: &Path, folder: &Path) -> Result<Option<Process>> {
+        files::create_private_dir(folder)?;
         let Some(_turn) = files::try_lock(&folder.join("starting"))? else { return Ok(None) };
-        let running = process::find(|role, path| role == Role::Endpoint && path == self.home.root())?;
-        match running.into_iter().next() {
+        match process::find(|found, found_path| found == role && found_path == path)?.pop() {
             Some(found) => Ok(Some(found.process)),
-            None => {
-                let command =
-                    Role::Endpoint.daemon(&self.executable, self.home.root(), &folder.join("log"))?;
-                Process::spawn(command).map(Some)
-            }
+            None => Process::spawn(role.daemon(&self.executable, path, &folder.join("log"))?).map(Some),
         }
     }
 
-    /// Every local agent does this, so the endpoint comes back as long as any of them runs.
-    pub(crate) async fn keep_endpoint_running(self) {
+    /// Every local agent does this for the endpoint too, which so comes back as long as any of them runs.
+    pub(crate) async fn keep_gateway_running(self, role: Role, path: PathBuf, folder: PathBuf) {
         loop {
-            let (began, installation) = (Instant::now(), self.clone());
-            match off_thread(move || installation.start_endpoint()).await {
-                Ok(Some(endpoint)) => drop(endpoint.ended().await),
+            let (began, installation, path, folder) =
+                (Instant::now(), self.clone(), path.clone(), folder.clone());
+            match off_thread(move || installation.start_gateway(role, &path, &folder)).await {
+                Ok(Some(process)) => drop(process.ended().await),
                 Ok(None) => {}
-                Err(error) => tracing::warn!("cannot start the endpoint: {error:#}"),
+                Err(error) => tracing::warn!("cannot start the {}: {error:#}", role.name()),
             }
             sleep(Duration::from_millis(500).saturating_sub(began.elapsed())).await;
         }

@@ -17,7 +17,7 @@ use crate::agent::Settings;
 use crate::host_dir::{HELD_DOWN, HostDir};
 use crate::memory::Memory;
 use crate::process::{Found, Process, Role};
-use crate::{FORMAT, PortRange, endpoint, files, limits};
+use crate::{FORMAT, PortRange, files, gateway, limits};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(4);
@@ -65,10 +65,10 @@ pub struct UpOptions {
     /// Where the orchestrator listens, for agents on other machines [default: a free port on loopback]
     #[arg(long, value_name = "IP:PORT")]
     pub listen: Option<SocketAddr>,
-    /// The address that endpoints and this machine's members listen on [default: that of --listen]
+    /// The address that this machine's members, gateways and endpoints listen on [default: that of --listen]
     #[arg(long, value_name = "ADDRESS", value_parser = parse_ip)]
     pub advertise: Option<IpAddr>,
-    /// The ports that endpoints and members may take, one each [default: 12000-32767]
+    /// The ports that members, gateways and endpoints may take, one each [default: 12000-32767]
     #[arg(long, value_name = "FIRST-LAST")]
     pub ports: Option<PortRange>,
 }
@@ -172,7 +172,7 @@ impl Installation {
     /// Blocks, so it must not be called from async code.
     pub fn up(&self, options: &UpOptions) -> Result<UpReport> {
         self.ensure_local()?;
-        files::create_private_dir(&endpoint::folder(&self.home))?;
+        files::create_private_dir(&gateway::endpoint_folder(&self.home))?;
         self.home.create().map_err(limits::explain)?;
         let _turn = self.take_turn()?;
         let running = self.processes()?;
@@ -211,7 +211,7 @@ impl Installation {
         let has_operator = self.processes()?.iter().any(|found| found.role == Role::Operator);
         let old_lease = if has_operator { 0 } else { watch.objects().lease.number };
 
-        self.start_endpoint()?;
+        self.start_gateway(Role::Endpoint, self.home.root(), &gateway::endpoint_folder(&self.home))?;
         let (mut agents, mut zones) = (Vec::new(), std::collections::BTreeSet::new());
         for settings in setup.agents(&self.home) {
             let forgotten = watch.objects().hosts.get(&settings.name).is_some_and(|host| host.forgotten);

@@ -38,7 +38,7 @@ pub(super) struct Admission<C> {
     pub answers: Vec<(LinkId, Answer)>,
     pub meter: RequestMeter,
     started: Slab<Started>,
-    pub started_bytes: usize,
+    started_bytes: usize,
     started_bytes_of: FxHashMap<Option<ShardId>, usize>,
     links: FxHashMap<LinkId, Link>,
     lines: FxHashMap<(LinkId, u16), VecDeque<Waiting<C>>>,

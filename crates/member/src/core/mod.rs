@@ -197,10 +197,6 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         self.admission.link_closed(link);
     }
 
-    pub(crate) fn started_bytes(&self) -> usize {
-        self.admission.started_bytes
-    }
-
     pub fn meter(&self) -> &RequestMeter {
         &self.admission.meter
     }

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use ebb_protocol::operation::{Keys, Operation, Outcome};
-use ebb_protocol::slots::{rank_of, shard_of, slot_of};
+use ebb_protocol::slots::{rank_of, shard_of, slot_of, slots_of};
 use ebb_protocol::store::{Damage, KeyPage};
-use ebb_protocol::{ClusterId, MemberId, ShardId};
-use ebb_resp::{Node, Server, Session, Step, Topology};
+use ebb_protocol::{ClusterId, ShardId};
+use ebb_resp::{Server, Session, SlotRange, Step, Topology};
 
 /// The primary of each shard. This member is 1.
 pub const PRIMARIES: [u32; 4] = [1, 1, 2, 1];
@@ -58,6 +58,7 @@ impl Connection {
                     output.extend_from_slice(&reply);
                     self.closed = true;
                 }
+                Step::CountKeys => output.extend_from_slice(b":42\r\n"),
                 Step::Run(request) => {
                     let mut shard =
                         Shard { slot: request.slot(), writable: request.may_write(), keys: &mut self.keys };
@@ -91,39 +92,35 @@ impl Server for Member {
         "secret"
     }
 
-    fn id(&self) -> MemberId {
-        MemberId(1)
-    }
-
     fn topology(&self) -> Arc<Topology> {
-        let node = |id| Some(Node { id: MemberId(id), address: ([127, 0, 0, 1], 7000 + id as u16).into() });
-        let led =
-            (0..).map(ShardId).zip(PRIMARIES).filter(|(_, primary)| *primary == 1).map(|(shard, _)| shard);
-        Arc::new(Topology::new(ClusterId(0xabc), 9, PRIMARIES.map(node).into()).with_led_here(led.collect()))
+        let node = |id| ([127, 0, 0, 1], 7000 + id as u16).into();
+        let range = |(shard, primary)| {
+            let (first, last) = slots_of(ShardId(shard), PRIMARIES.len()).into_inner();
+            SlotRange { first, last, node: node(primary) }
+        };
+        Arc::new(Topology::new(
+            ClusterId(0xabc),
+            9,
+            node(1),
+            PRIMARIES.len(),
+            (0..).zip(PRIMARIES).map(range),
+        ))
     }
 
-    fn estimated_keys(&self) -> u64 {
-        42
-    }
-}
-
-impl Shard<'_> {
-    /// A receipt may be in another slot of the shard.
-    fn has(&self, key: &[u8]) -> bool {
-        let is_in_shard = shard_of_key(key) == usize::from(shard_of(self.slot, PRIMARIES.len()).0);
-        slot_of(key) == self.slot || is_in_shard && key.starts_with(b"\0\xffebb-receipt")
+    fn scans(&self, shard: ShardId, _continues: bool) -> bool {
+        PRIMARIES[usize::from(shard.0)] == 1
     }
 }
 
 /// Also holds each request to what it declared: its slot, and whether it writes.
 impl Keys for Shard<'_> {
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damage> {
-        assert!(self.has(key));
+        assert!(slot_of(key) == self.slot);
         Ok(self.keys.get(key).cloned())
     }
 
     fn set(&mut self, key: Bytes, value: Option<Bytes>) {
-        assert!(self.writable && self.has(&key));
+        assert!(self.writable && slot_of(&key) == self.slot);
         match value {
             Some(value) => self.keys.insert(key, value),
             None => self.keys.remove(&key),

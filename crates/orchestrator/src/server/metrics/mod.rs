@@ -4,6 +4,8 @@
 mod processes;
 mod sheet;
 
+use std::collections::BTreeMap;
+
 use ebb_api::{MemberStatus, OPERATOR_POD, Objects, Safety, Stage, State, Status};
 use futures::future::join_all;
 use jiff::Timestamp;
@@ -34,6 +36,7 @@ pub async fn scrape(service: &Service) -> String {
                 database(sheet, &status);
             }
             status.members.iter().for_each(|one| member(sheet, objects, one, status.database_up, &answers));
+            gateways(sheet, objects, &status, &answers);
         });
     }
     // A large fleet has megabytes of them.
@@ -128,6 +131,20 @@ fn database(sheet: &mut Sheet, status: &Status) {
         "Their mean time inside members",
         load.mean_request_micros as f64 / 1e6,
     );
+}
+
+/// Each member passes on what its host's gateway last told it.
+fn gateways(sheet: &mut Sheet, objects: &Objects, status: &Status, answers: &Answers) {
+    let mut hosts = BTreeMap::new();
+    for (member, volume) in objects.volumes_of(&status.name) {
+        if let Some((_, metrics)) = answers.get(&member) {
+            let known: &mut Option<_> = hosts.entry((&volume.host, &volume.zone)).or_default();
+            *known = known.or(metrics.gateway.as_ref().map(|(_, gateway)| gateway));
+        }
+    }
+    for ((host, zone), metrics) in hosts {
+        sheet.labelled(&[("host", host), ("zone", zone)], |sheet| processes::gateway(sheet, metrics));
+    }
 }
 
 fn member(sheet: &mut Sheet, objects: &Objects, member: &MemberStatus, is_known: bool, answers: &Answers) {

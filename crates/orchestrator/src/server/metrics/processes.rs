@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ebb_api::{OperatorMetrics, Passes};
-use ebb_protocol::metrics::{MemberMetrics, Requests};
+use ebb_protocol::metrics::{GatewayMetrics, MemberMetrics, Requests};
 
 use super::Sheet;
 
@@ -29,7 +29,7 @@ fn passes(sheet: &mut Sheet, passes: &Passes) {
 }
 
 pub fn member(sheet: &mut Sheet, metrics: &MemberMetrics) {
-    let MemberMetrics { requests, syncs, copies, backlog_bytes, keys } = metrics;
+    let MemberMetrics { requests, syncs, copies, backlog_bytes, keys, gateway: _ } = metrics;
     self::requests(sheet, requests);
     sheet.histogram("member_sync_duration_seconds", "Time from a change until the log has synced it", syncs);
     let ended = [("finished", copies.finished), ("abandoned", copies.abandoned)];
@@ -43,6 +43,32 @@ pub fn member(sheet: &mut Sheet, metrics: &MemberMetrics) {
         *backlog_bytes as f64,
     );
     sheet.gauge("member_keys", "An estimate of the keys in its replicas", *keys as f64);
+}
+
+pub fn gateway(sheet: &mut Sheet, metrics: Option<&GatewayMetrics>) {
+    sheet.gauge("gateway_up", "Whether the host's members hear from its gateway", metrics.is_some());
+    let Some(metrics) = metrics else { return };
+    sheet.gauge(
+        "gateway_connections",
+        "Open connections of this cluster's clients",
+        metrics.connections as f64,
+    );
+    let help = "How many clients may be logged in, of all clusters together";
+    sheet.gauge("gateway_connections_limit", help, metrics.most_connections as f64);
+    let help = "Requests and replies in its memory, of all clusters together";
+    sheet.gauge("gateway_buffered_bytes", help, metrics.buffered_bytes as f64);
+    let closed =
+        [("refused", metrics.refused), ("displaced", metrics.displaced), ("memory", metrics.over_budget)];
+    counters(sheet, "gateway_closed_connections", "Connections that it closed at a limit", "reason", &closed);
+    sheet.counter("gateway_requests", "Commands and transactions on keys", metrics.requests);
+    sheet.counter("gateway_remote_requests", "Those sent to a member on another host", metrics.sent_away);
+    let errors = [
+        ("moved", metrics.moved),
+        ("oom", metrics.no_room),
+        ("clusterdown", metrics.cluster_down),
+        ("uncertain", metrics.uncertain),
+    ];
+    counters(sheet, "gateway_errors", "Requests that clients were told had not been done", "error", &errors);
 }
 
 fn requests(sheet: &mut Sheet, requests: &Requests) {

@@ -1,0 +1,99 @@
+//! A gateway outlives pods and agents, and the cluster does without one that has died.
+
+use std::net::SocketAddr;
+
+use ebb_check::{Client, Connection, Endpoint, Value};
+use rustix::process::Signal;
+
+use crate::support::{Ebb, PATIENCE, eventually, gateways, log_in, log_in_at, number, signal};
+
+fn kill_agents(ebb: &Ebb) {
+    ebb.list("get hosts").iter().for_each(|host| signal(number(&host["pid"]) as i32, Signal::KILL));
+}
+
+fn write_everywhere(url: &str) {
+    let mut client = Client::connect(url).unwrap();
+    for key in (0..100).map(|number| format!("key:{number}")) {
+        assert_eq!(client.call(&["SET", &key, "v"]).unwrap(), Value::Status("OK".into()));
+    }
+}
+
+fn is_moved(reply: &Value) -> bool {
+    matches!(reply, Value::Error(error) if error.starts_with("MOVED "))
+}
+
+#[test]
+fn connections_outlive_agents_and_their_hosts_last_members() {
+    let ebb = Ebb::up_with("a=2,b=2,c=2");
+    ebb.create("db", "members: 6, coordinators: 3, shards: 12");
+    let url = ebb.endpoint("db");
+    let before = eventually("six gateways", || Some(gateways(&url)).filter(|all| all.len() == 6));
+    let connections = Vec::from_iter(before.iter().map(|&address| log_in(address, &url)));
+
+    for _ in 0..2 {
+        kill_agents(&ebb);
+        ebb.ok("up");
+    }
+    ebb.ok("scale db --members 3");
+    ebb.wait("db");
+    let after = gateways(&url);
+    assert!(after.len() == 3 && after.iter().all(|address| before.contains(address)), "{after:?}");
+    for (mut connection, address) in connections.into_iter().zip(before) {
+        // A pipeline is carried wherever it must go. A lone command is redirected, once the move has settled.
+        connection.send_bytes(format!("INCR {address}\r\nINCR {address}\r\n").as_bytes()).unwrap();
+        assert_eq!([(); 2].map(|()| connection.receive().unwrap()), [1, 2].map(Value::Integer));
+        if !after.contains(&address) {
+            eventually("a redirect", || is_moved(&connection.call(&["GET", "k"]).unwrap()).then_some(()));
+        }
+    }
+}
+
+#[test]
+fn other_gateways_stand_in_for_one_that_is_frozen_while_its_member_lives() {
+    let (ebb, url) = crate::small_cluster();
+    let all = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
+    ebb.ok("chaos freeze a-1/gateway");
+    eventually("a map without it", || (gateways(&url).len() == 2).then_some(()));
+    write_everywhere(&url);
+
+    ebb.ok("chaos heal");
+    eventually("its return", || (gateways(&url) == all).then_some(()));
+}
+
+#[test]
+fn a_gateway_starts_again_at_its_address_and_takes_new_clients_without_the_control_machine() {
+    let (ebb, url) = crate::small_cluster();
+    let listed = eventually("three hosts", || {
+        Some(ebb.ok("endpoint db --all")).filter(|listed| listed.lines().count() == 4)
+    });
+    assert_eq!(listed.lines().next(), Some(url.as_str()));
+    ebb.ok("chaos freeze orchestrator endpoint");
+    ebb.ok("chaos kill a-1/gateway b-1/gateway c-1/gateway");
+    listed.lines().skip(1).for_each(write_everywhere);
+}
+
+#[test]
+fn every_port_lists_itself_once_even_if_it_has_no_slots() {
+    let ebb = Ebb::with_three_members(1);
+    let url = ebb.endpoint("db");
+    let others: Vec<SocketAddr> = [gateways(&url), vec![Endpoint::parse(&url).unwrap().address]].concat();
+    let members = Vec::from_iter(ebb.member_pods().iter().map(|pod| log_in_at(pod, &url)));
+    for mut connection in others.into_iter().map(|address| log_in(address, &url)).chain(members) {
+        let [nodes, id] = ["NODES", "MYID"].map(|part| connection.call(&["CLUSTER", part]).unwrap());
+        let own = nodes.text().unwrap().lines().filter(|line| line.contains("myself"));
+        assert_eq!(Vec::from_iter(own.map(|line| line.split(' ').next())), [id.text()], "{nodes:?}");
+    }
+}
+
+#[test]
+fn a_login_as_proxy_may_arrive_in_pieces() {
+    let (_ebb, url) = crate::small_cluster();
+    let Endpoint { address, password } = Endpoint::parse(&url).unwrap();
+    let mut connection = Connection::open(address, PATIENCE).unwrap();
+    connection.send_bytes(b"PING\r\nAUTH pro").unwrap();
+    connection.receive().unwrap();
+    connection.send_bytes(format!("xy {password}\r\n").as_bytes()).unwrap();
+    assert_eq!(connection.receive().unwrap(), Value::Status("OK".into()));
+    assert_eq!(connection.call(&["INCR", "k"]).unwrap(), Value::Integer(1));
+    assert!(is_moved(&log_in(address, &url).call(&["INCR", "k"]).unwrap()));
+}

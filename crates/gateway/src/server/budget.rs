@@ -1,0 +1,128 @@
+//! One process's limits, and who may read when its buffers are full.
+//!
+//! Past the budget, a client that holds little is still served, so a crowd delays only itself. The others stop being
+//! read from, except for one at a time, which may finish its request: unfinished ones free nothing by waiting.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ebb_net::open_file_limit;
+use ebb_protocol::Time;
+
+/// What a client may hold, and read at once, whatever the others do.
+pub const ALLOWANCE: usize = 4 << 10;
+/// While the budget is exceeded, a client that holds more and moves no bytes for this long is closed.
+pub const STALL: Duration = Duration::from_secs(2);
+/// The same for one that takes this long over its turn.
+const LONGEST_TURN: Duration = Duration::from_secs(5);
+
+const MOST_CONNECTIONS: usize = 65_536;
+const BUFFER_BYTES: usize = 256 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Of clients, logged in or not.
+    pub connections: usize,
+    /// To members.
+    pub links: usize,
+    pub dials: usize,
+    /// Reading slows down at this many, and clients are closed at twice as many.
+    pub buffer_bytes: usize,
+}
+
+impl Limits {
+    /// For a process that is a gateway and nothing else.
+    pub fn of_process() -> Self {
+        Self::within(open_file_limit(), BUFFER_BYTES)
+    }
+
+    /// For a member's own port, which leaves most to storage and peers.
+    pub fn inside_member() -> Self {
+        Self::within(open_file_limit() / 4, BUFFER_BYTES / 2)
+    }
+
+    fn within(descriptors: usize, buffer_bytes: usize) -> Self {
+        let connections = (descriptors / 8 * 5).clamp(8, MOST_CONNECTIONS);
+        let links = (descriptors / 4).clamp(4, MOST_CONNECTIONS);
+        Self { connections, links, dials: (links / 4).min(256), buffer_bytes }
+    }
+
+    /// The rest of the connections are kept for clients to log in on.
+    pub fn logged_in(self) -> usize {
+        self.connections - self.connections / 8
+    }
+}
+
+/// The bytes that one client ties up.
+#[derive(Clone, Copy, Default)]
+pub struct Charge {
+    pub total: usize,
+    /// The part that is with the members, and is freed whatever the client does.
+    pub under_way: usize,
+}
+
+pub struct Budget {
+    limit: usize,
+    used: Charge,
+    waiting: VecDeque<usize>,
+    turn: Option<(usize, Time)>,
+}
+
+impl Budget {
+    pub fn new(limit: usize) -> Self {
+        Self { limit, used: Charge::default(), waiting: VecDeque::new(), turn: None }
+    }
+
+    pub fn used(&self) -> usize {
+        self.used.total
+    }
+
+    pub fn recharge(&mut self, old: Charge, new: Charge) {
+        self.used.total = self.used.total - old.total + new.total;
+        self.used.under_way = self.used.under_way - old.under_way + new.under_way;
+    }
+
+    pub fn is_exceeded(&self) -> bool {
+        self.used.total > self.limit
+    }
+
+    /// Replies have to be taken as they come, so only closing a client makes room for them.
+    pub fn is_overrun(&self) -> bool {
+        self.used.total > 2 * self.limit
+    }
+
+    /// How much the client may read now.
+    pub fn readable(&self, client: usize, charge: Charge) -> usize {
+        match self.is_exceeded() && self.turn.is_none_or(|(holder, _)| holder != client) {
+            true if charge.total < ALLOWANCE => ALLOWANCE,
+            true => 0,
+            false => usize::MAX,
+        }
+    }
+
+    pub fn wait(&mut self, client: usize) {
+        self.waiting.push_back(client);
+    }
+
+    pub fn end_turn(&mut self, client: usize) {
+        self.turn.take_if(|(holder, _)| *holder == client);
+    }
+
+    pub fn has_overstayed(&self, client: usize, now: Time) -> bool {
+        self.turn.is_some_and(|(holder, since)| holder == client && now > since + LONGEST_TURN)
+    }
+
+    /// A waiting client that may read now. `can_finish` tells those that only lack the rest of a request.
+    pub fn next_reader(&mut self, now: Time, can_finish: impl Fn(usize) -> bool) -> Option<usize> {
+        if !self.is_exceeded() {
+            self.turn = None;
+            return self.waiting.pop_front();
+        }
+        if self.turn.is_some() || self.used.under_way > self.limit / 4 {
+            return None;
+        }
+        let client = self.waiting.remove(self.waiting.iter().position(|&client| can_finish(client))?)?;
+        self.turn = Some((client, now));
+        Some(client)
+    }
+}

@@ -1,0 +1,149 @@
+//! Reaches a cluster's members, off the event loop's thread.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter, GATEWAY, NetError};
+use ebb_protocol::{BootId, MemberId};
+use futures::StreamExt;
+use serde::de::DeserializeOwned;
+use tokio::net::TcpStream;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::timeout;
+
+use super::view::Question;
+use super::{Access, Event, Events, Gateway, Limits, Members, Role, ServiceId};
+
+/// `DBSIZE` does without a member that takes longer.
+const COUNT_WITHIN: Duration = Duration::from_secs(1);
+const COUNTED_AT_ONCE: usize = 32;
+
+/// What all of a gateway's clusters share.
+pub struct Dials {
+    under_way: Semaphore,
+    pub links: Arc<Semaphore>,
+}
+
+impl Dials {
+    pub fn new(limits: Limits) -> Self {
+        Self { under_way: Semaphore::new(limits.dials), links: Arc::new(Semaphore::new(limits.links)) }
+    }
+}
+
+pub struct Contacts {
+    pub role: Role,
+    pub access: Access,
+    pub address: SocketAddr,
+    pub members: watch::Receiver<Members>,
+    pub dials: Arc<Dials>,
+    service: ServiceId,
+    events: Events,
+    endpoint: Endpoint,
+    runtime: Handle,
+}
+
+/// A connection on which a member answers [`Question`]s.
+pub struct Line {
+    pub reader: FrameReader<OwnedReadHalf>,
+    writer: FrameWriter<OwnedWriteHalf>,
+}
+
+impl Line {
+    pub async fn ask<T: DeserializeOwned>(&mut self, question: &Question) -> Result<T, NetError> {
+        self.writer.send(question).await?;
+        self.reader.next().await
+    }
+}
+
+impl Contacts {
+    pub fn new(
+        gateway: &Gateway,
+        access: Access,
+        address: SocketAddr,
+        members: watch::Receiver<Members>,
+    ) -> Self {
+        Self {
+            role: gateway.role,
+            endpoint: Endpoint::new(access.cluster, GATEWAY, BootId(rand::random()), &access.peer_key),
+            access,
+            address,
+            members,
+            dials: gateway.dials.clone(),
+            service: gateway.last_service,
+            events: gateway.events.clone(),
+            runtime: Handle::current(),
+        }
+    }
+
+    pub fn tell(&self, event: Event) {
+        self.events.send(self.service, event);
+    }
+
+    /// The map and the orchestrator may each be the first to know a member's new address, so both are tried.
+    async fn dial(
+        &self,
+        member: MemberId,
+        mapped: Option<SocketAddr>,
+        channel: Channel,
+    ) -> Option<TcpStream> {
+        let listed = self.members.borrow().addresses.get(&member).copied();
+        let mut addresses = Vec::from_iter(mapped.into_iter().chain(listed));
+        addresses.dedup();
+        let dial = |address| Box::pin(self.endpoint.dial(member, address, channel));
+        let dials = (!addresses.is_empty()).then(|| addresses.into_iter().map(dial))?;
+        let ((_, stream), _) = futures::future::select_ok(dials).await.ok()?;
+        Some(stream)
+    }
+
+    /// For dials that clients cause.
+    async fn dial_in_turn(
+        &self,
+        member: MemberId,
+        mapped: Option<SocketAddr>,
+        channel: Channel,
+    ) -> Option<TcpStream> {
+        let _turn = self.dials.under_way.acquire().await;
+        self.dial(member, mapped, channel).await
+    }
+
+    fn line_on(&self, member: MemberId, stream: TcpStream) -> Line {
+        let (reader, writer) = self.endpoint.framed(member, stream);
+        Line { reader, writer }
+    }
+
+    pub async fn open_line(&self, member: MemberId, mapped: Option<SocketAddr>) -> Option<Line> {
+        Some(self.line_on(member, self.dial(member, mapped, Channel::Map).await?))
+    }
+
+    /// Ends in [`Event::Dialled`].
+    pub fn open_link(self: &Arc<Self>, member: MemberId, mapped: Option<SocketAddr>) {
+        let contacts = self.clone();
+        self.runtime.spawn(async move {
+            let link = async {
+                let permit = contacts.dials.links.clone().acquire_owned().await.ok()?;
+                let stream = contacts.dial_in_turn(member, mapped, Channel::Gateway).await?;
+                Some((stream.into_std().ok()?, permit))
+            };
+            contacts.tell(Event::Dialled(member, link.await));
+        });
+    }
+
+    /// Ends in [`Event::Counted`].
+    pub fn count_keys(self: &Arc<Self>, members: Vec<(MemberId, Option<SocketAddr>)>) {
+        let contacts = self.clone();
+        self.runtime.spawn(async move {
+            let count = |(member, mapped)| timeout(COUNT_WITHIN, contacts.count_keys_of(member, mapped));
+            futures::stream::iter(members).map(count).buffer_unordered(COUNTED_AT_ONCE).count().await;
+            contacts.tell(Event::Counted);
+        });
+    }
+
+    async fn count_keys_of(&self, member: MemberId, mapped: Option<SocketAddr>) -> Option<()> {
+        let mut line = self.line_on(member, self.dial_in_turn(member, mapped, Channel::Map).await?);
+        self.tell(Event::Keys(member, line.ask(&Question::Keys).await.ok()?));
+        Some(())
+    }
+}

@@ -1,0 +1,201 @@
+//! A service's standing connections: one on which it follows the map, and one to each of its host's members, which
+//! tell the cluster that this gateway is alive. Their number and their dials don't depend on the clients.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use ebb_protocol::MemberId;
+use ebb_protocol::metrics::GatewayMetrics;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rand::seq::SliceRandom;
+use tokio::sync::{oneshot, watch};
+use tokio::task::JoinSet;
+use tokio::time::{interval, sleep, timeout};
+
+use super::contacts::{Contacts, Line};
+use super::view::{ATTEND_EVERY, LONGEST_POLL, News, Question};
+use super::{Event, Role};
+
+/// A source that overstays its poll by this long is dropped. It may be the member whose shards are about to move.
+const SOURCE_GRACE: Duration = Duration::from_millis(500);
+const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(4);
+const FIRST_PAUSE: Duration = Duration::from_millis(5);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const ASKED_AT_ONCE: usize = 8;
+/// Views come whole, so a large cluster's come less often.
+const VIEW_GAP_PER_MEMBER: Duration = Duration::from_micros(100);
+
+pub async fn run(contacts: Arc<Contacts>) {
+    let follower = Follower { contacts: &contacts, known: Mutex::default() };
+    tokio::join!(follower.run(), attend_local_members(&contacts));
+}
+
+struct Source {
+    line: Line,
+    is_cut_off: bool,
+}
+
+struct Follower<'a> {
+    contacts: &'a Contacts,
+    /// The last view's version, and its members' addresses.
+    known: Mutex<(u64, BTreeMap<MemberId, Option<SocketAddr>>)>,
+}
+
+impl Follower<'_> {
+    /// A member that is cut off will do until a better one is found: without a quorum they all are.
+    async fn run(&self) {
+        let mut source = self.find(false).await;
+        loop {
+            let is_cut_off = source.is_cut_off;
+            tokio::select! {
+                outcome = self.follow(&mut source) => if outcome.is_none() {
+                    source = self.find(false).await;
+                },
+                better = self.find(true), if is_cut_off => source = better,
+            }
+        }
+    }
+
+    /// Returns when the source gains or loses the coordinators, or with `None` when it fails.
+    async fn follow(&self, source: &mut Source) -> Option<()> {
+        loop {
+            let poll = timeout(LONGEST_POLL + SOURCE_GRACE, source.line.ask(&Question::Map));
+            let news: News = poll.await.ok()?.ok()?;
+            let was_cut_off = std::mem::replace(&mut source.is_cut_off, news.is_cut_off);
+            let members = news.view.as_ref().map(|view| view.members.len() as u32);
+            if members.is_some() || was_cut_off != source.is_cut_off {
+                self.pass_on(news);
+            }
+            if was_cut_off != source.is_cut_off {
+                return Some(());
+            }
+            if let Some(members) = members {
+                sleep(FIRST_PAUSE + VIEW_GAP_PER_MEMBER * members).await;
+            }
+        }
+    }
+
+    fn pass_on(&self, mut news: News) {
+        let mut known = self.known.lock().unwrap_or_else(PoisonError::into_inner);
+        news.view.take_if(|view| news.is_cut_off && view.version < known.0);
+        if let Some(view) = &news.view {
+            *known = (view.version, view.members.iter().map(|member| (member.id, member.address)).collect());
+        }
+        self.contacts.tell(Event::News(news));
+    }
+
+    /// Asks one member after another, ever more slowly, without waiting for those that are slow to answer.
+    async fn find(&self, needs_coordinators: bool) -> Source {
+        let (mut members, mut attempts) = (self.contacts.members.clone(), FuturesUnordered::new());
+        let (mut untried, mut pause) = (Vec::new(), FIRST_PAUSE);
+        loop {
+            if untried.is_empty() {
+                members.mark_unchanged();
+                untried = self.candidates();
+            }
+            if attempts.len() < ASKED_AT_ONCE {
+                attempts.extend(untried.pop().map(|candidate| self.greet(candidate)));
+            }
+            let mut next = std::pin::pin!(sleep(jittered(pause)));
+            pause = LONGEST_PAUSE.min(pause * 3 / 2);
+            loop {
+                tokio::select! {
+                    Some(attempt) = attempts.next() => match attempt {
+                        Some((line, news)) if !(needs_coordinators && news.is_cut_off) => {
+                            let source = Source { line, is_cut_off: news.is_cut_off };
+                            self.pass_on(news);
+                            return source;
+                        }
+                        _ => {}
+                    },
+                    Ok(()) = members.changed(), if pause > 4 * FIRST_PAUSE => {
+                        (untried, pause) = (Vec::new(), FIRST_PAUSE);
+                        break;
+                    }
+                    () = &mut next => break,
+                }
+            }
+        }
+    }
+
+    /// The last is to be asked first. One local member comes before the rest, in case they are all in one trouble.
+    fn candidates(&self) -> Vec<(MemberId, Option<SocketAddr>)> {
+        let members = self.contacts.members.borrow();
+        let mut all: BTreeMap<_, _> = members.addresses.keys().map(|member| (*member, None)).collect();
+        if !matches!(self.contacts.role, Role::Member(_)) {
+            all.extend(&self.known.lock().unwrap_or_else(PoisonError::into_inner).1);
+        }
+        let mut all = Vec::from_iter(all);
+        all.shuffle(&mut rand::rng());
+        if let Some(place) = all.iter().position(|(member, _)| members.local.contains(member)) {
+            all[place..].rotate_left(1);
+        }
+        all
+    }
+
+    async fn greet(&self, (member, mapped): (MemberId, Option<SocketAddr>)) -> Option<(Line, News)> {
+        let mut line = self.contacts.open_line(member, mapped).await?;
+        let news = timeout(FIRST_ANSWER_WITHIN, line.ask(&Question::Map)).await.ok()?.ok()?;
+        Some((line, news))
+    }
+}
+
+/// The figures come from the event loop, so a gateway whose loop is stuck falls silent.
+async fn attend_local_members(contacts: &Arc<Contacts>) {
+    if contacts.role != Role::Host {
+        return;
+    }
+    let (mut members, pulse) = (contacts.members.clone(), watch::Sender::new(GatewayMetrics::default()));
+    let (mut tasks, mut attended, mut beat) = (JoinSet::new(), BTreeMap::new(), interval(ATTEND_EVERY));
+    beat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    members.mark_changed();
+    loop {
+        tokio::select! {
+            Ok(()) = members.changed() => {
+                let local = members.borrow().local.clone();
+                for &member in &local {
+                    let start = || tasks.spawn(attend(contacts.clone(), member, pulse.subscribe()));
+                    attended.entry(member).or_insert_with(start);
+                }
+                attended.extract_if(.., |member, _| !local.contains(member)).for_each(|(_, task)| task.abort());
+            }
+            Some(_) = tasks.join_next() => {}
+            _ = beat.tick(), if !attended.is_empty() => {
+                let (asker, answer) = oneshot::channel();
+                contacts.tell(Event::Measure(asker));
+                if let Ok(metrics) = answer.await {
+                    pulse.send_replace(metrics);
+                }
+            }
+        }
+    }
+}
+
+async fn attend(contacts: Arc<Contacts>, member: MemberId, mut pulse: watch::Receiver<GatewayMetrics>) {
+    let (mut members, mut pause) = (contacts.members.clone(), FIRST_PAUSE);
+    loop {
+        let address = members.borrow_and_update().addresses.get(&member).copied();
+        if let Some(mut line) = contacts.open_line(member, None).await {
+            loop {
+                let question = Question::Attend(contacts.address, *pulse.borrow_and_update());
+                let Ok(keys) = line.ask(&question).await else { break };
+                contacts.tell(Event::Keys(member, keys));
+                pause = FIRST_PAUSE;
+                tokio::select! {
+                    Ok(()) = pulse.changed() => {}
+                    _ = line.reader.next::<u64>() => break,
+                }
+            }
+        }
+        let moved = members.wait_for(|members| members.addresses.get(&member).copied() != address);
+        let has_moved = timeout(jittered(pause), moved).await.is_ok_and(|moved| moved.is_ok());
+        pause = if has_moved { FIRST_PAUSE } else { LONGEST_PAUSE.min(pause * 3 / 2) };
+    }
+}
+
+fn jittered(pause: Duration) -> Duration {
+    pause.mul_f64(rand::random_range(0.5..1.0))
+}

@@ -1,0 +1,153 @@
+//! The gateway's shell: sockets and a clock around a [`Forwarder`](crate::forward::Forwarder) for each cluster.
+//!
+//! One thread serves every client and every link (`event_loop.rs`), so whatever arrives together leaves in one packet
+//! to each member. Slow work stays on the caller's runtime (`contacts.rs`): dialling, and following the map.
+//!
+//! The same code is a host's gateway, the endpoint, and what answers Redis clients on a member's own port. See [`Role`].
+
+mod admission;
+mod budget;
+mod client;
+mod contacts;
+mod event_loop;
+mod feed;
+mod link;
+mod replies;
+mod scanner;
+mod service;
+mod slot_map;
+pub mod view;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, mpsc};
+
+use ebb_protocol::metrics::GatewayMetrics;
+use ebb_protocol::{ClusterId, MemberId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
+use tokio::task::AbortHandle;
+
+pub use self::budget::Limits;
+use self::contacts::{Contacts, Dials};
+use self::event_loop::EventLoop;
+use self::view::News;
+
+const ADOPTIONS_AT_ONCE: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Clients' maps name it for the slots that its host's members lead.
+    Host,
+    /// It is in no map, and only leads new clients to the others.
+    Endpoint,
+    /// It is in no map either, and serves this member's slots for as long as the member's process lives.
+    Member(MemberId),
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Access {
+    pub cluster: ClusterId,
+    pub password: String,
+    pub peer_key: String,
+}
+
+/// Where a cluster's members were last known to listen.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Members {
+    pub addresses: BTreeMap<MemberId, SocketAddr>,
+    /// Those on the gateway's own host.
+    pub local: BTreeSet<MemberId>,
+}
+
+/// Serves any number of clusters, within one set of [`Limits`], until the process ends.
+pub struct Gateway {
+    role: Role,
+    events: Events,
+    dials: Arc<Dials>,
+    last_service: ServiceId,
+}
+
+/// One cluster at one address. Dropping it closes the port and its connections.
+pub struct Service {
+    contacts: Arc<Contacts>,
+    members: watch::Sender<Members>,
+    tasks: AbortHandle,
+    adoptions: Arc<Semaphore>,
+}
+
+type ServiceId = u64;
+
+/// What the event loop is told of a service.
+enum Event {
+    Open(Arc<Contacts>, Option<TcpListener>),
+    Close,
+    Client(TcpStream, SocketAddr, OwnedSemaphorePermit),
+    News(News),
+    Dialled(MemberId, Option<(TcpStream, OwnedSemaphorePermit)>),
+    Keys(MemberId, u64),
+    /// Every member that was asked has sent its [`Event::Keys`], or is out of reach.
+    Counted,
+    Measure(oneshot::Sender<GatewayMetrics>),
+}
+
+#[derive(Clone)]
+struct Events {
+    queue: mpsc::Sender<(ServiceId, Event)>,
+    waker: Arc<mio::Waker>,
+}
+
+impl Events {
+    fn send(&self, service: ServiceId, event: Event) {
+        self.queue.send((service, event)).expect("the event loop runs as long as the process");
+        self.waker.wake().expect("an eventfd takes a write");
+    }
+}
+
+impl Gateway {
+    pub fn start(role: Role, limits: Limits) -> io::Result<Self> {
+        let (queue, arrivals) = mpsc::channel();
+        let (event_loop, waker) = EventLoop::new(limits, arrivals)?;
+        std::thread::Builder::new().name("gateway".into()).spawn(|| event_loop.run())?;
+        let events = Events { queue, waker: Arc::new(waker) };
+        Ok(Self { role, events, dials: Arc::new(Dials::new(limits)), last_service: 0 })
+    }
+
+    /// Without a listener, clients come by [`Service::adopt`]. Call it inside a Tokio runtime.
+    pub fn serve(
+        &mut self,
+        access: Access,
+        address: SocketAddr,
+        listener: Option<TcpListener>,
+        members: Members,
+    ) -> Service {
+        self.last_service += 1;
+        let members = watch::Sender::new(members);
+        let contacts = Arc::new(Contacts::new(self, access, address, members.subscribe()));
+        contacts.tell(Event::Open(contacts.clone(), listener));
+        let tasks = tokio::spawn(feed::run(contacts.clone())).abort_handle();
+        Service { contacts, members, tasks, adoptions: Arc::new(Semaphore::new(ADOPTIONS_AT_ONCE)) }
+    }
+}
+
+impl Service {
+    pub fn set_members(&self, members: Members) {
+        self.members.send_if_modified(|known| std::mem::replace(known, members.clone()) != members);
+    }
+
+    /// Takes a connection from this peer, of which nothing has been read. It waits while the event loop is behind.
+    pub async fn adopt(&self, client: tokio::net::TcpStream, peer: SocketAddr) -> io::Result<()> {
+        let turn = self.adoptions.clone().acquire_owned().await.expect("it is never closed");
+        self.contacts.tell(Event::Client(client.into_std()?, peer, turn));
+        Ok(())
+    }
+}
+
+impl Drop for Service {
+    fn drop(&mut self) {
+        self.tasks.abort();
+        self.contacts.tell(Event::Close);
+    }
+}

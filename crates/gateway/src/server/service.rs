@@ -1,0 +1,203 @@
+//! One cluster's part of the event loop: its map, its forwarder and its counts.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use bytes::{Bytes, BytesMut};
+use ebb_protocol::metrics::GatewayMetrics;
+use ebb_protocol::operation::{Outcome, Session};
+use ebb_protocol::{MemberId, ShardId, Time};
+use ebb_resp::{Protocol, Request, Server, Topology};
+use mio::net::TcpListener;
+use rustc_hash::FxHashMap;
+
+use super::Role;
+use super::contacts::Contacts;
+use super::slot_map::SlotMap;
+use super::view::News;
+use crate::forward::{ClientId, Forwarder, Reply, Submission, Tag};
+
+pub struct Service {
+    pub contacts: Arc<Contacts>,
+    pub listener: Option<TcpListener>,
+    pub map: SlotMap,
+    pub forwarder: Forwarder<Request>,
+    /// The keys of its links in the event loop.
+    pub links: FxHashMap<MemberId, usize>,
+    pub metrics: GatewayMetrics,
+    /// When the forwarder is next to be flushed.
+    pub due: Option<Time>,
+    is_cut_off: bool,
+    keys: FxHashMap<MemberId, u64>,
+    /// Each `DBSIZE` waits for a count that began after it came, and one runs at a time.
+    counting: Option<Vec<KeyCount>>,
+    uncounted: Vec<KeyCount>,
+}
+
+struct KeyCount {
+    client: ClientId,
+    tag: Tag,
+    is_proxied: bool,
+}
+
+impl Service {
+    pub fn new(contacts: Arc<Contacts>, listener: Option<TcpListener>) -> Self {
+        let generation = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        Self {
+            map: SlotMap::new(contacts.access.cluster, contacts.role, contacts.address),
+            forwarder: Forwarder::new(Session { generation, id: rand::random() }),
+            contacts,
+            listener,
+            links: FxHashMap::default(),
+            metrics: GatewayMetrics::default(),
+            due: None,
+            is_cut_off: false,
+            keys: FxHashMap::default(),
+            counting: None,
+            uncounted: Vec::new(),
+        }
+    }
+
+    pub fn role(&self) -> Role {
+        self.contacts.role
+    }
+
+    /// The forwarder, for a call whose results are to be flushed.
+    pub fn feed(&mut self, now: Time) -> &mut Forwarder<Request> {
+        self.due = Some(now);
+        self.forwarder.set_time(now);
+        &mut self.forwarder
+    }
+
+    pub fn submit(
+        &mut self,
+        client: ClientId,
+        burst: &mut Vec<Submission<Request>>,
+        more_follows: bool,
+        now: Time,
+    ) {
+        self.metrics.requests += burst.len() as u64;
+        self.feed(now).submit(client, burst, more_follows);
+    }
+
+    pub fn hear(&mut self, news: News, now: Time) {
+        self.is_cut_off = news.is_cut_off;
+        if let Some(view) = news.view
+            && self.map.update(view, now)
+        {
+            self.feed(now).routes_changed();
+        }
+    }
+
+    pub fn forget(&mut self, client: ClientId, now: Time) {
+        self.feed(now).close(client);
+        for counts in self.counting.iter_mut().chain([&mut self.uncounted]) {
+            counts.retain(|count| count.client != client);
+        }
+    }
+
+    pub fn count_keys(&mut self, client: ClientId, tag: Tag, is_proxied: bool) {
+        self.uncounted.push(KeyCount { client, tag, is_proxied });
+        self.start_count();
+    }
+
+    fn start_count(&mut self) {
+        if self.counting.is_none() && !self.uncounted.is_empty() {
+            let members = self.map.counted_members(self.uncounted.iter().any(|count| count.is_proxied));
+            self.contacts.count_keys(members.into_iter().map(|id| (id, self.map.address(id))).collect());
+            self.counting = Some(std::mem::take(&mut self.uncounted));
+        }
+    }
+
+    pub fn note_keys(&mut self, member: MemberId, keys: u64) {
+        self.keys.insert(member, keys);
+    }
+
+    /// The replies that waited for the count.
+    pub fn finish_count(&mut self) -> Vec<(ClientId, Tag, Bytes)> {
+        let sums = [false, true].map(|is_proxied| self.keys_of(&self.map.counted_members(is_proxied)));
+        let reply = |KeyCount { client, tag, is_proxied }| {
+            (client, tag, format!(":{}\r\n", sums[usize::from(is_proxied)]).into())
+        };
+        let replies = self.counting.take().into_iter().flatten().map(reply).collect();
+        self.start_count();
+        replies
+    }
+
+    fn keys_of(&self, members: &BTreeSet<MemberId>) -> u64 {
+        members.iter().filter_map(|member| self.keys.get(member)).sum()
+    }
+
+    pub fn front(&self, is_proxied: bool, opened: Time, now: Time) -> impl Server {
+        Front { service: self, is_proxied, opened, now }
+    }
+}
+
+/// A service as one connection sees it.
+struct Front<'a> {
+    service: &'a Service,
+    is_proxied: bool,
+    opened: Time,
+    now: Time,
+}
+
+impl Server for Front<'_> {
+    fn password(&self) -> &str {
+        &self.service.contacts.access.password
+    }
+
+    fn topology(&self) -> Arc<Topology> {
+        self.service.map.topology(self.is_proxied)
+    }
+
+    fn scans(&self, shard: ShardId, continues: bool) -> bool {
+        self.is_proxied || self.service.map.scans(shard, continues, self.opened, self.now)
+    }
+
+    fn is_cut_off(&self) -> bool {
+        self.service.is_cut_off
+    }
+
+    fn statistics(&self) -> Vec<(&'static str, String)> {
+        let GatewayMetrics {
+            connections, most_connections, requests, refused, displaced, over_budget, ..
+        } = self.service.metrics;
+        let keys = self.service.keys_of(&self.service.map.counted_members(self.is_proxied));
+        vec![
+            ("Clients", format!("connected_clients:{connections}\r\nmaxclients:{most_connections}")),
+            (
+                "Stats",
+                format!(
+                    "total_commands_processed:{requests}\r\nrejected_connections:{refused}\r\n\
+                     evicted_clients:{displaced}\r\nclient_output_buffer_limit_disconnections:{over_budget}"
+                ),
+            ),
+            ("Keyspace", format!("db0:keys={keys},expires=0,avg_ttl=0")),
+        ]
+    }
+}
+
+/// Puts the forwarder's reply in a client's terms, and counts it.
+pub fn encode(reply: Reply, map: &SlotMap, metrics: &mut GatewayMetrics) -> Bytes {
+    let (outcome, count) = match reply {
+        Reply::Done(reply) => return reply,
+        Reply::Moved { slot } => (Outcome::Moved { slot, to: map.shown_at(slot) }, &mut metrics.moved),
+        Reply::NoRoom => (Outcome::NoRoom, &mut metrics.no_room),
+        Reply::Uncertain => (Outcome::Uncertain, &mut metrics.uncertain),
+        Reply::ClusterDown(reason) => (error(format!("CLUSTERDOWN {reason}")), &mut metrics.cluster_down),
+        Reply::Dropped(reason) => {
+            let text = format!("UNCERTAIN not run, though later requests of its pipeline may have: {reason}");
+            (error(text), &mut metrics.cluster_down)
+        }
+    };
+    *count += 1;
+    let mut encoded = BytesMut::new();
+    // An error is the same in both versions of the protocol.
+    ebb_resp::encode(&outcome, Protocol::Resp2, &mut encoded);
+    encoded.freeze()
+}
+
+fn error(text: String) -> Outcome<ebb_resp::Reply> {
+    Outcome::Done(ebb_resp::Reply::Error(text.into()))
+}

@@ -1,0 +1,275 @@
+//! The process around a [`Gateway`]: a host's, or the endpoint. It has one port for each cluster that it serves.
+//!
+//! It follows the orchestrator by itself, so it needs no agent once it runs. It keeps what it knows in a file, so it
+//! serves on, and starts again on the same ports, while the orchestrator is down.
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use ebb_api::{Client, Cluster, Filter, Home, Objects, Touched};
+use ebb_gateway::server::{Access, Gateway, Limits, Members, Role, Service};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+use tracing::{info, warn};
+
+use crate::agent::Settings;
+use crate::installation::Setup;
+use crate::memory::Memory;
+use crate::ports::Ports;
+use crate::saver::Saver;
+use crate::{FORMAT, files, off_thread};
+
+const FIRST_RETRY: Duration = Duration::from_millis(50);
+const LONGEST_RETRY: Duration = Duration::from_secs(1);
+/// Changes that come closer together than this are handled as one.
+const BATCH: Duration = Duration::from_millis(5);
+const TIDY_EVERY: Duration = Duration::from_secs(5);
+
+pub(crate) fn endpoint_folder(home: &Home) -> PathBuf {
+    home.root().join("endpoint")
+}
+
+/// A host's gateway is given the agent's settings, and its folder lies beside them.
+pub(crate) fn folder_beside(settings_file: &Path) -> PathBuf {
+    settings_file.with_file_name("gateway")
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Remembered {
+    format: u32,
+    clusters: BTreeMap<String, Served>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Served {
+    /// `None` until it first has one.
+    port: Option<u16>,
+    access: Access,
+    members: Members,
+    is_deleted: bool,
+}
+
+struct Front {
+    /// `None` for the endpoint.
+    host: Option<String>,
+    folder: PathBuf,
+    ports: Ports,
+    gateway: Gateway,
+    clusters: BTreeMap<String, Served>,
+    /// Those of `clusters` whose ports are open.
+    services: BTreeMap<String, Service>,
+    saver: Saver<Remembered>,
+}
+
+pub(crate) async fn run_endpoint(home: &Path) -> Result<()> {
+    let home = Home::new(home)?;
+    let setup = Setup::read(&home)?.context("this home has never been started; run `ebb up`")?;
+    let ports = Ports { ip: setup.ip, range: setup.ports, memory: Memory::of_this_user() };
+    run(None, endpoint_folder(&home), ports, Client::for_home(&home)?).await
+}
+
+/// Ends if the agent is given other settings, and the agent then starts it again.
+pub(crate) async fn run_on_host(settings_file: &Path) -> Result<()> {
+    let settings: Settings = files::read_json(settings_file)?;
+    let client = match &settings.url {
+        Some(url) => Client::for_url(url, &settings.token_file)?,
+        None => {
+            Client::for_home(&Home::new(settings_file.ancestors().nth(3).context("it is not in a home")?)?)?
+        }
+    };
+    let ports = Ports { ip: settings.ip, range: settings.ports, memory: Memory::of_this_user() };
+    let changed = async {
+        let place = |it: &Settings| (it.ip, it.url.clone(), it.token_file.clone());
+        loop {
+            sleep(TIDY_EVERY).await;
+            let file = settings_file.to_owned();
+            if off_thread(move || files::read_json(&file))
+                .await
+                .is_ok_and(|new| place(&new) != place(&settings))
+            {
+                return info!("the agent's settings have changed");
+            }
+        }
+    };
+    tokio::select! {
+        outcome = run(Some(settings.name.clone()), folder_beside(settings_file), ports, client) => outcome,
+        () = changed => Ok(()),
+    }
+}
+
+async fn run(host: Option<String>, folder: PathBuf, ports: Ports, client: Client) -> Result<()> {
+    files::create_private_dir(&folder)?;
+    let _lock = files::lock_soon(&folder.join("lock"))?.context("it is already running")?;
+    tokio::spawn(keep_bounded(folder.join("log")));
+    let remembered =
+        files::read_json(&remembered_file(&folder)).ok().filter(|it: &Remembered| it.format == FORMAT);
+    let role = if host.is_some() { Role::Host } else { Role::Endpoint };
+    let mut front = Front {
+        host,
+        folder,
+        ports,
+        gateway: Gateway::start(role, Limits::of_process()).context("cannot start a thread")?,
+        clusters: remembered.unwrap_or_default().clusters,
+        services: BTreeMap::new(),
+        saver: Saver::start()?,
+    };
+    front.follow(&client).await
+}
+
+fn remembered_file(folder: &Path) -> PathBuf {
+    folder.join("served.json")
+}
+
+async fn keep_bounded(log: PathBuf) {
+    loop {
+        let log = log.clone();
+        let _ = off_thread(move || Ok(files::bound_log(&log)?)).await;
+        sleep(TIDY_EVERY).await;
+    }
+}
+
+impl Front {
+    async fn follow(&mut self, client: &Client) -> ! {
+        let mut watch = client.watch(self.host.clone().map_or(Filter::Endpoints, Filter::Host));
+        let (mut last_error, mut pause) = (String::new(), FIRST_RETRY);
+        loop {
+            let opened = self.open_ports();
+            let step = async {
+                self.publish_endpoints(client, watch.objects()).await?;
+                let touched = if opened.is_ok() { watch.next().await? } else { watch.refresh().await? };
+                self.learn(watch.objects(), &touched);
+                opened
+            };
+            let Err(error) = step.await else {
+                (last_error, pause) = (String::new(), FIRST_RETRY);
+                self.open_ports().ok();
+                sleep(BATCH).await;
+                continue;
+            };
+            if last_error != format!("{error:#}") {
+                last_error = format!("{error:#}");
+                warn!("{last_error}");
+            }
+            sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
+            pause = LONGEST_RETRY.min(pause * 2);
+        }
+    }
+
+    /// A host serves a cluster from its first member there until the cluster is destroyed, since clients keep its
+    /// address. A cluster that is merely no longer listed is served on, as the store may have been lost.
+    fn learn(&mut self, objects: &Objects, touched: &Touched) {
+        let mut has_changed = false;
+        for (name, cluster) in &objects.clusters {
+            let is_touched = touched.everything || touched.clusters.contains(name);
+            let Some(served) = is_touched.then(|| self.describe(objects, cluster)).flatten() else {
+                continue;
+            };
+            let known = self.clusters.get(name);
+            if known == Some(&served)
+                || known.is_none() && self.host.is_some() && served.members.local.is_empty()
+            {
+                continue;
+            }
+            if known.is_some_and(|known| known.access != served.access) {
+                self.services.remove(name);
+            }
+            self.services.get(name).inspect(|service| service.set_members(served.members.clone()));
+            self.clusters.insert(name.clone(), served);
+            has_changed = true;
+        }
+        let is_destroyed = |name: &String, served: &mut Served| {
+            !objects.clusters.contains_key(name) && (served.is_deleted || served.members.addresses.is_empty())
+        };
+        for (name, _) in Vec::from_iter(self.clusters.extract_if(.., is_destroyed)) {
+            self.services.remove(&name);
+            let _ = std::fs::remove_dir(self.port_owner(&name));
+            has_changed = true;
+        }
+        if has_changed {
+            self.save();
+        }
+    }
+
+    fn describe(&self, objects: &Objects, cluster: &Cluster) -> Option<Served> {
+        let (name, secret) = (cluster.name(), objects.secrets.get(cluster.name())?);
+        // A copy of this machine has the host's name too, but not its members.
+        let is_here = |address: SocketAddr| address.ip() == self.ports.ip;
+        let local = objects.volumes_of(name).filter(|(_, volume)| volume.address.is_some_and(is_here));
+        let published = cluster.endpoint.filter(|_| self.host.is_none()).map(|address| address.port());
+        Some(Served {
+            port: self.clusters.get(name).and_then(|known| known.port).or(published),
+            access: Access {
+                cluster: cluster.id,
+                password: secret.password.clone(),
+                peer_key: secret.peer_key.clone(),
+            },
+            members: Members {
+                addresses: objects.directory(name).members,
+                local: local.map(|(id, _)| id).collect(),
+            },
+            is_deleted: cluster.requests.deleted,
+        })
+    }
+
+    fn save(&self) {
+        let remembered = Remembered { format: FORMAT, clusters: self.clusters.clone() };
+        self.saver.save(remembered_file(&self.folder), Some(remembered));
+    }
+
+    /// A port is reserved for as long as this folder exists.
+    fn port_owner(&self, cluster: &str) -> PathBuf {
+        self.folder.join("ports").join(cluster)
+    }
+
+    fn open_ports(&mut self) -> Result<()> {
+        let closed =
+            Vec::from_iter(self.clusters.keys().filter(|name| !self.services.contains_key(*name)).cloned());
+        closed.iter().map(|name| self.open(name)).fold(Ok(()), Result::and)
+    }
+
+    fn open(&mut self, cluster: &str) -> Result<()> {
+        let listener = self.listen(cluster)?;
+        listener.set_nonblocking(true)?;
+        let (address, served) =
+            (listener.local_addr()?, self.clusters.get_mut(cluster).expect("it is served"));
+        info!("serving {cluster} at {address}");
+        served.port = Some(address.port());
+        let service =
+            self.gateway.serve(served.access.clone(), address, Some(listener), served.members.clone());
+        self.services.insert(cluster.into(), service);
+        self.save();
+        Ok(())
+    }
+
+    /// Clients learn a host's port from the map, so it can change if it must. The endpoint's is in their settings.
+    fn listen(&self, cluster: &str) -> Result<TcpListener> {
+        ebb_api::validate_name("cluster", cluster)?;
+        let (ports, owner) = (&self.ports, self.port_owner(cluster));
+        files::create_private_dir(&owner)?;
+        let Some(port) = self.clusters[cluster].port else { return ports.bind_any(&owner, None) };
+        if self.host.is_none() {
+            let Some(listener) = ports.bind(port, &owner)? else {
+                bail!("another program listens on port {port}, the endpoint of {cluster}; stop it");
+            };
+            return Ok(listener);
+        }
+        let may_keep = ports.range.contains(port) && !ports.memory.is_reserved_for_another(port, &owner);
+        let kept = if may_keep { ports.bind_again(port, &owner)? } else { None };
+        kept.map_or_else(|| ports.bind_any(&owner, Some(port)), Ok)
+    }
+
+    async fn publish_endpoints(&self, client: &Client, objects: &Objects) -> Result<()> {
+        for (name, cluster) in objects.clusters.iter().filter(|_| self.host.is_none()) {
+            let port = self.services.get(name).and_then(|_| self.clusters[name].port);
+            let address = port.map(|port| SocketAddr::new(self.ports.ip, port));
+            if let Some(address) = address.filter(|&address| cluster.endpoint != Some(address)) {
+                client.set_endpoint(name, address).await?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,136 @@
+//! Tells gateways the map, and tells the cluster whether this host's gateway is alive.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use ebb_gateway::server::view::{ATTEND_EVERY, Attendance, LONGEST_POLL, MemberView, News, Question, View};
+use ebb_net::{Handshake, NetError};
+use ebb_protocol::control::Report;
+use ebb_protocol::map::{MapUpdate, Peer};
+use ebb_protocol::metrics::GatewayMetrics;
+use ebb_protocol::store::Store;
+use ebb_protocol::{MemberId, ShardId};
+use ebb_replication::Routing;
+use tokio::net::TcpStream;
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
+
+use crate::member::Member;
+
+/// Longer than an election, so that a change of leader sends no gateway to another member.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
+/// A gateway that misses its beat by this much, twice over, has its slots shown at another. It is waited out in two
+/// parts, so that a member that was itself paused reads what has arrived before it judges.
+const LATENESS: Duration = Duration::from_secs(1);
+/// Every gateway asks far more often, so this one's machine has gone.
+const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct MapFeed {
+    changed: watch::Sender<()>,
+    routing_changes: Cell<u64>,
+    version: Cell<u64>,
+    gateways: RefCell<BTreeMap<MemberId, Attendance>>,
+    /// `None` until this host's gateway has come, or has had its time to.
+    own_gateway: Cell<Option<Option<(SocketAddr, GatewayMetrics)>>>,
+    attended: Notify,
+}
+
+impl MapFeed {
+    /// Due after each batch.
+    pub fn follow(&self, routing: &Routing) {
+        if self.routing_changes.replace(routing.changes()) != routing.changes() {
+            self.changed.send_replace(());
+        }
+    }
+
+    pub fn note_update(&self, update: &MapUpdate) {
+        self.version.update(|version| version.max(update.version));
+        let mut gateways = self.gateways.borrow_mut();
+        gateways.extend(
+            update.gateways.iter().map(|(id, at)| (*id, at.map_or(Attendance::Absent, Attendance::At))),
+        );
+        gateways.retain(|member, _| !update.forgotten.contains(member));
+        if !update.gateways.is_empty() {
+            self.changed.send_replace(());
+        }
+    }
+
+    pub fn own_gateway(&self) -> Option<(SocketAddr, GatewayMetrics)> {
+        self.own_gateway.get().flatten()
+    }
+
+    /// Due in each new session with the coordinators too.
+    pub fn report(&self) -> Option<Report> {
+        self.own_gateway.get().map(|gateway| Report::Gateway(gateway.map(|(address, _)| address)))
+    }
+}
+
+fn note_gateway(member: &Member, gateway: Option<(SocketAddr, GatewayMetrics)>) {
+    let (feed, before) = (&member.map_feed, member.map_feed.report());
+    feed.own_gateway.set(Some(gateway));
+    if let Some(report) = feed.report().filter(|report| before.as_ref() != Some(report)) {
+        member.control.report(report);
+    }
+}
+
+pub async fn watch_gateway(member: Rc<Member>) {
+    let attended = || member.map_feed.attended.notified();
+    loop {
+        if timeout(ATTEND_EVERY + LATENESS, attended()).await.is_err()
+            && timeout(LATENESS, attended()).await.is_err()
+        {
+            note_gateway(&member, None);
+            attended().await;
+        }
+    }
+}
+
+pub async fn serve(member: &Member, peer: Handshake, stream: TcpStream) -> Result<(), NetError> {
+    let (mut reader, mut writer) = member.endpoint.framed(peer.member, stream);
+    let mut changed = member.map_feed.changed.subscribe();
+    changed.mark_changed();
+    loop {
+        match timeout(ABANDONED_AFTER, reader.next()).await.map_err(|_| NetError::TimedOut)?? {
+            Question::Map => {
+                let view = timeout(LONGEST_POLL, changed.changed()).await.ok().and_then(|_| view(member));
+                let is_cut_off =
+                    member.now() > CUT_OFF_AFTER && !member.control.has_heard_within(CUT_OFF_AFTER);
+                writer.send(&News { is_cut_off, view }).await?;
+            }
+            Question::Attend(address, metrics) => {
+                note_gateway(member, Some((address, metrics)));
+                member.map_feed.attended.notify_one();
+                writer.send(&led_keys(member)).await?;
+            }
+            Question::Keys => writer.send(&led_keys(member)).await?,
+        }
+    }
+}
+
+fn view(member: &Member) -> Option<View> {
+    let (node, gateways) = (member.node.borrow(), member.map_feed.gateways.borrow());
+    let routing = node.routing();
+    let primary = |shard| routing.primary(ShardId(shard as u16)).map(|peer| peer.id);
+    let describe = |peer: &Peer| MemberView {
+        id: peer.id,
+        address: peer.address,
+        is_up: peer.up,
+        is_leaving: peer.leaving,
+        gateway: gateways.get(&peer.id).copied().unwrap_or(Attendance::Unknown),
+    };
+    (routing.shard_count() > 0).then(|| View {
+        version: member.map_feed.version.get(),
+        primaries: (0..routing.shard_count()).map(primary).collect(),
+        members: routing.peers().map(describe).collect(),
+    })
+}
+
+fn led_keys(member: &Member) -> u64 {
+    let node = member.node.borrow();
+    let led = node.store().shards().into_iter().filter(|&shard| node.is_serving(shard));
+    led.map(|shard| node.store().usage(shard).keys).sum()
+}

@@ -1,0 +1,104 @@
+//! The member's one port, which peers, gateways and Redis clients share. The first byte tells a client from the rest.
+//!
+//! Clients' maps name the hosts' gateways, so few come here. Those that do are served by a gateway inside this
+//! process, which starts with the first of them. It and the strangers each get a quarter of the descriptors at most.
+
+use std::cell::OnceCell;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use ebb_gateway::server::{Access, Gateway, Limits, Members, Role, Service};
+use ebb_net::{Channel, Lobby, MAGIC, Place};
+use ebb_protocol::launch::MemberLaunch;
+use rustix::net::sockopt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{spawn_local, yield_now};
+use tokio::time::{sleep, timeout};
+use tracing::{debug, warn};
+
+use crate::member::Member;
+use crate::{copies, gateways, map_feed, metrics, peers};
+
+const FIRST_BYTE_WITHIN: Duration = Duration::from_secs(60);
+/// A machine that loses power never closes its connections.
+const PROBE_AFTER: Duration = Duration::from_secs(300);
+
+struct Port {
+    member: Rc<Member>,
+    clients: OnceCell<Service>,
+}
+
+pub async fn listen(member: Rc<Member>, listener: TcpListener) {
+    let (port, lobby) = (Rc::new(Port { member, clients: OnceCell::new() }), Lobby::default());
+    loop {
+        match listener.accept().await {
+            Ok((stream, peer)) => drop(spawn_local(port.clone().greet(stream, peer, lobby.enter(peer.ip())))),
+            Err(error) => {
+                warn!("cannot accept a connection: {error}; check the limit on open files (ulimit -n)");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+        // A displaced connection closes when its task next runs.
+        yield_now().await;
+    }
+}
+
+impl Port {
+    async fn greet(self: Rc<Self>, stream: TcpStream, from: SocketAddr, place: Place) {
+        let _ =
+            sockopt::set_socket_keepalive(&stream, true).and(sockopt::set_tcp_keepidle(&stream, PROBE_AFTER));
+        let mut first = [0];
+        let Some(Ok(Ok(1))) = place.hold(timeout(FIRST_BYTE_WITHIN, stream.peek(&mut first))).await else {
+            return;
+        };
+        if first[0] != MAGIC {
+            if let Err(error) = self.serve_client(stream, from, place).await {
+                debug!("cannot serve a client: {error}");
+            }
+            return;
+        }
+        let member = self.member.clone();
+        let (peer, stream) = match place.hold(member.endpoint.accept(stream)).await {
+            Some(Ok(accepted)) => accepted,
+            Some(Err(error)) => return debug!("refused a peer: {error}"),
+            None => return,
+        };
+        drop(place);
+        match peer.channel {
+            Channel::Shard => peers::serve(member, peer, stream).await,
+            Channel::Copy => copies::serve(member, peer, stream).await,
+            Channel::Metrics => metrics::serve(&member, peer, stream).await,
+            Channel::Gateway => gateways::serve(member, stream).await,
+            Channel::Map => drop(map_feed::serve(&member, peer, stream).await),
+            _ => member.control.accept(peer, stream),
+        }
+    }
+
+    async fn serve_client(&self, stream: TcpStream, from: SocketAddr, place: Place) -> std::io::Result<()> {
+        let clients = match self.clients.get() {
+            Some(clients) => clients,
+            None => {
+                let started = start_gateway(&self.member.launch)?;
+                self.clients.get_or_init(|| started)
+            }
+        };
+        place.hold(clients.adopt(stream, from)).await.unwrap_or(Ok(()))
+    }
+}
+
+fn start_gateway(launch: &MemberLaunch) -> std::io::Result<Service> {
+    let access = Access {
+        cluster: launch.cluster,
+        password: launch.password.clone(),
+        peer_key: launch.peer_key.clone(),
+    };
+    let members =
+        Members { addresses: [(launch.member, launch.address)].into(), local: [launch.member].into() };
+    Ok(Gateway::start(Role::Member(launch.member), Limits::inside_member())?.serve(
+        access,
+        launch.address,
+        None,
+        members,
+    ))
+}
