@@ -1,6 +1,7 @@
 //! Shards moving between stores.
 
 use std::io::{self, Read, Write};
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use ebb_protocol::copy::{CopyFailure, End, FilesWanted};
@@ -10,6 +11,7 @@ use ebb_storage::{Admission, DiskCopy, DiskStore, Limits, Unlimited};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use crate::device::Device;
 use crate::support::{
     Home, Running, SHARD, TINY, all_is_wanted, at, copy, flip_bit, put, socket_pair, transfer,
 };
@@ -210,6 +212,44 @@ fn kept_files_that_the_disk_has_spoilt_are_fetched_again_and_the_source_is_not_b
         target.assert_holds(SHARD, 1..=ENTRIES);
         assert_eq!(source.store.maintain(), []);
     }
+}
+
+#[test]
+fn a_loss_of_power_at_any_sync_keeps_the_bytes_that_were_reported_as_held() {
+    let (source_home, home, after) = (Home::in_memory(), Home::in_memory(), Home::in_memory());
+    let mut source = flushed_source(&source_home);
+    let device = Device::under(home.data());
+    let mut target = home.open(ROOMY);
+    while attempt(&mut source, &mut target, 120 << 10).0.is_err() {
+        device.acknowledged.store(target.store.copy_progress(SHARD).held_bytes, SeqCst);
+    }
+    let (size, power_cuts) = (source.store.usage(SHARD).bytes, device.power_cuts());
+    assert!(power_cuts.iter().any(|(_, held)| *held > size / 2));
+    for (image, held) in power_cuts.into_iter().filter(|(_, held)| *held > 0) {
+        after.restore(&image);
+        let mut target = after.open(ROOMY);
+        let (copy, bytes) = attempt(&mut source, &mut target, usize::MAX);
+        assert!(bytes <= size - held + 4096, "{bytes} bytes crossed, with {held} of {size} held");
+        target.store.install(SHARD, copy.unwrap());
+        target.assert_holds(SHARD, 1..=ENTRIES);
+        after.lose_mark();
+    }
+}
+
+#[test]
+fn files_whose_sync_failed_are_fetched_again_though_they_read_back_well() {
+    let (source_home, home, after) = (Home::in_memory(), Home::in_memory(), Home::in_memory());
+    let mut source = flushed_source(&source_home);
+    let device = Device::under(home.data());
+    let mut target = home.open(ROOMY);
+    device.fails_syncs.store(true, SeqCst);
+    assert_eq!(attempt(&mut source, &mut target, 300 << 10).0.err().unwrap().end, End::Receiver);
+    device.fails_syncs.store(false, SeqCst);
+    let copy = attempt(&mut source, &mut target, usize::MAX).0.unwrap();
+    target.store.install(SHARD, copy);
+    target.sync();
+    after.restore(&device.stored());
+    after.open(ROOMY).assert_holds(SHARD, 1..=ENTRIES);
 }
 
 #[test]
