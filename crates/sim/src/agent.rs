@@ -159,8 +159,14 @@ impl World {
             status: pod.status.clone(),
         };
         let (pods, removed) = (changed.map(report).collect(), self.agent(id).removed.clone());
-        let report =
-            Report { host: id.to_string(), fingerprint: id.to_string(), pods, removed, ..Report::default() };
+        let report = Report {
+            host: id.to_string(),
+            fingerprint: id.to_string(),
+            pods,
+            removed,
+            disk: self.disk_report(id),
+            ..Report::default()
+        };
         let is_taken = self.call_orchestrator(Request::Report(report)).is_ok();
         self.agent(id).removed.retain(|_| !is_taken);
         is_taken

@@ -7,6 +7,7 @@ use ebb_protocol::{BootId, MemberId};
 
 use crate::agent::Host;
 use crate::checks::Checks;
+use crate::checks::space::Space;
 use crate::clients::gateways::{GatewayId, GatewayInput, Gateways};
 use crate::clients::pipelines::{Clients, PipelineId};
 use crate::environment::{Environment, HostId, Site, Zone, millis};
@@ -63,6 +64,7 @@ pub struct World {
     pub checks: Checks,
     pub nemesis: Nemesis,
     pub story: Story,
+    pub space: Space,
 }
 
 impl World {
@@ -81,6 +83,7 @@ impl World {
             checks: Checks::new(&scenario),
             nemesis: Nemesis::default(),
             story: Story::new(&scenario),
+            space: Space::new(&scenario),
             scenario,
             env,
         }
@@ -113,6 +116,7 @@ impl World {
             Event::StartPod(host, name, uid) => self.start_pod(host, &name, uid),
             Event::Pulse => {
                 self.env.after(millis(500), Event::Pulse);
+                self.tend_disks();
                 self.tick_orchestrator();
                 self.wake_agents();
                 self.advance_story();

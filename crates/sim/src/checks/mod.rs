@@ -3,6 +3,7 @@
 mod history;
 mod logs;
 mod reports;
+pub mod space;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -28,6 +28,10 @@ pub enum CopyInput {
 }
 
 impl Process {
+    pub fn is_receiving(&self, boot: BootId, copy: u64) -> bool {
+        self.id.1 == boot && self.copies.contains(&copy)
+    }
+
     pub(super) fn start_copy(&mut self, request: CopyRequest, env: &mut Environment) {
         self.copies.insert(request.id);
         let wanted = Input::Copy(CopyInput::Wanted(self.id, request, Duration::ZERO));
@@ -83,10 +87,15 @@ impl World {
     fn take_piece(&mut self, id: MemberId, boot: BootId, request: CopyRequest, copy: MemoryCopy) {
         let source = self.process(request.from).filter(|source| source.id.1 == boot);
         let is_awake = source.map(|source| source.paused.is_none());
-        let (process, env) = self.running(id);
+        let (process, _) = self.running(id);
+        let receiver = process.id;
         if !process.copies.contains(&request.id) {
             return;
         }
+        if let Err(shortage) = self.reserve_room(receiver, request, copy.bytes() == 0) {
+            return self.end_copy(id, request, Err(CopyFailure::at_receiver(shortage)));
+        }
+        let (process, env) = self.running(id);
         let is_linked = env.connects(Site::Member(id), Site::Member(request.from));
         let delay = match is_awake {
             None if is_linked && env.chance(0.5) => {
@@ -113,8 +122,10 @@ impl World {
         }
         process.copied_bytes = process.node.store().copied_bytes();
         let failure = result.as_ref().err().cloned();
+        let is_empty = result.as_ref().is_ok_and(|copy| copy.bytes() == 0);
         process.node.copy_finished(request, result);
         if failure.is_none() {
+            self.note_arrival(id, request, is_empty);
             self.note_effect(|| format!("member {id} gets the files of shard {}", request.shard));
             self.notice(Moment::CopyArrived, id);
         }

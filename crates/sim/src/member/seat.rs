@@ -134,9 +134,12 @@ impl World {
         env.remind(process.id, Time::ZERO, Input::EndOfBatch);
     }
 
-    pub(super) fn take_report(&mut self, id: MemberId, session: u64, report: Option<Report>) {
-        let Some((seat, now, _)) = self.seated(id) else { return };
-        let Some(&(member, _)) = seat.sessions.get(&session) else { return };
+    pub(super) fn take_report(&mut self, id: MemberId, session: u64, mut report: Option<Report>) {
+        let Some(&(member, _)) = self.seated(id).and_then(|(seat, ..)| seat.sessions.get(&session)) else {
+            return;
+        };
+        report.iter_mut().for_each(|report| self.space.weigh(member, report));
+        let (seat, now, _) = self.seated(id).expect("it has the session");
         match report {
             Some(report) => seat.handle(now, quorum::Input::Report { session, member, report }),
             None => {

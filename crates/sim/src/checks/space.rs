@@ -1,0 +1,258 @@
+//! Hosts' disks: finite, unequal, and shared with other clusters. No copy may bring one to where writes are refused.
+//!
+//! A simulated shard has a few keys, so each is given a nominal size, which stands in for its own in every report.
+//! The other clusters are only their members' [`Account`]s. They drain onto the disks by the shipped rule for
+//! reservations, at moments that this cluster's plans know nothing of.
+//!
+//! Data that comes by any other way than a copy (a first write, or an old disk put back) brings its own room with it.
+//! So a disk that fills was filled by Ebb.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ebb_protocol::admin::Hindrance;
+use ebb_protocol::capacity::{
+    Account, DiskReport, DiskSpace, LOG_RESERVE_BYTES, Limit, Purpose, Shortage, Usage,
+};
+use ebb_protocol::control::Report;
+use ebb_protocol::store::Store;
+use ebb_protocol::{BootId, COPIES, MemberId, ShardId};
+use ebb_replication::CopyRequest;
+use rand::{Rng, SeedableRng};
+use tracing::info;
+
+use crate::environment::{HostId, Random, Zone};
+use crate::scenario::{HOSTS_PER_ZONE, Plot, Scenario};
+use crate::verdict::require;
+use crate::world::World;
+
+const MIB: u64 = 1 << 20;
+const OTHER_CLUSTERS: usize = 2;
+/// The most shards that another cluster brings to one disk.
+const OTHERS_SHARDS: u16 = 4;
+
+pub struct Space {
+    random: Random,
+    shard_sizes: Vec<u64>,
+    disks: Vec<Disk>,
+    disk_of: BTreeMap<HostId, usize>,
+    volumes: BTreeMap<MemberId, Volume>,
+    /// So small that changes are refused and copies wait, until the faults stop.
+    is_small: bool,
+    was_stormy: bool,
+}
+
+struct Disk {
+    size: u64,
+    others: [Tenant; OTHER_CLUSTERS],
+    /// What members and agents report until the next pulse.
+    measured: DiskSpace,
+}
+
+#[derive(Default)]
+struct Tenant {
+    account: Account,
+    shards: u16,
+    is_receiving: bool,
+}
+
+struct Volume {
+    disk: usize,
+    account: Account,
+    shards: BTreeSet<ShardId>,
+    copies: BTreeSet<(BootId, u64)>,
+}
+
+impl Space {
+    pub fn new(scenario: &Scenario) -> Space {
+        let mut random = Random::seed_from_u64(scenario.seed.rotate_left(32) ^ 0x5ace);
+        let shard_sizes =
+            Vec::from_iter((0..scenario.shards()).map(|_| random.random_range(2 * MIB..6 * MIB)));
+        let (total, hosts) = (shard_sizes.iter().sum::<u64>(), u64::from(scenario.zones * HOSTS_PER_ZONE));
+        let share = (total * COPIES as u64 / hosts).max(6 * MIB);
+        let is_small = matches!(scenario.plot, Plot::Storm { .. }) && random.random_bool(0.3);
+        let capacities = if is_small { share..4 * share } else { 100 * share..200 * share };
+        let (mut disks, mut disk_of) = (Vec::new(), BTreeMap::new());
+        for zone in (0..scenario.zones).map(Zone) {
+            for number in 1..=HOSTS_PER_ZONE {
+                if disks.is_empty() || random.random_bool(0.8) {
+                    let size = LOG_RESERVE_BYTES + random.random_range(capacities.clone());
+                    disks.push(Disk { size, others: Default::default(), measured: DiskSpace::default() });
+                }
+                disk_of.insert(HostId { zone, number }, disks.len() - 1);
+            }
+        }
+        let mut space = Space {
+            random,
+            shard_sizes,
+            disks,
+            disk_of,
+            volumes: BTreeMap::new(),
+            is_small,
+            was_stormy: false,
+        };
+        (0..space.disks.len()).for_each(|disk| space.disks[disk].measured = space.measure(disk));
+        space
+    }
+
+    fn size_of(&self, shard: ShardId) -> u64 {
+        self.shard_sizes[usize::from(shard.0)]
+    }
+
+    fn measure(&self, disk: usize) -> DiskSpace {
+        let own = self.volumes.values().filter(|volume| volume.disk == disk).map(|volume| &volume.account);
+        let others = self.disks[disk].others.iter().map(|tenant| &tenant.account);
+        let (usage, size): (Usage, _) = (own.chain(others).map(Account::usage).sum(), self.disks[disk].size);
+        DiskSpace { id: disk as u32, size, free: size.saturating_sub(usage.data), usage }
+    }
+
+    /// The account is out of its place meanwhile, so that the rest of the disk can be measured.
+    fn reserve(
+        &self,
+        disk: usize,
+        account: &mut Account,
+        copy: u64,
+        shard: (ShardId, u64),
+        purpose: Purpose,
+    ) -> Result<(), Shortage> {
+        let rest = self.measure(disk);
+        let publish = |own: Usage| {
+            let usage = [own, rest.usage].into_iter().sum();
+            DiskSpace { usage, free: rest.free.saturating_sub(own.data), ..rest }
+        };
+        account.reserve(copy, shard, purpose, publish)
+    }
+
+    fn check(&self, disk: usize) {
+        let space = self.measure(disk);
+        let is_full = space.usage.data > 0 && space.has_reached(Limit::Write);
+        require!(Invariant, !is_full, "copies have filled a disk, so writes are refused: {space:?}");
+    }
+
+    fn let_others_drain(&mut self, disk: usize, is_stormy: bool) {
+        for index in 0..OTHER_CLUSTERS {
+            let mut tenant = std::mem::take(&mut self.disks[disk].others[index]);
+            if tenant.is_receiving && self.random.random_bool(0.5) {
+                tenant.account.installed(0);
+                (tenant.is_receiving, tenant.shards) = (false, tenant.shards + 1);
+            } else if !tenant.is_receiving
+                && is_stormy
+                && tenant.shards < OTHERS_SHARDS
+                && self.random.random_bool(0.1)
+            {
+                let shard = (ShardId(tenant.shards), self.random.random_range(MIB..6 * MIB));
+                tenant.is_receiving =
+                    self.reserve(disk, &mut tenant.account, 0, shard, Purpose::Move).is_ok();
+            }
+            self.disks[disk].others[index] = tenant;
+        }
+    }
+
+    fn note_held(&mut self, member: MemberId, shards: BTreeSet<ShardId>) {
+        let sizes = Vec::from_iter(shards.iter().map(|&shard| (shard, self.size_of(shard))));
+        let volume = self.volumes.get_mut(&member).expect("it was just listed");
+        let (disk, has_grown) = (volume.disk, !shards.is_subset(&volume.shards));
+        volume.account.set_held(sizes);
+        volume.shards = shards;
+        if has_grown {
+            let Usage { data, reserved, largest_shard } = self.measure(disk).usage;
+            let least = LOG_RESERVE_BYTES + largest_shard + (data + reserved) * 4 / 3;
+            self.disks[disk].size = self.disks[disk].size.max(least);
+        }
+    }
+
+    /// Puts nominal sizes and the member's disk into its report.
+    pub fn weigh(&self, member: MemberId, report: &mut Report) {
+        let nominal = |shard, bytes: &mut u64| *bytes = if *bytes > 0 { self.size_of(shard) } else { 0 };
+        match report {
+            Report::Register(it) => {
+                it.holdings.iter_mut().for_each(|held| nominal(held.shard, &mut held.bytes))
+            }
+            Report::Heartbeat(heartbeat) => {
+                heartbeat.sizes.iter_mut().for_each(|size| nominal(size.shard, &mut size.bytes));
+                if let Some(volume) = self.volumes.get(&member) {
+                    heartbeat.disk = self.disks[volume.disk].measured;
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl World {
+    pub fn disk_report(&self, host: HostId) -> Option<DiskReport> {
+        let disk = *self.space.disk_of.get(&host)?;
+        let here = self.space.volumes.iter().filter(|(_, volume)| volume.disk == disk);
+        let held = here.filter_map(|(&id, volume)| {
+            Some((self.members.get(&id)?.label.volume.cluster_id, id, volume.account.usage().data))
+        });
+        Some(DiskReport { space: self.space.disks[disk].measured, held: held.collect(), fault: None })
+    }
+
+    /// Brings the accounts in line with what members hold and are receiving.
+    fn update_accounts(&mut self) {
+        self.space.volumes.retain(|id, _| self.members.contains_key(id));
+        for (&id, member) in &self.members {
+            let (disk, (account, shards, copies)) = (self.space.disk_of[&member.host], Default::default());
+            let volume = self.space.volumes.entry(id).or_insert(Volume { disk, account, shards, copies });
+            let goes_on = |&(boot, copy): &(BootId, u64)| {
+                member.process.as_ref().is_some_and(|it| it.is_receiving(boot, copy))
+            };
+            volume
+                .copies
+                .extract_if(.., |copy| !goes_on(copy))
+                .for_each(|(_, copy)| volume.account.release(copy));
+            if let Some(store) = member.process.as_ref().map(|process| process.node.store()) {
+                let held = store.shards().into_iter().filter(|shard| store.usage(*shard).bytes > 0);
+                self.space.note_held(id, held.collect());
+            }
+        }
+    }
+
+    /// Due at each pulse.
+    pub fn tend_disks(&mut self) {
+        self.update_accounts();
+        let (is_stormy, space) = (self.story.is_stormy(), &mut self.space);
+        if std::mem::replace(&mut space.was_stormy, is_stormy) && !is_stormy && space.is_small {
+            info!("a person enlarges every disk");
+            space.disks.iter_mut().for_each(|disk| disk.size *= 10);
+        }
+        for disk in 0..space.disks.len() {
+            space.let_others_drain(disk, is_stormy);
+            space.check(disk);
+            space.disks[disk].measured = space.measure(disk);
+        }
+        let blocked = self.story.fresh_observation(self.env.now).into_iter().flat_map(|seen| &seen.blocked);
+        for blockage in blocked {
+            require!(Invariant, blockage.kind != Hindrance::Full, "{}", blockage.text);
+        }
+    }
+
+    /// Does nothing if the copy has its room already.
+    pub fn reserve_room(
+        &mut self,
+        to: (MemberId, BootId),
+        request: CopyRequest,
+        is_empty: bool,
+    ) -> Result<(), Shortage> {
+        self.update_accounts();
+        let bytes = if is_empty { 0 } else { self.space.size_of(request.shard) };
+        let volume = self.space.volumes.get_mut(&to.0).expect("it is running");
+        if !volume.copies.insert((to.1, request.id)) {
+            return Ok(());
+        }
+        let (disk, mut account) = (volume.disk, std::mem::take(&mut volume.account));
+        let reserved =
+            self.space.reserve(disk, &mut account, request.id, (request.shard, bytes), request.purpose);
+        self.space.volumes.get_mut(&to.0).expect("it is running").account = account;
+        reserved
+    }
+
+    pub fn note_arrival(&mut self, member: MemberId, request: CopyRequest, is_empty: bool) {
+        let Some(volume) = self.space.volumes.get_mut(&member).filter(|_| !is_empty) else { return };
+        volume.account.release(request.id);
+        volume.shards.insert(request.shard);
+        let (disk, shards) = (volume.disk, volume.shards.clone());
+        self.space.note_held(member, shards);
+        self.space.check(disk);
+    }
+}
