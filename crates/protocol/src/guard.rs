@@ -21,6 +21,7 @@ pub enum Guard {
     DeletionIsConfirmed,
     PauseSurvivesAdoption,
     LaterRequestWins,
+    HostsRejoinFirst,
     OldMembersStayListed,
     LaterNamesakeWins,
     UnknownClustersRunOn,
@@ -51,7 +52,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 45] = [
+    pub const ALL: [Guard; 46] = [
         Guard::TwoRestartedWitnesses,
         Guard::BootIds,
         Guard::ActivationBeforeServing,
@@ -70,6 +71,7 @@ impl Guard {
         Guard::DeletionIsConfirmed,
         Guard::PauseSurvivesAdoption,
         Guard::LaterRequestWins,
+        Guard::HostsRejoinFirst,
         Guard::OldMembersStayListed,
         Guard::LaterNamesakeWins,
         Guard::UnknownClustersRunOn,

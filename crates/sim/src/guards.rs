@@ -3,14 +3,23 @@
 use ebb_protocol::guard::Guard;
 
 use crate::environment::millis;
-use crate::faults::{ControlScheme, Fault, GatewayFault, Reach, Scheme, UserRequest};
+pub use crate::faults::ControlScheme;
+use crate::faults::{Fault, GatewayFault, Reach, Scheme, UserRequest};
 use crate::scenario::{Plot, Scenario};
 use crate::world::World;
 use crate::{Broken, Summary, verdict};
 
 /// An ordinary seed, but with only those faults. The caller switches the guard off, or leaves it on.
 pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
-    let faults = faults_for(guard);
+    storm(faults_for(guard), seed)
+}
+
+/// An ordinary seed, but with only this scheme.
+pub fn play(scheme: ControlScheme, seed: u64) -> Result<Summary, Broken> {
+    storm(vec![Fault::Control(scheme)], seed)
+}
+
+fn storm(faults: Vec<Fault>, seed: u64) -> Result<Summary, Broken> {
     let plot = Plot::Storm { faults, length: millis(8000), mean_gap: millis(1000), during_creation: false };
     let mut scenario = Scenario { plot, ..Scenario::random(seed) };
     scenario.conditions.client_gap = millis(30);
@@ -47,6 +56,7 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::LateDeletionNeedsProof => vec![Fault::Control(ControlScheme::LateDeletion)],
         Guard::DeletionIsConfirmed => vec![Fault::Control(ControlScheme::PausedDeletion)],
         Guard::PauseSurvivesAdoption => vec![Fault::Control(ControlScheme::LostPause)],
+        Guard::HostsRejoinFirst => vec![Fault::Control(ControlScheme::StoreFromBeforePause)],
         Guard::LaterRequestWins => vec![Fault::Control(ControlScheme::RequestOnOldStore)],
         Guard::OldMembersStayListed => vec![Fault::Control(ControlScheme::SlowRebuild)],
         Guard::LaterNamesakeWins => vec![Fault::Control(ControlScheme::EarlierNamesake)],

@@ -114,7 +114,10 @@ impl Transaction<'_> {
             && hosts().next().is_some()
             && hosts().all(|host| self.must_rejoin(host));
         let unseen = is_unseen.then(|| format!("no host of {cluster} has rejoined after the restart"));
-        self.awaited_host().or(unseen).map_or(Ok(()), |why| Err(Error::conflict(why)))
+        self.awaited_host()
+            .or(unseen)
+            .filter(|_| Guard::HostsRejoinFirst.holds())
+            .map_or(Ok(()), |why| Err(Error::conflict(why)))
     }
 
     pub(super) fn was_destroyed(&self, volume: &Volume) -> bool {

@@ -24,6 +24,10 @@ pub enum ControlScheme {
     PausedDeletion,
     /// The store is lost while a shrink is paused.
     LostPause,
+    /// The store is put back to just before a shrink was paused, and the operator reaches it before any agent does.
+    StoreFromBeforePause,
+    /// The store is lost during the creation, once every volume has a label and before any says that the cluster ran.
+    LostCreation,
     /// The store is put back, and takes a request before any host can show it the later spec.
     RequestOnOldStore,
     /// The store is lost, and one host is slow to rejoin.
@@ -40,6 +44,7 @@ pub enum ControlScheme {
 
 pub enum ControlStep {
     ReplaceStore { with: Vec<Vec<Entry>>, unreachable_for: Duration },
+    CutAgents(Duration),
     Scale(u32),
     DestroyNamesake,
     Twin(Box<Twin>),
@@ -63,6 +68,7 @@ pub struct Control {
     /// The size last asked for, and the length of the store that has the request.
     size: Option<(u32, usize)>,
     namesakes_store: Vec<Vec<Entry>>,
+    loses_creation: bool,
     directories_stay_whole_until: Time,
 }
 
@@ -72,6 +78,7 @@ impl World {
         let Plot::Storm { faults, .. } = &self.scenario.plot else { return };
         let [earlier, strange] = [ControlScheme::EarlierNamesake, ControlScheme::StrangeNamesake]
             .map(|scheme| faults.contains(&Fault::Control(scheme)));
+        self.nemesis.control.loses_creation = faults.contains(&Fault::Control(ControlScheme::LostCreation));
         if !earlier && !strange {
             return;
         }
@@ -111,6 +118,7 @@ impl World {
             }
             ControlScheme::ClonedMachine => self.clone_machine(member),
             ControlScheme::RetiredZone => self.retire_zone(host),
+            ControlScheme::LostCreation => {}
             // The rest replace the store, which happens once in a run.
             _ if self.checks.history.acknowledged == 0 => {}
             _ if std::mem::replace(&mut self.nemesis.losses.store_was_hit, true) => {}
@@ -118,6 +126,14 @@ impl World {
                 self.command(Command::Pause { cluster: CLUSTER.into(), paused: true });
                 self.scale(size - 1);
                 self.replace_store_soon(Vec::new(), Duration::ZERO);
+            }
+            ControlScheme::StoreFromBeforePause => {
+                self.scale(size - 1);
+                let with = self.orchestrator.store.clone();
+                self.command(Command::Pause { cluster: CLUSTER.into(), paused: true });
+                self.env.after(millis(300), Event::Control(ControlStep::CutAgents(millis(8000))));
+                let step = ControlStep::ReplaceStore { with, unreachable_for: Duration::ZERO };
+                self.env.after(millis(300), Event::Control(step));
             }
             ControlScheme::RequestOnOldStore => {
                 self.replace_store_soon(self.orchestrator.store.clone(), millis(9000));
@@ -152,6 +168,11 @@ impl World {
                 (self.orchestrator.store, self.nemesis.control.size) = (with, None);
                 if !unreachable_for.is_zero() {
                     self.cut(Side::Only(Site::Orchestrator), Side::Everyone, unreachable_for);
+                }
+            }
+            ControlStep::CutAgents(length) => {
+                for host in Vec::from_iter(self.hosts.keys().copied()) {
+                    self.cut(Side::Only(Site::Agent(host)), Side::Only(Site::Orchestrator), length);
                 }
             }
             ControlStep::Scale(members) => drop(self.scale(members)),
@@ -247,6 +268,11 @@ impl World {
         let mut present = self.members.values().filter(|member| !self.hosts[&member.host].is_destroyed);
         let is_everywhere = present.all(|member| member.label.requests.paused);
         self.nemesis.control.pause.iter_mut().for_each(|is_saved| *is_saved |= is_everywhere);
+        let is_labelled = self.members.len() == self.scenario.spec.members as usize;
+        if is_labelled && std::mem::take(&mut self.nemesis.control.loses_creation) {
+            let step = ControlStep::ReplaceStore { with: Vec::new(), unreachable_for: Duration::ZERO };
+            self.env.after(Duration::ZERO, Event::Control(step));
+        }
     }
 
     /// After a host has joined.
