@@ -74,19 +74,10 @@ impl Service {
             _ => None,
         };
         let mut observed = Observations::new();
-        if let Request::Destroy { cluster, .. } = &request {
-            let silent =
-                || Error::refused(format!("the ticket is void: the coordinators of {cluster} do not answer"));
-            let observation = self.observer.observe(cluster).await.ok_or_else(silent)?;
-            observed.insert(cluster.clone(), Arc::unwrap_or_clone(observation));
-        }
-        if let Request::MayDelete { volume, .. } = &request {
-            let gone = self.feed.read().objects.tombstones.get(volume).cloned();
-            if let Some(gone) = gone.filter(|gone| !gone.needs_proof)
-                && let Some(observation) = self.observer.observe(&gone.cluster).await
-            {
-                observed.insert(gone.cluster, Arc::unwrap_or_clone(observation));
-            }
+        if let Some(cluster) = self.cluster_to_observe(&request)
+            && let Some(observation) = self.observer.observe(&cluster).await
+        {
+            observed.insert(cluster, Arc::unwrap_or_clone(observation));
         }
         let (reply, _) = self.writer.submit(request, observed).await?;
         if let Some((host, cursors)) = progress.filter(|_| !matches!(reply, Reply::Contested { .. })) {
@@ -96,6 +87,22 @@ impl Service {
             self.relay.note_progress(host, applied, labelled);
         }
         Ok(reply)
+    }
+
+    /// The core permits no deletion without a last look at the coordinators.
+    fn cluster_to_observe(&self, request: &Request) -> Option<String> {
+        match request {
+            Request::Destroy { cluster, .. } => Some(cluster.clone()),
+            Request::MayDelete { volume, .. } => {
+                let view = self.feed.read();
+                view.objects
+                    .tombstones
+                    .get(volume)
+                    .filter(|gone| !gone.needs_proof)
+                    .map(|gone| gone.cluster.clone())
+            }
+            _ => None,
+        }
     }
 
     /// After a restart, a command waits here until the hosts have shown whether the store is current.

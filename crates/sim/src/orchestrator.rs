@@ -66,7 +66,7 @@ impl World {
         let observed = self
             .story
             .fresh_observation(self.env.now)
-            .filter(|_| is_users || matches!(request, Request::MayDelete { .. }));
+            .filter(|_| is_users || matches!(request, Request::MayDelete { .. } | Request::Destroy { .. }));
         let observed: Observations =
             observed.map(|seen| (CLUSTER.into(), seen.clone())).into_iter().collect();
         let Some(core) = &mut self.orchestrator.core else {

@@ -169,8 +169,7 @@ impl Transaction<'_> {
             let clearance = issued.spent_on.as_ref().filter(|clearance| clearance.volumes.contains(&volume));
             clearance.is_some_and(|clearance| self.check_fresh(issued, &clearance.witnesses, seen).is_ok())
         };
-        let is_allowed = seen.is_some()
-            && cluster.is_some_and(|cluster| !cluster.requests.hold_removals())
+        let is_allowed = cluster.is_some_and(|cluster| !cluster.requests.hold_removals())
             && self.core.tickets.values().any(clears);
         if !is_allowed && !gone.needs_proof {
             let message =
@@ -202,7 +201,8 @@ impl Transaction<'_> {
             return Err(void(&format!("it is {age:.1?} old, and lasts {lifetime:?}")));
         }
         // The coordinators notice a lost zone seconds before its hosts count as silent here.
-        let views = seen.iter().flat_map(|seen| &seen.members);
+        let silent = || void(&format!("the coordinators of {} do not answer", issued.cluster));
+        let views = seen.ok_or_else(silent)?.members.iter();
         let unsteady = views.filter(|view| !view.up || u128::from(view.steady_millis) < age.as_millis());
         let mut failed = issued.failed.iter().copied().chain(unsteady.map(|view| view.spec.id));
         match failed.find(|member| witnesses.contains(member)) {

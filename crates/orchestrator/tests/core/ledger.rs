@@ -19,6 +19,7 @@ impl Story {
     pub fn with_verified_leaver() -> Story {
         let mut story = Story::with_cluster();
         story.write(UP_TO_VERIFIED.map(record)).unwrap();
+        story.observed.insert("db".into(), Observation::default());
         story
     }
 
@@ -64,6 +65,11 @@ fn a_fresh_proof_destroys_the_volume_and_records_it_in_one_step() {
 #[test]
 fn an_operator_paused_between_proof_and_delete_is_refused() {
     assert_kept_after(|story| story.pass(3, &[]), ErrorKind::Refused, "3.0s old");
+}
+
+#[test]
+fn nothing_is_destroyed_while_the_coordinators_are_silent() {
+    assert_kept_after(|story| story.observed.clear(), ErrorKind::Refused, "do not answer");
 }
 
 #[test]
@@ -142,6 +148,7 @@ fn the_proof_must_be_new_cover_the_member_and_span_three_zones() {
 #[test]
 fn no_stage_is_skipped_and_only_verified_members_are_destroyed() {
     let mut story = Story::with_cluster();
+    story.observed.insert("db".into(), Observation::default());
     for (index, stage) in UP_TO_VERIFIED.into_iter().enumerate() {
         let ticket = story.ticket(LEAVER);
         assert_fails(story.destroy(ticket, proof(2)), ErrorKind::Refused, "verified");
