@@ -1,6 +1,7 @@
 //! Measures how hard the process works, so that the leader doesn't take load for a fault.
 
 use std::fs::File;
+use std::mem::replace;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
@@ -8,35 +9,44 @@ use ebb_protocol::waits::Load;
 use tokio::runtime::Handle;
 
 pub struct LoadMeter {
-    /// The kernel's count covers every thread: the log, flushes, merges and copies.
+    /// The kernel's count of bytes covers every thread: the log, flushes, merges and copies.
     io: Option<File>,
+    scheduling: Option<File>,
     bytes: u64,
-    busy: Duration,
+    at_work: Duration,
+    runnable: Duration,
 }
 
 impl LoadMeter {
+    /// Called on the event loop's thread.
     pub fn new() -> Self {
-        Self { io: File::open("/proc/self/io").ok(), bytes: 0, busy: Duration::ZERO }
+        let [io, scheduling] =
+            ["/proc/self/io", "/proc/thread-self/schedstat"].map(|path| File::open(path).ok());
+        Self { io, scheduling, bytes: 0, at_work: Duration::ZERO, runnable: Duration::ZERO }
     }
 
-    /// What the process has done since the last call, which comes from the event loop.
+    /// What the process has done since the last call.
     pub fn take(&mut self, throttle: Duration) -> Load {
-        let bytes = self.file_bytes().unwrap_or(self.bytes);
-        let busy = Handle::current().metrics().worker_total_busy_duration(0);
+        let bytes = sum_of_first_two(&self.io).unwrap_or(self.bytes);
+        // The first count misses the wait for a core after a wake-up, and the second a wait for the disk.
+        let at_work = Handle::current().metrics().worker_total_busy_duration(0);
+        let runnable = sum_of_first_two(&self.scheduling).map_or(self.runnable, Duration::from_nanos);
         Load {
             throttle,
-            bytes: bytes.saturating_sub(std::mem::replace(&mut self.bytes, bytes)),
-            busy: busy.saturating_sub(std::mem::replace(&mut self.busy, busy)),
+            bytes: bytes.saturating_sub(replace(&mut self.bytes, bytes)),
+            busy: at_work
+                .saturating_sub(replace(&mut self.at_work, at_work))
+                .max(runnable.saturating_sub(replace(&mut self.runnable, runnable))),
         }
     }
+}
 
-    /// The first two lines count the bytes read and written.
-    fn file_bytes(&self) -> Option<u64> {
-        let mut text = [0; 128];
-        let length = self.io.as_ref()?.read_at(&mut text, 0).ok()?;
-        let counts = str::from_utf8(&text[..length]).ok()?.lines().take(2);
-        counts.map(|line| line.split_once(": ")?.1.parse::<u64>().ok()).sum()
-    }
+/// Those numbers are the bytes read and written in one file, and the time on a core and waiting for one in the other.
+fn sum_of_first_two(file: &Option<File>) -> Option<u64> {
+    let mut text = [0; 128];
+    let length = file.as_ref()?.read_at(&mut text, 0).ok()?;
+    let words = str::from_utf8(&text[..length]).ok()?.split_whitespace();
+    Some(words.filter_map(|word| word.parse::<u64>().ok()).take(2).sum())
 }
 
 #[cfg(test)]

@@ -30,7 +30,7 @@ pub struct Load {
     pub throttle: Duration,
     /// Read and written: its log, its tables, copies, and the values that clients asked for.
     pub bytes: u64,
-    /// How long its event loop was at work.
+    /// How long its event loop was at work, or waiting for a core.
     pub busy: Duration,
 }
 

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ebb_protocol::control::HEARTBEAT_INTERVAL;
+use ebb_protocol::control::{HEARTBEAT_INTERVAL, STALL};
 use ebb_protocol::waits::{Load, SlowPart, Slowness, Waits};
 use ebb_protocol::{MemberId, Time};
 
 use super::{
-    BUDGET_ONE_IN, LONG_WAIT, MEMORY, SCORE_MARGIN, SOUND_BYTES_PER_SECOND, WAIT_MARGIN, WAIT_STANDS_FOR,
-    faded, median, stands_out,
+    BUDGET_ONE_IN, LONG_WAIT, MEMORY, PEAK_MEMORY, SCORE_MARGIN, SOUND_BYTES_PER_SECOND, WAIT_MARGIN,
+    WAIT_STANDS_FOR, faded, median, stands_out,
 };
 use crate::roster::Roster;
 
@@ -40,8 +40,8 @@ struct Record {
     links: BTreeMap<MemberId, Reading>,
     syncing_for: Duration,
     reported_at: Option<Time>,
-    /// The time between its last two heartbeats.
-    gap: Duration,
+    /// The longest that it has lately taken over its syncs, or been late with a heartbeat.
+    peak: Duration,
     /// The wait that its own load explains.
     load: Duration,
     score: Duration,
@@ -91,13 +91,14 @@ impl Evidence {
     pub fn note(&mut self, now: Time, roster: &Roster, member: MemberId, waits: Waits) {
         let record = self.members.entry(member).or_default();
         let gap = record.reported_at.replace(now).map_or(HEARTBEAT_INTERVAL, |at| now.saturating_sub(at));
-        (record.gap, record.syncing_for) = (gap, waits.syncing_for);
+        record.syncing_for = waits.syncing_for;
         // The queues that a burst of work leaves take a while to clear.
         record.load = explained_by(waits.load, gap).max(faded(record.load, gap, WAIT_STANDS_FOR));
         // A sync counts while it runs, or the slowest disks would seem to have no waits.
         let running = Some(record.syncing_for.min(MEMORY)).filter(|running| *running > HEARTBEAT_INTERVAL);
+        let mean = waits.disk.mean().max(running).unwrap_or_default();
+        record.peak = faded(record.peak, gap, PEAK_MEMORY).max(mean).max(gap.saturating_sub(WAIT_STANDS_FOR));
         if let Some(wait) = waits.disk.typical(WAIT_STANDS_FOR).max(running) {
-            let mean = waits.disk.mean().max(running).unwrap_or_default();
             record.disk.get_or_insert_default().push(now, wait, mean);
         }
         for (follower, samples) in waits.followers {
@@ -130,20 +131,22 @@ impl Evidence {
         self.members.get(&member).map_or(Duration::ZERO, |record| record.load)
     }
 
-    /// How long the median member takes over a sync, or is late with a heartbeat.
+    /// The median member's recent peak. Starved members are late in turn, so at any one moment most look quick.
     pub fn usual_wait(&self, now: Time, roster: &Roster) -> Duration {
         let waits = roster.members.iter().filter_map(|(member, presence)| {
-            let silence = now.saturating_sub(presence.live_session()?.heard_at);
-            let record = self.members.get(member);
-            let disk = record.and_then(|record| record.disk).filter(|disk| disk.is_remembered(now));
-            let sync_time = disk.map_or(Duration::ZERO, |disk| disk.mean);
-            let gap = record.map_or(silence, |record| record.gap.max(silence));
-            Some(sync_time.max(gap.saturating_sub(WAIT_STANDS_FOR)))
+            let lateness = now.saturating_sub(presence.live_session()?.heard_at + WAIT_STANDS_FOR);
+            Some(self.members.get(member).map_or(lateness, |record| record.peak.max(lateness)))
         });
         median(waits.collect()).unwrap_or_default()
     }
 
-    pub fn review(&mut self, now: Time, roster: &Roster, is_sidelined: impl Fn(MemberId) -> bool) {
+    pub fn review(
+        &mut self,
+        now: Time,
+        roster: &Roster,
+        patience: Duration,
+        is_sidelined: impl Fn(MemberId) -> bool,
+    ) {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.reviewed_at, now));
         // A member that was down has been dealt with, and what was said of it meanwhile is no sign of slowness.
         self.members.retain(|member, _| roster.is_up(*member));
@@ -156,6 +159,8 @@ impl Evidence {
         let elapsed = elapsed.min(WAIT_STANDS_FOR);
         let mut slow = self.slow_networks(now, elapsed, roster, &is_sidelined);
         slow.extend(self.slow_disks(now));
+        // In a cluster that is slow all over, whoever is worst off would be no sooner gone than another took its turn.
+        slow.retain(|_, slowness| slowness.takes > patience.saturating_sub(STALL));
         for (member, record) in &mut self.members {
             let Some(slowness) = slow.get(member) else {
                 record.streak = Duration::ZERO;

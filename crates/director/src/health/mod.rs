@@ -48,13 +48,13 @@ const MEMORY: Duration = Duration::from_secs(20);
 /// A member's own reads and writes explain a wait as long as they would take at this rate.
 const SOUND_BYTES_PER_SECOND: f64 = (512 << 20) as f64;
 
-/// Silence and stalls are put up with for this many times the median member's wait.
+/// Silence and stalls are put up with for this many times the median member's recent peak wait.
 const PATIENCE_FACTOR: u32 = 20;
 const LONGEST_PATIENCE: Duration = Duration::from_secs(30);
 /// Silence gets no more than this many times its usual limit.
 const LONGEST_SILENCE_FACTOR: u32 = 4;
-/// A stall that isn't reported again for this long is over. Patience fades to a third in the same time.
-const STALL_LAPSES: Duration = Duration::from_secs(3);
+/// The time in which peaks and patience fade to a third. A stall that isn't reported for this long is over.
+const PEAK_MEMORY: Duration = Duration::from_secs(3);
 
 /// The budget: one member in this many, or else this many zones if the cluster can lose them.
 const BUDGET_ONE_IN: usize = 5;
@@ -85,7 +85,7 @@ impl Health {
 
     /// Scores the latest evidence. Returns the members whose disks have begun or ceased to hang.
     pub fn review(&mut self, now: Time, roster: &Roster) -> Vec<MemberId> {
-        self.evidence.review(now, roster, |member| self.cases.is_sidelined(member));
+        self.evidence.review(now, roster, self.patience(), |member| self.cases.is_sidelined(member));
         self.cases.review(now, roster, &self.evidence);
         self.stalls.review(now, roster, &self.evidence)
     }

@@ -8,7 +8,7 @@ use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId, Time};
 
 use super::evidence::Evidence;
 use super::{
-    Health, LONGEST_PATIENCE, LONGEST_SILENCE_FACTOR, MEMORY, PATIENCE_FACTOR, STALL_LAPSES, faded,
+    Health, LONGEST_PATIENCE, LONGEST_SILENCE_FACTOR, MEMORY, PATIENCE_FACTOR, PEAK_MEMORY, faded,
     fits_budget,
 };
 use crate::roster::Roster;
@@ -39,9 +39,9 @@ impl Stalls {
     pub fn review(&mut self, now: Time, roster: &Roster, evidence: &Evidence) -> Vec<MemberId> {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.reviewed_at, now));
         let earned = (evidence.usual_wait(now, roster) * PATIENCE_FACTOR).min(LONGEST_PATIENCE);
-        self.patience = earned.max(faded(self.patience, elapsed, STALL_LAPSES));
+        self.patience = earned.max(faded(self.patience, elapsed, PEAK_MEMORY));
         self.blamed_at.retain(|_, at| now < *at + MEMORY);
-        self.reports.retain(|_, (_, last)| now < *last + STALL_LAPSES);
+        self.reports.retain(|_, (_, last)| now < *last + PEAK_MEMORY);
 
         let stuck =
             roster.members.keys().copied().filter(|member| evidence.syncing_for(*member) >= HUNG_DISK);
@@ -120,7 +120,7 @@ impl Health {
         if self.stalls.blamed_at.insert(member, now).is_none() {
             tracing::warn!(%member, "a replica has stalled");
         }
-        now + STALL_LAPSES
+        now + PEAK_MEMORY
     }
 
     /// It syncs nothing, and is left out of every epoch.

@@ -281,6 +281,22 @@ fn a_member_is_not_blamed_for_its_own_throttling_or_for_a_flood_of_requests() {
     }
 }
 
+/// Most members are quick at any one moment, as on a machine with far more processes than cores.
+#[test]
+fn where_members_are_starved_in_turn_the_worst_off_is_neither_sidelined_nor_down() {
+    let mut cluster = loaded(&[6; 5], MIB);
+    timing(&mut cluster).hiccups = 0.1;
+    cluster.run_for(seconds(5));
+    timing(&mut cluster).disks.insert(SLOW, seconds(1));
+    for is_frozen in [false, true].repeat(8) {
+        cluster.member(SLOW).frozen = is_frozen;
+        watch(&mut cluster, seconds(if is_frozen { 2 } else { 6 }), |cluster| cluster.epoch_changes() == 0);
+    }
+    cluster.member(SLOW).frozen = false;
+    timing(&mut cluster).hiccups = 0.0;
+    assert!(cluster.run_until(|cluster| !serves(cluster, SLOW)) <= seconds(10));
+}
+
 /// With two members in each zone, a member's links are often the only ones between its zone and another, and their
 /// delay must not pass for distance.
 #[test]

@@ -34,6 +34,8 @@ pub struct Timing {
     pub throttles: BTreeMap<MemberId, Duration>,
     /// Members whose event loops never rest, and are this late with everything.
     pub flooded: BTreeMap<MemberId, Duration>,
+    /// The chance that a member's syncs take 400 ms longer during a heartbeat.
+    pub hiccups: f64,
     /// Kept by the model.
     pub copied_at_heartbeat: BTreeMap<MemberId, u64>,
 }
@@ -86,6 +88,9 @@ impl Cluster {
                     }
                 }
             }
+        }
+        if timing.hiccups > 0.0 && self.random.random_bool(timing.hiccups) {
+            waits.disk = samples(sync(me) + millis(400), 0);
         }
         for (other, waited) in &mut waits.followers {
             let chance: f64 = [me, *other].iter().filter_map(|end| timing.stalls.get(end)).sum();
