@@ -51,6 +51,7 @@ fn a_small_size_needs_its_unit() {
         assert_rejected(document("db", &format!("  members: 9\n  {line}")), &["line 7", key, "MiB"]);
     }
     assert_eq!(spec("  members: 9\n  config: {cacheSize: 512B}").config.cache_size, Size(512));
+    assert_eq!("4096".parse(), Ok(DrainRate::PerSecond(Size(4096))));
 }
 
 #[test]

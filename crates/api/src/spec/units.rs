@@ -35,13 +35,15 @@ impl FromStr for Size {
 }
 
 impl Size {
-    /// A number without a unit is taken as bytes only from here on. Below, it was surely meant as MiB or GiB.
-    const LEAST_WITHOUT_A_UNIT: u64 = 1_000_000;
-
-    /// Reads a size that is rarely as small as a few bytes.
+    /// Reads the size of a volume or a cache.
     pub fn parse_large(text: &str) -> Result<Size, String> {
+        Size::parse_with_unit_below(1_000_000, text)
+    }
+
+    /// A number without a unit is taken as bytes only from `least` on. Below, it was surely meant as MiB or GiB.
+    fn parse_with_unit_below(least: u64, text: &str) -> Result<Size, String> {
         let (size, text) = (text.parse::<Size>()?, text.trim());
-        if (1..Self::LEAST_WITHOUT_A_UNIT).contains(&size.0) && !text.ends_with(char::is_alphabetic) {
+        if (1..least).contains(&size.0) && !text.ends_with(char::is_alphabetic) {
             return Err(format!(
                 "{text} has no unit; write {text}MiB or {text}GiB, or {text}B if you mean bytes"
             ));
@@ -90,7 +92,7 @@ impl FromStr for DrainRate {
             Ok(Size(0)) => {
                 Err("a drain rate of 0 would never finish; use `ebb pause` to hold a drain".into())
             }
-            Ok(_) => Size::parse_large(size).map(DrainRate::PerSecond),
+            Ok(_) => Size::parse_with_unit_below(1024, size).map(DrainRate::PerSecond),
             Err(_) => Err(format!("{text:?} is not a drain rate; write auto, or a size such as 50MiB")),
         }
     }
