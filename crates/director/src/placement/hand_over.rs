@@ -22,7 +22,7 @@ pub(crate) fn hand_over(
     for (to, running) in idle {
         let peers: BTreeSet<usize> = layout.contents[to]
             .iter()
-            .flat_map(|item| &layout.items[*item].slots)
+            .flat_map(|(_, item)| &layout.items[*item].slots)
             .map(|it| it.site)
             .collect();
         let mut offers: Vec<(usize, usize)> =

@@ -6,7 +6,7 @@ use std::collections::BinaryHeap;
 
 use ebb_protocol::COPIES;
 
-use super::{BASE_WEIGHT, Layout, Load, SLACK_PERCENT, Tie};
+use super::{Item, Layout, Load, SLACK_PERCENT, Tie};
 
 /// A site's load, in percent of its quota, outside which data is copied just to even things out.
 const TOLERATED_PERCENT: std::ops::RangeInclusive<i64> = 75..=115;
@@ -18,13 +18,19 @@ impl Layout<'_> {
     /// Moves replicas that are tied no harder than `movable`.
     pub(super) fn level(&mut self, movable: Tie) {
         let mut uneven = Vec::new();
+        let lightest = self.items.iter().map(Item::weight).min().unwrap_or(0);
         loop {
             uneven.extend(self.uneven_sites(movable));
             uneven.sort_by_key(|site| (-self.excess[*site].abs(), *site));
             uneven.dedup();
             // Whole runs first, so that a site gains few new peers. Single shards settle the rest.
-            let mut moves: usize = uneven.iter().map(|site| self.trade(*site, movable, true)).sum();
-            moves += uneven.iter().map(|site| self.trade(*site, movable, false)).sum::<usize>();
+            let mut moves: usize = uneven.iter().map(|site| self.trade(*site, movable, lightest, true)).sum();
+            // A site that has no trade left sits out the rest of the round, so that its search isn't repeated.
+            let mut trading = uneven.clone();
+            while !trading.is_empty() {
+                trading.retain(|site| self.trade(*site, movable, lightest, false) > 0);
+                moves += trading.len();
+            }
             if moves == 0 {
                 return;
             }
@@ -43,7 +49,10 @@ impl Layout<'_> {
     }
 
     /// Moves replicas between the site and those at the other extreme, and returns how many.
-    fn trade(&mut self, site: usize, movable: Tie, in_runs: bool) -> usize {
+    fn trade(&mut self, site: usize, movable: Tie, lightest: i64, in_runs: bool) -> usize {
+        if self.excess[site].abs() < if in_runs { lightest } else { lightest / 2 } {
+            return 0;
+        }
         let gives = self.excess[site] > 0;
         let sign = if gives { 1 } else { -1 };
         let mut partners: Vec<usize> = (0..self.sites.len()).collect();
@@ -53,6 +62,9 @@ impl Layout<'_> {
         let mut moves = 0;
         for partner in partners {
             let (from, to) = if gives { (site, partner) } else { (partner, site) };
+            if self.heaviest_move(from, to, in_runs) < lightest {
+                break;
+            }
             let mut offers = self.offers(from, to, movable, in_runs);
             while let Some(Reverse((.., item))) = offers.pop() {
                 if !self.helps(item, from, to, in_runs) {
@@ -74,14 +86,14 @@ impl Layout<'_> {
 
     /// The items that could move, best first. A move makes no other item fit, so one list serves for a whole run.
     fn offers(&self, from: usize, to: usize, movable: Tie, in_runs: bool) -> BinaryHeap<Reverse<Offer>> {
-        let offer = |&index: &usize| {
+        let offer = |&(_, index): &(i64, usize)| {
             let item = &self.items[index];
             let tie =
                 item.tie_to(from).filter(|tie| *tie <= movable && self.helps(index, from, to, in_runs))?;
             Some(Reverse((tie, item.needs_repair, item.copyset(), index)))
         };
-        let is_hopeless = self.heaviest_move(from, to, in_runs) < BASE_WEIGHT as i64;
-        if is_hopeless { BinaryHeap::new() } else { self.contents[from].iter().filter_map(offer).collect() }
+        let heaviest = self.heaviest_move(from, to, in_runs);
+        self.contents[from].range(..=(heaviest, usize::MAX)).filter_map(offer).collect()
     }
 
     fn helps(&self, item: usize, from: usize, to: usize, in_runs: bool) -> bool {

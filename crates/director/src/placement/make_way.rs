@@ -33,7 +33,7 @@ impl Layout<'_> {
             let other = &self.items[*other];
             other.bytes < self.items[item].bytes / 2 && other.tie_to(site) < Some(Tie::Pinned)
         };
-        let mut small = Vec::from_iter(self.contents[site].iter().copied().filter(is_movable));
+        let mut small = Vec::from_iter(self.contents[site].iter().map(|(_, item)| *item).filter(is_movable));
         small.sort_by_key(|&other| (Reverse(self.items[other].tie_to(site)), self.items[other].bytes));
         let mut displaced = Vec::new();
         while !self.has_room(site, item) {

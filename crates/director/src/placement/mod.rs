@@ -96,8 +96,8 @@ pub(crate) fn place(sites: &[Site], items: Vec<Item>, goals: Goals) -> Vec<Vec<u
 struct Layout<'a> {
     sites: &'a [Site],
     items: Vec<Item>,
-    /// Each site's items.
-    contents: Vec<BTreeSet<usize>>,
+    /// Each site's items with their weights, the lightest first.
+    contents: Vec<BTreeSet<(i64, usize)>>,
     bytes: Vec<u64>,
     /// As they will be after the moves so far, and each site's index among them.
     disks: Vec<Option<DiskSpace>>,
@@ -151,7 +151,7 @@ impl<'a> Layout<'a> {
         let mut load = vec![0; sites.len()];
         for (index, item) in items.iter().enumerate() {
             for slot in &item.slots {
-                contents[slot.site].insert(index);
+                contents[slot.site].insert((item.weight(), index));
                 bytes[slot.site] += item.bytes;
                 load[slot.site] += item.weight();
             }
@@ -210,13 +210,13 @@ impl<'a> Layout<'a> {
 
     fn add(&mut self, site: usize, item: usize) {
         self.items[item].slots.push(Slot { site, tie: Tie::Planned });
-        self.contents[site].insert(item);
+        self.contents[site].insert((self.items[item].weight(), item));
         self.weigh(site, item, 1);
     }
 
     fn remove(&mut self, site: usize, item: usize) {
         self.items[item].slots.retain(|slot| slot.site != site);
-        self.contents[site].remove(&item);
+        self.contents[site].remove(&(self.items[item].weight(), item));
         self.weigh(site, item, -1);
     }
 
