@@ -97,3 +97,21 @@ tests:
           - exp_labels: {cluster: far, severity: page}
             exp_annotations:
               summary: The orchestrator cannot reach the coordinators of far, which may still serve clients.
+
+  - name: a disk that is filling pages well before writes stop, and one that stands still only gets a ticket
+    interval: 1m
+    input_series:
+      - {series: 'ebb_host_disk_fullness{host="filling"}', values: 0.6+0.004x40}
+      - {series: 'ebb_host_disk_fullness{host="steady"}', values: 0.88+0x40}
+    alert_rule_test:
+      - {alertname: EbbWritesAboutToStop, eval_time: 20m}
+      - alertname: EbbWritesAboutToStop
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {host: filling, severity: page}
+            exp_annotations: {summary: "Writes will soon be refused for lack of room on filling. Run: ebb status"}
+      - alertname: EbbDiskNearlyFull
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {host: steady, severity: ticket}
+            exp_annotations: {summary: The disk of steady is over 85% full.}

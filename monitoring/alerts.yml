@@ -69,12 +69,37 @@ groups:
         annotations:
           summary: "The coordinators of {{ $labels.cluster }} span too few zones, or some are down."
 
+      # Drains stop at 85% and writes at 100%, of a member's room and of a disk alike.
       - alert: EbbVolumeNearlyFull
-        expr: ebb_member_free_bytes / (ebb_member_free_bytes + ebb_member_data_bytes) < 0.1 and ebb_member_up == 1
+        expr: ebb_member_free_bytes / (ebb_member_free_bytes + ebb_member_data_bytes) < 0.15 and ebb_member_up == 1
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.member }} on {{ $labels.host }} has under 10% of its space left."
+          summary: "{{ $labels.member }} on {{ $labels.host }} has under 15% of its space left."
+
+      - alert: EbbDiskNearlyFull
+        expr: ebb_host_disk_fullness > 0.85
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.host }} is over 85% full."
+
+      - alert: EbbWritesAboutToStop
+        expr: >
+          ebb_host_disk_fullness > 0.95
+          or (ebb_host_disk_fullness > 0.7 and predict_linear(ebb_host_disk_fullness[30m], 7200) > 1)
+          or (ebb_member_free_bytes / (ebb_member_free_bytes + ebb_member_data_bytes) < 0.05 and ebb_member_up == 1)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Writes will soon be refused for lack of room on {{ $labels.host }}. Run: ebb status"
+
+      - alert: EbbDiskFailed
+        expr: ebb_host_disk_failed == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.host }} can't be written to."
 
       - alert: EbbOperatorDown
         expr: ebb_operator_up == 0

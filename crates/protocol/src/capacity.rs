@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::guard::Guard;
 use crate::map::ShardRecord;
 use crate::{COPIES, ClusterId, MemberId, ShardId};
 
@@ -37,7 +38,7 @@ pub enum Limit {
 
 impl Limit {
     pub fn of(self, capacity: u64) -> u64 {
-        (u128::from(capacity) * self as u128 / 100) as u64
+        capacity / 100 * self as u64 + capacity % 100 * self as u64 / 100
     }
 }
 
@@ -212,6 +213,9 @@ impl Account {
         purpose: Purpose,
         publish: impl FnOnce(Usage) -> DiskSpace,
     ) -> Result<(), Shortage> {
+        if !Guard::ReserveAtReceiver.holds() {
+            return Ok(());
+        }
         self.reserved.insert(copy, (shard, bytes));
         let usage = self.usage();
         let mut disk = publish(usage);

@@ -3,6 +3,7 @@
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Guard {
+    ReserveAtReceiver,
     TwoRestartedWitnesses,
     BootIds,
     ActivationBeforeServing,
@@ -52,7 +53,8 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 46] = [
+    pub const ALL: [Guard; 47] = [
+        Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::BootIds,
         Guard::ActivationBeforeServing,

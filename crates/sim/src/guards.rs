@@ -42,6 +42,7 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         }
         Guard::ShortEpochReceipts => vec![Fault::PowerLoss(Reach::Shard), Fault::Crash(Reach::Shard)],
         Guard::RedirectFence => vec![Fault::Gateway(GatewayFault::Flapping)],
+        Guard::ReserveAtReceiver => vec![Fault::Request(UserRequest::Scale), Fault::Crash(Reach::Member)],
         Guard::CommittedTrees => vec![Fault::Partition(Reach::Member)],
         Guard::CommittedReplies => vec![Fault::HangDisk, Fault::PowerLoss(Reach::Everything)],
         Guard::ActivationBeforeServing

@@ -28,7 +28,7 @@ use crate::world::World;
 const MIB: u64 = 1 << 20;
 const OTHER_CLUSTERS: usize = 2;
 /// The most shards that another cluster brings to one disk.
-const OTHERS_SHARDS: u16 = 4;
+const OTHERS_SHARDS: usize = 4;
 
 pub struct Space {
     random: Random,
@@ -51,8 +51,8 @@ struct Disk {
 #[derive(Default)]
 struct Tenant {
     account: Account,
-    shards: u16,
-    is_receiving: bool,
+    shards: Vec<(ShardId, u64)>,
+    receiving: Option<(ShardId, u64)>,
 }
 
 struct Volume {
@@ -131,17 +131,21 @@ impl Space {
     fn let_others_drain(&mut self, disk: usize, is_stormy: bool) {
         for index in 0..OTHER_CLUSTERS {
             let mut tenant = std::mem::take(&mut self.disks[disk].others[index]);
-            if tenant.is_receiving && self.random.random_bool(0.5) {
-                tenant.account.installed(0);
-                (tenant.is_receiving, tenant.shards) = (false, tenant.shards + 1);
-            } else if !tenant.is_receiving
+            if tenant.receiving.is_some() && self.random.random_bool(0.5) {
+                tenant.shards.extend(tenant.receiving.take());
+                tenant.account.release(0);
+                tenant.account.set_held(tenant.shards.iter().copied());
+            } else if tenant.receiving.is_none()
                 && is_stormy
-                && tenant.shards < OTHERS_SHARDS
+                && tenant.shards.len() < OTHERS_SHARDS
                 && self.random.random_bool(0.1)
             {
-                let shard = (ShardId(tenant.shards), self.random.random_range(MIB..6 * MIB));
-                tenant.is_receiving =
-                    self.reserve(disk, &mut tenant.account, 0, shard, Purpose::Move).is_ok();
+                let shard = (ShardId(tenant.shards.len() as u16), self.random.random_range(MIB..6 * MIB));
+                // Their own leaders check first, as this one's does, on figures from the last pulse.
+                let may_fit = shard.1 <= self.disks[disk].measured.room_for_copy(shard.1, Purpose::Move);
+                let fits =
+                    may_fit && self.reserve(disk, &mut tenant.account, 0, shard, Purpose::Move).is_ok();
+                tenant.receiving = fits.then_some(shard);
             }
             self.disks[disk].others[index] = tenant;
         }

@@ -55,6 +55,15 @@ fn installation(sheet: &mut Sheet, objects: &Objects) {
         sheet.labelled(&[("host", name), ("zone", &host.zone)], |sheet| {
             sheet.gauge("host_ready", "Whether the host's agent is reporting", host.ready);
             sheet.gauge("host_retiring", "Whether the host is being vacated", host.retiring);
+            let Some(disk) = host.disk.as_ref().filter(|_| host.ready) else { return };
+            let (fullness, capacity) = (disk.space.fullness_with(0), disk.space.capacity() as f64);
+            sheet.gauge(
+                "host_disk_fullness",
+                "All clusters' data over its disk's capacity; writes stop at 1",
+                fullness,
+            );
+            sheet.gauge("host_disk_capacity_bytes", "The data at which its disk refuses writes", capacity);
+            sheet.gauge("host_disk_failed", "Whether its disk can't be written to", disk.fault.is_some());
         });
     }
 }
@@ -167,7 +176,11 @@ fn member(sheet: &mut Sheet, objects: &Objects, member: &MemberStatus, is_known:
         );
         sheet.gauge("member_coordinator", "Whether it is a voter", member.coordinator);
         sheet.gauge("member_data_bytes", "Its shard data, without its log", member.bytes as f64);
-        sheet.gauge("member_free_bytes", "Room left on its volume", member.free_bytes as f64);
+        sheet.gauge(
+            "member_free_bytes",
+            "What it can take before writes are refused",
+            member.free_bytes as f64,
+        );
         sheet.gauge("member_replicas", "Shard replicas that it holds or is receiving", member.replicas);
         sheet.gauge("member_primaries", "Shards that it leads", member.primaries);
     });
