@@ -34,6 +34,7 @@ so the exemption for a whole zone doesn't apply. Every shard still took a write,
 
 The leader logged the member as slow in only 8 separate seconds, each time as a first strike. The logs don't say why the other seconds passed.
 One untested guess is that its own links were the only ones measured between its zone and some others, so that their delay was taken for distance.
+That [turned out to be so](health.md#what-went-wrong).
 The fault is Ebb's, and is there at 962dcf6. That commit changes only when a sole voter in doubt trusts the list of members, and this story
 passed in the other four full runs on it and on 833f550.
 
@@ -80,7 +81,7 @@ in `hardware`, just after the start of a shrink from 10 members to 6. One disk w
 | 5 to 25 | Seven shards keep a hung replica. The writes tried get `UNCERTAIN`, `CLUSTERDOWN` or no answer. `status` counts all 32 shards as writable, and names only the coordinator as slow |
 | 25.4 | Both members are killed, and the seven shards fail over at once. The shrink converges 19 s later |
 
-So the leader took two faults for [congestion](../docs/placement.md#under-overload), in which it waits 30 s if there is strain, and 3 s if not.
+So the leader took two faults for [congestion](overload.md), in which it waits 30 s if there is strain, and 3 s if not.
 It was 6 s old, which counts as strain only until it is 10 s old. The logs don't say why it went on waiting. The fault is Ebb's, and is there at 594670a.
 The fix between the two commits touches only `status`, and this scene passed in the other five runs on them.
 

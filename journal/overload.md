@@ -3,7 +3,7 @@
 **Problem.** After every pod of 40 clusters of 90 was deleted, the last shard took writes 32 s later. On a machine busy with other
 work, the same benchmark never got that far: within seconds of the shrinks starting, the load average was 6,000, most clusters
 had no leader, and they stayed so. Every figure here is from one run on 32 cores that other work also kept busy, with the volumes
-on tmpfs unless a disk is named.
+on tmpfs unless a disk is named. The detector of congestion described here was later replaced: see [health.md](health.md).
 
 ## The loop
 

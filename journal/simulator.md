@@ -110,4 +110,4 @@ that an entry's two effects are atomic.
 
 Seeds 3002457 and 3020232, 2 of the 30,000 from 3,000,000, don't converge in 300 s. Both have one shard, syncs of 60 ms, copies of 2 s and lossy links.
 Epochs keep changing and copies keep being called stuck, so the shard never regains its third full copy. We suspected that commit's change to sole voters, but both
-fail at b2d4366 too. The cause isn't known.
+fail at b2d4366 too. The cause was found later: [health.md](health.md#what-went-wrong).

@@ -2,7 +2,7 @@
 
 **Problem.** A write waits for all three replicas, and a member is in 3 to 12% of the shards. On 90 machines one capped disk took
 the cluster's write p99 from 138 ms to 2,425, and one lossy link to 573 ([real-machines.md](real-machines.md)). A replica was
-replaced only when it was silent or hung. The rules that came of this are in [placement.md](../docs/placement.md#slow-members).
+replaced only when it was silent or hung. The rules that came of this were later replaced: see [health.md](health.md).
 
 Unless said otherwise, figures are single runs on a busy 32-core machine, with volumes on tmpfs and faults from `ebb chaos slow`.
 

@@ -1,0 +1,102 @@
+# One judge of health
+
+**Problem.** Eleven detectors with 68 constants had grown one incident at a time ([failure-detection.md](failure-detection.md), [overload.md](overload.md),
+[slow-replicas.md](slow-replicas.md)). They read the same waits and excused one another, and still got the plain cases wrong:
+
+- With no fault injected, a bulk load on 90 machines left 5 shards with one full live copy, and a member was emptied for syncs of 28 ms. Ebb's own back-pressure was timed as disk.
+- A flood of reads sidelined 11 of 54 sound members.
+- A 150 ms link went unnoticed for 121 s in the audit (seed 209).
+- Simulator seeds 3002457 and 3020232 never converged.
+- A member was emptied 8 s after it turned slow, whatever it held. A new leader emptied one that was only on trial.
+
+The rules now are in [health.md](../docs/health.md). Figures here are single runs of `experiments/health/run` on 32 cores that other work kept at a load
+average of 55 to 105. That makes them a hard test of false verdicts, and a poor one of speed.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| One more excuse for each case: reads, large values, back-pressure | Not built. It is how the eleven came about |
+| Probes of their own: pings, and an empty sync | Not built. They give even evidence, but cost an idle member wake-ups, and a capped disk is quick for a probe |
+| The kernel's round-trip times | Not built. They are blind to a slow process, and the simulator has none |
+| The host's pressure figures as an excuse | Not built. On a small busy machine they are always high, and would hide every slow disk |
+| Act on the worst members up to the budget | Not built. Under overload that changes the epochs of half the shards, for nothing |
+| **Members report their load with their waits; one score; act only if all the trouble fits the budget** | Chosen |
+
+## What each mechanism was for, and what covers it now
+
+| Mechanism | It was for | Now |
+| --- | --- | --- |
+| Silence, tripled when most members are quiet | Freezes; a leader with a bad connection | Kept. Its limit stretches with the median member's lateness, which covers the tripling |
+| Suspicion that doubled to 64 s | A member that stalls again and again | A stall keeps it out of that shard for 3 s, and it returns only by catching up. It is no first choice as a stand-in for 20 s |
+| Congestion | Failovers feeding an overload | The budget |
+| Strain, on top of congestion | Scattered faults that looked like congestion | A fifth of the members fit the budget wherever they are, and patience follows the bystanders' waits |
+| Extensions of a proposal's deadline, and their exception for hung disks | Changing primaries in vain | A proposal gets the cluster's patience. It files no complaint, so it needs no exception |
+| Hung disks, unless a quarter wait | Two hung followers deposing their primary | A member's report of its own sync is a stall like any other, within the same budget |
+| Strikes, and comparing with members as busy | Slow disks and links; hot shards and receivers | The score, net of the member's own load |
+| The excuse at 32 MiB/s, and for hot primaries | Bulk loads and hot keys | Reported bytes, throttling and busy time |
+| The count of stalls | A lossy link | The same score, whose 20 s of memory span several stalls |
+| Trials, probation, and no excuse for the last receiver | Wrong verdicts costing copies; a drain waiting for a slow survivor | Data moves only after the grace that an absent member gets, halved in a drain. Trials remain for emptied members only |
+| Stuck and slow receivers | A bad disk holding a drain | The copies' own progress. It picks another receiver, and never marks a member |
+| Out of disk | Syncs that hang for lack of space | Not a judgement: a threshold, with the other limits on space |
+| The Raft leader's slow disk, 15 s in congestion | Handing over to an heir as slow | It takes the same patience |
+
+Four back-offs stay where they were: the followers' election timeout, a member's search for a newer leader, its tick gap and a primary's probe gap. Each runs in a process that
+can't ask the leader, just when the leader is the one that is late, and none gives a verdict on a member. One shared estimator for the first two was weighed. With the leader's factor,
+one heartbeat 300 ms late would have added 4 s to the next failover, where it now adds 0.3 s, so it was not built.
+
+## Measured
+
+15 members. The slowdowns and the lost zones are under 25,000 requests a second.
+
+| Story | Before | Now |
+| --- | --- | --- |
+| 60 ms on one disk, cured 6 s after it is out | Out in 4.0 s, emptied, back after 33 s | Out in 3.0 s, back after 6.0 s, nothing copied |
+| 150 ms on one link, the same | Out in 3.9 s, emptied, not back after 40 s | Out in 1.9 s, back after 5.9 s, nothing copied |
+| 5% of one member's packets held for 200 ms | | Out in 1.9 s, back after 5.9 s, nothing copied |
+| A bulk load; a flood of reads; 8 MiB values; a hot key; 512 pipelines on 2 cores | | No verdict and no epoch change in any |
+| A zone crashes, 10 s after a bulk load, with 2,000 connections | | Longest write stall 0.50 s |
+| A zone freezes, the same | | 1.50 s |
+
+The times to be out include up to 0.45 s that `ebb chaos slow` takes to reach the member. A hiccup of 2 s must change no epoch, so a mild slowness can't be found much sooner.
+
+## What went wrong
+
+**The median was the wrong measure of overload.** Five clusters of 90 were bulk loaded on 4 cores. The old detectors marked 17 members down. The first version of this one
+marked 138 down, sidelined 16 and emptied 2. Patience was 20 times the median member's latest wait, and a recording of all heartbeats showed why that failed:
+
+| | Median | 80th percentile | 96th |
+| --- | --- | --- | --- |
+| Members' latest waits | 20 to 140 ms | 40 to 230 | 130 to 2,000 |
+| Their peaks over the last 5 s | 220 to 970 | 560 to 1,700 | 830 to 2,800 |
+
+Starved members are late in turn, so at any moment most look quick. Patience now follows the median of the peaks, and a wait counts toward a score only beyond it. The members that
+were sidelined all shared the host of the leaders, whose processes the kernel schedules as one group. Waiting for a core now counts as being busy.
+
+**Seed 209: the guess was right.** With two members in a zone, a member's links are often the only ones between two zones, so their delay was taken for distance. In the model the
+old code never finds some of ten members. A member's own links are now never the measure for it, except its own best when it is alone in its zone. Leaving that exception out
+failed 13 of 200 runs of the simulator's slow replica, in which a shrink leaves it alone.
+
+**The two open seeds were not the detectors' fault,** though switching detectors off had reshuffled them into passing. As a scenario of its own (`--rough`), one shard has to regain a copy while
+5% of messages are lost and the rest overtake each other:
+
+| Code | Runs that are still short of a copy after 60 s |
+| --- | --- |
+| The old | 15 of 40 |
+| This module, and a learner with a replica's window | 13 of 400 |
+| And a batch of 1 MiB after each gap | 0 of 1,500 |
+
+After a gap, only the first batch is sure to connect, and mending the stream takes two round trips. One batch of 128 KiB was less than the shard logged meanwhile, so no learner ever caught up.
+A first version of the scenario only copied the seeds' conditions, and the old code passed 400 runs of it. It takes the loss of a replica as well.
+
+**A lossy member was let back in too soon.** It had to be quick for 10 s, and as a learner it has few enough links for such a lull. Slowness that comes in short spells now needs 20 s.
+
+**A sidelined member was blamed for its new primary's links.** It had no benefit of the doubt at all, so on a network that was lossy everywhere it was emptied. The end with clearly more slow links now comes first.
+
+**Stall reports were believed one by one,** so the first few of an overload were acted on before the budget was spent: 74 of 256 shards in the model. Those that arrive together are now judged together.
+
+## Left as it is
+
+- A member that is short of processor time is excused for about half a second of delay. Sidelining it would lighten its load, so it would come back at once.
+- A capped disk is quick as a learner once the writes stop, and is let back in. That costs nothing until they resume.
+- Real packet loss, and real machines, have not been run since the change.
