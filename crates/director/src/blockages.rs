@@ -5,10 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use ebb_protocol::admin::{Blockage, Hindrance};
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
-use crate::observe::list_members;
+use crate::observe::{Observer, list_members};
 use crate::roster::Presence;
 use crate::situation::Situation;
-use crate::{ClusterMap, Director};
 
 /// Any more causes that concern single shards are summed up by their kind.
 const CAUSES_AT_MOST: usize = 8;
@@ -57,26 +56,26 @@ impl Situation<'_> {
     }
 }
 
-impl Director {
-    pub(crate) fn blocked(&self, map: &ClusterMap) -> Vec<Blockage> {
-        if self.roster.roll_call_until().is_some() {
+impl Observer<'_> {
+    pub fn blocked(&self) -> Vec<Blockage> {
+        if self.view.roster.roll_call_until().is_some() {
             let text = "the coordinators have a new leader, and members are still registering";
             return vec![blockage(Hindrance::Registering, text)];
         }
-        let mut blocked = self.blocked_writes();
-        blocked.extend(self.blocked_shards(map));
-        blocked.extend(self.blocked_drain(map));
-        blocked.extend(self.blocked_copies(map));
-        blocked.extend(self.blocked_by_slowness());
+        let mut blocked = self.rooms.blocked_writes(self.view);
+        blocked.extend(self.blocked_shards());
+        blocked.extend(self.blocked_drain());
+        blocked.extend(self.blocked_copies());
+        blocked.extend(self.view.health.blockages(self.view.roster));
         blocked
     }
 
-    fn blocked_shards(&self, map: &ClusterMap) -> Vec<Blockage> {
+    fn blocked_shards(&self) -> Vec<Blockage> {
         let mut by_cause: BTreeMap<(Hindrance, String), Blockage> = BTreeMap::new();
         let may_be_blocked =
             |shard: &&ShardId| !self.planning.is_outdated() && !self.copies.is_queued(**shard);
-        for &shard in self.unfinished.iter().filter(may_be_blocked) {
-            let situation = self.situation(map, shard);
+        for &shard in self.view.unfinished.iter().filter(may_be_blocked) {
+            let situation = self.view.situation(shard);
             let Some(mut cause) = situation.hindrance() else { continue };
             // Only an impasse names members in its text, so only it has many texts.
             if cause.0 == Hindrance::Impasse
@@ -92,14 +91,14 @@ impl Director {
         by_cause.into_values().collect()
     }
 
-    fn blocked_drain(&self, map: &ClusterMap) -> Option<Blockage> {
-        if map.shards.is_empty() || self.planning.is_outdated() {
+    fn blocked_drain(&self) -> Option<Blockage> {
+        if self.view.map.shards.is_empty() || self.planning.is_outdated() {
             return None;
         }
-        let is_leaving = |member: &MemberId| self.roster.is(*member, Presence::is_leaving);
-        let stranded = || map.shards.iter().filter(|shard| shard.home.iter().any(is_leaving));
+        let is_leaving = |member: &MemberId| self.view.roster.is(*member, Presence::is_leaving);
+        let stranded = || self.view.map.shards.iter().filter(|shard| shard.home.iter().any(is_leaving));
         let shards: Vec<ShardId> = stranded().map(|shard| shard.record.id).collect();
-        let awaited: Vec<MemberId> = self.awaited(map).collect();
+        let awaited: Vec<MemberId> = self.view.awaited().collect();
         if !awaited.is_empty() {
             let text = format!("moves wait for {} to start", list_members(&awaited));
             return Some(Blockage {
@@ -108,7 +107,7 @@ impl Director {
                 ..blockage(Hindrance::Awaited, text)
             });
         }
-        let cause = match map.policy.paused {
+        let cause = match self.view.map.policy.paused {
             _ if shards.is_empty() => return None,
             true => blockage(Hindrance::Paused, "the drain is paused"),
             false => blockage(
@@ -120,27 +119,28 @@ impl Director {
         Some(Blockage { shards, members, ..cause })
     }
 
-    fn blocked_copies(&self, map: &ClusterMap) -> impl Iterator<Item = Blockage> {
+    fn blocked_copies(&self) -> impl Iterator<Item = Blockage> {
         let about = |kind, members: Vec<MemberId>, text: fn(String) -> String| {
             let is_owed =
-                |shard: &ShardId| self.situation(map, *shard).owed().any(|it| members.contains(&it));
+                |shard: &ShardId| self.view.situation(*shard).owed().any(|it| members.contains(&it));
             (!members.is_empty()).then(|| Blockage {
-                shards: self.unfinished.iter().copied().filter(is_owed).collect(),
+                shards: self.view.unfinished.iter().copied().filter(is_owed).collect(),
                 members: members.iter().copied().collect(),
                 ..blockage(kind, text(list_members(&members)))
             })
         };
-        let mut short = Vec::from_iter(self.copies.short_of_space.iter().copied());
-        short.retain(|member| self.roster.is(*member, |member| member.disk.is_some()));
-        let lagging = if self.unfinished.is_empty() { Vec::new() } else { self.laggards.members() };
+        let mut short = Vec::from_iter(self.copies.short_of_space().iter().copied());
+        short.retain(|member| self.view.roster.is(*member, |member| member.disk.is_some()));
+        let lagging =
+            if self.view.unfinished.is_empty() { Vec::new() } else { self.copies.laggards().members() };
         let space = about(Hindrance::NoRoom, short, |names| format!("copies wait for space on {names}"));
         let lag = about(Hindrance::SlowCopies, lagging, |names| {
             format!("copies to {names} are slow; check the disk and network")
         });
-        let is_leaving = |member: &MemberId| self.roster.is(*member, Presence::is_leaving);
-        let has_work =
-            !self.unfinished.is_empty() || map.shards.iter().flat_map(|it| &it.home).any(is_leaving);
-        let barred = self.transfers.barred().filter(move |_| has_work).map(|(member, cause)| {
+        let is_leaving = |member: &MemberId| self.view.roster.is(*member, Presence::is_leaving);
+        let has_work = !self.view.unfinished.is_empty()
+            || self.view.map.shards.iter().flat_map(|it| &it.home).any(is_leaving);
+        let barred = self.copies.transfers().barred().filter(move |_| has_work).map(|(member, cause)| {
             let text =
                 format!("{} can't take copies: {cause}; check its disk and network", list_members(&[member]));
             Blockage { members: [member].into(), ..blockage(Hindrance::SlowCopies, text) }

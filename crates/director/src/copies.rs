@@ -5,16 +5,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::admin::Standing;
-use ebb_protocol::copy::CopyStage;
+use ebb_protocol::control::Answered;
+use ebb_protocol::copy::{CopyReport, CopyStage};
 use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{COPIES, MemberId, ShardId, Time};
 
+use crate::Action;
 use crate::command::ShardStep;
-use crate::knowledge::{FINDING_LASTS, Fault};
-use crate::room::Holdings;
+use crate::facts::View;
+use crate::laggards::Laggards;
+use crate::pace::Pace;
+use crate::restart::Restart;
+use crate::room::{Holdings, Rooms};
 use crate::situation::Situation;
 use crate::transfers::{Transfers, WAIT_WITH_ONE_COPY};
-use crate::{ClusterMap, Director};
 
 /// Past this, a log held for an absent replica costs more than a new copy.
 const LARGE_BACKLOG_BYTES: u64 = 128 << 20;
@@ -43,8 +47,37 @@ struct Waiting {
     shard: ShardId,
 }
 
+/// Owns all that concerns copies: the queue, how each is getting on, and their pace.
+pub(crate) struct Copies {
+    queue: CopyQueue,
+    transfers: Transfers,
+    laggards: Laggards,
+    pace: Pace,
+    restart: Restart,
+}
+
+pub(crate) struct Review {
+    /// Former replicas that turn out to need all of a shard's files, though they aren't to keep them.
+    pub futile: Vec<(ShardId, MemberId)>,
+    pub barred_have_changed: bool,
+}
+
+pub(crate) struct Started {
+    /// To be added to each shard's.
+    pub orders: BTreeMap<ShardId, Vec<CopyOrder>>,
+    /// Kept if it is time to look for idle members.
+    usage: Option<Usage>,
+}
+
+pub(crate) struct Imbalance {
+    /// Copies that wait for their target alone.
+    pub queued: Vec<(MemberId, ShardId)>,
+    /// Members that have room for a copy, each with how many it runs.
+    pub idle: Vec<(MemberId, usize)>,
+}
+
 #[derive(Default)]
-pub(crate) struct CopyQueue {
+struct CopyQueue {
     by_target: BTreeMap<MemberId, BTreeSet<Waiting>>,
     by_shard: BTreeMap<ShardId, Vec<(MemberId, Waiting)>>,
     /// Orders, committed or proposed, that are at work.
@@ -52,10 +85,9 @@ pub(crate) struct CopyQueue {
     /// When each of those shards was first seen there.
     running_since: BTreeMap<ShardId, Time>,
 
-    /// Targets whose next copy doesn't fit.
-    pub short_of_space: BTreeSet<MemberId>,
+    short_of_space: BTreeSet<MemberId>,
     /// Whether anything happened that may let a copy start.
-    pub changed: bool,
+    changed: bool,
     handed_over_at: Time,
 }
 
@@ -83,15 +115,26 @@ struct Inflow {
     bytes: u64,
 }
 
+impl Usage {
+    fn count(&mut self, view: View, shard: ShardId, order: &CopyOrder, load: usize) {
+        let host = view.roster.members[&order.to].host;
+        for inflow in [self.targets.entry(order.to).or_default(), self.hosts.entry(host).or_default()] {
+            inflow.copies += 1;
+            inflow.bytes += view.known(shard).bytes;
+        }
+        self.copies += (view.known(shard).bytes as f64 / FULL_COPY_BYTES).clamp(LIGHTEST_COPY, 1.0);
+        let outflow = self.sources.entry(order.from).or_default();
+        outflow.copies += 1;
+        outflow.load += load;
+    }
+
+    fn inflows(&self, view: View, target: MemberId) -> (Inflow, Inflow) {
+        let host = view.roster.get(target).and_then(|target| self.hosts.get(&target.host));
+        (self.targets.get(&target).copied().unwrap_or_default(), host.copied().unwrap_or_default())
+    }
+}
+
 impl CopyQueue {
-    pub fn receivers(&self) -> BTreeSet<MemberId> {
-        self.running.values().flatten().map(|copy| copy.to).collect()
-    }
-
-    pub fn is_queued(&self, shard: ShardId) -> bool {
-        self.by_shard.contains_key(&shard)
-    }
-
     fn set_running(&mut self, shard: ShardId, orders: Vec<CopyOrder>) {
         if self.running.get(&shard).map_or(&[][..], Vec::as_slice) != orders {
             self.changed = true;
@@ -120,8 +163,7 @@ impl CopyQueue {
         self.changed = true;
     }
 
-    /// Takes the shard's waiting copies off the queue, until it is next steered.
-    pub fn withdraw(&mut self, shard: ShardId) {
+    fn withdraw(&mut self, shard: ShardId) {
         for (target, waiting) in self.by_shard.remove(&shard).unwrap_or_default() {
             let queue = self.by_target.entry(target).or_default();
             queue.remove(&waiting);
@@ -225,16 +267,81 @@ impl Situation<'_> {
     }
 }
 
-impl Director {
+impl Copies {
+    pub fn new(now: Time, calm_micros: u64) -> Self {
+        let (queue, transfers, laggards) = Default::default();
+        Self { queue, transfers, laggards, pace: Pace::new(now, calm_micros), restart: Restart::new(now) }
+    }
+
+    pub fn transfers(&self) -> &Transfers {
+        &self.transfers
+    }
+
+    pub fn laggards(&self) -> &Laggards {
+        &self.laggards
+    }
+
+    pub fn pace(&self) -> &Pace {
+        &self.pace
+    }
+
+    pub fn receivers(&self) -> BTreeSet<MemberId> {
+        self.queue.running.values().flatten().map(|copy| copy.to).collect()
+    }
+
+    pub fn is_queued(&self, shard: ShardId) -> bool {
+        self.queue.by_shard.contains_key(&shard)
+    }
+
+    /// Targets whose next copy doesn't fit.
+    pub fn short_of_space(&self) -> &BTreeSet<MemberId> {
+        &self.queue.short_of_space
+    }
+
+    /// Something happened that may let a copy start.
+    pub fn look_again(&mut self) {
+        self.queue.changed = true;
+    }
+
+    /// Takes the shard's waiting copies off the queue, until it is next steered.
+    pub fn withdraw(&mut self, shard: ShardId) {
+        self.queue.withdraw(shard);
+    }
+
+    pub fn note_session(&mut self, member: MemberId, has_restarted: bool) {
+        self.transfers.note_reports(member, Vec::new());
+        if has_restarted {
+            self.transfers.note_restart(member);
+        }
+    }
+
+    pub fn note_reports(&mut self, member: MemberId, reports: Vec<CopyReport>) {
+        self.transfers.note_reports(member, reports);
+    }
+
+    /// `answered` is the member's count at its last heartbeat and at this one, unless this is its first.
+    pub fn note_heartbeat(
+        &mut self,
+        member: MemberId,
+        copied_bytes: u64,
+        answered: Option<(Answered, Answered)>,
+    ) {
+        if let Some((earlier, later)) = answered {
+            self.pace.sample.answered.add_between(earlier, later);
+            self.pace.sample.copied_bytes += copied_bytes;
+        }
+        self.laggards.note_progress(member, copied_bytes);
+    }
+
     /// Brings the shard's copy orders in line with what it needs, and queues the rest.
-    pub(crate) fn copy_step(&mut self, map: &ClusterMap, shard: ShardId) -> Option<ShardStep> {
-        let situation = self.situation(map, shard);
+    pub fn step(&mut self, view: View, shard: ShardId) -> Option<ShardStep> {
+        let situation = view.situation(shard);
         let copies = &situation.record.copies;
         if !situation.is_serving() || situation.record.proposed.is_some() {
             if !situation.is_serving() {
-                self.copies.set_running(shard, Vec::new());
+                self.queue.set_running(shard, Vec::new());
             }
-            self.copies.withdraw(shard);
+            self.queue.withdraw(shard);
             return None;
         }
         let mut targets = situation.copy_targets();
@@ -242,134 +349,121 @@ impl Director {
         let unchanged = orders.len() == copies.len() && orders.iter().all(|order| copies.contains(order));
         let running: Vec<CopyOrder> =
             orders.iter().copied().filter(|copy| situation.is_running(copy)).collect();
-        targets.retain(|target| unchanged && !situation.is_ordered(*target) && self.roster.is_up(*target));
+        targets.retain(|target| unchanged && !situation.is_ordered(*target) && view.roster.is_up(*target));
         let waiting = situation.rank(targets, &running);
-        self.copies.set_running(shard, running);
-        self.copies.set_waiting(shard, waiting);
+        self.queue.set_running(shard, running);
+        self.queue.set_waiting(shard, waiting);
         (!unchanged).then_some(ShardStep::SetCopies(orders))
     }
 
-    /// Looks for copies that get no further, and for those that aren't worth their bytes.
-    pub(crate) fn review_copies(&mut self, map: &ClusterMap) {
-        let mut transfers = std::mem::take(&mut self.transfers);
-        let running = self.copies.running.iter().flat_map(|(shard, orders)| {
-            let situation = self.situation(map, *shard);
+    /// Sets the pace, and looks for copies that get no further and for those that aren't worth their bytes.
+    pub fn review(&mut self, view: View, actions: &mut Vec<Action>) -> Review {
+        let running = self.queue.running.iter().flat_map(|(shard, orders)| {
+            let situation = view.situation(*shard);
             orders.iter().map(move |order| (situation, *order))
         });
         let is_futile = |(situation, order): &(Situation, CopyOrder)| {
             let is_passing = !situation.home.contains(&order.to) && situation.is_returning(order.to);
-            is_passing && transfers.stage(*situation, *order) == CopyStage::Shipping
+            is_passing && self.transfers.stage(*situation, *order) == CopyStage::Shipping
         };
-        let futile: Vec<_> =
-            running.clone().filter(is_futile).map(|(it, order)| (it.record.id, order.to)).collect();
-        self.planning.in_doubt |= transfers.review(self.now, running);
-        self.transfers = transfers;
-        let until = self.now + FINDING_LASTS;
-        for (shard, member) in futile {
-            self.known_mut(shard).mark(member, Fault::Unconnected, until);
-        }
+        let futile = running.clone().filter(is_futile).map(|(it, order)| (it.record.id, order.to)).collect();
+        let barred_have_changed = self.transfers.review(view.now, running);
+        let receivers = self.receivers();
+        self.laggards.review(view.now, &receivers);
+        self.pace.adjust(view.now, !receivers.is_empty());
+        self.pace.send(view, receivers, actions);
+        self.restart.review(view);
+        self.look_again();
+        Review { futile, barred_have_changed }
     }
 
     /// Starts every waiting copy that has room.
-    pub(crate) fn start_copies(&mut self, map: &ClusterMap) {
-        if self.planning.is_outdated() || !std::mem::take(&mut self.copies.changed) {
-            return;
+    pub fn start(&mut self, view: View, rooms: &Rooms, actions: &mut Vec<Action>) -> Option<Started> {
+        if !std::mem::take(&mut self.queue.changed) {
+            return None;
         }
-        if !self.copies.by_target.is_empty() {
-            self.size_pace();
+        if !self.queue.by_target.is_empty() {
+            self.pace.fit(view);
         }
         let mut usage = Usage::default();
-        let mean_age = self.copies.review_ages(self.now);
-        for (shard, orders) in &self.copies.running {
+        let mean_age = self.queue.review_ages(view.now);
+        for (shard, orders) in &self.queue.running {
             let load =
-                (self.now - self.copies.running_since[shard]).div_duration_f64(mean_age).max(1.0) as usize;
-            let situation = self.situation(map, *shard);
+                (view.now - self.queue.running_since[shard]).div_duration_f64(mean_age).max(1.0) as usize;
+            let situation = view.situation(*shard);
             let moves_files =
                 |order: &&CopyOrder| situation.is_running(order) && !situation.is_returning(order.to);
-            orders.iter().filter(moves_files).for_each(|order| self.count(&mut usage, *shard, order, load));
+            orders.iter().filter(moves_files).for_each(|order| usage.count(view, *shard, order, load));
         }
         // Whoever has most left to receive decides when the drain ends, so it goes first.
-        let mut targets: Vec<_> = self.copies.by_target.iter().collect();
+        let mut targets: Vec<_> = self.queue.by_target.iter().collect();
         targets.sort_by_key(|(_, queue)| (queue.first().map(|next| next.copies), Reverse(queue.len())));
         let mut started: BTreeMap<ShardId, Vec<CopyOrder>> = BTreeMap::new();
         let (mut short_of_space, mut holdings) = (BTreeSet::new(), Holdings::default());
-        let most_copies = map.policy.drain_rate.map_or(self.pace.copies_at_once(), |_| f64::INFINITY);
+        let most_copies = view.map.policy.drain_rate.map_or(self.pace.copies_at_once(), |_| f64::INFINITY);
         for (&to, queue) in targets {
             for &Waiting { shard, copies, .. } in queue {
-                let is_held = copies >= COPIES && self.restart.holds_drains(self.now);
-                if is_held || usage.copies >= most_copies || !self.has_slot(&usage, to) {
+                let is_held = copies >= COPIES && self.restart.holds_drains(view.now);
+                if is_held || usage.copies >= most_copies || !self.has_slot(view, &usage, to) {
                     break;
                 }
                 // One repair may be all that the shard needs. It is ranked again once that has started.
                 if copies < COPIES && started.contains_key(&shard) {
                     continue;
                 }
-                let situation = self.situation(map, shard);
-                let (own, host) = self.inflows(&usage, to);
-                if !self.has_room_for_copy(map, &mut holdings, (to, shard), (own.bytes, host.bytes)) {
+                let situation = view.situation(shard);
+                let (own, host) = usage.inflows(view, to);
+                if !rooms.has_room_for_copy(view, &mut holdings, (to, shard), (own.bytes, host.bytes)) {
                     short_of_space.insert(to);
                 } else if let Some(from) = situation.best_source(&usage.sources, |_| true) {
-                    self.count(&mut usage, shard, &CopyOrder { to, from }, 1);
+                    usage.count(view, shard, &CopyOrder { to, from }, 1);
                     started.entry(shard).or_default().push(CopyOrder { to, from });
                 }
             }
         }
-        self.copies.short_of_space = short_of_space;
-        for (shard, new) in started {
-            self.copies.running.entry(shard).or_default().extend(&new);
-            let orders = map.shard(shard).record.copies.iter().copied().chain(new).collect();
-            self.propose_for_shard(shard, ShardStep::SetCopies(orders));
+        self.queue.short_of_space = short_of_space;
+        for (shard, new) in &started {
+            self.queue.running.entry(*shard).or_default().extend(new);
         }
-        self.send_pace(map);
-        if usage.copies < most_copies && self.now >= self.copies.handed_over_at + HAND_OVER_INTERVAL {
-            self.use_idle_members(map, &usage);
-        }
+        self.pace.send(view, self.receivers(), actions);
+        let is_due = usage.copies < most_copies && view.now >= self.queue.handed_over_at + HAND_OVER_INTERVAL;
+        Some(Started { orders: started, usage: is_due.then_some(usage) })
     }
 
-    fn use_idle_members(&mut self, map: &ClusterMap, usage: &Usage) {
-        self.copies.handed_over_at = self.now;
-        let busy = self.copies.by_target.iter().filter(|(to, _)| !self.has_slot(usage, **to));
+    /// Called once the copies that were started have been proposed. `None` unless some still wait for a busy target.
+    pub fn imbalance(&mut self, view: View, started: Started) -> Option<Imbalance> {
+        let usage = &started.usage?;
+        self.queue.handed_over_at = view.now;
+        let busy = self.queue.by_target.iter().filter(|(to, _)| !self.has_slot(view, usage, **to));
         let queued: Vec<_> =
             busy.flat_map(|(to, queue)| queue.iter().map(|next| (*to, next.shard))).collect();
-        if !queued.is_empty() {
-            let members =
-                self.roster.members.keys().map(|member| (*member, self.inflows(usage, *member).0.copies));
-            let idle = members.filter(|(member, running)| {
-                !self.copies.by_target.contains_key(member)
-                    && *running < self.pace.copies_for_each()
-                    && self.has_slot(usage, *member)
-            });
-            self.hand_over_copies(map, queued, idle.collect());
+        if queued.is_empty() {
+            return None;
         }
-    }
-
-    fn count(&self, usage: &mut Usage, shard: ShardId, order: &CopyOrder, load: usize) {
-        let host = self.roster.members[&order.to].host;
-        for inflow in [usage.targets.entry(order.to).or_default(), usage.hosts.entry(host).or_default()] {
-            inflow.copies += 1;
-            inflow.bytes += self.known(shard).bytes;
-        }
-        usage.copies += (self.known(shard).bytes as f64 / FULL_COPY_BYTES).clamp(LIGHTEST_COPY, 1.0);
-        let outflow = usage.sources.entry(order.from).or_default();
-        outflow.copies += 1;
-        outflow.load += load;
-    }
-
-    fn inflows(&self, usage: &Usage, target: MemberId) -> (Inflow, Inflow) {
-        let host = self.roster.get(target).and_then(|target| usage.hosts.get(&target.host));
-        (usage.targets.get(&target).copied().unwrap_or_default(), host.copied().unwrap_or_default())
+        let members =
+            view.roster.members.keys().map(|member| (*member, usage.inflows(view, *member).0.copies));
+        let idle = members.filter(|(member, running)| {
+            !self.queue.by_target.contains_key(member)
+                && *running < self.pace.copies_for_each()
+                && self.has_slot(view, usage, *member)
+        });
+        Some(Imbalance { queued, idle: idle.collect() })
     }
 
     /// A copy that a crash cuts starts again, so no more run at once than it takes to stay busy.
-    fn has_slot(&self, usage: &Usage, target: MemberId) -> bool {
-        let (own, host) = self.inflows(usage, target);
+    fn has_slot(&self, view: View, usage: &Usage, target: MemberId) -> bool {
+        let (own, host) = usage.inflows(view, target);
         let depth = self.pace.expected_rate() as f64 * PIPELINE_DEPTH.as_secs_f64();
         let wanted =
             if (own.bytes as f64) < depth { MOST_COPIES_PER_TARGET } else { self.pace.copies_for_each() };
         let is_trickle = own.copies == 0 && self.pace.expected_rate() < TRICKLE_RATE;
-        self.roster.is_up(target)
+        let filled = || {
+            let shards = view.roster.members[&target].shards.iter();
+            shards.filter(|shard| view.known(**shard).filled.contains(&target)).count()
+        };
+        view.roster.is_up(target)
             && own.copies < wanted
-            && self.trial_allows_copy(target, own.copies)
+            && view.health.allows_copy(target, || own.copies + filled())
             && (host.copies < COPIES_PER_HOST || is_trickle)
     }
 }

@@ -4,12 +4,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_protocol::admin::AdminReply;
 use ebb_protocol::control::Order;
 use ebb_protocol::{MemberId, Time};
 
+use crate::facts::View;
 use crate::roster::QUIET;
-use crate::{Action, ClusterMap, Director, RequestId, SessionId};
+use crate::{Action, RequestId, SessionId};
 
 #[derive(Default)]
 pub(crate) struct Musters {
@@ -33,37 +33,40 @@ impl Musters {
             round.unanswered.remove(&member);
         }
     }
-}
 
-impl Director {
-    pub(crate) fn begin_muster(&mut self, request: RequestId) {
-        self.musters.last_round += 1;
-        let round = self.musters.last_round;
-        let sessions = self.roster.members.iter().filter_map(|(id, it)| Some((*id, it.session.as_ref()?.id)));
+    pub fn begin(&mut self, view: View, request: RequestId, actions: &mut Vec<Action>) {
+        self.last_round += 1;
+        let round = self.last_round;
+        let sessions = view.roster.members.iter().filter_map(|(id, it)| Some((*id, it.session.as_ref()?.id)));
         let unanswered: BTreeMap<MemberId, SessionId> = sessions.collect();
         let ask = |&session| Action::Send { session, order: Order::Muster { round } };
-        self.actions.extend(unanswered.values().map(ask));
-        self.musters.rounds.insert(round, Round { request, deadline: self.now + QUIET, unanswered });
+        actions.extend(unanswered.values().map(ask));
+        self.rounds.insert(round, Round { request, deadline: view.now + QUIET, unanswered });
     }
 
-    pub(crate) fn advance_musters(&mut self, map: &ClusterMap) {
-        for (number, round) in std::mem::take(&mut self.musters.rounds) {
-            let is_heard = |member| self.roster.is(member, |member| member.is_heard(self.now));
-            if self.now < round.deadline && self.silent_in(&round).any(is_heard) {
-                self.musters.rounds.insert(number, round);
+    /// The requests that can be answered now, each with the members that count as down.
+    pub fn take_finished(&mut self, view: View) -> Vec<(RequestId, BTreeSet<MemberId>)> {
+        let mut finished = Vec::new();
+        for (number, round) in std::mem::take(&mut self.rounds) {
+            let is_heard = |member| view.roster.is(member, |member| member.is_heard(view.now));
+            if view.now < round.deadline && round.silent(view).any(is_heard) {
+                self.rounds.insert(number, round);
                 continue;
             }
             // In a cluster that is slow all over, a late answer is no sign that a member is gone.
-            let counts = |_: &MemberId| self.health.patience() <= QUIET;
-            let silent: BTreeSet<MemberId> = self.silent_in(&round).filter(counts).collect();
-            let reply = AdminReply::Observation(Box::new(self.observe(map, &silent)));
-            self.actions.push(Action::Reply { id: round.request, reply });
+            let counts = |_: &MemberId| view.health.patience() <= QUIET;
+            finished.push((round.request, round.silent(view).filter(counts).collect()));
         }
+        finished
     }
+}
 
+impl Round {
     /// A member whose session has ended is down anyway, and one that has opened another has spoken.
-    fn silent_in(&self, round: &Round) -> impl Iterator<Item = MemberId> {
-        let is_open = |session| self.sessions.contains_key(session);
-        round.unanswered.iter().filter(move |(_, session)| is_open(*session)).map(|(member, _)| *member)
+    fn silent(&self, view: View) -> impl Iterator<Item = MemberId> {
+        let is_open = move |(member, session): &(&MemberId, &SessionId)| {
+            view.roster.is(**member, |it| it.session.as_ref().is_some_and(|open| open.id == **session))
+        };
+        self.unanswered.iter().filter(is_open).map(|(member, _)| *member)
     }
 }

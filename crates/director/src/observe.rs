@@ -6,10 +6,13 @@ use ebb_protocol::admin::{Hindrance, MemberView, Observation, Quorum, ShardCount
 use ebb_protocol::map::{Proposal, Replica};
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
+use crate::copies::Copies;
+use crate::facts::View;
 use crate::map::{Member, named};
+use crate::planning::Planning;
+use crate::room::Rooms;
 use crate::situation::Situation;
 use crate::transfers::Transfers;
-use crate::{ClusterMap, Director};
 
 /// How many shards or members a sentence names.
 const NAMED_AT_MOST: usize = 5;
@@ -55,70 +58,78 @@ impl Situation<'_> {
     }
 }
 
-impl Director {
-    pub fn has_clients(&self) -> bool {
-        self.pace.requests_per_second >= 1.0
-    }
+/// Every part that has something to report.
+pub(crate) struct Observer<'a> {
+    pub view: View<'a>,
+    pub planning: &'a Planning,
+    pub copies: &'a Copies,
+    pub rooms: &'a Rooms,
+}
 
+impl Observer<'_> {
     /// `silent` members count as down.
-    pub(crate) fn observe(&self, map: &ClusterMap, silent: &BTreeSet<MemberId>) -> Observation {
+    pub fn observe(&self, silent: &BTreeSet<MemberId>) -> Observation {
         let mut short_shards = BTreeMap::new();
-        let mut shards = ShardCounts { total: map.shards.len(), ..ShardCounts::default() };
+        let mut shards = ShardCounts { total: self.view.map.shards.len(), ..ShardCounts::default() };
         let (mut bytes_left, mut moving) = (0, self.planning.is_outdated());
-        let blocked = self.blocked(map);
+        let blocked = self.blocked();
         let full = blocked.iter().filter(|blockage| blockage.kind == Hindrance::Full);
         let full: BTreeSet<ShardId> = full.flat_map(|blockage| &blockage.shards).copied().collect();
-        for situation in map.records().map(|record| self.situation(map, record.id)) {
+        for situation in self.view.map.records().map(|record| self.view.situation(record.id)) {
             let writable = situation.is_in_order(silent);
             let copies = situation.sources().filter(|member| !silent.contains(member)).count();
             if !writable || copies < COPIES {
-                let misses = |member: &MemberId| silent.contains(member) || !self.roster.is_up(*member);
+                let misses = |member: &MemberId| silent.contains(member) || !self.view.roster.is_up(*member);
                 short_shards
                     .insert(situation.record.id, situation.home.iter().copied().filter(misses).collect());
             }
             shards.writable += usize::from(writable && !full.contains(&situation.record.id));
             shards.fully_replicated += usize::from(writable && copies == COPIES);
             shards.by_copies[copies] += 1;
-            bytes_left += situation.bytes_left(&self.transfers);
+            bytes_left += situation.bytes_left(self.copies.transfers());
             moving |= !situation.record.is_settled()
                 || !situation.record.copies.is_empty()
                 || situation.owed().next().is_some();
         }
 
         Observation {
-            version: map.version(),
-            fence: map.fence,
-            exclusion_version: map.exclusion_version,
-            last_member: map.last_member(),
-            policy: map.policy.clone(),
-            quorum: self.quorum(map),
-            members: map.members.values().map(|member| self.member_view(map, member, silent)).collect(),
+            version: self.view.map.version(),
+            fence: self.view.map.fence,
+            exclusion_version: self.view.map.exclusion_version,
+            last_member: self.view.map.last_member(),
+            policy: self.view.map.policy.clone(),
+            quorum: self.quorum(),
+            members: self.view.map.members.values().map(|member| self.member_view(member, silent)).collect(),
             shards,
-            copied_bytes: map.copied_bytes,
+            copied_bytes: self.view.map.copied_bytes,
             bytes_left,
-            copy_bytes_per_second: self.pace.copy_bytes_per_second as u64,
+            copy_bytes_per_second: self.copies.pace().copy_bytes_per_second as u64,
             balanced: !moving,
-            requests_per_second: self.pace.requests_per_second as u64,
-            mean_request_micros: self.pace.mean_request_micros as u64,
+            requests_per_second: self.copies.pace().requests_per_second as u64,
+            mean_request_micros: self.copies.pace().mean_request_micros as u64,
             short_shards,
             blocked,
         }
     }
 
-    fn quorum(&self, map: &ClusterMap) -> Quorum {
-        let target = map.voter_target().filter(|target| self.quorum_changing || **target != map.voters);
+    fn quorum(&self) -> Quorum {
+        let target = self
+            .view
+            .map
+            .voter_target()
+            .filter(|target| self.view.quorum_changing || **target != self.view.map.voters);
         Quorum {
-            leader: self.leader,
-            voters: map.voters.clone(),
-            learners: map.learners.clone(),
+            leader: self.view.leader,
+            voters: self.view.map.voters.clone(),
+            learners: self.view.map.learners.clone(),
             target: target.cloned(),
         }
     }
 
-    fn member_view(&self, map: &ClusterMap, member: &Member, silent: &BTreeSet<MemberId>) -> MemberView {
-        let (id, presence) = (member.spec.id, &self.roster.members[&member.spec.id]);
-        let (answers, steady_for) = (!silent.contains(&id), self.now.saturating_sub(presence.since));
-        let records = || presence.shards.iter().map(|shard| &map.shard(*shard).record);
+    fn member_view(&self, member: &Member, silent: &BTreeSet<MemberId>) -> MemberView {
+        let (id, presence) = (member.spec.id, &self.view.roster.members[&member.spec.id]);
+        let (answers, steady_for) = (!silent.contains(&id), self.view.now.saturating_sub(presence.since));
+        let records = || presence.shards.iter().map(|shard| &self.view.map.shard(*shard).record);
         MemberView {
             spec: member.spec.clone(),
             standing: member.standing,
@@ -126,10 +137,10 @@ impl Director {
             up: presence.is_up() && answers,
             steady_millis: if answers { steady_for.as_millis() as u64 } else { 0 },
             config: presence.live_session().map(|session| session.config),
-            bytes: self.bytes_on(map, id),
+            bytes: self.view.bytes_on(id),
             largest_shard: records()
                 .filter(|it| it.names(id))
-                .map(|it| self.known(it.id).bytes)
+                .map(|it| self.view.known(it.id).bytes)
                 .max()
                 .unwrap_or(0),
             disk: presence.disk,
@@ -140,17 +151,8 @@ impl Director {
                 .count(),
             // A shard forgets its former replicas only once it has three full ones.
             drained: presence.is_leaving()
-                && map.check_drained(id).is_ok()
-                && member.held.iter().all(|shard| !map.shard(*shard).record.former.contains(&id)),
+                && self.view.map.check_drained(id).is_ok()
+                && member.held.iter().all(|shard| !self.view.map.shard(*shard).record.former.contains(&id)),
         }
-    }
-
-    /// The size of the shards that the member is a full replica of, or is expected back for.
-    pub(crate) fn bytes_on(&self, map: &ClusterMap, member: MemberId) -> u64 {
-        let shards = self.roster.members[&member].shards.iter().map(|shard| self.situation(map, *shard));
-        let held = shards.filter(|it| {
-            it.is_full_replica(member) || (it.home.contains(&member) && it.record.former.contains(&member))
-        });
-        held.map(|situation| situation.known.bytes).sum()
     }
 }

@@ -1,13 +1,14 @@
 //! How fast copies may run. Under `auto` they take whatever leaves the clients' latency alone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_protocol::Time;
 use ebb_protocol::control::{Answered, HEARTBEAT_INTERVAL, Order};
+use ebb_protocol::{MemberId, Time};
 
+use crate::facts::View;
 use crate::roster::{Presence, Session};
-use crate::{Action, ClusterMap, Director};
+use crate::{Action, SessionId};
 
 const MIB: f64 = (1 << 20) as f64;
 /// What one receiver is taken to manage when nothing caps it.
@@ -71,7 +72,14 @@ pub(crate) struct Sample {
     pub copied_bytes: u64,
 }
 
+struct Told {
+    session: SessionId,
+    cap: Option<u64>,
+    fixed: bool,
+}
+
 pub(crate) struct Pace {
+    told: BTreeMap<MemberId, Told>,
     pub sample: Sample,
     window_start: Time,
     clients_seen: Time,
@@ -94,6 +102,7 @@ pub(crate) struct Pace {
 impl Pace {
     pub fn new(now: Time, calm_micros: u64) -> Self {
         Self {
+            told: BTreeMap::new(),
             sample: Sample::default(),
             window_start: now,
             clients_seen: now,
@@ -181,6 +190,39 @@ impl Pace {
         self.cap = fixed.or(self.budget.map(share));
         self.cap
     }
+
+    /// Fits the budget to the machines that can receive.
+    pub fn fit(&mut self, view: View) {
+        let staying = view.roster.members.values().filter(|member| !member.is_leaving());
+        let sessions: Vec<_> = staying.filter_map(Presence::live_session).collect();
+        self.survivors = sessions.len();
+        let machines = count_machines(sessions.into_iter());
+        let in_use = count_machines(view.roster.members.values().filter_map(Presence::live_session));
+        self.spans_machines = machines > 1;
+        self.crowding = (in_use as f64 / machines.max(1) as f64).clamp(1.0, MOST_CROWDING);
+        self.resize(Bounds::new(machines));
+    }
+
+    /// Tells each receiver its cap, unless it has nearly that one already.
+    pub fn send(&mut self, view: View, receivers: BTreeSet<MemberId>, actions: &mut Vec<Action>) {
+        let cap = self.share_out(view.map.policy.drain_rate, receivers.len());
+        let fixed = view.map.policy.drain_rate.is_some();
+        let is_open =
+            |member, told: &Told| view.roster.session(member).is_some_and(|it| it.id == told.session);
+        self.told.retain(|member, told| is_open(*member, told));
+        for member in receivers {
+            let is_near = |told: &Told| match (told.cap, cap) {
+                (Some(old), Some(cap)) if !fixed && !told.fixed => old.abs_diff(cap) < cap / 10,
+                _ => (told.cap, told.fixed) == (cap, fixed),
+            };
+            let Some(session) = view.roster.session(member) else { continue };
+            if !self.told.get(&member).is_some_and(is_near) {
+                self.told.insert(member, Told { session: session.id, cap, fixed });
+                let order = Order::Pace { bytes_per_second: cap, fixed };
+                actions.push(Action::Send { session: session.id, order });
+            }
+        }
+    }
 }
 
 fn smooth(average: &mut f64, value: f64, weight: f64) {
@@ -190,40 +232,6 @@ fn smooth(average: &mut f64, value: f64, weight: f64) {
 /// Hosts with one address are taken to be one machine.
 fn count_machines<'a>(sessions: impl Iterator<Item = &'a Session>) -> usize {
     sessions.map(|session| session.start.address.ip()).collect::<BTreeSet<_>>().len()
-}
-
-impl Director {
-    /// Fits the budget to the machines that can receive.
-    pub(crate) fn size_pace(&mut self) {
-        let staying = self.roster.members.values().filter(|member| !member.is_leaving());
-        let sessions: Vec<_> = staying.filter_map(Presence::live_session).collect();
-        self.pace.survivors = sessions.len();
-        let machines = count_machines(sessions.into_iter());
-        let in_use = count_machines(self.roster.members.values().filter_map(Presence::live_session));
-        self.pace.spans_machines = machines > 1;
-        self.pace.crowding = (in_use as f64 / machines.max(1) as f64).clamp(1.0, MOST_CROWDING);
-        self.pace.resize(Bounds::new(machines));
-    }
-
-    /// Tells each receiver its cap, unless it has nearly that one already.
-    pub(crate) fn send_pace(&mut self, map: &ClusterMap) {
-        let receivers = self.copies.receivers();
-        let cap = self.pace.share_out(map.policy.drain_rate, receivers.len());
-        let fixed = map.policy.drain_rate.is_some();
-        for member in receivers {
-            let is_near = |&(told, was_fixed): &(Option<u64>, bool)| match (told, cap) {
-                (Some(told), Some(cap)) if !fixed && !was_fixed => told.abs_diff(cap) < cap / 10,
-                _ => (told, was_fixed) == (cap, fixed),
-            };
-            let member = self.roster.get_mut(member).filter(|member| member.is_up());
-            let Some(session) = member.and_then(|member| member.session.as_mut()) else { continue };
-            if !session.pace.as_ref().is_some_and(is_near) {
-                session.pace = Some((cap, fixed));
-                let order = Order::Pace { bytes_per_second: cap, fixed };
-                self.actions.push(Action::Send { session: session.id, order });
-            }
-        }
-    }
 }
 
 #[cfg(test)]

@@ -8,12 +8,15 @@ use ebb_protocol::capacity::{DiskSpace, Limit, Purpose};
 use ebb_protocol::{COPIES, MemberId, Time};
 
 use crate::command::Step;
+use crate::copies::Copies;
+use crate::facts::View;
 use crate::health::grace;
 use crate::placement::{Goals, Item, Site, Slot, Tie, place};
+use crate::proposer::Proposer;
 use crate::room::Rooms;
 use crate::roster::Presence;
+use crate::scramble;
 use crate::situation::Situation;
-use crate::{ClusterMap, Director, scramble};
 
 /// How often to look for what no event announces, such as room on a disk.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -24,19 +27,130 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(crate) struct Planning {
     /// Whether the members may have changed since the homes were last checked against them.
-    pub in_doubt: bool,
-    pub in_flight: bool,
+    in_doubt: bool,
+    in_flight: bool,
     /// Whether the latest plan found no place for some replica.
-    pub left_some_unplaced: bool,
+    left_some_unplaced: bool,
     reviewed_at: Time,
     planned_at: Time,
     /// Each shard's size at that time.
     planned_bytes: Vec<u64>,
 }
 
+/// All that placement goes by.
+#[derive(Clone, Copy)]
+pub(crate) struct Planner<'a> {
+    pub view: View<'a>,
+    pub rooms: &'a Rooms,
+    pub copies: &'a Copies,
+}
+
 impl Planning {
+    /// The members may have changed, so the homes are to be checked against them.
+    pub fn note_change(&mut self) {
+        self.in_doubt = true;
+    }
+
+    pub fn note_applied(&mut self) {
+        self.in_flight = false;
+    }
+
+    pub fn left_some_unplaced(&self) -> bool {
+        self.left_some_unplaced
+    }
+
     pub fn is_outdated(&self) -> bool {
         self.in_doubt || self.in_flight
+    }
+
+    /// Called often, and cheap unless there is a reason to plan.
+    pub fn review(&mut self, planner: Planner, proposer: &mut Proposer) {
+        let view = planner.view;
+        let periodic = view.now >= self.reviewed_at + RETRY_INTERVAL;
+        // Sizes and holdings are known only once the members have registered.
+        let blind = view.roster.roll_call_until().is_some();
+        if view.map.shards.is_empty() {
+            self.in_doubt = false;
+        }
+        if view.map.shards.is_empty() || blind || self.in_flight || !(self.in_doubt || periodic) {
+            return;
+        }
+        self.reviewed_at = view.now;
+        let held = view.holds_moves();
+        let candidates = planner.present_candidates();
+        let basis = candidates.fingerprint(u64::from(held) + u64::from(view.map.policy.paused));
+        let stale = basis != view.map.plan_basis || self.has_stranded_home(planner, &candidates);
+        if stale || self.is_time_to_retry(planner) {
+            self.plan(planner, &candidates, basis, !held, proposer);
+        }
+        self.in_doubt = false;
+    }
+
+    /// A stand-in may have been adopted, or a member retired, under a plan that was on its way.
+    fn has_stranded_home(&self, planner: Planner, candidates: &Candidates) -> bool {
+        let view = planner.view;
+        let stranded = |home: &[MemberId]| {
+            home.len() < COPIES || home.iter().any(|member| !candidates.index.contains_key(member))
+        };
+        view.now >= self.planned_at + RETRY_INTERVAL && view.map.shards.iter().any(|it| stranded(&it.home))
+    }
+
+    fn is_time_to_retry(&mut self, planner: Planner) -> bool {
+        let view = planner.view;
+        let age = view.now.saturating_sub(self.planned_at);
+        let is_staying = |member| view.map.standing(member) == Some(Standing::Active);
+        let lacks_room = !planner.copies.short_of_space().is_empty() || planner.rooms.tight().any(is_staying);
+        if age >= RETRY_INTERVAL && lacks_room {
+            return true;
+        }
+        if age < REVIEW_INTERVAL || !view.unfinished.is_empty() {
+            return false;
+        }
+        self.planned_at = view.now;
+        self.planned_bytes.resize(view.map.shards.len(), 0);
+        let mut sizes = view.shards.iter().zip(&self.planned_bytes);
+        sizes.any(|(known, before)| known.bytes.abs_diff(*before) > NOTABLE_GROWTH_BYTES.max(before / 4))
+    }
+
+    fn plan(
+        &mut self,
+        planner: Planner,
+        candidates: &Candidates,
+        basis: u64,
+        rebalance: bool,
+        proposer: &mut Proposer,
+    ) {
+        let view = planner.view;
+        let placed = planner.run_placement(candidates, rebalance);
+        self.left_some_unplaced = placed.iter().any(|sites| sites.len() < COPIES);
+        self.planned_at = view.now;
+        self.planned_bytes = view.shards.iter().map(|known| known.bytes).collect();
+        self.propose_homes(planner, candidates, basis, placed, proposer);
+    }
+
+    pub fn propose_homes(
+        &mut self,
+        planner: Planner,
+        candidates: &Candidates,
+        basis: u64,
+        placed: Vec<Vec<usize>>,
+        proposer: &mut Proposer,
+    ) {
+        let view = planner.view;
+        let changed = view.map.shards.iter().zip(placed).filter_map(|(shard, sites)| {
+            let mut home: Vec<MemberId> = sites.into_iter().map(|site| candidates.members[site]).collect();
+            planner.keep_unplaced(view.situation(shard.record.id), &mut home);
+            let same = home.first() == shard.home.first()
+                && home.len() == shard.home.len()
+                && home.iter().all(|member| shard.home.contains(member));
+            (!same).then_some((shard.record.id, home))
+        });
+        let homes: Vec<_> = changed.collect();
+        if basis != view.map.plan_basis || !homes.is_empty() {
+            tracing::info!(shards = homes.len(), "planned new homes");
+            self.in_flight = true;
+            proposer.push(Step::Plan { basis, calm_micros: planner.copies.pace().calm_micros as u64, homes });
+        }
     }
 }
 
@@ -65,122 +179,34 @@ impl Candidates {
     }
 }
 
-impl Director {
-    /// Members that drains and rebalancing wait for.
-    pub(crate) fn awaited<'a>(&'a self, map: &'a ClusterMap) -> impl Iterator<Item = MemberId> + 'a {
-        let has_run = |member: &MemberId| map.members.get(member).is_some_and(|it| it.start.is_some());
-        map.policy.awaited.iter().copied().filter(move |member| !has_run(member))
-    }
-
-    pub(crate) fn holds_moves(&self, map: &ClusterMap) -> bool {
-        map.policy.paused || self.awaited(map).next().is_some()
-    }
-
-    /// Called often, and cheap unless there is a reason to plan.
-    pub(crate) fn review_plan(&mut self, map: &ClusterMap) {
-        let periodic = self.now >= self.planning.reviewed_at + RETRY_INTERVAL;
-        // Sizes and holdings are known only once the members have registered.
-        let blind = self.roster.roll_call_until().is_some();
-        if map.shards.is_empty() {
-            self.planning.in_doubt = false;
-        }
-        if map.shards.is_empty() || blind || self.planning.in_flight || !(self.planning.in_doubt || periodic)
-        {
-            return;
-        }
-        self.planning.reviewed_at = self.now;
-        let held = self.holds_moves(map);
-        let candidates = self.present_candidates(map);
-        let basis = candidates.fingerprint(u64::from(held) + u64::from(map.policy.paused));
-        let stale = basis != map.plan_basis || self.has_stranded_home(map, &candidates);
-        if stale || self.is_time_to_retry(map) {
-            self.plan(map, &candidates, basis, !held);
-        }
-        self.planning.in_doubt = false;
-    }
-
-    /// A stand-in may have been adopted, or a member retired, under a plan that was on its way.
-    fn has_stranded_home(&self, map: &ClusterMap, candidates: &Candidates) -> bool {
-        let stranded = |home: &[MemberId]| {
-            home.len() < COPIES || home.iter().any(|member| !candidates.index.contains_key(member))
-        };
-        self.now >= self.planning.planned_at + RETRY_INTERVAL
-            && map.shards.iter().any(|it| stranded(&it.home))
-    }
-
-    fn is_time_to_retry(&mut self, map: &ClusterMap) -> bool {
-        let age = self.now.saturating_sub(self.planning.planned_at);
-        let is_staying = |member| map.standing(member) == Some(Standing::Active);
-        let lacks_room = !self.copies.short_of_space.is_empty() || self.rooms.tight().any(is_staying);
-        if age >= RETRY_INTERVAL && lacks_room {
-            return true;
-        }
-        if age < REVIEW_INTERVAL || !self.unfinished.is_empty() {
-            return false;
-        }
-        self.planning.planned_at = self.now;
-        self.planning.planned_bytes.resize(map.shards.len(), 0);
-        let mut sizes = self.shards.iter().zip(&self.planning.planned_bytes);
-        sizes.any(|(known, before)| known.bytes.abs_diff(*before) > NOTABLE_GROWTH_BYTES.max(before / 4))
-    }
-
-    fn plan(&mut self, map: &ClusterMap, candidates: &Candidates, basis: u64, rebalance: bool) {
-        let placed = self.run_placement(map, candidates, rebalance);
-        self.planning.left_some_unplaced = placed.iter().any(|sites| sites.len() < COPIES);
-        self.planning.planned_at = self.now;
-        self.planning.planned_bytes = self.shards.iter().map(|known| known.bytes).collect();
-        self.propose_homes(map, candidates, basis, placed);
-    }
-
-    pub(crate) fn propose_homes(
-        &mut self,
-        map: &ClusterMap,
-        candidates: &Candidates,
-        basis: u64,
-        placed: Vec<Vec<usize>>,
-    ) {
-        let changed = map.shards.iter().zip(placed).filter_map(|(shard, sites)| {
-            let mut home: Vec<MemberId> = sites.into_iter().map(|site| candidates.members[site]).collect();
-            self.keep_unplaced(self.situation(map, shard.record.id), &mut home);
-            let same = home.first() == shard.home.first()
-                && home.len() == shard.home.len()
-                && home.iter().all(|member| shard.home.contains(member));
-            (!same).then_some((shard.record.id, home))
-        });
-        let homes: Vec<_> = changed.collect();
-        if basis != map.plan_basis || !homes.is_empty() {
-            tracing::info!(shards = homes.len(), "planned new homes");
-            self.planning.in_flight = true;
-            self.proposer.push(Step::Plan { basis, calm_micros: self.pace.calm_micros as u64, homes });
-        }
-    }
-
+impl Planner<'_> {
     /// A replica that has nowhere to go stays where it is, or was.
     fn keep_unplaced(&self, situation: Situation, home: &mut Vec<MemberId>) {
         let mut former = situation.record.former.clone();
         former.sort_by_key(|member| !situation.home.contains(member));
         for member in situation.full_replicas().chain(former) {
-            let zone = |member: MemberId| self.roster.get(member).map(|member| member.zone);
+            let zone = |member: MemberId| self.view.roster.get(member).map(|member| member.zone);
             if home.len() < COPIES && home.iter().all(|other| zone(*other) != zone(member)) {
                 home.push(member);
             }
         }
     }
 
-    pub(crate) fn present_candidates(&self, map: &ClusterMap) -> Candidates {
-        let held = self.holds_moves(map);
-        self.candidates(map, |member| {
-            self.health
-                .must_be_emptied(member, || grace(self.settings.repair_grace, self.bytes_on(map, member)))
-                || (!held && map.standing(member) != Some(Standing::Active))
+    pub fn present_candidates(&self) -> Candidates {
+        let held = self.view.holds_moves();
+        self.candidates(|member| {
+            self.view.health.must_be_emptied(member, || {
+                grace(self.view.settings.repair_grace, self.view.bytes_on(member))
+            }) || (!held && self.view.map.standing(member) != Some(Standing::Active))
         })
     }
 
-    fn candidates(&self, map: &ClusterMap, must_empty: impl Fn(MemberId) -> bool) -> Candidates {
+    fn candidates(&self, must_empty: impl Fn(MemberId) -> bool) -> Candidates {
         let mut candidates = Candidates::default();
-        let creating = map.epoch_floor == 0 && map.shards.first().is_some_and(|shard| shard.home.is_empty());
-        for (&id, member) in &map.members {
-            let presence = &self.roster.members[&id];
+        let creating = self.view.map.epoch_floor == 0
+            && self.view.map.shards.first().is_some_and(|shard| shard.home.is_empty());
+        for (&id, member) in &self.view.map.members {
+            let presence = &self.view.roster.members[&id];
             if must_empty(id) || member.standing == Standing::Retired || (member.lost && !presence.resting) {
                 continue;
             }
@@ -191,7 +217,7 @@ impl Director {
                 &member.spec,
                 member.standing == Standing::Active && (creating || works),
                 disk,
-                &self.rooms,
+                self.rooms,
             );
         }
         candidates
@@ -200,19 +226,20 @@ impl Director {
     /// A slow member is still better than none, so it is passed over only for another of its zone.
     fn is_passed_over(&self, id: MemberId) -> bool {
         let is_alternative = |(other, presence): (&MemberId, &Presence)| {
-            presence.zone == self.roster.members[&id].zone
+            presence.zone == self.view.roster.members[&id].zone
                 && presence.is_up()
                 && !presence.is_leaving()
-                && !self.laggards.is_slow(*other)
-                && !self.transfers.is_barred(*other)
+                && !self.copies.laggards().is_slow(*other)
+                && !self.copies.transfers().is_barred(*other)
         };
-        self.transfers.is_barred(id)
-            || (self.laggards.is_slow(id) && self.roster.members.iter().any(is_alternative))
+        self.copies.transfers().is_barred(id)
+            || (self.copies.laggards().is_slow(id) && self.view.roster.members.iter().any(is_alternative))
     }
 
-    fn run_placement(&self, map: &ClusterMap, candidates: &Candidates, rebalance: bool) -> Vec<Vec<usize>> {
-        let items = map.records().map(|record| self.item(self.situation(map, record.id), candidates));
-        let goals = Goals { scatter_width: self.settings.scatter_width, rebalance };
+    fn run_placement(&self, candidates: &Candidates, rebalance: bool) -> Vec<Vec<usize>> {
+        let items =
+            self.view.map.records().map(|record| self.item(self.view.situation(record.id), candidates));
+        let goals = Goals { scatter_width: self.view.settings.scatter_width, rebalance };
         place(&candidates.sites, items.collect(), goals)
     }
 
@@ -221,7 +248,7 @@ impl Director {
         let Situation { map, record, home, .. } = situation;
         let at_home =
             |test: &dyn Fn(MemberId) -> bool| home.iter().copied().filter(|it| test(*it)).collect::<Vec<_>>();
-        let works = |member| !self.transfers.is_barred(member);
+        let works = |member| !self.copies.transfers().is_barred(member);
         let under_way = |member| record.names(member) || record.former.contains(&member);
         let goes_on =
             |member| !map.policy.paused || !situation.is_fully_replicated() || situation.has_files(member);
@@ -257,26 +284,22 @@ impl Director {
     }
 
     /// What placement would do if exactly these members were excluded, and those added.
-    pub(crate) fn preview(
-        &self,
-        map: &ClusterMap,
-        exclude: &BTreeSet<MemberId>,
-        add: &[MemberSpec],
-    ) -> Preview {
-        let mut candidates = self.candidates(map, |member| exclude.contains(&member));
+    pub fn preview(&self, exclude: &BTreeSet<MemberId>, add: &[MemberSpec]) -> Preview {
+        let mut candidates = self.candidates(|member| exclude.contains(&member));
         for (member, site) in candidates.members.iter().zip(&mut candidates.sites) {
-            let member = &map.members[member];
+            let member = &self.view.map.members[member];
             site.takes |= member.standing == Standing::Excluded || member.start.is_none();
         }
-        for spec in
-            add.iter().filter(|spec| !map.members.contains_key(&spec.id) && !exclude.contains(&spec.id))
+        for spec in add
+            .iter()
+            .filter(|spec| !self.view.map.members.contains_key(&spec.id) && !exclude.contains(&spec.id))
         {
-            candidates.add(spec, true, None, &self.rooms);
+            candidates.add(spec, true, None, self.rooms);
         }
         let bytes_after = candidates.members.iter().map(|member| (*member, 0)).collect();
         let mut preview = Preview { bytes_after, ..Preview::default() };
-        for (record, sites) in map.records().zip(self.run_placement(map, &candidates, true)) {
-            let situation = self.situation(map, record.id);
+        for (record, sites) in self.view.map.records().zip(self.run_placement(&candidates, true)) {
+            let situation = self.view.situation(record.id);
             let bytes = situation.known.bytes;
             preview.unplaced_bytes += (COPIES - sites.len()) as u64 * bytes;
             for site in sites {

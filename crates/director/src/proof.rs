@@ -12,9 +12,11 @@ use ebb_protocol::map::{Epoch, Replica};
 use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
 
 use crate::command::Step;
+use crate::facts::View;
 use crate::observe::list_shards;
+use crate::proposer::Proposer;
 use crate::roster::Presence;
-use crate::{Action, ClusterMap, Director, RequestId, scramble};
+use crate::{Action, ClusterMap, RequestId, scramble};
 
 /// A proof that takes longer would outlive the operator's ticket.
 const TIME_LIMIT: Duration = Duration::from_secs(2);
@@ -62,80 +64,65 @@ impl Proofs {
             round.changed.insert(shard);
         }
     }
-}
 
-impl Director {
-    pub(crate) fn begin_proof(
+    pub fn begin(
         &mut self,
-        map: &ClusterMap,
+        view: View,
         request: RequestId,
         fence: u64,
         leavers: BTreeSet<MemberId>,
-    ) {
-        if let Err(refusal) = map.check_fence(fence) {
-            return self.refuse_proof(request, refusal);
-        }
-        let is_provable = |shard| self.is_provable(map, shard);
-        let mut leavers = match sift(map, leavers, is_provable, TOO_FEW_REPLICAS) {
-            Ok(leavers) => leavers,
-            Err(refusal) => return self.refuse_proof(request, refusal),
-        };
+    ) -> Result<(), Refusal> {
+        view.map.check_fence(fence)?;
+        let mut leavers = sift(view.map, leavers, |shard| is_provable(view, shard), TOO_FEW_REPLICAS)?;
         // A sole voter that restarts must hear from every member, and a retired one's pod is stopped.
-        if map.voters.len() == 1 || (self.quorum_changing && map.shards.is_empty()) {
-            let may_be_running = |member: &Presence| member.is_up() || self.now < member.since + SURELY_DOWN;
-            leavers.retain(|leaver| !self.roster.is(*leaver, may_be_running));
+        if view.map.voters.len() == 1 || (view.quorum_changing && view.map.shards.is_empty()) {
+            let may_be_running = |member: &Presence| member.is_up() || view.now < member.since + SURELY_DOWN;
+            leavers.retain(|leaver| !view.roster.is(*leaver, may_be_running));
             if leavers.is_empty() {
-                return self
-                    .refuse_proof(request, Refusal::Waiting("there is only one coordinator yet".into()));
+                return Err(Refusal::Waiting("there is only one coordinator yet".into()));
             }
         }
-        let shards = shards_to_prove(map, &leavers);
-        self.proofs.last_nonce = scramble(self.proofs.last_nonce, request);
-        self.proofs.rounds.push(Round {
+        let shards = shards_to_prove(view.map, &leavers);
+        self.last_nonce = scramble(self.last_nonce, request);
+        self.rounds.push(Round {
             request,
             fence,
-            nonce: self.proofs.last_nonce,
+            nonce: self.last_nonce,
             leavers,
-            deadline: self.now + TIME_LIMIT,
-            repeat_at: self.now,
+            deadline: view.now + TIME_LIMIT,
+            repeat_at: view.now,
             open: shards.into_iter().map(|shard| (shard, None)).collect(),
             changed: BTreeSet::new(),
             proved: BTreeMap::new(),
         });
-    }
-
-    fn is_provable(&self, map: &ClusterMap, shard: ShardId) -> bool {
-        map.is_whole(shard) && self.situation(map, shard).is_fully_replicated()
-    }
-
-    fn refuse_proof(&mut self, request: RequestId, refusal: Refusal) {
-        self.actions.push(Action::Reply { id: request, reply: AdminReply::Refused(refusal) });
+        Ok(())
     }
 
     /// Call after the map is published, so that a primary knows the epoch that it is asked about.
-    pub(crate) fn advance_proofs(&mut self, map: &ClusterMap) {
-        for mut round in std::mem::take(&mut self.proofs.rounds) {
-            if round.open.is_empty() || self.now >= round.deadline {
+    pub fn advance(&mut self, view: View, proposer: &mut Proposer, actions: &mut Vec<Action>) {
+        for mut round in std::mem::take(&mut self.rounds) {
+            if round.open.is_empty() || view.now >= round.deadline {
                 let request = round.request;
-                if let Err(refusal) = self.conclude(map, round) {
-                    self.refuse_proof(request, refusal);
+                if let Err(refusal) = Self::conclude(view, round, proposer) {
+                    actions.push(Action::Reply { id: request, reply: AdminReply::Refused(refusal) });
                 }
             } else {
-                self.ask_primaries(map, &mut round);
-                self.proofs.rounds.push(round);
+                Self::ask_primaries(view, &mut round, actions);
+                self.rounds.push(round);
             }
         }
     }
 
-    fn ask_primaries(&mut self, map: &ClusterMap, round: &mut Round) {
+    fn ask_primaries(view: View, round: &mut Round, actions: &mut Vec<Action>) {
         let mut shards = std::mem::take(&mut round.changed);
-        if self.now >= round.repeat_at {
-            round.repeat_at = self.now + REPEAT_AFTER;
+        if view.now >= round.repeat_at {
+            round.repeat_at = view.now + REPEAT_AFTER;
             shards.extend(round.open.keys());
         }
         let mut by_primary: BTreeMap<MemberId, Vec<(ShardId, EpochNumber)>> = BTreeMap::new();
-        for shard in shards.into_iter().filter(|shard| self.is_provable(map, *shard)) {
-            if let (Some(active), Some(asked)) = (&map.shard(shard).record.active, round.open.get_mut(&shard))
+        for shard in shards.into_iter().filter(|shard| is_provable(view, *shard)) {
+            if let (Some(active), Some(asked)) =
+                (&view.map.shard(shard).record.active, round.open.get_mut(&shard))
             {
                 *asked = Some(active.epoch.number);
                 by_primary.entry(active.epoch.primary).or_default().push((shard, active.epoch.number));
@@ -143,33 +130,37 @@ impl Director {
         }
         for (primary, shards) in by_primary {
             let order = Order::Prove { nonce: round.nonce, shards };
-            self.actions
-                .extend(self.roster.session(primary).map(|it| Action::Send { session: it.id, order }));
+            actions.extend(view.roster.session(primary).map(|it| Action::Send { session: it.id, order }));
         }
     }
 
     /// A shard's proof stands only if no replica that took part has failed, or begun to leave, since.
-    fn conclude(&mut self, map: &ClusterMap, round: Round) -> Result<(), Refusal> {
+    fn conclude(view: View, round: Round, proposer: &mut Proposer) -> Result<(), Refusal> {
         let has_answered = |shard| round.proved.contains_key(&shard);
-        let leavers = sift(map, round.leavers, has_answered, "no answer to the proof from all replicas")?;
+        let leavers =
+            sift(view.map, round.leavers, has_answered, "no answer to the proof from all replicas")?;
         let stays =
-            |it: &Replica| self.roster.has_stayed(it) && !self.roster.members[&it.member].is_leaving();
-        let stands = |shard| round.proved[&shard].replicas.iter().all(stays) && self.is_provable(map, shard);
-        let leavers = sift(map, leavers, stands, "a replica failed during the proof")?;
+            |it: &Replica| view.roster.has_stayed(it) && !view.roster.members[&it.member].is_leaving();
+        let stands = |shard| round.proved[&shard].replicas.iter().all(stays) && is_provable(view, shard);
+        let leavers = sift(view.map, leavers, stands, "a replica failed during the proof")?;
 
-        let shards = shards_to_prove(map, &leavers);
+        let shards = shards_to_prove(view.map, &leavers);
         let replicas = shards.iter().flat_map(|shard| &round.proved[shard].replicas);
-        let count = |leaver| map.known_holdings(leaver).map_or(shards.len(), BTreeSet::len);
+        let count = |leaver| view.map.known_holdings(leaver).map_or(shards.len(), BTreeSet::len);
         let proof = Proof {
             nonce: round.nonce,
-            map_version: map.version(),
+            map_version: view.map.version(),
             leavers: leavers.iter().map(|leaver| (*leaver, count(*leaver))).collect(),
             replicas: replicas.map(|replica| replica.member).collect(),
         };
         let step = Step::Change { fence: round.fence, change: Change::ProveAndRetire(leavers) };
-        self.proposer.push_for(round.request, step, AdminReply::Proved(proof));
+        proposer.push_for(round.request, step, AdminReply::Proved(proof));
         Ok(())
     }
+}
+
+fn is_provable(view: View, shard: ShardId) -> bool {
+    view.map.is_whole(shard) && view.situation(shard).is_fully_replicated()
 }
 
 fn shards_to_prove(map: &ClusterMap, leavers: &BTreeSet<MemberId>) -> BTreeSet<ShardId> {

@@ -1,15 +1,14 @@
 //! The last resort: going on from the best copies left, when the latest state can't be proved.
 
-use ebb_protocol::admin::{AdminReply, Refusal, ShardAtRisk};
+use ebb_protocol::admin::{Refusal, ShardAtRisk};
 use ebb_protocol::control::Obstacle;
 use ebb_protocol::map::Replica;
 use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId};
 
-use crate::command::{Salvage, Step};
+use crate::facts::View;
 use crate::knowledge::Fault;
 use crate::observe::list_members;
 use crate::situation::Situation;
-use crate::{Action, ClusterMap, Director, RequestId};
 
 impl Situation<'_> {
     /// Whether the map has lost track of it, so that only what members hold says where it is.
@@ -102,42 +101,18 @@ impl Situation<'_> {
     }
 }
 
-impl Director {
-    pub(crate) fn recover(&mut self, map: &ClusterMap, id: RequestId, dry_run: bool) {
-        // A restarted quorum doesn't know whom to expect, and any member may hold the best copy.
-        let misses_someone = map.has_shards_adrift() && self.roster.may_still_hear_from_someone(self.now);
-        if misses_someone || self.roster.roll_call_until().is_some() {
-            let refusal = Refusal::Waiting("members are still registering; try again".into());
-            return self.actions.push(Action::Reply { id, reply: AdminReply::Refused(refusal) });
-        }
-        let (mut at_risk, mut stuck) = (Vec::new(), Vec::new());
-        for situation in map.records().map(|record| self.situation(map, record.id)) {
-            let (shard, risk) = (situation.record.id, situation.risk());
-            stuck.extend((risk.is_some() || situation.is_adrift()).then_some(shard));
-            at_risk.extend(risk.map(|reason| ShardAtRisk {
-                shard,
-                best_copy: situation.best_copy(),
-                reason,
-            }));
-        }
-        if dry_run || stuck.is_empty() {
-            return self.actions.push(Action::Reply { id, reply: AdminReply::AtRisk(at_risk) });
-        }
-        for ShardAtRisk { shard, reason, .. } in &at_risk {
-            tracing::warn!(%shard, reason, "recovering from the best copy left");
-        }
-        let holders = self.shards.iter().flat_map(|known| known.holders.values());
-        let newest_epoch = holders.map(|holder| holder.last.epoch).max().unwrap_or(0);
-        let shards = stuck.into_iter().filter_map(|shard| self.force(map, shard)).collect();
-        // Answered once it is committed, so that the next leader carries on with it.
-        self.proposer.push_for(id, Step::Recover { newest_epoch, shards }, AdminReply::AtRisk(at_risk));
+/// The shards that may lose writes by going on, and all those that can't go on otherwise.
+pub(crate) fn assess(view: View) -> Result<(Vec<ShardAtRisk>, Vec<ShardId>), Refusal> {
+    // A restarted quorum doesn't know whom to expect, and any member may hold the best copy.
+    let misses_someone = view.map.has_shards_adrift() && view.roster.may_still_hear_from_someone(view.now);
+    if misses_someone || view.roster.roll_call_until().is_some() {
+        return Err(Refusal::Waiting("members are still registering; try again".into()));
     }
-
-    fn force(&mut self, map: &ClusterMap, shard: ShardId) -> Option<Salvage> {
-        let known = self.known_mut(shard);
-        known.forced = true;
-        known.unmark(|_, _| true);
-        let holders = known.holders.keys().copied().collect();
-        Some(Salvage { shard, holders, epoch: self.situation(map, shard).best_epoch()? })
+    let (mut at_risk, mut stuck) = (Vec::new(), Vec::new());
+    for situation in view.map.records().map(|record| view.situation(record.id)) {
+        let (shard, risk) = (situation.record.id, situation.risk());
+        stuck.extend((risk.is_some() || situation.is_adrift()).then_some(shard));
+        at_risk.extend(risk.map(|reason| ShardAtRisk { shard, best_copy: situation.best_copy(), reason }));
     }
+    Ok((at_risk, stuck))
 }

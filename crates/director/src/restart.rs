@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ebb_protocol::Time;
 
-use crate::{ClusterMap, Director};
+use crate::facts::View;
 
 /// A return that takes less, from the election on, holds nothing back.
 const QUICK: Duration = Duration::from_secs(1);
@@ -29,20 +29,17 @@ impl Restart {
     pub fn holds_drains(&self, now: Time) -> bool {
         now < self.hold_until
     }
-}
 
-impl Director {
-    pub(crate) fn review_restart(&mut self, map: &ClusterMap) {
-        let took = self.now - self.restart.elected_at;
-        if self.restart.is_over || took < QUICK {
+    pub fn review(&mut self, view: View) {
+        let took = view.now - self.elected_at;
+        if self.is_over || took < QUICK {
             return;
         }
-        let all_serve = self.unfinished.iter().all(|shard| self.situation(map, *shard).is_serving());
-        if took >= LONGEST_HOLD || !self.roster.has_seen_a_restart() || all_serve {
-            self.restart.is_over = true;
+        let all_serve = view.unfinished.iter().all(|shard| view.situation(*shard).is_serving());
+        if took >= LONGEST_HOLD || !view.roster.has_seen_a_restart() || all_serve {
+            self.is_over = true;
         } else {
-            self.restart.hold_until =
-                self.restart.elected_at + LONGEST_HOLD.min(took + (took - QUICK) * PATIENCE);
+            self.hold_until = self.elected_at + LONGEST_HOLD.min(took + (took - QUICK) * PATIENCE);
         }
     }
 }

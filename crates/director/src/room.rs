@@ -12,9 +12,10 @@ use ebb_protocol::control::{Order, Room};
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
 use crate::blockages::blockage;
+use crate::facts::View;
 use crate::observe::list_members;
 use crate::roster::Presence;
-use crate::{Action, ClusterMap, Director, SessionId};
+use crate::{Action, SessionId};
 
 /// A shard is outsized if it takes a quarter of its volume, and this many times the mean of the others there.
 const OUTSIZED_RATIO: u64 = 8;
@@ -42,7 +43,7 @@ struct Told {
     shards: BTreeMap<ShardId, Room>,
 }
 
-/// What each receiver holds, worked out once for a round of [`Director::has_room_for_copy`].
+/// What each receiver holds, worked out once for a round of [`Rooms::has_room_for_copy`].
 #[derive(Default)]
 pub(crate) struct Holdings(BTreeMap<MemberId, u64>);
 
@@ -63,6 +64,127 @@ impl Rooms {
         members.insert(member);
         shards.insert(shard);
     }
+
+    /// Tells members what has changed. Returns those whose disks have run out, or have room again.
+    pub fn review(&mut self, view: View, actions: &mut Vec<Action>) -> Vec<MemberId> {
+        let mut rooms = Rooms::default();
+        let has_full_disk = |it: &Presence| it.disk.is_some_and(|disk| disk.has_reached(Limit::Write));
+        // A disk that fills is failed over like a dead one, which serves clients better while others have room.
+        let live = || view.roster.members.iter().filter(|(_, presence)| presence.is_up());
+        let roomy = live().filter(|(_, it)| !it.is_leaving() && !has_full_disk(it));
+        let can_fail_over = roomy.map(|(_, it)| it.zone).collect::<BTreeSet<_>>().len() >= COPIES;
+        live().for_each(|(&id, _)| rooms.review_member(view, id, can_fail_over));
+
+        let mut changed = Vec::new();
+        for (&id, presence) in &view.roster.members {
+            let has_run_out = presence.disk.is_some_and(|disk| disk.free < LAST_DISK_BYTES)
+                || presence.is_out_of_disk && !presence.has_room_for_logs();
+            let is_out = can_fail_over && presence.is_up() && has_run_out;
+            changed.extend((presence.is_out_of_disk != is_out).then_some(id));
+        }
+        let told = std::mem::replace(self, rooms).told;
+        self.tell_of_room(view, told, actions);
+        changed
+    }
+
+    fn review_member(&mut self, view: View, id: MemberId, can_fail_over: bool) {
+        let (Some(member), disk) = (view.map.members.get(&id), view.roster.members[&id].disk) else { return };
+        let (volume_size, shards) = (member.spec.capacity_bytes, &view.roster.members[&id].shards);
+        let reaches = |limit: Limit, bytes| {
+            bytes >= limit.of(volume_size) || disk.is_some_and(|disk| disk.has_reached(limit))
+        };
+        // A bound that is cheap to work out, and enough for most members.
+        if !reaches(Limit::Move, shards.iter().map(|shard| view.known(*shard).bytes).sum()) {
+            return;
+        }
+        let sizes = Vec::from_iter(Self::held_by(view, id));
+        let bytes = sizes.iter().map(|(_, bytes)| bytes).sum();
+        if reaches(Limit::Move, bytes) {
+            self.tight.insert(id);
+            self.fullest = self.fullest.max(bytes);
+        }
+        if !reaches(Limit::Compact, bytes) {
+            return;
+        }
+        let takes_writes = |shard: &ShardId| view.situation(*shard).replica(id).is_some();
+        for shard in shards.iter().copied().filter(takes_writes) {
+            self.shards.entry(shard).or_insert(Room::Little);
+            if !can_fail_over && disk.is_some_and(|disk| disk.refuses_writes_to(view.known(shard).bytes)) {
+                self.refuse(Cause::Disk, id, (shard, Room::None));
+            }
+        }
+        for refused in refused_by_volume(&sizes, volume_size).filter(|(shard, _)| takes_writes(shard)) {
+            self.refuse(Cause::Volume, id, refused);
+        }
+    }
+
+    /// The shards whose files the member has and is to keep, or still serves. A copy under way isn't among them.
+    fn held_by(view: View, member: MemberId) -> impl Iterator<Item = (ShardId, u64)> {
+        let shards = view.roster.members[&member].shards.iter().map(move |shard| view.situation(*shard));
+        let held = shards.filter(move |it| {
+            it.is_full_replica(member)
+                || (it.has_files(member) && (it.home.contains(&member) || it.is_ordered(member)))
+        });
+        held.map(|it| (it.record.id, it.known.bytes))
+    }
+
+    /// `inflow` is the size of the copies that run into the member, and of those that run into its host. The receiver
+    /// has the last word, since it sees fresh sizes and other clusters' copies.
+    pub fn has_room_for_copy(
+        &self,
+        view: View,
+        holdings: &mut Holdings,
+        (to, shard): (MemberId, ShardId),
+        inflow: (u64, u64),
+    ) -> bool {
+        let Some(disk) = view.roster.members[&to].disk else { return false };
+        let situation = view.situation(shard);
+        let (bytes, purpose) = (situation.known.bytes, Purpose::of(situation.record));
+        let held = *holdings.0.entry(to).or_insert_with(|| Self::held_by(view, to).map(|(_, it)| it).sum());
+        let added = if situation.has_files(to) { 0 } else { bytes };
+        let not_yet_reserved = inflow.1.saturating_sub(disk.usage.reserved);
+        held + inflow.0 + added <= self.volume_limit(view.map.members[&to].spec.capacity_bytes, purpose)
+            && not_yet_reserved + bytes <= disk.room_for_copy(bytes, purpose)
+    }
+
+    pub fn blocked_writes(&self, view: View) -> Vec<Blockage> {
+        let refused = self.refusals.iter().map(|(cause, (members, shards))| {
+            let cause = match cause {
+                Cause::Volume => "volumeSize is reached",
+                Cause::Disk => "the disk is nearly full",
+            };
+            let names = list_members(&Vec::from_iter(members.iter().copied()));
+            let text = format!("writes that add data are refused: {cause} on {names}");
+            let shards = shards.iter().copied().collect();
+            Blockage { shards, members: members.clone(), ..blockage(Hindrance::Full, text) }
+        });
+        let out_of_disk = view.roster.members.iter().filter(|(_, it)| it.is_out_of_disk);
+        let members: Vec<MemberId> = out_of_disk.map(|(member, _)| *member).collect();
+        let failed_over = (!members.is_empty()).then(|| {
+            let text = format!("the disk is full on {}, and others stand in", list_members(&members));
+            Blockage { members: members.into_iter().collect(), ..blockage(Hindrance::NoRoom, text) }
+        });
+        refused.chain(failed_over).collect()
+    }
+
+    fn tell_of_room(&mut self, view: View, mut told: BTreeMap<SessionId, Told>, actions: &mut Vec<Action>) {
+        for (id, presence) in &view.roster.members {
+            let Some(session) = presence.session.as_ref().map(|session| session.id) else { continue };
+            let room = |shard: &ShardId| Some((*shard, *self.shards.get(shard)?));
+            let short = if self.shards.is_empty() { None } else { Some(&presence.shards) };
+            let now = Told {
+                volume_size: view.map.members.get(id).map(|member| member.spec.capacity_bytes),
+                shards: short.into_iter().flatten().filter_map(room).collect(),
+            };
+            let before = told.remove(&session).unwrap_or_default();
+            let orders = [
+                now.volume_size.filter(|_| now.volume_size != before.volume_size).map(Order::VolumeSize),
+                (now.shards != before.shards).then(|| Order::Room(now.shards.clone())),
+            ];
+            actions.extend(orders.into_iter().flatten().map(|order| Action::Send { session, order }));
+            self.told.insert(session, now);
+        }
+    }
 }
 
 /// The shards whose writes a volume refuses. An outsized shard counts by half against the others, so that one full
@@ -80,128 +202,6 @@ fn refused_by_volume(sizes: &[(ShardId, u64)], volume_size: u64) -> impl Iterato
             false => (is_full(total) && is_outsized(bytes)).then_some((shard, Room::Outsized)),
         }
     })
-}
-
-impl Director {
-    pub(crate) fn review_room(&mut self, map: &ClusterMap) {
-        let mut rooms = Rooms::default();
-        let has_full_disk = |it: &Presence| it.disk.is_some_and(|disk| disk.has_reached(Limit::Write));
-        // A disk that fills is failed over like a dead one, which serves clients better while others have room.
-        let live = || self.roster.members.iter().filter(|(_, presence)| presence.is_up());
-        let roomy = live().filter(|(_, it)| !it.is_leaving() && !has_full_disk(it));
-        let can_fail_over = roomy.map(|(_, it)| it.zone).collect::<BTreeSet<_>>().len() >= COPIES;
-        live().for_each(|(&id, _)| self.review_member(map, id, can_fail_over, &mut rooms));
-
-        for presence in self.roster.members.values_mut() {
-            let has_run_out = presence.disk.is_some_and(|disk| disk.free < LAST_DISK_BYTES)
-                || presence.is_out_of_disk && !presence.has_room_for_logs();
-            let is_out = can_fail_over && presence.is_up() && has_run_out;
-            if std::mem::replace(&mut presence.is_out_of_disk, is_out) != is_out {
-                self.dirty.extend(&presence.shards);
-            }
-        }
-        let told = std::mem::replace(&mut self.rooms, rooms).told;
-        self.tell_of_room(map, told);
-    }
-
-    fn review_member(&self, map: &ClusterMap, id: MemberId, can_fail_over: bool, rooms: &mut Rooms) {
-        let (Some(member), disk) = (map.members.get(&id), self.roster.members[&id].disk) else { return };
-        let (volume_size, shards) = (member.spec.capacity_bytes, &self.roster.members[&id].shards);
-        let reaches = |limit: Limit, bytes| {
-            bytes >= limit.of(volume_size) || disk.is_some_and(|disk| disk.has_reached(limit))
-        };
-        // A bound that is cheap to work out, and enough for most members.
-        if !reaches(Limit::Move, shards.iter().map(|shard| self.known(*shard).bytes).sum()) {
-            return;
-        }
-        let sizes = Vec::from_iter(self.held_by(map, id));
-        let bytes = sizes.iter().map(|(_, bytes)| bytes).sum();
-        if reaches(Limit::Move, bytes) {
-            rooms.tight.insert(id);
-            rooms.fullest = rooms.fullest.max(bytes);
-        }
-        if !reaches(Limit::Compact, bytes) {
-            return;
-        }
-        let takes_writes = |shard: &ShardId| self.situation(map, *shard).replica(id).is_some();
-        for shard in shards.iter().copied().filter(takes_writes) {
-            rooms.shards.entry(shard).or_insert(Room::Little);
-            if !can_fail_over && disk.is_some_and(|disk| disk.refuses_writes_to(self.known(shard).bytes)) {
-                rooms.refuse(Cause::Disk, id, (shard, Room::None));
-            }
-        }
-        for refused in refused_by_volume(&sizes, volume_size).filter(|(shard, _)| takes_writes(shard)) {
-            rooms.refuse(Cause::Volume, id, refused);
-        }
-    }
-
-    /// The shards whose files the member has and is to keep, or still serves. A copy under way isn't among them.
-    fn held_by<'a>(&'a self, map: &'a ClusterMap, member: MemberId) -> impl Iterator<Item = (ShardId, u64)> {
-        let shards = self.roster.members[&member].shards.iter().map(|shard| self.situation(map, *shard));
-        let held = shards.filter(move |it| {
-            it.is_full_replica(member)
-                || (it.has_files(member) && (it.home.contains(&member) || it.is_ordered(member)))
-        });
-        held.map(|it| (it.record.id, it.known.bytes))
-    }
-
-    /// `inflow` is the size of the copies that run into the member, and of those that run into its host. The receiver
-    /// has the last word, since it sees fresh sizes and other clusters' copies.
-    pub(crate) fn has_room_for_copy(
-        &self,
-        map: &ClusterMap,
-        holdings: &mut Holdings,
-        (to, shard): (MemberId, ShardId),
-        inflow: (u64, u64),
-    ) -> bool {
-        let Some(disk) = self.roster.members[&to].disk else { return false };
-        let situation = self.situation(map, shard);
-        let (bytes, purpose) = (situation.known.bytes, Purpose::of(situation.record));
-        let held = *holdings.0.entry(to).or_insert_with(|| self.held_by(map, to).map(|(_, it)| it).sum());
-        let added = if situation.has_files(to) { 0 } else { bytes };
-        let not_yet_reserved = inflow.1.saturating_sub(disk.usage.reserved);
-        held + inflow.0 + added <= self.rooms.volume_limit(map.members[&to].spec.capacity_bytes, purpose)
-            && not_yet_reserved + bytes <= disk.room_for_copy(bytes, purpose)
-    }
-
-    pub(crate) fn blocked_writes(&self) -> Vec<Blockage> {
-        let refused = self.rooms.refusals.iter().map(|(cause, (members, shards))| {
-            let cause = match cause {
-                Cause::Volume => "volumeSize is reached",
-                Cause::Disk => "the disk is nearly full",
-            };
-            let names = list_members(&Vec::from_iter(members.iter().copied()));
-            let text = format!("writes that add data are refused: {cause} on {names}");
-            let shards = shards.iter().copied().collect();
-            Blockage { shards, members: members.clone(), ..blockage(Hindrance::Full, text) }
-        });
-        let out_of_disk = self.roster.members.iter().filter(|(_, it)| it.is_out_of_disk);
-        let members: Vec<MemberId> = out_of_disk.map(|(member, _)| *member).collect();
-        let failed_over = (!members.is_empty()).then(|| {
-            let text = format!("the disk is full on {}, and others stand in", list_members(&members));
-            Blockage { members: members.into_iter().collect(), ..blockage(Hindrance::NoRoom, text) }
-        });
-        refused.chain(failed_over).collect()
-    }
-
-    fn tell_of_room(&mut self, map: &ClusterMap, mut told: BTreeMap<SessionId, Told>) {
-        for (id, presence) in &self.roster.members {
-            let Some(session) = presence.session.as_ref().map(|session| session.id) else { continue };
-            let room = |shard: &ShardId| Some((*shard, *self.rooms.shards.get(shard)?));
-            let short = if self.rooms.shards.is_empty() { None } else { Some(&presence.shards) };
-            let now = Told {
-                volume_size: map.members.get(id).map(|member| member.spec.capacity_bytes),
-                shards: short.into_iter().flatten().filter_map(room).collect(),
-            };
-            let before = told.remove(&session).unwrap_or_default();
-            let orders = [
-                now.volume_size.filter(|_| now.volume_size != before.volume_size).map(Order::VolumeSize),
-                (now.shards != before.shards).then(|| Order::Room(now.shards.clone())),
-            ];
-            self.actions.extend(orders.into_iter().flatten().map(|order| Action::Send { session, order }));
-            self.rooms.told.insert(session, now);
-        }
-    }
 }
 
 #[cfg(test)]

@@ -41,8 +41,6 @@ pub(crate) struct Session {
     /// As last reported.
     pub answered: Option<ebb_protocol::control::Answered>,
     pub copied_bytes: u64,
-    /// The cap last ordered, and whether it was fixed.
-    pub pace: Option<(Option<u64>, bool)>,
 }
 
 #[derive(Debug)]

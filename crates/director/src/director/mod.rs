@@ -1,0 +1,294 @@
+//! The leader's loop, which connects the parts. It decides little itself.
+//!
+//! Events change the [`Facts`], and mark the shards that they touch. [`Director::poll`] then steers only those shards,
+//! so an event costs what it concerns, and a timer's *sweep* covers what no event announces. Every step is proposed to
+//! the map, which checks again whatever safety rests on. The facts may therefore be stale or wrong, at the cost of time.
+//!
+//! Each part owns its state, reads the facts through a [`View`](crate::facts::View), and returns what it decides:
+//!
+//! | Part | Decides |
+//! | --- | --- |
+//! | `health` | Which members are late, slow or stuck |
+//! | `planning` | Each shard's home |
+//! | `epochs` | The best epoch that a shard's live holders allow. It has no state |
+//! | `copies` | Which copies bring the data home, when they start and how fast they run |
+//! | `room` | Which copies fit, and which writes are refused |
+//! | `proof` | Whether a leaver's data is safe elsewhere |
+//! | `publisher` | What each member is told of the map, and when |
+//!
+//! Only this module changes the facts or calls one part with another's results: `sessions` for what concerns a member,
+//! and `shards` for what concerns a shard.
+
+mod sessions;
+mod shards;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change, ShardView};
+use ebb_protocol::{MemberId, ShardId, Time};
+
+use self::sessions::Contender;
+use crate::command::{Outcome, ShardStep, Step};
+use crate::copies::Copies;
+use crate::facts::Facts;
+use crate::knowledge::{FINDING_LASTS, Fault, Knowledge};
+use crate::muster::Musters;
+use crate::observe::Observer;
+use crate::planning::{Planner, Planning};
+use crate::proof::Proofs;
+use crate::proposer::{Proposer, Sequel};
+use crate::publisher::Publisher;
+use crate::room::Rooms;
+use crate::roster::Liveness;
+use crate::{Action, ClusterMap, Event, RequestId, SessionId, Settings};
+
+/// How often timeouts are checked. Nothing that an event can start waits for this.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(125);
+/// Most shards of a drain only wait their turn to be copied, and are swept once in this many times.
+const SWEEPS_WHILE_QUEUED: u16 = 16;
+/// A leader that goes this long without running was paused or starved.
+const OWN_PAUSE: Duration = Duration::from_millis(300);
+
+pub struct Director {
+    facts: Facts,
+    next_sweep: Time,
+    sweeps: u16,
+    sessions: BTreeMap<SessionId, MemberId>,
+    contenders: BTreeMap<MemberId, Contender>,
+    /// To be steered at the next poll.
+    dirty: BTreeSet<ShardId>,
+    planning: Planning,
+    copies: Copies,
+    rooms: Rooms,
+    proofs: Proofs,
+    musters: Musters,
+    publisher: Publisher,
+    proposer: Proposer,
+    actions: Vec<Action>,
+}
+
+impl Director {
+    /// `seed` is random for each term: proofs take their nonces from it.
+    pub fn new(now: Time, map: &ClusterMap, leader: MemberId, seed: u64, settings: Settings) -> Self {
+        let mut director = Self {
+            facts: Facts::new(now, map, leader, settings),
+            next_sweep: now,
+            sweeps: 0,
+            sessions: BTreeMap::new(),
+            contenders: BTreeMap::new(),
+            dirty: BTreeSet::new(),
+            planning: Planning::default(),
+            copies: Copies::new(now, map.calm_micros),
+            rooms: Rooms::default(),
+            proofs: Proofs::new(seed),
+            musters: Musters::default(),
+            publisher: Publisher::default(),
+            proposer: Proposer::new(seed),
+            actions: Vec::new(),
+        };
+        director.planning.note_change();
+        map.records().for_each(|record| director.absorb_record(map, record.id));
+        director.publisher = Publisher::default();
+        director
+    }
+
+    pub fn handle(&mut self, now: Time, map: &ClusterMap, event: Event) {
+        self.advance(now);
+        match event {
+            Event::Report { session, member, report } => self.on_report(map, session, member, report),
+            Event::SessionClosed(session) => self.on_session_closed(session),
+            Event::Admin { id, request } => self.on_request(map, id, request),
+            Event::Applied(outcome) => self.on_applied(map, outcome),
+            Event::QuorumChanging(changing) => self.facts.quorum_changing = changing,
+        }
+    }
+
+    pub fn poll(&mut self, now: Time, map: &ClusterMap) -> Vec<Action> {
+        self.advance(now);
+        self.settle_contests(map);
+        for member in self.facts.roster.end_roll_call(self.facts.now) {
+            // One that has registered is up as soon as its boot is committed.
+            if self.facts.roster.is(member, |member| member.session.is_none()) {
+                self.set_liveness(member, Liveness::Down);
+            }
+        }
+        for (stall, lasted) in self.facts.health.overdue_stalls(self.facts.now, &self.facts.roster) {
+            self.on_overdue_stall(map, stall, lasted);
+        }
+        let sweeping = self.facts.now >= self.next_sweep;
+        if sweeping {
+            self.sweep(map);
+        }
+        for (member, shard) in self.publisher.publish(self.facts.view(map), &mut self.actions) {
+            self.facts.stop_watching(member, shard);
+        }
+        // Deciding later, from fresher facts, is better than queueing decisions.
+        if self.proposer.has_room() {
+            let planner = Planner { view: self.facts.view(map), rooms: &self.rooms, copies: &self.copies };
+            self.planning.review(planner, &mut self.proposer);
+            for shard in std::mem::take(&mut self.dirty) {
+                self.steer(map, shard);
+            }
+            self.start_copies(map);
+        }
+        self.proofs.advance(self.facts.view(map), &mut self.proposer, &mut self.actions);
+        for (id, silent) in self.musters.take_finished(self.facts.view(map)) {
+            self.actions.push(Action::Reply { id, reply: self.observe(map, &silent) });
+        }
+        self.actions.extend(self.proposer.next_command(sweeping).map(Action::Propose));
+        std::mem::take(&mut self.actions)
+    }
+
+    /// When to poll again if nothing happens before.
+    pub fn deadline(&self) -> Time {
+        let timers = [
+            self.facts.roster.roll_call_until(),
+            self.musters.deadline(),
+            self.publisher.deadline(self.facts.roster.members.len()),
+        ];
+        timers.into_iter().flatten().fold(self.next_sweep, Time::min)
+    }
+
+    /// How long anything may take in the cluster as loaded as it is now. It is next to nothing in a sound one.
+    pub fn patience(&self) -> Duration {
+        self.facts.health.patience()
+    }
+
+    pub fn has_clients(&self) -> bool {
+        self.copies.pace().requests_per_second >= 1.0
+    }
+
+    fn advance(&mut self, now: Time) {
+        let gap = now.saturating_sub(self.facts.now);
+        if gap >= OWN_PAUSE {
+            self.facts.roster.excuse(gap);
+            for shard in &self.facts.unfinished {
+                self.facts.shards[usize::from(shard.0)].attempt.since += gap;
+            }
+        }
+        self.facts.now += gap;
+    }
+
+    fn sweep(&mut self, map: &ClusterMap) {
+        self.next_sweep = self.facts.now + SWEEP_INTERVAL;
+        self.review_health(map);
+        let silence = self.facts.health.tolerated_silence(self.facts.settings.silence);
+        for member in self.facts.roster.silent(self.facts.now, silence) {
+            self.end_session(member, "it has been silent for too long");
+        }
+        if self.proposer.has_room() {
+            self.give_up_on_absent_members(map);
+        }
+        let review = self.copies.review(self.facts.view(map), &mut self.actions);
+        if review.barred_have_changed {
+            self.planning.note_change();
+        }
+        let until = self.facts.now + FINDING_LASTS;
+        for (shard, member) in review.futile {
+            self.facts.known_mut(shard).mark(member, Fault::Unconnected, until);
+        }
+        for member in self.rooms.review(self.facts.view(map), &mut self.actions) {
+            let presence =
+                self.facts.roster.get_mut(member).expect("only members of the roster are reviewed");
+            presence.is_out_of_disk = !presence.is_out_of_disk;
+            self.dirty.extend(&presence.shards);
+        }
+        self.sweeps = self.sweeps.wrapping_add(1);
+        let is_due = |shard: &&ShardId| {
+            shard.0.wrapping_add(self.sweeps).is_multiple_of(SWEEPS_WHILE_QUEUED)
+                || !self.copies.is_queued(**shard)
+        };
+        self.dirty.extend(self.facts.unfinished.iter().filter(is_due));
+    }
+
+    fn start_copies(&mut self, map: &ClusterMap) {
+        if self.planning.is_outdated() {
+            return;
+        }
+        let Some(started) = self.copies.start(self.facts.view(map), &self.rooms, &mut self.actions) else {
+            return;
+        };
+        for (&shard, new) in &started.orders {
+            let orders = map.shard(shard).record.copies.iter().chain(new).copied().collect();
+            self.propose_for_shard(shard, ShardStep::SetCopies(orders));
+        }
+        let view = self.facts.view(map);
+        if let Some(imbalance) = self.copies.imbalance(view, started) {
+            let planner = Planner { view, rooms: &self.rooms, copies: &self.copies };
+            self.planning.hand_over_copies(planner, imbalance, &mut self.proposer);
+        }
+    }
+
+    fn planner<'a>(&'a self, map: &'a ClusterMap) -> Planner<'a> {
+        Planner { view: self.facts.view(map), rooms: &self.rooms, copies: &self.copies }
+    }
+
+    fn observe(&self, map: &ClusterMap, silent: &BTreeSet<MemberId>) -> AdminReply {
+        let Self { planning, copies, rooms, .. } = self;
+        let observer = Observer { view: self.facts.view(map), planning, copies, rooms };
+        AdminReply::Observation(Box::new(observer.observe(silent)))
+    }
+
+    fn on_request(&mut self, map: &ClusterMap, id: RequestId, request: AdminRequest) {
+        let reply = match request {
+            AdminRequest::Observe => self.observe(map, &BTreeSet::new()),
+            AdminRequest::Muster => return self.musters.begin(self.facts.view(map), id, &mut self.actions),
+            AdminRequest::Shards => {
+                let views = map.records().zip(&self.facts.shards);
+                let view = |(record, known): (&_, &Knowledge)| ShardView {
+                    record: Clone::clone(record),
+                    bytes: known.bytes,
+                };
+                AdminReply::Shards(views.map(view).collect())
+            }
+            AdminRequest::Preview { exclude, add } => {
+                AdminReply::Preview(self.planner(map).preview(&exclude, &add))
+            }
+            AdminRequest::Recover { dry_run } => return self.recover(map, id, dry_run),
+            AdminRequest::Change { fence, change: Change::ProveAndRetire(leavers) } => {
+                let Err(refusal) = self.proofs.begin(self.facts.view(map), id, fence, leavers) else {
+                    return;
+                };
+                AdminReply::Refused(refusal)
+            }
+            AdminRequest::Change { fence, change } => {
+                return self.proposer.push_for(id, Step::Change { fence, change }, AdminReply::Done);
+            }
+        };
+        self.actions.push(Action::Reply { id, reply });
+    }
+
+    fn on_applied(&mut self, map: &ClusterMap, outcome: Outcome) {
+        self.facts.shards.resize_with(map.shards.len(), Knowledge::default);
+        if outcome.policy_changed || !outcome.members.is_empty() || !outcome.homes.is_empty() {
+            self.planning.note_change();
+        }
+        for &member in &outcome.members {
+            self.absorb_member(map, member);
+        }
+        for &shard in &outcome.records {
+            self.absorb_record(map, shard);
+        }
+        self.dirty.extend(outcome.homes);
+        let mut refusals: BTreeMap<_, _> = outcome.refusals.into_iter().collect();
+        for (index, sequel) in self.proposer.applied(outcome.command).into_iter().enumerate() {
+            match sequel {
+                Sequel::Nothing => {}
+                Sequel::Steer(shard) => {
+                    self.facts.known_mut(shard).in_flight = false;
+                    self.facts.unfinished.insert(shard);
+                }
+                Sequel::Planned => {
+                    self.planning.note_applied();
+                    self.copies.look_again();
+                }
+                Sequel::Reply(id, reply) => {
+                    let reply = refusals.remove(&index).map_or(reply, AdminReply::Refused);
+                    self.actions.push(Action::Reply { id, reply });
+                }
+            }
+        }
+        refusals.values().for_each(|refusal| tracing::debug!(%refusal, "a step was overtaken"));
+    }
+}

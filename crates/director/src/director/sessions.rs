@@ -1,0 +1,299 @@
+//! Members' sessions, their heartbeats, and whether each is up.
+
+use std::time::Duration;
+
+use ebb_protocol::admin::Standing;
+use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, Report};
+use ebb_protocol::{MemberId, ShardId, Time};
+
+use super::Director;
+use crate::command::{Start, Step};
+use crate::knowledge::Holder;
+use crate::roster::{Liveness, Session};
+use crate::sparing::Sparing;
+use crate::{Action, ClusterMap, SessionId, health};
+
+/// A process heard from this long after another claimed its place is the one that is alive.
+const CONTEST: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
+
+/// A registration for a member that has a session already, under another boot. Boot ids have no order,
+/// and only one process can hold a volume: whichever of the two falls silent is the old one.
+pub(super) struct Contender {
+    session: SessionId,
+    since: Time,
+    registration: Registration,
+}
+
+impl Director {
+    pub(super) fn on_report(
+        &mut self,
+        map: &ClusterMap,
+        session: SessionId,
+        member: MemberId,
+        report: Report,
+    ) {
+        if let Report::Register(registration) = report {
+            return self.on_register(map, session, member, registration);
+        }
+        let current = self.facts.roster.get_mut(member).and_then(|member| member.session.as_mut());
+        let Some(current) = current.filter(|current| current.id == session) else { return };
+        current.heard_at = self.facts.now;
+        if self.contenders.get(&member).is_some_and(|contender| self.facts.now >= contender.since + CONTEST) {
+            self.dismiss_contender(member);
+        }
+        match report {
+            Report::Heartbeat(heartbeat) => self.on_heartbeat(map, member, heartbeat),
+            Report::Gateway(address) => self.publisher.note_gateway(member, address),
+            Report::Copies(reports) => self.copies.note_reports(member, reports),
+            Report::Present { round } => self.musters.on_present(member, round),
+            Report::Shard { shard, epoch, news } if self.facts.roster.is_up(member) && self.exists(shard) => {
+                self.on_news(map, member, shard, epoch, news);
+                self.dirty.insert(shard);
+            }
+            _ => {}
+        }
+    }
+
+    fn exists(&self, shard: ShardId) -> bool {
+        usize::from(shard.0) < self.facts.shards.len()
+    }
+
+    fn on_register(
+        &mut self,
+        map: &ClusterMap,
+        session: SessionId,
+        member: MemberId,
+        registration: Registration,
+    ) {
+        let Some(presence) = self.facts.roster.get(member).filter(|_| registration.member == member) else {
+            let why =
+                if map.forgotten.contains(&member) { "was removed for good" } else { "is not admitted" };
+            return self.refuse(session, format!("member {member} {why}"));
+        };
+        match &presence.session {
+            Some(current) if current.start.boot != registration.boot && presence.is_heard(self.facts.now) => {
+                self.dismiss_contender(member);
+                self.sessions.insert(session, member);
+                self.contenders.insert(member, Contender { session, since: self.facts.now, registration });
+            }
+            Some(current) if current.id > session && current.start.boot == registration.boot => {
+                self.refuse(session, "a newer session is open".into());
+            }
+            _ => self.open_session(map, session, registration),
+        }
+    }
+
+    fn refuse(&mut self, session: SessionId, reason: String) {
+        self.sessions.remove(&session);
+        self.actions.push(Action::Close { session, reason });
+    }
+
+    fn dismiss_contender(&mut self, member: MemberId) {
+        if let Some(contender) = self.contenders.remove(&member) {
+            self.refuse(contender.session, format!("another process is running as member {member}"));
+        }
+    }
+
+    /// Lets in each contender whose rival has gone, or gone quiet.
+    pub(super) fn settle_contests(&mut self, map: &ClusterMap) {
+        let has_won = |member: &MemberId, _: &mut Contender| {
+            !self.facts.roster.is(*member, |it| it.is_heard(self.facts.now))
+        };
+        for (member, contender) in self.contenders.extract_if(.., has_won).collect::<Vec<_>>() {
+            self.on_register(map, contender.session, member, contender.registration);
+        }
+    }
+
+    fn open_session(&mut self, map: &ClusterMap, id: SessionId, registration: Registration) {
+        let Registration { member, boot, disk, address, config, holdings, sidelined } = registration;
+        let (start, committed) = (Start { boot, disk, address }, &map.members[&member]);
+        let restarted = committed.start.is_none_or(|committed| committed.boot != boot);
+        let session =
+            Session { id, start, config, heard_at: self.facts.now, answered: None, copied_bytes: 0 };
+        let Some(presence) = self.facts.roster.get_mut(member) else { return };
+        let (replaced, was_up) = (presence.session.replace(session), presence.is_up());
+        for shard in presence.shards.clone() {
+            let known = self.facts.known_mut(shard);
+            known.holders.remove(&member);
+            if restarted {
+                known.forget_process(member);
+            }
+        }
+        if let Some(replaced) = replaced.filter(|replaced| replaced.id != id) {
+            self.refuse(replaced.id, "a newer session is open".into());
+        }
+        for holding in holdings.iter().filter(|holding| usize::from(holding.shard.0) < map.shards.len()) {
+            self.facts.watch(member, holding.shard);
+            let holder = Holder { full: holding.full, last: holding.last, ..Holder::default() };
+            self.facts.known_mut(holding.shard).holders.insert(member, holder);
+            self.note_size(map, member, holding.shard, holding.bytes);
+        }
+        self.sessions.insert(id, member);
+        self.copies.note_session(member, restarted);
+        self.facts.roster.note_registration(self.facts.now, restarted);
+        self.facts.health.note_registration(self.facts.now, member, sidelined, restarted);
+        if self.facts.health.record(member) != sidelined {
+            self.send_verdict(member);
+        }
+        if committed.start == Some(start) && !committed.lost {
+            return self.come_up(member);
+        }
+        if was_up {
+            self.set_liveness(member, Liveness::Expected);
+        }
+        self.proposer.push(Step::Register { member, start });
+    }
+
+    /// Follows the map: a member is up while its session's boot is the committed one.
+    fn match_session(&mut self, map: &ClusterMap, member: MemberId) {
+        let Some(presence) = self.facts.roster.get(member) else { return };
+        let Some(start) = presence.session.as_ref().map(|session| session.start) else { return };
+        let committed = &map.members[&member];
+        if committed.start == Some(start) && !committed.lost {
+            if !presence.is_up() {
+                self.come_up(member);
+            }
+        } else if presence.is_up() {
+            // A step proposed before this session opened has overwritten what it registered.
+            self.proposer.push(Step::Register { member, start });
+            if committed.start != Some(start) {
+                self.set_liveness(member, Liveness::Expected);
+            }
+        }
+    }
+
+    fn come_up(&mut self, member: MemberId) {
+        self.set_liveness(member, Liveness::Up);
+        self.publisher.note_newcomer(member);
+    }
+
+    pub(super) fn on_session_closed(&mut self, session: SessionId) {
+        let Some(member) = self.sessions.remove(&session) else { return };
+        if self.contenders.get(&member).is_some_and(|contender| contender.session == session) {
+            self.contenders.remove(&member);
+        } else if let Some(presence) = self.facts.roster.get_mut(member) {
+            presence.session = None;
+            tracing::info!(%member, "a member is down");
+            self.set_liveness(member, Liveness::Down);
+        }
+    }
+
+    pub(super) fn end_session(&mut self, member: MemberId, reason: &str) {
+        if let Some(session) =
+            self.facts.roster.get(member).and_then(|it| it.session.as_ref()).map(|it| it.id)
+        {
+            tracing::info!(%member, reason, "closing a session");
+            self.on_session_closed(session);
+            self.refuse(session, reason.into());
+        }
+    }
+
+    fn on_heartbeat(&mut self, map: &ClusterMap, member: MemberId, heartbeat: Heartbeat) {
+        self.facts.health.note_heartbeat(self.facts.now, &self.facts.roster, member, heartbeat.waits);
+        let Some(presence) = self.facts.roster.get_mut(member) else { return };
+        if presence.disk.replace(heartbeat.disk).is_none() {
+            self.copies.look_again();
+        }
+        let Some(session) = &mut presence.session else { return };
+        let copied = heartbeat.copied_bytes.saturating_sub(session.copied_bytes);
+        session.copied_bytes = heartbeat.copied_bytes;
+        let earlier = session.answered.replace(heartbeat.answered);
+        self.copies.note_heartbeat(member, copied, earlier.map(|earlier| (earlier, heartbeat.answered)));
+        if copied > 0 {
+            self.proposer.note_copied(member, session.start.boot, heartbeat.copied_bytes);
+        }
+        for size in heartbeat.sizes.iter().filter(|size| usize::from(size.shard.0) < map.shards.len()) {
+            if self.facts.known(size.shard).watchers.contains(&member) {
+                self.facts.known_mut(size.shard).holders.entry(member).or_default().backlog_bytes =
+                    size.backlog_bytes;
+                self.note_size(map, member, size.shard, size.bytes);
+            }
+        }
+    }
+
+    /// The primary's word is taken. Another holder's is better than none.
+    fn note_size(&mut self, map: &ClusterMap, member: MemberId, shard: ShardId, bytes: u64) {
+        let leads =
+            map.shard(shard).record.active.as_ref().is_some_and(|active| active.epoch.primary == member);
+        let known = self.facts.known_mut(shard);
+        if leads || known.bytes == 0 {
+            known.bytes = bytes;
+        }
+    }
+
+    pub(super) fn review_health(&mut self, map: &ClusterMap) {
+        for member in self.facts.health.review(self.facts.now, &self.facts.roster) {
+            self.dirty.extend(self.facts.roster.get(member).iter().flat_map(|member| &member.shards));
+        }
+        // Until the members have registered, nobody knows who could be spared.
+        if self.facts.roster.roll_call_until().is_some() {
+            return;
+        }
+        let sparing = Sparing { planner: self.planner(map), planning: &self.planning };
+        for change in self.facts.health.remedies(self.facts.now, &self.facts.roster, &sparing) {
+            let member = change.member;
+            if self.facts.health.apply(self.facts.now, change) {
+                self.dirty.extend(&self.facts.roster.members[&member].shards);
+                self.planning.note_change();
+                self.send_verdict(member);
+            }
+        }
+    }
+
+    fn send_verdict(&mut self, member: MemberId) {
+        let order = Order::Sidelined(self.facts.health.record(member));
+        let session = self.facts.roster.get(member).and_then(|member| member.session.as_ref());
+        self.actions.extend(session.map(|session| Action::Send { session: session.id, order }));
+    }
+
+    pub(super) fn give_up_on_absent_members(&mut self, map: &ClusterMap) {
+        for (&id, presence) in
+            self.facts.roster.members.iter().filter(|(_, it)| it.liveness == Liveness::Down)
+        {
+            let (member, away) = (&map.members[&id], self.facts.now.saturating_sub(presence.since));
+            let settled = member.lost || member.standing == Standing::Retired || presence.session.is_some();
+            if settled || away < self.facts.settings.repair_grace {
+                continue;
+            }
+            let bytes: u64 = presence.shards.iter().map(|shard| self.facts.known(*shard).bytes).sum();
+            if away >= health::grace(self.facts.settings.repair_grace, bytes) {
+                tracing::warn!(member = %id, "a member has been away for too long");
+                self.proposer.push(Step::Lost(id));
+            }
+        }
+    }
+
+    pub(super) fn set_liveness(&mut self, member: MemberId, liveness: Liveness) {
+        let live_zones = self.facts.roster.live_zones();
+        self.facts.roster.set_liveness(self.facts.now, member, liveness);
+        self.touch(member);
+        if self.facts.roster.live_zones() > live_zones {
+            self.dirty.extend(&self.facts.unfinished);
+        }
+        if liveness != Liveness::Up {
+            for shard in self.facts.roster.get(member).iter().flat_map(|member| &member.shards) {
+                self.facts.shards[usize::from(shard.0)].filled.remove(&member);
+            }
+        }
+    }
+
+    fn touch(&mut self, member: MemberId) {
+        self.publisher.note_change(member);
+        self.dirty.extend(self.facts.roster.get(member).iter().flat_map(|member| &member.shards));
+    }
+
+    pub(super) fn absorb_member(&mut self, map: &ClusterMap, member: MemberId) {
+        self.touch(member);
+        if map.members.contains_key(&member) {
+            self.facts.roster.refresh(self.facts.now, map, member);
+            return self.match_session(map, member);
+        }
+        self.end_session(member, "it was removed for good");
+        if self.facts.roster.members.remove(&member).is_some() {
+            for known in &mut self.facts.shards {
+                known.watchers.remove(&member);
+                known.holders.remove(&member);
+            }
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! Steers one shard at a time: takes in its record and its primary's news, and proposes its next step.
+
+use std::time::Duration;
+
+use ebb_protocol::admin::{AdminReply, ShardAtRisk};
+use ebb_protocol::control::{HUNG_DISK, Obstacle, ShardNews};
+use ebb_protocol::map::Epoch;
+use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId};
+
+use super::Director;
+use crate::command::{Salvage, ShardStep, Step};
+use crate::health::Stall;
+use crate::knowledge::{Attempt, FINDING_LASTS, Fault};
+use crate::publisher::mentioned;
+use crate::{Action, ClusterMap, RequestId, recover};
+
+impl Director {
+    /// Drops what was known about epochs that the record has moved on from.
+    pub(super) fn absorb_record(&mut self, map: &ClusterMap, shard: ShardId) {
+        let record = &map.shard(shard).record;
+        mentioned(record).for_each(|member| self.facts.watch(member, shard));
+        let known = &mut self.facts.shards[usize::from(shard.0)];
+        let (active, proposed) = (record.active.as_ref(), record.proposed.as_ref());
+        let epochs = (active.map(|it| it.epoch.number), proposed.map(|it| it.epoch.number));
+        let before = std::mem::replace(&mut known.epochs, epochs);
+        if epochs.1 != before.1 {
+            known.attempt = Attempt { since: self.facts.now, ..Attempt::default() };
+        }
+        if let Some(active) = active.filter(|_| epochs.0 != before.0) {
+            (known.timeouts, known.forced) = (0, false);
+            known.filled.clear();
+            known.unmark(|_, fault| fault == Fault::Unfit);
+            for replica in
+                active.epoch.replicas.iter().filter(|replica| self.facts.roster.has_stayed(replica))
+            {
+                let holder = known.holders.entry(replica.member).or_default();
+                (holder.full, holder.last) = (replica.full, active.activation.start);
+            }
+            let replaced = known.routed_to.replace(active.epoch.primary);
+            if replaced != Some(active.epoch.primary) {
+                // One that rests is about to be stopped, and must have lost its clients by then.
+                let redirects = |member| self.facts.roster.is(member, |it| it.is_up() && !it.resting);
+                self.publisher.note_route(shard, !replaced.is_some_and(redirects));
+            }
+            self.proofs.on_new_epoch(shard);
+        }
+        known.forced |= proposed.is_some_and(|proposal| proposal.forced);
+        known.filled.retain(|member| record.copies.iter().any(|copy| copy.to == *member));
+        if let Some(epoch) = proposed.map(|it| &it.epoch).or(active.map(|it| &it.epoch)) {
+            self.facts.count_leader(shard, epoch.primary);
+        }
+        self.publisher.note_record(shard);
+        self.dirty.insert(shard);
+    }
+
+    pub(super) fn steer(&mut self, map: &ClusterMap, shard: ShardId) {
+        if self.facts.known(shard).in_flight {
+            return;
+        }
+        let situation = self.facts.view(map).situation(shard);
+        let (step, at_rest, overdue) =
+            (situation.epoch_step(), situation.is_at_rest(), situation.is_overdue());
+        let step = match (step, &situation.record.proposed) {
+            (Some(ShardStep::Propose(_)), Some(stuck)) if overdue => {
+                self.try_another_primary(map, shard, stuck.epoch.primary)
+            }
+            (step, _) => step,
+        };
+        if let Some(step) = step.or_else(|| self.copies.step(self.facts.view(map), shard)) {
+            self.propose_for_shard(shard, step);
+        } else if at_rest {
+            self.facts.unfinished.remove(&shard);
+            self.facts.known_mut(shard).unmark(|_, _| true);
+        } else {
+            self.facts.unfinished.insert(shard);
+        }
+    }
+
+    fn try_another_primary(
+        &mut self,
+        map: &ClusterMap,
+        shard: ShardId,
+        failed: MemberId,
+    ) -> Option<ShardStep> {
+        tracing::warn!(%shard, primary = %failed, "a proposed epoch makes no progress");
+        let until = self.facts.now + FINDING_LASTS;
+        self.facts.known_mut(shard).mark(failed, Fault::Unfit, until);
+        let step = self.facts.view(map).situation(shard).epoch_step();
+        self.facts.known_mut(shard).timeouts += 1;
+        step
+    }
+
+    pub(super) fn propose_for_shard(&mut self, shard: ShardId, step: ShardStep) {
+        if let ShardStep::Propose(proposal) = &step {
+            self.facts.count_leader(shard, proposal.epoch.primary);
+        }
+        self.facts.known_mut(shard).in_flight = true;
+        self.facts.unfinished.insert(shard);
+        self.copies.withdraw(shard);
+        self.proposer.push(Step::Shard(shard, step));
+    }
+
+    pub(super) fn on_news(
+        &mut self,
+        map: &ClusterMap,
+        from: MemberId,
+        shard: ShardId,
+        number: EpochNumber,
+        news: ShardNews,
+    ) {
+        let (now, record) = (self.facts.now, &map.shard(shard).record);
+        let leads = |epoch: &&Epoch| {
+            let is_that_process =
+                epoch.replica(from).is_some_and(|replica| self.facts.roster.has_stayed(replica));
+            epoch.number == number && epoch.primary == from && is_that_process
+        };
+        let active = record.active.as_ref().map(|active| &active.epoch).filter(leads);
+        let proposed = record.proposed.as_ref().map(|proposal| &proposal.epoch).filter(leads);
+        // Once a change is proposed, the old primary's replicas are sealed, and of course stall.
+        let latest = proposed.or(active.filter(|_| record.proposed.is_none()));
+        let known = &mut self.facts.shards[usize::from(shard.0)];
+        match news {
+            ShardNews::Prepared { activation, full } if proposed.is_some() => {
+                // Only a full replica gets this far. Once it leads, nobody else can report it filled.
+                known.damaged.remove(&from);
+                known.attempt.prepared = Some((activation, full));
+            }
+            ShardNews::Stuck(obstacle) if proposed.is_some() => {
+                match obstacle {
+                    Obstacle::PrimaryUnfit => known.mark(from, Fault::Unfit, now + FINDING_LASTS),
+                    Obstacle::Unconnected(member) => {
+                        known.mark(member, Fault::Unconnected, now + FINDING_LASTS)
+                    }
+                    Obstacle::NoWitness { .. } => {}
+                }
+                known.attempt.obstacle = Some(obstacle);
+            }
+            ShardNews::Stalled(member) if latest.is_some_and(|epoch| epoch.replica(member).is_some()) => {
+                self.facts
+                    .health
+                    .note_stall(now, Stall { shard, epoch: number, primary: from, late: member });
+            }
+            ShardNews::Filled { member, boot } if active.is_some() => {
+                let is_that_process =
+                    self.facts.roster.session(member).is_some_and(|it| it.start.boot == boot);
+                if is_that_process && record.copies.iter().any(|copy| copy.to == member) {
+                    known.filled.insert(member);
+                    known.damaged.remove(&member);
+                    known.holders.entry(member).or_default().full = true;
+                    known.unmark(|marked, fault| marked == member && !matches!(fault, Fault::Stalled { .. }));
+                }
+            }
+            ShardNews::Damaged => {
+                known.damaged.insert(from);
+                known.filled.remove(&from);
+                let holder = known.holders.entry(from).or_default();
+                (holder.full, holder.has_installed) = (false, false);
+            }
+            ShardNews::Installed { last } if known.watchers.contains(&from) => {
+                known.damaged.remove(&from);
+                let holder = known.holders.entry(from).or_default();
+                (holder.has_installed, holder.last) = (true, last);
+            }
+            ShardNews::Proved { nonce } => {
+                active.into_iter().for_each(|epoch| self.proofs.on_proved(shard, epoch, nonce));
+            }
+            _ => {}
+        }
+    }
+
+    /// Believes the primary, unless it has now blamed two members that seem well.
+    pub(super) fn on_overdue_stall(&mut self, map: &ClusterMap, stall: Stall, lasted: Duration) {
+        let (now, Stall { shard, epoch, primary, late: accused }) = (self.facts.now, stall);
+        let (active, proposed) = self.facts.known(shard).epochs;
+        if proposed.or(active) != Some(epoch) {
+            return;
+        }
+        self.facts.known_mut(shard).attempt.abandoned |= accused == primary;
+        let situation = self.facts.view(map).situation(shard);
+        let is_well =
+            |it| self.facts.roster.is(it, |it| it.is_heard(now)) && !self.facts.health.waits_for_its_disk(it);
+        let blamed_another = situation.known.accused_by(primary).any(|it| it != accused && is_well(it));
+        let culprit = if blamed_another && is_well(accused) { primary } else { accused };
+
+        // A member that is only late must not cost the shard its second full copy.
+        let is_cleared = |it| culprit == primary && situation.has(it, Fault::Stalled { of: primary });
+        let others = situation.sources().chain(situation.known.filled.iter().copied());
+        let others =
+            others.filter(|&it| it != culprit && (!situation.has_stalled(it) || is_cleared(it))).count();
+        let is_needed = situation.sources().any(|it| it == culprit) && others < COPIES - 1;
+        if is_needed && lasted < HUNG_DISK && self.facts.roster.is(culprit, |it| it.is_heard(now)) {
+            return;
+        }
+        let until = self.facts.health.blame(now, culprit);
+        let known = self.facts.known_mut(shard);
+        if culprit == primary {
+            known.unmark(|_, fault| fault == Fault::Stalled { of: primary });
+        }
+        known.filled.remove(&culprit);
+        known.mark(culprit, Fault::Stalled { of: primary }, until);
+    }
+
+    pub(super) fn recover(&mut self, map: &ClusterMap, id: RequestId, dry_run: bool) {
+        let (at_risk, stuck) = match recover::assess(self.facts.view(map)) {
+            Ok(assessment) => assessment,
+            Err(refusal) => {
+                return self.actions.push(Action::Reply { id, reply: AdminReply::Refused(refusal) });
+            }
+        };
+        if dry_run || stuck.is_empty() {
+            return self.actions.push(Action::Reply { id, reply: AdminReply::AtRisk(at_risk) });
+        }
+        for ShardAtRisk { shard, reason, .. } in &at_risk {
+            tracing::warn!(%shard, reason, "recovering from the best copy left");
+        }
+        let holders = self.facts.shards.iter().flat_map(|known| known.holders.values());
+        let newest_epoch = holders.map(|holder| holder.last.epoch).max().unwrap_or(0);
+        let shards = stuck.into_iter().filter_map(|shard| self.force(map, shard)).collect();
+        // Answered once it is committed, so that the next leader carries on with it.
+        self.proposer.push_for(id, Step::Recover { newest_epoch, shards }, AdminReply::AtRisk(at_risk));
+    }
+
+    fn force(&mut self, map: &ClusterMap, shard: ShardId) -> Option<Salvage> {
+        let known = self.facts.known_mut(shard);
+        known.forced = true;
+        known.unmark(|_, _| true);
+        let holders = known.holders.keys().copied().collect();
+        Some(Salvage { shard, holders, epoch: self.facts.view(map).situation(shard).best_epoch()? })
+    }
+}
