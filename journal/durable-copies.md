@@ -51,6 +51,10 @@ primary commits three entries for each four that the learner syncs. Holding comm
 line in the commit rule, and admission already bounds what waits. The first version set its limit at each tick to what was already committed,
 which cost a twentieth of the writes even when the learner was gaining. A unit test found it.
 
+Writing a test of the whole primary showed that the window didn't bind on a slow disk. A probe goes out after 200 ms without an acknowledgement,
+and its answer emptied the account of what was in flight, so each probe gave the learner another 16 MiB to hold in memory. A learner's unsynced
+entries now stay counted.
+
 The bound of 2 s on a held write takes precedence over the ratio. So a learner that can't sync, in a second, what clients have outstanding at once
 gets no guarantee.
 

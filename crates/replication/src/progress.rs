@@ -176,8 +176,10 @@ impl Progress {
             Some(sent) => Stream::Flowing { sent, may_start_log: theirs.has_no_data() },
             None => Stream::Unconnected(theirs.log.last()),
         };
-        self.in_flight.clear();
-        self.in_flight_bytes = 0;
+        // What a learner has but hasn't synced still counts, or each probe would give a slow disk another window.
+        let received = start.filter(|_| self.is_learner()).map_or(0, |sent| sent.index);
+        self.in_flight.retain(|(index, _)| *index <= received);
+        self.in_flight_bytes = self.in_flight.iter().map(|(_, bytes)| bytes).sum();
         self.sent_round = u64::MAX;
         if start.is_none() {
             self.caught_up_at = None;

@@ -5,8 +5,9 @@ mod support;
 use ebb_protocol::MemberId;
 use ebb_protocol::control::{Obstacle, ShardNews};
 use ebb_protocol::operation::Outcome::{ClusterDown, Done, Moved, TryAgain, Uncertain};
-use ebb_protocol::store::ReplicaState;
-use support::Op::{Increment, Read};
+use ebb_protocol::store::{ReplicaState, Store};
+use ebb_replication::TICK;
+use support::Op::{Bulk, Increment, Read};
 use support::{Cluster, SHARD, address};
 
 fn is_filled(cluster: &Cluster, id: u32) -> bool {
@@ -262,4 +263,38 @@ fn a_damaged_primary_refuses_and_reports() {
     assert!(cluster.change_epoch(&[2, 1, 3]));
     cluster.order_copy(1, 3);
     assert!(is_filled(&cluster, 1));
+}
+
+#[test]
+fn writes_that_outrun_a_learner_are_slowed_until_it_has_caught_up_and_never_stop() {
+    let mut cluster = Cluster::new();
+    cluster.hung_disks.insert(4);
+    cluster.cut_off.insert(4);
+    cluster.order_copy(4, 3);
+    let old_files = cluster.store(1).export(SHARD, 1).unwrap();
+    cluster.store(4).install(SHARD, old_files);
+    (0..32).for_each(|_| assert_eq!(cluster.ask(1, Bulk(1 << 20)), Some(Done(0))));
+    cluster.reconnect_all();
+
+    // The learner syncs its window of 16 MiB once a second. The client would write 20.
+    let (mut write, mut written) = (cluster.send(1, Bulk(1 << 20)), 0);
+    for second in 1.. {
+        assert!(second < 15, "the learner doesn't catch up");
+        for _ in 0..20 {
+            cluster.wait(TICK, TICK);
+            if cluster.reply(write) == Some(Done(0)) {
+                (write, written) = (cluster.send(1, Bulk(1 << 20)), written + 1);
+            }
+        }
+        let learner = cluster.store(4);
+        let unsynced = learner.state(SHARD).log.last().index - learner.disk().state(SHARD).log.last().index;
+        assert!(unsynced <= 18, "the learner was sent {unsynced} MiB that it hasn't synced");
+        learner.sync_all();
+        cluster.run();
+        assert!(written >= 10 * second, "{written} writes in {second} s");
+        if is_filled(&cluster, 4) {
+            break;
+        }
+    }
+    assert_eq!(cluster.copies_made, 0);
 }

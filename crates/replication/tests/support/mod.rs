@@ -19,6 +19,8 @@ pub const SHARD: ShardId = ShardId(0);
 pub enum Op {
     Read,
     Increment,
+    /// Writes this many bytes to another key, and leaves the counter alone.
+    Bulk(usize),
 }
 
 impl Operation for Op {
@@ -29,10 +31,14 @@ impl Operation for Op {
     }
 
     fn may_write(&self) -> bool {
-        matches!(self, Op::Increment)
+        !matches!(self, Op::Read)
     }
 
     fn run(&self, keys: &mut dyn Keys) -> Result<u8, Damage> {
+        if let Op::Bulk(bytes) = self {
+            keys.set(Bytes::from_static(b"bulk"), Some(vec![0; *bytes].into()));
+            return Ok(0);
+        }
         let value = keys.get(b"counter")?.map_or(0, |value| value[0]) + u8::from(self.may_write());
         if self.may_write() {
             keys.set(Bytes::from_static(b"counter"), Some(vec![value].into()));
@@ -211,7 +217,11 @@ impl Cluster {
     }
 
     pub fn wait_with_ticks(&mut self, seconds: u64, gap: Time) {
-        let until = self.now + Time::from_secs(seconds);
+        self.wait(Time::from_secs(seconds), gap);
+    }
+
+    pub fn wait(&mut self, length: Time, gap: Time) {
+        let until = self.now + length;
         while self.now < until {
             self.now += gap;
             for (_, node) in self.nodes.values_mut() {
