@@ -258,6 +258,18 @@ fn a_burst_is_redirected_whole_or_not_at_all() {
 }
 
 #[test]
+fn a_slot_is_not_redirected_while_a_write_that_was_left_in_doubt_may_still_run() {
+    let mut gateway = Gateway::new();
+    gateway.submit(1, [Op::Set(7, 1)], &[]);
+    gateway.wait(PATIENCE, |_| {});
+    gateway.outside.sent.clear();
+    gateway.submit(1, [Op::Set(7, 2)], &[7]);
+    gateway.answer(Verdict::Done(OK));
+    gateway.submit(1, [Op::Set(7, 3)], &[7]);
+    assert_eq!(gateway.replies(), [Reply::Uncertain, Reply::Done(OK), Reply::Moved { slot: 7 }]);
+}
+
+#[test]
 fn a_slot_that_comes_back_is_served_only_once_the_client_has_read_its_redirection() {
     let mut gateway = Gateway::new();
     gateway.submit(1, [Op::Set(7, 1), Op::Set(7, 2)], &[7]);

@@ -200,7 +200,9 @@ impl<O: Operation + Serialize> Forwarder<O> {
     pub fn submit(&mut self, client_id: ClientId, burst: &mut Vec<Submission<O>>, more_follows: bool) {
         let client = self.clients.entry(client_id).or_insert_with(Client::new);
         let is_lone = client.requests.is_empty() && burst.len() == 1 && !more_follows;
-        let is_open = |slot| self.lanes.contains_key(&(client_id, slot));
+        // Another gateway's write would not stop a stray one from coming after it.
+        let has_stray = |slot| self.streams.get(&slot).is_some_and(|stream| stream.stray.is_some());
+        let is_open = |slot| self.lanes.contains_key(&(client_id, slot)) || has_stray(slot);
         let redirected = client.redirects.review(burst, is_lone, is_open);
         let first = self.last_request + 1;
         client.lone = is_lone.then_some(first);
@@ -266,8 +268,8 @@ impl<O: Operation + Serialize> Forwarder<O> {
             request.copies_in_doubt = request.copies_in_doubt.saturating_sub(1);
         }
         match verdict {
-            Verdict::Done(reply) if is_numbered => {
-                stream.note_kept_reply(reply.len());
+            Verdict::Done(reply) if let Some(number) = request.number() => {
+                stream.note_kept_reply(number, reply.len());
                 return self.finish(id, Reply::Done(reply));
             }
             _ if !is_latest => return,
@@ -508,9 +510,12 @@ impl<O: Operation + Serialize> Forwarder<O> {
         if !matches!(request.stage, Stage::Queued) {
             let stream = stream_of(&mut self.streams, slot, self.session);
             stream.remove(id, request.number());
-            // A write that is given up may have left a receipt of any size. The release also stops its late copies.
+            if reply == Reply::Uncertain && request.copies_in_doubt > 0 {
+                stream.stray = stream.stray.max(request.number());
+            }
+            // A release stops a stray write, and drops whatever receipt it has left.
             let is_failed_release = request.work.is_none() && !matches!(reply, Reply::Done(_));
-            stream.has_bulky_receipts |= is_failed_release || reply == Reply::Uncertain;
+            stream.has_bulky_receipts |= is_failed_release || stream.stray.is_some();
             if stream.has_bulky_receipts && stream.is_empty() {
                 self.releases.insert(slot, self.now + RELEASE_DELAY);
             }

@@ -28,6 +28,8 @@ pub(super) struct Stream {
     pub failures: u32,
     /// Why the last copy that failed did.
     pub trouble: Option<String>,
+    /// The last write that was given up in doubt, until a later one has run. Until then it may still do so.
+    pub stray: Option<u64>,
     pub has_bulky_receipts: bool,
 }
 
@@ -61,7 +63,8 @@ impl Stream {
         }
     }
 
-    pub fn note_kept_reply(&mut self, bytes: usize) {
+    pub fn note_kept_reply(&mut self, number: u64, bytes: usize) {
+        self.stray.take_if(|stray| *stray < number);
         self.has_bulky_receipts |= bytes > LARGE_REPLY_BYTES;
         self.failures = 0;
     }

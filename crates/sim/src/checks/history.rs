@@ -7,6 +7,7 @@ use bytes::Bytes;
 use ebb_gateway::forward::Reply;
 use ebb_replication::Ticket;
 
+use crate::clients::gateways::GatewayId;
 use crate::clients::pipelines::PipelineId;
 use crate::clients::{Access, Seen};
 use crate::verdict::{Promise, fail, require};
@@ -28,7 +29,7 @@ pub struct History {
     pub left: BTreeMap<Bytes, u64>,
 }
 
-type Place = (PipelineId, usize);
+type Place = (PipelineId, usize, GatewayId);
 
 struct Open {
     key: Bytes,
@@ -41,7 +42,7 @@ struct Run {
     ticket: Ticket,
     found: u64,
     wrote: bool,
-    /// Otherwise its client may have been left in doubt, and then a later read need not see it.
+    /// Otherwise its client may have been left in doubt, and then only later writes through its gateway must follow it.
     is_answered: bool,
 }
 
@@ -119,7 +120,7 @@ impl History {
     }
 
     fn check_order(&mut self, key: &Bytes, run: Run) {
-        let Some(&(pipeline, place)) = self.places.get(&run.ticket) else { return };
+        let Some(&(pipeline, place, _)) = self.places.get(&run.ticket) else { return };
         let runs = self.pipelines.entry((pipeline, key.clone())).or_default();
         if run.is_answered || !runs.contains_key(&place) {
             runs.insert(place, run);
@@ -127,9 +128,10 @@ impl History {
         let earlier = runs.range(..place).map(|(_, earlier)| (*earlier, run));
         for (first, second) in earlier.chain(runs.range(place + 1..).map(|(_, later)| (run, *later))) {
             let is_in_order = first.found + u64::from(first.wrote) <= second.found;
+            let share_gateway = self.places[&first.ticket].2 == self.places[&second.ticket].2;
             require!(
                 Linearizable,
-                is_in_order || !(first.is_answered || second.wrote),
+                is_in_order || !(first.is_answered || (second.wrote && share_gateway)),
                 "request {} overtook {} in a pipeline",
                 second.ticket,
                 first.ticket

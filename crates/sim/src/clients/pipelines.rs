@@ -160,7 +160,7 @@ impl World {
             let (key, value_bytes) = (step.key.clone(), self.env.conditions.value_bytes);
             let operation = Access { ticket, key, kind: step.kind, value_bytes };
             debug!("{operation:?}, at {place} in pipeline {id}, goes to gateway {to}");
-            self.checks.history.sent(&operation, (id, place));
+            self.checks.history.sent(&operation, (id, place, to));
             let primary = gateway.routes[usize::from(step.shard.0)];
             let is_remote = primary.is_some_and(|primary| self.env.hosts[&primary] != gateway.host);
             let is_elsewhere = flap.unwrap_or(is_remote) && pipeline.resends < MOST_RESENDS;

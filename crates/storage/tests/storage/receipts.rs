@@ -1,0 +1,75 @@
+//! Receipts go wherever a shard's keys do, and are never taken for keys.
+
+use bytes::Bytes;
+use ebb_protocol::log::{Effect, Entry};
+use ebb_protocol::store::Store;
+
+use crate::support::{Home, Running, SHARD, TINY, at, copy, numbered, put};
+
+const SLOTS: u64 = 300;
+
+fn receipt_key(slot: u64) -> Bytes {
+    vec![(slot >> 8) as u8, slot as u8, 0].into()
+}
+
+fn receipt(index: u64) -> Effect {
+    Effect { key: receipt_key(index % SLOTS), value: Some(format!("reply {index:0>60}").into()) }
+}
+
+fn write(running: &mut Running, entries: impl Iterator<Item = Entry>) {
+    for entries in entries.collect::<Vec<_>>().chunks(10) {
+        running.store.append(SHARD, entries);
+        running.sync();
+        running.store.commit(SHARD, u64::MAX);
+    }
+}
+
+#[track_caller]
+fn assert_has(running: &mut Running, last_index: u64, keys: u64) {
+    running.store.commit(SHARD, last_index);
+    for Effect { key, value } in (last_index + 1 - SLOTS..=last_index).map(receipt) {
+        assert_eq!(running.store.receipt(SHARD, &key).unwrap(), value);
+        assert_eq!(running.store.get(SHARD, &key).unwrap(), None);
+    }
+    let page = running.store.scan(SHARD, 0, usize::MAX).unwrap();
+    assert_eq!((page.keys.len() as u64, page.next_rank), (keys, None));
+    assert_eq!(running.store.usage(SHARD).keys, keys);
+}
+
+#[test]
+fn receipts_outlast_flushes_restarts_and_copies_and_are_neither_scanned_nor_counted() {
+    let (source_home, home) = (Home::in_memory(), Home::in_memory());
+    let mut source = source_home.open(TINY);
+    // The later ones change no key, so some tables hold nothing but receipts.
+    let (keys, last) = (1000, 3005);
+    let effects = |index| Vec::from_iter(numbered(index).effects().filter(|_| index <= keys));
+    let entry = |index| Entry::with_receipts(at(1, index), &effects(index), None, &[receipt(index)]);
+    write(&mut source, (1..=last).map(entry));
+    assert!(!source_home.files("table").is_empty());
+    assert_has(&mut source, last, keys);
+
+    drop(source);
+    let (mut source, mut target) = (source_home.open(TINY), home.open(TINY));
+    assert_has(&mut source, last, keys);
+
+    let copy = copy(&mut source, &mut target, SHARD);
+    target.store.install(SHARD, copy);
+    target.sync();
+    drop(target);
+    assert_has(&mut home.open(TINY), last, keys);
+}
+
+#[test]
+fn a_key_with_the_bytes_of_a_receipts_is_another_row() {
+    let home = Home::in_memory();
+    let mut running = home.open(TINY);
+    let Effect { key, value } = receipt(1);
+    let entries = [
+        Entry::with_receipts(at(1, 1), &[], None, &[receipt(1)]),
+        put(at(1, 2), key.clone(), Some("mine".into())),
+    ];
+    write(&mut running, entries.into_iter());
+    assert_eq!(running.store.receipt(SHARD, &key).unwrap(), value);
+    assert_eq!(running.store.get(SHARD, &key).unwrap(), Some("mine".into()));
+    assert_eq!(running.store.scan(SHARD, 0, 10).unwrap().keys, [key]);
+}
