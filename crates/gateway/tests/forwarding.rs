@@ -12,6 +12,8 @@ use serde::Serialize;
 
 const HERE: MemberId = MemberId(1);
 const THERE: MemberId = MemberId(2);
+/// A client whose requests are carried rather than redirected.
+const UNWILLING: ClientId = 99;
 const OK: Bytes = Bytes::from_static(b"+OK\r\n");
 
 /// With a slot, and for a write a value.
@@ -86,8 +88,12 @@ impl Gateway {
 
     /// `elsewhere` lists the slots that belong to another gateway.
     fn submit(&mut self, client: ClientId, ops: impl IntoIterator<Item = Op>, elsewhere: &[u16]) {
-        let submission =
-            |op: Op| Submission { tag: 0, operation: op, is_elsewhere: elsewhere.contains(&op.slot()) };
+        let submission = |op: Op| Submission {
+            tag: 0,
+            operation: op,
+            is_elsewhere: elsewhere.contains(&op.slot()),
+            is_redirectable: client != UNWILLING,
+        };
         self.core.submit(client, &mut ops.into_iter().map(submission).collect(), false);
         self.flush();
     }
@@ -274,13 +280,34 @@ fn a_slot_that_comes_back_is_served_only_once_the_client_has_read_its_redirectio
     let mut gateway = Gateway::new();
     gateway.submit(1, [Op::Set(7, 1), Op::Set(7, 2)], &[7]);
     gateway.submit(1, [Op::Set(7, 3), Op::Set(7, 4)], &[]);
-    gateway.submit(1, [Op::Set(7, 5)], &[]);
-    assert_eq!(gateway.replies(), vec![Reply::Moved { slot: 7 }; 5]);
+    assert_eq!(gateway.replies(), vec![Reply::Moved { slot: 7 }; 4]);
     gateway.submit(1, [Op::Set(7, 1), Op::Set(7, 2)], &[]);
     assert_eq!(gateway.outside.sent.len(), 2);
 
     // A client that waits for each reply is never sent back.
     gateway.submit(2, [Op::Get(8)], &[8]);
-    gateway.submit(2, [Op::Set(8, 1)], &[]);
-    assert_eq!((gateway.replies().len(), gateway.outside.sent.len()), (1, 3));
+    gateway.submit(2, [Op::Set(8, 1), Op::Set(9, 1)], &[]);
+    assert_eq!((gateway.replies().len(), gateway.outside.sent.len()), (1, 4));
+}
+
+#[test]
+fn a_request_behind_a_redirected_one_is_redirected_too() {
+    let mut gateway = Gateway::new();
+    gateway.submit(UNWILLING, [Op::Set(7, 0)], &[7]);
+    assert_eq!(gateway.answer(Verdict::Done(OK)).len(), 1);
+    gateway.replies();
+    gateway.submit(1, [Op::Set(7, 1)], &[7]);
+    gateway.submit(1, [Op::Set(7, 1), Op::Get(7), Op::Get(8)], &[7]);
+    assert_eq!(gateway.replies(), vec![Reply::Moved { slot: 7 }; 3]);
+}
+
+#[test]
+fn a_redirected_pipeline_over_many_slots_is_fenced_as_a_whole() {
+    let mut gateway = Gateway::new();
+    let slots = Vec::from_iter(0..1000);
+    gateway.submit(1, slots.iter().map(|slot| Op::Set(*slot, 1)), &slots);
+    gateway.submit(1, [Op::Set(0, 2), Op::Set(1, 2)], &[]);
+    assert_eq!((gateway.replies().len(), gateway.outside.sent.len()), (1002, 0));
+    gateway.submit(1, [Op::Set(0, 2), Op::Set(1, 2)], &[]);
+    assert_eq!(gateway.outside.sent.len(), 2);
 }

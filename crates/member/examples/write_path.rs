@@ -222,7 +222,7 @@ fn run(folder: &Path, keeps_receipts: bool) {
     while cluster.answered < WRITES {
         gateway.set_time(start.elapsed());
         for (client, operation) in cluster.idle_clients.drain(..).zip(&mut writes) {
-            burst.push(Submission { tag: 0, operation, is_elsewhere: false });
+            burst.push(Submission { tag: 0, operation, is_elsewhere: false, is_redirectable: true });
             gateway.submit(client, &mut burst, false);
         }
         gateway.flush(&mut cluster);

@@ -55,6 +55,12 @@ for line in sys.stdin:
         if key.startswith("count "):
             print(*count_on(key.split()[1]), flush=True)
             continue
+        if key.startswith("overwrite "):
+            with client.pipeline() as pipeline:
+                for value in range(int(key.split()[2])):
+                    pipeline.set(key.split()[1], value)
+                print("ok" if all(pipeline.execute()) else "wrong", flush=True)
+            continue
         if key.startswith("match "):
             names = client.scan_iter(match=key.split()[1], count=100)
             print(*(name.decode() for name in names), flush=True)
@@ -65,4 +71,4 @@ for line in sys.stdin:
         replies = [client.get(key), count]
         print("ok" if replies == [key.encode(), 2] else f"wrong: {replies}", flush=True)
     except (RedisError, RedisClusterException) as error:
-        print(f"failed: {error!r}", flush=True)
+        print(f"failed: {error!r}: {error}", flush=True)

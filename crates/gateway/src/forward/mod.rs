@@ -56,8 +56,10 @@ type RequestId = u64;
 pub struct Submission<O> {
     pub tag: Tag,
     pub operation: O,
-    /// Its slot belongs to another gateway, and the client would follow `MOVED`.
+    /// Its slot belongs to another gateway.
     pub is_elsewhere: bool,
+    /// The client would follow a `MOVED` to it. It may get one regardless, behind an earlier one on its slot.
+    pub is_redirectable: bool,
 }
 
 /// Only `Done` and `Uncertain` can have taken effect.
@@ -192,7 +194,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
 
     /// For a client that is known to wait longer than [`PATIENCE`] without sending a request again.
     pub fn set_patience(&mut self, client: ClientId, patience: Duration) {
-        self.clients.entry(client).or_insert_with(Client::new).patience = patience.max(2 * LAST_CALL);
+        self.clients.entry(client).or_insert_with(Client::new).patience = patience.max(LAST_CALL + HOLD);
     }
 
     /// Takes all the requests that were read from a connection in one go, and leaves `burst` empty. `more_follows`

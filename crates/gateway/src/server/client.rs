@@ -205,7 +205,7 @@ impl Client {
                 Some(Step::Run(operation)) => {
                     self.ignores_redirects |= !self.has_been_answered;
                     let tag = self.replies.reserve(operation.bytes());
-                    burst.push(Submission { tag, operation, is_elsewhere: false });
+                    burst.push(Submission { tag, operation, is_elsewhere: false, is_redirectable: false });
                 }
             }
         }
@@ -218,8 +218,9 @@ impl Client {
         let more_follows = self.is_readable || !self.input.is_empty() || !self.session.is_at_rest();
         // A stock client follows the redirect of a lone command. That of a pipeline or a transaction it may not.
         let is_lone = was_at_rest && steps == 1 && !more_follows && !self.ignores_redirects;
-        if !self.session.is_proxied() && (is_lone || service.role() != Role::Host) {
-            for Submission { operation, is_elsewhere, .. } in burst.iter_mut() {
+        if !self.session.is_proxied() {
+            for Submission { operation, is_elsewhere, is_redirectable, .. } in burst.iter_mut() {
+                *is_redirectable = is_lone || service.role() != Role::Host;
                 *is_elsewhere = !operation.is_scan() && service.map.is_elsewhere(operation.slot(), now);
             }
         }

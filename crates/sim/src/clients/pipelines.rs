@@ -153,6 +153,7 @@ impl World {
             (self.clients.pipelines.get_mut(&id).expect("it runs"), &self.gateways.running[&to]);
         let (mut burst, mut ticket) = (Vec::new(), 0);
         let flap = (self.env.now < self.clients.flap_until).then(|| self.env.chance(0.5));
+        let is_redirectable = self.env.chance(0.8);
         for place in places {
             let step = &mut pipeline.steps[place];
             ticket = self.env.new_id();
@@ -164,7 +165,7 @@ impl World {
             let primary = gateway.routes[usize::from(step.shard.0)];
             let is_remote = primary.is_some_and(|primary| self.env.hosts[&primary] != gateway.host);
             let is_elsewhere = flap.unwrap_or(is_remote) && pipeline.resends < MOST_RESENDS;
-            burst.push(Submission { tag: ticket, operation, is_elsewhere });
+            burst.push(Submission { tag: ticket, operation, is_elsewhere, is_redirectable });
         }
         self.gateway(to).expect("it runs").core.submit(id, &mut burst, more_follows);
         self.flush_gateway(to);
