@@ -31,6 +31,12 @@ groups:
         annotations:
           summary: "{{ $labels.cluster }} is {{ $labels.state }}, and may need a person. Run: ebb status {{ $labels.cluster }}"
 
+      - alert: EbbRolloutHalted
+        expr: ebb_rollouts{state="halted"} > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A rollout has halted. Run: ebb get rollouts"
+
       - alert: EbbShardsNotWritable
         expr: ebb_shards - ebb_shards_writable > 0
         for: 1m

@@ -6,6 +6,7 @@
 
 mod client;
 mod error;
+mod fleet;
 mod home;
 mod judgement;
 mod metrics;
@@ -20,6 +21,7 @@ pub mod words;
 
 pub use client::{Client, Touched, Watch};
 pub use error::{Error, ErrorKind, Result};
+pub use fleet::{Action, Resize, Selection};
 pub use home::{Credentials, Home};
 pub use judgement::{Harm, Safety, State};
 pub use metrics::{OperatorMetrics, Passes};

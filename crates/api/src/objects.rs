@@ -14,7 +14,7 @@ use ebb_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cluster, Host, Lease, OperatorState, Pod, Record, Secret, Stage, Uid, Volume, member_name,
+    Cluster, Host, Lease, OperatorState, Pod, Record, Rollout, Secret, Stage, Turn, Uid, Volume, member_name,
     split_member_name,
 };
 
@@ -35,6 +35,7 @@ pub struct Objects {
     /// The last known address of every member, by cluster name, also where the filter leaves its volume out.
     pub addresses: BTreeMap<String, BTreeMap<MemberId, SocketAddr>>,
     pub lease: Lease,
+    pub rollouts: BTreeMap<String, Rollout>,
 }
 
 /// Sets an object, or with `None` removes it.
@@ -51,6 +52,7 @@ pub enum Change {
     /// Stands in for a `Volume` change that a filter leaves out.
     Address(String, Option<SocketAddr>),
     Lease(Lease),
+    Rollout(String, Option<Box<Rollout>>),
 }
 
 impl Change {
@@ -64,6 +66,7 @@ impl Change {
                 | Volume(_, None)
                 | Pod(_, None)
                 | Tombstone(_, None)
+                | Rollout(_, None)
         )
     }
 
@@ -76,7 +79,7 @@ impl Change {
             | Change::Address(member, _)
             | Change::Record(_, _, Record { member, .. }) => Some(split_member_name(member)?.0),
             Change::Tombstone(_, volume) => Some(&volume.as_ref()?.cluster),
-            Change::Host(..) | Change::Lease(_) => None,
+            Change::Host(..) | Change::Lease(_) | Change::Rollout(..) => None,
         }
     }
 }
@@ -96,6 +99,7 @@ impl Objects {
             Change::Record(cluster, _, record) => self.ledgers.entry(cluster).or_default().push(record),
             Change::Address(name, address) => self.set_address(&name, address),
             Change::Lease(lease) => self.lease = lease,
+            Change::Rollout(name, rollout) => set(&mut self.rollouts, name, rollout.map(|rollout| *rollout)),
         }
     }
 
@@ -113,6 +117,9 @@ impl Objects {
             Change::Pod(name, _) => Change::Pod(name.clone(), self.pods.get(name).cloned()),
             Change::Tombstone(uid, _) => Change::Tombstone(*uid, self.tombstones.get(uid).cloned()),
             Change::Lease(_) => Change::Lease(self.lease),
+            Change::Rollout(name, _) => {
+                Change::Rollout(name.clone(), self.rollouts.get(name).cloned().map(Box::new))
+            }
             Change::Record(..) => change.clone(),
         }
     }
@@ -137,6 +144,7 @@ impl Objects {
             .chain(each(&self.volumes, Change::Volume))
             .chain(each(&self.pods, Change::Pod))
             .chain(each(&self.tombstones, Change::Tombstone))
+            .chain(each(&self.rollouts, |name, rollout| Change::Rollout(name, rollout.map(Box::new))))
             .chain(records)
             .chain([Change::Lease(self.lease)])
     }
@@ -219,6 +227,9 @@ impl Objects {
                 .iter()
                 .map(|record| (record.member_id, record.clone()))
                 .collect(),
+            turn: self
+                .step_of(name)
+                .map(|(rollout, step)| Turn { rollout: self.summary_of(rollout), stage: step.stage }),
             cluster,
         }
     }
@@ -259,6 +270,7 @@ pub struct Snapshot {
     pub tombstones: Vec<Volume>,
     /// The newest ledger record of every member that has one, destroyed and cancelled ones too.
     pub removals: BTreeMap<MemberId, Record>,
+    pub turn: Option<Turn>,
 }
 
 impl Snapshot {

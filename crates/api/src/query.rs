@@ -27,6 +27,8 @@ pub enum Query {
     Pods,
     Volumes,
     Clusters,
+    Rollouts,
+    Select(crate::Selection),
     Changes {
         filter: Filter,
         after: Cursor,

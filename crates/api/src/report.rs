@@ -37,6 +37,8 @@ pub struct Status {
     pub operation: Option<Operation>,
     /// Set while the newest generation is one that undid a failed change.
     pub rollback: Option<Rollback>,
+    /// The rollout that has yet to finish with it.
+    pub rollout: Option<crate::Turn>,
     pub desired_members: u32,
     /// Every voter, dead ones too.
     pub coordinators: Vec<String>,
@@ -54,7 +56,12 @@ pub struct Status {
 impl Status {
     /// The newest spec that a person asked for is met, and nothing is wrong. This is what every kind of `wait` waits for.
     pub fn is_settled(&self) -> bool {
-        self.converged && self.rollback.is_none()
+        self.converged && self.rollback.is_none() && !self.is_queued()
+    }
+
+    /// A rollout has a change for it, which has yet to start.
+    pub fn is_queued(&self) -> bool {
+        self.rollout.as_ref().is_some_and(|turn| turn.stage == crate::StepStage::Waiting)
     }
 
     /// What may need a person comes before what passes by itself.
@@ -156,6 +163,8 @@ pub struct Preview {
     pub effect: Effect,
     /// One for each key that differs, such as `members: 90 -> 54`.
     pub changes: Vec<String>,
+    /// In the spec that it replaces.
+    pub members_before: u32,
     pub leaving: Vec<Leaver>,
     pub joining: Vec<Joiner>,
     /// Leavers that would stay after all.
@@ -170,6 +179,16 @@ pub struct Preview {
     pub coordinators_before: Vec<String>,
     pub coordinators_after: Vec<String>,
     pub warnings: Vec<String>,
+}
+
+/// A rollout as it is admitted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct RolloutPreview {
+    #[serde(flatten)]
+    pub summary: crate::RolloutSummary,
+    /// Each at its fullest on the way.
+    pub fullest_hosts: Vec<HostPreview>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -343,6 +362,18 @@ pub struct ClusterRow {
     /// Members wanted in each zone, also where the spec leaves that open.
     pub zones: BTreeMap<String, u32>,
     pub paused: bool,
+    pub labels: BTreeMap<String, String>,
+    pub annotations: BTreeMap<String, String>,
+}
+
+impl ClusterRow {
+    /// The file that would change nothing.
+    pub fn manifest(&self) -> crate::Manifest {
+        let mut manifest = crate::Manifest::new(&self.name, self.spec.clone());
+        (manifest.metadata.labels, manifest.metadata.annotations) =
+            (self.labels.clone(), self.annotations.clone());
+        manifest
+    }
 }
 
 impl From<&Cluster> for ClusterRow {
@@ -353,6 +384,8 @@ impl From<&Cluster> for ClusterRow {
             spec: cluster.spec.clone(),
             zones: cluster.layout.zones.clone(),
             paused: cluster.requests.paused,
+            labels: cluster.metadata.labels.clone(),
+            annotations: cluster.metadata.annotations.clone(),
         }
     }
 }

@@ -52,6 +52,8 @@ pub enum Request {
         floor: u64,
     },
     Operate(Batch),
+    /// From the orchestrator itself, again and again while a rollout is open.
+    AdvanceRollouts,
     TakeTicket {
         lease: u64,
         cluster: String,
@@ -135,6 +137,37 @@ pub enum Command {
         cluster: String,
         destroy_data: Option<String>,
     },
+    /// For all of the clusters or none.
+    Each {
+        clusters: crate::Selection,
+        action: crate::Action,
+    },
+    /// Carries out an `Apply`, a `Retire` or the scaling of `Each` cluster a few clusters at a time.
+    Rollout {
+        command: Box<Command>,
+        pace: crate::RolloutPace,
+    },
+    /// Without the checks for likely mistakes: undoing a scale, and maintenance in too many zones.
+    Forced(Box<Command>),
+}
+
+impl Command {
+    /// If it is to be rolled out.
+    pub fn pace(&self) -> Option<crate::RolloutPace> {
+        match self {
+            Command::Rollout { pace, .. } => Some(*pace),
+            Command::Forced(command) => command.pace(),
+            _ => None,
+        }
+    }
+
+    /// What is asked for, however it is to be carried out.
+    pub fn inner(&self) -> &Command {
+        match self {
+            Command::Rollout { command, .. } | Command::Forced(command) => command.inner(),
+            plain => plain,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -174,6 +207,8 @@ pub struct Outcome {
     pub dry_run: bool,
     /// One for each cluster that the planner judged.
     pub clusters: Vec<Preview>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rollout: Option<Box<crate::RolloutPreview>>,
     /// Sentences to print, such as `deleted 16 pods` or `nothing is running on payments`.
     pub messages: Vec<String>,
     /// Sentences for stderr, such as a host that could not be reached.

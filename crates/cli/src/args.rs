@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use clap::{Args, Parser, Subcommand, ValueEnum};
+use clap::{ArgGroup, Args, Parser, Subcommand, ValueEnum};
 use ebb_api::{DrainRate, Period, Size};
 use ebb_protocol::slots::MAX_VALUE_BYTES;
 
 use crate::output::Format;
+use crate::selection::{Clusters, Pace};
 
 const EXIT_CODES: &str = "Exit codes:
   0  done
@@ -86,6 +87,13 @@ pub struct DryRun {
     pub dry_run: bool,
 }
 
+#[derive(Args, Clone, Copy)]
+pub struct Yes {
+    /// At a terminal, don't ask before removing over half of a cluster
+    #[arg(short, long)]
+    pub yes: bool,
+}
+
 /// Commands that ask the orchestrator for a change.
 #[derive(Subcommand)]
 pub enum Change {
@@ -97,27 +105,40 @@ pub enum Change {
         /// Refuse unless the cluster is at this generation (0: it must not exist)
         #[arg(long, value_name = "N")]
         if_generation: Option<u64>,
+        /// Apply it even if that undoes a later `ebb scale`
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        pace: Pace,
+        #[command(flatten)]
+        yes: Yes,
         #[command(flatten)]
         mode: DryRun,
     },
-    /// Grow or shrink a cluster
+    /// Grow or shrink clusters, or change their drain rate or volume size
+    #[command(group = ArgGroup::new("change").required(true).multiple(true))]
     Scale {
-        name: String,
-        /// The new number of members
-        #[arg(long, value_name = "N")]
-        members: u32,
+        #[command(flatten)]
+        clusters: Clusters,
+        /// The new number of members [default: the sum of --zones, or as now]
+        #[arg(long, value_name = "N", group = "change")]
+        members: Option<u32>,
         /// Members in each zone [default: the present proportions]
-        #[arg(long, value_name = "a=9,b=9,...", value_parser = zone_counts)]
+        #[arg(long, value_name = "a=9,b=9,...", value_parser = zone_counts, group = "change")]
         zones: Option<BTreeMap<String, u32>>,
         /// Distinct zones that the coordinators must span
-        #[arg(long, value_name = "N")]
+        #[arg(long, value_name = "N", group = "change")]
         coordinator_zones: Option<u32>,
         /// A cap on the bytes a second copied into each member, or `auto` [default: as now]
-        #[arg(long, value_name = "RATE")]
+        #[arg(long, value_name = "RATE", group = "change")]
         drain_rate: Option<DrainRate>,
         /// Each member's capacity [default: as now]
-        #[arg(long, value_name = "SIZE", value_parser = Size::parse_large)]
+        #[arg(long, value_name = "SIZE", value_parser = Size::parse_large, group = "change")]
         volume_size: Option<Size>,
+        #[command(flatten)]
+        pace: Pace,
+        #[command(flatten)]
+        yes: Yes,
         #[command(flatten)]
         mode: DryRun,
     },
@@ -126,8 +147,10 @@ pub enum Change {
         #[arg(required = true, value_name = "HOST")]
         hosts: Vec<String>,
         /// Let the hosts be used again
-        #[arg(long)]
+        #[arg(long, conflicts_with = "at_once")]
         undo: bool,
+        #[command(flatten)]
+        pace: Pace,
         #[command(flatten)]
         mode: DryRun,
     },
@@ -139,16 +162,17 @@ pub enum Change {
         #[command(flatten)]
         mode: DryRun,
     },
-    /// Go back to the spec that the running operation started from
+    /// Go back to the spec that the running operation started from, and leave any rollout
     Cancel {
-        name: String,
+        #[command(flatten)]
+        clusters: Clusters,
         #[command(flatten)]
         mode: DryRun,
     },
     /// Hold drains, restarts and removals; pods and lost replicas are still restored
-    Pause { name: String },
-    /// Release what `pause` holds
-    Resume { name: String },
+    Pause(Clusters),
+    /// Release what `pause` holds, and let a halted rollout go on
+    Resume(Clusters),
     /// Hand off these hosts' primaries, and hold back copies and replacement for a while
     Maintenance {
         #[arg(required = true, value_name = "HOST")]
@@ -156,6 +180,9 @@ pub enum Change {
         /// For how long, such as 30m; 0s ends it
         #[arg(long = "for", value_name = "TIME")]
         period: Period,
+        /// Even if stopping these hosts would leave shards or the coordinators without service
+        #[arg(long)]
+        force: bool,
     },
     /// Drop a host that is gone for good; its members leave through the ledger
     Forget {
@@ -206,10 +233,11 @@ pub enum Delete {
 pub enum Read {
     /// Show progress until the newest spec has converged
     Wait {
-        name: String,
-        /// Exit with 4 after this long
-        #[arg(long, default_value = "10m", value_name = "TIME")]
-        timeout: Period,
+        #[command(flatten)]
+        clusters: Clusters,
+        /// Exit with 4 after this long [default: after 10m without progress]
+        #[arg(long, value_name = "TIME")]
+        timeout: Option<Period>,
     },
     /// Show the fleet, or one cluster
     Status {
@@ -271,6 +299,8 @@ pub enum Kind {
     Hosts,
     #[value(alias = "cluster")]
     Clusters,
+    #[value(alias = "rollout")]
+    Rollouts,
 }
 
 pub fn value_size(text: &str) -> Result<usize, String> {

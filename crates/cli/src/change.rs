@@ -1,35 +1,53 @@
 //! Commands that ask the orchestrator for a change. It alone judges them, so `kubectl` meets the same refusals.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{IsTerminal, Read, stderr, stdin};
 use std::path::Path;
 
 use anyhow::Result;
-use ebb_api::{Client, Command, Error, Home, Manifest, PodSelection, Scale, parse_manifests};
+use ebb_api::{
+    Action, Client, Command, Error, Home, Manifest, Outcome, PodSelection, Preview, Resize, parse_manifests,
+};
 
 use crate::args::{Change, Delete, DryRun};
 use crate::output::{self, Format};
+use crate::selection::Clusters;
 use crate::view;
 
 const FOR_REAL: DryRun = DryRun { dry_run: false };
 const LARGEST_SPEC_FILE: u64 = 4 << 20;
 
 pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
+    let asks = matches!(change, Change::Apply { yes, .. } | Change::Scale { yes, .. } if !yes.yes);
+    let each = |clusters: Clusters, action| Command::Each { clusters: clusters.into(), action };
+    let forced = |command: Command, force| if force { Command::Forced(command.into()) } else { command };
     let (command, DryRun { dry_run }) = match change {
-        Change::Apply { file, if_generation, mode } => {
-            (Command::Apply { manifests: read_manifests(&file)?, if_generation }, mode)
+        Change::Apply { file, if_generation, force, pace, mode, .. } => {
+            let apply = Command::Apply { manifests: read_manifests(&file)?, if_generation };
+            // Whoever names the generation has seen what it holds.
+            (forced(pace.of(apply), force || if_generation.is_some()), mode)
         }
-        Change::Scale { name, members, zones, coordinator_zones, drain_rate, volume_size, mode } => {
-            let scale = Scale { members, zones, coordinator_zones, drain_rate, volume_size };
-            (Command::Scale { cluster: name, scale }, mode)
+        Change::Scale {
+            clusters,
+            members,
+            zones,
+            coordinator_zones,
+            drain_rate,
+            volume_size,
+            pace,
+            mode,
+            ..
+        } => {
+            let resize = Resize { members, zones, coordinator_zones, drain_rate, volume_size };
+            (pace.of(each(clusters, Action::Scale(resize))), mode)
         }
-        Change::Retire { hosts, undo, mode } => (Command::Retire { hosts, undo }, mode),
+        Change::Retire { hosts, undo, pace, mode } => (pace.of(Command::Retire { hosts, undo }), mode),
         Change::Replace { name, members, mode } => (Command::Replace { cluster: name, members }, mode),
-        Change::Cancel { name, mode } => (Command::Cancel { cluster: name }, mode),
-        Change::Pause { name } => (Command::Pause { cluster: name, paused: true }, FOR_REAL),
-        Change::Resume { name } => (Command::Pause { cluster: name, paused: false }, FOR_REAL),
-        Change::Maintenance { hosts, period } => {
-            (Command::Maintenance { hosts, duration: period.0 }, FOR_REAL)
+        Change::Cancel { clusters, mode } => (each(clusters, Action::Cancel), mode),
+        Change::Pause(clusters) => (each(clusters, Action::Pause), FOR_REAL),
+        Change::Resume(clusters) => (each(clusters, Action::Resume), FOR_REAL),
+        Change::Maintenance { hosts, period, force } => {
+            (forced(Command::Maintenance { hosts, duration: period.0 }, force), FOR_REAL)
         }
         Change::Forget { host, mode } => (Command::Forget { host }, mode),
         Change::Delete(Delete::Pods { all, pods, new_addresses }) => {
@@ -43,11 +61,39 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
             return recover(home, &name, accept_data_loss, mode, format).await;
         }
     };
-    let outcome = Client::for_home(home)?.command(command, dry_run).await?;
-    let warnings =
-        outcome.warnings.iter().chain(outcome.clusters.iter().flat_map(|preview| &preview.warnings));
-    warnings.for_each(|warning| output::note(&format!("warning: {warning}")));
+    let client = Client::for_home(home)?;
+    if asks && !dry_run && stdin().is_terminal() && stderr().is_terminal() {
+        confirm(&client.command(command.clone(), true).await?)?;
+    }
+    let outcome = client.command(command, dry_run).await?;
+    outcome.warnings.iter().for_each(|warning| output::note(&format!("warning: {warning}")));
+    for Preview { name, warnings, .. } in &outcome.clusters {
+        warnings.iter().for_each(|warning| output::note(&format!("warning: {name}: {warning}")));
+    }
     format.print(&outcome, view::change::outcome)
+}
+
+/// Shows the plan and asks, if it takes over half of a cluster's members away.
+fn confirm(plan: &Outcome) -> Result<()> {
+    let halves = |cluster: &&Preview| {
+        let after: u32 = cluster.zones.iter().map(|zone| zone.members_after).sum();
+        2 * after < cluster.members_before
+    };
+    let halved = Vec::from_iter(plan.clusters.iter().filter(halves).map(|cluster| &cluster.name));
+    if halved.is_empty() {
+        return Ok(());
+    }
+    output::note(view::change::plan(plan).trim_end());
+    output::note(&format!(
+        "This removes over half of the members of {}. Go on? [y/N]",
+        view::units::some_of(&halved)
+    ));
+    let mut answer = String::new();
+    stdin().read_line(&mut answer)?;
+    match answer.trim().to_lowercase().as_str() {
+        "y" | "yes" => Ok(()),
+        _ => Err(Error::refused("not confirmed, so nothing changed").into()),
+    }
 }
 
 fn read_manifests(file: &Path) -> Result<Vec<Manifest>, Error> {

@@ -11,6 +11,7 @@ pub mod lab;
 pub mod output;
 mod read;
 mod role;
+mod selection;
 pub mod view;
 mod wait;
 

@@ -16,6 +16,7 @@ use serde::Serialize;
 pub enum Format {
     Text,
     Json,
+    Yaml,
 }
 
 impl Format {
@@ -23,13 +24,14 @@ impl Format {
         match self {
             Format::Text => write(&highlight(&printable(&as_text(value)), Style::new())),
             Format::Json => write(&(serde_json::to_string_pretty(value)? + "\n")),
+            Format::Yaml => write(&format!("---\n{}", serde_saphyr::to_string(&value)?)),
         }
     }
 
     /// For one of many values in a stream, whose JSON takes one line each.
     pub fn print_next<T: Serialize>(self, value: &T, as_text: impl FnOnce(&T) -> String) -> Result<()> {
         match self {
-            Format::Text => self.print(value, as_text),
+            Format::Text | Format::Yaml => self.print(value, as_text),
             Format::Json => write(&(serde_json::to_string(value)? + "\n")),
         }
     }
@@ -88,6 +90,9 @@ fn highlight(text: &str, plain: Style) -> String {
         ("BLOCKED", &worrying),
         ("MISSED", &worrying),
         ("AT RISK", &bad),
+        ("HALTED", &bad),
+        ("REFUSING WRITES", &bad),
+        ("UNREACHABLE", &bad),
         ("UNAVAILABLE", &bad),
         ("ROLLED BACK", &bad),
         ("FAILED", &bad),

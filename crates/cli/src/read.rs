@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use console::Term;
-use ebb_api::{Client, ErrorKind, LogPosition};
+use ebb_api::{Client, ErrorKind, LogPosition, RolloutRow, Status};
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::sleep;
@@ -21,15 +21,26 @@ const FOLLOW_INTERVAL: Duration = Duration::from_millis(200);
 /// A pod that is being recreated has no log for a moment.
 const LOG_PATIENCE: Duration = Duration::from_secs(5);
 
+/// Its JSON is the list of clusters, each of which names its rollout.
+#[derive(Serialize)]
+#[serde(transparent)]
+struct Fleet {
+    clusters: Vec<Status>,
+    #[serde(skip)]
+    rollouts: Vec<RolloutRow>,
+}
+
 pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
     match action {
-        Read::Wait { name, timeout } => wait::run(client, &name, timeout, format).await,
+        Read::Wait { clusters, timeout } => wait::run(client, clusters.into(), timeout, format).await,
         Read::Status { name: Some(name), watch, members } => {
             let as_text = |status: &_| view::status::cluster(status, members);
             show(format, watch, async || client.status(&name).await, as_text).await
         }
         Read::Status { name: None, watch, .. } => {
-            show(format, watch, async || client.fleet().await, |fleet| view::status::fleet(fleet)).await
+            let fetch =
+                async || Ok(Fleet { clusters: client.fleet().await?, rollouts: client.rollouts().await? });
+            show(format, watch, fetch, |fleet| view::status::fleet(&fleet.clusters, &fleet.rollouts)).await
         }
         Read::Ledger { name } => format.print(&client.ledger(&name).await?[..], view::ledger::audit_trail),
         Read::Shards { name } => format.print(&client.shards(&name).await?[..], lists::shards),
@@ -41,6 +52,14 @@ pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
         Read::Get { kind: Kind::Pods } => format.print(&client.pods().await?[..], lists::pods),
         Read::Get { kind: Kind::Volumes } => format.print(&client.volumes().await?[..], lists::volumes),
         Read::Get { kind: Kind::Hosts } => format.print(&client.hosts().await?[..], lists::hosts),
+        Read::Get { kind: Kind::Rollouts } => {
+            format.print(&client.rollouts().await?[..], view::rollout::list)
+        }
+        Read::Get { kind: Kind::Clusters } if format == Format::Yaml => client
+            .clusters()
+            .await?
+            .iter()
+            .try_for_each(|row| format.print(&row.manifest(), |_| String::new())),
         Read::Get { kind: Kind::Clusters } => format.print(&client.clusters().await?[..], lists::clusters),
         Read::Endpoint { name, all: false } => print_url(&client.endpoint(&name).await?, format),
         Read::Endpoint { name, all: true } => print_all_urls(client.endpoint(&name).await?, format),

@@ -1,10 +1,10 @@
-//! Following a cluster until it has converged.
+//! Following clusters until they have converged.
 
 use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use ebb_api::{Client, Period, Status};
+use ebb_api::{Client, Period, RolloutRow, RolloutState, RolloutSummary, Selection, Status, StepStage};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::output::{Format, Progress};
@@ -17,6 +17,8 @@ const REFRESH: Duration = Duration::from_millis(100);
 const FIRST_REFRESH: Duration = Duration::from_millis(10);
 /// Even `--timeout 0s` gets one look.
 const FIRST_LOOK: Duration = Duration::from_secs(2);
+/// Without `--timeout`, a wait ends after this long with no progress.
+const STANDSTILL: Duration = Duration::from_secs(600);
 
 #[derive(Debug)]
 pub struct TimedOut(String);
@@ -29,22 +31,135 @@ impl fmt::Display for TimedOut {
 
 impl std::error::Error for TimedOut {}
 
-pub async fn run(client: &Client, name: &str, limit: Period, format: Format) -> Result<()> {
-    let started = Instant::now();
+/// How long to go on waiting.
+struct Patience {
+    limit: Option<Duration>,
+    since: Instant,
+    /// The most that has been seen of each measure of progress.
+    best: [u64; 4],
+}
+
+impl Patience {
+    fn new(limit: Option<Duration>) -> Self {
+        Patience { limit, since: Instant::now(), best: [0; 4] }
+    }
+
+    fn left(&self) -> Duration {
+        self.limit.unwrap_or(STANDSTILL).saturating_sub(self.since.elapsed())
+    }
+
+    fn renew(&mut self) {
+        if self.limit.is_none() {
+            self.since = Instant::now();
+        }
+    }
+
+    /// Only a new best is progress, so that a cluster which flaps is given up on.
+    fn note(&mut self, progress: [u64; 4]) {
+        if progress.iter().zip(self.best).any(|(now, best)| *now > best) {
+            self.renew();
+        }
+        self.best = std::array::from_fn(|measure| self.best[measure].max(progress[measure]));
+    }
+
+    fn note_cluster(&mut self, status: &Status) {
+        let settled = status.members.iter().filter(|member| member.up && member.stage.is_none());
+        let configs = Vec::from_iter(settled.filter_map(|member| member.config));
+        let alike = |first| configs.iter().filter(|config| *config == first).count() as u64;
+        let stages =
+            status.members.iter().filter_map(|member| member.stage).map(|stage| stage as u64 + 1).sum();
+        self.note([status.generation, status.drain.bytes_moved, stages, configs.first().map_or(0, alike)]);
+    }
+
+    fn spent(&self) -> String {
+        self.limit
+            .map_or(format!("{} without progress", Period(STANDSTILL)), |limit| Period(limit).to_string())
+    }
+}
+
+pub async fn run(client: &Client, clusters: Selection, limit: Option<Period>, format: Format) -> Result<()> {
+    let (started, mut patience) = (Instant::now(), Patience::new(limit.map(|limit| limit.0)));
     let mut progress = Progress::new();
-    let show =
-        |status: &Status| progress.show(|| view::status::line(status), || view::status::progress(status));
-    let last = follow(client, name, limit.0, show).await;
+    let names = follow_rollouts(client, &clusters, &mut patience, &mut progress).await?;
+    let mut statuses = Vec::new();
+    for name in &names {
+        let show = |it: &Status| progress.show(|| view::status::line(it), || view::status::progress(it));
+        patience.best = [0; 4];
+        statuses.push(follow(client, name, &mut patience, show).await?);
+    }
     drop(progress);
-    let last = last?;
-    let printed = last.as_ref().map_or(Ok(()), |status| {
-        format.print(status, |status| match status.is_settled() {
-            true => view::status::converged(status, &units::duration(started.elapsed())),
-            false => String::new(),
-        })
-    });
-    verdict(name, last, limit)?;
-    printed
+    let waited = units::duration(started.elapsed());
+    let text =
+        |it: &Status| if it.is_settled() { view::status::converged(it, &waited) } else { String::new() };
+    let printed = match &statuses[..] {
+        [only] if clusters == Selection::Named(names.clone()) => {
+            only.iter().try_for_each(|it| format.print(it, text))
+        }
+        all => {
+            format.print(&Vec::from_iter(all.iter().flatten()), |all| all.iter().copied().map(text).collect())
+        }
+    };
+    let mut failures = Vec::from_iter(
+        names.iter().zip(statuses).filter_map(|(name, it)| verdict(name, it, &patience).err()),
+    );
+    // A failure says more than a wait that ran out of time.
+    failures.sort_by_key(|failure| failure.is::<TimedOut>());
+    failures.into_iter().next().map_or(printed, Err)
+}
+
+/// Waits until no rollout has work left on the selected clusters, and returns their names. A cluster that is named
+/// alone is followed only until its turn has come.
+async fn follow_rollouts(
+    client: &Client,
+    clusters: &Selection,
+    patience: &mut Patience,
+    progress: &mut Progress,
+) -> Result<Vec<String>> {
+    let (mut outage, mut selected) = (Outage::default(), None);
+    loop {
+        let look = async {
+            let names = match selected.clone() {
+                Some(names) => names,
+                None => client.select(clusters.clone()).await?,
+            };
+            Ok((names, client.rollouts().await?))
+        };
+        let answer = timeout(patience.left().max(FIRST_LOOK), look).await;
+        let mut awaited = "the orchestrator doesn't answer; try `ebb up`".to_owned();
+        if let Some((names, mut rollouts)) = answer.map_or(Ok(None), |answer| outage.ride_out(answer))? {
+            let is_alone = names.len() == 1 && *clusters == Selection::Named(names.clone());
+            let is_awaited = |stage: StepStage| stage == StepStage::Waiting || (stage.is_open() && !is_alone);
+            let is_named = |row: &RolloutRow| matches!(clusters, Selection::Named(given) if given.contains(&row.summary.name));
+            if let Some(cancelled) =
+                rollouts.iter().find(|it| is_named(it) && it.summary.state == RolloutState::Cancelled)
+            {
+                bail!("{}", view::rollout::line(&cancelled.summary));
+            }
+            rollouts.retain(|row| {
+                row.clusters.iter().any(|step| is_awaited(step.stage) && names.contains(&step.name))
+            });
+            if rollouts.is_empty() {
+                return Ok(names);
+            }
+            let summaries = || rollouts.iter().map(|row| &row.summary);
+            if let Some(halted) = summaries().find(|it| it.state == RolloutState::Halted) {
+                bail!("{}; {}", view::rollout::line(halted), view::rollout::advice(halted));
+            }
+            let sum = |measure: fn(&RolloutSummary) -> u64| summaries().map(measure).sum::<u64>();
+            patience.note([sum(|it| it.done.into()), u64::MAX - sum(|it| it.bytes_left), 0, 0]);
+            // A soak ends by itself, or else in a halt.
+            if rollouts.iter().flat_map(|row| &row.clusters).any(|step| step.stage == StepStage::Soaking) {
+                patience.renew();
+            }
+            awaited = Vec::from_iter(summaries().map(view::rollout::line)).join("\n");
+            progress.show(|| awaited.clone(), || view::rollout::list(&rollouts));
+            selected = Some(names);
+        }
+        if patience.left().is_zero() {
+            bail!(TimedOut(format!("waited {}; {awaited}", patience.spent())));
+        }
+        sleep(REFRESH).await;
+    }
 }
 
 /// Shows each status to `observe` until the cluster has converged.
@@ -54,35 +169,36 @@ pub async fn converge(
     limit: Duration,
     observe: impl FnMut(&Status),
 ) -> Result<Status> {
-    verdict(name, follow(client, name, limit, observe).await?, Period(limit))
+    let mut patience = Patience::new(Some(limit));
+    verdict(name, follow(client, name, &mut patience, observe).await?, &patience)
 }
 
 /// The last status seen before the cluster converged or the time ran out.
 async fn follow(
     client: &Client,
     name: &str,
-    limit: Duration,
+    patience: &mut Patience,
     mut observe: impl FnMut(&Status),
 ) -> Result<Option<Status>> {
     let started = Instant::now();
-    let left = || limit.saturating_sub(started.elapsed());
     let mut outage = Outage::default();
-    let Ok(first) = timeout(limit.max(FIRST_LOOK), client.status(name)).await else { return Ok(None) };
+    let Ok(first) = timeout(patience.left().max(FIRST_LOOK), client.status(name)).await else {
+        return Ok(None);
+    };
     let mut last = outage.ride_out(first)?;
-    while !left().is_zero() {
+    loop {
+        last.iter().for_each(|status| patience.note_cluster(status));
         let next = match &last {
+            _ if patience.left().is_zero() => break,
             Some(status) if status.converged || status.deleted => break,
             Some(status) => {
                 observe(status);
-                timeout(
-                    left(),
-                    client.next_status(status, (started.elapsed() / 10).clamp(FIRST_REFRESH, REFRESH)),
-                )
-                .await
+                let refresh = (started.elapsed() / 10).clamp(FIRST_REFRESH, REFRESH);
+                timeout(patience.left(), client.next_status(status, refresh)).await
             }
             None => {
                 sleep(REFRESH).await;
-                timeout(left(), client.status(name)).await
+                timeout(patience.left(), client.status(name)).await
             }
         };
         let Ok(next) = next else { break };
@@ -91,9 +207,10 @@ async fn follow(
     Ok(last)
 }
 
-fn verdict(name: &str, last: Option<Status>, limit: Period) -> Result<Status> {
+fn verdict(name: &str, last: Option<Status>, patience: &Patience) -> Result<Status> {
+    let spent = patience.spent();
     let Some(status) = last else {
-        bail!(TimedOut(format!("waited {limit} for {name}; the orchestrator doesn't answer; try `ebb up`")));
+        bail!(TimedOut(format!("waited {spent} for {name}; the orchestrator doesn't answer; try `ebb up`")));
     };
     if status.deleted {
         bail!("{name} is deleted, so it cannot converge; apply its spec again to bring it back");
@@ -103,7 +220,30 @@ fn verdict(name: &str, last: Option<Status>, limit: Period) -> Result<Status> {
     }
     if !status.converged {
         let progress = view::status::progress(&status);
-        bail!(TimedOut(format!("{name} has not converged after {limit}\n{}", progress.trim_end())));
+        bail!(TimedOut(format!("{name} has not converged after {spent}\n{}", progress.trim_end())));
     }
     Ok(status)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_wait_without_a_timeout_outlasts_it_and_only_while_there_is_progress() {
+        let (mut open, mut limited) = (Patience::new(None), Patience::new(Some(STANDSTILL)));
+        let mut status = Status::default();
+        for moved in [1, 2, 3] {
+            sleep(STANDSTILL * 2 / 3).await;
+            status.drain.bytes_moved = moved;
+            [&mut open, &mut limited].into_iter().for_each(|patience| patience.note_cluster(&status));
+        }
+        assert_eq!((open.left(), limited.left()), (STANDSTILL, Duration::ZERO));
+        for flapping in [0, 3] {
+            sleep(STANDSTILL / 2).await;
+            status.drain.bytes_moved = flapping;
+            open.note_cluster(&status);
+        }
+        assert_eq!(open.left(), Duration::ZERO);
+    }
 }

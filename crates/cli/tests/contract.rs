@@ -204,7 +204,8 @@ fn following_commands_print_what_happens_later_and_end_quietly_when_their_reader
         assert!(lines.take().unwrap().any(|line| line.unwrap().contains(*awaited)), "{awaited:?} never came");
     }
     // Each finds that its reader has left once it has more to say.
-    ebb.create("payments", "members: 6, shards: 16");
+    ebb.ok("scale payments --members 6");
+    ebb.wait("payments");
     for (mut child, ..) in followers {
         assert!(support::eventually("a follower to end", || child.try_wait().unwrap()).success());
     }

@@ -184,6 +184,10 @@ fn kubectl_changes_nothing_that_it_was_not_asked_to() {
     kubectl.write_spec("members: 4, zones: {a: 1, b: 1, c: 1, d: 1}, coordinators: 3, volumeSize: 9GiB");
     kubectl.ok("apply --server-side -f db.yaml");
     ebb.wait("db");
+    for line in ["get clusters -o yaml", "get cluster db -o yaml", "get clusters -o json"] {
+        let applied = ebb.run_with_input("apply -f -", kubectl.ok(line)).exited(0, line);
+        assert!(applied.stdout.contains("spec unchanged"), "{applied:?}");
+    }
     let pods = ebb.json("get pods");
     kubectl.ok("delete all --all -n staging");
     assert_eq!(ebb.json("get pods"), pods);
@@ -192,4 +196,8 @@ fn kubectl_changes_nothing_that_it_was_not_asked_to() {
     kubectl.ok("apply --server-side -f db.yaml");
     let spec = &ebb.list("get clusters")[0]["spec"];
     assert!(spec["members"] == 3 && spec["volumeSize"] == "9GiB" && spec["coordinators"] == 3, "{spec}");
+
+    kubectl.ok("scale cluster db --replicas 4");
+    kubectl.fails("apply -f db.yaml", "would undo a later");
+    kubectl.ok("apply --server-side --force-conflicts -f db.yaml");
 }

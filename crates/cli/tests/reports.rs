@@ -39,7 +39,7 @@ fn signal_members(ebb: &Ebb, which: Signal) {
 #[test]
 fn no_view_says_that_all_is_well_while_writes_are_refused() {
     let ebb = Ebb::up_with("a=1,b=1,c=1");
-    ebb.create("db", "members: 3, coordinators: 3, shards: 1, volumeSize: 1MiB");
+    ebb.create("db", "members: 3, coordinators: 3, shards: 1, volumeSize: 64KiB");
     let (mut client, value, mut key) = (
         Client::connect(&ebb.endpoint("db")).unwrap().with_patience(Duration::from_secs(2)),
         "v".repeat(32 << 10),

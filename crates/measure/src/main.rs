@@ -215,7 +215,7 @@ async fn run(options: Options) -> Result<()> {
         // A long run shows each result as it comes, so that an interruption loses none.
         match format {
             Format::Text => format.print(&outcome, text)?,
-            Format::Json => note(&text(&outcome)),
+            Format::Json | Format::Yaml => note(&text(&outcome)),
         }
         outcomes.push(outcome);
     }

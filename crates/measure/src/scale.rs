@@ -304,7 +304,7 @@ async fn await_fleet(lab: &Lab, done: impl Fn(&[Status]) -> bool) -> Result<Vec<
         if done(&fleet) {
             return Ok(fleet);
         }
-        let table = || ebb::view::status::fleet(&fleet);
+        let table = || ebb::view::status::fleet(&fleet, &[]);
         ensure!(started.elapsed() < PATIENCE, "the fleet is stuck:\n{}", table());
         let converged = fleet.iter().filter(|status| status.converged).count();
         progress.show(|| format!("{converged} of {} clusters have converged", fleet.len()), table);

@@ -13,6 +13,7 @@ mod probe;
 mod process;
 mod recovery;
 mod relay;
+mod rollouts;
 mod server;
 mod service;
 mod store;
@@ -20,6 +21,8 @@ mod store_file;
 mod survey;
 mod writer;
 
-pub use crate::core::{Core, Entry, Grave, Now, Observations, Settings, clusters_to_observe};
+pub use crate::core::{
+    Core, Entry, Grave, Now, Observations, Settings, clusters_in_turn, clusters_to_observe, select,
+};
 pub use process::{run, start};
 pub use recovery::QuorumRestart;

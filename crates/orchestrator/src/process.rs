@@ -1,6 +1,6 @@
 //! Starting the orchestrator in a home.
 
-use std::{fs::File, path::Path, process::ExitCode, sync::Arc, time::Duration};
+use std::{fs::File, io, path::Path, process::ExitCode, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use ebb_api::{Home, Period};
@@ -24,7 +24,10 @@ pub fn run(home: &Path) -> ExitCode {
         runtime.block_on(async { start(&Home::new(home)?, settings_from_environment()?).await?.await })
     });
     if let Err(error) = result {
-        tracing::error!("{error:#}");
+        let is_full =
+            error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::StorageFull);
+        let advice = if is_full { "; its disk is full; free some space and run `ebb up`" } else { "" };
+        tracing::error!("{error:#}{advice}");
     }
     ExitCode::FAILURE
 }
@@ -64,6 +67,7 @@ pub async fn start(home: &Home, settings: Settings) -> Result<impl Future<Output
         tokio::select! {
             () = serving => Ok(()),
             never = service.restart_hung_operators(operator_timeout) => never,
+            never = service.drive_rollouts() => never,
             error = failure => Err(error.unwrap_or_else(|_| anyhow!("the store's thread ended"))),
         }
     })

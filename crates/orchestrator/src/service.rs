@@ -8,8 +8,9 @@ use std::{
 };
 
 use ebb_api::{
-    Change, Command, Cursor, Delta, Error, ErrorKind, Event, Filter, LONG_POLL, LogChunk, LogPosition,
-    Outcome, Preview, ReplicaRow, Reply, Request, Result, ShardRow, Size, Status, member_name,
+    Action, Change, Command, Cursor, Delta, Error, ErrorKind, Event, Filter, LONG_POLL, LogChunk,
+    LogPosition, Outcome, Preview, ReplicaRow, Reply, Request, Resize, Result, ShardRow, Size, Status,
+    member_name,
 };
 use ebb_protocol::{
     ShardId,
@@ -49,7 +50,7 @@ pub struct Service {
     pub observer: Observer,
     pub survey: Survey,
     pub operator: Attendance,
-    writer: Writer,
+    pub writer: Writer,
 }
 
 impl Service {
@@ -69,6 +70,7 @@ impl Service {
             Request::User { by, dry_run, command } => {
                 return self.command(command, by, dry_run).await.map(Reply::Outcome);
             }
+            Request::AdvanceRollouts => return self.advance_rollouts().await,
             Request::Join(ref join) => Some((join.host.clone(), [Cursor::default(); 2])),
             Request::Report(ref report) => Some((report.host.clone(), [report.applied, report.labelled])),
             _ => None,
@@ -119,7 +121,8 @@ impl Service {
     }
 
     async fn try_command(&self, command: Command, by: String, dry_run: bool) -> Result<Outcome> {
-        let kills = !dry_run && matches!(command, Command::DeletePods { .. } | Command::DeleteCluster { .. });
+        let kills =
+            !dry_run && matches!(command.inner(), Command::DeletePods { .. } | Command::DeleteCluster { .. });
         if let Command::Forget { host } = &command {
             // A host that died a moment ago still counts as ready, and would be refused.
             tokio::select! {
@@ -128,7 +131,8 @@ impl Service {
             }
         }
         let clusters = clusters_to_observe(&self.feed.read().objects, &command);
-        let volume_sizes = match &command {
+        let is_rollout = command.pace().is_some();
+        let volume_sizes = match command.inner() {
             Command::Apply { manifests, .. } => manifests
                 .iter()
                 .map(|manifest| (manifest.metadata.name.clone(), manifest.spec.volume_size))
@@ -136,20 +140,18 @@ impl Service {
             Command::Scale { cluster, scale } => {
                 scale.volume_size.map(|size| (cluster.clone(), size)).into_iter().collect()
             }
+            Command::Each { action: Action::Scale(Resize { volume_size: Some(size), .. }), .. } => {
+                clusters.iter().map(|cluster| (cluster.clone(), *size)).collect()
+            }
             _ => BTreeMap::new(),
         };
-        let deadline = Instant::now() + if dry_run { QUESTION_PATIENCE } else { PATIENCE };
-        let observe = async |name: String| {
-            let observation = timeout_at(deadline, self.observer.observe(&name)).await.ok()??;
-            Some((name, Arc::unwrap_or_clone(observation)))
-        };
-        let observed: Observations =
-            join_all(clusters.into_iter().map(observe)).await.into_iter().flatten().collect();
+        let deadline = Instant::now() + if dry_run && !is_rollout { QUESTION_PATIENCE } else { PATIENCE };
+        let observed = self.observe_all(clusters, deadline).await;
         let answering: BTreeSet<String> = observed.keys().cloned().collect();
         let before = self.feed.read().objects.version;
         let (reply, version) = self.writer.submit(Request::User { by, dry_run, command }, observed).await?;
         let Reply::Outcome(mut outcome) = reply else { unreachable!("a command gets an outcome") };
-        if dry_run {
+        if dry_run && !is_rollout {
             let previews = outcome.clusters.iter_mut().filter(|preview| answering.contains(&preview.name));
             join_all(previews.map(|preview| self.refine(preview, &volume_sizes, deadline))).await;
         }
@@ -160,6 +162,15 @@ impl Service {
             outcome.warnings.extend(self.await_kills(version).await);
         }
         Ok(outcome)
+    }
+
+    /// Those that answer in time.
+    pub async fn observe_all(&self, clusters: BTreeSet<String>, deadline: Instant) -> Observations {
+        let observe = async |name: String| {
+            let observation = timeout_at(deadline, self.observer.observe(&name)).await.ok()??;
+            Some((name, Arc::unwrap_or_clone(observation)))
+        };
+        join_all(clusters.into_iter().map(observe)).await.into_iter().flatten().collect()
     }
 
     /// Replaces the planner's estimates by what the coordinators' real placement would do, if they answer soon.

@@ -73,7 +73,18 @@ function timeLeft({ databaseUp, drain }) {
   return drain.etaSeconds === null ? "Not moving" : duration(drain.etaSeconds);
 }
 
-function fleetView({ clusters, hosts }) {
+const ROLLOUT_STYLES = { running: "busy", paused: "busy", halted: "bad", done: "good", cancelled: "quiet" };
+
+function rolloutView(rollouts) {
+  const rows = rollouts.map(({ name, what, state, done, total, bytesLeft, etaSeconds, reason }) => [
+    name, what, span(ROLLOUT_STYLES[state], state), `${done} of ${total}`, bytes(bytesLeft),
+    etaSeconds === null ? "" : duration(etaSeconds), reason ?? "",
+  ]);
+  const heads = ["Name", "Change", "State", "Clusters done", "To move", "Time left", "Why"];
+  return rows.length ? [section("Rollouts", table(heads, rows))] : [];
+}
+
+function fleetView({ clusters, hosts, rollouts }) {
   const rows = clusters.map((status) => [
     element("a", { href: `#${status.name}` }, status.name),
     ...[state(status), safety(status)].map(([text, style]) => span(style, text)),
@@ -88,6 +99,7 @@ function fleetView({ clusters, hosts }) {
   const zones = [...Map.groupBy(hosts, (host) => host.zone)].map(([zone, inZone]) =>
     zoneBox(zone, `${inZone.filter((host) => host.ready).length} of ${inZone.length} ready`, inZone.map(hostTile)));
   return [
+    ...rolloutView(rollouts.filter(({ state }) => state !== "done" && state !== "cancelled")),
     section("Clusters", rows.length ? table(heads, rows) : "None yet. Create one with ebb apply -f FILE."),
     section("Hosts", div("row", zones), legend([["staying", "ready"], ["excluded", "retiring"], ["down", "not reporting"]])),
   ];
@@ -164,6 +176,7 @@ function clusterView({ status, latency, events }) {
       card("Time left", [timeLeft(status), ""], known(`${bytes(drain.bytesMoved)} moved, now at ${bytes(drain.bytesPerSecond)}/s`)),
       card("Coordinators", databaseUp ? [`${voters.up} of ${voters.desired} up`, votersWell ? "good" : "busy"] : ["No answer", "bad"],
         known(`in ${voters.zones} zones, led by ${voters.leader}`))),
+    ...rolloutView(status.rollout ? [status.rollout] : []),
     waitingView(status),
     section("Members", div("row", status.zones.map((zone) => zoneView(zone, status))),
       legend([...STAGES, "down", "coordinator"].map((style) => [style, style]))),

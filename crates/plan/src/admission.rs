@@ -11,6 +11,7 @@ use ebb_protocol::capacity::Claims;
 use jiff::Timestamp;
 
 use crate::capacity::Forecast;
+use crate::guards::check_min_members;
 use crate::membership::{Membership, keepers_by_zone};
 use crate::preview::preview;
 use crate::target::{ADMISSION, Target, usable_zones};
@@ -31,6 +32,7 @@ pub fn apply(
     now: Timestamp,
 ) -> Result<Admission> {
     spec.validate()?;
+    check_min_members(&snapshot.cluster, spec)?;
     let world = World::new(snapshot, seen, now);
     let (old, layout) = (&world.cluster.spec, &world.cluster.layout);
     let zones = match &spec.zones {
@@ -54,6 +56,7 @@ pub fn scale(
     let world = World::new(snapshot, seen, now);
     let mut spec = scale.applied_to(&world.cluster.spec);
     spec.validate()?;
+    check_min_members(world.cluster, &spec)?;
     let tunes = scale.drain_rate.is_some() || scale.volume_size.is_some();
     let zones = match &scale.zones {
         Some(zones) => zones.clone(),

@@ -12,7 +12,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_api::words::bytes;
+use ebb_api::words::{bytes, list};
 use ebb_api::{Harm, Rollback, Safety, State};
 use ebb_protocol::admin::Observation;
 use ebb_protocol::{COPIES, MemberId};
@@ -24,7 +24,7 @@ use crate::waits::{self, Wait};
 use crate::world::World;
 
 /// Troubles that keep a cluster from being called converged, though its spec is met and no operation waits for them.
-const FAULTS: &[fn(&World) -> Vec<Wait>] = &[crate::disks::failed, blockers::harmful];
+const FAULTS: &[fn(&World) -> Vec<Wait>] = &[crate::disks::failed, retiring_hosts, blockers::harmful];
 
 pub struct Judgement {
     pub state: State,
@@ -66,6 +66,7 @@ pub fn judge(world: &World, plan: &Membership, hindsight: Hindsight) -> Judgemen
         _ if is_creating => Safety::Empty,
         None if is_down || requests.deleted => Safety::Unavailable,
         None => Safety::Unknown,
+        Some(_) if hindsight.age.is_some() => Safety::Unknown,
         Some(shards) if is_unreliable || shards.by_copies[0] + shards.by_copies[1] > 0 => Safety::AtRisk,
         Some(shards) if shards.fully_replicated < shards.total => Safety::Degraded,
         Some(shards) if shards.writable < shards.total => Safety::Full,
@@ -117,13 +118,26 @@ fn open_operation(world: &World) -> Option<Wait> {
     }
 }
 
+fn retiring_hosts(world: &World) -> Vec<Wait> {
+    let hosts = BTreeSet::from_iter(
+        world.members().filter(|it| it.awaits_its_turn).map(|it| it.volume.host.as_str()),
+    );
+    let (names, command) = (list(&hosts), format!("ebb retire {}", Vec::from_iter(hosts.clone()).join(" ")));
+    let wait = match &world.snapshot.turn {
+        Some(turn) => Wait::on(format!("its turn in {} to leave {names}", turn.rollout.name)),
+        None => Wait::on(format!("a new request to leave {names}, since its rollout has ended"))
+            .helped_by(command),
+    };
+    Vec::from_iter((!hosts.is_empty()).then_some(wait))
+}
+
 fn old_figures(age: Duration) -> Wait {
     let seconds = age.as_secs_f64();
     Wait::on(format!("the coordinators, which are slow to answer (these figures are {seconds:.1} s old)"))
 }
 
 /// Silence proves nothing, so only those count whose agent or whose own address has said that they follow no leader.
-fn lacks_a_quorum(world: &World, leaderless: &[MemberId]) -> bool {
+pub fn lacks_a_quorum(world: &World, leaderless: &[MemberId]) -> bool {
     let is_out = |id: &MemberId| {
         let is_stopped = world.members.get(id).is_some_and(|it| it.host_is_ready() && !it.is_running());
         is_stopped || leaderless.contains(id)

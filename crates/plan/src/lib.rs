@@ -14,6 +14,8 @@ mod capacity;
 pub mod coordinators;
 mod disks;
 mod drain;
+pub mod gate;
+mod guards;
 mod judgement;
 mod membership;
 mod names;
@@ -30,6 +32,7 @@ mod world;
 mod zones;
 
 pub use admission::{apply, cancel, check_hosts, replace, scale};
+pub use guards::{check_keeps_scale, check_maintenance};
 pub use names::name_members;
 pub use pods::{directory, missing_pods};
 pub use preview::{placement_question, refine_preview};

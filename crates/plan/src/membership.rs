@@ -277,7 +277,7 @@ fn already_leaving(world: &World) -> BTreeMap<MemberId, Cause> {
 fn displacement(world: &World, member: &Member) -> Option<Cause> {
     match member.host {
         Some(host) if host.forgotten => Some(Cause::HostForgotten),
-        Some(host) if host.retiring => Some(Cause::HostRetiring),
+        Some(_) if member.host_is_leaving() => Some(Cause::HostRetiring),
         _ => world.cluster.requests.replace.contains(&member.id).then_some(Cause::Replaced),
     }
 }

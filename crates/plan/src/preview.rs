@@ -38,6 +38,7 @@ pub fn preview(before: &World, after: &Snapshot) -> (Preview, Claims) {
     let restarts = |member: &&Member| plan.keeps(member) && member.assigned != after.cluster.spec.config;
     let mut preview = Preview {
         changes: changes(before.cluster, &after.cluster),
+        members_before: before.cluster.layout.zones.values().sum(),
         leaving: world.members().filter(|member| !plan.keeps(member)).map(leaver).collect(),
         joining: joining.collect(),
         staying: world.names(plan.recalled.iter().copied()),
@@ -108,6 +109,7 @@ fn changes(before: &Cluster, after: &Cluster) -> Vec<String> {
             ("coordinators", spec.coordinators.to_string()),
             ("coordinatorZones", spec.required_coordinator_zones().to_string()),
             ("shards", layout.shards.to_string()),
+            ("minMembers", spec.min_members.map_or("none".into(), |least| least.to_string())),
             ("volumeSize", spec.volume_size.to_string()),
             ("drainRate", spec.drain_rate.to_string()),
             ("replaceAfter", spec.replace_after.to_string()),
@@ -116,7 +118,7 @@ fn changes(before: &Cluster, after: &Cluster) -> Vec<String> {
         ]
     };
     let change = |((key, old), (_, new)): ((&str, String), (&str, String))| match before.metadata.generation {
-        0 => Some(format!("{key}: {new}")),
+        0 => (new != "none").then(|| format!("{key}: {new}")),
         _ => (old != new).then(|| format!("{key}: {old} -> {new}")),
     };
     keys(before).into_iter().zip(keys(after)).filter_map(change).collect()

@@ -9,6 +9,7 @@ use ebb_api::RestartPhase::{HandingOff, Lingering, Starting};
 use ebb_api::{ClusterSpec, Pod, Restart, Write};
 use ebb_protocol::{COPIES, MemberId};
 
+use crate::gate;
 use crate::step::Draft;
 use crate::world::{Member, World, ids};
 
@@ -22,6 +23,8 @@ const HANDOFF_LIMIT: Duration = Duration::from_secs(10);
 const BATCH_LIMIT: Duration = Duration::from_secs(30);
 /// This many failed starts in a row on a new config count against it, whatever the exit code.
 const FAILED_STARTS: u32 = 3;
+/// Under load, a batch runs a new config for this long before the next gets it, so that its effect can show.
+const SOAK: Duration = Duration::from_secs(1);
 const RETRY_FAILED_POD: Duration = Duration::from_secs(5);
 
 /// Needs nothing from the database, which a bad config may have taken down.
@@ -100,6 +103,31 @@ pub fn halted_by(world: &World) -> BTreeSet<MemberId> {
     ids(world.staying().filter(|member| on_trial(member) && !member.is_up() && member.host_is_ready()))
 }
 
+/// The members that run a config which has yet to be settled. Going back to the settled one is never held up.
+fn on_trial<'w, 'a>(world: &'w World<'a>) -> impl Iterator<Item = &'w Member<'a>> {
+    let wanted = world.cluster.spec.config;
+    world
+        .staying()
+        .filter(move |it| world.state.settled_config != Some(wanted) && it.reported() == Some(wanted))
+}
+
+/// What keeps a new config from going on to the next batch.
+pub fn held_by(world: &World) -> Option<String> {
+    let usual_micros = world.running_operation().and_then(|operation| operation.usual_micros);
+    on_trial(world).next().filter(|_| world.state.restart.is_none()).and(gate::harm(
+        world.observation?,
+        usual_micros,
+        false,
+    ))
+}
+
+fn is_soaking(world: &World) -> bool {
+    let is_fresh =
+        |member: &Member| member.view.is_some_and(|view| u128::from(view.steady_millis) < SOAK.as_millis());
+    world.running_operation().is_some_and(|operation| operation.usual_micros.is_some())
+        && on_trial(world).any(is_fresh)
+}
+
 /// A config is settled once every member that is up, and every one that was given it, runs it.
 fn settle(world: &World, draft: &mut Draft) {
     let wanted = world.cluster.spec.config;
@@ -121,6 +149,8 @@ fn next_batch(world: &World) -> Option<BTreeSet<MemberId>> {
         || !world.is_whole()
         || !world.staying().any(due)
         || !halted_by(world).is_empty()
+        || held_by(world).is_some()
+        || is_soaking(world)
     {
         return None;
     }

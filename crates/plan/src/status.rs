@@ -9,7 +9,7 @@ use ebb_protocol::MemberId;
 use ebb_protocol::admin::{Hindrance, Observation};
 use jiff::Timestamp;
 
-use crate::judgement::{Judgement, judge};
+use crate::judgement::{Judgement, judge, lacks_a_quorum};
 use crate::membership::Membership;
 use crate::waits::Wait;
 use crate::world::{Member, World};
@@ -43,6 +43,9 @@ pub fn status_with(
     now: Timestamp,
 ) -> Status {
     let world = World::new(snapshot, observation, now);
+    if hindsight.age.is_some() && lacks_a_quorum(&world, hindsight.leaderless) {
+        return status_with(snapshot, None, Hindsight { age: None, ..hindsight }, now);
+    }
     let cluster = world.cluster;
     let plan = Membership::plan(&world);
     let Judgement { state, safety, waits, survives_zone_losses, rollback, is_creating } =
@@ -79,6 +82,7 @@ pub fn status_with(
         waiting_on: waits.into_iter().map(|wait| wait.text).collect(),
         operation: world.state.operation.clone(),
         rollback,
+        rollout: snapshot.turn.clone(),
         desired_members: cluster.spec.members,
         coordinators: world.names(world.voters()),
         coordinator_health: coordinator_health(&world),

@@ -15,7 +15,7 @@ use crate::membership::{Cause, Membership};
 use crate::names::name_members;
 use crate::removal::{self, Next, Seen};
 use crate::world::{Member, World, ids};
-use crate::{drain, quorum, rollout, waits};
+use crate::{drain, gate, quorum, rollout, waits};
 
 /// How long placement waits for a new member to start before it goes on without it.
 const START_LIMIT: Duration = Duration::from_secs(30);
@@ -223,7 +223,9 @@ fn begin_operation(world: &World, draft: &mut Draft, what: &str, by: &str) {
     let request = world.cluster.requests.latest.number;
     let id = world.state.operation.as_ref().map_or(1, |last| last.id + 1).max(request);
     let base = world.running_operation().cloned().unwrap_or(fresh);
-    draft.state.operation = Some(Operation { id, request, what: what.into(), by: by.into(), ..base });
+    let usual_micros = gate::usual_micros(world.observation);
+    draft.state.operation =
+        Some(Operation { id, request, usual_micros, what: what.into(), by: by.into(), ..base });
 }
 
 fn finish_operation(world: &World, draft: &mut Draft) {

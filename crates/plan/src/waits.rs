@@ -206,7 +206,16 @@ fn config(world: &World) -> Vec<Wait> {
     let batch = world.state.restart.as_ref().map(|batch| batch.members.clone()).unwrap_or_default();
     let resized =
         ids(world.staying().filter(|member| member.volume.size != world.cluster.spec.volume_size.0));
+    // Missing copies and refused writes have waits of their own.
+    let is_serving =
+        world.is_whole() && world.observation.is_some_and(|it| it.shards.writable == it.shards.total);
+    let held = rollout::held_by(world).filter(|_| is_serving && !outdated.is_empty()).map(|why| {
+        let text =
+            format!("the new config goes no further, because {why}; apply the old one, or accept that");
+        Wait::on(text).helped_by(format!("ebb resume {}", world.cluster.name()))
+    });
     let waits = [
+        held,
         Wait::about(world, outdated, |names| format!("{names} to run the spec's config")),
         Wait::about(world, batch, |names| format!("the restart of {names}")),
         Wait::about(world, halted, |names| {

@@ -36,6 +36,8 @@ pub struct Member<'a> {
     /// The config that its next pod gets.
     pub assigned: Config,
     pub in_maintenance: bool,
+    /// Its host is retiring, but a rollout has yet to come to its cluster.
+    pub awaits_its_turn: bool,
 }
 
 impl<'a> World<'a> {
@@ -59,6 +61,8 @@ impl<'a> World<'a> {
                 standing: view.map(|view| view.standing).or(forgotten.then_some(Standing::Retired)),
                 assigned: assigned_config(snapshot, id),
                 in_maintenance: host.is_some_and(|host| host.in_maintenance(now)),
+                awaits_its_turn: host.is_some_and(|host| host.retiring && !host.forgotten)
+                    && cluster.requests.stays_on.contains(&volume.host),
             };
             (id, member)
         });
@@ -192,7 +196,7 @@ impl<'a> Member<'a> {
     }
 
     pub fn host_is_leaving(&self) -> bool {
-        self.host.is_some_and(Host::is_leaving)
+        self.host.is_some_and(Host::is_leaving) && !self.awaits_its_turn
     }
 
     pub fn is_retired(&self) -> bool {

@@ -143,6 +143,16 @@ impl Client {
         self.query(Query::Clusters).await
     }
 
+    /// Oldest first, with the last few that have ended.
+    pub async fn rollouts(&self) -> Result<Vec<RolloutRow>> {
+        self.query(Query::Rollouts).await
+    }
+
+    /// The names of the selected clusters.
+    pub async fn select(&self, clusters: Selection) -> Result<Vec<String>> {
+        self.query(Query::Select(clusters)).await
+    }
+
     /// Computed now, from the objects and a fresh observation. Succeeds while the database is down.
     pub async fn status(&self, cluster: &str) -> Result<Status> {
         self.query(Query::Status { cluster: cluster.into() }).await

@@ -76,6 +76,12 @@ pub struct Requests {
     pub paused: bool,
     /// Members to replace. An entry goes when its volume does, or on a cancel.
     pub replace: BTreeSet<MemberId>,
+    /// Retiring hosts that it doesn't leave until a rollout comes to it.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub stays_on: BTreeSet<String>,
+    /// The specs that `ebb scale` has replaced since the last apply, oldest first. A file may still hold any of them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub scaled_away: Vec<ClusterSpec>,
     /// The spec that the running operation started from. Set when a change is accepted, and cleared by
     /// [`crate::Write::Finish`].
     pub origin: Option<Revision>,

@@ -5,6 +5,7 @@ mod history;
 mod label;
 mod ledger;
 mod operator_state;
+mod rollout;
 mod workload;
 
 use std::{collections::BTreeMap, fmt};
@@ -15,6 +16,7 @@ use jiff::Timestamp;
 pub use label::*;
 pub use ledger::*;
 pub use operator_state::*;
+pub use rollout::*;
 use serde::{Deserialize, Serialize};
 pub use workload::*;
 

@@ -91,6 +91,9 @@ pub struct Operation {
     /// Members from this id on were created for it.
     pub first_member: MemberId,
     pub milestone: Option<Milestone>,
+    /// The mean time of a client's request just before the newest request that it covers, if there were any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub usual_micros: Option<u64>,
 }
 
 /// How far a long drain had come a few seconds ago, for `status` to go by after a restart.

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use ebb_protocol::{LogLevel, MemberConfig};
 pub use parse::parse_manifests;
 use schemars::JsonSchema;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::IgnoredAny as Ignored};
 pub use units::{DrainRate, Period, Size};
 
 use crate::{Error, Result, validate_name};
@@ -28,10 +28,14 @@ pub struct Manifest {
     pub kind: String,
     pub metadata: ManifestMetadata,
     pub spec: ClusterSpec,
+    /// As `kubectl get -o yaml` prints it.
+    #[serde(default, skip_serializing)]
+    #[schemars(skip)]
+    status: Ignored,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct ManifestMetadata {
     /// Letters and digits, with `-`, `_` or `.` between them.
     pub name: String,
@@ -39,12 +43,25 @@ pub struct ManifestMetadata {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schemars(extend("const" = "default"))]
     pub namespace: Option<String>,
-    /// Kept for your own tools; Ebb does not read them.
+    /// What `-l` selects clusters by.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub labels: BTreeMap<String, String>,
     /// Kept for your own tools; Ebb does not read them.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub annotations: BTreeMap<String, String>,
+    /// This and the rest are as `kubectl get -o yaml` prints them.
+    #[serde(default, skip_serializing)]
+    #[schemars(skip)]
+    uid: Ignored,
+    #[serde(default, skip_serializing)]
+    #[schemars(skip)]
+    resource_version: Ignored,
+    #[serde(default, skip_serializing)]
+    #[schemars(skip)]
+    generation: Ignored,
+    #[serde(default, skip_serializing)]
+    #[schemars(skip)]
+    creation_timestamp: Ignored,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -68,6 +85,9 @@ pub struct ClusterSpec {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schemars(range(min = 1, max = MOST_SHARDS))]
     pub shards: Option<u32>,
+    /// Any request for fewer members is refused.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_members: Option<u32>,
     /// The most that a member may hold, whatever its disk has.
     #[serde(default = "default_volume_size", deserialize_with = "units::volume_size")]
     pub volume_size: Size,
@@ -131,7 +151,7 @@ impl Default for Config {
 impl Manifest {
     pub fn new(name: impl Into<String>, spec: ClusterSpec) -> Self {
         let metadata = ManifestMetadata { name: name.into(), ..Default::default() };
-        Manifest { api_version: API_VERSION.into(), kind: "Cluster".into(), metadata, spec }
+        Manifest { api_version: API_VERSION.into(), kind: "Cluster".into(), metadata, spec, status: Ignored }
     }
 
     pub fn validate(&self) -> Result<()> {
@@ -168,6 +188,7 @@ impl ClusterSpec {
             coordinators: default_coordinators(),
             coordinator_zones: None,
             shards: None,
+            min_members: None,
             volume_size: default_volume_size(),
             drain_rate: DrainRate::Auto,
             replace_after: default_replace_after(),

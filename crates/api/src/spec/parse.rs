@@ -7,6 +7,17 @@ use crate::{Error, Result, closest};
 
 const LARGEST_FILE: usize = 4 << 20;
 
+#[derive(serde::Deserialize)]
+struct Kind {
+    kind: String,
+}
+
+/// How `kubectl` prints several objects.
+#[derive(serde::Deserialize)]
+struct List {
+    items: Vec<Manifest>,
+}
+
 /// Parses and validates every document of a YAML or JSON file.
 pub fn parse_manifests(file: &[u8]) -> Result<Vec<Manifest>> {
     if file.len() > LARGEST_FILE {
@@ -15,7 +26,13 @@ pub fn parse_manifests(file: &[u8]) -> Result<Vec<Manifest>> {
     let text = std::str::from_utf8(file)
         .map_err(|_| Error::invalid("the file is not UTF-8 text; save it as that"))?;
     let text = text.trim_start_matches('\u{feff}');
-    let manifests: Vec<Manifest> = serde_saphyr::from_multiple(text).map_err(|error| explain(&error))?;
+    let manifests = match serde_saphyr::from_str::<Kind>(text) {
+        Ok(Kind { kind }) if kind.ends_with("List") => {
+            serde_saphyr::from_str(text).map(|List { items }| items)
+        }
+        _ => serde_saphyr::from_multiple(text),
+    };
+    let manifests: Vec<Manifest> = manifests.map_err(|error| explain(&error))?;
     if manifests.is_empty() {
         return Err(Error::invalid("the file holds no spec; one starts with `apiVersion: ebb/v1`"));
     }

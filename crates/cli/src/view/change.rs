@@ -9,10 +9,14 @@ const FULLEST_HOSTS: usize = 5;
 const DRY_RUN: &str = "This was a dry run: nothing changed.\n";
 
 pub fn outcome(outcome: &Outcome) -> String {
+    plan(outcome) + if outcome.dry_run { DRY_RUN } else { "" }
+}
+
+pub fn plan(outcome: &Outcome) -> String {
     let mut text: String = outcome.messages.iter().map(|message| format!("{message}\n")).collect();
-    text.extend(outcome.clusters.iter().map(|cluster| preview(cluster, outcome.dry_run)));
-    if outcome.dry_run {
-        text += DRY_RUN;
+    match &outcome.rollout {
+        Some(rollout) => text += &super::rollout::admitted(outcome, rollout),
+        None => text.extend(outcome.clusters.iter().map(|cluster| preview(cluster, outcome.dry_run))),
     }
     text
 }

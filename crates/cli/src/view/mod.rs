@@ -4,6 +4,7 @@ pub mod change;
 pub mod ledger;
 pub mod lists;
 pub mod load;
+pub mod rollout;
 pub mod status;
 pub mod units;
 

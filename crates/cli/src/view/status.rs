@@ -1,20 +1,35 @@
 //! Status answers three questions, in this order: is my data safe, how long will this take, and what is it
 //! waiting for?
 
-use ebb_api::{Blocker, Drain, MemberStatus, Safety, Stage, State, Status};
+use ebb_api::{Blocker, Drain, MemberStatus, RolloutRow, Safety, Stage, State, Status};
 
 use super::units::{bar, bytes, count, estimate, or_dash, seconds, some_of, time, yes_no};
-use super::{Facts, indent, table};
+use super::{Facts, indent, rollout, table};
 
 /// A larger cluster lists only the members that are down or leaving, and no more than this many.
 const MEMBERS_LISTED: usize = 20;
 const OPEN_STAGES: [Stage; 4] = [Stage::Marked, Stage::Excluded, Stage::Drained, Stage::Verified];
 
-pub fn fleet(fleet: &[Status]) -> String {
+/// With the rollouts that are under way.
+pub fn fleet(fleet: &[Status], rollouts: &[RolloutRow]) -> String {
+    let open = rollouts.iter().filter(|row| row.clusters.iter().any(|step| step.stage.is_open()));
+    match &Vec::from_iter(open.cloned())[..] {
+        [] => clusters(fleet),
+        open => format!("{}\n{}", rollout::list(open), clusters(fleet)),
+    }
+}
+
+fn clusters(fleet: &[Status]) -> String {
     if fleet.is_empty() {
         return "No clusters yet. `ebb apply -f FILE` creates one.\n".into();
     }
     let rows = fleet.iter().map(|status| {
+        let turn = || {
+            Some(format!(
+                "its turn in {}",
+                status.rollout.as_ref().filter(|_| status.is_queued())?.rollout.name
+            ))
+        };
         let known = |text: String| or_dash(status.database_up.then_some(text));
         [
             status.name.clone(),
@@ -25,7 +40,7 @@ pub fn fleet(fleet: &[Status]) -> String {
             known(format!("{}/{}", status.shards.fully_replicated, status.shards.total)),
             known(bytes(status.drain.bytes_left)),
             or_dash(eta(&status.drain)),
-            or_dash(status.foremost_wait()),
+            or_dash(status.foremost_wait().cloned().or_else(turn)),
         ]
     });
     table(["NAME", "STATE", "DATA", "UP", "WANTED", "FULL SHARDS", "TO MOVE", "ETA", "WAITING ON"], rows)
@@ -112,6 +127,7 @@ fn three_answers(status: &Status) -> Facts {
             if operation.finished_at.is_some() { ("Last change", "took") } else { ("Doing", "running for") };
         facts.add(label, format!("{}, asked for by {}; {verb} {elapsed}", operation.what, operation.by));
     }
+    facts.add_all("Rollout", status.rollout.iter().flat_map(rollout::turn));
     let drain = &status.drain;
     let is_repair = status.operation.as_ref().is_some_and(|operation| operation.finished_at.is_some());
     if drain.bytes_left > 0 && is_repair {
@@ -300,7 +316,7 @@ mod tests {
         let member = MemberStatus { name: "payments-1".into(), ..Default::default() };
         let zone = ZoneStatus { name: "a".into(), members: 1, ..Default::default() };
         let status = Status { members: vec![member], zones: vec![zone], ..Status::default() };
-        for text in [cluster(&status, true), line(&status), fleet(&[status])] {
+        for text in [cluster(&status, true), line(&status), fleet(&[status], &[])] {
             assert!(text.contains("?/1") && !text.contains("0/1") && !text.contains("0 B"), "{text}");
         }
     }

@@ -127,7 +127,8 @@ fn run_chain(seed: u64) {
     model.ask(apply("members: 10, shards: 16"));
     model.converge();
     for _ in 0..12 {
-        if let Err(error) = model.command(random_request(&model, &mut random), false) {
+        if let Err(error) = model.command(Command::Forced(random_request(&model, &mut random).into()), false)
+        {
             assert!(matches!(error.kind, ErrorKind::Refused | ErrorKind::NotFound), "{error}");
         }
         let at_effect = model.effects + random.random_range(0..12);
@@ -140,7 +141,7 @@ fn run_chain(seed: u64) {
     if model.snapshot().cluster.requests.deleted {
         let lift = retire(&model.snapshot().hosts.into_keys().collect::<Vec<_>>(), true);
         model.ask(lift);
-        model.ask(apply("members: 10"));
+        model.ask(Command::Forced(apply("members: 10").into()));
     }
     model.ask(pause(false));
     model.converge();

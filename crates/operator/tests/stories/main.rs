@@ -4,6 +4,7 @@ mod admission;
 mod config;
 mod coordinators;
 mod crashes;
+mod guards;
 mod model;
 mod sizes;
 mod status;

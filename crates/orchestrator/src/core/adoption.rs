@@ -222,6 +222,7 @@ impl Transaction<'_> {
             (cluster.metadata.labels, cluster.metadata.annotations) =
                 (label.labels.clone(), label.annotations.clone());
             (ours.deleted, ours.replace) = (label.deleted, theirs.replace.clone());
+            (ours.stays_on, ours.scaled_away) = (theirs.stays_on.clone(), theirs.scaled_away.clone());
             (ours.origin, ours.latest) = (theirs.origin.clone(), theirs.latest.clone());
             ours.pause_unchecked = true;
         } else if order.is_none() || label.generation > cluster.metadata.generation {

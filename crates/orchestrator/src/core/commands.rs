@@ -3,18 +3,22 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use ebb_api::{
-    Cluster, Command, Effect, Error, Host, OPERATOR_POD, Objects, Outcome, Period, PodSelection, Preview,
-    Result, Volume,
+    Action, Cluster, Command, Effect, Error, Host, OPERATOR_POD, Objects, Outcome, Period, PodSelection,
+    Preview, Result, Volume,
 };
 
-use ebb_protocol::guard::Guard;
+use ebb_protocol::{capacity::Claims, guard::Guard};
 
 use super::{Observations, Transaction, specs::Asker};
 use crate::lookup;
 
 /// The clusters whose fresh observations the planner would like for this command.
 pub fn clusters_to_observe(objects: &Objects, command: &Command) -> BTreeSet<String> {
-    match command {
+    match command.inner() {
+        Command::Each { clusters, action: Action::Scale(_) | Action::Cancel } => {
+            super::select(objects, clusters).into_iter().flatten().collect()
+        }
+        Command::Maintenance { hosts, duration } if !duration.is_zero() => clusters_on(objects, hosts),
         Command::Apply { manifests, .. } => {
             manifests.iter().map(|manifest| manifest.metadata.name.clone()).collect()
         }
@@ -64,8 +68,16 @@ impl Transaction<'_> {
             self.check_ready_for_requests()?;
         }
         let by: String = by.chars().filter(|c| !c.is_control()).take(100).collect();
-        let asker = Asker { by: &by, observed };
-        let outcome = match command {
+        let outcome = self.obey(command, dry_run, Asker { by: &by, observed, is_forced: false })?;
+        Ok(Outcome { dry_run, ..outcome })
+    }
+
+    fn obey(&mut self, command: Command, dry_run: bool, asker: Asker) -> Result<Outcome> {
+        let by = asker.by;
+        Ok(match command {
+            Command::Forced(command) => self.obey(*command, dry_run, Asker { is_forced: true, ..asker })?,
+            Command::Rollout { command, pace } => self.admit_rollout(*command, pace, asker)?,
+            Command::Each { clusters, action } => self.for_each(&clusters, &action, asker)?,
             Command::Apply { manifests, if_generation } => {
                 let applied =
                     manifests.into_iter().map(|manifest| self.apply(manifest, if_generation, asker));
@@ -73,31 +85,38 @@ impl Transaction<'_> {
             }
             Command::Scale { cluster, scale } => judged(vec![self.scale(&cluster, &scale, asker)?]),
             Command::Replace { cluster, members } => judged(vec![self.replace(&cluster, &members, asker)?]),
-            Command::Cancel { cluster } => match self.cancel(&cluster, asker)? {
-                Some(preview) => judged(vec![preview]),
-                None => said(format!("nothing is running on {cluster}, so there is nothing to cancel")),
-            },
-            Command::Pause { cluster, paused } => self.pause(&cluster, paused, &by)?,
+            Command::Cancel { cluster } => self.cancel_everything(&cluster, asker)?,
+            Command::Pause { cluster, paused } => self.pause(&cluster, paused, by)?,
             Command::Retire { hosts, undo } => self.retire(&hosts, undo, dry_run, asker)?,
-            Command::Maintenance { hosts, duration } => self.maintain(&hosts, duration, &by)?,
+            Command::Maintenance { hosts, duration } => self.maintain(&hosts, duration, asker)?,
             Command::Forget { host } => self.forget(host, dry_run, asker)?,
-            Command::DeletePods { pods, new_addresses } => self.delete_pods(pods, new_addresses, &by)?,
+            Command::DeletePods { pods, new_addresses } => self.delete_pods(pods, new_addresses, by)?,
             Command::Note { cluster, reason, message } => {
                 self.warn(Some(&cluster), &reason, format!("{message}, by {by}"));
                 Outcome::default()
             }
             Command::DeleteCluster { cluster, destroy_data } => {
-                self.delete_cluster(&cluster, destroy_data, &by)?
+                self.delete_cluster(&cluster, destroy_data, by)?
             }
-        };
-        Ok(Outcome { dry_run, ..outcome })
+        })
     }
 
-    fn pause(&mut self, name: &str, paused: bool, by: &str) -> Result<Outcome> {
+    /// To resume a cluster also lifts the halt of its rollout, and of its change of config.
+    pub(super) fn pause(&mut self, name: &str, paused: bool, by: &str) -> Result<Outcome> {
+        let mut messages = Vec::from_iter(if paused { None } else { self.resume_rollout(name, by) });
+        // A rollout may have yet to create it.
+        if lookup::running_cluster(self.objects(), name).is_ok() || self.objects().step_of(name).is_none() {
+            messages.extend(self.set_paused(name, paused, by)?.messages);
+        }
+        Ok(Outcome { messages, ..Default::default() })
+    }
+
+    fn set_paused(&mut self, name: &str, paused: bool, by: &str) -> Result<Outcome> {
         let mut cluster = lookup::running_cluster(self.objects(), name)?.clone();
         let (reason, state) = if paused { ("Paused", "paused") } else { ("Resumed", "running") };
         cluster.requests.pause_unchecked = false;
         if std::mem::replace(&mut cluster.requests.paused, paused) == paused {
+            cluster.state.operation.iter_mut().filter(|_| !paused).for_each(|it| it.usual_micros = None);
             cluster.requests.pause_history.reaffirm(self.core.run);
             if self.objects().clusters[name] != cluster {
                 self.put_cluster(cluster);
@@ -110,7 +129,7 @@ impl Transaction<'_> {
         Ok(said(format!("{name} is {state}")))
     }
 
-    fn edit_hosts(&mut self, names: &[String], edit: impl Fn(&mut Host)) -> Result<()> {
+    pub(super) fn edit_hosts(&mut self, names: &[String], edit: impl Fn(&mut Host)) -> Result<()> {
         if names.is_empty() {
             return Err(Error::invalid("name at least one host; `ebb get hosts` lists them"));
         }
@@ -145,31 +164,49 @@ impl Transaction<'_> {
             };
             let (snapshot, observed) = self.view(cluster, asker);
             let needs_room = retiring && moving.contains(&name);
-            let (preview, claims) =
-                match ebb_plan::check_hosts(&snapshot, observed, needs_room, self.now.wall) {
-                    // Lifting a retirement only adds choices, so it is never refused.
-                    Err(_) if !vacating => Default::default(),
-                    judged => judged?,
-                };
+            let judged = match ebb_plan::check_hosts(&snapshot, observed, needs_room, self.now.wall) {
+                // Lifting a retirement only adds choices, so it is never refused.
+                Err(_) if !vacating => Default::default(),
+                judged => judged?,
+            };
             if !moving.contains(&name) {
                 continue;
             }
-            let (origin, mut cluster) = (snapshot.cluster.revision(), snapshot.cluster);
-            cluster.requests.claims = claims;
-            outcome.clusters.push(Preview {
-                name,
-                generation: origin.generation,
-                effect: Effect::Changed,
-                ..preview
-            });
-            self.begin_operation(&mut cluster, origin, what.into(), asker.by);
-            self.put_cluster(cluster);
+            outcome.clusters.push(self.begin_move(snapshot.cluster, judged, what, asker));
         }
         Ok(outcome)
     }
 
-    fn retire(&mut self, hosts: &[String], undo: bool, dry_run: bool, asker: Asker) -> Result<Outcome> {
+    /// Begins the operation in which a cluster follows a change of its hosts.
+    pub(super) fn begin_move(
+        &mut self,
+        mut cluster: Cluster,
+        (preview, claims): (Preview, Claims),
+        what: &str,
+        asker: Asker,
+    ) -> Preview {
+        let (name, origin) = (cluster.name().to_owned(), cluster.revision());
+        let preview = Preview { name, generation: origin.generation, effect: Effect::Changed, ..preview };
+        cluster.requests.claims = claims;
+        self.begin_operation(&mut cluster, origin, what.into(), asker.by);
+        self.put_cluster(cluster);
+        preview
+    }
+
+    pub(super) fn retire(
+        &mut self,
+        hosts: &[String],
+        undo: bool,
+        dry_run: bool,
+        asker: Asker,
+    ) -> Result<Outcome> {
         self.edit_hosts(hosts, |host| host.retiring = !undo)?;
+        let waits = |cluster: &&Cluster| hosts.iter().any(|host| cluster.requests.stays_on.contains(host));
+        for mut cluster in Vec::from_iter(self.objects().clusters.values().filter(waits).cloned()) {
+            cluster.requests.stays_on.retain(|host| !hosts.contains(host));
+            cluster.requests.spec_history.note_edit(self.core.run);
+            self.put_cluster(cluster);
+        }
         let names = hosts.join(", ");
         let (reason, message) = match (undo, dry_run) {
             (false, false) => ("Retiring", format!("retiring {names}")),
@@ -200,15 +237,23 @@ impl Transaction<'_> {
         Ok(Outcome { messages: vec![format!("{verb} {name}")], ..outcome })
     }
 
-    fn maintain(&mut self, hosts: &[String], duration: Duration, by: &str) -> Result<Outcome> {
+    fn maintain(&mut self, hosts: &[String], duration: Duration, asker: Asker) -> Result<Outcome> {
         let too_long = |_| Error::invalid("that is too long for maintenance; retire the host instead");
         let until = self.now.wall.checked_add(duration).map_err(too_long)?;
         self.edit_hosts(hosts, |host| host.maintenance_until = (!duration.is_zero()).then_some(until))?;
+        for name in
+            clusters_on(self.objects(), hosts).iter().filter(|_| !duration.is_zero() && !asker.is_forced)
+        {
+            if let Ok(cluster) = lookup::running_cluster(self.objects(), name) {
+                let (snapshot, observed) = self.view(cluster.clone(), asker);
+                ebb_plan::check_maintenance(&snapshot, observed, hosts, self.now.wall)?;
+            }
+        }
         let message = match duration {
             Duration::ZERO => format!("maintenance has ended on {}", hosts.join(", ")),
             _ => format!("maintenance on {} for {}, until {until:.0}", hosts.join(", "), Period(duration)),
         };
-        self.notice(None, "Maintenance", format!("{message}, by {by}"));
+        self.notice(None, "Maintenance", format!("{message}, by {}", asker.by));
         Ok(said(message))
     }
 

@@ -11,9 +11,11 @@ mod agents;
 mod commands;
 mod destroy;
 mod disks;
+mod fleet;
 mod identity;
 mod invariants;
 mod operate;
+mod rollouts;
 mod saved;
 mod specs;
 mod transaction;
@@ -24,8 +26,10 @@ pub(crate) use agents::not_joined;
 pub use commands::clusters_to_observe;
 use ebb_api::{Objects, Reply, Request, Result, Uid};
 use ebb_protocol::{ClusterId, Time, admin::Observation};
+pub use fleet::select;
 use jiff::Timestamp;
 use rand::{Rng, SeedableRng, rngs::StdRng};
+pub use rollouts::clusters_in_turn;
 pub use saved::{Entry, Grave};
 use transaction::Transaction;
 
@@ -81,6 +85,8 @@ pub struct Core {
     listening_since: Time,
     last_tick: Time,
     tickets: BTreeMap<u64, destroy::IssuedTicket>,
+    /// Of the clusters that rollouts are at.
+    streaks: BTreeMap<String, rollouts::Streak>,
 }
 
 impl Core {
@@ -102,6 +108,7 @@ impl Core {
             listening_since: now.monotonic,
             last_tick: now.monotonic,
             tickets: BTreeMap::new(),
+            streaks: BTreeMap::new(),
         };
         for entry in saved {
             match entry {
@@ -180,6 +187,7 @@ impl Transaction<'_> {
                 self.set_endpoint(&cluster, address).map(|()| None)?
             }
             Request::Operate(batch) => self.operate(batch).map(|()| None)?,
+            Request::AdvanceRollouts => self.advance_rollouts(observed).map(|()| None)?,
             Request::Destroy { cluster, members, ticket, proof } => self
                 .destroy_proved(&cluster, &members, &ticket, &proof, observed.get(&cluster))
                 .map(|()| None)?,

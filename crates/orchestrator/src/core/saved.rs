@@ -40,6 +40,7 @@ impl Entry {
                 Change::Pod(name, _) => format!("pod/{name}"),
                 Change::Tombstone(uid, _) => format!("tombstone/{uid}"),
                 Change::Record(cluster, index, _) => format!("ledger/{cluster}/{index:012}"),
+                Change::Rollout(name, _) => format!("rollout/{name}"),
                 Change::Lease(_) => "lease".into(),
             },
         }

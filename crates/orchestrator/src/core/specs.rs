@@ -13,11 +13,15 @@ use rand::{Rng, distr::SampleString};
 use super::{Observations, Transaction};
 use crate::lookup;
 
+const SCALED_SPECS_KEPT: usize = 8;
+
 /// Who is asking, and what the databases looked like a moment ago.
 #[derive(Clone, Copy)]
 pub(super) struct Asker<'a> {
     pub by: &'a str,
     pub observed: &'a Observations,
+    /// They know that the request looks like a mistake.
+    pub is_forced: bool,
 }
 
 impl Transaction<'_> {
@@ -33,24 +37,42 @@ impl Transaction<'_> {
         let known = self.objects().clusters.get(name).cloned();
         let mut cluster = known.unwrap_or_else(|| self.new_cluster(name, &spec));
         let generation = cluster.metadata.generation;
-        if let Some(expected) = if_generation.filter(|&expected| expected != generation) {
-            return Err(Error::conflict(format!(
-                "{name} is at generation {generation}, not {expected}; see what changed with `ebb get clusters`"
-            )));
-        }
+        self.check_generation(name, if_generation)?;
         (cluster.metadata.labels, cluster.metadata.annotations) = (metadata.labels, metadata.annotations);
-        let (snapshot, observed) = self.view(cluster, asker);
+        let (mut snapshot, observed) = self.view(cluster, asker);
         let admission = ebb_plan::apply(&snapshot, observed, &spec, self.now.wall)?;
+        if !asker.is_forced {
+            ebb_plan::check_keeps_scale(&snapshot.cluster, &admission)?;
+        }
+        snapshot.cluster.requests.scaled_away.clear();
         let what =
             if generation == 0 { format!("create with {} members", spec.members) } else { "apply".into() };
         Ok(self.accept(snapshot.cluster, admission, what, asker))
     }
 
+    pub(super) fn check_generation(&self, name: &str, expected: Option<u64>) -> Result<()> {
+        let generation = self.objects().clusters.get(name).map_or(0, |cluster| cluster.metadata.generation);
+        expected.filter(|&expected| expected != generation).map_or(Ok(()), |expected| {
+            Err(Error::conflict(format!(
+                "{name} is at generation {generation}, not {expected}; see what changed with `ebb get clusters`"
+            )))
+        })
+    }
+
     pub(super) fn scale(&mut self, name: &str, scale: &Scale, asker: Asker) -> Result<Preview> {
         let cluster = lookup::running_cluster(self.objects(), name)?.clone();
-        let (snapshot, observed) = self.view(cluster, asker);
-        let admission = ebb_plan::scale(&snapshot, observed, scale, self.now.wall)?;
-        Ok(self.accept(snapshot.cluster, admission, format!("scale to {} members", scale.members), asker))
+        let (Snapshot { mut cluster, .. }, admission) = {
+            let (snapshot, observed) = self.view(cluster, asker);
+            let admission = ebb_plan::scale(&snapshot, observed, scale, self.now.wall)?;
+            (snapshot, admission)
+        };
+        let replaced = &mut cluster.requests.scaled_away;
+        if admission.spec != cluster.spec && !replaced.contains(&cluster.spec) {
+            replaced.push(cluster.spec.clone());
+            // The first is the one that was applied.
+            replaced.drain(1..replaced.len().saturating_sub(SCALED_SPECS_KEPT) + 1);
+        }
+        Ok(self.accept(cluster, admission, format!("scale to {} members", scale.members), asker))
     }
 
     pub(super) fn replace(&mut self, name: &str, members: &[String], asker: Asker) -> Result<Preview> {

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use ebb_api::{Change, Cluster, Event, Host, Metadata, Objects, Pod, Record, Uid, Volume, split_member_name};
+use ebb_api::{
+    Change, Cluster, Event, Host, Metadata, Objects, Pod, Record, Result, Rollout, Uid, Volume,
+    split_member_name,
+};
 use ebb_protocol::ClusterId;
 use rand::Rng;
 
@@ -17,6 +20,13 @@ pub(super) struct Transaction<'a> {
     events: u64,
     /// Members seen to fail, by name. They void the tickets that are out.
     failed: BTreeSet<String>,
+}
+
+#[derive(Default)]
+struct Savepoint {
+    entries: usize,
+    undo: usize,
+    events: u64,
 }
 
 impl<'a> Transaction<'a> {
@@ -41,6 +51,39 @@ impl<'a> Transaction<'a> {
         }
         entries.iter().for_each(|entry| self.core.absorb(entry));
         entries
+    }
+
+    /// Runs `work`, and undoes whatever it changed if it fails.
+    pub fn attempt<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let savepoint = self.savepoint();
+        work(self).inspect_err(|_| self.roll_back_to(savepoint))
+    }
+
+    /// Runs `work` for its result alone.
+    pub fn rehearse<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        let savepoint = self.savepoint();
+        let result = work(self);
+        self.roll_back_to(savepoint);
+        result
+    }
+
+    fn savepoint(&self) -> Savepoint {
+        Savepoint { entries: self.entries.len(), undo: self.undo.len(), events: self.events }
+    }
+
+    fn roll_back_to(&mut self, savepoint: Savepoint) {
+        self.entries.truncate(savepoint.entries);
+        self.events = savepoint.events;
+        let objects = &mut self.core.objects;
+        for change in self.undo.drain(savepoint.undo..).rev() {
+            match change {
+                Change::Record(cluster, 0, _) => drop(objects.ledgers.remove(&cluster)),
+                Change::Record(cluster, index, _) => {
+                    objects.ledgers.entry(cluster).or_default().truncate(index)
+                }
+                change => objects.apply(change),
+            }
+        }
     }
 
     pub fn objects(&self) -> &Objects {
@@ -78,6 +121,11 @@ impl<'a> Transaction<'a> {
     pub fn put_cluster(&mut self, mut cluster: Cluster) {
         cluster.metadata.resource_version = self.version();
         self.change(Change::Cluster(cluster.name().into(), Some(Box::new(cluster))));
+    }
+
+    pub fn put_rollout(&mut self, mut rollout: Rollout) {
+        rollout.metadata.resource_version = self.version();
+        self.change(Change::Rollout(rollout.name().into(), Some(Box::new(rollout))));
     }
 
     pub fn put_volume(&mut self, mut volume: Volume) {
@@ -133,15 +181,6 @@ impl<'a> Transaction<'a> {
 
 impl Drop for Transaction<'_> {
     fn drop(&mut self) {
-        let objects = &mut self.core.objects;
-        while let Some(change) = self.undo.pop() {
-            match change {
-                Change::Record(cluster, 0, _) => drop(objects.ledgers.remove(&cluster)),
-                Change::Record(cluster, index, _) => {
-                    objects.ledgers.entry(cluster).or_default().truncate(index)
-                }
-                change => objects.apply(change),
-            }
-        }
+        self.roll_back_to(Savepoint::default());
     }
 }

@@ -50,6 +50,8 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
         Query::Clusters => rows::<_, ClusterRow>(
             view().objects.clusters.values().filter(|cluster| !cluster.requests.deleted),
         ),
+        Query::Rollouts => json(view().objects.rollout_rows()),
+        Query::Select(clusters) => json(crate::select(&view().objects, &clusters)?),
         Query::Ledger { cluster } => {
             let objects = &view().objects;
             json(objects.audit_trail(lookup::cluster(objects, &cluster)?.id))

@@ -61,7 +61,7 @@ async fn fleet(State(app): State<App>) -> Response {
     let objects = &app.service.feed.read().objects;
     let hosts: Vec<ebb_api::HostRow> =
         objects.hosts.values().filter(|host| !host.forgotten).map(Into::into).collect();
-    Json(json!({"clusters": clusters, "hosts": hosts})).into_response()
+    Json(json!({"clusters": clusters, "hosts": hosts, "rollouts": objects.rollout_rows()})).into_response()
 }
 
 async fn cluster(State(app): State<App>, Path(name): Path<String>) -> Response {

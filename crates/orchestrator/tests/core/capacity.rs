@@ -172,3 +172,24 @@ fn default_settings_admit_the_shrink_of_18_terabytes() {
     let preview = fleet.scale("x", 54).unwrap();
     assert_eq!((preview.leaving.len(), (preview.hosts[0].fullness_after * 100.0).round()), (36, 52.0));
 }
+
+#[test]
+fn a_rollout_is_admitted_whole_and_counts_on_the_space_that_earlier_clusters_give_back() {
+    let mut fleet = Fleet::new(&[110, 110]);
+    ["x", "y", "z", "w", "v", "u"].into_iter().for_each(|name| fleet.add_cluster(name, 2, 10));
+    let mut roll_out = |at_once| {
+        let action = Action::Scale(Resize { members: Some(3), ..Default::default() });
+        let pace = RolloutPace { at_once, soak: Period(Duration::ZERO) };
+        fleet.story.command(Command::Rollout {
+            command: Command::Each { clusters: Selection::All, action }.into(),
+            pace,
+        })
+    };
+    assert_fails(roll_out(6), ErrorKind::Refused, "disk space of");
+    let admitted = roll_out(2).unwrap().rollout.unwrap();
+    assert_eq!((admitted.summary.total, admitted.summary.bytes_left), (6, 180 * GIB));
+    let peak = admitted.fullest_hosts[0].fullness_after * 110.0;
+    assert!((69.0..=81.0).contains(&peak), "{peak}");
+    assert_fails(roll_out(1), ErrorKind::Refused, "part of rollout-1");
+    assert!(fleet.story.objects().clusters.values().all(|cluster| cluster.spec.members == 6));
+}

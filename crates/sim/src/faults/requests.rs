@@ -38,7 +38,9 @@ impl World {
     pub fn apply(&mut self, spec: ClusterSpec) -> bool {
         let manifest = Manifest::new(CLUSTER, spec);
         manifest.validate().is_ok()
-            && self.command(Command::Apply { manifests: vec![manifest], if_generation: None })
+            && self.command(Command::Forced(
+                Command::Apply { manifests: vec![manifest], if_generation: None }.into(),
+            ))
     }
 
     pub fn scale(&mut self, members: u32) -> bool {

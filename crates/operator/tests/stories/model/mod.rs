@@ -173,6 +173,8 @@ impl Model {
         self.saved.extend(self.core.tick(clock(self.elapsed)));
         self.run_agents();
         self.database.tick(TICK.as_millis() as u64, self.processes());
+        // It is refused while hosts rejoin.
+        let _ = self.handle(Request::AdvanceRollouts);
         if !self.operator_runs {
             return;
         }

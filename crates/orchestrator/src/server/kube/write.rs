@@ -19,10 +19,15 @@ const SET_BY_SERVER: [&str; 4] = ["uid", "resourceVersion", "generation", "creat
 #[serde(rename_all = "camelCase", default)]
 pub struct WriteOptions {
     dry_run: Option<String>,
+    field_manager: String,
+    force: bool,
 }
 
 impl WriteOptions {
     async fn run(&self, app: &App, command: Command) -> Answer<()> {
+        // These start from the live object, so they can't hold an old value by mistake.
+        let is_edit = ["kubectl-edit", "kubectl-patch"].contains(&self.field_manager.as_str());
+        let command = if self.force || is_edit { Command::Forced(command.into()) } else { command };
         app.service.command(command, "kubectl".into(), self.dry_run.is_some()).await?;
         Ok(())
     }
@@ -64,12 +69,7 @@ fn updated(mut object: Value, headers: &HeaderMap, body: &[u8]) -> Answer<Value>
     }
 }
 
-/// Drops the fields that the server sets, and is strict about the rest.
-fn manifest(mut object: Value) -> Answer<Manifest> {
-    if let Some(metadata) = object.get_mut("metadata").and_then(Value::as_object_mut) {
-        metadata.retain(|key, _| !SET_BY_SERVER.contains(&key.as_str()));
-    }
-    object.as_object_mut().and_then(|object| object.remove("status"));
+fn manifest(object: Value) -> Answer<Manifest> {
     Ok(serde_json::from_value(object).map_err(invalid)?)
 }
 

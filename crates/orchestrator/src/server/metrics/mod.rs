@@ -6,7 +6,7 @@ mod sheet;
 
 use std::collections::BTreeMap;
 
-use ebb_api::{MemberStatus, OPERATOR_POD, Objects, Safety, Stage, State, Status};
+use ebb_api::{MemberStatus, OPERATOR_POD, Objects, RolloutState, Safety, Stage, State, Status};
 use futures::future::join_all;
 use jiff::Timestamp;
 pub use prometheus_client::encoding::prometheus_text::CONTENT_TYPE;
@@ -22,6 +22,7 @@ pub async fn scrape(service: &Service) -> String {
 
     let mut sheet = Sheet::default();
     installation(&mut sheet, &service.feed.read().objects);
+    rollouts(&mut sheet, &service.feed.read().objects);
     if let Some((age, metrics)) = service.survey.operator() {
         processes::operator(&mut sheet, age, &metrics);
     }
@@ -64,6 +65,32 @@ fn installation(sheet: &mut Sheet, objects: &Objects) {
             );
             sheet.gauge("host_disk_capacity_bytes", "The data at which its disk refuses writes", capacity);
             sheet.gauge("host_disk_failed", "Whether its disk can't be written to", disk.fault.is_some());
+        });
+    }
+}
+
+fn rollouts(sheet: &mut Sheet, objects: &Objects) {
+    let open =
+        Vec::from_iter(objects.rollouts.values().filter(|it| it.is_open()).map(|it| objects.summary_of(it)));
+    let states = [
+        ("running", RolloutState::Running),
+        ("paused", RolloutState::Paused),
+        ("halted", RolloutState::Halted),
+    ];
+    for (label, state) in states {
+        let count = open.iter().filter(|rollout| rollout.state == state).count() as u32;
+        sheet.labelled(&[("state", label)], |sheet| {
+            sheet.gauge("rollouts", "Rollouts that have not ended", count)
+        });
+    }
+    for rollout in open {
+        sheet.labelled(&[("rollout", &rollout.name)], |sheet| {
+            sheet.gauge("rollout_clusters", "Clusters in the rollout", rollout.total);
+            sheet.gauge("rollout_clusters_done", "Those that it has changed", rollout.done);
+            sheet.gauge("rollout_left_bytes", "Still to be copied in all of them", rollout.bytes_left as f64);
+            if let Some(seconds) = rollout.eta_seconds {
+                sheet.gauge("rollout_left_seconds", "The time that it is expected to take from now", seconds);
+            }
         });
     }
 }

@@ -1,0 +1,79 @@
+//! Requests for several clusters at once.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ClusterSpec, DrainRate, Objects, Rollout, RolloutRow, RolloutStep, RolloutSummary, Scale, Size, StepRow,
+};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Selection {
+    /// In this order. A rollout's name stands for the clusters that it has yet to finish with.
+    Named(Vec<String>),
+    All,
+    /// Terms of `KEY=VALUE`, `KEY!=VALUE`, `KEY` and `!KEY`, with commas between them. All must hold.
+    Labelled(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Action {
+    Scale(Resize),
+    Cancel,
+    Pause,
+    Resume,
+}
+
+/// A [`Scale`] that may leave the size as it is.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Resize {
+    pub members: Option<u32>,
+    pub zones: Option<BTreeMap<String, u32>>,
+    pub coordinator_zones: Option<u32>,
+    pub drain_rate: Option<DrainRate>,
+    pub volume_size: Option<Size>,
+}
+
+impl Resize {
+    /// The number of members that it asks for, if it does.
+    pub fn size(&self) -> Option<u32> {
+        self.members.or_else(|| Some(self.zones.as_ref()?.values().copied().fold(0, u32::saturating_add)))
+    }
+
+    pub fn of(&self, spec: &ClusterSpec) -> Scale {
+        let Resize { zones, coordinator_zones, drain_rate, volume_size, .. } = self.clone();
+        Scale {
+            members: self.size().unwrap_or(spec.members),
+            zones,
+            coordinator_zones,
+            drain_rate,
+            volume_size,
+        }
+    }
+}
+
+impl Objects {
+    /// The rollout that has yet to finish with this cluster. There is one at most.
+    pub fn step_of(&self, cluster: &str) -> Option<(&Rollout, &RolloutStep)> {
+        let mut rollouts = self.rollouts.values();
+        rollouts
+            .find_map(|rollout| Some((rollout, rollout.open_steps().find(|step| step.cluster == cluster)?)))
+    }
+
+    pub fn summary_of(&self, rollout: &Rollout) -> RolloutSummary {
+        let is_paused = |name: &&str| self.clusters.get(*name).is_some_and(|cluster| cluster.requests.paused);
+        rollout.summary(rollout.open_steps().map(|step| step.cluster.as_str()).find(is_paused))
+    }
+
+    /// Oldest first.
+    pub fn rollout_rows(&self) -> Vec<RolloutRow> {
+        let mut rollouts = Vec::from_iter(self.rollouts.values());
+        rollouts.sort_by_key(|rollout| rollout.number);
+        let step = |step: &RolloutStep| StepRow { name: step.cluster.clone(), stage: step.stage };
+        let row =
+            |it| RolloutRow { summary: self.summary_of(it), clusters: it.steps.iter().map(step).collect() };
+        rollouts.into_iter().map(row).collect()
+    }
+}

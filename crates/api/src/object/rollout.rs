@@ -1,0 +1,223 @@
+//! A change to many clusters, made a few at a time.
+
+use ebb_protocol::ClusterId;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::Metadata;
+use crate::{ClusterSpec, Manifest, Period, Resize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Rollout {
+    pub metadata: Metadata,
+    /// Rises with each rollout, and is part of its name.
+    pub number: u64,
+    /// Such as `scale to 54 members`.
+    pub what: String,
+    pub by: String,
+    pub pace: RolloutPace,
+    /// In the order in which they start.
+    pub steps: Vec<RolloutStep>,
+    /// While this is set, no step starts.
+    pub halt: Option<Halt>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct RolloutPace {
+    /// How many clusters may be changing or soaking.
+    pub at_once: u32,
+    /// How long a cluster must be well after its change, before another takes its place.
+    pub soak: Period,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Halt {
+    pub cluster: String,
+    pub reason: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct RolloutStep {
+    pub cluster: String,
+    pub change: StepChange,
+    /// The cluster as it was when the rollout was admitted. `None` if it wasn't running.
+    pub before: Option<Admitted>,
+    pub stage: StepStage,
+    pub started_at: Option<Timestamp>,
+    /// The mean time of a request just before the change, if there were any.
+    pub usual_micros: Option<u64>,
+    /// What it was expected to move.
+    pub bytes: u64,
+    pub bytes_left: u64,
+    /// How long the change takes: estimated at first, then foreseen from its progress, and at last measured.
+    pub seconds: f64,
+    /// Of the change or, while it soaks, of the soak.
+    pub seconds_left: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Admitted {
+    pub id: ClusterId,
+    pub generation: u64,
+    pub spec: ClusterSpec,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum StepChange {
+    Apply(Box<Manifest>),
+    Scale(Resize),
+    /// Leave these retiring hosts.
+    Vacate(Vec<String>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum StepStage {
+    Waiting,
+    Changing,
+    Soaking,
+    Done,
+    /// Cancelled, or overtaken by a later request.
+    Dropped,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum RolloutState {
+    Running,
+    Paused,
+    Halted,
+    Done,
+    /// It is over, and some of its clusters were left out.
+    Cancelled,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct RolloutSummary {
+    pub name: String,
+    pub what: String,
+    pub by: String,
+    pub started_at: Timestamp,
+    pub state: RolloutState,
+    /// Why it is halted or paused.
+    pub reason: Option<String>,
+    #[serde(flatten)]
+    pub pace: RolloutPace,
+    pub total: u32,
+    pub done: u32,
+    pub bytes_left: u64,
+    /// `None` unless it is running.
+    pub eta_seconds: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RolloutRow {
+    #[serde(flatten)]
+    pub summary: RolloutSummary,
+    pub clusters: Vec<StepRow>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StepRow {
+    pub name: String,
+    pub stage: StepStage,
+}
+
+/// A cluster's place in a rollout that has yet to finish with it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Turn {
+    #[serde(flatten)]
+    pub rollout: RolloutSummary,
+    pub stage: StepStage,
+}
+
+impl StepStage {
+    pub fn is_open(self) -> bool {
+        !matches!(self, StepStage::Done | StepStage::Dropped)
+    }
+
+    /// It takes up one of the rollout's `at_once` places.
+    pub fn is_active(self) -> bool {
+        matches!(self, StepStage::Changing | StepStage::Soaking)
+    }
+}
+
+impl Rollout {
+    pub fn name(&self) -> &str {
+        &self.metadata.name
+    }
+
+    pub fn open_steps(&self) -> impl Iterator<Item = &RolloutStep> {
+        self.steps.iter().filter(|step| step.stage.is_open())
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.open_steps().next().is_some()
+    }
+
+    pub fn count(&self, stage: StepStage) -> usize {
+        self.steps.iter().filter(|step| step.stage == stage).count()
+    }
+
+    /// `paused` is one of its open steps' clusters that is paused, if there is any.
+    pub fn summary(&self, paused: Option<&str>) -> RolloutSummary {
+        let (state, reason) = match (&self.halt, paused) {
+            _ if !self.is_open() && self.count(StepStage::Dropped) > 0 => (RolloutState::Cancelled, None),
+            _ if !self.is_open() => (RolloutState::Done, None),
+            (Some(Halt { cluster, reason }), _) => {
+                (RolloutState::Halted, Some(format!("{cluster}: {reason}")))
+            }
+            (None, Some(cluster)) => (RolloutState::Paused, Some(format!("{cluster} is paused"))),
+            (None, None) => (RolloutState::Running, None),
+        };
+        RolloutSummary {
+            name: self.name().into(),
+            what: self.what.clone(),
+            by: self.by.clone(),
+            started_at: self.metadata.creation_timestamp,
+            state,
+            reason,
+            pace: self.pace,
+            total: self.steps.len() as u32,
+            done: self.count(StepStage::Done) as u32,
+            bytes_left: self.open_steps().map(|step| step.bytes_left).sum(),
+            eta_seconds: (state == RolloutState::Running).then(|| self.seconds_left()),
+        }
+    }
+
+    /// Plays the rest through: each waiting step takes the place that is free first.
+    fn seconds_left(&self) -> f64 {
+        let soak = self.pace.soak.0.as_secs_f64();
+        let (mut free_at, mut end) = (Vec::new(), 0.0f64);
+        for step in self.steps.iter().filter(|step| step.stage.is_active()) {
+            let is_changing = step.stage == StepStage::Changing;
+            free_at.push(step.seconds_left + if is_changing { soak } else { 0.0 });
+            end = end.max(if is_changing { step.seconds_left } else { 0.0 });
+        }
+        free_at.resize((self.pace.at_once as usize).min(self.steps.len()).max(free_at.len()), 0.0);
+        for step in self.steps.iter().filter(|step| step.stage == StepStage::Waiting) {
+            let first = free_at.iter_mut().min_by(|a, b| a.total_cmp(b)).expect("a rollout has a place");
+            *first += self.expected_seconds(step);
+            end = end.max(*first);
+            *first += soak;
+        }
+        end
+    }
+
+    /// Steps that have started tell more than the estimate at admission did.
+    fn expected_seconds(&self, step: &RolloutStep) -> f64 {
+        let started =
+            || self.steps.iter().filter(|it| it.started_at.is_some() && it.stage != StepStage::Dropped);
+        let seconds: f64 = started().map(|it| it.seconds).sum();
+        match (started().count(), started().map(|it| it.bytes).sum::<u64>()) {
+            (0, _) => step.seconds,
+            (count, 0) => (seconds / count as f64).max(step.seconds),
+            (_, bytes) => seconds * step.bytes as f64 / bytes as f64,
+        }
+    }
+}

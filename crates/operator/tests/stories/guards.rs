@@ -1,0 +1,158 @@
+//! Likely mistakes, and the gate that a change passes before it spreads.
+
+use std::time::Duration;
+
+use ebb_api::{Action, Command, Period, Resize, RolloutPace, RolloutState, RolloutSummary, Selection, State};
+
+use crate::model::*;
+
+fn resize(resize: Resize) -> Command {
+    Command::Each { clusters: Selection::All, action: Action::Scale(resize) }
+}
+
+fn maintenance(hosts: &[&str]) -> Command {
+    let hosts = hosts.iter().map(|host| host.to_string()).collect();
+    Command::Maintenance { hosts, duration: Duration::from_secs(600) }
+}
+
+fn roll_out(command: Command) -> Command {
+    Command::Rollout {
+        command: command.into(),
+        pace: RolloutPace { at_once: 1, soak: Period(Duration::ZERO) },
+    }
+}
+
+fn rollout(model: &Model) -> RolloutSummary {
+    model.core.objects().rollout_rows().remove(0).summary
+}
+
+fn serve(model: &mut Model, mean_micros: u64) {
+    (model.database.seen.requests_per_second, model.database.seen.mean_request_micros) = (1000, mean_micros);
+}
+
+#[test]
+fn no_request_goes_under_min_members_unless_it_lowers_them() {
+    let mut model = Model::cluster("members: 10, minMembers: 8");
+    assert!(model.refused(scale(5)).contains("minMembers of 8"));
+    assert!(model.refused(apply("members: 5")).contains("minMembers of 8"));
+    assert!(model.refused(apply("members: 8, minMembers: 9")).contains("minMembers of 9"));
+    model.ask(scale(8));
+    model.ask(apply("members: 5, minMembers: 5"));
+    model.converge();
+}
+
+#[test]
+fn a_file_that_would_undo_a_scale_is_refused_unless_forced() {
+    let mut model = Model::cluster("members: 5");
+    model.ask(scale(10));
+    model.ask(scale(15));
+    model.ask(resize(Resize { drain_rate: "9MiB".parse().ok(), ..Default::default() }));
+    assert_eq!(model.snapshot().cluster.spec.members, 15);
+    let stale = apply("members: 5, config: {logLevel: warn}");
+    assert!(model.refused(stale.clone()).contains("(members 15 -> 5, drainRate 9MiB -> auto)"));
+    assert!(model.refused(apply("members: 10, drainRate: 9MiB")).contains("(members 15 -> 10)"));
+    assert!(model.command(apply("members: 12, drainRate: 9MiB"), true).is_ok());
+    assert!(model.command(Command::Forced(stale.clone().into()), true).is_ok());
+
+    model.ask(apply("members: 15, drainRate: 9MiB"));
+    model.ask(stale);
+}
+
+#[test]
+fn maintenance_leaves_a_copy_of_every_shard_and_most_coordinators() {
+    let mut model = Model::cluster("members: 15");
+    assert!(model.refused(maintenance(&["a-2", "b-2", "c-2"])).contains("zones a, b, c"));
+    model.ask(maintenance(&["a-2", "b-2"]));
+    model.ask(maintenance(&["a-2", "a-3"]));
+    assert!(model.refused(maintenance(&["c-2"])).contains("zones a, b, c"));
+    model.ask(Command::Forced(maintenance(&["c-2"]).into()));
+
+    let mut model = Model::cluster("members: 15, coordinators: 3");
+    let hosts = Vec::from_iter(model.voters().into_iter().map(|voter| model.host_of(voter)));
+    assert!(model.refused(maintenance(&[&hosts[0], &hosts[1]])).contains("only 1 of its 3 coordinators"));
+}
+
+#[test]
+fn a_config_that_slows_requests_stays_in_its_first_zone() {
+    for goes_back in [true, false] {
+        let mut model = Model::cluster("members: 15");
+        serve(&mut model, 1_000);
+        model.ask(apply("members: 15, config: {logLevel: trace}"));
+        model.run_until("a restart", |model| model.snapshot().cluster.state.restart.is_some());
+        serve(&mut model, 50_000);
+        model.run_for(60);
+        let status = model.status();
+        let changed = status.members.iter().filter(|member| member.config != Some(Default::default()));
+        assert_eq!((changed.count(), status.state), (3, State::Blocked));
+        model.assert_waits_on("requests take 50.0 ms on average, against 1.0 ms");
+        model.ask(if goes_back { apply("members: 15") } else { pause(false) });
+        model.converge();
+    }
+}
+
+#[test]
+fn a_rollout_halts_when_latency_stays_high_and_goes_on_when_told_to() {
+    let mut model = Model::cluster("members: 10, shards: 4096");
+    serve(&mut model, 1_000);
+    model.ask(roll_out(resize(Resize { members: Some(6), ..Default::default() })));
+    for (micros, seconds, state) in [
+        (15_000, 35, RolloutState::Running),
+        (50_000, 20, RolloutState::Running),
+        (1_000, 1, RolloutState::Running),
+        (50_000, 20, RolloutState::Running),
+        (50_000, 11, RolloutState::Halted),
+    ] {
+        model.step();
+        serve(&mut model, micros);
+        model.run_for(seconds);
+        assert_eq!(rollout(&model).state, state, "{micros} µs for {seconds} s");
+    }
+    assert!(rollout(&model).reason.unwrap().contains("requests take 50.0 ms"));
+    model.ask(pause(false));
+    model.run_until("the rollout's end", |model| rollout(model).state == RolloutState::Done);
+}
+
+#[test]
+fn a_rollout_halts_at_once_on_a_rollback() {
+    let mut model = Model::cluster("members: 5");
+    model.ask(roll_out(apply("members: 5, config: {cacheSize: 100TiB}")));
+    model.run_for(5);
+    assert!(rollout(&model).reason.unwrap().contains("db: its change was rolled back"));
+}
+
+#[test]
+fn a_waiting_change_gives_way_to_a_later_request_and_waits_after_an_old_store() {
+    let waiting = || {
+        let mut model = Model::cluster("members: 10");
+        model.ask(roll_out(resize(Resize { members: Some(6), ..Default::default() })));
+        model
+    };
+    let mut model = waiting();
+    model.ask(scale(12));
+    model.converge();
+    assert_eq!((model.members().len(), rollout(&model).state), (12, RolloutState::Cancelled));
+
+    let mut model = waiting();
+    let before_the_cancel = model.saved.len();
+    model.ask(cancel());
+    model.run_for(1);
+    model.restore_store(before_the_cancel);
+    model.run_for(20);
+    assert_eq!((model.snapshot().cluster.spec.members, rollout(&model).state), (10, RolloutState::Halted));
+}
+
+#[test]
+fn a_cluster_stays_on_a_retiring_host_until_its_turn() {
+    let mut model = Model::cluster("members: 15");
+    let hosts = ["a-1".to_owned()];
+    model.ask(roll_out(retire(&hosts, false)));
+    model.ask(cancel());
+    model.run_for(20);
+    model.assert_waits_on("a new request to leave a-1");
+    assert_eq!(model.ledger(), []);
+
+    model.ask(roll_out(retire(&hosts, false)));
+    model.run_until("the rollout's end", |model| model.snapshot().turn.is_none());
+    model.converge();
+    assert_eq!(model.members_where(|volume| volume.host == "a-1"), [].into());
+}

@@ -1,0 +1,279 @@
+//! One command for several clusters, and the admission of a rollout.
+//!
+//! A rollout is admitted by rehearsing it: its changes are made one after another by the code that makes any change,
+//! and then undone. So it is refused whole if any cluster would refuse, or if the disks can't hold it.
+
+use std::collections::BTreeMap;
+
+use ebb_api::{
+    Action, Admitted, Change, Command, Effect, Error, HostPreview, Objects, Outcome, Preview, Resize, Result,
+    Rollout, RolloutPace, RolloutPreview, RolloutStep, Selection, StepChange, StepStage,
+};
+
+use super::{Transaction, specs::Asker};
+use crate::lookup;
+
+const FINISHED_ROLLOUTS_KEPT: usize = 20;
+const FULLEST_HOSTS_SHOWN: usize = 5;
+
+/// The names of the selected clusters, those that a rollout has yet to create included.
+pub fn select(objects: &Objects, selection: &Selection) -> Result<Vec<String>> {
+    let running = objects.clusters.values().filter(|cluster| !cluster.requests.deleted);
+    let mut names: Vec<String> = Vec::new();
+    match selection {
+        Selection::Named(given) => {
+            for name in given {
+                match objects.rollouts.get(name).filter(|_| !objects.clusters.contains_key(name)) {
+                    Some(rollout) => names.extend(rollout.open_steps().map(|step| step.cluster.clone())),
+                    None if objects.step_of(name).is_some() => names.push(name.clone()),
+                    None => names.push(lookup::cluster(objects, name)?.name().into()),
+                }
+            }
+        }
+        Selection::All => {
+            names.extend(running.map(|cluster| cluster.name().into()));
+            names
+                .extend(objects.rollouts.values().flat_map(Rollout::open_steps).map(|it| it.cluster.clone()));
+        }
+        Selection::Labelled(selector) => {
+            for cluster in running {
+                names.extend(matches(selector, &cluster.metadata.labels)?.then(|| cluster.name().into()));
+            }
+            if names.is_empty() {
+                let advice = "`ebb get clusters -o yaml` shows their labels";
+                return Err(Error::not_found(format!("no cluster matches {selector:?}; {advice}")));
+            }
+        }
+    }
+    let mut seen = std::collections::BTreeSet::new();
+    names.retain(|name| seen.insert(name.clone()));
+    Ok(names)
+}
+
+/// A term that isn't understood is an error, since ignoring it would select too much.
+fn matches(selector: &str, labels: &BTreeMap<String, String>) -> Result<bool> {
+    let holds = |term: &str| {
+        let (key, value, wanted) = match (term.split_once("!="), term.split_once('='), term.strip_prefix('!'))
+        {
+            (Some((key, value)), ..) => (key, Some(value), false),
+            (_, Some((key, value)), _) => (key, Some(value.trim_start_matches('=')), true),
+            (_, _, Some(key)) => (key, None, false),
+            _ => (term, None, true),
+        };
+        if key.trim().is_empty() || key.trim().contains([' ', '(', ')', '!']) {
+            let forms = "KEY=VALUE, KEY!=VALUE, KEY or !KEY";
+            return Err(Error::invalid(format!("cannot select by {term:?}; write {forms}")));
+        }
+        let found = labels.get(key.trim()).is_some_and(|has| value.is_none_or(|value| has == value.trim()));
+        Ok(found == wanted)
+    };
+    selector.split(',').map(str::trim).try_fold(true, |all, term| Ok(holds(term)? && all))
+}
+
+impl Transaction<'_> {
+    pub(super) fn for_each(
+        &mut self,
+        clusters: &Selection,
+        action: &Action,
+        asker: Asker,
+    ) -> Result<Outcome> {
+        let mut all = Outcome::default();
+        for name in select(self.objects(), clusters)? {
+            let outcome = match action {
+                Action::Cancel => self.cancel_everything(&name, asker)?,
+                Action::Scale(resize) => {
+                    Outcome { clusters: vec![self.resize(&name, resize, asker)?], ..Default::default() }
+                }
+                Action::Pause | Action::Resume => self.pause(&name, *action == Action::Pause, asker.by)?,
+            };
+            all.clusters.extend(outcome.clusters);
+            all.messages.extend(outcome.messages);
+        }
+        if all == Outcome::default() {
+            all.messages.push("no cluster is selected, so there is nothing to do".into());
+        }
+        Ok(all)
+    }
+
+    fn resize(&mut self, name: &str, resize: &Resize, asker: Asker) -> Result<Preview> {
+        let scale = resize.of(&lookup::running_cluster(self.objects(), name)?.spec);
+        self.scale(name, &scale, asker)
+    }
+
+    /// Makes one step's change.
+    pub(super) fn carry_out(&mut self, name: &str, change: &StepChange, asker: Asker) -> Result<Preview> {
+        match change {
+            StepChange::Apply(manifest) => self.apply((**manifest).clone(), None, asker),
+            StepChange::Scale(resize) => self.resize(name, resize, asker),
+            StepChange::Vacate(hosts) => {
+                let mut cluster = lookup::running_cluster(self.objects(), name)?.clone();
+                cluster.requests.stays_on.retain(|host| !hosts.contains(host));
+                cluster.requests.spec_history.note_edit(self.core.run);
+                let (snapshot, observed) = self.view(cluster, asker);
+                let judged = ebb_plan::check_hosts(&snapshot, observed, true, self.now.wall)?;
+                Ok(self.begin_move(snapshot.cluster, judged, &format!("retire {}", hosts.join(", ")), asker))
+            }
+        }
+    }
+
+    pub(super) fn admit_rollout(
+        &mut self,
+        command: Command,
+        pace: RolloutPace,
+        asker: Asker,
+    ) -> Result<Outcome> {
+        if pace.at_once == 0 {
+            return Err(Error::invalid("--at-once must be 1 or more"));
+        }
+        let (what, changes) = self.changes_of(command, asker)?;
+        let previews = self.rehearse(|rehearsal| rehearsal.roll_through(&changes, pace, asker))?;
+        let mut steps = Vec::new();
+        for ((cluster, change), preview) in changes.into_iter().zip(&previews) {
+            if preview.effect == Effect::Unchanged {
+                // It may still have new labels.
+                self.carry_out(&cluster, &change, asker)?;
+                continue;
+            }
+            if let Some((other, _)) = self.objects().step_of(&cluster) {
+                let other = other.name();
+                return Err(Error::refused(format!(
+                    "{cluster} is part of {other}; wait for that, or end it with `ebb cancel {other}`"
+                )));
+            }
+            let running = lookup::running_cluster(self.objects(), &cluster).ok();
+            let before = running.map(|it| Admitted {
+                id: it.id,
+                generation: it.metadata.generation,
+                spec: it.spec.clone(),
+            });
+            let (bytes, seconds) = (preview.bytes_to_move, preview.eta_seconds.unwrap_or(0.0));
+            steps.push(RolloutStep {
+                cluster,
+                change,
+                before,
+                stage: StepStage::Waiting,
+                started_at: None,
+                usual_micros: None,
+                bytes,
+                bytes_left: bytes,
+                seconds,
+                seconds_left: seconds,
+            });
+        }
+        let rollout =
+            (!steps.is_empty()).then(|| self.create_rollout(what, pace, steps, &previews, asker.by).into());
+        Ok(Outcome { clusters: previews, rollout, ..Default::default() })
+    }
+
+    /// What the command asks of each cluster. Hosts are marked as retiring at once, so that they get no new members.
+    fn changes_of(&mut self, command: Command, asker: Asker) -> Result<(String, Vec<(String, StepChange)>)> {
+        Ok(match command {
+            Command::Apply { manifests, if_generation } => {
+                for manifest in &manifests {
+                    self.check_generation(&manifest.metadata.name, if_generation)?;
+                }
+                let step =
+                    |it: ebb_api::Manifest| (it.metadata.name.clone(), StepChange::Apply(Box::new(it)));
+                ("apply".into(), manifests.into_iter().map(step).collect())
+            }
+            Command::Each { clusters, action: Action::Scale(resize) } => {
+                let names = select(self.objects(), &clusters)?.into_iter();
+                let what = resize.size().map_or("scale".into(), |size| format!("scale to {size} members"));
+                (what, names.map(|name| (name, StepChange::Scale(resize.clone()))).collect())
+            }
+            Command::Retire { hosts, undo: false } => {
+                let moving =
+                    self.rehearse(|rehearsal| rehearsal.retire(&hosts, false, false, asker))?.clusters;
+                self.edit_hosts(&hosts, |host| host.retiring = true)?;
+                for preview in &moving {
+                    let mut cluster = self.objects().clusters[&preview.name].clone();
+                    cluster.requests.stays_on.extend(hosts.iter().cloned());
+                    cluster.requests.spec_history.note_edit(self.core.run);
+                    self.put_cluster(cluster);
+                }
+                let step = |preview: Preview| (preview.name, StepChange::Vacate(hosts.clone()));
+                (format!("retire {}", hosts.join(", ")), moving.into_iter().map(step).collect())
+            }
+            _ => return Err(Error::invalid("only `scale`, `apply` and `retire` can be rolled out")),
+        })
+    }
+
+    /// By the time that a step starts, all but `at_once` of the earlier ones have given their leavers' space back.
+    fn roll_through(
+        &mut self,
+        changes: &[(String, StepChange)],
+        pace: RolloutPace,
+        asker: Asker,
+    ) -> Result<Vec<Preview>> {
+        let mut previews = Vec::new();
+        for (index, (name, change)) in changes.iter().enumerate() {
+            if let Some(earlier) = index.checked_sub(pace.at_once as usize) {
+                self.suppose_done(&changes[earlier].0, asker);
+            }
+            previews.push(self.carry_out(name, change, asker)?);
+        }
+        Ok(previews)
+    }
+
+    /// For a rehearsal: has the hosts' disks report what they will once the cluster's data is where it was admitted to be.
+    fn suppose_done(&mut self, name: &str, asker: Asker) {
+        let cluster = self.objects().clusters[name].clone();
+        // Without an answer, the claims say nothing of the size of its data.
+        if cluster.requests.claims.is_empty() || !asker.observed.contains_key(name) {
+            return;
+        }
+        let (mut hosts, mut gains) = (self.objects().hosts.clone(), BTreeMap::<u32, i64>::new());
+        for (host, disk) in hosts.iter_mut().filter_map(|(name, host)| Some((name, host.disk.as_mut()?))) {
+            let before: u64 = disk.held.extract_if(.., |held| held.0 == cluster.id).map(|held| held.2).sum();
+            let claims = || cluster.requests.claims.iter().filter(|(_, claim)| claim.host == *host);
+            disk.held.extend(claims().map(|(member, claim)| (cluster.id, *member, claim.bytes)));
+            let after: u64 = claims().map(|(_, claim)| claim.bytes).sum();
+            *gains.entry(disk.space.id).or_default() += after as i64 - before as i64;
+        }
+        for mut host in hosts.into_values() {
+            if let Some(space) = host.disk.as_mut().map(|disk| &mut disk.space) {
+                space.usage.data = space.usage.data.saturating_add_signed(gains[&space.id]);
+                space.free = space.free.saturating_add_signed(-gains[&space.id]);
+                self.put_host(host);
+            }
+        }
+    }
+
+    fn create_rollout(
+        &mut self,
+        what: String,
+        pace: RolloutPace,
+        steps: Vec<RolloutStep>,
+        previews: &[Preview],
+        by: &str,
+    ) -> RolloutPreview {
+        let mut earlier = Vec::from_iter(self.objects().rollouts.values());
+        earlier.sort_by_key(|rollout| std::cmp::Reverse(rollout.number));
+        let number = earlier.first().map_or(1, |newest| newest.number + 1);
+        let finished = earlier.into_iter().filter(|rollout| !rollout.is_open());
+        for name in Vec::from_iter(finished.skip(FINISHED_ROLLOUTS_KEPT).map(|old| old.name().to_owned())) {
+            self.change(Change::Rollout(name, None));
+        }
+        let metadata = self.new_metadata(&format!("rollout-{number}"));
+        let rollout = Rollout { metadata, number, what, by: by.into(), pace, steps, halt: None };
+        let summary = rollout.summary(None);
+        let (name, what, total) = (&summary.name, &summary.what, summary.total);
+        let message = format!("{name}: {what} in {total} clusters, {} at a time, by {by}", pace.at_once);
+        self.notice(None, "RolloutAdmitted", message);
+        self.put_rollout(rollout);
+        RolloutPreview { summary, fullest_hosts: fullest_hosts(previews) }
+    }
+}
+
+/// Each host as it is now, and at its fullest on the way.
+fn fullest_hosts(previews: &[Preview]) -> Vec<HostPreview> {
+    let mut hosts: BTreeMap<&str, HostPreview> = BTreeMap::new();
+    for host in previews.iter().flat_map(|preview| &preview.hosts) {
+        let peak = &mut hosts.entry(&host.name).or_insert_with(|| host.clone()).fullness_after;
+        *peak = peak.max(host.fullness_after);
+    }
+    let mut hosts = Vec::from_iter(hosts.into_values());
+    hosts.sort_by(|a, b| b.fullness_after.total_cmp(&a.fullness_after));
+    hosts.truncate(FULLEST_HOSTS_SHOWN);
+    hosts
+}

@@ -1,0 +1,269 @@
+//! Taking rollouts forward.
+//!
+//! A step starts in the same transaction as its cluster's change, so no crash can start one twice or lose one, and
+//! never more than `at_once` are under way. None starts while one that is under way is in trouble, nor on a cluster
+//! that is. Trouble that lasts halts the rollout until a person resumes it. Changes that have begun always go on,
+//! since a cluster is safest once it has converged.
+//!
+//! How long a cluster has been well or in trouble is kept in memory, and counts only time in which it was being
+//! watched. So a restart or a pause of the orchestrator neither shortens a soak nor causes a halt.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use ebb_api::{
+    Drain, Halt, Objects, Outcome, Result, Rollout, RolloutState, RolloutStep, StepChange, StepStage,
+};
+use ebb_plan::gate::{self, Verdict};
+use ebb_protocol::Time;
+
+use super::{Observations, Transaction, specs::Asker};
+use crate::lookup;
+
+/// Longer than a cluster takes to get over the deletion of every pod.
+const TROUBLE_LIMIT: Duration = Duration::from_secs(30);
+/// A longer time between two looks counts as this much.
+const LONGEST_GAP: Duration = Duration::from_secs(2);
+/// How often a step's progress is stored, for views.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
+
+/// What has been seen of a cluster since its step, or the orchestrator, last started.
+#[derive(Default)]
+pub(super) struct Streak {
+    looked_at: Time,
+    noted_at: Time,
+    well_for: Duration,
+    troubled_for: Duration,
+    bytes_moved: u64,
+}
+
+struct Look {
+    is_converged: bool,
+    is_troubled: bool,
+    well_for: Duration,
+    /// `None` unless it is time to store it.
+    drain: Option<Drain>,
+}
+
+/// The clusters whose fresh observations [`ebb_api::Request::AdvanceRollouts`] needs.
+pub fn clusters_in_turn(objects: &Objects) -> BTreeSet<String> {
+    let in_turn = |rollout: &Rollout| {
+        let at_once = rollout.pace.at_once as usize;
+        let places = if rollout.halt.is_some() {
+            0
+        } else {
+            at_once.saturating_sub(rollout.count(StepStage::Changing))
+        };
+        let next = rollout.steps.iter().filter(|step| step.stage == StepStage::Waiting).take(places);
+        let active = rollout.steps.iter().filter(|step| step.stage.is_active());
+        Vec::from_iter(active.chain(next).map(|step| step.cluster.clone()))
+    };
+    objects.rollouts.values().flat_map(in_turn).collect()
+}
+
+impl Transaction<'_> {
+    pub(super) fn advance_rollouts(&mut self, observed: &Observations) -> Result<()> {
+        self.check_ready_for_requests()?;
+        for stored in Vec::from_iter(self.objects().rollouts.values().filter(|it| it.is_open()).cloned()) {
+            let mut rollout = stored.clone();
+            if self.core.has_adopted && rollout.metadata.resource_version <= self.core.restored_version {
+                let first = stored.open_steps().next().expect("it is open");
+                self.halt(
+                    &mut rollout,
+                    &first.cluster,
+                    "the store was put back, and may have missed a cancel".into(),
+                );
+            }
+            if self.follow_steps(&mut rollout, observed) {
+                self.start_steps(&mut rollout, observed);
+            }
+            if rollout != stored {
+                self.save_rollout(rollout);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether none of the steps under way is in trouble.
+    fn follow_steps(&mut self, rollout: &mut Rollout, observed: &Observations) -> bool {
+        // A soak is for the sake of the clusters that come after.
+        let soak = if rollout.count(StepStage::Waiting) > 0 { rollout.pace.soak.0 } else { Duration::ZERO };
+        let mut is_well = true;
+        for index in 0..rollout.steps.len() {
+            if !rollout.steps[index].stage.is_active() {
+                continue;
+            }
+            let look = self.look(rollout, index, observed);
+            is_well &= !look.is_troubled;
+            let step = &mut rollout.steps[index];
+            let taken =
+                step.started_at.map_or(0.0, |at| self.now.wall.duration_since(at).as_secs_f64().max(0.0));
+            match (step.stage, look.drain) {
+                (StepStage::Changing, _) if look.is_converged => {
+                    (step.stage, step.seconds, step.bytes_left) = (StepStage::Soaking, taken, 0);
+                    step.seconds_left = soak.as_secs_f64();
+                }
+                (StepStage::Changing, Some(drain)) => {
+                    step.seconds_left = drain.eta_seconds.unwrap_or(step.seconds_left);
+                    (step.bytes_left, step.seconds) = (drain.bytes_left, taken + step.seconds_left);
+                }
+                (_, Some(_)) => step.seconds_left = soak.saturating_sub(look.well_for).as_secs_f64(),
+                (_, None) => {}
+            }
+            if look.is_converged && look.well_for >= soak {
+                (step.stage, step.seconds_left) = (StepStage::Done, 0.0);
+                self.core.streaks.remove(&step.cluster);
+            }
+        }
+        is_well
+    }
+
+    fn start_steps(&mut self, rollout: &mut Rollout, observed: &Observations) {
+        while self.objects().summary_of(rollout).state == RolloutState::Running
+            && rollout.steps.iter().filter(|step| step.stage.is_active()).count()
+                < rollout.pace.at_once as usize
+            && let Some(index) = rollout.steps.iter().position(|step| step.stage == StepStage::Waiting)
+        {
+            let RolloutStep { cluster, change, before, .. } = rollout.steps[index].clone();
+            if self.is_overtaken(&rollout.steps[index]) {
+                rollout.steps[index].stage = StepStage::Dropped;
+                let message = format!(
+                    "left out of {}, because its spec was changed after that was admitted",
+                    rollout.name()
+                );
+                self.warn(Some(&cluster), "RolloutSkipped", message);
+                continue;
+            }
+            if before.is_some() && self.look(rollout, index, observed).is_troubled {
+                return;
+            }
+            let by = format!("{} ({})", rollout.by, rollout.name());
+            let asker = Asker { by: &by, observed, is_forced: true };
+            match self.attempt(|attempt| attempt.carry_out(&cluster, &change, asker)) {
+                Ok(preview) => {
+                    let step = &mut rollout.steps[index];
+                    (step.stage, step.started_at) = (StepStage::Changing, Some(self.now.wall));
+                    (step.bytes, step.bytes_left) = (preview.bytes_to_move, preview.bytes_to_move);
+                    step.usual_micros = gate::usual_micros(observed.get(&cluster));
+                    self.core.streaks.remove(&cluster);
+                }
+                Err(refusal) => self.halt(rollout, &cluster, format!("its change is refused: {refusal}")),
+            }
+        }
+    }
+
+    /// A person has since asked for something else, and the later request stands.
+    fn is_overtaken(&self, step: &RolloutStep) -> bool {
+        let now = lookup::running_cluster(self.objects(), &step.cluster).ok();
+        match (&step.before, now, &step.change) {
+            (None, now, _) => now.is_some(),
+            (Some(before), Some(now), _) if before.id != now.id => true,
+            (Some(before), Some(now), StepChange::Apply(_)) => before.spec != now.spec,
+            (Some(before), Some(now), StepChange::Scale(resize)) if resize.size().is_some() => {
+                (before.spec.members, &before.spec.zones) != (now.spec.members, &now.spec.zones)
+            }
+            _ => false,
+        }
+    }
+
+    /// Passes a step's cluster through the gate, and halts the rollout if it has failed there.
+    fn look(&mut self, rollout: &mut Rollout, index: usize, observed: &Observations) -> Look {
+        let RolloutStep { cluster, before, usual_micros, .. } = &rollout.steps[index];
+        let (cluster, now) = (cluster.clone(), self.now.monotonic);
+        let generation = before.as_ref().map_or(0, |before| before.generation);
+        let (verdict, drain) = match self.objects().snapshot(&cluster) {
+            Some(snapshot) => {
+                gate::judge(&snapshot, observed.get(&cluster), generation, *usual_micros, self.now.wall)
+            }
+            None => (Verdict::Failed("it has been destroyed".into()), Drain::default()),
+        };
+        let fresh = || Streak { looked_at: now, noted_at: now, ..Streak::default() };
+        let streak = self.core.streaks.entry(cluster.clone()).or_insert_with(fresh);
+        let gap = now.saturating_sub(std::mem::replace(&mut streak.looked_at, now)).min(LONGEST_GAP);
+        let is_moving = drain.bytes_moved > std::mem::replace(&mut streak.bytes_moved, drain.bytes_moved);
+        let is_converged = verdict == Verdict::Converged;
+        let trouble = match verdict {
+            Verdict::Failed(why) => Some((why, Duration::ZERO)),
+            Verdict::Troubled(why) => Some((why, TROUBLE_LIMIT)),
+            Verdict::Blocked(why) if !is_moving => Some((why, TROUBLE_LIMIT)),
+            Verdict::Blocked(_) | Verdict::Busy | Verdict::Converged => None,
+        };
+        streak.well_for = if is_converged { streak.well_for + gap } else { Duration::ZERO };
+        streak.troubled_for = if trouble.is_some() { streak.troubled_for + gap } else { Duration::ZERO };
+        let is_due = now >= streak.noted_at + PROGRESS_INTERVAL && trouble.is_none();
+        streak.noted_at = if is_due { now } else { streak.noted_at };
+        let look = Look {
+            is_converged,
+            is_troubled: trouble.is_some(),
+            well_for: streak.well_for,
+            drain: is_due.then_some(drain),
+        };
+        if let Some((why, _)) = trouble.filter(|(_, limit)| streak.troubled_for >= *limit) {
+            self.halt(rollout, &cluster, why);
+        }
+        look
+    }
+
+    fn halt(&mut self, rollout: &mut Rollout, cluster: &str, reason: String) {
+        if rollout.halt.is_none() {
+            self.warn(Some(cluster), "RolloutHalted", format!("{} has halted: {reason}", rollout.name()));
+            rollout.halt = Some(Halt { cluster: cluster.into(), reason });
+        }
+    }
+
+    fn save_rollout(&mut self, rollout: Rollout) {
+        let active = rollout.steps.iter().filter(|step| step.stage.is_active()).count();
+        assert!(
+            active <= rollout.pace.at_once as usize,
+            "{} changes too many clusters at once",
+            rollout.name()
+        );
+        if !rollout.is_open() {
+            let (name, done, total) = (rollout.name(), rollout.count(StepStage::Done), rollout.steps.len());
+            self.notice(
+                None,
+                "RolloutEnded",
+                format!("{name} has ended, with {done} of {total} clusters changed"),
+            );
+        }
+        self.put_rollout(rollout);
+    }
+
+    /// A person resumes this cluster. That lifts the halt of its rollout, and accepts its present latency.
+    pub(super) fn resume_rollout(&mut self, cluster: &str, by: &str) -> Option<String> {
+        let mut rollout = self.objects().step_of(cluster)?.0.clone();
+        let halt = rollout.halt.take()?;
+        rollout
+            .steps
+            .iter_mut()
+            .filter(|step| step.cluster == halt.cluster)
+            .for_each(|step| step.usual_micros = None);
+        self.core.streaks.remove(&halt.cluster);
+        let message = format!("{} goes on", rollout.name());
+        self.notice(None, "RolloutResumed", format!("{message}, by {by}"));
+        self.save_rollout(rollout);
+        Some(message)
+    }
+
+    /// Takes the cluster out of its rollout, and cancels its running operation.
+    pub(super) fn cancel_everything(&mut self, name: &str, asker: Asker) -> Result<Outcome> {
+        let mut outcome = Outcome::default();
+        if let Some((rollout, step)) = self.objects().step_of(name) {
+            let (mut rollout, stage) = (rollout.clone(), step.stage);
+            let step = rollout.steps.iter_mut().find(|step| step.cluster == name).expect("it was just found");
+            step.stage = if stage == StepStage::Soaking { StepStage::Done } else { StepStage::Dropped };
+            outcome.messages.push(format!("{name} is no longer part of {}", rollout.name()));
+            self.save_rollout(rollout);
+            let Ok(mut cluster) = lookup::running_cluster(self.objects(), name).cloned() else {
+                return Ok(outcome);
+            };
+            // Its volumes' labels then reveal a store that was put back to before this.
+            cluster.requests.spec_history.note_edit(self.core.run);
+            self.put_cluster(cluster);
+        }
+        outcome.clusters.extend(self.cancel(name, asker)?);
+        if outcome == Outcome::default() {
+            outcome.messages.push(format!("nothing is running on {name}, so there is nothing to cancel"));
+        }
+        Ok(outcome)
+    }
+}

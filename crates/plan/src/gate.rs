@@ -1,0 +1,73 @@
+//! Whether a change may spread: from one cluster of a rollout to the next, or from one zone of a cluster to the next.
+
+use ebb_api::words::count;
+use ebb_api::{Drain, Snapshot, State};
+use ebb_protocol::admin::Observation;
+use jiff::Timestamp;
+
+/// A drain may well double the time of a request, so it takes this many times the usual one to stop a change.
+const SLOWDOWN: u64 = 4;
+/// And this much more than the usual one, since a multiple of very little is noise.
+const LEAST_SLOWDOWN_MICROS: u64 = 20_000;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Verdict {
+    Converged,
+    /// On its way, or held by a person.
+    Busy,
+    /// It waits for something that may need a person. That is no trouble for as long as data moves.
+    Blocked(String),
+    /// It may pass by itself, as it does when pods are deleted.
+    Troubled(String),
+    Failed(String),
+}
+
+/// What a later latency is compared with. Without clients there is nothing to go by.
+pub fn usual_micros(seen: Option<&Observation>) -> Option<u64> {
+    seen.filter(|seen| seen.requests_per_second > 0 && !seen.is_registering())
+        .map(|it| it.mean_request_micros)
+}
+
+/// What clients or the data suffer. A restart takes copies away on purpose.
+pub(crate) fn harm(seen: &Observation, usual_micros: Option<u64>, is_restarting: bool) -> Option<String> {
+    let (shards, micros) = (&seen.shards, seen.mean_request_micros);
+    let is_slow = |usual: &u64| {
+        seen.requests_per_second > 0 && micros > (usual * SLOWDOWN).max(usual + LEAST_SLOWDOWN_MICROS)
+    };
+    if shards.writable < shards.total {
+        Some(format!("writes are refused by {}", count(shards.total - shards.writable, "shard")))
+    } else if is_restarting {
+        None
+    } else if shards.fully_replicated < shards.total {
+        Some(format!("copies are missing from {}", count(shards.total - shards.fully_replicated, "shard")))
+    } else {
+        let (usual, now) = (usual_micros.filter(is_slow)? as f64 / 1e3, micros as f64 / 1e3);
+        Some(format!("requests take {now:.1} ms on average, against {usual:.1} ms before the change"))
+    }
+}
+
+/// Judges a cluster for a rollout that was admitted when it was at `generation`.
+pub fn judge(
+    snapshot: &Snapshot,
+    seen: Option<&Observation>,
+    generation: u64,
+    usual_micros: Option<u64>,
+    now: Timestamp,
+) -> (Verdict, Drain) {
+    let status = crate::status(snapshot, seen, now);
+    let is_restarting = snapshot.cluster.state.restart.is_some();
+    let harm = seen.and_then(|seen| harm(seen, usual_micros, is_restarting));
+    let cause = || status.foremost_wait().cloned().unwrap_or_default();
+    let rollback = status.rollback.as_ref().filter(|undone| undone.to_generation > generation);
+    let verdict = match (status.state, rollback, harm) {
+        (_, Some(undone), _) => Verdict::Failed(format!("its change was rolled back: {}", undone.reason)),
+        (State::Deleted, ..) => Verdict::Failed("it has been deleted".into()),
+        (State::Down | State::Unreachable | State::RefusingWrites, ..) => Verdict::Troubled(cause()),
+        (_, _, Some(harm)) if status.blockers.is_empty() => Verdict::Troubled(harm),
+        (_, _, Some(harm)) => Verdict::Troubled(format!("{harm}; it waits on: {}", cause())),
+        _ if status.converged => Verdict::Converged,
+        (State::Blocked, ..) => Verdict::Blocked(format!("it is blocked: {}", cause())),
+        _ => Verdict::Busy,
+    };
+    (verdict, status.drain)
+}

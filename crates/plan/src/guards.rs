@@ -1,0 +1,105 @@
+//! Requests that could be carried out, but are more likely mistakes than wishes.
+
+use std::collections::BTreeSet;
+
+use ebb_api::words::list;
+use ebb_api::{Admission, Cluster, ClusterSpec, Error, Result, Snapshot};
+use ebb_protocol::admin::Observation;
+use ebb_protocol::{COPIES, MemberId};
+use jiff::Timestamp;
+
+use crate::world::{Member, World};
+use crate::zones;
+
+/// A spec that just leaves `minMembers` out is still held to it, this once.
+pub(crate) fn check_min_members(cluster: &Cluster, spec: &ClusterSpec) -> Result<()> {
+    match spec.min_members.or(cluster.spec.min_members) {
+        Some(least) if spec.members < least => Err(Error::refused(format!(
+            "{}: {} members are fewer than its minMembers of {least}; if that is meant, apply a spec with a lower \
+             minMembers",
+            cluster.name(),
+            spec.members
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// Refuses a spec that would put back a value which `ebb scale` has replaced since the last apply.
+pub fn check_keeps_scale(cluster: &Cluster, admission: &Admission) -> Result<()> {
+    let (file, now) = (&admission.spec, &cluster.spec);
+    let was = |same: &dyn Fn(&ClusterSpec) -> bool| cluster.requests.scaled_away.iter().any(same);
+    let size = if file.members == now.members {
+        format!("zones {} -> {}", zones::show(&cluster.layout.zones), zones::show(&admission.layout.zones))
+    } else {
+        format!("members {} -> {}", now.members, file.members)
+    };
+    let spread = (now.required_coordinator_zones(), file.required_coordinator_zones());
+    let keys = [
+        (
+            admission.layout.zones != cluster.layout.zones
+                && was(&|old| (old.members, &old.zones) == (file.members, &file.zones)),
+            size,
+        ),
+        (
+            file.coordinator_zones != now.coordinator_zones
+                && was(&|old| old.coordinator_zones == file.coordinator_zones),
+            format!("coordinatorZones {} -> {}", spread.0, spread.1),
+        ),
+        (
+            file.drain_rate != now.drain_rate && was(&|old| old.drain_rate == file.drain_rate),
+            format!("drainRate {} -> {}", now.drain_rate, file.drain_rate),
+        ),
+        (
+            file.volume_size != now.volume_size && was(&|old| old.volume_size == file.volume_size),
+            format!("volumeSize {} -> {}", now.volume_size, file.volume_size),
+        ),
+    ];
+    let undone = Vec::from_iter(keys.into_iter().filter(|(is_undone, _)| *is_undone).map(|(_, what)| what));
+    // A stopped cluster has no spec to print, so any file may start it that destroys nothing.
+    if undone.is_empty() || (cluster.requests.deleted && file.members >= now.members) {
+        return Ok(());
+    }
+    Err(Error::refused(format!(
+        "{}: this spec would undo a later `ebb scale` ({}); bring the file up to date from `ebb get clusters -o \
+         yaml`, or use `ebb apply --force`",
+        cluster.name(),
+        undone.join(", ")
+    )))
+}
+
+/// Judges a snapshot in which `hosts` have just been put in maintenance. Their replicas are not rebuilt while they
+/// are away, so stopping them all must leave a copy of every shard and a majority of the coordinators.
+pub fn check_maintenance(
+    snapshot: &Snapshot,
+    seen: Option<&Observation>,
+    hosts: &[String],
+    now: Timestamp,
+) -> Result<()> {
+    let world = World::new(snapshot, seen, now);
+    let missed = BTreeSet::from_iter(seen.iter().flat_map(|seen| seen.short_shards.values().flatten()));
+    let is_new = |member: &Member| hosts.contains(&member.volume.host);
+    let is_out = |member: &Member| member.in_maintenance || missed.contains(&member.id);
+    let was_out = |member: &Member| missed.contains(&member.id) || (member.in_maintenance && !is_new(member));
+    let zones = |out: &dyn Fn(&Member) -> bool| {
+        BTreeSet::from_iter(world.members().filter(|it| out(it)).map(Member::zone))
+    };
+    let (before, after) = (zones(&was_out), zones(&is_out));
+
+    let voters = world.voters();
+    let is_left = |id: &&MemberId| {
+        world.members.get(id).is_some_and(|it| !it.in_maintenance && (it.is_up() || seen.is_none()))
+    };
+    let takes_a_voter = world.members().any(|it| is_new(it) && voters.contains(&it.id) && !was_out(it));
+    let left = voters.iter().filter(is_left).count();
+    let problem = if after.len() >= COPIES && after.len() > before.len() {
+        format!("members in zones {} would be out at once, and a shard has only {COPIES} copies", list(after))
+    } else if takes_a_voter && 2 * left <= voters.len() {
+        format!("only {left} of its {} coordinators would be left, which is no majority", voters.len())
+    } else {
+        return Ok(());
+    };
+    Err(Error::refused(format!(
+        "{}: {problem}; take one zone at a time, end other maintenance with `--for 0s`, or use `--force`",
+        world.cluster.name()
+    )))
+}
