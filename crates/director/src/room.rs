@@ -17,7 +17,7 @@ use crate::observe::list_members;
 use crate::roster::Presence;
 use crate::{Action, SessionId};
 
-/// A shard is outsized if it takes a quarter of its volume, and this many times the mean of the others there.
+/// A shard is outsized if it takes a quarter of its volume, and this many times the mean of the cluster's others.
 const OUTSIZED_RATIO: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,7 +34,15 @@ pub(crate) struct Rooms {
     tight: BTreeSet<MemberId>,
     /// The bytes on the fullest of them.
     fullest: u64,
+    totals: Totals,
     told: BTreeMap<SessionId, Told>,
+}
+
+/// Of one copy of the cluster's data.
+#[derive(Clone, Copy, Default)]
+struct Totals {
+    bytes: u64,
+    shards: u64,
 }
 
 #[derive(Default)]
@@ -67,7 +75,9 @@ impl Rooms {
 
     /// Tells members what has changed. Returns those whose disks have run out, or have room again.
     pub fn review(&mut self, view: View, actions: &mut Vec<Action>) -> Vec<MemberId> {
-        let mut rooms = Rooms::default();
+        let totals =
+            Totals { bytes: view.shards.iter().map(|it| it.bytes).sum(), shards: view.shards.len() as u64 };
+        let mut rooms = Rooms { totals, ..Rooms::default() };
         let has_full_disk = |it: &Presence| it.disk.is_some_and(|disk| disk.has_reached(Limit::Write));
         // A disk that fills is failed over like a dead one, which serves clients better while others have room.
         let live = || view.roster.members.iter().filter(|(_, presence)| presence.is_up());
@@ -113,7 +123,9 @@ impl Rooms {
                 self.refuse(Cause::Disk, id, (shard, Room::None));
             }
         }
-        for refused in refused_by_volume(&sizes, volume_size).filter(|(shard, _)| takes_writes(shard)) {
+        for refused in
+            refused_by_volume(&sizes, volume_size, self.totals).filter(|(shard, _)| takes_writes(shard))
+        {
             self.refuse(Cause::Volume, id, refused);
         }
     }
@@ -189,10 +201,16 @@ impl Rooms {
 
 /// The shards whose writes a volume refuses. An outsized shard counts by half against the others, so that one full
 /// hash tag doesn't stop them.
-fn refused_by_volume(sizes: &[(ShardId, u64)], volume_size: u64) -> impl Iterator<Item = (ShardId, Room)> {
-    let (total, others) = (sizes.iter().map(|(_, bytes)| bytes).sum::<u64>(), sizes.len().max(2) as u64 - 1);
+fn refused_by_volume(
+    sizes: &[(ShardId, u64)],
+    volume_size: u64,
+    cluster: Totals,
+) -> impl Iterator<Item = (ShardId, Room)> {
+    let total = sizes.iter().map(|(_, bytes)| bytes).sum::<u64>();
     let is_outsized = move |bytes: u64| {
-        sizes.len() > 1 && bytes > volume_size / 4 && bytes > (total - bytes) / others * OUTSIZED_RATIO
+        let mean_of_others =
+            cluster.bytes.saturating_sub(bytes).checked_div(cluster.shards.saturating_sub(1));
+        bytes > volume_size / 4 && mean_of_others.is_some_and(|mean| bytes > mean * OUTSIZED_RATIO)
     };
     let outsized: u64 = sizes.iter().map(|(_, bytes)| *bytes).filter(|bytes| is_outsized(*bytes)).sum();
     let is_full = move |bytes| bytes >= Limit::Write.of(volume_size);
@@ -210,15 +228,21 @@ mod tests {
 
     fn refused(sizes: &[u64]) -> usize {
         let sizes = Vec::from_iter((0..).map(ShardId).zip(sizes.iter().copied()));
-        refused_by_volume(&sizes, 1000).count()
+        let cluster =
+            Totals { bytes: sizes.iter().map(|(_, bytes)| bytes).sum(), shards: sizes.len() as u64 };
+        refused_by_volume(&sizes, 1000, cluster).count()
     }
 
     #[test]
     fn a_full_volume_refuses_an_outsized_shard_first_and_even_shards_together() {
         assert_eq!([refused(&[333; 3]), refused(&[334; 3]), refused(&[1000])], [0, 3, 1]);
+        // A tag's shard is alone on its member once the others have moved aside.
+        let alone = |bytes, shards| {
+            Vec::from_iter(refused_by_volume(&[(ShardId(0), 1000)], 1000, Totals { bytes, shards }))
+        };
         assert_eq!(
-            Vec::from_iter(refused_by_volume(&[(ShardId(0), 1000)], 1000)),
-            [(ShardId(0), Room::None)]
+            [alone(1000, 1), alone(1600, 64)],
+            [[(ShardId(0), Room::None)], [(ShardId(0), Room::Outsized)]]
         );
         let with_tag = |tag, each| refused(&[&[tag][..], &[each; 20]].concat());
         assert_eq!(
