@@ -2,7 +2,7 @@
 //! it again moves nothing.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 
 use ebb_protocol::COPIES;
 
@@ -14,6 +14,14 @@ const TOLERATED_PERCENT: std::ops::RangeInclusive<i64> = 75..=115;
 /// An item's tie, whether it needs repair, its copyset and its index.
 type Offer = (Tie, bool, [usize; COPIES], usize);
 
+/// What one round of trades has learnt, so that no search is repeated.
+struct Round {
+    movable: Tie,
+    lightest: i64,
+    /// Sites, each with a zone to which none of its items can move.
+    closed: BTreeSet<(usize, usize)>,
+}
+
 impl Layout<'_> {
     /// Moves replicas that are tied no harder than `movable`.
     pub(super) fn level(&mut self, movable: Tie) {
@@ -23,12 +31,13 @@ impl Layout<'_> {
             uneven.extend(self.uneven_sites(movable));
             uneven.sort_by_key(|site| (-self.excess[*site].abs(), *site));
             uneven.dedup();
+            let round = &mut Round { movable, lightest, closed: BTreeSet::new() };
             // Whole runs first, so that a site gains few new peers. Single shards settle the rest.
-            let mut moves: usize = uneven.iter().map(|site| self.trade(*site, movable, lightest, true)).sum();
+            let mut moves: usize = uneven.iter().map(|site| self.trade(*site, round, true)).sum();
             // A site that has no trade left sits out the rest of the round, so that its search isn't repeated.
             let mut trading = uneven.clone();
             while !trading.is_empty() {
-                trading.retain(|site| self.trade(*site, movable, lightest, false) > 0);
+                trading.retain(|site| self.trade(*site, round, false) > 0);
                 moves += trading.len();
             }
             if moves == 0 {
@@ -49,7 +58,8 @@ impl Layout<'_> {
     }
 
     /// Moves replicas between the site and those at the other extreme, and returns how many.
-    fn trade(&mut self, site: usize, movable: Tie, lightest: i64, in_runs: bool) -> usize {
+    fn trade(&mut self, site: usize, round: &mut Round, in_runs: bool) -> usize {
+        let Round { movable, lightest, .. } = *round;
         if self.excess[site].abs() < if in_runs { lightest } else { lightest / 2 } {
             return 0;
         }
@@ -64,6 +74,16 @@ impl Layout<'_> {
             let (from, to) = if gives { (site, partner) } else { (partner, site) };
             if self.heaviest_move(from, to, in_runs) < lightest {
                 break;
+            }
+            if round.closed.contains(&(from, self.sites[to].zone)) {
+                continue;
+            }
+            let could_go = |&(_, item): &(i64, usize)| {
+                self.items[item].tie_to(from) <= Some(movable) && self.is_open_to(to, item, Some(from))
+            };
+            if !self.contents[from].iter().any(could_go) {
+                round.closed.insert((from, self.sites[to].zone));
+                continue;
             }
             let mut offers = self.offers(from, to, movable, in_runs);
             while let Some(Reverse((.., item))) = offers.pop() {
