@@ -1,0 +1,80 @@
+# Planning by real disks
+
+## The problem
+
+Room was judged by `volumeSize`, which nothing compared with a disk or added up over clusters. Outside scripts showed what followed:
+
+- Six members on 480 MiB disks were shrunk to three. The dry run said 0.0% full, and the survivors then refused writes.
+- A drain that outgrew its survivors stopped at 97 to 99% of `volumeSize`, where the next writes were refused.
+- The limits were six constants in five files, with two different values under the name `DISK_RESERVE_BYTES`. Copies stopped at 95%,
+  after the 90% at which everything is merged again and again.
+- Deleted data counted for as long as small writes trickled in.
+
+## What a disk's capacity is
+
+Three definitions were considered. Only the last was built.
+
+1. **A share of the file system's size.** A disk that other programs have filled to 90% would refuse a 1 MiB cluster with 25 GB free.
+2. **One cluster's data plus the free space.** It needs nothing shared. But with 40 clusters on a disk, each leaves 15% of its own
+   fortieth, so together they stop at under 1% free.
+3. **All clusters' data plus the free space**, less room for logs and one merge. Other programs make the disk smaller, and the same
+   percentages serve disks and volumes. It needs the sum over all clusters on a file system.
+
+Members publish their usage in one file in the machine's memory. That works while the orchestrator is down, and covers hosts that share a
+file system. Each writes its reservation and then reads the others', so no lock is needed, and a stopped process can't hold one.
+Reserving with `fallocate` would have needed no shared file, but on tmpfs it costs as much as the copy, and ZFS lacks it.
+
+## Who has the last word
+
+Plans are made from old figures, by several leaders at once, so only the receiver can make a limit hold. In the simulator, with other
+clusters copying onto the same disks, 22 of 150 seeds filled a disk when receivers reserved nothing and every leader still checked first.
+With reservations, none of the same 150 did.
+
+The drain that now and then passed `volumeSize` had been blamed on sizes a heartbeat old. Reading the code showed a second cause: a copy that
+had arrived but wasn't yet in the epoch counted neither as running nor as held. Both are closed. Their shares of the fault weren't measured.
+
+Admission stores its forecast with the cluster, as claims. Working out every other cluster's future at each request would need all of them
+to answer. Claims also hold the operator to the leavers that the request printed, which a choice by free space otherwise wouldn't.
+
+## Results
+
+From the debug build, on tmpfs, one run each.
+
+| Case | Before | After |
+|---|---|---|
+| 6 to 3 members, onto disks that are too small | Accepted, and writes refused | Refused, with a size that fits |
+| Data grows by two thirds during a drain | Stopped at 97 to 99% | Stopped at 84%; 10 MiB more went in, and none was refused |
+| 95% of 470 MiB deleted, under small writes | Still counted after 90 s | Under a quarter after 20 s, and the shrink was admitted |
+| Three full disks, with a small and a large empty host in each zone | Not run | The suggested command chose the large ones, and both kinds ended 14.5% full by the forecast |
+| Two clusters shrink from 6 to 3 on the same six hosts | Not run | They kept different hosts |
+
+## The cost of planning
+
+`placement::tests::time_to_plan`, in the debug build, one run each at a load of 40 to 95 on 32 cores, with 16,384 shards:
+
+| Change of members | Offers listed once for a run | Also: items by weight, and no trade tried again in a round | Also: a site with nothing to offer a zone is remembered |
+|---|---|---|---|
+| 90 to 54 | 32 ms | 33 ms | 17 ms |
+| 54 to 90 | 5.8 s | 333 ms | 101 ms |
+| 1,000 to 600 | 486 ms | 50 ms | 60 ms |
+| 600 to 1,000 | 4.0 s | 3.1 s | 220 ms |
+
+The growth to 90 had 88 rounds of two moves each, and each round searched every site again. The growth to 1,000 spent two thirds of its
+time looking through shards that could not be offered. The first guess was that they clashed by zone, and remembering that gained
+nothing. They were replicas in place, which the first pass may not move at all. With 4,096 shards the last column is 3, 8, 27 and 174 ms.
+
+## Wrong guesses
+
+- Shares in strict proportion to capacity would give a 10 TB disk ten times the requests of a 1 TB one while both are nearly empty. Room
+  beyond ten times the mean load now counts for nothing.
+- An outsized shard was first judged against the others on its member. A member's only shard then looked outsized, and a cluster of one
+  shard stopped refusing writes. Excluding that case failed too: once small shards have moved aside, a hash tag's shard is the only one, and
+  14 of 2,000 other keys were refused. It is now judged against the cluster's other shards.
+- Repairs were first allowed to ignore the room to merge their own shard. That lets a repair stop the shard's writes, so they no longer do.
+- Merging at 10% deleted, to give space back sooner, would write a deleting workload's data 11 times. At 25% it is 5. This is arithmetic,
+  not a measurement.
+
+## Left open
+
+The simulator runs one real cluster. The others are accounts on the same disks, and requests over several clusters are tested on the
+orchestrator's core. A forecast doesn't know how fast data grows, or that a new member's log will take up to 100 MiB.
