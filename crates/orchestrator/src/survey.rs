@@ -3,6 +3,7 @@
 
 use std::{
     collections::BTreeMap,
+    future::ready,
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
@@ -77,7 +78,11 @@ impl Survey {
             }
         };
         let answers = stream::iter(running).map(ask).buffer_unordered(ASKED_AT_ONCE);
-        answers.take_until(sleep(CLUSTER_PATIENCE)).filter_map(async |answer| answer.ok()?).collect().await
+        answers
+            .take_until(sleep(CLUSTER_PATIENCE))
+            .filter_map(|answer| ready(answer.ok().flatten()))
+            .collect()
+            .await
     }
 
     /// Those on silent hosts come last, so that they keep no others waiting.
