@@ -201,10 +201,10 @@ impl Client {
                     self.replies.push(reply);
                     (self.is_ending, self.needs_bytes, self.input) = (true, true, BytesMut::new());
                 }
-                Some(Step::CountKeys) => service.count_keys(id, self.replies.reserve(0), is_proxied),
+                Some(Step::CountKeys) => service.count_keys(id, self.replies.reserve(0, now), is_proxied),
                 Some(Step::Run(operation)) => {
                     self.ignores_redirects |= !self.has_been_answered;
-                    let tag = self.replies.reserve(operation.bytes());
+                    let tag = self.replies.reserve(operation.bytes(), now);
                     burst.push(Submission { tag, operation, is_elsewhere: false, is_redirectable: false });
                 }
             }

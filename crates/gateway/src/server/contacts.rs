@@ -11,8 +11,8 @@ use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, watch};
-use tokio::time::timeout;
+use tokio::sync::{Mutex, Semaphore, watch};
+use tokio::time::{sleep, timeout};
 
 use super::view::Question;
 use super::{Access, Event, Events, Gateway, Limits, Members, Role, ServiceId};
@@ -20,6 +20,8 @@ use super::{Access, Event, Events, Gateway, Limits, Members, Role, ServiceId};
 /// `DBSIZE` does without a member that takes longer.
 const COUNT_WITHIN: Duration = Duration::from_secs(1);
 const COUNTED_AT_ONCE: usize = 32;
+/// Each count dials its members, so a client that keeps asking is held to this pace.
+const COUNT_GAP_PER_MEMBER: Duration = Duration::from_millis(5);
 
 /// What all of a gateway's clusters share.
 pub struct Dials {
@@ -43,6 +45,7 @@ pub struct Contacts {
     events: Events,
     endpoint: Endpoint,
     runtime: Handle,
+    count_turn: Mutex<()>,
 }
 
 /// A connection on which a member answers [`Question`]s.
@@ -75,6 +78,7 @@ impl Contacts {
             service: gateway.last_service,
             events: gateway.events.clone(),
             runtime: Handle::current(),
+            count_turn: Mutex::new(()),
         }
     }
 
@@ -135,9 +139,12 @@ impl Contacts {
     pub fn count_keys(self: &Arc<Self>, members: Vec<(MemberId, Option<SocketAddr>)>) {
         let contacts = self.clone();
         self.runtime.spawn(async move {
+            let (_turn, gap) =
+                (contacts.count_turn.lock().await, COUNT_GAP_PER_MEMBER * members.len() as u32);
             let count = |(member, mapped)| timeout(COUNT_WITHIN, contacts.count_keys_of(member, mapped));
             futures::stream::iter(members).map(count).buffer_unordered(COUNTED_AT_ONCE).count().await;
             contacts.tell(Event::Counted);
+            sleep(gap).await;
         });
     }
 

@@ -24,6 +24,7 @@ use super::budget::{ALLOWANCE, Budget, Charge, STALL};
 use super::client::Client;
 use super::contacts::Contacts;
 use super::link::Link;
+use super::pacer::Pacer;
 use super::service::{self, Service};
 use super::slot_map::SlotMap;
 use super::{Event, Limits, ServiceId};
@@ -82,6 +83,7 @@ pub struct EventLoop {
 struct Sockets {
     now: Time,
     budget: Budget,
+    pacer: Pacer,
     clients: Slab<Client>,
     links: Slab<Link>,
     due_clients: Vec<usize>,
@@ -97,6 +99,7 @@ impl EventLoop {
         let sockets = Sockets {
             now: Time::ZERO,
             budget: Budget::new(limits.buffer_bytes),
+            pacer: Pacer::default(),
             clients: Slab::new(),
             links: Slab::new(),
             due_clients: Vec::new(),
@@ -127,6 +130,10 @@ impl EventLoop {
         let (mut events, mut keys) = (mio::Events::with_capacity(1024), Vec::new());
         loop {
             let timeout = self.next_turn().map(|at| at.saturating_sub(self.sockets.now));
+            let turn = self.sockets.pacer.turn(self.sockets.now);
+            if !turn.is_zero() && timeout != Some(Duration::ZERO) {
+                std::thread::sleep((self.sockets.now + turn).saturating_sub(self.started.elapsed()));
+            }
             if let Err(error) = self.poll.poll(&mut events, timeout) {
                 assert_eq!(error.kind(), ErrorKind::Interrupted, "cannot wait for sockets: {error}");
             }
@@ -309,7 +316,7 @@ impl EventLoop {
     }
 
     fn serve_client(&mut self, key: usize) {
-        let Sockets { clients, budget, now, .. } = &mut self.sockets;
+        let Sockets { clients, budget, pacer, now, .. } = &mut self.sockets;
         let Some(client) = clients.get_mut(key).filter(|client| client.is_due) else { return };
         let service = self.services.get_mut(&client.service).expect("a service outlives its clients");
         if !service.map.is_ready() && *now < client.opened + FIRST_MAP_WITHIN {
@@ -317,6 +324,7 @@ impl EventLoop {
         }
         client.is_due = false;
         if client.has_bytes_to_read() {
+            pacer.note_burst();
             let room = budget.readable(key, client.charge).min(CLIENT_READ_BYTES);
             if room == 0 && !std::mem::replace(&mut client.is_waiting, true) {
                 budget.wait(key);
@@ -498,7 +506,8 @@ impl Sockets {
     }
 
     fn reply(&mut self, client: ClientId, tag: Tag, reply: Bytes) {
-        self.clients[client as usize].replies.fill(tag, reply);
+        let came = self.clients[client as usize].replies.fill(tag, reply);
+        self.pacer.note_reply(self.now - came);
         self.review(client as usize);
     }
 

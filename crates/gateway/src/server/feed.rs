@@ -22,6 +22,8 @@ use super::{Event, Role};
 /// A source that overstays its poll by this long is dropped. It may be the member whose shards are about to move.
 const SOURCE_GRACE: Duration = Duration::from_millis(500);
 const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(4);
+/// With no source for this long, clients who ask are told that the map may be stale.
+const STALE_AFTER: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const ASKED_AT_ONCE: usize = 8;
@@ -52,11 +54,20 @@ impl Follower<'_> {
             let is_cut_off = source.is_cut_off;
             tokio::select! {
                 outcome = self.follow(&mut source) => if outcome.is_none() {
-                    source = self.find(false).await;
+                    source = self.replace_source().await;
                 },
                 better = self.find(true), if is_cut_off => source = better,
             }
         }
+    }
+
+    async fn replace_source(&self) -> Source {
+        let mut search = std::pin::pin!(self.find(false));
+        if let Ok(source) = timeout(STALE_AFTER, &mut search).await {
+            return source;
+        }
+        self.pass_on(News { is_cut_off: true, view: None });
+        search.await
     }
 
     /// Returns when the source gains or loses the coordinators, or with `None` when it fails.
@@ -175,14 +186,16 @@ async fn attend_local_members(contacts: &Arc<Contacts>) {
 }
 
 async fn attend(contacts: Arc<Contacts>, member: MemberId, mut pulse: watch::Receiver<GatewayMetrics>) {
-    let (mut members, mut pause) = (contacts.members.clone(), FIRST_PAUSE);
+    let (mut members, mut pause, mut last_keys) = (contacts.members.clone(), FIRST_PAUSE, 0);
     loop {
         let address = members.borrow_and_update().addresses.get(&member).copied();
         if let Some(mut line) = contacts.open_line(member, None).await {
             loop {
                 let question = Question::Attend(contacts.address, *pulse.borrow_and_update());
                 let Ok(keys) = line.ask(&question).await else { break };
-                contacts.tell(Event::Keys(member, keys));
+                if std::mem::replace(&mut last_keys, keys) != keys {
+                    contacts.tell(Event::Keys(member, keys));
+                }
                 pause = FIRST_PAUSE;
                 tokio::select! {
                     Ok(()) = pulse.changed() => {}

@@ -12,6 +12,7 @@ mod contacts;
 mod event_loop;
 mod feed;
 mod link;
+mod pacer;
 mod replies;
 mod scanner;
 mod service;

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::{Bytes, BytesMut};
+use ebb_protocol::Time;
 
 use crate::forward::Tag;
 
@@ -17,8 +18,8 @@ const UNREAD_BYTES: usize = 256 << 10;
 pub const BACKLOG_BYTES: usize = 64 << 20;
 
 enum Place {
-    /// With the request's size.
-    Awaited(usize),
+    /// With the request's size, and when it came.
+    Awaited(usize, Time),
     Ready(Bytes),
 }
 
@@ -62,22 +63,23 @@ impl Replies {
         self.output.len() > taken.clamp(UNREAD_BYTES, BACKLOG_BYTES)
     }
 
-    pub fn reserve(&mut self, request_bytes: usize) -> Tag {
-        self.places.push_back(Place::Awaited(request_bytes));
+    pub fn reserve(&mut self, request_bytes: usize, now: Time) -> Tag {
+        self.places.push_back(Place::Awaited(request_bytes, now));
         self.awaited_bytes += request_bytes;
         self.first_tag + self.places.len() as Tag - 1
     }
 
     pub fn push(&mut self, reply: Bytes) {
-        let tag = self.reserve(0);
+        let tag = self.reserve(0, Time::ZERO);
         self.fill(tag, reply);
     }
 
-    pub fn fill(&mut self, tag: Tag, reply: Bytes) {
+    /// Returns when the request came.
+    pub fn fill(&mut self, tag: Tag, reply: Bytes) -> Time {
         self.window = (self.window + 1).min(WINDOW_BYTES / 2 / reply.len().max(1)).clamp(1, WINDOW);
         self.ready_bytes += reply.len();
         let place = &mut self.places[(tag - self.first_tag) as usize];
-        let Place::Awaited(request_bytes) = std::mem::replace(place, Place::Ready(reply)) else {
+        let Place::Awaited(request_bytes, came) = std::mem::replace(place, Place::Ready(reply)) else {
             unreachable!("a request gets one reply");
         };
         self.awaited_bytes -= request_bytes;
@@ -88,6 +90,7 @@ impl Replies {
             self.ready_bytes -= reply.len();
             self.first_tag += 1;
         }
+        came
     }
 }
 
@@ -98,7 +101,7 @@ mod tests {
     #[test]
     fn replies_leave_in_the_order_of_their_requests() {
         let mut replies = Replies::default();
-        let [first, second] = [10, WINDOW_BYTES].map(|bytes| replies.reserve(bytes));
+        let [first, second] = [10, WINDOW_BYTES].map(|bytes| replies.reserve(bytes, Time::ZERO));
         assert!(!replies.is_window_open());
         replies.push("c".into());
         replies.fill(second, "b".into());
@@ -111,7 +114,7 @@ mod tests {
     #[test]
     fn a_large_reply_closes_the_window() {
         let mut replies = Replies::default();
-        let [first, _] = [1, 1].map(|bytes| replies.reserve(bytes));
+        let [first, _] = [1, 1].map(|bytes| replies.reserve(bytes, Time::ZERO));
         replies.fill(first, vec![0; WINDOW_BYTES / 2].into());
         assert!(!replies.is_window_open() && replies.is_backed_up(2));
     }
