@@ -12,7 +12,7 @@ use crate::stock::{Round, benchmark_command, ioredis, node_redis, redis_py, warn
 use crate::support::{Ebb, Outcome, Tool, eventually, log_in_as_proxy, text};
 
 /// A round raises a new key alone, twice in a pipeline, twice in a transaction, and then beside a key of another slot.
-const REPLIES: &str = "1 2 3 4 5 6 1";
+pub const REPLIES: &str = "1 2 3 4 5 6 1";
 const BENCHMARK_REQUESTS: u64 = 2000;
 
 #[test]

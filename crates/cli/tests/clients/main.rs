@@ -4,6 +4,7 @@ mod bad_input;
 mod comparison;
 mod counting;
 mod crowds;
+mod dead_machine;
 mod gateways;
 mod pipelining;
 mod proxy;

@@ -275,21 +275,22 @@ pub fn blocking_redis_rs(url: &str) -> Round {
     Box::new(move |key| judge(key, connection.set(key, key).and_then(|()| connection.get(key))))
 }
 
-/// The settings in docs/clients.md: no retries, and a new connection after any error.
 fn redis_rs_without_retries(url: &str) -> Round {
-    use redis::TypedCommands;
+    let mut run = without_retries(url);
+    Box::new(move |key| judge(key, run(&redis::Cmd::set(key, key)).and_then(|_| run(&redis::Cmd::get(key)))))
+}
+
+/// The settings in docs/clients.md: no retries, and a new connection after any error.
+pub fn without_retries(url: &str) -> impl FnMut(&redis::Cmd) -> RedisResult<Option<String>> + use<> {
     let client =
-        ClusterClient::builder([url]).retries(0).response_timeout(Duration::from_secs(15)).build().unwrap();
+        ClusterClient::builder([url]).retries(0).response_timeout(Duration::from_secs(40)).build().unwrap();
     let mut kept = None;
-    Box::new(move |key| {
-        let read = kept.take().map_or_else(|| client.get_connection(), Ok).and_then(|mut connection| {
-            connection.set(key, key)?;
-            let value = connection.get(key)?;
-            kept = Some(connection);
-            Ok(value)
-        });
-        judge(key, read)
-    })
+    move |command| {
+        let mut connection = kept.take().map_or_else(|| client.get_connection(), Ok)?;
+        let reply = command.query(&mut connection)?;
+        kept = Some(connection);
+        Ok(reply)
+    }
 }
 
 fn judge(key: &str, read: RedisResult<Option<String>>) -> String {
