@@ -191,11 +191,6 @@ impl Publisher {
         actions: &mut Vec<Action>,
     ) -> Vec<(MemberId, ShardId)> {
         let Some(session) = view.roster.session(member).map(|session| session.id) else { return Vec::new() };
-        let led = view.map.led_from_address_of(member);
-        update.led_here = match update.complete {
-            true => led.iter().copied().collect(),
-            false => shards.iter().copied().filter(|shard| led.contains(shard)).collect(),
-        };
         self.introduce(view, member, shards, &mut update);
         let mut released = Vec::new();
         for &shard in shards {

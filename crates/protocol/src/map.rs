@@ -138,7 +138,4 @@ pub struct MapUpdate {
     /// Records that name this member or list it as former, and those it may still hold data for
     /// (registered holdings, or named earlier in the session), until one is sent settled.
     pub shards: Vec<ShardRecord>,
-    /// Shards that a client's map may place at this member's address: all of them in a complete update, and
-    /// otherwise those among `shards`.
-    pub led_here: Vec<ShardId>,
 }

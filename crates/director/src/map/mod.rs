@@ -2,7 +2,6 @@
 //! so every rule that safety rests on is checked again here, in log order.
 
 mod changes;
-mod leads;
 mod recovery;
 mod shards;
 
@@ -36,8 +35,8 @@ pub struct ClusterMap {
     /// Mean client latency before the planned moves began, for a leader elected in the middle of them.
     pub(crate) calm_micros: u64,
     pub(crate) copied_bytes: u64,
-    /// Every shard whose primary was ever to be at an address. It comes last, since the first release had none.
-    leads: BTreeMap<SocketAddr, BTreeSet<ShardId>>,
+    /// Always empty. Stored maps have a place for it, in which an earlier release listed what each address had led.
+    unused_leads: BTreeMap<SocketAddr, BTreeSet<ShardId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,6 +79,12 @@ impl Shard {
 }
 
 impl ClusterMap {
+    /// Reads a map that this build or an earlier one encoded. The first release's ends before `unused_leads`.
+    pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        let map: Self = postcard::from_bytes(&[bytes, &[0]].concat())?;
+        Ok(Self { unused_leads: BTreeMap::new(), ..map })
+    }
+
     pub fn apply(&mut self, command: Command) -> Outcome {
         self.version += 1;
         let mut outcome = Outcome { command: command.id, ..Outcome::default() };
@@ -187,7 +192,6 @@ impl ClusterMap {
     }
 
     fn register(&mut self, member: MemberId, start: Start) -> Result<(), Refusal> {
-        self.carry_leads(member, start.address);
         let member = self.member_mut(member)?;
         if member.start.is_none_or(|earlier| earlier.boot != start.boot) {
             member.copied_bytes = 0;

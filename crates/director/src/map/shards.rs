@@ -52,7 +52,6 @@ impl ClusterMap {
             let boot = self.member(replica.member)?.start.map(|start| start.boot);
             require(boot == Some(replica.boot), "a replica has restarted")?;
         }
-        self.note_lead(epoch.primary, id);
         self.shard_mut(id).record.proposed = Some(proposal);
         self.note_held(id, members)
     }
