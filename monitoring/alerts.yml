@@ -131,6 +131,20 @@ groups:
         annotations:
           summary: "Syncs of {{ $labels.member }} on {{ $labels.host }} are slow, and the writes of its shards wait for them."
 
+      - alert: EbbGatewayDown
+        expr: ebb_gateway_up == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The gateway on {{ $labels.host }} is silent, and others serve its slots. See gateway/log in that host's folder."
+
+      - alert: EbbGatewayClosesConnections
+        expr: rate(ebb_gateway_closed_connections_total[5m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The gateway on {{ $labels.host }} is at a limit, and closes connections of {{ $labels.cluster }}."
+
       - alert: EbbMemberSidelined
         expr: ebb_member_sidelined == 1
         for: 10m
