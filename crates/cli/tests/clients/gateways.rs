@@ -49,6 +49,26 @@ fn connections_outlive_agents_and_their_hosts_last_members() {
 }
 
 #[test]
+fn a_redis_rs_pipeline_with_one_command_for_a_host_that_has_been_left_succeeds() {
+    let ebb = Ebb::up_with("a=2,b=2,c=2");
+    ebb.create("db", "members: 6, coordinators: 3, shards: 12");
+    let url = ebb.endpoint("db");
+    let before = eventually("six gateways", || Some(gateways(&url)).filter(|all| all.len() == 6));
+    let mut connection =
+        redis::cluster::ClusterClient::new([url.as_str()]).unwrap().get_connection().unwrap();
+    ebb.ok("scale db --members 3");
+    ebb.wait("db");
+    for address in before.into_iter().filter(|address| !gateways(&url).contains(address)) {
+        let mut other = log_in(address, &url);
+        let mut redirects = |key: u32| is_moved(&other.call(&["GET", &key.to_string()]).unwrap());
+        eventually("the moves to settle", || (0..100).all(&mut redirects).then_some(()));
+    }
+    for key in 0..100 {
+        assert_eq!(redis::cluster::cluster_pipe().incr(key, 1).query(&mut connection), Ok((1,)));
+    }
+}
+
+#[test]
 fn other_gateways_stand_in_for_one_that_is_frozen_while_its_member_lives() {
     let (ebb, url) = crate::small_cluster();
     let all = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));

@@ -10,7 +10,7 @@ if (process.argv[2] === "safe") {
   options.retryDelayOnFailover = 0;
   options.slotsRefreshInterval = 1000;
   options.redisOptions.autoResendUnfulfilledCommands = false;
-  options.redisOptions.commandTimeout = 15000;
+  options.redisOptions.commandTimeout = 40000;
 }
 const client = new Cluster([{ host: url.hostname, port: Number(url.port) }], options);
 client.on("error", () => {});

@@ -239,3 +239,19 @@ fn unknown(member: MemberId) -> Refusal {
 pub(crate) fn named(member: MemberId) -> String {
     format!("{{member:{member}}}")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_map_is_read_with_or_without_the_leads_of_earlier_releases() {
+        let map = ClusterMap { copied_bytes: 7, ..ClusterMap::default() };
+        let unused_leads = [(([127, 0, 0, 1], 7001).into(), [ShardId(3)].into())].into();
+        let with_leads = postcard::to_stdvec(&ClusterMap { unused_leads, ..map.clone() }).unwrap();
+        let own = postcard::to_stdvec(&map).unwrap();
+        for bytes in [&with_leads, &own, own.strip_suffix(&[0]).unwrap()] {
+            assert_eq!(ClusterMap::decode(bytes), Ok(map.clone()));
+        }
+    }
+}

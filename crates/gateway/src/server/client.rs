@@ -217,7 +217,7 @@ impl Client {
         }
         let more_follows = self.is_readable || !self.input.is_empty() || !self.session.is_at_rest();
         // A stock client follows the redirect of a lone command. That of a pipeline or a transaction it may not.
-        let is_lone = was_at_rest && steps == 1 && !more_follows && !self.ignores_redirects;
+        let is_lone = was_at_rest && steps == 1 && !more_follows && self.follows_redirects();
         if !self.session.is_proxied() {
             for Submission { operation, is_elsewhere, is_redirectable, .. } in burst.iter_mut() {
                 *is_redirectable = is_lone || service.role() != Role::Host;
@@ -229,6 +229,11 @@ impl Client {
             service.forwarder.set_patience(id, patience);
         }
         service.submit(id, burst, more_follows, now);
+    }
+
+    /// The blocking pipeline of redis-rs fails on a `MOVED`, and its part for one node may be a single command.
+    fn follows_redirects(&self) -> bool {
+        !self.ignores_redirects && !self.session.library().starts_with(b"redis-rs")
     }
 
     fn patience(&self) -> Duration {
