@@ -47,6 +47,12 @@ impl Situation<'_> {
         self.home.iter().map(left).sum::<u64>() + (COPIES - self.home.len()) as u64 * self.known.bytes
     }
 
+    /// A sidelined member's trial is no move: the shard is whole without it, and no operation should wait for that.
+    fn is_moving(&self) -> bool {
+        let mut targets = self.record.copies.iter().map(|copy| copy.to).chain(self.owed());
+        !self.record.is_settled() || targets.any(|member| !self.is_sidelined(member))
+    }
+
     /// Whether it takes writes, and no failover has begun or is about to.
     fn is_in_order(&self, silent: &BTreeSet<MemberId>) -> bool {
         let fails = |replica: &Replica| silent.contains(&replica.member) || self.has_stalled(replica.member);
@@ -87,9 +93,7 @@ impl Observer<'_> {
             shards.fully_replicated += usize::from(writable && copies == COPIES);
             shards.by_copies[copies] += 1;
             bytes_left += situation.bytes_left(self.copies.transfers());
-            moving |= !situation.record.is_settled()
-                || !situation.record.copies.is_empty()
-                || situation.owed().next().is_some();
+            moving |= situation.is_moving();
         }
 
         Observation {

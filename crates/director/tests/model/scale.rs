@@ -62,3 +62,29 @@ fn a_mass_restart_costs_each_member_few_bytes_for_each_of_the_others() {
     let for_each_other = bytes_a_member(200).saturating_sub(bytes_a_member(50)) / 150;
     assert!(for_each_other <= 16, "{for_each_other}");
 }
+
+#[test]
+#[ignore = "a measurement"]
+fn cost_by_shards() {
+    for shards in std::env::var("SHARDS").unwrap_or("256,1024,4096,16384".into()).split(',') {
+        println!("{shards} shards");
+        let shards: u32 = shards.parse().unwrap();
+        let mut cluster = Cluster::new(&[3; 5], shards, 4096 * MIB / u64::from(shards));
+        measure(&mut cluster, "idle", |cluster| cluster.run_for(seconds(5)));
+        measure(&mut cluster, "observe", |cluster| drop(cluster.observe()));
+        let zone = cluster.in_zone('b');
+        measure(&mut cluster, "zone loss", |cluster| {
+            zone.iter().for_each(|member| cluster.kill(*member));
+            cluster.run_until(Cluster::is_writable);
+        });
+        measure(&mut cluster, "zone away", |cluster| cluster.run_for(seconds(5)));
+        measure(&mut cluster, "zone return", |cluster| {
+            zone.iter().for_each(|member| cluster.start(*member));
+            cluster.settle();
+        });
+        measure(&mut cluster, "shrink", |cluster| {
+            cluster.exclude(&cluster.pick(&[2, 2, 2, 2, 1]));
+            cluster.settle();
+        });
+    }
+}

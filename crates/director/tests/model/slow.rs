@@ -114,6 +114,7 @@ fn trials_grow_rarer_hold_up_no_write_and_end_once_it_is_quick() {
         cluster.run_until(|cluster| !is_tried(cluster));
         cluster.run_until(is_tried)
     });
+    assert!(cluster.observe().balanced, "an operation would wait for the trial");
     assert!(gaps[0] >= seconds(29) && gaps[1] >= seconds(59), "{gaps:?}");
     cluster.run_until(|cluster| !is_tried(cluster));
 
