@@ -33,6 +33,8 @@ pub(crate) struct Knowledge {
     pub forced: bool,
     /// A step for it is proposed and not applied, so its record is about to change.
     pub in_flight: bool,
+    /// It takes writes, and when it was last steered it had nothing to do but wait.
+    pub is_waiting: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

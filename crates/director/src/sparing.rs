@@ -4,14 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ebb_protocol::admin::Standing;
+use ebb_protocol::capacity::Limit;
 use ebb_protocol::{COPIES, MemberId};
 
 use crate::health::{Surroundings, grace};
 use crate::planning::{Planner, Planning};
-
-/// How full the others may become, in percent: for a member to be emptied, and for it to stay so.
-const FULLEST_TO_BEGIN: u64 = 75;
-const FULLEST_TO_GO_ON: u64 = 85;
 
 pub(crate) struct Sparing<'a> {
     pub planner: Planner<'a>,
@@ -19,8 +16,8 @@ pub(crate) struct Sparing<'a> {
 }
 
 impl Sparing<'_> {
-    fn share_of(&self, member: MemberId, percent: u64) -> u64 {
-        self.planner.view.map.members[&member].spec.capacity_bytes / 100 * percent
+    fn share_of(&self, member: MemberId, limit: Limit) -> u64 {
+        limit.of(self.planner.view.map.members[&member].spec.capacity_bytes)
     }
 }
 
@@ -44,7 +41,7 @@ impl Surroundings for Sparing<'_> {
             self.planner.view.roster.members.iter().filter(|(_, it)| it.is_leaving()).map(|(id, _)| *id);
         let without = BTreeSet::from_iter(leavers.chain(members.iter().copied()));
         let preview = self.planner.preview(&without, &[]);
-        let fits = |&(member, bytes): &(MemberId, u64)| bytes <= self.share_of(member, FULLEST_TO_BEGIN);
+        let fits = |&(member, bytes): &(MemberId, u64)| bytes <= self.share_of(member, Limit::Admit);
         !self.is_cramped() && preview.unplaced_bytes == 0 && preview.bytes_after.iter().all(fits)
     }
 
@@ -54,7 +51,7 @@ impl Surroundings for Sparing<'_> {
         let mut others = view.roster.members.iter().filter(|(id, it)| !it.is_leaving() && !is_sidelined(id));
         self.planning.left_some_unplaced()
             || !self.planner.copies.short_of_space().iter().all(is_sidelined)
-            || others.any(|(&id, _)| view.bytes_on(id) > self.share_of(id, FULLEST_TO_GO_ON))
+            || others.any(|(&id, _)| view.bytes_on(id) > self.share_of(id, Limit::Move))
     }
 
     fn has_pressing_moves(&self) -> bool {

@@ -47,6 +47,8 @@ use crate::{Action, ClusterMap, Event, RequestId, SessionId, Settings};
 const SWEEP_INTERVAL: Duration = Duration::from_millis(125);
 /// Most shards of a drain only wait their turn to be copied, and are swept once in this many times.
 const SWEEPS_WHILE_QUEUED: u16 = 16;
+/// Other shards that take writes and only wait, as for a member to return, take turns once they are more than this.
+const WAITING_SHARDS_PER_SWEEP: usize = 1024;
 /// A leader that goes this long without running was paused or starved.
 const OWN_PAUSE: Duration = Duration::from_millis(300);
 
@@ -195,9 +197,13 @@ impl Director {
             self.dirty.extend(&presence.shards);
         }
         self.sweeps = self.sweeps.wrapping_add(1);
+        let turns = self.facts.unfinished.len().div_ceil(WAITING_SHARDS_PER_SWEEP) as u16;
         let is_due = |shard: &&ShardId| {
-            shard.0.wrapping_add(self.sweeps).is_multiple_of(SWEEPS_WHILE_QUEUED)
-                || !self.copies.is_queued(**shard)
+            let turn = shard.0.wrapping_add(self.sweeps);
+            match self.copies.is_queued(**shard) {
+                true => turn.is_multiple_of(SWEEPS_WHILE_QUEUED),
+                false => turn.is_multiple_of(turns) || !self.facts.known(**shard).is_waiting,
+            }
         };
         self.dirty.extend(self.facts.unfinished.iter().filter(is_due));
     }

@@ -60,6 +60,7 @@ impl Director {
         let situation = self.facts.view(map).situation(shard);
         let (step, at_rest, overdue) =
             (situation.epoch_step(), situation.is_at_rest(), situation.is_overdue());
+        let is_waiting = situation.is_writable() && situation.record.proposed.is_none();
         let step = match (step, &situation.record.proposed) {
             (Some(ShardStep::Propose(_)), Some(stuck)) if overdue => {
                 self.try_another_primary(map, shard, stuck.epoch.primary)
@@ -73,6 +74,7 @@ impl Director {
             self.facts.known_mut(shard).unmark(|_, _| true);
         } else {
             self.facts.unfinished.insert(shard);
+            self.facts.known_mut(shard).is_waiting = is_waiting;
         }
     }
 
@@ -94,7 +96,8 @@ impl Director {
         if let ShardStep::Propose(proposal) = &step {
             self.facts.count_leader(shard, proposal.epoch.primary);
         }
-        self.facts.known_mut(shard).in_flight = true;
+        let known = self.facts.known_mut(shard);
+        (known.in_flight, known.is_waiting) = (true, false);
         self.facts.unfinished.insert(shard);
         self.copies.withdraw(shard);
         self.proposer.push(Step::Shard(shard, step));

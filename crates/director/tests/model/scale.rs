@@ -83,8 +83,9 @@ fn cost_by_shards() {
             cluster.settle();
         });
         measure(&mut cluster, "shrink", |cluster| {
-            cluster.exclude(&cluster.pick(&[2, 2, 2, 2, 1]));
-            cluster.settle();
+            let leavers = cluster.pick(&[2, 2, 2, 2, 1]);
+            cluster.exclude(&leavers);
+            cluster.run_until(|cluster| cluster.bytes_on(&leavers) == 0);
         });
     }
 }
