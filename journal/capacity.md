@@ -78,3 +78,11 @@ nothing. They were replicas in place, which the first pass may not move at all. 
 
 The simulator runs one real cluster. The others are accounts on the same disks, and requests over several clusters are tested on the
 orchestrator's core. A forecast doesn't know how fast data grows, or that a new member's log will take up to 100 MiB.
+
+## The emptiest host is the wrong rule for new members
+
+On 30 machines, a cluster of 30 was created just after another had been destroyed. Twelve hosts got two members and twelve got none,
+loading took 330 s in place of 127, and the shrink was then refused for lack of room. Some agents still reported the old cluster's
+data, and a new cluster has no size, so adding a member made no host look fuller. Any fleet with one empty host in a zone would have
+put the whole zone on it. Fullness now only rules hosts out, at the limit for admission; among the rest, the number of this cluster's
+members comes first. Placement already weighs each member by its room, so unequal disks still fill evenly.

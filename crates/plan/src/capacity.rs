@@ -40,6 +40,9 @@ fn reported(host: &Host, cluster: ClusterId, member: MemberId) -> u64 {
 }
 
 impl<'a> Disks<'a> {
+    /// In the steps of [`Disks::fullness_with`].
+    pub const FULLNESS_AT_LIMIT: u32 = Limit::Admit as u32 / (FULLNESS_STEP * 100.0) as u32;
+
     pub fn new(world: &World<'a>) -> Self {
         let (mut by_id, mut all) = (BTreeMap::new(), Disks { of_host: BTreeMap::new(), disks: Vec::new() });
         let hosts = &world.snapshot.hosts;

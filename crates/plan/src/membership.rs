@@ -168,7 +168,8 @@ impl<'a> Membership<'a> {
         }
     }
 
-    /// Puts new members where the accepted change has claimed room, or else where there is most.
+    /// Puts new members where the accepted change has claimed room, or else spreads them over the hosts that have
+    /// room. Fullness alone won't do: a new cluster has no size yet, and would all go to the emptiest host.
     fn add_joiners(&mut self, world: &World<'a>, mut tenancy: Tenancy<'_, 'a>, zone: &str, count: usize) {
         let own = tally(world.members().map(|member| member.volume.host.as_str()));
         let mut hosts: Vec<(&Host, u32)> = hosts_in(world, zone)
@@ -183,7 +184,9 @@ impl<'a> Membership<'a> {
             let best = hosts.iter_mut().min_by_key(|(host, own)| {
                 let (name, is_away) =
                     (host.metadata.name.as_str(), (!host.ready, host.in_maintenance(world.now)));
-                (is_away, claimed != Some(name), tenancy.fullness(name, 1), *own, tenancy.members(name))
+                let fullness = tenancy.fullness(name, 1);
+                let lack_of_room = fullness.checked_sub(Disks::FULLNESS_AT_LIMIT);
+                (is_away, claimed != Some(name), lack_of_room, *own, fullness, tenancy.members(name))
             });
             let Some((host, own)) = best else {
                 self.obstacle =

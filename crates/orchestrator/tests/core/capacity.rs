@@ -156,6 +156,15 @@ fn new_members_go_where_there_is_room_and_the_disk_works() {
 }
 
 #[test]
+fn a_new_cluster_is_spread_over_hosts_that_have_room_although_one_is_emptier() {
+    let mut fleet = Fleet::new(&[100, 100, 100]);
+    fleet.add_cluster("old", 2, 10);
+    fleet.story.apply("new", ClusterSpec { coordinators: 3, ..ClusterSpec::new(9) }).unwrap();
+    let hosts = std::collections::BTreeSet::from_iter(fleet.hosts_kept("new"));
+    assert_eq!(hosts.len(), 9, "{hosts:?}");
+}
+
+#[test]
 fn a_retirement_needs_room_for_every_cluster_on_the_host() {
     let retire = || Command::Retire { hosts: vec!["a-1".into()], undo: false };
     let mut fleet = Fleet::new(&[100, 100]);
