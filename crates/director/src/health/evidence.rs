@@ -134,7 +134,9 @@ impl Evidence {
     /// The median member's recent peak. Starved members are late in turn, so at any one moment most look quick.
     pub fn usual_wait(&self, now: Time, roster: &Roster) -> Duration {
         let waits = roster.members.iter().filter_map(|(member, presence)| {
+            // A silence that hasn't ended may never end, so it earns only so much patience.
             let lateness = now.saturating_sub(presence.live_session()?.heard_at + WAIT_STANDS_FOR);
+            let lateness = lateness.min(HEARTBEAT_INTERVAL);
             Some(self.members.get(member).map_or(lateness, |record| record.peak.max(lateness)))
         });
         median(waits.collect()).unwrap_or_default()

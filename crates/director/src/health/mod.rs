@@ -52,7 +52,7 @@ const SOUND_BYTES_PER_SECOND: f64 = (512 << 20) as f64;
 const PATIENCE_FACTOR: u32 = 20;
 const LONGEST_PATIENCE: Duration = Duration::from_secs(30);
 /// Silence gets no more than this many times its usual limit.
-const LONGEST_SILENCE_FACTOR: u32 = 4;
+const LONGEST_SILENCE_FACTOR: u32 = 8;
 /// The time in which peaks and patience fade to a third. A stall that isn't reported for this long is over.
 const PEAK_MEMORY: Duration = Duration::from_secs(3);
 

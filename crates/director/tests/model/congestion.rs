@@ -123,3 +123,21 @@ fn a_crash_during_overload_is_covered_at_once() {
     cluster.kill(MemberId(4));
     assert!(cluster.run_until(Cluster::is_writable) <= millis(50));
 }
+
+#[test]
+fn a_long_silence_during_overload_is_put_up_with() {
+    let mut cluster = cluster();
+    complain(&mut cluster, seconds(1), |_, _| true);
+    cluster.member(MemberId(4)).frozen = true;
+    complain(&mut cluster, seconds(8), |primary, _| primary != MemberId(4));
+    assert_eq!(cluster.epoch_changes(), 0);
+}
+
+#[test]
+fn when_most_members_fall_silent_the_leader_doubts_itself_for_a_few_seconds_only() {
+    let mut cluster = Cluster::new(&[9, 9, 2, 2, 2], 64, MIB);
+    cluster.pick(&[9, 9]).into_iter().for_each(|member| cluster.member(member).frozen = true);
+    cluster.run_for(seconds(3));
+    assert_eq!(cluster.epoch_changes(), 0);
+    assert!(cluster.run_until(Cluster::is_writable) <= millis(2500));
+}
