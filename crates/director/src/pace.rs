@@ -135,6 +135,9 @@ impl Pace {
         let copy_rate = sample.copied_bytes as f64 / seconds;
         smooth(&mut self.requests_per_second, sample.answered.requests as f64 / seconds, 0.3);
         smooth(&mut self.copy_bytes_per_second, copy_rate, 0.3);
+        if sample.answered.requests > 0 {
+            smooth(&mut self.mean_request_micros, sample.answered.mean_micros(), 0.3);
+        }
         if self.requests_per_second >= ENOUGH_REQUESTS as f64 {
             self.clients_seen = now;
         }
@@ -144,7 +147,6 @@ impl Pace {
             self.budget = (now <= self.clients_seen + patience).then_some(self.budget());
             return;
         }
-        smooth(&mut self.mean_request_micros, sample.answered.mean_micros(), 0.3);
         let latency = sample.answered.tail_micros();
         if !copying || self.calm_micros == 0.0 {
             // A burst just before the drain mustn't pass for the usual latency.

@@ -24,7 +24,7 @@ pub enum Verdict {
 
 /// What a later latency is compared with. Without clients there is nothing to go by.
 pub fn usual_micros(seen: Option<&Observation>) -> Option<u64> {
-    seen.filter(|seen| seen.requests_per_second > 0 && !seen.is_registering())
+    seen.filter(|seen| seen.requests_per_second > 0 && seen.mean_request_micros > 0 && !seen.is_registering())
         .map(|it| it.mean_request_micros)
 }
 

@@ -126,6 +126,13 @@ impl World {
         if self.nemesis.losses.store_was_hit {
             self.correct_hosts(&snapshot);
         }
+        let status = ebb_plan::status(
+            &snapshot,
+            self.story.fresh_observation(self.env.now),
+            self.orchestrator.now(&self.env).wall,
+        );
+        let is_held =
+            status.blockers.iter().flat_map(|it| &it.help).any(|help| help.starts_with("ebb resume"));
         let (mut cluster, now) = (snapshot.cluster, self.orchestrator.now(&self.env).wall);
         let resting = snapshot.hosts.iter().filter(|(_, host)| host.in_maintenance(now));
         let resting: Vec<_> = resting.map(|(name, _)| name.clone()).collect();
@@ -133,7 +140,7 @@ impl World {
             // The last config that worked went with the store, so nothing can be rolled back to.
             cluster.spec.config = Default::default();
             self.apply(cluster.spec);
-        } else if cluster.requests.paused {
+        } else if cluster.requests.paused || is_held {
             self.command(Command::Pause { cluster: CLUSTER.into(), paused: false });
         } else if !resting.is_empty() {
             self.command(Command::Maintenance { hosts: resting, duration: millis(0) });
