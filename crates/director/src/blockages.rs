@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ebb_protocol::admin::{Blockage, Hindrance};
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
+use crate::knowledge::Fault;
 use crate::observe::{Observer, list_members};
 use crate::roster::Presence;
 use crate::situation::Situation;
@@ -25,8 +26,19 @@ impl Situation<'_> {
         self.home.iter().chain(holders).copied().filter(move |member| can_help && !self.roster.is_up(*member))
     }
 
+    /// Full replicas that are up, but have let a write or an epoch change time out. Their copies may well be sound.
+    fn unresponsive(&self) -> impl Iterator<Item = MemberId> {
+        let timed_out = self.known.timeouts > 0 && self.known.attempt.obstacle.is_none();
+        let is_late = move |member| self.has_stalled(member) || (timed_out && self.has(member, Fault::Unfit));
+        self.sources().filter(move |member| is_late(*member) && !self.is_adrift())
+    }
+
     fn hindrance(&self) -> Option<(Hindrance, String)> {
         if let Some(impasse) = self.impasse() {
+            if self.unresponsive().next().is_some() {
+                let text = "a copy that is needed is on a member that is hung or very slow; check its disk and network";
+                return Some((Hindrance::Unresponsive, text.into()));
+            }
             return Some((
                 if self.has_sole_witness() { Hindrance::SoleWitness } else { Hindrance::Impasse },
                 impasse,
@@ -86,7 +98,10 @@ impl Observer<'_> {
             }
             let entry = by_cause.entry(cause).or_insert_with_key(|(kind, text)| blockage(*kind, text));
             entry.shards.push(shard);
-            entry.members.extend(situation.absent(entry.kind));
+            match entry.kind {
+                Hindrance::Unresponsive => entry.members.extend(situation.unresponsive()),
+                kind => entry.members.extend(situation.absent(kind)),
+            }
         }
         by_cause.into_values().collect()
     }

@@ -1,6 +1,7 @@
 //! The cluster's state as the operator is told it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ebb_protocol::admin::{Hindrance, MemberView, Observation, Quorum, ShardCounts};
 use ebb_protocol::map::{Proposal, Replica};
@@ -16,6 +17,8 @@ use crate::transfers::Transfers;
 
 /// How many shards or members a sentence names.
 const NAMED_AT_MOST: usize = 5;
+/// An epoch change may hold writes back, so a shard doesn't count as taking any once one has lasted this long.
+const PROMPT_EPOCH_CHANGE: Duration = Duration::from_secs(1);
 
 fn list<T>(items: &[T], name: impl Fn(&T) -> String) -> String {
     let names = items.iter().take(NAMED_AT_MOST).map(name).collect::<Vec<_>>().join(", ");
@@ -60,7 +63,9 @@ impl Situation<'_> {
             let mut replicas = next.epoch.replicas.iter();
             !next.epoch.takes_writes() || replicas.any(|it| !it.full && self.replica(it.member).is_none())
         };
-        self.is_writable() && !self.replicas().iter().any(fails) && !self.record.proposed.iter().any(weakens)
+        let drags_on = self.known.timeouts > 0 || self.now >= self.known.attempt.since + PROMPT_EPOCH_CHANGE;
+        let is_held = self.record.proposed.iter().any(|next| drags_on || weakens(next));
+        self.is_writable() && !self.replicas().iter().any(fails) && !is_held
     }
 }
 

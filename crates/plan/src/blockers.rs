@@ -34,7 +34,9 @@ pub fn harmful(world: &World) -> Vec<Wait> {
 fn harm_of(kind: Hindrance) -> Harm {
     match kind {
         Hindrance::Impasse | Hindrance::SoleWitness => Harm::Data,
-        Hindrance::TooFewZones | Hindrance::CatchingUp | Hindrance::Full => Harm::Writes,
+        Hindrance::TooFewZones | Hindrance::CatchingUp | Hindrance::Unresponsive | Hindrance::Full => {
+            Harm::Writes
+        }
         _ => Harm::Delay,
     }
 }
@@ -55,6 +57,9 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
             text += " (`ebb recover` goes on without, and may lose writes)";
             Some(format!("ebb recover {name} --dry-run"))
         }),
+        Hindrance::Unresponsive => {
+            concerned.first().map(|member| format!("ebb logs {}", world.name(member.id)))
+        }
         Hindrance::SoleWitness => Some(format!("ebb recover {name} --dry-run")),
         Hindrance::TooFewZones => revive(world, &down).or_else(|| Some("ebb get hosts".into())),
         Hindrance::NoRoom => {

@@ -189,6 +189,8 @@ pub enum Hindrance {
     Sidelined,
     /// A slow member has to stay in them.
     SlowMember,
+    /// A shard can't go on without a member that is up, but hung or very slow.
+    Unresponsive,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! Checks what `status` says against the truth, twice a second and in every kind of trouble.
 //!
-//! News takes time to travel, so a claim may be untrue for a moment. It may not stay untrue.
+//! News takes time to travel, so a claim may be untrue for a moment. It may not stay untrue while no process
+//! stops or starts, each of which would be new news.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,7 +10,7 @@ use ebb_api::{Safety, Snapshot, State, Status};
 use ebb_plan::Hindsight;
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::store::Store;
-use ebb_protocol::{COPIES, MemberId, Time};
+use ebb_protocol::{BootId, COPIES, MemberId, Time};
 
 use crate::environment::{HostId, Site, Zone};
 use crate::verdict::require;
@@ -21,13 +22,16 @@ const LONGEST_UNTRUTH: Duration = Duration::from_secs(8);
 #[derive(Default)]
 pub struct Reports {
     untrue_since: BTreeMap<&'static str, Time>,
+    awake: Vec<(MemberId, BootId)>,
 }
 
 impl World {
     pub fn check_status(&mut self) {
         let (now, untrue) = (self.env.now, self.untrue_claims());
+        let awake = Vec::from_iter(self.members.values().filter_map(|member| Some(member.awake()?.id)));
+        let is_steady = std::mem::replace(&mut self.checks.reports.awake, awake) == self.checks.reports.awake;
         let since = &mut self.checks.reports.untrue_since;
-        since.retain(|claim, _| untrue.contains(claim));
+        since.retain(|claim, _| is_steady && untrue.contains(claim));
         for claim in untrue {
             let lasted = now - *since.entry(claim).or_insert(now);
             require!(
@@ -102,10 +106,12 @@ impl World {
     fn takes_writes(&self, record: &ShardRecord) -> bool {
         let Some(active) = &record.active else { return false };
         let awake = |member| self.members.get(&member).and_then(|member| member.awake());
+        // In a planned change, the next primary serves before its epoch is activated.
+        let primaries = record.proposed.iter().map(|next| next.epoch.primary).chain([active.epoch.primary]);
         let replicas = active.epoch.replicas.iter();
         replicas.filter(|it| awake(it.member).is_some_and(|process| process.id.1 == it.boot)).count()
             >= COPIES
-            && awake(active.epoch.primary).is_some_and(|primary| primary.node.may_serve(record.id))
+            && primaries.filter_map(awake).any(|primary| primary.node.is_serving(record.id))
     }
 
     /// Of the replicas whose processes run, with all of the shard's files.
