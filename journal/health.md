@@ -51,14 +51,23 @@ one heartbeat 300 ms late would have added 4 s to the next failover, where it no
 
 | Story | Before | Now |
 | --- | --- | --- |
-| 60 ms on one disk, cured 6 s after it is out | Out in 4.0 s, emptied, back after 33 s | Out in 3.0 s, back after 6.0 s, nothing copied |
+| 60 ms on one disk, cured 6 s after it is out | Out in 4.0 s, emptied, back after 33 s | Out in 3.0, 3.1 and 3.5 s, back after 5.4 to 6.0 s, nothing copied |
 | 150 ms on one link, the same | Out in 3.9 s, emptied, not back after 40 s | Out in 1.9 s, back after 5.9 s, nothing copied |
 | 5% of one member's packets held for 200 ms | | Out in 1.9 s, back after 5.9 s, nothing copied |
 | A bulk load; a flood of reads; 8 MiB values; a hot key; 512 pipelines on 2 cores | | No verdict and no epoch change in any |
-| A zone crashes, 10 s after a bulk load, with 2,000 connections | | Longest write stall 0.50 s |
-| A zone freezes, the same | | 1.50 s |
+| A zone crashes, 10 s after a bulk load, with 2,000 connections | | Longest write stall 0.50 and 0.23 s |
+| A zone freezes, the same | | 1.50 and 1.13 s |
 
-The times to be out include up to 0.45 s that `ebb chaos slow` takes to reach the member. A hiccup of 2 s must change no epoch, so a mild slowness can't be found much sooner.
+The times to be out include up to 0.45 s that `ebb chaos slow` takes to reach the member. A hiccup of 2 s must change no epoch, so a mild slowness can't be found much sooner. In a fourth run, beside 450
+starved members, the disk was out in 4.8 s and back after 21 s.
+
+The leader's time in the model, for 15 members, in a debug build:
+
+| Shards | 5 s at rest | A zone is lost | 5 s with it away | A shrink to 6 |
+| --- | --- | --- | --- | --- |
+| 1,024 | 2 ms | 9 ms | 113 ms | 0.14 s |
+| 4,096 | 8 | 52 | 220 | 0.73 |
+| 16,384 | 73 | 250 | 272, and 2,155 before waiting shards took turns | 6.7 |
 
 ## What went wrong
 
@@ -72,6 +81,15 @@ marked 138 down, sidelined 16 and emptied 2. Patience was 20 times the median me
 
 Starved members are late in turn, so at any moment most look quick. Patience now follows the median of the peaks, and a wait counts toward a score only beyond it. The members that
 were sidelined all shared the host of the leaders, whose processes the kernel schedules as one group. Waiting for a core now counts as being busy.
+
+| Code | Marked down | Epoch changes | Moved | Longest stall |
+| --- | --- | --- | --- | --- |
+| The old, in two runs | 17; 83 | 629; 3,047 | 0; 33 MiB | 4.2; 5.6 s |
+| By the latest waits | 138 | 4,390 | 42 MiB | 12.6 s |
+| By the peaks | 3 | 136 | 0 | 7.2 s |
+
+Other work on those cores differed from run to run, so only large differences count. Those three members had been silent for the whole limit of 4.8 s, which is now 9.6 s. In one
+more run, at a load average of 420 and cut off before its report, three were silent even for that long, and there was no other verdict. The 40 clusters of 90 have not been run.
 
 **Seed 209: the guess was right.** With two members in a zone, a member's links are often the only ones between two zones, so their delay was taken for distance. In the model the
 old code never finds some of ten members. A member's own links are now never the measure for it, except its own best when it is alone in its zone. Leaving that exception out
@@ -93,10 +111,14 @@ A first version of the scenario only copied the seeds' conditions, and the old c
 
 **A sidelined member was blamed for its new primary's links.** It had no benefit of the doubt at all, so on a network that was lossy everywhere it was emptied. The end with clearly more slow links now comes first.
 
+**A trial held an operation open.** It counted as a move, and can take 40 s, so one simulator seed ran out of time. The shard is whole without it, and it no longer counts.
+
 **Stall reports were believed one by one,** so the first few of an overload were acted on before the budget was spent: 74 of 256 shards in the model. Those that arrive together are now judged together.
 
 ## Left as it is
 
 - A member that is short of processor time is excused for about half a second of delay. Sidelining it would lighten its load, so it would come back at once.
 - A capped disk is quick as a learner once the writes stop, and is let back in. That costs nothing until they resume.
-- Real packet loss, and real machines, have not been run since the change.
+- On 30 real machines, some with two members, a plain bulk load sidelined 3 members 6 times, for waits of 156 to 2,663 ms. No data was seen to move. A neighbour's load isn't
+  in a member's report, which may be the cause.
+- Real packet loss has not been run since the change.
