@@ -1,5 +1,7 @@
 # Keeping stock clients working
 
+The mechanisms here have since been replaced by [a gateway on each host](gateway.md).
+
 **The problem.** `SCAN` could come up short without an error, `redis-benchmark` survived neither a removal nor a pod's
 deletion, and blocking redis-rs needed a new connection. Reading the clients showed why, and one more fault.
 

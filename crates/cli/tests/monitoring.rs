@@ -176,6 +176,20 @@ fn without_coordinators_a_member_still_answers_and_the_operator_counts_its_error
 }
 
 #[test]
+fn metrics_count_a_gateways_requests_and_name_one_that_is_silent() {
+    let ebb = Ebb::with_three_members(4);
+    let url = ebb.endpoint("db");
+    let mut connection = support::log_in(support::gateways(&url)[0], &url);
+    connection.send_bytes(b"INCR a\r\nINCR b\r\n").unwrap();
+    let shows = |name, labels, value| (sum(&scrape(&ebb, 3), name, labels) == value).then_some(());
+    eventually("the requests to be counted", || shows("ebb_gateway_requests_total", "db", 2.0));
+    eventually("three gateways", || shows("ebb_gateway_up", "db", 3.0));
+
+    ebb.ok("chaos freeze b-1/gateway");
+    eventually("its silence to show", || shows("ebb_gateway_up", "b-1", 0.0));
+}
+
+#[test]
 fn prometheus_scrapes_with_the_viewer_key_and_not_without() {
     let ebb = Ebb::with_three_members(4);
     let load = ebb.load("db", 1);

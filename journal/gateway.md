@@ -1,0 +1,117 @@
+# A gateway on each host
+
+[exactly-once.md](exactly-once.md) and [pipeline-order.md](pipeline-order.md) cover the rule by which a write counts once. This entry
+covers the process around it. It replaces the mechanisms in [stock-clients.md](stock-clients.md).
+
+## The problem
+
+Five mechanisms kept a client connected: a byte relay at the endpoint, a proxy with receipts among the users' keys, ports that queued
+for the next pod, ports that relayed after a removal, and sockets passed from a leaver to its agent. None covered a killed pod, so stock
+clients doubled writes. All the relays led to one process, which dialled members once for each client. On 90 machines with 26,000
+connections, deleting every pod left it with 15,600 half-open dials, and the shrink took 852 s instead of 84. No port had a limit:
+4,200 idle connections made members exit.
+
+## What it came to
+
+| | Before | With gateways |
+| --- | --- | --- |
+| Default redis-py through deletions of every pod | 29,236 acknowledged, 29,254 stored | 14,367 and 14,367, no error |
+| 26,000 connections on separate machines, a 2-core control machine, every pod deleted with new addresses | Never converged unaided (90 machines) | 7.3 s, longest stall 0.78 s, none of 921,575 writes uncertain, slowest `status` 0.14 s (30 machines) |
+| One machine, 15 members to 9, 2,000 connections each, the same deletion | A survivor exited | 2,023 descriptors and 18 MiB in the fullest gateway, 115 descriptors in a member, longest write 0.24 s |
+| 4,200 idle connections to each port, 4,096 descriptors | Members exited | None died, and 67 of 67 new clients wrote |
+
+In an earlier run of the third row, at a load average of 60, both load generators wrote nothing for 12.5 s, while two other clients
+never waited over 0.3 s. It was probably their own dialling of 30,000 connections, which took 0.9 s in the next run, but that run kept no timeline.
+
+## What the hop costs
+
+`experiments/gateway/cost.py`, on a quiet 8-core virtual machine that also ran the load, with 15 members on 15 hosts and homes in memory.
+Each cell has two runs, in microseconds of processor time for a write over all processes, with the gateways' part in brackets.
+
+| Load | No gateway | No spacing of turns | A turn is 1/8 of the wait (chosen) | 1/3 |
+| --- | --- | --- | --- | --- |
+| 64 clients | 231, 221 | 260 (67), 211 (54) | 272 (68), 198 (48) | 243 (58), 230 (55) |
+| 512 clients | 101, 104 | 121 (37), 110 (35) | 137 (40), 131 (38) | 118 (31), 121 (32) |
+| 30,000/s over 300 connections a node | 143, 146 | 174 (47), 180 (47) | 184 (48), 174 (43) | 174 (43), 176 (45) |
+| 64 clients, 16 in a pipeline | 45, 47 | 68 (18), 69 (18) | 63 (15), 63 (15) | 65 (14), 66 (14) |
+| The same, in thousands of writes a second | 119, 116 | 87, 87 | 96, 97 | 85, 91 |
+
+The aim was no more than before, and half if batching allowed. **That is missed: a write costs 24 to 37% more**, except with 64 clients,
+where the runs overlap. The guess was that a member would save more in wake-ups than its gateway adds. With one member on a host, a gateway sees 2,000 to 3,000
+requests a second, so it has almost nothing to batch unless it waits for a millisecond. The member's cost is mostly its replication to
+a dozen peers, and it already naps. Three quarters of the gateway's time is in the kernel, so its own code has about 10 µs to give at most.
+
+Spacing the turns gains 10% for pipelines and nothing that shows above the noise for single requests. The longer turn saves a little more in the
+gateway, but can add a third to every request's time. The next thing to try is a Unix socket for the link to a local member.
+
+One client's p50 was 0.87 and 1.44 ms without a gateway, and 0.64 to 1.42 ms in six runs with one, so that machine can't resolve the
+allowed 0.2 ms. On a 32-core machine at a load average of 60, one pair of runs gave 0.73 and 0.97 ms.
+
+Idle, 15 gateways for 40 clusters of 5 took 0.24 of a core together, beside the members' 1.2, and 13 MiB each at most. For one cluster of 250 they
+took 0.14. Those are polls of the map and check-ins.
+
+## How gateways are found
+
+| Option | Verdict |
+| --- | --- |
+| A port for each member, shown as the pod's address | Old ports would pile up again with each new address, and clients would keep a connection for each member |
+| Addresses through the orchestrator | A dead gateway would keep its slots for as long as the orchestrator is down |
+| Each gateway has a session with the coordinators' leader | It doubles the leader's sessions, and gives no map without a quorum |
+| **A gateway checks in with its members, who tell the leader** | Chosen. Nothing is committed, so no stored format changes, and the same path says that a gateway has died |
+
+A member that has just started knows no gateways, so a missing entry means "no news", and a gateway keeps what it knew. Otherwise the deletion
+of every pod would empty clients' maps.
+
+A gateway watches the orchestrator itself, as the endpoint always did, which makes the two the same program. Having the agent write a file for it
+needed inotify, of which a user gets 128 instances, or polling.
+
+A member's own port still answers Redis clients, since scripts use the address in `ebb get pods`. It runs the same gateway on a thread that starts
+with the first such client, so the limits and discovery exist once.
+
+## When to redirect
+
+Carrying a request is always right, so `MOVED` is only a way to save a hop, and is sent only where it is safe.
+
+| Client | What it does with `MOVED` | So |
+| --- | --- | --- |
+| ioredis | Fails a pipeline unless every command has the same error | Only a lone command is redirected |
+| redis-benchmark | Counts it as a finished request | A client that sends a command without awaiting its login's reply is never redirected |
+| redis-rs, blocking | Fails a pipeline, whose part for one node may be one command | A client that names itself redis-rs is never redirected |
+
+The last was found by the counting test, which failed three times before the cause was known. Redirecting redis-rs only from hosts with no members would
+have kept the fault in every shrink that empties a host. The price is that such clients keep an old map until they connect anew.
+
+A gateway also waits a second before it redirects a slot that has just left, since the other gateway may not have heard yet.
+
+## Scans
+
+Answering for every shard ever led from an address missed no key, but gave each up to five times. Nothing in a `SCAN` tells the age of the client's map.
+
+| Option | Verdict |
+| --- | --- |
+| A node's present slots | Misses a shard that moves to a node that has finished, and all that went to hosts that the map lacks |
+| Those, and what left since the connection opened | The same for a client that connects to each node in its turn |
+| Those, and what left in the last minutes | Repeats on a cluster that has just gone quiet, and still misses for an older map |
+| **One gateway answers for everything** | Chosen. Moves no longer matter, and only a change of that gateway needs care |
+
+It is the gateway of the live member with the lowest id, and is given slot 0 if it has no other, so that every map has it. A pattern that begins with a hash tag
+is also answered by its slot's gateway, since a client may ask that one alone. One case can still miss keys: a map that is older than every member, whose scanner's
+host has since got new members. The coordinators' record of who led what is no longer kept.
+
+## Limits
+
+Refusing new connections at a limit would let idle ones keep everybody out, and always displacing would have two busy crowds evict each other. So a stranger
+displaces only strangers, and a login only a client that is idle or from a larger crowd. The victim is the worst of a sample of 32, which keeps a flood's cost constant.
+
+A small cap on unread replies would deadlock redis-py, which sends a whole pipeline before it reads. So a gateway keeps whichever is smaller: once replies outgrow
+their requests it stops running them and buffers the requests. A client that asks for 1,000 large values and reads none now holds its first window of 16.
+
+## Left in stored data
+
+The old proxy's receipts stay among the keys. Removing them would take a scan of every shard, for as many keys as there once were proxied writes under way.
+`SCAN` still hides them.
+
+## A fault that the simulator could not see
+
+The first shrink over real sockets never ended. A copy sent memtable rows without their rank, and the receiver worked it out from the key, which is wrong for a
+receipt. The simulator's store copies rows another way.
