@@ -1,0 +1,53 @@
+# Rollouts
+
+## The problem
+
+The real job is 40 shrinks. Commands took one cluster, and a file or a `retire` started all of them at once. A loop in a shell dies with its
+terminal, and knows nothing of the disks that the clusters share.
+
+## Who takes a rollout forward
+
+| Option | Verdict |
+|---|---|
+| The command that started it | It doesn't survive a crash |
+| The operator | It works on one cluster at a time and may not change specs. Starting a step would be two writes, with a crash possible between them |
+| **The orchestrator's core** | Marking a step as started and changing its cluster are one transaction, so there is no step to recover. The shell only fetches observations |
+
+How long a cluster has been well or in trouble is kept in memory. With stored timestamps, an orchestrator that had been down for a minute would
+halt at its first look, and would count that minute as a soak. Forgetting can only delay.
+
+## Admission
+
+The changes are made one after another by the ordinary code, in a transaction that is then undone, so there is no second calculation of
+capacity. Done plainly, that counts every cluster's growth and none of the leavers' space: at 90 to 54, two thirds more than the fleet holds. So
+before each step the rehearsal rewrites the hosts' disk reports as if the cluster `at_once` places earlier had finished. In the test, six
+clusters on disks that are 55% full are refused all at once, and accepted two at a time.
+
+For the same reason the waiting steps hold no room. Each is admitted again at its turn. Steps can also finish out of order, which the
+rehearsal ignores and that second admission covers.
+
+## The gate
+
+Deleting every pod makes every cluster unreachable, and the rollout must ride that out. So trouble stops new starts at once, which is what
+protects the fleet, and becomes a halt only after 30 s. A fleet of 3,600 pods had taken 15.5 s to serve again.
+
+A blocker alone is no trouble while data moves, because a sidelined member is a blocker, and some machine is always slow.
+
+The latency limit (4 times the usual, and 20 ms more) is a judgement, not a measurement. Its first version held a config change for ever in 8 of
+2,500 simulated runs. The leader updated its mean only in windows with enough requests, so under light load an old spike stayed in it, or it was still 0
+when taken as the usual one. It now follows any request.
+
+## Retiring hosts in turn
+
+A retirement belongs to the host, and every cluster's planner acts on it at once. Hiding it from waiting clusters would let them put new members
+there, and would pass a second retirement that leaves a zone without hosts. So the host is marked at once, and each cluster records that it stays
+for now. That record is in its volumes' labels, so losing the store doesn't start all the moves together.
+
+## A file that undoes a scale
+
+| Option | Verdict |
+|---|---|
+| Refuse any apply that differs from a scaled spec | It also refuses a file that was edited on purpose |
+| Keep the scaled values and apply the rest | The cluster then silently differs from its file |
+| Compare with the last applied spec | It misses a file that was exported between two scales |
+| **Compare with each spec that a scale has replaced since the last apply** | It refuses exactly a value that is put back |
