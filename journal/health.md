@@ -122,3 +122,10 @@ A first version of the scenario only copied the seeds' conditions, and the old c
 - On 30 real machines, some with two members, a plain bulk load sidelined 3 members 6 times, for waits of 156 to 2,663 ms. No data was seen to move. A neighbour's load isn't
   in a member's report, which may be the cause.
 - Real packet loss has not been run since the change.
+
+## What `status` says of a late member
+
+For a while, `status` counted a member that didn't answer as up whenever the cluster was slow all over, so that 8 MiB values would not
+show missing copies. On a busy machine a frozen member then passed for up, and `a_member_that_froze_a_moment_ago_is_not_taken_for_up`
+failed. A report may err only toward caution. Under load the leader now waits longer for the answers, up to 1.1 s, and whoever is still
+silent is shown as down. Nothing is done to such a member.

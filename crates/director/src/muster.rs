@@ -3,6 +3,7 @@
 //! A session is ordered, so by the time of a member's answer the leader also knows of every stall that it has seen.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ebb_protocol::control::Order;
 use ebb_protocol::{MemberId, Time};
@@ -10,6 +11,9 @@ use ebb_protocol::{MemberId, Time};
 use crate::facts::View;
 use crate::roster::QUIET;
 use crate::{Action, RequestId, SessionId};
+
+/// The orchestrator waits only a little longer than this for the answer.
+const LONGEST_WAIT: Duration = Duration::from_millis(1100);
 
 #[derive(Default)]
 pub(crate) struct Musters {
@@ -20,12 +24,14 @@ pub(crate) struct Musters {
 struct Round {
     request: RequestId,
     deadline: Time,
+    /// How much longer than usual members may be silent, in a cluster that is slow all over.
+    extension: Duration,
     unanswered: BTreeMap<MemberId, SessionId>,
 }
 
 impl Musters {
     pub fn deadline(&self) -> Option<Time> {
-        self.rounds.values().next().map(|round| round.deadline)
+        self.rounds.values().map(|round| round.deadline).min()
     }
 
     pub fn on_present(&mut self, member: MemberId, round: u64) {
@@ -41,21 +47,22 @@ impl Musters {
         let unanswered: BTreeMap<MemberId, SessionId> = sessions.collect();
         let ask = |&session| Action::Send { session, order: Order::Muster { round } };
         actions.extend(unanswered.values().map(ask));
-        self.rounds.insert(round, Round { request, deadline: view.now + QUIET, unanswered });
+        let extension = view.health.patience().min(LONGEST_WAIT).saturating_sub(QUIET);
+        let deadline = view.now + QUIET + extension;
+        self.rounds.insert(round, Round { request, deadline, extension, unanswered });
     }
 
     /// The requests that can be answered now, each with the members that count as down.
     pub fn take_finished(&mut self, view: View) -> Vec<(RequestId, BTreeSet<MemberId>)> {
         let mut finished = Vec::new();
         for (number, round) in std::mem::take(&mut self.rounds) {
-            let is_heard = |member| view.roster.is(member, |member| member.is_heard(view.now));
+            let lately = view.now.saturating_sub(round.extension);
+            let is_heard = |member| view.roster.is(member, |member| member.is_heard(lately));
             if view.now < round.deadline && round.silent(view).any(is_heard) {
                 self.rounds.insert(number, round);
                 continue;
             }
-            // In a cluster that is slow all over, a late answer is no sign that a member is gone.
-            let counts = |_: &MemberId| view.health.patience() <= QUIET;
-            finished.push((round.request, round.silent(view).filter(counts).collect()));
+            finished.push((round.request, round.silent(view).collect()));
         }
         finished
     }
