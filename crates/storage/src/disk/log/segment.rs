@@ -1,9 +1,11 @@
 //! One file of the log, written in whole blocks so that the kernel never has to read one first.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
+
+use rustix::fs::{AtFlags, CWD, StatxFlags, makedev, statx};
 
 use crate::disk::direct::BLOCK_BYTES;
 use crate::disk::volume::is_full;
@@ -24,8 +26,12 @@ pub struct FileId {
 }
 
 impl FileId {
+    /// Asks for no times. Linux would then give the next write a time of its own, and on a file system with no journal
+    /// each sync would wait for the inode too.
     pub fn is_still_there(&self) -> bool {
-        fs::metadata(&self.path).is_ok_and(|file| (file.dev(), file.ino()) == self.device_and_inode)
+        statx(CWD, &self.path, AtFlags::empty(), StatxFlags::INO).is_ok_and(|file| {
+            (makedev(file.stx_dev_major, file.stx_dev_minor), file.stx_ino) == self.device_and_inode
+        })
     }
 }
 
