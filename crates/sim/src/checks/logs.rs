@@ -115,8 +115,10 @@ impl Logs {
         if !self.answered.insert(ticket) || !is_acknowledged {
             return;
         }
-        let write = entries.into_iter().max_by_key(|Tracked { shard, position, .. }| {
-            self.decided[usize::from(shard.0)].get(&position.index) == Some(&position.epoch)
+        // An old primary may answer before anyone has committed. The entry that is chosen then is decided below.
+        let write = entries.into_iter().max_by_key(|Tracked { shard, position, holders, .. }| {
+            let decided = self.decided[usize::from(shard.0)].get(&position.index);
+            (decided.map_or(1, |epoch| if *epoch == position.epoch { 2 } else { 0 }), holders.len())
         });
         let Some(Tracked { shard, position, holders, .. }) = write else {
             fail(Promise::Saved, format!("write {ticket} is acknowledged, but in no log"))
@@ -137,5 +139,31 @@ impl Logs {
             let zones: BTreeSet<_> = holders.map(|(_, zone)| zone).collect();
             proof.shard == shard && proof.written_at >= since && zones.len() >= COPIES
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Acknowledges a write that ran in each of these epochs, and is on that many members there.
+    fn is_saved(entries: &[(EpochNumber, u8)], decided: Option<EpochNumber>) -> bool {
+        let mut logs = Logs::new(1);
+        let tracked = |&(epoch, holders): &(EpochNumber, u8)| Tracked {
+            shard: ShardId(0),
+            position: Position { epoch, index: 10 },
+            written_at: Time::ZERO,
+            holders: (0..holders).map(|holder| (MemberId(holder.into()), Zone(holder))).collect(),
+        };
+        logs.unanswered.insert(1, entries.iter().map(tracked).collect());
+        logs.decided[0].extend(decided.map(|epoch| (10, epoch)));
+        crate::verdict::catch(|| logs.answered(1, true)).is_ok()
+    }
+
+    #[test]
+    fn a_copy_that_a_deposed_primary_ran_neither_fails_a_saved_write_nor_saves_another() {
+        assert!(is_saved(&[(5, 3), (3, 1)], None));
+        assert!(!is_saved(&[(5, 2), (3, 1)], None));
+        assert!(!is_saved(&[(5, 2), (3, 3)], Some(5)));
     }
 }
