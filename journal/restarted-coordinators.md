@@ -87,6 +87,5 @@ today, so it runs only in that guard's tests and not among the random faults.
 
 ## What is left
 
-- The rule covers one undetected old disk. An old disk, beside enough empty ones and coordinators that
-  have been down ever since a move, can still form a majority of the former set.
+- The rule covers one undetected old disk, [beside any number of lost logs](sole-witness.md#one-old-coordinator-beside-lost-logs).
 - A forced restart of the quorum takes the best log that can be reached, and may lose changes.

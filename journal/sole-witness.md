@@ -41,10 +41,30 @@ Waiting makes a false finding of damage expensive, where it used to be harmless.
 mark left the mark of the wiped log before it, so the first record now follows that mark. And the simulator let a crash keep an append and a later
 compaction with no mark between them, which the real log's thread never does.
 
+## One old coordinator beside lost logs
+
+That rule still let one old disk with no mark make a majority with wiped or damaged logs: with one of three voters, or two of five. If the
+other voters had missed a commit, it was lost. The simulator met this once, and we first narrowed the promise and kept that pair of
+faults out of its runs. That was wrong, since shards already wait in the same position.
+
+Now one count decides. Logs with a mark count in full, wiped and damaged ones not at all, and of the unmarked ones all but one. The total
+must be half the voters, rounded up. This replaced both earlier rules, "enough others" and "all have answered", and it is shorter. It also closed a case that
+we hadn't seen: a damaged node took its floor from others, one of which could be the old disk.
+
+| After a power cut everywhere | Before | Now |
+| --- | --- | --- |
+| Every disk intact, or one of five lost | Goes on | Goes on |
+| One of three lost, or two of five | Goes on, and may lose a commit | Waits for `ebb recover` |
+
+The price is a person's command after those rarer cuts. The quorum's random test now runs that command where too little is left, and
+requires it to keep every acknowledged change unless a disk was put back.
+
+The seed's log from its days as sole voter needed a rule of its own, because a wiped voter looks just like a member that never voted. Each
+member now says which voters its host has heard of, and the seed waits if one of those has no log, or if any log shows damage. The seed's own host
+isn't enough, since a machine restored whole has an old directory too.
+
 ## What is left
 
-- One old disk that no mark reveals can make a majority with logs that are wiped or damaged: with one of three voters, or two of five. If the
-  remaining voters missed a commit, it is lost. The simulator met this once, when a new scheme put a log back in a run that was also damaging
-  logs without limit. The strict rule would count one unconfirmed log as lost. Then a power cut that wipes one of three voters, or two of five,
-  would always need a forced restart of the quorum, which blanks every shard's record. We kept the weaker rule, and the guarantees state its limit.
+- A sole voter has no second log to be checked against. For the moments after a creation or an `ebb recover`, until another voter has its
+  commits or any host has heard of one, an old copy of its disk passes for current. Waiting instead would make a plain power cut during a creation need a person.
 - Two old disks that no mark reveals, on one shard or among the coordinators, are still beyond the promises.

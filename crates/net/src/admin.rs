@@ -65,6 +65,8 @@ pub struct Survivor {
     pub index: u64,
     pub member: MemberId,
     pub voters: BTreeSet<MemberId>,
+    /// It waits only because one of the logs that are left may be an old copy.
+    pub suspects_old_disk: bool,
 }
 
 /// Keeps one connection to the leader, and has one request in flight at a time.

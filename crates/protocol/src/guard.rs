@@ -34,6 +34,8 @@ pub enum Guard {
     RewriteMemberLog,
     RewriteCoordinatorLog,
     DamagedMajorityWaits,
+    OldVoterIsDiscounted,
+    LostVotersStopSeed,
     SoleWitnessWaits,
     SettledDirectory,
     EveryKnownMember,
@@ -53,7 +55,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 47] = [
+    pub const ALL: [Guard; 49] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::BootIds,
@@ -85,6 +87,8 @@ impl Guard {
         Guard::RewriteMemberLog,
         Guard::RewriteCoordinatorLog,
         Guard::DamagedMajorityWaits,
+        Guard::OldVoterIsDiscounted,
+        Guard::LostVotersStopSeed,
         Guard::SoleWitnessWaits,
         Guard::SettledDirectory,
         Guard::EveryKnownMember,

@@ -261,7 +261,7 @@ impl World {
         let directories = &self.hosts[&id].directories;
         for member in self.members.values_mut().filter(|member| member.host == id) {
             let directory = directories.get(&member.label.volume.cluster_id).cloned().unwrap_or_default();
-            member.directory_names_coordinators = !directory.coordinators.is_empty();
+            member.named_coordinators = directory.coordinators.iter().copied().collect();
             member.directory = directory.members.into_keys().chain(directory.coordinators).collect();
         }
     }

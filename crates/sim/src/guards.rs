@@ -71,6 +71,8 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::RewriteMemberLog => vec![Fault::Scheme(Scheme::FailedReplicaSyncs)],
         Guard::RewriteCoordinatorLog => vec![Fault::Scheme(Scheme::FailedVoterSyncs)],
         Guard::DamagedMajorityWaits => vec![Fault::Scheme(Scheme::DamagedVoters)],
+        Guard::OldVoterIsDiscounted => vec![Fault::Scheme(Scheme::OldVoterBesideLostLogs)],
+        Guard::LostVotersStopSeed => vec![Fault::Scheme(Scheme::SeedBesideLostVoters)],
         Guard::SoleWitnessWaits => vec![Fault::Scheme(Scheme::OldSoleWitness)],
         Guard::SettledDirectory => vec![Fault::Scheme(Scheme::SeedWithRebuiltDirectory)],
         Guard::EveryKnownMember => vec![Fault::Scheme(Scheme::SeedWithPartialDirectory)],

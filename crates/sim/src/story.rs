@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ebb_api::Stage;
-use ebb_coordinator::quorum::members_of;
+use ebb_coordinator::quorum::{Integrity, NodeId, member_of};
 use ebb_protocol::admin::Observation;
 use ebb_protocol::{MemberId, ShardId, Time};
 use ebb_replication::Ticket;
@@ -244,15 +244,23 @@ impl World {
         }
     }
 
-    /// A voter that is gone for good counts too, where three or fewer are left: after a power cut they may be too
-    /// few to vouch for each other. That holds for each half of a joint change. A sole voter needs to hear from every member.
+    /// Voters that are gone for good, wiped or damaged count too, once no more than a bare majority is left: after a
+    /// reboot, one of those may be an old copy. That holds for each half of a joint change. A sole voter needs to hear
+    /// from every member.
     fn may_have_lost_too_much(&self) -> bool {
         let (voters, membership) = (&self.checks.voters, &self.checks.membership);
-        let is_short = |half: BTreeSet<MemberId>| {
-            let gone = half.iter().filter(|voter| self.hosts[&self.env.hosts[voter]].is_destroyed).count();
-            gone > 0 && half.len() - gone <= 3
+        let is_lost = |node: &&NodeId| {
+            let member = member_of(**node);
+            let seat = self.members.get(&member).and_then(|it| it.process.as_ref()?.seat.as_ref());
+            self.hosts[&self.env.hosts[&member]].is_destroyed
+                || seat
+                    .is_some_and(|it| it.core.node_id() != **node || it.core.integrity() == Integrity::Lost)
         };
-        let halves = [&membership.voters, &membership.outgoing].map(members_of);
+        let is_short = |half: &BTreeSet<NodeId>| {
+            let lost = half.iter().filter(is_lost).count();
+            lost > 0 && half.len() - lost <= half.len() / 2 + 1
+        };
+        let halves = [&membership.voters, &membership.outgoing];
         let is_alone = voters.len() == 1 && self.members.values().any(|member| member.process.is_none());
         self.nemesis.losses.may_be_stuck || is_alone || halves.into_iter().any(is_short)
     }

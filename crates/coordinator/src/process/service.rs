@@ -223,11 +223,11 @@ impl Service {
     }
 
     fn poll(&mut self) {
-        if self.core.is_rejoining() {
+        if self.core.wants_directory() {
             let directory = self.peers.directory();
             let members = directory.members.keys().chain(&directory.coordinators).copied().collect();
-            let names_coordinators = !directory.coordinators.is_empty();
-            self.core.handle(self.started.elapsed(), Input::Directory { members, names_coordinators });
+            let coordinators = directory.coordinators.iter().copied().collect();
+            self.core.handle(self.started.elapsed(), Input::Directory { members, coordinators });
         }
         for output in self.core.poll(self.started.elapsed()) {
             match output {

@@ -13,6 +13,7 @@ use rand::Rng;
 
 use super::log::{Checkpoint, LogPosition, Promises, Record};
 use super::membership::{Membership, members_of};
+use super::rejoin::Rejoin;
 use super::{Coordinator, Output, store};
 
 impl Coordinator {
@@ -62,6 +63,7 @@ impl Coordinator {
             index,
             member: self.member,
             voters,
+            suspects_old_disk: self.rejoin.as_ref().is_some_and(Rejoin::suspects_old_disk),
         })
     }
 

@@ -93,7 +93,7 @@ fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, LogError> {
 }
 
 /// How far a coordinator can rely on what it read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Integrity {
     /// The log matches the mark, or there is no log and so a new node.
     Whole,

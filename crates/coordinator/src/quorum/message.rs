@@ -1,9 +1,12 @@
 //! What coordinators say to each other. Any message may be lost, delayed or repeated.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
+use ebb_protocol::MemberId;
 use serde::{Deserialize, Serialize};
 
-use super::log::{Checkpoint, LogPosition};
+use super::log::{Checkpoint, Integrity, LogPosition};
 use super::membership::{Membership, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,8 +58,9 @@ pub(super) struct LogSummary {
     pub last: LogPosition,
     pub applied: LogPosition,
     pub membership: Membership,
-    /// It knows that its disk lost something.
-    pub has_lost_writes: bool,
+    pub integrity: Integrity,
+    /// The voters that its host has heard of.
+    pub named_voters: BTreeSet<MemberId>,
 }
 
 impl LogSummary {

@@ -44,8 +44,8 @@ use election::Election;
 use leadership::Leadership;
 pub use log::{Integrity, LogError, LogPosition, Recovered};
 use log::{Promises, Record};
-pub use membership::{Membership, members_of};
-use membership::{NodeId, member_of, node_id};
+use membership::node_id;
+pub use membership::{Membership, NodeId, member_of, members_of};
 pub use message::PeerMessage;
 use message::{Body, LogSummary};
 use node::Node;
@@ -77,11 +77,10 @@ pub enum Input {
     },
     /// Its connection closed. Only a hint, which speeds up an election.
     PeerLost(MemberId),
-    /// Everyone in the host's directory. Needed only while [`Coordinator::is_rejoining`], and again when
-    /// it changes.
+    /// Everyone in the host's directory. Needed before each poll at which [`Coordinator::wants_directory`].
     Directory {
         members: BTreeSet<MemberId>,
-        names_coordinators: bool,
+        coordinators: BTreeSet<MemberId>,
     },
     /// A connection has arrived, whose first message may be on its way.
     Connected,
@@ -155,6 +154,8 @@ pub struct Coordinator {
     leadership: Option<Leadership>,
     /// Who waits for this node's summary, and their nonces.
     askers: BTreeMap<MemberId, u64>,
+    /// As the host's directory last named them.
+    named_voters: BTreeSet<MemberId>,
     asked_for_checkpoint: Time,
     /// Who asked for a new quorum, and waits for it to be durable.
     founders: Vec<RequestId>,
@@ -193,6 +194,7 @@ impl Coordinator {
             election: Election::at_start(now, &node),
             leadership: None,
             askers: BTreeMap::new(),
+            named_voters: BTreeSet::new(),
             asked_for_checkpoint: now,
             founders: Vec::new(),
             last_connection: now,
@@ -224,10 +226,11 @@ impl Coordinator {
                     self.node.step_down();
                 }
             }
-            (Input::Directory { members, names_coordinators }, _) => {
+            (Input::Directory { members, coordinators }, _) => {
                 if let Some(rejoin) = &mut self.rejoin {
-                    rejoin.read_directory(members, names_coordinators, self.node.map());
+                    rejoin.read_directory(members, &coordinators, self.node.map());
                 }
+                self.named_voters = coordinators;
                 self.enter_least_term();
             }
             (Input::Connected, _) => self.last_connection = now,
@@ -334,7 +337,7 @@ impl Coordinator {
     }
 
     fn summary(&self) -> LogSummary {
-        summary(&self.node)
+        LogSummary { named_voters: self.named_voters.clone(), ..summary(&self.node) }
     }
 
     fn answer_askers(&mut self) {
@@ -379,6 +382,19 @@ impl Coordinator {
         self.rejoin.is_some()
     }
 
+    pub fn wants_directory(&self) -> bool {
+        self.is_rejoining() || !self.askers.is_empty()
+    }
+
+    /// What this node knows of its own log.
+    pub fn integrity(&self) -> Integrity {
+        self.node.integrity
+    }
+
+    pub fn node_id(&self) -> NodeId {
+        self.node.id()
+    }
+
     pub fn membership(&self) -> &Membership {
         self.node.membership()
     }
@@ -401,6 +417,7 @@ fn summary(node: &Node) -> LogSummary {
         last: node.last(),
         applied: node.store().applied,
         membership: node.membership().clone(),
-        has_lost_writes: node.integrity == Integrity::Lost,
+        integrity: node.integrity,
+        named_voters: BTreeSet::new(),
     }
 }

@@ -10,11 +10,13 @@
 //! 2. It moves enough others two terms up, which voids those votes and any acknowledgement still in
 //!    flight. The best log among them is the floor.
 //!
-//! Voters that are empty, or know that their logs lost something, prove nothing. If they are a majority, a
-//! commit may be gone from every log, so there is no floor and only `ebb recover` goes on.
+//! Voters that are empty, or know that their logs lost something, prove nothing. Nor does one of the logs that no
+//! mark vouches for, since any one of them may be an old copy. If the rest don't meet every majority, a commit may
+//! be gone from every log, so there is no floor and only a person can restart the quorum.
 //!
 //! A disk that shows a sole voter may date from the cluster's first moments. It names no one to ask, so
-//! every member must answer, and the floor is the latest entry that any of them knows to be committed.
+//! every member must answer, and the floor is the latest entry that any of them knows to be committed. There is
+//! none if any member's host has heard of another voter, and that voter's log is gone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -23,7 +25,7 @@ use ebb_director::ClusterMap;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::{MemberId, Time};
 
-use super::log::LogPosition;
+use super::log::{Integrity, LogPosition};
 use super::membership::{Membership, NodeId, member_of, members_of};
 use super::message::{LogSummary, Question};
 
@@ -49,7 +51,9 @@ pub(super) struct Rejoin {
     since: Time,
     ask_at: Time,
     warn_after: Duration,
-    has_lost_writes: bool,
+    integrity: Integrity,
+    /// Every voter that any member's host has heard of.
+    named_voters: BTreeSet<MemberId>,
 }
 
 impl Rejoin {
@@ -68,7 +72,8 @@ impl Rejoin {
             since: now,
             ask_at: now,
             warn_after: FIRST_WARNING,
-            has_lost_writes: own.has_lost_writes,
+            integrity: own.integrity,
+            named_voters: BTreeSet::new(),
         }
     }
 
@@ -91,8 +96,14 @@ impl Rejoin {
 
     /// Learns whom a sole voter must hear from. An orchestrator that has lost its store lists only the members on
     /// hosts that are up, and names no coordinator until it has rebuilt the store.
-    pub fn read_directory(&mut self, listed: BTreeSet<MemberId>, names_coordinators: bool, map: &ClusterMap) {
-        let may_be_complete = names_coordinators && listed.contains(&member_of(self.node));
+    pub fn read_directory(
+        &mut self,
+        listed: BTreeSet<MemberId>,
+        voters: &BTreeSet<MemberId>,
+        map: &ClusterMap,
+    ) {
+        self.named_voters.extend(voters);
+        let may_be_complete = !voters.is_empty() && listed.contains(&member_of(self.node));
         if !may_be_complete && Guard::SettledDirectory.holds() {
             return;
         }
@@ -140,10 +151,20 @@ impl Rejoin {
             let silent: Vec<u32> = silent.map(|member| member.0).collect();
             tracing::warn!(
                 ?silent,
+                suspects_old_disk = self.suspects_old_disk(),
                 "this coordinator can't vote until more members confirm its log; start them, or if they are \
                  gone for good, see `ebb recover`"
             );
         }
+    }
+
+    /// It has waited for a while, though the logs that answered would be enough if none were an old copy.
+    pub fn suspects_old_disk(&self) -> bool {
+        let is_overdue = self.warn_after > FIRST_WARNING && self.floor.is_none();
+        is_overdue
+            && !self.is_sole_voter()
+            && self.have_enough_logs(0, |_| true)
+            && !self.have_enough_logs(1, |_| true)
     }
 
     pub fn vouched(&mut self, nonce: u64, fresh: LogPosition) {
@@ -170,6 +191,7 @@ impl Rejoin {
             self.membership_as_of = summary.applied.index;
         }
         self.highest_term = self.highest_term.max(summary.term);
+        self.named_voters.extend(&summary.named_voters);
         self.replies.insert(member_of(summary.node), summary);
         self.conclude();
     }
@@ -190,30 +212,41 @@ impl Rejoin {
     }
 
     fn meet_every_majority(&self, counts: impl Fn(&LogSummary) -> bool) -> bool {
-        if self.is_sole_voter() {
-            let has_answered = |member| {
-                self.replies.get(member).is_some_and(|summary| summary.is_empty() || counts(summary))
-            };
-            let may_have_lost_a_commit = self.has_lost_writes && Guard::DamagedMajorityWaits.holds();
-            return !may_have_lost_a_commit
-                && self.members.is_some()
-                && self.whom_to_ask().iter().all(has_answered);
-        }
-        let meets = |voters: &BTreeSet<NodeId>| {
-            let (mut silent, mut witnesses) = (0, 0);
-            let own_log = usize::from(voters.contains(&self.node) && !self.has_lost_writes);
-            for &voter in voters.iter().filter(|voter| **voter != self.node) {
-                match self.replies.get(&member_of(voter)) {
-                    _ if member_of(voter) == member_of(self.node) => {}
-                    Some(summary) if summary.node != voter || summary.is_empty() => {}
-                    Some(summary) if counts(summary) => witnesses += usize::from(!summary.has_lost_writes),
-                    _ => silent += 1,
-                }
+        if self.is_sole_voter() { self.is_still_sole_voter(counts) } else { self.have_enough_logs(1, counts) }
+    }
+
+    fn is_still_sole_voter(&self, counts: impl Fn(&LogSummary) -> bool) -> bool {
+        let has_answered =
+            |member| self.replies.get(member).is_some_and(|summary| summary.is_empty() || counts(summary));
+        let may_have_known_more = |(member, summary): (&MemberId, &LogSummary)| {
+            summary.integrity == Integrity::Lost || (summary.is_empty() && self.named_voters.contains(member))
+        };
+        let has_lost_writes = self.integrity == Integrity::Lost && Guard::DamagedMajorityWaits.holds();
+        let is_evidence_gone =
+            self.replies.iter().any(may_have_known_more) && Guard::LostVotersStopSeed.holds();
+        !has_lost_writes
+            && !is_evidence_gone
+            && self.members.is_some()
+            && self.whom_to_ask().iter().all(has_answered)
+    }
+
+    /// Whether the logs meet every majority, even if `old_disks` of the unconfirmed ones are old copies.
+    fn have_enough_logs(&self, old_disks: usize, counts: impl Fn(&LogSummary) -> bool) -> bool {
+        let integrity_of = |voter: &NodeId| match self.replies.get(&member_of(*voter)) {
+            _ if *voter == self.node => Some(self.integrity),
+            Some(summary) if summary.node == *voter && !summary.is_empty() && counts(summary) => {
+                Some(summary.integrity)
             }
-            // Once all have answered, its own log counts too, unless it is known to have lost something.
-            let needed = voters.len().div_ceil(2);
-            let are_enough_left = witnesses + own_log >= needed || !Guard::DamagedMajorityWaits.holds();
-            witnesses >= needed || (silent == 0 && are_enough_left)
+            _ => None,
+        };
+        let meets = |voters: &BTreeSet<NodeId>| {
+            let count = |wanted| voters.iter().filter(|voter| integrity_of(voter) == Some(wanted)).count();
+            // A set of one is the seed's, in a change to a full set. No second log could ever confirm it.
+            let may_be_old = voters.len() > 1 && Guard::OldVoterIsDiscounted.holds();
+            let unconfirmed =
+                count(Integrity::Unconfirmed).saturating_sub(if may_be_old { old_disks } else { 0 });
+            let lost = if Guard::DamagedMajorityWaits.holds() { 0 } else { count(Integrity::Lost) };
+            count(Integrity::Whole) + unconfirmed + lost >= voters.len().div_ceil(2)
         };
         !self.membership.voters.is_empty()
             && meets(&self.membership.voters)

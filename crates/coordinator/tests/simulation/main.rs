@@ -156,16 +156,56 @@ fn after_a_power_loss_three_of_five_wait_and_four_go_on() {
 }
 
 #[test]
-fn two_wiped_coordinators_are_swapped_in_after_a_power_loss() {
-    let (mut world, leader, followers) = working_quorum();
-    five().into_iter().for_each(|member| world.cut_power(member));
-    world.wipe(leader);
-    world.wipe(followers[0]);
-    world.start_all();
-    world.settle_on(&five());
-    world.kill(followers[1]);
-    world.kill(followers[2]);
+fn one_wiped_coordinator_is_swapped_in_after_a_power_loss_and_two_after_a_crash() {
+    for (wiped, stop) in [(1, World::cut_power as fn(&mut World, MemberId)), (2, World::kill)] {
+        let (mut world, leader, followers) = working_quorum();
+        five().into_iter().for_each(|member| stop(&mut world, member));
+        [leader, followers[0]][..wiped].iter().for_each(|member| world.wipe(*member));
+        world.start_all();
+        world.settle_on(&five());
+        world.kill(followers[1]);
+        world.kill(followers[2]);
+        world.write_and_read();
+    }
+}
+
+/// A write reaches a bare majority. One of those returns on an older disk, and the others on empty ones.
+fn forget_a_write_beside_wiped_logs(size: u32) -> World {
+    let (mut world, voters) = (World::seeded(1), ids(1..=size));
+    world.settle_on(&voters);
     world.write_and_read();
+    let mut majority = Vec::from_iter(voters);
+    majority.sort_by_key(|member| Some(*member) != world.leader());
+    let minority = majority.split_off(size as usize / 2 + 1);
+    let old = majority.pop().unwrap();
+    let old_log = world.machine(old).log.clone();
+    world.isolate(&minority.into_iter().collect());
+    world.write_and_read();
+    majority.into_iter().for_each(|member| world.wipe(member));
+    world.cut_power(old);
+    world.machine(old).log = old_log;
+    world.cuts.clear();
+    world.start_all();
+    world.run_for(millis(10_000));
+    world
+}
+
+#[test]
+fn an_old_disk_beside_wiped_ones_waits_for_a_person_and_says_why() {
+    for size in [3, 5, 7] {
+        let mut world = forget_a_write_beside_wiped_logs(size);
+        assert_eq!(world.leader(), None);
+        let logs =
+            Vec::from_iter(ids(1..=size).into_iter().filter_map(|member| world.core(member).survivor()));
+        assert!(logs.iter().any(|log| log.suspects_old_disk));
+    }
+}
+
+#[test]
+#[should_panic(expected = "two histories")]
+fn counted_in_full_an_old_disk_beside_wiped_ones_loses_a_write() {
+    Guard::switch_off(Some(Guard::OldVoterIsDiscounted));
+    forget_a_write_beside_wiped_logs(5);
 }
 
 /// A write reaches three of five. One of those returns on an older disk, beside the two that missed it.

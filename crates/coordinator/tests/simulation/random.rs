@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::catch_unwind;
 
+use ebb_coordinator::quorum::{DirectCall, Integrity, NodeId};
 use ebb_protocol::MemberId;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -20,6 +21,8 @@ struct Storm {
     /// Whose disks may be put back, and wiped, in this round. The promises cover no more than that.
     restorable: Option<MemberId>,
     wipeable: Option<MemberId>,
+    /// A log was put back in this round, and a power cut may have taken its mark.
+    has_hidden_old_disk: bool,
 }
 
 impl Storm {
@@ -27,14 +30,15 @@ impl Storm {
         let (mut world, voters) = (World::seeded(seed), ids(1..=5));
         let backups = [(MemberId(1), vec![world.machine(MemberId(1)).log.clone()])].into();
         world.settle_on(&voters);
-        let mut storm = Self { world, voters, backups, restorable: None, wipeable: None };
+        let mut storm =
+            Self { world, voters, backups, restorable: None, wipeable: None, has_hidden_old_disk: false };
         (0..ROUNDS).for_each(|_| storm.round());
         storm.world
     }
 
     fn round(&mut self) {
         let size = *[3, 5, 5, 7].choose(&mut self.world.random).unwrap();
-        self.restorable = Some(self.victim());
+        (self.restorable, self.has_hidden_old_disk) = (Some(self.victim()), false);
         self.wipeable = if size.min(self.voters.len()) > 3 { Some(self.victim()) } else { self.restorable };
         self.world.mishap = *[0.0, 0.01, 0.1].choose(&mut self.world.random).unwrap();
         for _ in 0..STEPS {
@@ -51,8 +55,37 @@ impl Storm {
         self.world.cuts.clear();
         self.world.start_all();
         self.world.run_for(millis(3000));
+        self.recover_if_too_little_is_left();
         self.world.settle_on(&self.voters);
         self.world.write_and_read();
+    }
+
+    /// A person steps in only if logs were lost, no more than a bare majority is left, and a coordinator asks for it.
+    fn recover_if_too_little_is_left(&mut self) {
+        let world = &mut self.world;
+        let cores = || world.machines.values().filter_map(|machine| machine.core.as_ref());
+        let is_left = |node: &&NodeId| {
+            cores().any(|core| {
+                core.node_id() == **node && core.survivor().is_some() && core.integrity() != Integrity::Lost
+            })
+        };
+        let is_short = |half: &BTreeSet<NodeId>| {
+            let left = half.iter().filter(is_left).count();
+            left < half.len() && left <= half.len() / 2 + 1
+        };
+        let latest = cores().max_by_key(|core| core.applied()).unwrap().membership();
+        if world.leader().is_some() || !(is_short(&latest.voters) || is_short(&latest.outgoing)) {
+            return;
+        }
+        world.run_for(millis(10_000));
+        let logs = Vec::from_iter(world.machines.values().filter_map(|it| it.core.as_ref()?.survivor()));
+        if world.leader().is_none() && logs.iter().any(|log| log.suspects_old_disk) {
+            // Otherwise it must lose nothing.
+            if self.has_hidden_old_disk {
+                world.acknowledged.clear();
+            }
+            world.call(logs.iter().max().unwrap().member, DirectCall::ForceQuorum(Default::default()));
+        }
     }
 
     fn victim(&mut self) -> MemberId {
@@ -102,6 +135,7 @@ impl Storm {
         }
         world.machine(member).log.clone_from(old);
         world.start(member);
+        self.has_hidden_old_disk = true;
     }
 }
 

@@ -66,7 +66,8 @@ pub struct World {
     pub acknowledged: BTreeSet<MemberId>,
     pub reads_answered: usize,
     pub messages_sent: usize,
-    pub leaders: BTreeMap<u64, MemberId>,
+    /// By lineage and term.
+    pub leaders: BTreeMap<(u64, u64), MemberId>,
     /// By lineage and index.
     history: BTreeMap<(u64, u64), (LogPosition, ClusterMap)>,
     in_flight: BTreeMap<(Time, u64), (MemberId, Input)>,
@@ -127,7 +128,7 @@ impl World {
             let found = Recovered::read(&machine.log, &machine.mark).unwrap();
             let settings = Settings { compact_after_bytes: 2000, ..Settings::default() };
             let core = machine.core.insert(Coordinator::new(now, member, seed, found, settings).unwrap());
-            core.handle(now, Input::Directory { members: ids(1..=MEMBERS), names_coordinators: true });
+            core.handle(now, Input::Directory { members: ids(1..=MEMBERS), coordinators: ids([1]) });
         }
     }
 
@@ -359,10 +360,14 @@ impl World {
 
     fn check_agreement(&mut self, member: MemberId) {
         let core = self.machines[&member].core.as_ref().unwrap();
-        if let Some(term) = core.serving_term() {
-            assert_eq!(*self.leaders.entry(term).or_insert(member), member, "two leaders in term {term}");
-        }
         let (at, lineage) = (core.applied(), core.survivor().map_or(0, |survivor| survivor.lineage));
+        if let Some(term) = core.serving_term() {
+            assert_eq!(
+                *self.leaders.entry((lineage, term)).or_insert(member),
+                member,
+                "two leaders in term {term}"
+            );
+        }
         let (first_at, first_map) =
             self.history.entry((lineage, at.index)).or_insert_with(|| (at, core.map().clone()));
         assert!(*first_at == at && first_map == core.map(), "two histories at index {}", at.index);

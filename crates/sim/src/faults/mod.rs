@@ -114,6 +114,8 @@ impl Fault {
         (Fault::Scheme(Scheme::DeposedPrimary), 1),
         (Fault::Scheme(Scheme::LateMap), 1),
         (Fault::Scheme(Scheme::ForgetfulVoter), 1),
+        (Fault::Scheme(Scheme::OldVoterBesideLostLogs), 1),
+        (Fault::Scheme(Scheme::SeedBesideLostVoters), 1),
         (Fault::Scheme(Scheme::BadRollout), 1),
         (Fault::Scheme(Scheme::Amnesia), 1),
         (Fault::Scheme(Scheme::FailedReplicaSyncs), 1),

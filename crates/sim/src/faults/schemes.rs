@@ -24,6 +24,8 @@ pub enum Scheme {
     LateMap,
     /// A bare majority of the coordinators commits. One of them returns on an old disk while the rest are away.
     ForgetfulVoter,
+    /// The same, but the rest of that majority return at once, with their logs wiped or damaged.
+    OldVoterBesideLostLogs,
     /// Every pod is deleted early in a deep shrink.
     BadRollout,
     /// A shard moves to new members. Then every coordinator's log is lost, but for one from before the move.
@@ -41,6 +43,8 @@ pub enum Scheme {
     SeedWithRebuiltDirectory,
     /// It returns on its last log as sole voter, and the directory looks settled but lists no one else.
     SeedWithPartialDirectory,
+    /// It does so while every other voter's log is wiped or damaged.
+    SeedBesideLostVoters,
     /// A call to bootstrap reaches a member of a working cluster.
     LateBootstrap,
     /// So does a call to restart the quorum by force.
@@ -62,7 +66,10 @@ impl World {
         let Some(record) = self.env.pick(&self.checks.records) else { return };
         let (shard, primary) = (record.id, record.active.as_ref().map(|active| active.epoch.primary));
         let (mut cast, leader) = match scheme {
-            Scheme::ForgetfulVoter | Scheme::FailedVoterSyncs | Scheme::DamagedVoters => {
+            Scheme::ForgetfulVoter
+            | Scheme::OldVoterBesideLostLogs
+            | Scheme::FailedVoterSyncs
+            | Scheme::DamagedVoters => {
                 let leader = self.find_leader(Site::Orchestrator, 0).map(|((leader, _), _)| leader);
                 (Vec::from_iter(self.checks.voters.iter().copied()), leader)
             }
@@ -89,7 +96,9 @@ impl World {
                 primary.into_iter().for_each(|primary| self.crash_member(primary, millis(100)));
                 self.env.between(millis(200), millis(2000))
             }
-            Scheme::SeedWithRebuiltDirectory | Scheme::SeedWithPartialDirectory => {
+            Scheme::SeedWithRebuiltDirectory
+            | Scheme::SeedWithPartialDirectory
+            | Scheme::SeedBesideLostVoters => {
                 return self.put_back_seed_log(scheme);
             }
             Scheme::LateBootstrap | Scheme::NeedlessRecovery => return self.call_for_second_quorum(scheme),
@@ -102,7 +111,7 @@ impl World {
                 self.replace(cast[2]);
                 self.env.up_to(millis(1500))
             }
-            Scheme::ForgetfulVoter => {
+            Scheme::ForgetfulVoter | Scheme::OldVoterBesideLostLogs => {
                 let minority = cast.split_off(cast.len() / 2 + 1);
                 self.isolate(&minority, millis(2000));
                 millis(1999)
@@ -140,6 +149,7 @@ impl World {
                 self.swap_disk(DiskFault::Old, last, soon);
                 others.iter().for_each(|member| self.crash_member(*member, away));
             }
+            Scheme::OldVoterBesideLostLogs if self.may_lose_disks(false) => self.outvote_with_old_log(&cast),
             Scheme::OldAndEmptyWitnesses if self.quorum_survives(&cast[1..]) && self.may_lose_disks(true) => {
                 self.swap_disk(DiskFault::Old, last, soon);
                 self.swap_disk(DiskFault::Empty, cast[1], soon);

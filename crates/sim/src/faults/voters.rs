@@ -34,21 +34,40 @@ impl World {
     /// The seed's host lists only the seed, and hears nothing better while the orchestrator is down.
     pub(super) fn put_back_seed_log(&mut self, scheme: Scheme) {
         let Some(SeedLogs { seed, first, last }) = &self.nemesis.losses.seed_logs else { return };
-        let names_coordinators = scheme == Scheme::SeedWithPartialDirectory;
+        let names_coordinators = scheme != Scheme::SeedWithRebuiltDirectory;
         let (seed, log) = (*seed, if names_coordinators { last } else { first }.clone());
-        // A run that destroys any number of disks puts none back: the two could add up to most of the voters.
-        if self.env.conditions.loses_disks_freely
-            || !self.members.contains_key(&seed)
-            || !self.may_lose_disks(true)
-        {
+        if !self.members.contains_key(&seed) || !self.may_lose_disks(true) {
             return;
         }
         self.stop_orchestrator(millis(3000));
         self.crash_member(seed, millis(10));
         let member = self.members.get_mut(&seed).expect("it exists");
         (member.disk.quorum_log, member.marks) = (log.into(), Marks::default());
-        (member.directory, member.directory_names_coordinators) =
-            (BTreeSet::from([seed]), names_coordinators);
+        member.directory = BTreeSet::from([seed]);
+        member.named_coordinators = BTreeSet::from_iter(names_coordinators.then_some(seed));
+        if scheme == Scheme::SeedBesideLostVoters {
+            let others = Vec::from_iter(self.checks.voters.iter().copied().filter(|voter| *voter != seed));
+            others.into_iter().for_each(|voter| self.lose_quorum_log(voter));
+        }
+    }
+
+    /// `majority` has committed what the other voters missed. Its last returns on an old log, and the rest lose theirs.
+    pub(super) fn outvote_with_old_log(&mut self, majority: &[MemberId]) {
+        let (&old, rest) = majority.split_last().expect("a majority has members");
+        rest.iter().for_each(|voter| self.lose_quorum_log(*voter));
+        self.crash_member(old, millis(100));
+        let member = self.members.get_mut(&old).expect("it exists");
+        let Some(backup) = &member.backup else { return };
+        (member.disk.quorum_log, member.marks) = (backup.quorum_log.clone(), Marks::default());
+    }
+
+    /// Wipes it, or leaves it readable only as far as its backup went.
+    fn lose_quorum_log(&mut self, voter: MemberId) {
+        self.shorten_quorum_logs(&[voter]);
+        let member = self.members.get_mut(&voter).expect("it exists");
+        if member.backup.is_none() || self.env.chance(0.5) {
+            member.disk.quorum_log = Default::default();
+        }
     }
 
     /// Asks a member that has a session with the leader, and no log of its own, to start a quorum.

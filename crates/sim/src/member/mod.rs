@@ -69,7 +69,7 @@ pub struct Member {
     pub marks: Marks,
     /// The cluster's members, as its host last heard.
     pub directory: BTreeSet<MemberId>,
-    pub directory_names_coordinators: bool,
+    pub named_coordinators: BTreeSet<MemberId>,
     pub backup: Option<Disk>,
     pub disk_hangs_until: Time,
     /// What its next process runs with, in place of its pod's config.
@@ -118,7 +118,7 @@ impl Member {
             disk: Disk::empty(env),
             marks,
             directory,
-            directory_names_coordinators: false,
+            named_coordinators: BTreeSet::new(),
             backup,
             disk_hangs_until,
             drift,

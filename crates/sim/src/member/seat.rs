@@ -181,12 +181,11 @@ impl World {
     }
 
     pub(super) fn poll_seat(&mut self, id: MemberId) {
-        if self.seated(id).is_some_and(|(seat, ..)| seat.needs_poll && seat.core.is_rejoining()) {
+        if self.seated(id).is_some_and(|(seat, ..)| seat.needs_poll && seat.core.wants_directory()) {
             let member = &self.members[&id];
-            let (members, names_coordinators) =
-                (member.directory.clone(), member.directory_names_coordinators);
+            let (members, coordinators) = (member.directory.clone(), member.named_coordinators.clone());
             let (seat, now, _) = self.take_seat(id);
-            seat.handle(now, quorum::Input::Directory { members, names_coordinators });
+            seat.handle(now, quorum::Input::Directory { members, coordinators });
         }
         let Some((seat, now, _)) = self.seated(id).filter(|(seat, ..)| seat.needs_poll) else { return };
         seat.needs_poll = false;
