@@ -98,6 +98,28 @@ fn coordinators_whose_logs_are_all_damaged_wait_and_recover_brings_back_every_sh
 }
 
 #[test]
+fn a_reboot_that_wipes_one_of_three_coordinators_waits_and_recover_loses_nothing() {
+    let ebb = Ebb::up_with("a=2,b=2,c=2");
+    ebb.create("db", "members: 6, coordinators: 3, shards: 20");
+    let keys = fill(&ebb, 200, "latest");
+    let coordinators = ebb.status("db")["coordinators"].clone();
+    let names = Vec::from_iter(items(&coordinators).iter().map(text));
+    let all = names.join(" ");
+    for fault in [format!("down {all}"), format!("drop-marks {all}"), format!("wipe {}", names[0])] {
+        ebb.ok(&format!("chaos {fault}"));
+    }
+    ebb.ok(&format!("chaos revive {all}"));
+    eventually("status to say why it waits", || {
+        ebb.ok("status db").contains("loses nothing unless one of those disks is an old copy").then_some(())
+    });
+
+    ebb.ok("recover db --accept-data-loss db");
+    ebb.wait("db");
+    let mut client = connect(&ebb);
+    keys.iter().for_each(|key| assert_eq!(client.call(&["GET", key]), Ok(Value::Bulk("latest".into()))));
+}
+
+#[test]
 fn an_old_disk_beside_two_empty_ones_answers_nothing_until_a_person_accepts_it() {
     let ebb = Ebb::up_with("a=1,b=1,c=1,d=1,e=1");
     ebb.create("db", "members: 10, coordinators: 5, shards: 20");

@@ -1,6 +1,7 @@
 //! The operator's way to the coordinators.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_protocol::admin::{AdminReply, AdminRequest, Census, Change, MemberSpec, Refusal};
@@ -67,6 +68,20 @@ pub struct Survivor {
     pub voters: BTreeSet<MemberId>,
     /// It waits only because one of the logs that are left may be an old copy.
     pub suspects_old_disk: bool,
+}
+
+impl Endpoint {
+    pub async fn call(
+        &self,
+        member: MemberId,
+        address: SocketAddr,
+        call: &DirectCall,
+    ) -> Result<DirectReply, NetError> {
+        let (_, stream) = self.dial(member, address, Channel::Direct).await?;
+        let (mut reader, mut writer) = self.framed(member, stream);
+        writer.send(call).await?;
+        reader.next().await
+    }
 }
 
 /// Keeps one connection to the leader, and has one request in flight at a time.
@@ -197,12 +212,7 @@ impl AdminClient {
         let address = self.directory.members.get(&member).copied();
         async move {
             let address = address.ok_or(AdminError::NoAddress(member))?;
-            let exchange = async {
-                let (_, stream) = endpoint.dial(member, address, Channel::Direct).await?;
-                let (mut reader, mut writer) = endpoint.framed(member, stream);
-                writer.send(&call).await?;
-                reader.next().await
-            };
+            let exchange = endpoint.call(member, address, &call);
             let reply = timeout(limit, exchange).await.unwrap_or(Err(NetError::TimedOut));
             reply.map_err(|cause| AdminError::Unreachable { member, cause })
         }

@@ -1,7 +1,7 @@
 //! The orchestrator's own line to each cluster's coordinators, for status, admission and recovery.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     convert::Infallible,
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
@@ -25,7 +25,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{feed::Feed, lookup, probe};
+use crate::{
+    feed::Feed,
+    lookup,
+    probe::{self, Leaderless},
+};
 
 /// After this the coordinators count as silent.
 const OBSERVE_TIMEOUT: Duration = Duration::from_millis(900);
@@ -60,7 +64,7 @@ pub struct Observer {
     /// The bytes that each had copied, also by an answer that lacked other figures.
     copied: Mutex<BTreeMap<ClusterId, u64>>,
     /// The coordinators that had no leader when they were last probed, since the cluster's last answer.
-    leaderless: Mutex<BTreeMap<ClusterId, BTreeSet<MemberId>>>,
+    leaderless: Mutex<BTreeMap<ClusterId, BTreeMap<MemberId, Leaderless>>>,
 }
 
 type LastWord = (Arc<Observation>, Hearing);
@@ -178,10 +182,13 @@ impl Observer {
     async fn keep_probing(&self, cluster: &str, contact: &Contact) -> Infallible {
         let endpoint = Endpoint::new(contact.id, OPERATOR, BootId(rand::random()), &contact.peer_key);
         let probe = async |(member, address)| {
-            let answer = timeout(PROBE_INTERVAL, probe::is_leaderless(&endpoint, member, address)).await;
+            let answer = timeout(PROBE_INTERVAL, probe::ask(&endpoint, member, address)).await;
             let mut probed = self.probed();
             let leaderless = probed.entry(contact.id).or_default();
-            if answer == Ok(true) { leaderless.insert(member) } else { leaderless.remove(&member) }
+            match answer {
+                Ok(Some(found)) => leaderless.insert(member, found),
+                _ => leaderless.remove(&member),
+            }
         };
         loop {
             sleep(PROBE_INTERVAL).await;
@@ -192,10 +199,18 @@ impl Observer {
     }
 
     pub fn leaderless(&self, cluster: ClusterId) -> Vec<MemberId> {
-        self.probed().get(&cluster).into_iter().flatten().copied().collect()
+        self.probed().get(&cluster).into_iter().flat_map(BTreeMap::keys).copied().collect()
     }
 
-    fn probed(&self) -> MutexGuard<'_, BTreeMap<ClusterId, BTreeSet<MemberId>>> {
+    pub fn suspects_old_disk(&self, cluster: ClusterId) -> bool {
+        self.probed()
+            .get(&cluster)
+            .into_iter()
+            .flat_map(BTreeMap::values)
+            .any(|found| found.suspects_old_disk)
+    }
+
+    fn probed(&self) -> MutexGuard<'_, BTreeMap<ClusterId, BTreeMap<MemberId, Leaderless>>> {
         self.leaderless.lock().expect("a panic ends the process")
     }
 

@@ -2,17 +2,29 @@
 
 use std::{io::ErrorKind, net::SocketAddr};
 
+use ebb_net::admin::{DirectCall, DirectReply};
 use ebb_net::{Channel, Endpoint, FrameReader, NetError, leader::Greeting};
 use ebb_protocol::MemberId;
 
-/// True if the member says that it knows no leader, or its machine says that nothing listens at its address.
-pub async fn is_leaderless(endpoint: &Endpoint, member: MemberId, address: SocketAddr) -> bool {
-    match endpoint.dial(member, address, Channel::Admin).await {
-        Ok((_, stream)) => {
-            let greeting = FrameReader::new(stream).next().await;
-            matches!(greeting, Ok(Greeting::Elsewhere(known)) if known.leader.is_none())
+#[derive(Default)]
+pub struct Leaderless {
+    pub suspects_old_disk: bool,
+}
+
+/// `Some` if the member says that it knows no leader, or its machine says that nothing listens at its address.
+pub async fn ask(endpoint: &Endpoint, member: MemberId, address: SocketAddr) -> Option<Leaderless> {
+    let stream = match endpoint.dial(member, address, Channel::Admin).await {
+        Ok((_, stream)) => stream,
+        Err(NetError::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => {
+            return Some(Leaderless::default());
         }
-        Err(NetError::Io(error)) => error.kind() == ErrorKind::ConnectionRefused,
-        Err(_) => false,
+        Err(_) => return None,
+    };
+    let greeting = FrameReader::new(stream).next().await;
+    if !matches!(greeting, Ok(Greeting::Elsewhere(known)) if known.leader.is_none()) {
+        return None;
     }
+    let log = endpoint.call(member, address, &DirectCall::Inspect).await;
+    let suspects_old_disk = matches!(log, Ok(DirectReply::Inspected(Some(log))) if log.suspects_old_disk);
+    Some(Leaderless { suspects_old_disk })
 }

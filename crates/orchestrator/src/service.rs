@@ -314,6 +314,7 @@ impl Service {
             last_seen: last_seen.as_deref(),
             last_copied: self.observer.last_copied(snapshot.cluster.id),
             operator_away: self.operator.away_for(),
+            suspects_old_disk: self.observer.suspects_old_disk(snapshot.cluster.id),
             leaderless: &self.observer.leaderless(snapshot.cluster.id),
             age,
         };

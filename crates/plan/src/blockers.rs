@@ -135,7 +135,7 @@ pub fn absent_operator(world: &World, away: Duration) -> Option<Wait> {
 }
 
 /// Why the coordinators gave no answer.
-pub fn silence(world: &World, is_down: bool) -> Wait {
+pub fn silence(world: &World, is_down: bool, suspects_old_disk: bool) -> Wait {
     let name = world.cluster.name();
     let voters = world.voters();
     let mut needed = world.members().filter(|member| voters.is_empty() || voters.contains(&member.id));
@@ -149,15 +149,22 @@ pub fn silence(world: &World, is_down: bool) -> Wait {
         );
         return Wait::on(text).helped_by(format!("ebb delete cluster {name} --destroy-data {name}"));
     }
-    if is_down { database_down(world) } else { unreachable(world) }
+    if is_down { database_down(world, suspects_old_disk) } else { unreachable(world) }
 }
 
-fn database_down(world: &World) -> Wait {
+fn database_down(world: &World, suspects_old_disk: bool) -> Wait {
     let (name, voters) = (world.cluster.name(), world.voters());
     let needed = |member: &&Member| voters.is_empty() || voters.contains(&member.id);
     let stopped = world.members().filter(needed).filter(|it| !it.is_running() || !it.host_is_ready());
     let stopped: Vec<&Member> = stopped.collect();
+    let may_return = |member: &&Member| member.host.is_some_and(|host| !host.forgotten);
+    let needs_a_person = suspects_old_disk && !stopped.iter().any(may_return);
     let text = match voters.len() {
+        _ if needs_a_person => format!(
+            "the database is down: after a reboot, too few of its coordinators ({}) have their logs to prove that \
+             none is out of date; `ebb recover` loses nothing unless one of those disks is an old copy",
+            world.list(voters.iter().copied())
+        ),
         0 => "the database is down: none of its members answers for the coordinators".into(),
         seats => format!(
             "the database is down: it needs {} of its coordinators ({}) to answer",
@@ -167,7 +174,7 @@ fn database_down(world: &World) -> Wait {
     };
     let only_recreated =
         !stopped.is_empty() && stopped.iter().all(|it| it.host_is_ready() && it.exit().is_none());
-    let help = if has_lost_its_quorum(world) {
+    let help = if needs_a_person || has_lost_its_quorum(world) {
         Some(format!("ebb recover {name} --dry-run"))
     } else {
         let log = || world.members().find(needed).map(|it| format!("ebb logs {}", world.name(it.id)));

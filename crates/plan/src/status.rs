@@ -26,6 +26,8 @@ pub struct Hindsight<'a> {
     pub operator_away: Duration,
     /// With no observation: the members that have just said that they know no leader, or whose port is closed.
     pub leaderless: &'a [MemberId],
+    /// With no observation: a coordinator says that it waits only because a log may be an old copy.
+    pub suspects_old_disk: bool,
     /// Set if the observation is an old one, shown because the coordinators are slow to answer.
     pub age: Option<Duration>,
     /// A host that counts as ready, but has not shown its labels since the start. The store may be an old copy.

@@ -258,7 +258,7 @@ impl World {
         };
         let is_short = |half: &BTreeSet<NodeId>| {
             let lost = half.iter().filter(is_lost).count();
-            lost > 0 && half.len() - lost <= half.len() / 2 + 1
+            self.nemesis.losses.last_at.is_some() && lost > 0 && half.len() - lost <= half.len() / 2 + 1
         };
         let halves = [&membership.voters, &membership.outgoing];
         let is_alone = voters.len() == 1 && self.members.values().any(|member| member.process.is_none());
