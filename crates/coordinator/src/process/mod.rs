@@ -3,11 +3,11 @@
 
 mod callers;
 mod directory;
-mod disk;
 mod link;
 mod peers;
 mod service;
 
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -83,7 +83,7 @@ impl ControlPlane {
             belief: watch::Sender::default(),
             heard: Mutex::default(),
         });
-        let service = disk::has_log(launch).then(|| ServiceThread::spawn(shared.clone()));
+        let service = log_path(launch).exists().then(|| ServiceThread::spawn(shared.clone()));
         let (reports, outgoing) = mpsc::unbounded_channel();
         let (events, incoming) = mpsc::unbounded_channel();
         tokio::spawn(link::run(shared.clone(), outgoing, events));
@@ -138,6 +138,10 @@ impl ControlPlane {
         service.take_if(|thread| thread.has_ended());
         service.get_or_insert_with(|| ServiceThread::spawn(self.shared.clone())).pass((peer, stream));
     }
+}
+
+fn log_path(launch: &MemberLaunch) -> PathBuf {
+    launch.volume.join("coordinator").join("log")
 }
 
 /// A task that ends when this is dropped.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
+use ebb_consensus::io::Disk;
 use ebb_net::admin::{DirectCall, DirectReply};
 use ebb_net::leader::{FromLeader, Greeting};
 use ebb_net::search::Whereabouts;
@@ -19,9 +20,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use super::callers::{CallerId, Callers};
-use super::disk::Disk;
 use super::peers::Peers;
-use super::{Shared, stop_process};
+use super::{Shared, log_path, stop_process};
 use crate::quorum::{Coordinator, Input, Output, Settings, Write};
 
 /// Bounds how long a stream of input can put off a poll, and with it the leader's heartbeats.
@@ -91,7 +91,7 @@ fn spawn_vital(name: &str, work: impl FnOnce() -> io::Result<()> + Send + 'stati
 fn run(shared: &Arc<Shared>, arrivals: &mut mpsc::UnboundedReceiver<Arrival>) -> io::Result<()> {
     // Refused unless the limit on niceness allows it. Linux applies it to this thread and those that it starts.
     let _ = rustix::process::setpriority_process(None, CONTROL_NICENESS);
-    let (disk, found) = Disk::open(&shared.launch)?;
+    let (disk, found) = Disk::open(log_path(&shared.launch), shared.launch.marks.join("coordinator"))?;
     let core =
         Coordinator::new(Duration::ZERO, shared.launch.member, rand::random(), found, Settings::default())
             .map_err(io::Error::other)?;

@@ -1,264 +1,48 @@
-//! What only the leader does, for one term: it hosts the director, confirms reads, steers the
-//! membership and vouches for restarted coordinators.
+//! The director, hosted for one term. It sees a request only once a majority has confirmed the lead.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
+use std::collections::VecDeque;
 
-use ebb_director::{Action, ClusterMap, Command, Director, Event, RequestId};
+use ebb_consensus::{Quorum, Round};
+use ebb_director::{Action, Director, Event, RequestId};
+use ebb_protocol::Time;
 use ebb_protocol::admin::AdminRequest;
-use ebb_protocol::{MemberId, Time};
 
 use super::Output;
-use super::log::LogPosition;
-use super::membership::{NodeId, member_of, members_of};
-use super::message::Body;
-use super::node::Node;
-use super::store::encode;
-use super::voters::{Situation, Step};
-
-const RECENTLY: Duration = Duration::from_millis(500);
-/// A node within this many entries of the commit index keeps up.
-const CLOSE_ENOUGH: u64 = 64;
-const REPEAT_QUESTION: Duration = Duration::from_millis(50);
-/// A leader applies only what its own disk holds, so one whose disk trails the others' hands over.
-const SLOW_DISK: Duration = Duration::from_secs(2);
-/// Under overload the successor's disk is likely to be as slow, and every member would have to register again.
-const SLOWEST_DISK: Duration = Duration::from_secs(15);
-/// Where the followers' disks are slow too, it is given this many times what their last commit took besides.
-const SLOW_COMMITS: u32 = 20;
-/// With no entry in the log and no client request for this long, a cluster is idle.
-const IDLE_AFTER: Duration = Duration::from_secs(2);
-
-struct ReadRound {
-    context: Vec<u8>,
-    /// The commit index, once a quorum has confirmed the leader.
-    index: Option<u64>,
-    requests: Vec<(RequestId, AdminRequest)>,
-}
+use super::machine::Map;
 
 pub(super) struct Leadership {
     pub term: u64,
-    director: Director,
-    /// Held while leadership is being handed over, which may yet be called off.
-    unproposed: Vec<Command>,
-    unconfirmed: Vec<(RequestId, AdminRequest)>,
-    rounds: VecDeque<ReadRound>,
-    rounds_begun: u64,
-    announced: BTreeMap<MemberId, NodeId>,
-    heard: BTreeMap<NodeId, Time>,
-    asked: BTreeMap<MemberId, Time>,
+    pub director: Director,
+    unconfirmed: VecDeque<(Round, RequestId, AdminRequest)>,
     was_changing: Option<bool>,
-    /// Each asker's nonce, and the entry proposed for it.
-    vouching: BTreeMap<MemberId, (u64, LogPosition)>,
-    /// A committed index that the own disk lacked, and when.
-    trailing: Option<(u64, Time)>,
-    /// An index that wasn't committed yet, and when.
-    uncommitted: Option<(u64, Time)>,
-    commit_time: Duration,
-    /// The log's last index, and when the cluster was last seen at work.
-    last_work: (u64, Time),
-    /// Proposals wait during a hand-over, so one that isn't needed is tried only once.
-    has_offered_lead: bool,
 }
 
 impl Leadership {
     pub fn new(term: u64, director: Director) -> Self {
-        Self {
-            term,
-            director,
-            unproposed: Vec::new(),
-            unconfirmed: Vec::new(),
-            rounds: VecDeque::new(),
-            rounds_begun: 0,
-            announced: BTreeMap::new(),
-            heard: BTreeMap::new(),
-            asked: BTreeMap::new(),
-            was_changing: None,
-            vouching: BTreeMap::new(),
-            trailing: None,
-            uncommitted: None,
-            commit_time: Duration::ZERO,
-            last_work: (0, Time::ZERO),
-            has_offered_lead: false,
-        }
+        Self { term, director, unconfirmed: VecDeque::new(), was_changing: None }
     }
 
-    pub fn inform(&mut self, now: Time, map: &ClusterMap, event: Event) {
-        self.director.handle(now, map, event);
+    pub fn request(&mut self, quorum: &mut Quorum<Map>, id: RequestId, request: AdminRequest) {
+        self.unconfirmed.push_back((quorum.confirm(), id, request));
     }
 
-    pub fn request(&mut self, id: RequestId, request: AdminRequest) {
-        self.unconfirmed.push((id, request));
-    }
-
-    pub fn heard_from(&mut self, now: Time, node: NodeId) {
-        self.heard.insert(node, now);
-    }
-
-    /// Until it is heard again, no change of voters may count on it for a majority.
-    pub fn lost(&mut self, member: MemberId) {
-        self.heard.retain(|node, _| member_of(*node) != member);
-    }
-
-    pub fn announce(&mut self, node: NodeId) {
-        self.announced.insert(member_of(node), node);
-    }
-
-    pub fn vouch_for(&mut self, node: &mut Node, asker: MemberId, nonce: u64) {
-        let is_under_way = self.vouching.get(&asker).is_some_and(|(earlier, _)| *earlier == nonce);
-        if !is_under_way && node.raft.propose(Vec::new()).is_ok() {
-            self.vouching.insert(asker, (nonce, node.last()));
-        }
-    }
-
-    pub fn is_settled(&self) -> bool {
-        self.was_changing == Some(false)
-    }
-
-    pub fn is_idle(&mut self, now: Time, node: &Node) -> bool {
-        let last = node.last().index;
-        if last != self.last_work.0 || !self.is_settled() || self.director.has_clients() {
-            self.last_work = (last, now);
-        }
-        now >= self.last_work.1 + IDLE_AFTER
-    }
-
-    pub fn deadline(&self) -> Time {
-        self.director.deadline()
-    }
-
-    pub fn poll(&mut self, now: Time, node: &mut Node) {
-        let applied = node.store().applied;
-        for (asker, (nonce, fresh)) in self.vouching.extract_if(.., |_, (_, fresh)| *fresh <= applied) {
-            node.tell(asker, Body::Vouch { nonce, fresh });
-        }
-        self.steer(now, node);
-        self.confirm_reads(now, node);
-        for action in self.director.poll(now, node.map()) {
-            match action {
-                Action::Propose(command) => self.unproposed.push(command),
-                Action::Send { session, order } => node.outputs.push(Output::Order { session, order }),
-                Action::Close { session, reason } => node.outputs.push(Output::Close { session, reason }),
-                Action::Reply { id, reply } => node.outputs.push(Output::Reply { id, reply }),
-            }
-        }
-        if !self.unproposed.is_empty() && !node.raft.is_handing_over() {
-            let batch = encode(&std::mem::take(&mut self.unproposed));
-            node.raft.propose(batch).expect("a leader that stays takes every proposal");
-        }
-    }
-
-    fn confirm_reads(&mut self, now: Time, node: &mut Node) {
-        if !self.unconfirmed.is_empty() {
-            // With a context used twice, a late answer to the first use would confirm the second.
-            self.rounds_begun += 1;
-            let context = encode(&(self.term, self.rounds_begun));
-            node.raft.read_index(context.clone());
-            self.rounds.push_back(ReadRound {
-                context,
-                index: None,
-                requests: std::mem::take(&mut self.unconfirmed),
-            });
-        }
-        for read in node.confirmed_reads.drain(..) {
-            if let Some(round) = self.rounds.iter_mut().find(|round| round.context == read.request_ctx) {
-                round.index = Some(read.index);
-            }
-        }
-        let applied = node.store().applied.index;
-        while let Some(round) =
-            self.rounds.pop_front_if(|round| round.index.is_some_and(|index| index <= applied))
-        {
-            for (id, request) in round.requests {
-                self.inform(now, node.map(), Event::Admin { id, request });
-            }
-        }
-    }
-
-    fn steer(&mut self, now: Time, node: &mut Node) {
-        let (membership, keeping_up) = (node.membership(), self.keeping_up(now, node));
-        let target = node.map().voter_target().cloned().unwrap_or_else(|| members_of(&membership.voters));
-        let situation = Situation {
-            leader: node.id(),
-            membership,
-            target: &target,
-            announced: &self.announced,
-            keeping_up: &keeping_up,
-        };
-        let (unidentified, is_changing, step) =
-            (situation.unidentified(), !situation.is_settled(), situation.next_step());
+    pub fn poll(&mut self, now: Time, quorum: &mut Quorum<Map>, outputs: &mut Vec<Output>) {
+        let (Map(map), is_changing) = (quorum.machine(), !quorum.is_settled());
         if self.was_changing.replace(is_changing) != Some(is_changing) {
-            self.inform(now, node.map(), Event::QuorumChanging(is_changing));
+            self.director.handle(now, map, Event::QuorumChanging(is_changing));
         }
-        for member in unidentified {
-            if self.asked.get(&member).is_none_or(|at| now >= *at + REPEAT_QUESTION) {
-                self.asked.insert(member, now);
-                node.tell(member, Body::WhoAreYou);
+        while let Some((_, id, request)) =
+            self.unconfirmed.pop_front_if(|(round, ..)| *round <= quorum.confirmed())
+        {
+            self.director.handle(now, map, Event::Admin { id, request });
+        }
+        for action in self.director.poll(now, map) {
+            match action {
+                Action::Propose(command) => quorum.propose(command),
+                Action::Send { session, order } => outputs.push(Output::Order { session, order }),
+                Action::Close { session, reason } => outputs.push(Output::Close { session, reason }),
+                Action::Reply { id, reply } => outputs.push(Output::Reply { id, reply }),
             }
         }
-        let disk_is_slow = self.disk_is_slow(now, node);
-        match step {
-            _ if node.raft.is_handing_over() => {}
-            _ if disk_is_slow => hand_over(node, &keeping_up),
-            _ if node.raft.has_pending_change() => {}
-            Some(Step::HandOver) => {
-                ebb_breakpoint::reach("hand-over");
-                hand_over(node, &keeping_up);
-            }
-            Some(Step::Change(change)) => {
-                tracing::info!(?change, "changing the coordinators");
-                ebb_breakpoint::reach(change.name());
-                let change = change.for_raft(node.membership());
-                node.raft.propose_change(change).expect("a leader that stays takes every proposal");
-            }
-            None => self.hand_over_before_rest(node, &keeping_up),
-        }
-    }
-
-    /// If the leader went down with its batch, their shards' writes would wait for an election too.
-    fn hand_over_before_rest(&mut self, node: &mut Node, keeping_up: &BTreeSet<NodeId>) {
-        let rests = |id: NodeId| node.map().resting().contains(&member_of(id));
-        if !self.has_offered_lead && rests(node.id()) {
-            let successors = keeping_up.iter().copied().filter(|&successor| !rests(successor)).collect();
-            hand_over(node, &successors);
-            self.has_offered_lead = node.raft.is_handing_over();
-        }
-    }
-
-    fn keeping_up(&self, now: Time, node: &Node) -> BTreeSet<NodeId> {
-        let committed = node.raft.indexes().committed;
-        let answers =
-            |id: NodeId| id == node.id() || self.heard.get(&id).is_some_and(|at| now <= *at + RECENTLY);
-        let is_close = |matched: u64| matched > 0 && matched + CLOSE_ENOUGH >= committed;
-        node.raft.matched().filter(|(id, index)| answers(*id) && is_close(*index)).map(|(id, _)| id).collect()
-    }
-
-    fn disk_is_slow(&mut self, now: Time, node: &Node) -> bool {
-        let log = node.raft.indexes();
-        self.trailing.take_if(|(index, _)| *index <= log.durable);
-        if let Some((_, since)) = self.uncommitted.take_if(|(index, _)| *index <= log.committed) {
-            self.commit_time = now - since;
-        }
-        if log.last > log.committed {
-            self.uncommitted.get_or_insert((log.last, now));
-        }
-        let limit =
-            (SLOW_DISK + self.commit_time * SLOW_COMMITS).max(self.director.patience()).min(SLOWEST_DISK);
-        log.committed > log.durable && now >= self.trailing.get_or_insert((log.committed, now)).1 + limit
-    }
-}
-
-fn hand_over(node: &mut Node, keeping_up: &BTreeSet<NodeId>) {
-    let matched =
-        |successor: &NodeId| node.raft.matched().find(|(id, _)| id == successor).map(|(_, index)| index);
-    let successors = node
-        .membership()
-        .voters
-        .intersection(keeping_up)
-        .copied()
-        .filter(|successor| *successor != node.id());
-    if let Some(successor) = successors.max_by_key(matched) {
-        tracing::info!(to = %member_of(successor), "handing over the lead of the coordinators");
-        node.raft.hand_over(successor);
     }
 }

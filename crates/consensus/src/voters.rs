@@ -1,4 +1,4 @@
-//! The next step from Raft's membership toward the voters that the map asks for.
+//! The next step from Raft's membership toward the voters that the machine asks for.
 //!
 //! Newcomers join as learners and enter by one joint change. Leavers become learners, and are removed
 //! by a later entry. Once that one commits, most new voters durably know that the change is over, so
@@ -9,23 +9,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use ebb_protocol::MemberId;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 
-use super::membership::{Membership, NodeId, member_of};
+use crate::membership::{Membership, NodeId, member_of};
 
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Step {
+pub(crate) enum Step {
     Change(MembershipChange),
     HandOver,
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum MembershipChange {
+pub(crate) enum MembershipChange {
     AddLearner(NodeId),
     RemoveLearner(NodeId),
     EnterJoint(BTreeSet<NodeId>),
     LeaveJoint,
 }
 
-pub(super) struct Situation<'a> {
+pub(crate) struct Situation<'a> {
     pub leader: NodeId,
     pub membership: &'a Membership,
     pub target: &'a BTreeSet<MemberId>,

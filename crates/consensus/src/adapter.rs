@@ -7,19 +7,20 @@
 use raft::eraftpb::{ConfChangeV2, ConfState, Message};
 use raft::{INVALID_ID, RawNode, Ready, SnapshotStatus, StateRole};
 
-use super::log::{LogError, LogPosition};
-use super::membership::NodeId;
-use super::store::Store;
+use crate::Machine;
+use crate::log::{LogError, LogPosition};
+use crate::membership::NodeId;
+use crate::store::Store;
 
 /// A leader that hears from no majority in this many ticks steps down.
 const QUORUM_CHECK_TICKS: usize = 10;
 const MAX_MESSAGE_BYTES: u64 = 1 << 20;
 
-pub(super) struct Raft(RawNode<Store>);
+pub(crate) struct Raft<M: Machine>(RawNode<Store<M>>);
 
 /// How far each stage of the log has come.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Indexes {
+pub(crate) struct Indexes {
     pub last: u64,
     pub durable: u64,
     pub committed: u64,
@@ -27,8 +28,8 @@ pub(super) struct Indexes {
     pub applied: u64,
 }
 
-impl Raft {
-    pub fn new(id: NodeId, store: Store) -> Result<Self, LogError> {
+impl<M: Machine> Raft<M> {
+    pub fn new(id: NodeId, store: Store<M>) -> Result<Self, LogError> {
         let config = raft::Config {
             id,
             applied: store.applied.index,
@@ -43,11 +44,11 @@ impl Raft {
         RawNode::new(&config, store, &quiet).map(Self).map_err(|_| LogError::Senseless)
     }
 
-    pub fn store(&self) -> &Store {
+    pub fn store(&self) -> &Store<M> {
         self.0.store()
     }
 
-    pub fn store_mut(&mut self) -> &mut Store {
+    pub fn store_mut(&mut self) -> &mut Store<M> {
         self.0.mut_store()
     }
 

@@ -1,5 +1,5 @@
-//! The coordinator's log and mark as files, written on a thread of their own so that a slow sync
-//! doesn't silence the coordinator.
+//! A node's log and mark as files, written on a thread of their own so that a slow sync
+//! doesn't silence the node.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -9,23 +9,14 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::Receiver;
 
 use ebb_files::{open_private, sync_folder_of};
-use ebb_protocol::launch::MemberLaunch;
 
-use crate::quorum::{Recovered, Write, WriteId};
+use crate::{Recovered, Write, WriteId};
 
 /// The file grows by this many zeros at a time. A sync that only overwrites them needs no commit of
 /// the file system's journal, which waits for other writers.
 const GROWTH: usize = 256 << 10;
 
-fn log_path(launch: &MemberLaunch) -> PathBuf {
-    launch.volume.join("coordinator").join("log")
-}
-
-pub(super) fn has_log(launch: &MemberLaunch) -> bool {
-    log_path(launch).exists()
-}
-
-pub(super) struct Disk {
+pub struct Disk {
     log_path: PathBuf,
     mark_path: PathBuf,
     log: Option<LogFile>,
@@ -38,14 +29,14 @@ struct LogFile {
 }
 
 impl Disk {
-    pub fn open(launch: &MemberLaunch) -> io::Result<(Self, Recovered)> {
-        let (log_path, mark_path) = (log_path(launch), launch.marks.join("coordinator"));
+    /// The log gets a folder of its own, which is made with the first write. The mark must be where a reboot removes it.
+    pub fn open(log_path: PathBuf, mark_path: PathBuf) -> io::Result<(Self, Recovered)> {
         let bytes = unless_missing(fs::read(&log_path))?;
         let found =
             Recovered::read(&bytes, &fs::read(&mark_path).unwrap_or_default()).map_err(io::Error::other)?;
         if found.is_damaged {
             let kept = log_path.with_extension("damaged");
-            tracing::warn!(?kept, "the coordinator's log is old or damaged; catching up from the others");
+            tracing::warn!(?kept, "the Raft log is old or damaged; catching up from the others");
             fs::copy(&log_path, kept)?;
         }
         let log = found.unproved.clone().map(|unproved| LogFile::reopen(&log_path, unproved));

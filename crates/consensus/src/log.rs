@@ -1,4 +1,4 @@
-//! The bytes of a coordinator's log and mark.
+//! The bytes of a node's log and mark.
 //!
 //! Both are made of [sealed blocks](ebb_files::seal), whose values begin with a version
 //! byte. A log is a run of [`Record`]s. A mark is the checksum of the last
@@ -9,12 +9,12 @@ use std::ops::Range;
 use bytes::Bytes;
 use ebb_files::Seal;
 use ebb_files::seal::HEADER_BYTES;
-pub(super) use ebb_files::seal::checksum_of;
+pub(crate) use ebb_files::seal::checksum_of;
 use ebb_protocol::guard::Guard;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::membership::{Membership, NodeId};
+use crate::membership::{Membership, NodeId};
 
 const SEAL: Seal = Seal { tag: *b"EbbQ", seed: 0 };
 /// Version 2 added [`Record::has_lost_writes`].
@@ -29,7 +29,7 @@ pub struct LogPosition {
 
 /// Everything that others may be counting on this node to remember.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Promises {
+pub(crate) struct Promises {
     pub node: NodeId,
     pub lineage: u64,
     pub term: u64,
@@ -38,15 +38,15 @@ pub(super) struct Promises {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Checkpoint {
+pub(crate) struct Checkpoint {
     pub at: LogPosition,
     pub membership: Membership,
-    /// The encoded cluster map. Empty before the first snapshot arrives.
-    pub map: Bytes,
+    /// The encoded machine. Empty before the first snapshot arrives.
+    pub state: Bytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct StoredEntry {
+pub(crate) struct StoredEntry {
     pub at: LogPosition,
     pub changes_membership: bool,
     pub data: Bytes,
@@ -54,7 +54,7 @@ pub(super) struct StoredEntry {
 
 /// One atomic step. Its entries replace any that the log has at or after their first index.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Record {
+pub(crate) struct Record {
     /// The checksum of the record before, which a checkpoint leaves in the file that it replaced.
     pub follows: u64,
     pub promises: Promises,
@@ -68,17 +68,15 @@ pub(super) struct Record {
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LogError {
-    #[error(
-        "the coordinator's log has format {0}, and this build reads {VERSION}; run the build that wrote it"
-    )]
+    #[error("the Raft log has format {0}, and this build reads {VERSION}; run the build that wrote it")]
     Version(u8),
-    #[error("the coordinator's log passes its checksums but makes no sense; run the build that wrote it")]
+    #[error("the Raft log passes its checksums but makes no sense; run the build that wrote it")]
     Senseless,
-    #[error("the coordinator's log belongs to member {0}; give this member its own volume")]
+    #[error("the Raft log belongs to member {0}; give this member its own volume")]
     Foreign(ebb_protocol::MemberId),
 }
 
-pub(super) fn seal(value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn seal(value: &impl Serialize) -> Vec<u8> {
     SEAL.encode(&(VERSION, value))
 }
 
@@ -92,7 +90,7 @@ fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, LogError> {
     }
 }
 
-/// How far a coordinator can rely on what it read.
+/// How far a node can rely on what it read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Integrity {
     /// The log matches the mark, or there is no log and so a new node.
@@ -103,20 +101,20 @@ pub enum Integrity {
     Lost,
 }
 
-/// What a coordinator starts from.
+/// What a node starts from.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Recovered {
     /// The whole log, folded into one record.
-    pub(super) state: Option<Record>,
+    pub(crate) state: Option<Record>,
     /// What the next record follows. It is the mark, which stays until the next sync, unless the log falls short of that.
-    pub(super) last_checksum: u64,
+    pub(crate) last_checksum: u64,
     pub integrity: Integrity,
     /// The file itself shows the loss, so it is worth keeping for a person to look at.
     pub is_damaged: bool,
     pub intact_bytes: usize,
     /// The records after the one that the mark names. Their sync may have failed, so the host writes them again
     /// and syncs them before the coordinator starts. If this is `None`, the host leaves the file alone, and
-    /// the coordinator's first write replaces it.
+    /// the node's first write replaces it.
     pub unproved: Option<Range<usize>>,
 }
 

@@ -7,7 +7,8 @@ use ebb_protocol::Time;
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use super::node::Node;
+use crate::Machine;
+use crate::node::Node;
 
 /// The leader's heartbeat interval.
 const TICK: Duration = Duration::from_millis(100);
@@ -16,9 +17,7 @@ const TICK: Duration = Duration::from_millis(100);
 const IDLE_TICKS: u32 = 3;
 /// Ticks aren't made up for after a pause, so a stalled follower doesn't blame its leader.
 const SILENT_TICKS: u32 = 7;
-/// A new leader sends every member the whole map. Meanwhile it may be silent for one more tick for each
-/// so many shards.
-const SHARDS_PER_EXTRA_TICK: usize = 1024;
+/// For this long a leader is new, and may be silent for the extra ticks that its machine asks for.
 const NEW_LEADER_TICKS: u32 = 50;
 /// A leader that is heard after this many ticks is overloaded, and a new one would have more to do. Each such
 /// gap, and each leader given up on, earns leaders more patience, which wears off again.
@@ -34,7 +33,7 @@ const FIRST_BALLOT: Duration = Duration::from_millis(100);
 const MOST_DOUBLINGS: u32 = 5;
 
 #[derive(Default)]
-pub(super) struct Election {
+pub(crate) struct Election {
     next_tick: Time,
     /// How many ticks are slept through until then, and count with it.
     skipped_ticks: u32,
@@ -53,7 +52,7 @@ struct Leaderless {
 
 impl Election {
     /// A vote found on disk is long over.
-    pub fn at_start(now: Time, node: &Node) -> Self {
+    pub fn at_start(now: Time, node: &Node<impl Machine>) -> Self {
         Self {
             leaderless: Some(Leaderless { voted_in: node.term(), ..Leaderless::new(now, node) }),
             next_tick: now,
@@ -80,7 +79,7 @@ impl Election {
     }
 
     /// Ticks, if it is time to.
-    pub fn keep_time(&mut self, now: Time, node: &mut Node) {
+    pub fn keep_time(&mut self, now: Time, node: &mut Node<impl Machine>) {
         if node.leads() && !node.is_idle {
             self.next_tick = self.next_tick.saturating_sub(TICK * std::mem::take(&mut self.skipped_ticks));
         }
@@ -94,18 +93,18 @@ impl Election {
         }
     }
 
-    fn tick(&mut self, node: &mut Node) {
+    fn tick(&mut self, node: &mut Node<impl Machine>) {
         if node.leads() {
             node.raft.tick(self.skipped_ticks);
         } else if node.leader().is_some() {
             self.silent_ticks += 1 + self.skipped_ticks;
             self.ticks_under_leader = self.ticks_under_leader.saturating_add(1);
             let is_new = self.ticks_under_leader <= NEW_LEADER_TICKS;
-            let extra_ticks = if is_new { node.map().records().len() / SHARDS_PER_EXTRA_TICK } else { 0 };
+            let extra_ticks = if is_new { node.machine().extra_silent_ticks() } else { 0 };
             if self.silent_ticks == 1 && self.ticks_under_leader.is_multiple_of(TICKS_TO_WEAR_OFF_ONE) {
                 self.earned_ticks = self.earned_ticks.saturating_sub(1);
             }
-            if self.silent_ticks >= SILENT_TICKS + extra_ticks as u32 + self.earned_ticks {
+            if self.silent_ticks >= SILENT_TICKS + extra_ticks + self.earned_ticks {
                 // Harmless if wrong: voters that still hear the leader ignore a request for their vote.
                 node.step_down();
             }
@@ -119,7 +118,7 @@ impl Election {
         }
     }
 
-    pub fn poll(&mut self, now: Time, node: &mut Node, may_stand: bool, random: &mut StdRng) {
+    pub fn poll(&mut self, now: Time, node: &mut Node<impl Machine>, may_stand: bool, random: &mut StdRng) {
         if node.leader().is_some() {
             if let Some(leaderless) = self.leaderless.take() {
                 // Whatever made the election slow will slow its winner too.
@@ -156,7 +155,7 @@ impl Election {
 }
 
 impl Leaderless {
-    fn new(now: Time, node: &Node) -> Self {
+    fn new(now: Time, node: &Node<impl Machine>) -> Self {
         let turn = node.membership().all_voters().take_while(|voter| **voter != node.id()).count();
         // A vote cast for a known candidate that never came to lead is a ballot still under way.
         let has_led = node.last().term == node.term();

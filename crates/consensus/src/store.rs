@@ -1,40 +1,40 @@
 //! The log's recent entries and the state that they led to, in memory, as Raft reads them.
 
-use ebb_director::{ClusterMap, Command, Outcome};
 use protobuf::Message as _;
 use raft::eraftpb::{ConfChangeV2, Entry, EntryType, HardState, Snapshot};
 use raft::storage::MemStorage;
 use raft::{GetEntriesContext, Raft, RaftState, StorageError};
 
-use super::log::{Checkpoint, LogError, LogPosition, Record, StoredEntry};
-use super::membership::{Membership, NodeId, members_of};
+use crate::Machine;
+use crate::log::{Checkpoint, LogError, LogPosition, Record, StoredEntry};
+use crate::membership::{Membership, NodeId, members_of};
 
-pub(super) struct Store {
+pub(crate) struct Store<M> {
     initial: HardState,
     /// The entry before the first one kept.
     base: LogPosition,
     entries: Vec<StoredEntry>,
-    /// The last entry that `map` and `membership` reflect.
+    /// The last entry that `machine` and `membership` reflect.
     pub applied: LogPosition,
-    pub map: ClusterMap,
+    pub machine: M,
     pub membership: Membership,
 }
 
-impl Store {
+impl<M: Machine> Store<M> {
     pub fn new(record: Record) -> Result<Self, LogError> {
-        if !record.entries.iter().all(is_readable) {
+        if !record.entries.iter().all(is_readable::<M>) {
             return Err(LogError::Senseless);
         }
-        let Checkpoint { at, membership, map } = record.checkpoint.unwrap_or_default();
+        let Checkpoint { at, membership, state } = record.checkpoint.unwrap_or_default();
         rehearse_changes(&membership, &record.entries).ok_or(LogError::Senseless)?;
-        let map = if map.is_empty() { Ok(ClusterMap::default()) } else { ClusterMap::decode(&map) };
+        let machine = if state.is_empty() { Some(M::default()) } else { M::decode(&state) };
         let (term, vote) = (record.promises.term, record.promises.vote);
         Ok(Self {
             initial: HardState { term, vote, commit: record.commit, ..HardState::default() },
             base: at,
             entries: record.entries,
             applied: at,
-            map: map.map_err(|_| LogError::Senseless)?,
+            machine: machine.ok_or(LogError::Senseless)?,
             membership,
         })
     }
@@ -44,7 +44,7 @@ impl Store {
         self.base = LogPosition { term: metadata.term, index: metadata.index };
         self.applied = self.base;
         self.entries.clear();
-        self.map = ClusterMap::decode(&snapshot.data).expect("the leader runs a build with the same formats");
+        self.machine = M::decode(&snapshot.data).expect("the leader runs a build with the same formats");
         self.membership = metadata.get_conf_state().into();
     }
 
@@ -56,12 +56,16 @@ impl Store {
     }
 
     pub fn set_membership(&mut self, membership: Membership) {
-        self.map.set_quorum(members_of(membership.all_voters()), members_of(&membership.learners));
+        self.machine.set_quorum(members_of(membership.all_voters()), members_of(&membership.learners));
         self.membership = membership;
     }
 
     pub fn checkpoint(&self) -> Checkpoint {
-        Checkpoint { at: self.applied, membership: self.membership.clone(), map: encode(&self.map).into() }
+        Checkpoint {
+            at: self.applied,
+            membership: self.membership.clone(),
+            state: self.machine.encode().into(),
+        }
     }
 
     pub fn unapplied(&self) -> &[StoredEntry] {
@@ -84,30 +88,31 @@ impl Store {
     }
 }
 
-pub(super) fn encode(value: &impl serde::Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("the map and its commands always encode")
+pub(crate) fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("commands always encode")
 }
 
 /// An entry holds a batch of commands. An empty one only proves that a leader could commit it.
-pub(super) fn apply_commands(
-    map: &mut ClusterMap,
+pub(crate) fn apply_commands<M: Machine>(
+    machine: &mut M,
     data: &[u8],
-    mut observe: impl FnMut(&ClusterMap, Outcome),
+    mut observe: impl FnMut(&M, M::Outcome),
 ) {
     if data.is_empty() {
         return;
     }
-    let commands: Vec<Command> = postcard::from_bytes(data).expect("a build with the same formats wrote it");
+    let commands: Vec<M::Command> =
+        postcard::from_bytes(data).expect("a build with the same formats wrote it");
     for command in commands {
-        let outcome = map.apply(command);
-        observe(map, outcome);
+        let outcome = machine.apply(command);
+        observe(machine, outcome);
     }
 }
 
-fn is_readable(entry: &StoredEntry) -> bool {
+fn is_readable<M: Machine>(entry: &StoredEntry) -> bool {
     entry.changes_membership
         || entry.data.is_empty()
-        || postcard::from_bytes::<Vec<Command>>(&entry.data).is_ok()
+        || postcard::from_bytes::<Vec<M::Command>>(&entry.data).is_ok()
 }
 
 /// Has a spare node make the log's changes of membership, so that none can fail when it is applied.
@@ -140,7 +145,7 @@ impl From<&StoredEntry> for Entry {
     }
 }
 
-impl raft::Storage for Store {
+impl<M: Machine> raft::Storage for Store<M> {
     fn initial_state(&self) -> raft::Result<RaftState> {
         Ok(RaftState::new(self.initial.clone(), (&self.membership).into()))
     }
@@ -178,8 +183,8 @@ impl raft::Storage for Store {
 
     /// Made on demand, because a new learner accepts only a snapshot that names it.
     fn snapshot(&self, _least_index: u64, _to: u64) -> raft::Result<Snapshot> {
-        let Checkpoint { at, membership, map } = self.checkpoint();
-        let mut snapshot = Snapshot { data: map, ..Snapshot::default() };
+        let Checkpoint { at, membership, state } = self.checkpoint();
+        let mut snapshot = Snapshot { data: state, ..Snapshot::default() };
         let metadata = snapshot.mut_metadata();
         (metadata.term, metadata.index) = (at.term, at.index);
         metadata.set_conf_state((&membership).into());
@@ -192,6 +197,7 @@ mod tests {
     use raft::eraftpb::{ConfChangeSingle, ConfChangeType};
 
     use super::*;
+    use crate::tests::Sum;
 
     #[test]
     fn a_history_of_members_that_no_leader_could_have_made_is_refused() {
@@ -211,7 +217,7 @@ mod tests {
             });
             let membership = Membership { voters: [1, 2].into(), ..Membership::default() };
             let checkpoint = Some(Checkpoint { membership, ..Checkpoint::default() });
-            Store::new(Record { checkpoint, entries: entries.collect(), ..Record::default() }).err()
+            Store::<Sum>::new(Record { checkpoint, entries: entries.collect(), ..Record::default() }).err()
         };
         assert_eq!([open(&[1]), open(&[1, 2])], [None, Some(LogError::Senseless)]);
     }
@@ -220,7 +226,7 @@ mod tests {
     fn an_entry_that_cannot_be_read_is_refused_before_any_is_applied() {
         for changes_membership in [false, true] {
             let entry = StoredEntry { at: LogPosition::default(), changes_membership, data: vec![1].into() };
-            let refusal = Store::new(Record { entries: vec![entry], ..Record::default() }).err();
+            let refusal = Store::<Sum>::new(Record { entries: vec![entry], ..Record::default() }).err();
             assert_eq!(refusal, Some(LogError::Senseless));
         }
     }

@@ -3,18 +3,17 @@
 
 use std::collections::VecDeque;
 
-use ebb_director::{ClusterMap, Outcome};
 use ebb_protocol::MemberId;
 use protobuf::Message as _;
 use raft::eraftpb::{ConfChangeV2, Message, MessageType};
 use raft::{ReadState, StateRole};
 
-use super::adapter::Raft;
-use super::log::{Integrity, LogError, LogPosition, Promises, Record, StoredEntry, checksum_of, seal};
-use super::membership::{Membership, NodeId, member_of};
-use super::message::{Body, PeerMessage};
-use super::store::{Store, apply_commands};
-use super::{Output, Write, WriteId};
+use crate::adapter::Raft;
+use crate::log::{Integrity, LogError, LogPosition, Promises, Record, StoredEntry, checksum_of, seal};
+use crate::membership::{Membership, NodeId, member_of};
+use crate::message::{Body, PeerMessage};
+use crate::store::{Store, apply_commands};
+use crate::{Machine, Output, Write, WriteId};
 
 struct PendingWrite {
     id: WriteId,
@@ -38,8 +37,8 @@ impl Compaction {
     }
 }
 
-pub(super) struct Node {
-    pub raft: Raft,
+pub(crate) struct Node<M: Machine> {
+    pub raft: Raft<M>,
     pub lineage: u64,
     /// It keeps a mark only while this is `Whole`.
     pub integrity: Integrity,
@@ -55,11 +54,11 @@ pub(super) struct Node {
     compaction: Compaction,
 }
 
-impl Node {
+impl<M: Machine> Node<M> {
     /// `file_bytes` is the length of the file that `state` was read from, or 0 if the next write is to replace it.
     pub fn new(state: Record, file_bytes: usize, compact_after_bytes: usize) -> Result<Self, LogError> {
         let last_promises @ Promises { node, lineage, term, .. } = state.promises;
-        let checkpoint = state.checkpoint.as_ref().map(|checkpoint| (checkpoint.at, checkpoint.map.len()));
+        let checkpoint = state.checkpoint.as_ref().map(|checkpoint| (checkpoint.at, checkpoint.state.len()));
         let store = Store::new(state)?;
         Ok(Self {
             raft: Raft::new(node, store)?,
@@ -106,12 +105,12 @@ impl Node {
         self.raft.role() == StateRole::Leader
     }
 
-    pub fn store(&self) -> &Store {
+    pub fn store(&self) -> &Store<M> {
         self.raft.store()
     }
 
-    pub fn map(&self) -> &ClusterMap {
-        &self.store().map
+    pub fn machine(&self) -> &M {
+        &self.store().machine
     }
 
     pub fn membership(&self) -> &Membership {
@@ -162,7 +161,7 @@ impl Node {
     }
 
     /// Carries out all that the library has ready.
-    pub fn advance(&mut self, mut observe: impl FnMut(&ClusterMap, Outcome)) {
+    pub fn advance(&mut self, mut observe: impl FnMut(&M, M::Outcome)) {
         while self.raft.has_ready() {
             let mut ready = self.raft.ready();
             if !ready.snapshot().is_empty() {
@@ -189,11 +188,7 @@ impl Node {
         self.raft.note_applied();
     }
 
-    fn apply(
-        &mut self,
-        entries: impl Iterator<Item = StoredEntry>,
-        mut observe: impl FnMut(&ClusterMap, Outcome),
-    ) {
+    fn apply(&mut self, entries: impl Iterator<Item = StoredEntry>, mut observe: impl FnMut(&M, M::Outcome)) {
         let mut membership_changed = false;
         for entry in entries {
             assert_eq!(
@@ -207,7 +202,7 @@ impl Node {
                 self.raft.store_mut().set_membership((&state).into());
                 membership_changed = true;
             } else {
-                apply_commands(&mut self.raft.store_mut().map, &entry.data, &mut observe);
+                apply_commands(&mut self.raft.store_mut().machine, &entry.data, &mut observe);
             }
             self.raft.store_mut().applied = entry.at;
         }
@@ -248,7 +243,8 @@ impl Node {
     fn compact_into(&mut self, record: &mut Record) {
         let checkpoint = self.store().checkpoint();
         // Entries since the checkpoint before stay in memory, for followers that are a little behind.
-        if let Some((before, _)) = self.compaction.checkpoint.replace((checkpoint.at, checkpoint.map.len())) {
+        if let Some((before, _)) = self.compaction.checkpoint.replace((checkpoint.at, checkpoint.state.len()))
+        {
             self.raft.store_mut().forget_through(before);
         }
         self.compaction.appended_bytes = 0;

@@ -1,4 +1,4 @@
-//! The rule for a coordinator whose disk may be old.
+//! The rule for a node whose disk may be old.
 //!
 //! It stays out of Raft until it has a *floor*: a log position that covers every committed entry that
 //! it may have forgotten. Then it takes entries again, but votes only for logs that reach the floor,
@@ -21,25 +21,25 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_director::ClusterMap;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::{MemberId, Time};
 
-use super::log::{Integrity, LogPosition};
-use super::membership::{Membership, NodeId, member_of, members_of};
-use super::message::{LogSummary, Question};
+use crate::Machine;
+use crate::log::{Integrity, LogPosition};
+use crate::membership::{Membership, NodeId, member_of, members_of};
+use crate::message::{LogSummary, Question};
 
 const QUICKEST_REPEAT: Duration = Duration::from_millis(20);
 const SLOWEST_REPEAT: Duration = Duration::from_millis(200);
 const FIRST_WARNING: Duration = Duration::from_secs(3);
 
-pub(super) struct Rejoin {
+pub(crate) struct Rejoin {
     node: NodeId,
     nonce: u64,
     /// The newest membership that anyone has shown, and the index as of which they did.
     membership: Membership,
     membership_as_of: u64,
-    /// Coordinators that the membership may not name yet.
+    /// Nodes that the membership may not name yet.
     callers: BTreeSet<MemberId>,
     /// All of the cluster's members, once the host has said who they are.
     members: Option<BTreeSet<MemberId>>,
@@ -100,7 +100,7 @@ impl Rejoin {
         &mut self,
         listed: BTreeSet<MemberId>,
         voters: &BTreeSet<MemberId>,
-        map: &ClusterMap,
+        machine: &impl Machine,
     ) {
         self.named_voters.extend(voters);
         let may_be_complete = !voters.is_empty() && listed.contains(&member_of(self.node));
@@ -109,7 +109,7 @@ impl Rejoin {
         }
         // Even then a list may be partial, so no member that was ever known is taken off.
         let members = self.members.get_or_insert_default();
-        members.extend(map.active_members());
+        members.extend(machine.members());
         if !Guard::EveryKnownMember.holds() {
             members.clear();
         }
@@ -130,13 +130,13 @@ impl Rejoin {
     }
 
     /// Asking goes on after there is a floor, as a later reply can lower it: the best log at first
-    /// may end in an entry that was never committed, on a coordinator that has died since.
-    pub fn questions(&mut self, now: Time) -> Vec<(MemberId, Question)> {
+    /// may end in an entry that was never committed, on a node that has died since.
+    pub fn questions(&mut self, now: Time, last_resort: &str) -> Vec<(MemberId, Question)> {
         if now < self.ask_at {
             return Vec::new();
         }
         self.ask_at = now + ((now - self.since) / 8).clamp(QUICKEST_REPEAT, SLOWEST_REPEAT);
-        self.warn_if_stuck(now);
+        self.warn_if_stuck(now, last_resort);
         let least_term = self.new_term.unwrap_or(0);
         let question = Question { nonce: self.nonce, least_term, wants_vouch: self.floor.is_none() };
         let mut asked = self.whom_to_ask();
@@ -144,7 +144,7 @@ impl Rejoin {
         asked.into_iter().map(|member| (member, question)).collect()
     }
 
-    fn warn_if_stuck(&mut self, now: Time) {
+    fn warn_if_stuck(&mut self, now: Time, last_resort: &str) {
         if self.floor.is_none() && now - self.since >= self.warn_after {
             self.warn_after *= 4;
             let silent = self.whom_to_ask().into_iter().filter(|member| !self.replies.contains_key(member));
@@ -152,8 +152,8 @@ impl Rejoin {
             tracing::warn!(
                 ?silent,
                 suspects_old_disk = self.suspects_old_disk(),
-                "this coordinator can't vote until more members confirm its log; start them, or if they are \
-                 gone for good, see `ebb recover`"
+                "this node can't vote until more members confirm its log; start them, or if they are \
+                 gone for good, see `{last_resort}`"
             );
         }
     }

@@ -1,4 +1,4 @@
-//! Brings a coordinator that missed a change of membership up to date.
+//! Brings a node that missed a change of membership up to date.
 //!
 //! No leader sends entries to a node that it has removed. Left alone, such a node would go on standing
 //! for election among the old set, where one old disk and one empty one could later complete a quorum.
@@ -7,17 +7,17 @@ use std::time::Duration;
 
 use ebb_protocol::{MemberId, Time};
 
-use super::Coordinator;
-use super::election::Election;
-use super::log::{Checkpoint, Promises, Record};
-use super::message::{Body, LogSummary};
-use super::rejoin::Rejoin;
+use crate::election::Election;
+use crate::log::{Checkpoint, Promises, Record};
+use crate::message::{Body, LogSummary};
+use crate::rejoin::Rejoin;
+use crate::{Machine, Quorum};
 
 /// Longer than an election, so that an ordinary one moves no checkpoints.
 const PATIENCE: Duration = Duration::from_millis(500);
 
-impl Coordinator {
-    pub(super) fn ask_for_checkpoint(&mut self, now: Time) {
+impl<M: Machine> Quorum<M> {
+    pub(crate) fn ask_for_checkpoint(&mut self, now: Time) {
         let is_overdue = self
             .election
             .leaderless_since()
@@ -25,7 +25,7 @@ impl Coordinator {
         if is_overdue && self.node.membership().contains(self.node.id()) {
             self.asked_for_checkpoint = now;
             let question = Body::AskForCheckpoint(self.summary());
-            let mut asked = self.coordinators();
+            let mut asked = self.participants();
             asked.extend(self.rejoin.iter().flat_map(Rejoin::whom_to_ask));
             for member in asked.into_iter().filter(|member| *member != self.member) {
                 self.node.tell(member, question.clone());
@@ -33,7 +33,7 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn give_checkpoint(&mut self, to: MemberId, theirs: &LogSummary) {
+    pub(crate) fn give_checkpoint(&mut self, to: MemberId, theirs: &LogSummary) {
         let has_moved_on = self.applied() > theirs.applied && *self.node.membership() != theirs.membership;
         if has_moved_on || self.applied() > theirs.last {
             self.node.tell(to, Body::Checkpoint(self.node.store().checkpoint()));
@@ -41,7 +41,7 @@ impl Coordinator {
     }
 
     /// A checkpoint is committed, whoever sends it.
-    pub(super) fn take_checkpoint(&mut self, now: Time, checkpoint: Checkpoint) {
+    pub(crate) fn take_checkpoint(&mut self, now: Time, checkpoint: Checkpoint) {
         let at = checkpoint.at;
         if self.node.leader().is_some() {
             return;

@@ -1,4 +1,4 @@
-//! What coordinators say to each other. Any message may be lost, delayed or repeated.
+//! What nodes say to each other. Any message may be lost, delayed or repeated.
 
 use std::collections::BTreeSet;
 
@@ -6,18 +6,18 @@ use bytes::Bytes;
 use ebb_protocol::MemberId;
 use serde::{Deserialize, Serialize};
 
-use super::log::{Checkpoint, Integrity, LogPosition};
-use super::membership::{Membership, NodeId};
+use crate::log::{Checkpoint, Integrity, LogPosition};
+use crate::membership::{Membership, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerMessage {
     /// Rises when a lost quorum is restarted by force. Lineages never mix their logs.
-    pub(super) lineage: u64,
-    pub(super) body: Body,
+    pub(crate) lineage: u64,
+    pub(crate) body: Body,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Body {
+pub(crate) enum Body {
     /// The library's own encoding.
     Raft(Bytes),
     /// Like `Raft`, from a leader that has nothing to do, and so sends heartbeats less often.
@@ -41,18 +41,18 @@ pub(super) enum Body {
     Checkpoint(Checkpoint),
 }
 
-/// From a coordinator that may have forgotten votes and entries.
+/// From a node that may have forgotten votes and entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Question {
+pub(crate) struct Question {
     pub nonce: u64,
     /// Move to this term before answering, unless you have a leader.
     pub least_term: u64,
     pub wants_vouch: bool,
 }
 
-/// One coordinator's durable state.
+/// One node's durable state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct LogSummary {
+pub(crate) struct LogSummary {
     pub node: NodeId,
     pub term: u64,
     pub last: LogPosition,

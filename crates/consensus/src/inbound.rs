@@ -1,17 +1,17 @@
-//! Messages from other coordinators, and the checks that come before Raft sees them.
+//! Messages from other nodes, and the checks that come before Raft sees them.
 
 use ebb_protocol::{MemberId, Time};
 use protobuf::Message as _;
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
-use super::Coordinator;
-use super::log::{LogPosition, Promises, Record};
-use super::membership::member_of;
-use super::message::{Body, PeerMessage, Question};
+use crate::log::{LogPosition, Promises, Record};
+use crate::membership::member_of;
+use crate::message::{Body, PeerMessage, Question};
+use crate::{Machine, Quorum};
 
-impl Coordinator {
-    pub(super) fn receive(&mut self, now: Time, from: MemberId, message: PeerMessage) {
+impl<M: Machine> Quorum<M> {
+    pub(crate) fn receive(&mut self, now: Time, from: MemberId, message: PeerMessage) {
         if message.lineage < self.node.lineage {
             return self.node.tell(from, Body::IAm(self.node.id()));
         }
@@ -24,7 +24,7 @@ impl Coordinator {
         match (message.body, &mut self.rejoin, &mut self.leadership) {
             (Body::Raft(bytes) | Body::IdleRaft(bytes), ..) => match Message::parse_from_bytes(&bytes) {
                 Ok(message) if member_of(message.from) == from => self.receive_raft(now, message, is_idle),
-                _ => tracing::warn!(%from, "dropped a malformed message from a coordinator"),
+                _ => tracing::warn!(%from, "dropped a malformed message from a node"),
             },
             (Body::WhoAreYou, ..) => self.node.tell(from, Body::IAm(self.node.id())),
             (Body::IAm(node), _, Some(leadership)) if member_of(node) == from => leadership.announce(node),
@@ -38,7 +38,7 @@ impl Coordinator {
         self.enter_least_term();
     }
 
-    pub(super) fn enter_least_term(&mut self) {
+    pub(crate) fn enter_least_term(&mut self) {
         if let Some(rejoin) = &self.rejoin {
             self.node.raise_term(rejoin.least_term());
         }
@@ -46,7 +46,7 @@ impl Coordinator {
 
     fn receive_question(&mut self, from: MemberId, question: Question) {
         // A working leader vouches instead, which spares everyone an election.
-        if self.node.leader().is_none() && self.survivor().is_some() {
+        if self.node.leader().is_none() && self.has_log() {
             self.node.raise_term(question.least_term);
         }
         if let Some(leadership) = self.leadership.as_mut().filter(|_| question.wants_vouch) {
@@ -93,10 +93,12 @@ impl Coordinator {
             MessageType::MsgRequestPreVoteResponse => {
                 return message.reject || message.term == self.node.term() + 1;
             }
+            // It comes late, or else news of the later term will follow.
+            MessageType::MsgTimeoutNow if self.node.leads() => return false,
             MessageType::MsgTimeoutNow => {
                 // The library won't campaign with a membership change or a snapshot still to apply. Nor may
                 // it win with entries still to sync, which it has if the call comes late.
-                self.advance(now);
+                self.advance(|_, _| {});
                 let log = self.node.raft.indexes();
                 return self.rejoin.is_none()
                     && log.applied == self.node.store().applied.index

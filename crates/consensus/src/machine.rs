@@ -1,0 +1,44 @@
+//! What a quorum replicates.
+
+use std::collections::BTreeSet;
+
+use ebb_protocol::MemberId;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The default is the state of a node that has had no snapshot yet.
+pub trait Machine: Default {
+    /// Stored with postcard, so a change to it needs a versioned decode.
+    type Command: Serialize + DeserializeOwned;
+    type Outcome;
+
+    /// The command that restarts a lost quorum, for the log of a node that waits.
+    const LAST_RESORT: &'static str = "ebb recover";
+
+    /// Must give the same result on every node.
+    fn apply(&mut self, command: Self::Command) -> Self::Outcome;
+
+    /// A snapshot, which is never empty.
+    fn encode(&self) -> Vec<u8>;
+
+    fn decode(bytes: &[u8]) -> Option<Self>;
+
+    /// The voters that the leader steers toward. With `None` it keeps the present ones.
+    fn voter_target(&self) -> Option<&BTreeSet<MemberId>>;
+
+    /// Everyone who could be a voter. A sole voter with no mark must hear from them all.
+    fn members(&self) -> BTreeSet<MemberId>;
+
+    /// Called on every node, in the log's order, when the membership changes.
+    fn set_quorum(&mut self, _voters: BTreeSet<MemberId>, _learners: BTreeSet<MemberId>) {}
+
+    /// Whether the member is about to be stopped, and so should hand over the lead.
+    fn rests(&self, _member: MemberId) -> bool {
+        false
+    }
+
+    /// How many more heartbeats a new leader may miss while it takes up its work.
+    fn extra_silent_ticks(&self) -> u32 {
+        0
+    }
+}

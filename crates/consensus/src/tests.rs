@@ -1,0 +1,116 @@
+//! The interface, on the smallest machine. The coordinators' simulation puts it through faults.
+
+use super::*;
+
+#[derive(Default)]
+pub struct Sum {
+    total: u64,
+    target: Option<BTreeSet<MemberId>>,
+}
+
+impl Machine for Sum {
+    type Command = (u64, Option<BTreeSet<MemberId>>);
+    type Outcome = u64;
+
+    fn apply(&mut self, (more, target): Self::Command) -> u64 {
+        self.target = target.or(self.target.take());
+        self.total += more;
+        self.total
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        store::encode(&(self.total, &self.target))
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok().map(|(total, target)| Self { total, target })
+    }
+
+    fn voter_target(&self) -> Option<&BTreeSet<MemberId>> {
+        self.target.as_ref()
+    }
+
+    fn members(&self) -> BTreeSet<MemberId> {
+        self.target.clone().unwrap_or_default()
+    }
+}
+
+/// Nodes whose disks and network never fail.
+struct Group {
+    now: Time,
+    nodes: BTreeMap<MemberId, Quorum<Sum>>,
+    outcomes: Vec<u64>,
+}
+
+impl Group {
+    /// Node 1 is the sole voter of four, and starts from a total of 40.
+    fn new() -> Self {
+        let start =
+            |id| Quorum::new(Time::ZERO, MemberId(id), id.into(), Recovered::read(&[], &[]).unwrap(), 100);
+        let nodes = (1..=4).map(|id| (MemberId(id), start(id).unwrap())).collect();
+        let mut group = Self { now: Time::ZERO, nodes, outcomes: Vec::new() };
+        group.node(1).found(Time::ZERO, Sum { total: 40, target: None });
+        group.run();
+        group
+    }
+
+    fn node(&mut self, id: u32) -> &mut Quorum<Sum> {
+        self.nodes.get_mut(&MemberId(id)).unwrap()
+    }
+
+    fn leader(&mut self) -> &mut Quorum<Sum> {
+        self.nodes.values_mut().find(|node| node.serving_term().is_some()).unwrap()
+    }
+
+    fn ask_for(&mut self, voters: [u32; 3]) {
+        let voters = BTreeSet::from(voters.map(MemberId));
+        self.leader().propose((1, Some(voters.clone())));
+        self.run();
+        assert!(self.leader().is_settled() && self.leader().participants() == voters);
+    }
+
+    fn run(&mut self) {
+        for _ in 0..500 {
+            self.now += Duration::from_millis(10);
+            for from in Vec::from_iter(self.nodes.keys().copied()) {
+                let node = self.nodes.get_mut(&from).unwrap();
+                for output in node.poll(self.now, |_, total| self.outcomes.push(total)) {
+                    let (to, input) = match output {
+                        Output::Send { to, message } => (to, Input::Peer { from, message }),
+                        Output::Write(write) => (from, Input::Written(write.id)),
+                    };
+                    if let Some(node) = self.nodes.get_mut(&to) {
+                        node.handle(self.now, input);
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_sole_voter_grows_to_three_and_a_dead_one_is_replaced() {
+    let mut group = Group::new();
+    group.ask_for([1, 2, 3]);
+    let first_term = group.leader().serving_term();
+    group.nodes.remove(&MemberId(1));
+    group.run();
+    assert!(group.leader().serving_term() > first_term);
+    group.ask_for([2, 3, 4]);
+    assert_eq!((group.node(4).machine().total, group.outcomes), (42, vec![41, 42]));
+}
+
+#[test]
+fn a_leader_without_a_majority_confirms_no_round() {
+    let mut group = Group::new();
+    group.ask_for([1, 2, 3]);
+    let round = group.node(1).confirm();
+    assert!(group.node(1).has_work() && group.node(1).confirmed() < round);
+    group.run();
+    assert_eq!(group.node(1).confirmed(), round);
+
+    group.nodes.retain(|member, _| *member == MemberId(1));
+    let (round, now) = (group.node(1).confirm(), group.now);
+    group.node(1).poll(now, |_, _| {});
+    assert!(group.node(1).serving_term().is_some() && group.node(1).confirmed() < round);
+}
