@@ -126,9 +126,10 @@ fn run_chain(seed: u64) {
     let mut model = Model::with_zones("abcdef");
     model.ask(apply("members: 10, shards: 16"));
     model.converge();
-    for _ in 0..12 {
-        if let Err(error) = model.command(Command::Forced(random_request(&model, &mut random).into()), false)
-        {
+    for step in 0..12 {
+        let request = random_request(&model, &mut random);
+        let request = if step % 2 == seed % 2 { request } else { Command::Forced(request.into()) };
+        if let Err(error) = model.command(request, false) {
             assert!(matches!(error.kind, ErrorKind::Refused | ErrorKind::NotFound), "{error}");
         }
         let at_effect = model.effects + random.random_range(0..12);
