@@ -48,3 +48,8 @@ The machine was busy, so this would show a cost of 5% and not one of 1%.
   Gauges alone had hidden that. The endpoint now serves the older format.
 - A shrink with a deletion of every pod showed 13 refusals as errors. Refusals include the coordinators' "not now",
   which is an ordinary answer while a proof waits. That one now counts as waiting.
+
+## The cost of a scrape
+
+A member has about 80 series. On a busy 32-core machine, a scrape of 1,000 idle members took 0.5 to 0.8 s and was 8 MB. Scraped every 5 s,
+each used 0.1% of a core, as it did unscraped.

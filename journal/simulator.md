@@ -111,3 +111,60 @@ that an entry's two effects are atomic.
 Seeds 3002457 and 3020232, 2 of the 30,000 from 3,000,000, don't converge in 300 s. Both have one shard, syncs of 60 ms, copies of 2 s and lossy links.
 Epochs keep changing and copies keep being called stuck, so the shard never regains its third full copy. We suspected that commit's change to sole voters, but both
 fail at b2d4366 too. The cause was found later: [health.md](health.md#what-went-wrong).
+
+## A long run
+
+`sim run --first 1300000 --seeds 100000 --jobs 8` took 75 minutes of processor time on a busy AMD EPYC, at commit `9c49ef9`.
+
+| | |
+|---|---|
+| Seeds that broke a promise | 1 of 100,000, on convergence. It passes from `878a8b5` on, as do the 20,000 from 1,400,000 |
+| Steps, and simulated time | 1.7 billion; 766 hours |
+| Faults and requests drawn, including those held back or refused | 2.0 million |
+| Acknowledged writes; volumes destroyed | 25.4 million; 198,621 |
+| Runs that waited for `ebb recover` | 6,561, of which 2,284 had no coordinator's log left. All converged |
+| `sim sweep` | 71 effects; all 284 runs ended as the undisturbed one did |
+
+## What each guard catches
+
+| Guard | Without it | The check that fails |
+|---|---|---|
+| `TwoRestartedWitnesses` | One restarted witness is trusted | Saved |
+| `WitnessReachesActivation` | An empty or outdated replica counts as a witness | Saved |
+| `BootIds` | A restarted process takes part in its old epoch | Saved |
+| `ActivationBeforeServing` | A primary serves before the coordinators activate its epoch | Saved |
+| `ConfirmingRound` | A read is answered without asking the replicas | Linearizable |
+| `FilesMeetLog` | A replica without files says that it is full | Convergence |
+| `FencedDrop` | A late map drops a copy that a newer epoch uses | Saved |
+| `CommittedTrees` | Uncommitted entries enter a tree | Saved |
+| `CommittedReplies` | A read shows an uncommitted write | Linearizable |
+| `AllThreeCopies` | Two copies are enough to acknowledge | Saved |
+| `SyncBeforeAck` | A replica acknowledges before it has synced | Saved |
+| `ShortEpochReceipts` | A receipt acknowledges a write that an epoch of two replicas inherited | Saved |
+| `Receipts`, `LateCopies` | A repeat runs again, or a copy runs after a later write has | Linearizable |
+| `ForgottenSessions` | A write in doubt is sent again in a new session | Linearizable |
+| `DoubtIsNoRefusal` | A write that may have run is refused | Linearizable |
+| `Predecessors`, `ReadsBeforeWrites` | A write passes an earlier write, or an earlier read | Linearizable |
+| `LoneRefusals`, `RedirectFence` | Part of a pipeline gets `CLUSTERDOWN` or `MOVED`, and the rest runs before its resend | Linearizable |
+| `FreshProof` | A volume is destroyed on an old look at the cluster | Destroyed only on proof |
+| `Ticket` | The ticket is ignored | Destroyed only on proof |
+| `RestartMarkedMembers` | Deleted pods of marked members aren't recreated | Convergence |
+| `CoordinatorRestartRule` | A coordinator trusts whatever disk it finds | Coordinators agree |
+| `RewriteMemberLog`, `RewriteCoordinatorLog` | A start relies on bytes whose sync may have failed | Convergence |
+| `SoleWitnessWaits` | One witness with no mark is trusted once the other replicas have answered | Saved |
+| `DamagedMajorityWaits` | Coordinators that know their logs to be short elect a leader | Coordinators agree |
+| `SettledDirectory`, `EveryKnownMember` | A partial list of members confirms a sole voter | Coordinators agree |
+| `NoBootstrapBesideLeader`, `NoForceBesideLeader` | A member that has a leader starts a second quorum | Coordinators agree |
+| `CensusAtRestart` | `ebb recover` looks only at the members that an old log names | Best copy left |
+| `LateDeletionNeedsProof` | A tombstone alone lets an agent delete a folder | Destroyed only on proof |
+| `DeletionIsConfirmed` | An agent doesn't ask again after it has moved a folder aside | Destroyed only on proof |
+| `PauseSurvivesAdoption` | A pause is lost with the store | Destroyed only on proof |
+| `HostsRejoinFirst` | The operator acts on a store that no host has vouched for | Destroyed only on proof |
+| `LaterRequestWins` | The higher generation wins, even if it is the earlier request | Convergence |
+| `LaterNamesakeWins` | A destroyed cluster in an old store keeps its name | Convergence |
+| `UnknownClustersRunOn` | An agent stops the members of a cluster that the store doesn't know | Convergence |
+| `OldMembersStayListed` | A store that is being rebuilt shortens the list of members | No live member is omitted |
+| `OneMachineForAHost`, `ResumeOnlyInPlace`, `RefusedMachineStops` | A copy of a machine is admitted, starts pods by itself, or keeps them after a refusal | A copy runs nothing |
+| `ReserveAtReceiver` | A receiver takes a copy without reserving room for it | No copy fills a disk |
+| `EmptyHostsAreJudged` | A host without members can always be retired | Zone spread |
+| `IdsPassedOver` | After `ebb recover` or a lost store, new members take the next ids | No id twice |
