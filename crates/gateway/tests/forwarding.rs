@@ -212,6 +212,29 @@ fn a_thousand_clients_make_no_more_dials_than_one() {
 }
 
 #[test]
+fn members_that_redirect_to_each_other_are_asked_little_more_than_once_for_each_request() {
+    let (mut gateway, mut forwards) = (Gateway::new(), 0);
+    for client in 0..1000 {
+        gateway.submit(client, [if client % 2 == 0 { Op::Set(7, 1) } else { Op::Get(7) }], &[]);
+        gateway.wait(Duration::from_millis(3), |gateway| {
+            for (member, forward) in std::mem::take(&mut gateway.outside.sent) {
+                let verdict = Verdict::Moved(Some(if member == HERE { THERE } else { HERE }));
+                gateway.core.receive(member, Answer { id: forward.id, verdict });
+                forwards += 1;
+            }
+        });
+    }
+    assert!(forwards < 1000, "{forwards}");
+    gateway.wait(
+        Duration::from_millis(300),
+        |gateway| {
+            while !gateway.answer(Verdict::Done(OK)).is_empty() {}
+        },
+    );
+    assert_eq!(gateway.replies(), vec![Reply::Done(OK); 1000]);
+}
+
+#[test]
 fn a_shard_that_refuses_writes_is_still_read() {
     let mut gateway = Gateway::new();
     gateway.submit(1, [Op::Set(7, 1)], &[]);

@@ -32,7 +32,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 
 use self::lane::Lane;
-use self::link::{Action, Link, next_try};
+use self::link::{Action, Link};
 use self::redirects::Redirects;
 use self::stream::Stream;
 use crate::wire::{Answer, CopyId, Forward, Verdict};
@@ -269,6 +269,9 @@ impl<O: Operation + Serialize> Forwarder<O> {
         if is_numbered && !matches!(verdict, Verdict::Done(_) | Verdict::Uncertain) {
             request.copies_in_doubt = request.copies_in_doubt.saturating_sub(1);
         }
+        if !is_numbered && matches!(verdict, Verdict::Moved(_) | Verdict::Unavailable(_)) {
+            stream.serves_reads = false;
+        }
         match verdict {
             Verdict::Done(reply) if let Some(number) = request.number() => {
                 stream.note_kept_reply(number, reply.len());
@@ -298,11 +301,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
             Verdict::Early | Verdict::Uncertain => {}
         }
         (request.is_under_way, stream.is_behind) = (false, true);
-        if stream.retry_at.is_none() {
-            let at = next_try(self.now, stream.failures, self.session.id);
-            (stream.retry_at, stream.failures) = (Some(at), stream.failures.saturating_add(1));
-            self.retries.insert((at, slot));
-        }
+        self.retries.extend(stream.plan_retry(self.now, self.session.id).map(|at| (at, slot)));
     }
 
     /// Ends a batch of calls. Returns when the next flush is due, if nothing happens before.
@@ -383,8 +382,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
             let is_any_under_way = stream.requests().iter().any(|id| self.requests[id].is_under_way);
             if is_any_under_way || stream.is_behind {
                 recall(stream, &mut self.requests);
-                stream.retry_at = Some(self.now);
-                self.retries.insert((self.now, slot));
+                self.retries.extend(stream.plan_retry(self.now, self.session.id).map(|at| (at, slot)));
             }
         }
         let is_up = |member: &MemberId| {
@@ -402,9 +400,10 @@ impl<O: Operation + Serialize> Forwarder<O> {
         }
         let Some(member) = self.route(slot, shell) else { return };
         let stream = self.stream(slot);
-        (stream.is_behind, stream.retry_at) = (false, None);
+        let requests = stream.requests_to_try();
+        (stream.is_behind, stream.retry_at) = (requests.len() < stream.len(), None);
         let mut reading_again = FxHashSet::default();
-        for id in stream.requests() {
+        for id in requests {
             let request = &self.requests[&id];
             let reader = request.work.as_ref().filter(|_| request.number().is_none()).map(|work| work.client);
             // A client's later reads must not be older than one that runs again.
@@ -444,7 +443,14 @@ impl<O: Operation + Serialize> Forwarder<O> {
         self.streams.values_mut().for_each(|stream| stream.hint = None);
         let busy = self.streams.iter().filter(|(_, stream)| !stream.is_empty());
         for slot in busy.map(|(slot, _)| *slot).collect::<Vec<_>>() {
+            let before = self.stream(slot).member;
             self.route(slot, shell);
+            // News from the map is worth a try at once.
+            let (now, stream) = (self.now, self.stream(slot));
+            if stream.member != before && stream.is_behind {
+                stream.retry_at = Some(now);
+                self.retries.insert((now, slot));
+            }
         }
     }
 
@@ -512,6 +518,8 @@ impl<O: Operation + Serialize> Forwarder<O> {
         if !matches!(request.stage, Stage::Queued) {
             let stream = stream_of(&mut self.streams, slot, self.session);
             stream.remove(id, request.number());
+            // It may have been the only one that was tried.
+            self.retries.extend(stream.plan_retry(self.now, self.session.id).map(|at| (at, slot)));
             if reply == Reply::Uncertain && request.copies_in_doubt > 0 {
                 stream.stray = stream.stray.max(request.number());
             }

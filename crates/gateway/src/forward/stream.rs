@@ -6,10 +6,13 @@ use ebb_protocol::operation::{Session, Stamp, Turn};
 use ebb_protocol::{MemberId, Time};
 
 use super::RequestId;
+use super::link::next_try;
 
 /// A shard keeps a receipt until its place is needed again. Past these sizes it is told to drop them.
 const LARGE_REPLY_BYTES: usize = 1 << 10;
 const MANY_RECEIPTS: usize = 16;
+/// After this many tries in a row, only the first write and the first read are sent, until one gets through.
+const TRIES_OF_ALL: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Stream {
@@ -25,7 +28,9 @@ pub(super) struct Stream {
     /// Some requests have no copy under way. Numbered ones are held back, so that they go in order.
     pub is_behind: bool,
     pub retry_at: Option<Time>,
-    pub failures: u32,
+    failures: u32,
+    /// The last read was served, whatever becomes of writes.
+    pub serves_reads: bool,
     /// Why the last copy that failed did.
     pub trouble: Option<String>,
     /// The last write that was given up in doubt, until a later one has run. Until then it may still do so.
@@ -71,6 +76,7 @@ impl Stream {
 
     /// A shard that serves reads may still refuse writes.
     pub fn note_read(&mut self) {
+        self.serves_reads = true;
         if self.numbered.is_empty() {
             self.failures = 0;
         }
@@ -79,6 +85,27 @@ impl Stream {
     /// In the order in which to send them.
     pub fn requests(&self) -> Vec<RequestId> {
         self.numbered.iter().map(|(_, id)| *id).chain(self.reads.iter().copied()).collect()
+    }
+
+    /// Those that the next try is for, so that a long outage costs the same however many clients wait.
+    pub fn requests_to_try(&self) -> Vec<RequestId> {
+        let most = |works: bool| if works || self.failures < TRIES_OF_ALL { usize::MAX } else { 1 };
+        let numbered = self.numbered.iter().map(|(_, id)| *id).take(most(false));
+        numbered.chain(self.reads.iter().copied().take(most(self.serves_reads))).collect()
+    }
+
+    pub fn len(&self) -> usize {
+        self.numbered.len() + self.reads.len()
+    }
+
+    /// Sets the time for the next try and returns it, if one is needed and none is set.
+    pub fn plan_retry(&mut self, now: Time, seed: u64) -> Option<Time> {
+        if !self.is_behind || self.retry_at.is_some() {
+            return None;
+        }
+        self.retry_at = Some(next_try(now, self.failures, seed));
+        self.failures = self.failures.saturating_add(1);
+        self.retry_at
     }
 
     /// For a read that must see the open requests with numbers up to `follows`.

@@ -33,8 +33,12 @@ type Place = (PipelineId, usize, GatewayId);
 
 struct Open {
     key: Bytes,
-    /// The latest count that had been shown when it was sent. `None` if data may have been lost since.
+    /// The latest count that had been shown when it was sent. `None` if its answer is from before a loss of data.
     floor: Option<u64>,
+    /// A member has answered it, though its client may not know yet.
+    is_answered: bool,
+    /// It was sent before a recovery, so its receipt may show an older value than was left then.
+    predates_recovery: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -56,7 +60,9 @@ impl History {
     /// Forgets every answer so far.
     pub fn start_over(&mut self) {
         let mut open = std::mem::take(&mut self.open);
-        open.values_mut().for_each(|open| open.floor = None);
+        for open in open.values_mut() {
+            (open.floor, open.predates_recovery) = ((!open.is_answered).then_some(0), true);
+        }
         let left = std::mem::take(&mut self.left);
         *self = History { open, left, acknowledged: self.acknowledged, ..History::default() };
     }
@@ -64,7 +70,11 @@ impl History {
     pub fn sent(&mut self, access: &Access, place: Place) {
         let (key, floor) = (access.key.clone(), Some(self.latest(&access.key).0));
         self.places.insert(access.ticket, place);
-        self.open.insert(access.ticket, Open { key, floor });
+        self.open.insert(access.ticket, Open { key, floor, is_answered: false, predates_recovery: false });
+    }
+
+    pub fn note_answer(&mut self, ticket: Ticket) {
+        self.open.entry(ticket).and_modify(|open| open.is_answered = true);
     }
 
     pub fn unanswered(&self) -> Vec<Ticket> {
@@ -76,7 +86,7 @@ impl History {
     }
 
     pub fn answered(&mut self, ticket: Ticket, reply: &Reply) {
-        let Some(Open { key, floor }) = self.open.remove(&ticket) else {
+        let Some(Open { key, floor, predates_recovery, .. }) = self.open.remove(&ticket) else {
             fail(Promise::Invariant, format!("request {ticket} was answered twice"))
         };
         let Some(floor) = floor else { return };
@@ -88,7 +98,8 @@ impl History {
                 "request {ticket} got the reply to {}",
                 seen.ticket
             );
-            self.judge(&key, floor, seen);
+            let best = self.left.get(&key).copied().filter(|_| !predates_recovery);
+            self.judge(&key, floor, best.unwrap_or(0), seen);
         }
         if *reply != Reply::Uncertain && !seen.is_some_and(|seen| seen.wrote) {
             require!(Linearizable, !self.counts.contains_key(&ticket), "refused request {ticket} was read");
@@ -96,14 +107,13 @@ impl History {
         }
     }
 
-    fn judge(&mut self, key: &Bytes, floor: u64, Seen { ticket, found, wrote }: Seen) {
+    fn judge(&mut self, key: &Bytes, floor: u64, best: u64, Seen { ticket, found, wrote }: Seen) {
         require!(
             Linearizable,
             found.count >= floor,
             "request {ticket} found {key:?} at count {}, but {floor} was shown before it began",
             found.count
         );
-        let best = self.left.get(key).copied().unwrap_or(0);
         require!(
             Saved,
             found.count >= best,

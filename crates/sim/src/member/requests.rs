@@ -50,10 +50,13 @@ impl World {
         let owed = self.running(id).0.owed.remove(&(link, answer.id.request, answer.id.copy));
         require!(Invariant, owed.is_some(), "member {id} answers {:?} twice", answer.id);
         if let Verdict::Done(reply) = &answer.verdict
-            && let Some(Seen { wrote: true, ticket, .. }) = Seen::decode(reply)
+            && let Some(Seen { wrote, ticket, .. }) = Seen::decode(reply)
         {
-            self.checks.logs.answered(ticket, !self.checks.are_waived);
-            self.notice(Moment::WriteAcknowledged, id);
+            self.checks.history.note_answer(ticket);
+            if wrote {
+                self.checks.logs.answered(ticket, !self.checks.are_waived);
+                self.notice(Moment::WriteAcknowledged, id);
+            }
         }
         self.answer_on(link, Some(answer));
     }
