@@ -10,7 +10,9 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
-use crate::support::{PATIENCE, Tool, eventually, gateways, number, setting, shard_of, text};
+use crate::support::{
+    PATIENCE, Tool, eventually, gateways, log_in_as_proxy, number, setting, shard_of, text,
+};
 
 const COMMANDS_IN_A_SEQUENCE: usize = 200;
 const END: &str = "end-of-the-sequence";
@@ -27,6 +29,7 @@ const VALUES: &str = "0 1 7 -3 10 007 +1 -0 1.5 1e3 word '' '1 ' \"\\x00\\xff\\r
 struct Redis {
     _process: Tool,
     address: String,
+    bus_port: String,
     _folder: TempDir,
 }
 
@@ -98,6 +101,46 @@ fn a_pipeline_of_transactions_gets_the_replies_that_redis_gives_wherever_its_key
     assert!(got.len() == expected.len());
 }
 
+#[test]
+fn a_transaction_for_another_node_runs_or_is_redirected_as_in_redis() {
+    let (ebb, url) = crate::small_cluster();
+    let Endpoint { address: endpoint, password } = Endpoint::parse(&url).unwrap();
+    let log_in = |address: &str| {
+        let mut peer = Peer::connect(address);
+        peer.exchange(&[format!("AUTH {password}")]);
+        peer
+    };
+    let commands = ["MULTI", "INCR k", "PING", "INCR k", "EXEC", "EXEC"].map(String::from);
+    let [first, second] = Redis::start_two();
+
+    // Step by step, it is carried from any port.
+    let members = ebb.member_pods().into_iter().map(|pod| text(&pod["address"]).to_owned());
+    let others = gateways(&url).into_iter().chain([endpoint]).map(|address| address.to_string());
+    let mut theirs = Peer::connect(&first.address);
+    for address in members.chain(others) {
+        let mut ours = log_in(&address);
+        for step in &commands {
+            assert_eq!(ours.ask(step), theirs.ask(step), "{step:?} at {address}");
+        }
+    }
+
+    // Sent whole to the endpoint, it gets what Redis says when the slot moves just before `EXEC`.
+    let id = Peer::connect(&second.address).exchange(&["CLUSTER MYID".into()]).concat();
+    let slot = ebb_protocol::slots::slot_of(b"k");
+    let give_away = ["DEL k".into(), format!("CLUSTER SETSLOT {slot} NODE {}", id.lines().nth(1).unwrap())];
+    let mut expected = Vec::from_iter(commands[..4].iter().map(|step| theirs.ask(step)));
+    eventually("the slot to move", || {
+        (Peer::connect(&first.address).exchange(&give_away)[1] == "+OK\r\n").then_some(())
+    });
+    expected.extend(theirs.exchange(&commands[4..]));
+    let got = log_in(&endpoint.to_string()).exchange(&commands);
+    let [got, expected] =
+        [&got, &expected].map(|all| Vec::from_iter(all.iter().map(|it| it.split(" 127.").next())));
+    assert_eq!(got, expected);
+    assert_eq!(got[4], Some(format!("-MOVED {slot}").as_str()));
+    assert_eq!(log_in_as_proxy(&url).call(&["GET", "k"]).unwrap().number(), Some(14));
+}
+
 /// Inline commands on a few keys in one slot.
 fn generate(seed: u64, options: &[&str]) -> Vec<String> {
     let random = &mut SmallRng::seed_from_u64(seed);
@@ -133,6 +176,14 @@ impl Redis {
         redis
     }
 
+    /// A cluster whose second server has no slots.
+    fn start_two() -> [Self; 2] {
+        let [first, second] = [Self::start(), Self::spawn()];
+        let meet = format!("CLUSTER MEET {} {}", first.address.replace(':', " "), first.bus_port);
+        Peer::connect(&second.address).exchange(&[meet]);
+        [first, second]
+    }
+
     fn await_cluster(&self) {
         let mut peer = Peer::connect(&self.address);
         eventually("Redis to serve", || {
@@ -151,7 +202,7 @@ impl Redis {
             .stdout(Stdio::null())
             .spawn()
             .expect("redis-server is on PATH; scripts/test installs it");
-        Self { _process: Tool(process), address: format!("127.0.0.1:{port}"), _folder: folder }
+        Self { _process: Tool(process), address: format!("127.0.0.1:{port}"), bus_port, _folder: folder }
     }
 }
 
@@ -169,6 +220,11 @@ impl Peer {
             .write_all(format!("{}\r\nECHO {END}\r\n", commands.join("\r\n")).as_bytes())
             .unwrap();
         std::iter::repeat_with(|| self.reply()).take_while(|reply| !reply.contains(END)).collect()
+    }
+
+    fn ask(&mut self, command: &str) -> String {
+        self.0.get_mut().write_all(format!("{command}\r\n").as_bytes()).unwrap();
+        self.reply()
     }
 
     fn reply(&mut self) -> String {

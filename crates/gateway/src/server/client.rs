@@ -186,7 +186,8 @@ impl Client {
         burst: &mut Vec<Submission<Request>>,
         now: Time,
     ) {
-        let was_at_rest = self.session.is_at_rest() && self.replies.awaits_none();
+        let is_fresh = self.session.is_at_rest();
+        let was_at_rest = is_fresh && self.replies.awaits_none();
         let mut steps = 0;
         while steps < STEPS_PER_TURN && self.has_requests_to_start() && !self.awaits_admission() {
             let (before, is_proxied) = (self.input.len(), self.session.is_proxied());
@@ -220,7 +221,8 @@ impl Client {
         let is_lone = was_at_rest && steps == 1 && !more_follows && self.follows_redirects();
         if !self.session.is_proxied() {
             for Submission { operation, is_elsewhere, is_redirectable, .. } in burst.iter_mut() {
-                *is_redirectable = is_lone || service.role() != Role::Host;
+                // A client that sends `EXEC` by itself would send only that to the other node.
+                *is_redirectable = is_lone || is_fresh && service.role() != Role::Host;
                 *is_elsewhere = !operation.is_scan() && service.map.is_elsewhere(operation.slot(), now);
             }
         }
