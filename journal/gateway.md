@@ -45,10 +45,46 @@ Spacing the turns gains 10% for pipelines and nothing that shows above the noise
 gateway, but can add a third to every request's time. The next thing to try is a Unix socket for the link to a local member.
 
 One client's p50 was 0.87 and 1.44 ms without a gateway, and 0.64 to 1.42 ms in six runs with one, so that machine can't resolve the
-allowed 0.2 ms. On a 32-core machine at a load average of 60, one pair of runs gave 0.73 and 0.97 ms.
+allowed 0.2 ms. The quiet machine of the next section can: the hop adds 0.14 ms.
 
 Idle, 15 gateways for 40 clusters of 5 took 0.24 of a core together, beside the members' 1.2, and 13 MiB each at most. For one cluster of 250 they
 took 0.14. Those are polls of the map and check-ins.
+
+## The alternative: clients stay on the members
+
+The agent would hold a copy of each socket, and the member would keep each connection's requests and outcomes in memory that outlives
+it, for its successor to take up. `experiments/gateway/clients-on-members.patch` builds what that costs while nothing fails: a mapped file for
+each connection, which gets every byte received, a record as each request starts, and each reply. Passing the sockets, which is paid once for a connection,
+and the successor's side are not built. It needs no receipts in the log and no further system call.
+
+Both designs on the same base, before turns were spaced, on 32 quiet cores with homes in memory, three alternating runs each:
+
+| Load | Clients on members | Gateways |
+| --- | --- | --- |
+| One client, p50 | 0.43, 0.40, 0.42 ms | 0.55, 0.56, 0.57 ms |
+| 512 clients, thousands of writes a second | 264, 243, 236 | 185, 197, 158 |
+| The same, µs a write | 62, 65, 65 | 94, 92, 99 |
+| 100,000/s over 100 connections a node, p50 | 1.85, 1.76, 1.79 ms | 5.95, 2.40, 7.23 ms |
+| The same, µs a write | 115, 111, 109 | 120, 145, 109 |
+| 64 clients with 16 in a pipeline, thousands a second | 521, 533, 485 | 217, 299, 211 |
+| The same, µs a write | 31, 30, 32 | 67, 56, 66 |
+
+The first and third runs with gateways had several times the stolen time of the others, so the second is the fairest. Even by that one the
+alternative is clearly cheaper: gateways take 30 to 45% more processor time for single requests and 80% more for pipelines, whose peak rate falls by 40%.
+A profile of the pipelined load is flat. No function of the gateway's has 1% of the time, and most of its share is the kernel's.
+
+Gateways are kept for what the alternative can't promise. This table is reasoning, not measurement:
+
+| Event | Clients on members |
+| --- | --- |
+| A pod is killed and comes back at once | It works, if the successor can tell whether each noted log position survived. The map records that for one epoch change only, so after two the answer is `UNCERTAIN` |
+| A member is frozen, or stays down for 5 s | Nobody answers its sockets, though its shards have long moved. redis-py times out and sends the write again, which can double it |
+| A primary moves under a pipeline | The member must redirect part of it, which ioredis and redis-rs fail, or carry it, which needs receipts again in case either end dies |
+| A member is removed, or gets a new address | Something must go on answering its sockets and its port, with a map and a way to carry pipelines. That is a gateway, or the old relays |
+| A crowd | It shares the member's descriptors and its one thread with replication, and each connection takes a second descriptor in the agent |
+
+So the alternative covers one of the events, and needs most of a gateway beside it for the rest. If pipelined throughput comes to matter more, the
+way to it is an opt-in login that is shown the members' own ports and served on their main threads, with no promise that a write counts once.
 
 ## How gateways are found
 
@@ -110,6 +146,12 @@ their requests it stops running them and buffers the requests. A client that ask
 
 The old proxy's receipts stay among the keys. Removing them would take a scan of every shard, for as many keys as there once were proxied writes under way.
 `SCAN` still hides them.
+
+## On a starved machine
+
+Pinned to two cores of a machine with a load average of 270, the counting test failed once: every member was silent for seconds, and redis-py and `redis-cli` got `UNCERTAIN`
+after their 4.5 s. That is the true answer to such a stall, and the alternative is redis-py's own resend. At a load average of 60 to 100 it passed on the same cores,
+where a sleeping process was never more than 0.14 s late. The failed run had no such witness, so starvation is the likely cause and not a proven one.
 
 ## A fault that the simulator could not see
 
