@@ -25,6 +25,8 @@ pub enum ErrorKind {
     Fenced,
     /// The orchestrator restarted since this agent joined, so the agent must join again.
     NotJoined,
+    /// This controller doesn't lead, and did nothing. A [`crate::Client`] tries the others.
+    NotLeader,
     Unauthorized,
     /// No answer came. A write may or may not have happened.
     Unreachable,
@@ -54,6 +56,12 @@ impl Error {
 
     pub fn failed(message: impl Into<String>) -> Self {
         Error::new(ErrorKind::Failed, message)
+    }
+
+    pub fn lost_lead() -> Self {
+        let message =
+            "the leading controller changed before it answered; see whether the request took effect";
+        Error::new(ErrorKind::Unreachable, message)
     }
 
     /// The exit code of a command that ends with this error.

@@ -3,6 +3,7 @@
 use std::{
     fs::{self, DirBuilder},
     io,
+    net::SocketAddr,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
@@ -14,11 +15,16 @@ use crate::{Error, ErrorKind, Result};
 /// token                   the API token and the CA; copy it to other machines for `ebb agent --join`
 /// remote                  only after `ebb connect`: the URL of an orchestrator on another machine
 /// viewer-key              opens the web page and metrics, and nothing else
+/// controller-addresses    only if the orchestrator is replicated: where its controllers were last known to be
 /// orchestrator/
 ///     address             where the API listens, kept across restarts
-///     store.redb          every object and the ledger
+///     advertise           the IP address that other machines use for this one
+///     store.redb          every object and the ledger, while there is one controller
+///     raft/log            the same, once there are several
+///     marks               a link to a folder in memory, by which a controller tells an old copy of that log
 ///     tls.pem             the API's certificate and key
 ///     lock  orchestrator.log
+/// controllers/N/          a home like this one for each further controller on this machine
 /// hosts/NAME/             one agent's own folder: its volumes, pods and logs
 /// ```
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,6 +88,34 @@ impl Home {
         self.orchestrator_dir().join("store.redb")
     }
 
+    pub fn advertise_file(&self) -> PathBuf {
+        self.orchestrator_dir().join("advertise")
+    }
+
+    pub fn marks_link(&self) -> PathBuf {
+        self.orchestrator_dir().join("marks")
+    }
+
+    pub fn raft_log(&self) -> PathBuf {
+        self.orchestrator_dir().join("raft").join("log")
+    }
+
+    pub fn controller_list(&self) -> ControllerList {
+        ControllerList::in_folder(&self.root)
+    }
+
+    pub fn controllers_dir(&self) -> PathBuf {
+        self.root.join("controllers")
+    }
+
+    /// The home of this machine's controller with that number. The first has this home itself.
+    pub fn of_controller(&self, number: usize) -> Home {
+        match number {
+            1 => self.clone(),
+            _ => Home { root: self.controllers_dir().join(number.to_string()) },
+        }
+    }
+
     pub fn tls_file(&self) -> PathBuf {
         self.orchestrator_dir().join("tls.pem")
     }
@@ -102,6 +136,39 @@ impl Home {
     /// `host` must have passed [`crate::validate_name`].
     pub fn host_dir(&self, host: &str) -> PathBuf {
         self.hosts_dir().join(host)
+    }
+}
+
+/// A file with the controllers' addresses, by which a process that starts finds them when its own URL is dead.
+#[derive(Clone, Debug)]
+pub struct ControllerList(PathBuf);
+
+impl ControllerList {
+    pub fn in_folder(folder: &Path) -> Self {
+        ControllerList(folder.join("controller-addresses"))
+    }
+
+    pub fn read(&self) -> Vec<SocketAddr> {
+        Self::parse(&fs::read_to_string(&self.0).unwrap_or_default())
+    }
+
+    /// Several processes may call this at once. An empty list removes the file.
+    pub fn write(&self, addresses: &[SocketAddr]) -> io::Result<()> {
+        let folder = fs::File::open(self.0.parent().expect("it is in a folder"))?;
+        folder.lock()?;
+        match addresses {
+            _ if self.read() == addresses => Ok(()),
+            [] => fs::remove_file(&self.0),
+            _ => ebb_files::replace(&self.0, Self::format(addresses).as_bytes()),
+        }
+    }
+
+    pub fn parse(text: &str) -> Vec<SocketAddr> {
+        text.split(',').filter_map(|address| address.trim().parse().ok()).collect()
+    }
+
+    pub fn format(addresses: &[SocketAddr]) -> String {
+        Vec::from_iter(addresses.iter().map(ToString::to_string)).join(", ")
     }
 }
 

@@ -5,6 +5,7 @@
 //! - The operator takes the [`Lease`], plans from a [`Snapshot`], and sends a [`Batch`] of [`Write`]s.
 
 mod client;
+mod controller;
 mod error;
 mod fleet;
 mod home;
@@ -19,10 +20,11 @@ mod request;
 mod spec;
 pub mod words;
 
-pub use client::{Client, Touched, Watch};
+pub use client::{Client, Link, Touched, Watch};
+pub use controller::*;
 pub use error::{Error, ErrorKind, Result};
 pub use fleet::{Action, Resize, Selection};
-pub use home::{Credentials, Home};
+pub use home::{ControllerList, Credentials, Home};
 pub use judgement::{Harm, Safety, State};
 pub use metrics::{OperatorMetrics, Passes};
 pub use names::{OPERATOR_POD, closest, member_name, split_member_name, validate_name};

@@ -14,8 +14,8 @@ use ebb_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cluster, Host, Lease, OperatorState, Pod, Record, Rollout, Secret, Stage, Turn, Uid, Volume, member_name,
-    split_member_name,
+    Cluster, Host, Lease, Ledger, OperatorState, Pod, Record, Rollout, Secret, Stage, Turn, Uid, Volume,
+    member_name, split_member_name,
 };
 
 /// Every object, by name. The orchestrator holds the original, and a [`crate::Watch`] a filtered copy.
@@ -31,7 +31,8 @@ pub struct Objects {
     pub pods: BTreeMap<String, Pod>,
     /// Destroyed volumes whose folders are still to be removed. An agent needs [`crate::Request::MayDelete`] too.
     pub tombstones: BTreeMap<Uid, Volume>,
-    pub ledgers: BTreeMap<ClusterId, Vec<Record>>,
+    /// A watch's copy has only what is needed of members that have volumes.
+    pub ledgers: BTreeMap<ClusterId, Ledger>,
     /// The last known address of every member, by cluster name, also where the filter leaves its volume out.
     pub addresses: BTreeMap<String, BTreeMap<MemberId, SocketAddr>>,
     pub lease: Lease,
@@ -124,7 +125,7 @@ impl Objects {
         }
     }
 
-    /// The changes that build these objects from nothing.
+    /// The changes that build these objects from nothing, but for the history in the ledgers.
     pub fn as_changes(&self) -> impl Iterator<Item = Change> {
         fn each<K: Clone, V: Clone>(
             map: &BTreeMap<K, V>,
@@ -132,11 +133,9 @@ impl Objects {
         ) -> impl Iterator<Item = Change> {
             map.iter().map(move |(key, value)| change(key.clone(), Some(value.clone())))
         }
-        let records = self.ledgers.iter().flat_map(|(&cluster, ledger)| {
-            ledger
-                .iter()
-                .enumerate()
-                .map(move |(index, record)| Change::Record(cluster, index, record.clone()))
+        let records = self.volumes.values().filter_map(|volume| {
+            let (index, record) = self.ledgers.get(&volume.cluster_id)?.newest(volume.member)?;
+            Some(Change::Record(volume.cluster_id, index, record.clone()))
         });
         each(&self.hosts, Change::Host)
             .chain(each(&self.clusters, |name, cluster| Change::Cluster(name, cluster.map(Box::new))))
@@ -167,7 +166,11 @@ impl Objects {
     }
 
     pub fn ledger(&self, cluster: ClusterId) -> &[Record] {
-        self.ledgers.get(&cluster).map_or(&[], Vec::as_slice)
+        self.ledgers.get(&cluster).map_or(&[], Ledger::records)
+    }
+
+    pub fn newest_record(&self, cluster: ClusterId, member: MemberId) -> Option<&Record> {
+        Some(self.ledgers.get(&cluster)?.newest(member)?.1)
     }
 
     /// The ledger as people see it, with the folders that outlive their `destroyed` record.
@@ -223,9 +226,8 @@ impl Objects {
                 .cloned()
                 .collect(),
             removals: self
-                .ledger(cluster.id)
-                .iter()
-                .map(|record| (record.member_id, record.clone()))
+                .volumes_of(name)
+                .filter_map(|(id, _)| Some((id, self.newest_record(cluster.id, id)?.clone())))
                 .collect(),
             turn: self
                 .step_of(name)
@@ -268,7 +270,7 @@ pub struct Snapshot {
     pub pods: BTreeMap<MemberId, Pod>,
     /// Destroyed volumes whose agents have not yet confirmed that the folder is gone.
     pub tombstones: Vec<Volume>,
-    /// The newest ledger record of every member that has one, destroyed and cancelled ones too.
+    /// The newest ledger record of every member on the roster that has one.
     pub removals: BTreeMap<MemberId, Record>,
     pub turn: Option<Turn>,
 }

@@ -187,6 +187,9 @@ pub enum Change {
     /// Drop a host that is gone for good; its members leave through the ledger
     Forget {
         host: String,
+        /// The name is that of a controller which has stopped, as in `ebb get controllers`
+        #[arg(long, conflicts_with = "dry_run")]
+        controller: bool,
         #[command(flatten)]
         mode: DryRun,
     },
@@ -299,6 +302,8 @@ pub enum Kind {
     Hosts,
     #[value(alias = "cluster")]
     Clusters,
+    #[value(alias = "controller")]
+    Controllers,
     #[value(alias = "rollout")]
     Rollouts,
 }

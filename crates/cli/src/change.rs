@@ -49,7 +49,12 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
         Change::Maintenance { hosts, period, force } => {
             (forced(Command::Maintenance { hosts, duration: period.0 }, force), FOR_REAL)
         }
-        Change::Forget { host, mode } => (Command::Forget { host }, mode),
+        Change::Forget { host: name, controller: true, .. } => {
+            Client::for_home(home)?.forget_controller(&name).await?;
+            let outcome = Outcome { messages: vec![format!("forgot {name}")], ..Outcome::default() };
+            return format.print(&outcome, view::change::outcome);
+        }
+        Change::Forget { host, mode, .. } => (Command::Forget { host }, mode),
         Change::Delete(Delete::Pods { all, pods, new_addresses }) => {
             let pods = if all { PodSelection::All } else { PodSelection::Named(pods) };
             (Command::DeletePods { pods, new_addresses }, FOR_REAL)

@@ -42,7 +42,13 @@ pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
                 async || Ok(Fleet { clusters: client.fleet().await?, rollouts: client.rollouts().await? });
             show(format, watch, fetch, |fleet| view::status::fleet(&fleet.clusters, &fleet.rollouts)).await
         }
-        Read::Ledger { name } => format.print(&client.ledger(&name).await?[..], view::ledger::audit_trail),
+        Read::Ledger { name } => {
+            let mut records = client.ledger(&name).await?;
+            let text = view::ledger::audit_trail(&records);
+            // A record's JSON never changes once it is written.
+            records.iter_mut().for_each(|record| record.folder_remains_on = None);
+            format.print(&records, |_| text.clone())
+        }
         Read::Shards { name } => format.print(&client.shards(&name).await?[..], lists::shards),
         Read::Events { name, follow: true } => follow_events(client, name.as_deref(), format).await,
         Read::Events { name, .. } => {
@@ -52,6 +58,9 @@ pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
         Read::Get { kind: Kind::Pods } => format.print(&client.pods().await?[..], lists::pods),
         Read::Get { kind: Kind::Volumes } => format.print(&client.volumes().await?[..], lists::volumes),
         Read::Get { kind: Kind::Hosts } => format.print(&client.hosts().await?[..], lists::hosts),
+        Read::Get { kind: Kind::Controllers } => {
+            format.print(&client.controllers().await?[..], lists::controllers)
+        }
         Read::Get { kind: Kind::Rollouts } => {
             format.print(&client.rollouts().await?[..], view::rollout::list)
         }
@@ -64,7 +73,7 @@ pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
         Read::Endpoint { name, all: false } => print_url(&client.endpoint(&name).await?, format),
         Read::Endpoint { name, all: true } => print_all_urls(client.endpoint(&name).await?, format),
         Read::Kubeconfig => {
-            let kubeconfig = client.kubeconfig()?;
+            let kubeconfig = client.kubeconfig().await?;
             format.print(&serde_saphyr::from_str::<serde_json::Value>(&kubeconfig)?, |_| kubeconfig.clone())
         }
         Read::Ui { no_open } => {

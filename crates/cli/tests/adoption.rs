@@ -169,13 +169,13 @@ fn a_folder_on_a_host_that_was_away_goes_only_on_a_new_proof() {
     ebb.create("db", SIX);
     let volume = ebb.list("get volumes").into_iter().find(|volume| volume["host"] == "a-2").unwrap();
     let (load, path) = (ebb.load("db", 1), std::path::Path::new(text(&volume["path"])));
-    let remains_on = || ebb.list("ledger db").last().unwrap()["folderRemainsOn"].clone();
+    let remains_on = || ebb.ok("ledger db").contains("its folder is still on a-2");
 
     ebb.ok("chaos down a-2");
     ebb.ok("retire a-2");
     ebb.wait("db");
-    assert_eq!(remains_on(), "a-2");
-    assert!(ebb.ok("ledger db").contains("its folder is still on a-2"));
+    assert!(remains_on());
+    let records = ebb.list("ledger db");
     eventually("status to name the host", || ebb.ok("status db").contains("still on host a-2").then_some(()));
 
     ebb.ok("chaos down c");
@@ -189,6 +189,7 @@ fn a_folder_on_a_host_that_was_away_goes_only_on_a_new_proof() {
 
     ebb.ok("chaos heal");
     ebb.wait("db");
-    assert_eq!((path.exists(), remains_on()), (false, Value::Null));
+    assert_eq!((path.exists(), remains_on()), (false, false));
+    assert_eq!(ebb.list("ledger db"), records);
     check(load);
 }

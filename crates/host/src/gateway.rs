@@ -56,6 +56,8 @@ struct Served {
 struct Front {
     /// `None` for the endpoint.
     host: Option<String>,
+    /// There are several controllers, and each one's machine serves every endpoint, on the published port.
+    has_peers: bool,
     folder: PathBuf,
     ports: Ports,
     gateway: Gateway,
@@ -75,12 +77,7 @@ pub(crate) async fn run_endpoint(home: &Path) -> Result<()> {
 /// Ends if the agent is given other settings, and the agent then starts it again.
 pub(crate) async fn run_on_host(settings_file: &Path) -> Result<()> {
     let settings: Settings = files::read_json(settings_file)?;
-    let client = match &settings.url {
-        Some(url) => Client::for_url(url, &settings.token_file)?,
-        None => {
-            Client::for_home(&Home::new(settings_file.ancestors().nth(3).context("it is not in a home")?)?)?
-        }
-    };
+    let client = settings.client(settings_file)?;
     let ports = Ports { ip: settings.ip, range: settings.ports, memory: Memory::of_this_user() };
     let changed = async {
         let place = |it: &Settings| (it.ip, it.url.clone(), it.token_file.clone());
@@ -110,6 +107,7 @@ async fn run(host: Option<String>, folder: PathBuf, ports: Ports, client: Client
     let role = if host.is_some() { Role::Host } else { Role::Endpoint };
     let mut front = Front {
         host,
+        has_peers: false,
         folder,
         ports,
         gateway: Gateway::start(role, Limits::of_process()).context("cannot start a thread")?,
@@ -141,6 +139,7 @@ impl Front {
             let step = async {
                 self.publish_endpoints(client, watch.objects()).await?;
                 let touched = if opened.is_ok() { watch.next().await? } else { watch.refresh().await? };
+                self.has_peers = !client.known_controllers().is_empty();
                 self.learn(watch.objects(), &touched);
                 opened
             };
@@ -174,7 +173,7 @@ impl Front {
             {
                 continue;
             }
-            if known.is_some_and(|known| known.access != served.access) {
+            if known.is_some_and(|known| known.access != served.access || known.port != served.port) {
                 self.services.remove(name);
             }
             self.services.get(name).inspect(|service| service.set_members(served.members.clone()));
@@ -200,8 +199,9 @@ impl Front {
         let is_here = |address: SocketAddr| address.ip() == self.ports.ip;
         let local = objects.volumes_of(name).filter(|(_, volume)| volume.address.is_some_and(is_here));
         let published = cluster.endpoint.filter(|_| self.host.is_none()).map(|address| address.port());
+        let own = self.clusters.get(name).and_then(|known| known.port);
         Some(Served {
-            port: self.clusters.get(name).and_then(|known| known.port).or(published),
+            port: if self.has_peers { published.or(own) } else { own.or(published) },
             access: Access {
                 cluster: cluster.id,
                 password: secret.password.clone(),
@@ -266,7 +266,10 @@ impl Front {
         for (name, cluster) in objects.clusters.iter().filter(|_| self.host.is_none()) {
             let port = self.services.get(name).and_then(|_| self.clusters[name].port);
             let address = port.map(|port| SocketAddr::new(self.ports.ip, port));
-            if let Some(address) = address.filter(|&address| cluster.endpoint != Some(address)) {
+            // Among peers, only the leading controller moves an endpoint.
+            let is_news =
+                |address: &SocketAddr| cluster.endpoint.is_none_or(|it| it != *address && !self.has_peers);
+            if let Some(address) = address.filter(is_news) {
                 client.set_endpoint(name, address).await?;
             }
         }

@@ -1,10 +1,12 @@
 //! The API process: it stores specs, pods, volumes and the ledger, admits requests, and feeds watches.
 //!
-//! [`Core`] decides, with no I/O. The `writer` runs it and commits its entries to the `store`; the `feed`
+//! [`Core`] decides, with no I/O. The `writer` runs it and has its entries saved, in a lone `controller`'s
+//! `store` or through the [`replica`] that each of several has. The `feed`
 //! shows them to readers, but none that a reply promises until it is stored. The `service` adds what the
 //! coordinators say right now, and the `server` speaks HTTP to `ebb`, `kubectl`, browsers and Prometheus.
 
 mod attendance;
+mod controller;
 mod core;
 mod feed;
 mod lookup;
@@ -13,6 +15,7 @@ mod probe;
 mod process;
 mod recovery;
 mod relay;
+pub mod replica;
 mod rollouts;
 mod server;
 mod service;

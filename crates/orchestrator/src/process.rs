@@ -1,17 +1,15 @@
 //! Starting the orchestrator in a home.
 
-use std::{fs::File, io, path::Path, process::ExitCode, sync::Arc, time::Duration};
+use std::{fs::File, io, path::Path, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use ebb_api::{Home, Period};
 
 use crate::{
-    Core, Entry, Settings,
-    feed::Feed,
-    server,
-    service::Service,
+    Settings,
+    controller::{Controller, is_replicated},
+    server::Port,
     store::Store,
-    writer::{Clock, Writer},
 };
 
 /// The whole process. It has no shutdown but a signal, since all that it has promised is already on disk.
@@ -51,24 +49,15 @@ pub async fn start(home: &Home, settings: Settings) -> Result<impl Future<Output
     home.create().with_context(|| format!("cannot create {}", home.root().display()))?;
     let lock = lock(home).await?;
     ebb_files::replace(&home.orchestrator_pid(), format!("{}\n", std::process::id()).as_bytes())?;
-    let (store, saved) = Store::open(&home.store_file())?;
-    let events = saved
-        .iter()
-        .filter_map(|entry| if let Entry::Event(event) = entry { Some(event.clone()) } else { None });
-    let (events, clock) = (events.collect(), Clock::start());
-    let operator_timeout = settings.operator_timeout;
-    let core = Core::restore(saved, settings, rand::random(), clock.now());
-    let feed = Arc::new(Feed::new(core.objects().clone(), events, rand::random_range(1..u64::MAX)));
-    let (writer, failure) = Writer::spawn(core, store, feed.clone(), clock);
-    let service = Arc::new(Service::new(feed, writer));
-    let serving = server::bind(home, service.clone())?;
+    let alone = (!is_replicated(home)).then(|| Store::open(&home.store_file())).transpose()?;
+    let port = Port::bind(home)?;
+    let (controller, running) =
+        Controller::start(home, port.place(home), port.credentials(), settings, alone);
     Ok(async move {
         let _lock = lock;
         tokio::select! {
-            () = serving => Ok(()),
-            never = service.restart_hung_operators(operator_timeout) => never,
-            never = service.drive_rollouts() => never,
-            error = failure => Err(error.unwrap_or_else(|_| anyhow!("the store's thread ended"))),
+            () = port.serve(controller) => Ok(()),
+            outcome = running => outcome,
         }
     })
 }

@@ -1,11 +1,14 @@
-//! The core's entries on disk, in redb.
+//! A lone controller's entries on disk, in redb.
 
-use std::{collections::BTreeMap, path::Path};
+use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
-use redb::{Database, ReadableTable, TableDefinition};
+use anyhow::{Result, ensure};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
-use crate::{Entry, store_file::StoreFile};
+use crate::{
+    replica::{Edits, Rows},
+    store_file::StoreFile,
+};
 
 const ENTRIES: TableDefinition<&str, &[u8]> = TableDefinition::new("entries");
 const FORMATS: TableDefinition<(), u32> = TableDefinition::new("format");
@@ -13,24 +16,23 @@ const FORMAT: u32 = 1;
 /// Enough for a whole fleet, since the kernel keeps no copy of what is written.
 const CACHE_BYTES: usize = 32 << 20;
 
-/// The newest entry for each [`Entry::key`].
-pub type Unsaved = BTreeMap<String, Entry>;
-
 pub struct Store {
     database: Database,
 }
 
 impl Store {
     /// Opens or creates the store, and returns all that it holds.
-    pub fn open(path: &Path) -> Result<(Store, Vec<Entry>)> {
-        Self::load(path).map_err(|error| {
-            // redb's errors don't give the system's as their source.
-            let advice = match format!("{error:#}").contains("No space left") {
-                true => "its disk is full; free some space and run `ebb up`",
-                false => "if it is damaged, move it aside and run `ebb up`, which adopts the volumes again",
-            };
-            error.context(format!("cannot open {}; {advice}", path.display()))
-        })
+    pub fn open(path: &Path) -> Result<(Store, Rows)> {
+        Self::load(path).map_err(|error| Self::explain(path, error))
+    }
+
+    pub fn explain(path: &Path, error: anyhow::Error) -> anyhow::Error {
+        // redb's errors don't give the system's as their source.
+        let advice = match format!("{error:#}").contains("No space left") {
+            true => "its disk is full; free some space and run `ebb up`",
+            false => "if it is damaged, move it aside and run `ebb up`, which adopts the volumes again",
+        };
+        error.context(format!("cannot open {}; {advice}", path.display()))
     }
 
     /// Under another name until it is whole, since redb refuses a file whose creation was cut short.
@@ -42,7 +44,7 @@ impl Store {
         Ok(std::fs::rename(draft, path)?)
     }
 
-    fn load(path: &Path) -> Result<(Store, Vec<Entry>)> {
+    fn load(path: &Path) -> Result<(Store, Rows)> {
         if !path.try_exists()? {
             Self::create(path)?;
         }
@@ -51,28 +53,31 @@ impl Store {
         let transaction = database.begin_write()?;
         let format = transaction.open_table(FORMATS)?.insert((), FORMAT)?.map_or(FORMAT, |old| old.value());
         ensure!(format == FORMAT, "its format is {format}, and this version of ebb reads {FORMAT}");
-        let mut entries = Vec::new();
-        for row in transaction.open_table(ENTRIES)?.iter()? {
-            let (key, value) = row?;
-            entries.push(
-                serde_json::from_slice(value.value()).with_context(|| format!("entry {}", key.value()))?,
-            );
-        }
+        transaction.open_table(ENTRIES)?;
         transaction.commit()?;
         ebb_files::sync_folder_of(path)?;
-        Ok((Store { database }, entries))
+        let store = Store { database };
+        let rows = store.read()?;
+        Ok((store, rows))
     }
 
-    /// Writes the entries atomically and durably.
-    pub fn write(&self, entries: &Unsaved) -> Result<()> {
+    pub fn read(&self) -> Result<Rows> {
+        let table = self.database.begin_read()?.open_table(ENTRIES)?;
+        let rows = table
+            .iter()?
+            .map(|row| row.map(|(key, value)| (key.value().into(), value.value().to_vec().into())));
+        Ok(rows.collect::<Result<_, _>>()?)
+    }
+
+    /// Atomic and durable.
+    pub fn write(&self, edits: Edits) -> Result<()> {
         let transaction = self.database.begin_write()?;
         let mut table = transaction.open_table(ENTRIES)?;
-        for (key, entry) in entries {
-            if entry.is_removal() {
-                table.remove(key.as_str())?;
-            } else {
-                table.insert(key.as_str(), serde_json::to_vec(entry)?.as_slice())?;
-            }
+        for (key, value) in edits {
+            match value {
+                Some(value) => table.insert(key.as_str(), &value[..])?,
+                None => table.remove(key.as_str())?,
+            };
         }
         drop(table);
         Ok(transaction.commit()?)

@@ -2,6 +2,7 @@
 //! meanwhile shares the next sync.
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
@@ -12,7 +13,7 @@ use tokio::sync::oneshot;
 use crate::{
     Core, Entry, Now, Observations,
     feed::Feed,
-    store::{Store, Unsaved},
+    replica::{Edits, edits_of},
 };
 
 const TICK: Duration = Duration::from_millis(500);
@@ -23,6 +24,9 @@ const LARGEST_GROUP: usize = 512;
 /// disk then seldom holds up the news of pods.
 const UNPROMISED_PATIENCE: u32 = 20;
 const SLOW_WRITE: Duration = Duration::from_secs(1);
+
+/// Makes edits durable, all or none.
+pub type Save = Box<dyn Fn(Edits) -> anyhow::Result<()> + Send>;
 
 #[derive(Clone, Copy)]
 pub struct Clock(Instant);
@@ -61,7 +65,7 @@ impl Writer {
     /// the process must end.
     pub fn spawn(
         core: Core,
-        store: Store,
+        save: Save,
         feed: Arc<Feed>,
         clock: Clock,
     ) -> (Writer, oneshot::Receiver<anyhow::Error>) {
@@ -70,7 +74,7 @@ impl Writer {
         let (stopped, failure) = oneshot::channel();
         std::thread::spawn(move || decide(core, clock, &queue, &decisions));
         std::thread::spawn(move || {
-            if let Err(error) = persist(&store, &feed, &unstored) {
+            if let Err(error) = persist(&save, &feed, &unstored) {
                 let _ =
                     stopped.send(error.context("cannot write the store; check its disk, then run `ebb up`"));
             }
@@ -123,8 +127,8 @@ fn decide(mut core: Core, clock: Clock, queue: &mpsc::Receiver<Job>, decisions: 
     }
 }
 
-fn persist(store: &Store, feed: &Feed, decisions: &mpsc::Receiver<Decision>) -> anyhow::Result<()> {
-    let (mut unsaved, mut save_by) = (Unsaved::default(), Instant::now());
+fn persist(save: &Save, feed: &Feed, decisions: &mpsc::Receiver<Decision>) -> anyhow::Result<()> {
+    let (mut unsaved, mut save_by) = (BTreeMap::new(), Instant::now());
     while let Ok(first) = decisions.recv() {
         let (mut entries, mut replies, mut is_promised) = (Vec::new(), Vec::new(), false);
         for decision in [first].into_iter().chain(decisions.try_iter()).take(LARGEST_GROUP) {
@@ -135,7 +139,7 @@ fn persist(store: &Store, feed: &Feed, decisions: &mpsc::Receiver<Decision>) -> 
         unsaved.extend(entries.iter().map(|entry| (entry.key(), entry.clone())));
         if is_promised || (entries.is_empty() && !unsaved.is_empty() && Instant::now() >= save_by) {
             let began = Instant::now();
-            if let Err(error) = store.write(&std::mem::take(&mut unsaved)) {
+            if let Err(error) = save(edits_of(std::mem::take(&mut unsaved).values())) {
                 refuse_for_a_while(&error, replies.into_iter().map(|(answer, _)| answer), decisions);
                 return Err(error);
             }

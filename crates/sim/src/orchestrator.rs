@@ -55,7 +55,9 @@ impl Orchestrator {
     }
 
     pub fn ledger(&self) -> impl Iterator<Item = &Record> {
-        self.objects().into_iter().flat_map(|objects| objects.ledgers.values().flatten())
+        self.objects()
+            .into_iter()
+            .flat_map(|objects| objects.ledgers.values().flat_map(|ledger| ledger.records()))
     }
 }
 

@@ -1,5 +1,8 @@
-//! The async client of the orchestrator. No call retries: an unreachable orchestrator is an error at once.
+//! The async client of the orchestrator. It finds the leading controller, and waits through an election. If no
+//! controller can be reached, that is an error at once. A request that may have taken effect is never sent again.
 
+mod leader;
+mod link;
 mod transport;
 mod watch;
 
@@ -9,8 +12,10 @@ use std::{
     time::Duration,
 };
 
+pub use link::Link;
+use link::Location;
 use serde::de::DeserializeOwned;
-use transport::{Location, Transport};
+use transport::{Repeat, Transport};
 pub use watch::{Touched, Watch};
 
 use crate::*;
@@ -40,7 +45,7 @@ impl Client {
     /// A client of this home's orchestrator. It connects on first use.
     pub fn for_home(home: &Home) -> Result<Client> {
         if let Ok(url) = std::fs::read_to_string(home.remote_file()) {
-            return Client::for_url(url.trim(), &home.token_file());
+            return Client::for_url_with(url.trim(), &home.token_file(), Some(home.controller_list()));
         }
         if !home.token_file().try_exists().unwrap_or(true) {
             let message = format!(
@@ -50,55 +55,87 @@ impl Client {
             return Err(Error::new(ErrorKind::Unreachable, message));
         }
         let credentials = Credentials::read(&home.token_file())?;
-        Ok(Client { transport: Transport::new(Location::File(home.address_file()), credentials)? })
+        let given = vec![Location::File(home.address_file())];
+        Ok(Client { transport: Transport::new(given, credentials, Some(home.controller_list()))? })
     }
 
-    /// A client of the orchestrator at `https://HOST:PORT`, or just `HOST:PORT`.
+    /// A client of the orchestrator at `https://HOST:PORT`, or just `HOST:PORT`, or at several with commas between.
     pub fn for_url(url: &str, token_file: &Path) -> Result<Client> {
-        let address = url.trim_start_matches("https://").trim_end_matches('/');
-        if address.contains('/')
-            || address.rsplit_once(':').is_none_or(|(_, port)| port.parse::<u16>().is_err())
-        {
-            return Err(Error::invalid(format!(
-                "{url:?} is not an orchestrator's URL; write https://HOST:PORT"
-            )));
-        }
-        let location = Location::HostAndPort(address.into());
-        Ok(Client { transport: Transport::new(location, Credentials::read(token_file)?)? })
+        Client::for_url_with(url, token_file, None)
     }
 
-    /// `https://HOST:PORT`.
-    pub fn url(&self) -> Result<String> {
-        let never_started = |error| {
-            Error::new(
-                ErrorKind::Unreachable,
-                format!("the orchestrator has no address ({error}); run `ebb up`"),
+    /// It also tries the controllers in `list`, and keeps that up to date.
+    pub fn for_url_with(urls: &str, token_file: &Path, list: Option<ControllerList>) -> Result<Client> {
+        let locate = |url: &str| {
+            let address = url.trim().trim_start_matches("https://").trim_end_matches('/');
+            let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+            (has_port && !address.contains('/')).then(|| Location::HostAndPort(address.into())).ok_or_else(
+                || Error::invalid(format!("{url:?} is not an orchestrator's URL; write https://HOST:PORT")),
             )
         };
-        Ok(format!("https://{}", self.transport.location.host_and_port().map_err(never_started)?))
+        let given = urls.split(',').map(locate).collect::<Result<_>>()?;
+        Ok(Client { transport: Transport::new(given, Credentials::read(token_file)?, list)? })
     }
 
-    /// A kubeconfig with which `kubectl` reaches this orchestrator. It holds the token.
-    pub fn kubeconfig(&self) -> Result<String> {
+    /// `https://HOST:PORT`, of the first controller that the client was given.
+    pub fn url(&self) -> Result<String> {
+        url_of(&self.transport.finder.given[0])
+    }
+
+    /// Those that it was given, then those of the other controllers that it knows.
+    pub fn urls(&self) -> Result<Vec<String>> {
+        let mut urls: Vec<_> = self.transport.finder.given.iter().map(url_of).collect::<Result<_>>()?;
+        let learnt = self.known_controllers().into_iter().map(|address| format!("https://{address}"));
+        urls.extend(Vec::from_iter(learnt.filter(|url| !urls.contains(url))));
+        Ok(urls)
+    }
+
+    /// Empty unless the orchestrator is known to be replicated.
+    pub fn known_controllers(&self) -> Vec<SocketAddr> {
+        self.transport.finder.controllers()
+    }
+
+    /// A kubeconfig with which `kubectl` reaches this orchestrator. It holds the token. A context has room for one
+    /// server, so each controller gets one, and the current one is a controller that is ready.
+    pub async fn kubeconfig(&self) -> Result<String> {
         use base64::Engine;
         let Credentials { token, ca_pem } = &*self.transport.credentials;
-        let (url, ca) = (self.url()?, base64::prelude::BASE64_STANDARD.encode(ca_pem));
+        let ca = base64::prelude::BASE64_STANDARD.encode(ca_pem);
+        let mut servers = vec![("ebb".to_owned(), self.url()?)];
+        let mut rows = self.controllers().await.unwrap_or_default();
+        rows.sort_by_key(|row| (!row.ready, row.leader));
+        if rows.len() > 1 {
+            servers.extend(rows.into_iter().map(|row| (row.name, format!("https://{}", row.address))));
+            // A name that a person gave may stand for all of them.
+            if servers[0].1.trim_start_matches("https://").parse::<SocketAddr>().is_ok() {
+                servers[0].1 = servers[1].1.clone();
+            }
+        }
+        let (mut clusters, mut contexts) = (String::new(), String::new());
+        for (name, url) in servers {
+            clusters += &format!(
+                "- name: {name}\n  cluster:\n    server: {url}\n    tls-server-name: {SERVER_NAME}\n    \
+                 certificate-authority-data: {ca}\n"
+            );
+            contexts +=
+                &format!("- name: {name}\n  context: {{cluster: {name}, user: ebb, namespace: default}}\n");
+        }
         Ok(format!(
-            "apiVersion: v1\nkind: Config\ncurrent-context: ebb\n\
-             clusters:\n- name: ebb\n  cluster:\n    server: {url}\n    tls-server-name: {SERVER_NAME}\n    \
-             certificate-authority-data: {ca}\n\
-             users:\n- name: ebb\n  user:\n    token: \"{token}\"\n\
-             contexts:\n- name: ebb\n  context: {{cluster: ebb, user: ebb, namespace: default}}\n"
+            "apiVersion: v1\nkind: Config\ncurrent-context: ebb\nclusters:\n{clusters}\
+             users:\n- name: ebb\n  user:\n    token: \"{token}\"\ncontexts:\n{contexts}"
         ))
     }
 
     pub async fn request(&self, request: Request) -> Result<Reply> {
-        self.transport.post(REQUEST_PATH, &request, TIMEOUT).await
+        self.transport.post(REQUEST_PATH, &request, TIMEOUT, Repeat::Never).await
     }
 
     async fn query<T: DeserializeOwned>(&self, query: Query) -> Result<T> {
-        let limit = if matches!(query, Query::Recover { .. }) { RECOVERY_TIMEOUT } else { TIMEOUT };
-        self.transport.post(QUERY_PATH, &query, limit).await
+        let (limit, repeat) = match query {
+            Query::Recover { .. } => (RECOVERY_TIMEOUT, Repeat::Never),
+            _ => (TIMEOUT, Repeat::Harmless),
+        };
+        self.transport.post(QUERY_PATH, &query, limit, repeat).await
     }
 
     pub fn watch(&self, filter: Filter) -> Watch {
@@ -204,6 +241,34 @@ impl Client {
     }
 }
 
+/// For those who start and replace controllers.
+impl Client {
+    async fn call<T: DeserializeOwned>(&self, call: ControllerCall) -> Result<T> {
+        self.transport.post(CONTROLLER_PATH, &call, TIMEOUT, Repeat::Harmless).await
+    }
+
+    pub async fn controllers(&self) -> Result<Vec<ControllerRow>> {
+        self.call(ControllerCall::List).await
+    }
+
+    pub async fn shared_identity(&self) -> Result<SharedIdentity> {
+        self.call(ControllerCall::Identity).await
+    }
+
+    pub async fn add_controller(&self, place: ControllerPlace) -> Result<()> {
+        self.call(ControllerCall::Add(place)).await
+    }
+
+    pub async fn forget_controller(&self, name: &str) -> Result<()> {
+        self.call(ControllerCall::Forget(name.into())).await
+    }
+
+    /// Has the controller at [`url`](Self::url) go on alone.
+    pub async fn recover_controllers(&self) -> Result<()> {
+        self.transport.post_here(CONTROLLER_PATH, &ControllerCall::Recover, TIMEOUT).await
+    }
+}
+
 /// For agents and the front process.
 impl Client {
     /// Until an agent has joined the running orchestrator, its reports and its host's watch fail with
@@ -256,6 +321,13 @@ impl Client {
     pub async fn report_metrics(&self, metrics: OperatorMetrics) -> Result<()> {
         self.query(Query::Metrics(metrics)).await
     }
+}
+
+fn url_of(link: &Link) -> Result<String> {
+    let never_started = |error| {
+        Error::new(ErrorKind::Unreachable, format!("the orchestrator has no address ({error}); run `ebb up`"))
+    };
+    Ok(format!("https://{}", link.location.host_and_port().map_err(never_started)?))
 }
 
 fn who_am_i() -> String {

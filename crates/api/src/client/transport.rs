@@ -1,76 +1,57 @@
-//! HTTPS to the orchestrator.
+//! Carries a call to the leading controller.
 
-use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use reqwest::dns::{Addrs, Name, Resolve, Resolving};
+use reqwest::Method;
 use serde::{Serialize, de::DeserializeOwned};
+use tokio::time::{Instant, timeout_at};
 
-use crate::{Credentials, Error, ErrorKind, Result, SERVER_NAME};
+use super::leader::Finder;
+use super::link::{Link, Location};
+use crate::{CONTROLLERS_HEADER, ControllerList, Credentials, Error, ErrorKind, Result};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-/// Ends a long poll soon after the orchestrator's machine has rebooted, which closes no connection.
-const KEEPALIVE: Duration = Duration::from_secs(1);
+/// How long a call waits for the controllers to elect a leader.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(8);
 
-/// Where the orchestrator listens.
-#[derive(Clone, Debug)]
-pub(super) enum Location {
-    /// A home's address file, read for each connection in case the port had to change.
-    File(PathBuf),
-    HostAndPort(String),
-}
-
-impl Location {
-    pub fn host_and_port(&self) -> std::io::Result<String> {
-        match self {
-            Location::HostAndPort(address) => Ok(address.clone()),
-            Location::File(path) => {
-                let text = std::fs::read_to_string(path)?;
-                let mut address: SocketAddr = text.trim().parse().map_err(std::io::Error::other)?;
-                if address.ip().is_unspecified() {
-                    address.set_ip(std::net::Ipv4Addr::LOCALHOST.into());
-                }
-                Ok(address.to_string())
-            }
-        }
-    }
-}
-
-/// Every request names [`SERVER_NAME`], which resolves to the location, so one certificate fits every address.
-impl Resolve for Location {
-    fn resolve(&self, _: Name) -> Resolving {
-        let address = self.host_and_port();
-        Box::pin(async move { Ok(Box::new(tokio::net::lookup_host(address?).await?) as Addrs) })
-    }
+/// Whether a call may be sent again when a leader may already have acted on it.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Repeat {
+    Harmless,
+    Never,
 }
 
 #[derive(Clone)]
 pub(super) struct Transport {
-    http: reqwest::Client,
-    pub location: Arc<Location>,
+    pub finder: Arc<Finder>,
     pub credentials: Arc<Credentials>,
 }
 
+pub(super) struct Answer {
+    pub body: Result<Vec<u8>>,
+    /// As in [`CONTROLLERS_HEADER`].
+    pub controllers: Vec<SocketAddr>,
+    was_sent: bool,
+}
+
+impl Answer {
+    fn is(&self, kind: ErrorKind) -> bool {
+        self.body.as_ref().is_err_and(|error| error.kind == kind)
+    }
+
+    fn had_no_effect(&self) -> bool {
+        !self.was_sent || self.is(ErrorKind::NotLeader)
+    }
+
+    pub fn shows_no_leader(&self) -> bool {
+        self.had_no_effect() || self.is(ErrorKind::Unreachable)
+    }
+}
+
 impl Transport {
-    pub fn new(location: Location, credentials: Credentials) -> Result<Self> {
-        let location = Arc::new(location);
-        let build = || {
-            reqwest::Client::builder()
-                .use_rustls_tls()
-                .add_root_certificate(reqwest::Certificate::from_pem(credentials.ca_pem.as_bytes())?)
-                .dns_resolver(location.clone())
-                .no_proxy()
-                .connect_timeout(CONNECT_TIMEOUT)
-                .tcp_keepalive(KEEPALIVE)
-                .tcp_keepalive_interval(KEEPALIVE)
-                .tcp_keepalive_retries(10)
-                .build()
-        };
-        let http = build().map_err(|error| {
-            let message =
-                format!("the token file's certificate is damaged ({}); copy it again", cause(&error));
-            Error::new(ErrorKind::Unauthorized, message)
-        })?;
-        Ok(Transport { http, location, credentials: Arc::new(credentials) })
+    pub fn new(given: Vec<Location>, credentials: Credentials, file: Option<ControllerList>) -> Result<Self> {
+        let given = given.into_iter().map(|location| Link::new(location, &credentials));
+        let (given, credentials) = (given.collect::<Result<_>>()?, Arc::new(credentials));
+        Ok(Transport { finder: Arc::new(Finder::new(given, credentials.clone(), file)), credentials })
     }
 
     pub async fn post<T: DeserializeOwned>(
@@ -78,37 +59,84 @@ impl Transport {
         path: &str,
         body: &impl Serialize,
         limit: Duration,
+        repeat: Repeat,
     ) -> Result<T> {
-        let request =
-            self.http.post(format!("https://{SERVER_NAME}{path}")).bearer_auth(&self.credentials.token);
-        let response =
-            request.json(body).timeout(limit).send().await.map_err(|error| self.unreachable(&error))?;
-        let status = response.status();
-        let bytes = response.bytes().await.map_err(|error| self.unreachable(&error))?;
-        let garbled = |error: serde_json::Error| {
-            Error::failed(format!(
-                "the orchestrator's answer ({status}) makes no sense: {error}; is it the same version of ebb?"
-            ))
-        };
-        if status.is_success() {
-            serde_json::from_slice(&bytes).map_err(garbled)
-        } else {
-            Err(serde_json::from_slice(&bytes).unwrap_or_else(garbled))
+        let (finder, mut deadline) = (&self.finder, None);
+        loop {
+            let until = deadline.unwrap_or(Instant::now() + ELECTION_PATIENCE);
+            let leader = timeout_at(until, finder.leader()).await.map_err(|_| self.no_leader())??;
+            let known = finder.controllers();
+            let answer = tokio::select! {
+                biased;
+                answer = exchange(&leader.link, &known, path, body, limit) => answer,
+                () = finder.until_replaced(&leader) => unanswered(Error::lost_lead(), true),
+            };
+            finder.note(&leader.link, &answer);
+            if answer.shows_no_leader() {
+                finder.read_file();
+            }
+            let may_repeat =
+                answer.had_no_effect() || (answer.shows_no_leader() && repeat == Repeat::Harmless);
+            if !may_repeat || !(finder.has_choice() || answer.is(ErrorKind::NotLeader)) {
+                return decode(&answer.body?);
+            }
+            if Instant::now() >= *deadline.get_or_insert(Instant::now() + ELECTION_PATIENCE) {
+                return Err(self.no_leader());
+            }
         }
     }
 
-    fn unreachable(&self, error: &reqwest::Error) -> Error {
-        let address = self.location.host_and_port().unwrap_or_else(|_| "its address".into());
-        let cause = cause(error);
-        if cause.contains("certificate") {
-            let message = format!("the token file is not that of the orchestrator at {address} ({cause})");
-            return Error::new(ErrorKind::Unauthorized, message);
-        }
-        let message = format!("cannot reach the orchestrator at {address}: {cause}; `ebb up` starts it");
+    /// To the first location that the client was given, whether or not it leads.
+    pub async fn post_here<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        limit: Duration,
+    ) -> Result<T> {
+        decode(&exchange(&self.finder.given[0], &self.finder.controllers(), path, body, limit).await.body?)
+    }
+
+    fn no_leader(&self) -> Error {
+        let message = format!(
+            "none of the controllers ({}) leads. Most of them must be running: `ebb up` starts one. If most are \
+             lost for good, run `ebb up --recover-controllers` on one that is left",
+            ControllerList::format(&self.finder.controllers())
+        );
         Error::new(ErrorKind::Unreachable, message)
     }
 }
 
-fn cause(error: &(dyn std::error::Error + 'static)) -> String {
-    std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error).to_string()
+pub(super) async fn exchange(
+    link: &Link,
+    known: &[SocketAddr],
+    path: &str,
+    body: &impl Serialize,
+    limit: Duration,
+) -> Answer {
+    let request = link.request(Method::POST, path).header(CONTROLLERS_HEADER, ControllerList::format(known));
+    let response = match request.json(body).timeout(limit).send().await {
+        Ok(response) => response,
+        Err(error) => return unanswered(link.explain(&error), !error.is_connect()),
+    };
+    let listed = response.headers().get(CONTROLLERS_HEADER).and_then(|value| value.to_str().ok());
+    let (controllers, is_success) =
+        (ControllerList::parse(listed.unwrap_or_default()), response.status().is_success());
+    let body = match response.bytes().await {
+        Ok(bytes) if is_success => Ok(bytes.into()),
+        Ok(bytes) => Err(decode(&bytes).unwrap_or_else(|garbled| garbled)),
+        Err(error) => Err(link.explain(&error)),
+    };
+    Answer { body, controllers, was_sent: true }
+}
+
+fn unanswered(error: Error, was_sent: bool) -> Answer {
+    Answer { body: Err(error), controllers: Vec::new(), was_sent }
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    serde_json::from_slice(bytes).map_err(|error| {
+        Error::failed(format!(
+            "the orchestrator's answer makes no sense: {error}; is it the same version of ebb?"
+        ))
+    })
 }

@@ -1,6 +1,9 @@
 //! The removal ledger, and the tickets that keep a proof fresh.
 
-use std::{collections::BTreeSet, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use ebb_protocol::{MemberId, admin::Proof};
 use jiff::Timestamp;
@@ -68,6 +71,42 @@ pub struct Record {
     /// For `destroyed`: the host that still has the folder. Never stored; see [`crate::Objects::audit_trail`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub folder_remains_on: Option<String>,
+}
+
+/// A cluster's records. Decisions read only a member's newest, so the length of the history costs them nothing.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Ledger {
+    records: Vec<Record>,
+    /// Where each member's records are.
+    places: BTreeMap<MemberId, Vec<usize>>,
+}
+
+impl Ledger {
+    /// Oldest first.
+    pub fn records(&self) -> &[Record] {
+        &self.records
+    }
+
+    /// With its index.
+    pub fn newest(&self, member: MemberId) -> Option<(usize, &Record)> {
+        self.places.get(&member)?.last().map(|&index| (index, &self.records[index]))
+    }
+
+    pub fn push(&mut self, record: Record) {
+        self.places.entry(record.member_id).or_default().push(self.records.len());
+        self.records.push(record);
+    }
+
+    /// For a transaction that is undone.
+    pub fn truncate(&mut self, length: usize) {
+        for Record { member_id, .. } in self.records.drain(length..) {
+            let places = self.places.get_mut(&member_id).expect("every record has a place");
+            places.pop();
+            if places.is_empty() {
+                self.places.remove(&member_id);
+            }
+        }
+    }
 }
 
 pub(crate) fn with_milliseconds<S: Serializer>(at: &Timestamp, serializer: S) -> Result<S::Ok, S::Error> {

@@ -1,6 +1,6 @@
 //! Objects, shards and events as tables.
 
-use ebb_api::{ClusterRow, Event, HostRow, PodRow, ShardRow, VolumeRow};
+use ebb_api::{ClusterRow, ControllerRow, Event, HostRow, PodRow, ShardRow, VolumeRow};
 
 use super::table;
 use super::units::{bytes, or_dash, time, yes_no};
@@ -11,6 +11,14 @@ pub fn hosts(hosts: &[HostRow]) -> String {
         [host.name, host.zone, or_dash(host.pid), yes_no(host.ready), yes_no(host.retiring), until]
     });
     table(["NAME", "ZONE", "PID", "READY", "RETIRING", "MAINTENANCE UNTIL"], rows)
+}
+
+pub fn controllers(controllers: &[ControllerRow]) -> String {
+    let rows = controllers
+        .iter()
+        .cloned()
+        .map(|it| [it.name, it.address.to_string(), or_dash(it.pid), yes_no(it.leader), yes_no(it.ready)]);
+    table(["NAME", "ADDRESS", "PID", "LEADER", "READY"], rows)
 }
 
 pub fn pods(pods: &[PodRow]) -> String {

@@ -20,7 +20,8 @@ static int fails(int fd, const char *fault, int error) {
     snprintf(path, sizeof path, "%s/%d.%s", getenv("EBB_TEST_FAULTS"), getpid(), fault);
     if (access(path, F_OK) != 0) return 0;
     snprintf(path, sizeof path, "/proc/self/fd/%d", fd);
-    if (readlink(path, target, sizeof target - 1) < 0 || !strstr(target, "/volumes/")) return 0;
+    if (readlink(path, target, sizeof target - 1) < 0) return 0;
+    if (!strstr(target, "/volumes/") && !strstr(target, "/orchestrator/")) return 0;
     errno = error;
     return 1;
 }

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use ebb_agent::{RESUME_AFTER, is_pod_name};
-use ebb_api::{Client, ErrorKind, Filter, Home, Join, Place, Reply};
+use ebb_api::{Client, ControllerList, ErrorKind, Filter, Home, Join, Place, Reply};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep};
@@ -59,6 +59,19 @@ pub(crate) struct Settings {
     pub token_file: PathBuf,
 }
 
+impl Settings {
+    /// For the agent or its gateway. `file` is where these settings are.
+    pub fn client(&self, file: &Path) -> Result<Client> {
+        let folder = |up| file.ancestors().nth(up).context("the agent's file is not inside a home");
+        Ok(match &self.url {
+            Some(url) => {
+                Client::for_url_with(url, &self.token_file, Some(ControllerList::in_folder(folder(1)?)))?
+            }
+            None => Client::for_home(&Home::new(folder(3)?)?)?,
+        })
+    }
+}
+
 /// What all of an agent's tasks share.
 struct Agent {
     settings: Settings,
@@ -84,10 +97,7 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
     limits::warnings().iter().for_each(|warning| warn!("{warning}"));
 
     let installation = Installation::current(&home)?;
-    let client = match &settings.url {
-        Some(url) => Client::for_url(url, &settings.token_file)?,
-        None => Client::for_home(&home)?,
-    };
+    let client = settings.client(settings_file)?;
     let origins = place::origins(&dir, &volume::labels(&dir))?;
     // A copy of a whole home has an orchestrator of its own, which can't know of the original.
     if let Some(original) = origins.in_use.first().filter(|_| settings.url.is_none()) {

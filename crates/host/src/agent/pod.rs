@@ -225,7 +225,7 @@ fn start(agent: &Agent, dir: &PodDir, plan: &mut Plan) -> Result<Option<Process>
 fn operator_command(agent: &Agent, dir: &PodDir, pod: &Pod) -> Result<Command> {
     let launch = OperatorLaunch {
         format: LAUNCH_FORMAT,
-        url: agent.client.url()?,
+        url: agent.client.urls()?.join(","),
         token_file: agent.settings.token_file.clone(),
         pod_uid: pod.metadata.uid,
     };

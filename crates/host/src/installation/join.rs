@@ -3,10 +3,10 @@
 use std::convert::Infallible;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use ebb_api::{Client, validate_name};
+use ebb_api::{Client, ControllerList, Credentials, validate_name};
 
 use super::Installation;
 use crate::agent::{Settings, TAKE_OVER};
@@ -47,8 +47,9 @@ impl Installation {
         validate_name("host", &name)?;
         validate_name("zone", &options.zone)?;
         let token_file = std::path::absolute(&options.token_file)?;
-        let url = Client::for_url(&options.join, &token_file)?.url()?;
-        let ip = options.advertise.map_or_else(|| route_to(url.trim_start_matches("https://")), Ok)?;
+        let urls = Client::for_url(&options.join, &token_file)?.urls()?;
+        let ip = options.advertise.map_or_else(|| route_to(urls[0].trim_start_matches("https://")), Ok)?;
+        let url = urls.join(",");
 
         let dir = HostDir(self.home.host_dir(&name));
         files::create_private_dir(&dir.0)?;
@@ -57,6 +58,11 @@ impl Installation {
         match options.take_over {
             true => files::write_json(&marker, &())?,
             false => drop(std::fs::remove_file(marker)),
+        }
+        let token_of = |file: &Path| Credentials::read(file).ok();
+        let old = files::read_json::<Settings>(&dir.settings()).ok();
+        if old.is_some_and(|old| token_of(&old.token_file) != token_of(&token_file)) {
+            ControllerList::in_folder(&dir.0).write(&[])?;
         }
         let JoinOptions { zone, ports, .. } = options;
         let settings = Settings { format: FORMAT, name, zone, ip, ports, url: Some(url), token_file };
@@ -80,7 +86,7 @@ fn resolve(address: impl ToSocketAddrs) -> Result<SocketAddr> {
 }
 
 /// Connecting a UDP socket chooses a route, and sends nothing.
-fn route_to(orchestrator: &str) -> Result<IpAddr> {
+pub(super) fn route_to(orchestrator: &str) -> Result<IpAddr> {
     let find = || -> Result<IpAddr> {
         let target = resolve(orchestrator)?;
         let any =

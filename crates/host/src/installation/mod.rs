@@ -1,6 +1,7 @@
 //! A home's processes on this machine, as a whole.
 
 mod connect;
+mod controllers;
 mod join;
 mod up;
 
@@ -60,6 +61,7 @@ impl Installation {
         limits::raise();
         let hosts = self.home.hosts_dir();
         let is_of_this_home = |role, path: &Path| match role {
+            Role::Orchestrator if path.parent() == Some(&self.home.controllers_dir()) => true,
             Role::Orchestrator | Role::Endpoint => path == self.home.root(),
             Role::Agent | Role::Gateway | Role::Operator | Role::Member => path.starts_with(&hosts),
             Role::Guard => false,

@@ -7,20 +7,21 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use ebb_api::{Client, Filter, Home, OPERATOR_POD, Objects, Watch, validate_name};
+use ebb_api::{Client, Credentials, Filter, Home, OPERATOR_POD, Objects, Watch, validate_name};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::Installation;
-use super::join::parse_ip;
+use super::controllers::{enlist, free_address, parse_count};
+use super::join::{parse_ip, route_to};
 use crate::agent::Settings;
 use crate::host_dir::{HELD_DOWN, HostDir};
 use crate::memory::Memory;
 use crate::process::{Found, Process, Role};
 use crate::{FORMAT, PortRange, files, gateway, limits};
 
-const PATIENCE: Duration = Duration::from_secs(60);
-const POLL: Duration = Duration::from_millis(4);
+pub(super) const PATIENCE: Duration = Duration::from_secs(60);
+pub(super) const POLL: Duration = Duration::from_millis(4);
 const MOST_HOSTS_IN_A_ZONE: u32 = 1000;
 
 /// How many hosts each zone has on this machine, such as `a=3,b=3,c=3`, or `none`.
@@ -71,6 +72,18 @@ pub struct UpOptions {
     /// The ports that members, gateways and endpoints may take, one each [default: 12000-32767]
     #[arg(long, value_name = "FIRST-LAST")]
     pub ports: Option<PortRange>,
+    /// Replicate the orchestrator over 3 or 5 processes on this machine; never fewer than it has [default: 1]
+    #[arg(long, value_name = "COUNT", value_parser = parse_count)]
+    pub controllers: Option<usize>,
+    /// Make this machine one more controller of the installation at https://HOST:PORT
+    #[arg(long, value_name = "URL", requires = "token_file", conflicts_with = "controllers")]
+    pub join: Option<String>,
+    /// With --join, a copy of the file `token` in that installation's home
+    #[arg(long, value_name = "FILE", requires = "join")]
+    pub token_file: Option<PathBuf>,
+    /// When most controllers are lost for good: go on from this one alone. Not remembered
+    #[arg(long)]
+    pub recover_controllers: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -90,9 +103,19 @@ pub struct UpReport {
 pub(crate) struct Setup {
     format: u32,
     hosts: Layout,
-    listen: Option<SocketAddr>,
+    pub(super) listen: Option<SocketAddr>,
     pub ip: IpAddr,
     pub ports: PortRange,
+    /// On this machine.
+    #[serde(default = "one")]
+    pub(super) controllers: usize,
+    /// Its installation began on another machine, so it never creates a token, and has no hosts.
+    #[serde(default)]
+    has_joined: bool,
+}
+
+fn one() -> usize {
+    1
 }
 
 impl Setup {
@@ -124,6 +147,8 @@ impl Setup {
             listen: options.listen.or(old.and_then(|old| old.listen)),
             ip: ip.unwrap_or(Ipv4Addr::LOCALHOST.into()),
             ports: options.ports.or(old.map(|old| old.ports)).unwrap_or_default(),
+            controllers: options.controllers.max(old.map(|old| old.controllers)).unwrap_or(1),
+            has_joined: old.map_or(options.join.is_some(), |old| old.has_joined),
         })
     }
 
@@ -142,14 +167,14 @@ impl Setup {
 }
 
 /// A process that `up` waits for.
-struct Awaited {
-    name: String,
-    process: Process,
-    log: PathBuf,
+pub(super) struct Awaited {
+    pub name: String,
+    pub process: Process,
+    pub log: PathBuf,
 }
 
 impl Awaited {
-    fn check(&self, what: &str, deadline: Instant) -> Result<()> {
+    pub fn check(&self, what: &str, deadline: Instant) -> Result<()> {
         let trouble = match self.process.ends_within(Duration::ZERO) {
             true => "stopped",
             false if Instant::now() > deadline => "is not ready after a minute",
@@ -163,7 +188,7 @@ fn last_words(log: &Path) -> String {
     files::last_line(log).map(|line| format!("; {} ends with: {line}", log.display())).unwrap_or_default()
 }
 
-fn take(running: &mut Vec<Found>, role: Role, path: &Path) -> Option<Process> {
+pub(super) fn take(running: &mut Vec<Found>, role: Role, path: &Path) -> Option<Process> {
     let index = running.iter().position(|found| found.role == role && found.path == path)?;
     Some(running.swap_remove(index).process)
 }
@@ -171,23 +196,66 @@ fn take(running: &mut Vec<Found>, role: Role, path: &Path) -> Option<Process> {
 impl Installation {
     /// Blocks, so it must not be called from async code.
     pub fn up(&self, options: &UpOptions) -> Result<UpReport> {
-        self.ensure_local()?;
+        if options.join.is_none() {
+            self.ensure_local()?;
+        }
+        let has_joined = options.join.is_some() || Setup::read(&self.home)?.is_some_and(|it| it.has_joined);
+        if has_joined && options.hosts.as_ref().is_some_and(|hosts| !hosts.0.is_empty()) {
+            bail!(ebb_api::Error::invalid(
+                "a controller that joins has no --hosts; run `ebb agent` beside it"
+            ));
+        }
+        let joining = self.check_join(options)?;
+        let options = &match &joining {
+            Some(client) => self.with_join_defaults(options, client)?,
+            None => options.clone(),
+        };
         files::create_private_dir(&gateway::endpoint_folder(&self.home))?;
         self.home.create().map_err(limits::explain)?;
         let _turn = self.take_turn()?;
         let running = self.processes()?;
         let setup = self.record_setup(options, !running.is_empty())?;
+        if let (Some(client), Some(token_file), Some(listen)) = (joining, &options.token_file, setup.listen) {
+            crate::block_on(enlist(&self.home, &client, &Credentials::read(token_file)?, listen, &setup))?;
+        }
+        if setup.has_joined && !self.home.token_file().exists() {
+            bail!(ebb_api::Error::refused(
+                "this home has yet to join; run `ebb up --join URL --token-file FILE`"
+            ));
+        }
         Memory::of_this_user().sweep();
-        crate::block_on(self.start_missing(&setup, running)).map_err(|error| {
+        crate::block_on(self.start_missing(&setup, options, running)).map_err(|error| {
             limits::warnings().into_iter().fold(error, |error, warning| error.context(warning))
         })
+    }
+
+    /// A further controller has no hosts, and listens where the others can reach it: on their port, if that is free.
+    fn with_join_defaults(&self, options: &UpOptions, client: &Client) -> Result<UpOptions> {
+        crate::block_on(async { Ok(client.ping().await?) })?;
+        let url = client.url()?;
+        let other = url.trim_start_matches("https://");
+        let listen = match options.listen.or(Setup::read(&self.home)?.and_then(|setup| setup.listen)) {
+            Some(listen) => free_address(listen)?,
+            None => {
+                let ip = options.advertise.map_or_else(|| route_to(other), Ok)?;
+                let port = other.rsplit(':').next().unwrap_or_default().parse()?;
+                free_address((ip, port).into()).or_else(|_| free_address((ip, 0).into()))?
+            }
+        };
+        Ok(UpOptions { hosts: Some(Layout(BTreeMap::new())), listen: Some(listen), ..options.clone() })
     }
 
     fn record_setup(&self, options: &UpOptions, is_running: bool) -> Result<Setup> {
         let old = Setup::read(&self.home)?;
         let setup = Setup::with(old.as_ref(), options)?;
-        let moves =
-            old.as_ref().is_some_and(|old| Setup { hosts: old.hosts.clone(), ..setup.clone() } != *old);
+        let place = |setup: &Setup| (setup.listen, setup.ip, setup.ports);
+        let moves = old.as_ref().is_some_and(|old| place(old) != place(&setup));
+        let address = |setup: &Setup| (setup.listen, setup.ip);
+        if old.as_ref().is_some_and(|old| address(old) != address(&setup)) && self.home.raft_log().exists() {
+            bail!(ebb_api::Error::refused(
+                "a controller is known to the others by its address; add a new one with `ebb up --join` instead"
+            ));
+        }
         if moves && is_running {
             bail!(ebb_api::Error::refused(
                 "addresses and ports can't change while Ebb runs; run `ebb down` first"
@@ -202,9 +270,14 @@ impl Installation {
         Ok(setup)
     }
 
-    async fn start_missing(&self, setup: &Setup, mut running: Vec<Found>) -> Result<UpReport> {
+    async fn start_missing(
+        &self,
+        setup: &Setup,
+        options: &UpOptions,
+        mut running: Vec<Found>,
+    ) -> Result<UpReport> {
         let mut report = UpReport { warnings: limits::warnings(), ..Default::default() };
-        let client = self.start_orchestrator(&mut running, &mut report).await?;
+        let client = self.start_controllers(setup, options, &mut running, &mut report).await?;
         report.url = client.url()?;
         let mut watch = client.watch(Filter::All);
         watch.refresh().await?;
@@ -223,32 +296,6 @@ impl Installation {
         (report.hosts, report.zones) = (agents.len(), zones.len());
         self.await_ready(&mut watch, &agents, old_lease).await?;
         Ok(report)
-    }
-
-    async fn start_orchestrator(&self, running: &mut Vec<Found>, report: &mut UpReport) -> Result<Client> {
-        let (root, log) = (self.home.root(), self.home.orchestrator_log());
-        let process = match take(running, Role::Orchestrator, root) {
-            Some(process) => process,
-            None => {
-                // One that was killed a moment ago may still hold its lock and its port.
-                drop(files::lock_soon(&self.home.orchestrator_lock())?);
-                let _ = files::bound_log(&log);
-                report.started.push("orchestrator".into());
-                Process::spawn(Role::Orchestrator.daemon(&self.executable, root, &log)?)?
-            }
-        };
-        ensure!(!process.is_frozen(), "the orchestrator is frozen; `ebb chaos heal` thaws it");
-        let (orchestrator, deadline) =
-            (Awaited { name: String::new(), process, log }, Instant::now() + PATIENCE);
-        loop {
-            if let Ok(client) = Client::for_home(&self.home)
-                && let Ok(Ok(_)) = timeout(Duration::from_secs(2), client.ping()).await
-            {
-                return Ok(client);
-            }
-            orchestrator.check("the orchestrator", deadline)?;
-            sleep(POLL).await;
-        }
     }
 
     /// `None` for a host that `ebb chaos` has put out of action.

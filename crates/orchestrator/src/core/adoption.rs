@@ -90,7 +90,9 @@ impl Transaction<'_> {
     /// After a start the store may be an old copy, which only the agents can reveal. So nothing is decided from it
     /// until each has joined or has been given up on.
     fn awaited_host(&self) -> Option<String> {
-        let host = self.objects().hosts.values().find(|host| host.ready && self.must_rejoin(host))?;
+        let may_be_old = !self.core.is_current || self.core.has_adopted;
+        let host =
+            self.objects().hosts.values().find(|host| may_be_old && host.ready && self.must_rejoin(host))?;
         Some(format!("host {} has yet to rejoin after the restart", host.metadata.name))
     }
 
@@ -121,11 +123,11 @@ impl Transaction<'_> {
     }
 
     pub(super) fn was_destroyed(&self, volume: &Volume) -> bool {
-        let mut ledger = self.objects().ledger(volume.cluster_id).iter();
+        let newest = self.objects().newest_record(volume.cluster_id, volume.member);
         let successor = self.objects().clusters.get(&volume.cluster);
         self.core.graves.contains_key(&volume.cluster_id)
             || successor.is_some_and(|cluster| cluster.predecessors.contains(&volume.cluster_id))
-            || ledger.any(|record| record.member_id == volume.member && record.stage == Stage::Destroyed)
+            || newest.is_some_and(|record| record.stage == Stage::Destroyed)
     }
 
     /// The store may hold a cluster that a person destroyed before creating the one in this label.

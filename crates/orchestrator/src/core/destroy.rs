@@ -4,7 +4,7 @@
 //! its agent must ask, and is allowed to delete only while the proof is as fresh as it had to be for the tombstone.
 //! An agent that asks later has the operator prove it again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use ebb_api::words::count;
 use ebb_api::{
@@ -99,9 +99,6 @@ impl Transaction<'_> {
             if Guard::Ticket.holds() { self.check_ticket(ticket, proof, seen)? } else { Time::ZERO };
         self.check_store_is_current(name)?;
         self.check_witnesses(name, proof)?;
-        let ledger = self.objects().ledger(cluster.id).iter();
-        let leaving = ledger.filter(|record| members.contains(&record.member_id));
-        let last: BTreeMap<_, _> = leaving.map(|record| (record.member_id, record.clone())).collect();
         let (mut volumes, mut renewed) = (BTreeSet::new(), 0);
         for &member in members {
             if let Some(gone) = self.tombstone_of(name, member).cloned() {
@@ -114,7 +111,8 @@ impl Transaction<'_> {
                 renewed += 1;
                 continue;
             }
-            let (warrant, verified) = self.warrant(name, member, last.get(&member), ticket, proof)?;
+            let last = self.objects().newest_record(cluster.id, member).cloned();
+            let (warrant, verified) = self.warrant(name, member, last.as_ref(), ticket, proof)?;
             let summary = ProofSummary {
                 ticket_age_ms: Some(ticket_age.as_millis() as u64),
                 ..ProofSummary::of(proof, member)

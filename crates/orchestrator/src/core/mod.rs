@@ -75,6 +75,8 @@ pub struct Core {
     started: Time,
     /// The store's version at the start.
     restored_version: u64,
+    /// The store is the one that the last leader was using, so no host need show that it is current.
+    is_current: bool,
     /// The store has proved to be lost or old.
     has_adopted: bool,
     /// When each host's name was last claimed by an agent that was refused.
@@ -97,6 +99,7 @@ impl Core {
             run: Uid(random.random()),
             started: now.monotonic,
             restored_version: 0,
+            is_current: false,
             has_adopted: false,
             contested: BTreeMap::new(),
             objects: Objects::default(),
@@ -123,6 +126,11 @@ impl Core {
             cluster.predecessors = namesakes.map(|grave| grave.id).collect();
         }
         core
+    }
+
+    /// Takes [`crate::replica::Output::Lead`]'s word for whether another leader has just been serving from this store.
+    pub fn after_failover(self, is_failover: bool) -> Core {
+        Core { is_current: is_failover, ..self }
     }
 
     pub fn objects(&self) -> &Objects {

@@ -1,7 +1,5 @@
 //! The operator's lease, and the writes that it fences.
 
-use std::collections::BTreeMap;
-
 use ebb_api::{
     Batch, Change, Cluster, Config, Error, ErrorKind, Lease, OPERATOR_POD, OperatorState, Pod, PodStatus,
     Record, Result, Role, Rollback, Stage, Uid, Volume, Write, member_name,
@@ -15,8 +13,6 @@ use crate::lookup;
 struct Working {
     cluster: Cluster,
     first_unused_member: MemberId,
-    /// Read from the ledger when first needed.
-    stages: Option<BTreeMap<MemberId, Stage>>,
 }
 
 impl Transaction<'_> {
@@ -69,7 +65,7 @@ impl Transaction<'_> {
                 batch.cluster
             )));
         }
-        let mut working = Working { first_unused_member: cluster.state.next_member, cluster, stages: None };
+        let mut working = Working { first_unused_member: cluster.state.next_member, cluster };
         for write in batch.writes {
             self.write(&mut working, write)?;
         }
@@ -181,9 +177,7 @@ impl Transaction<'_> {
                 "`destroyed` is recorded only together with the deletion, on a proof",
             ));
         }
-        let ledger = self.objects().ledger(working.cluster.id);
-        let read_stages = || ledger.iter().map(|record| (record.member_id, record.stage)).collect();
-        let last = working.stages.get_or_insert_with(read_stages).insert(*member_id, *stage);
+        let last = self.objects().newest_record(working.cluster.id, *member_id).map(|last| last.stage);
         if !stage.may_follow(last) {
             let last = last.map_or("not in the ledger".into(), |last| last.to_string());
             return Err(Error::conflict(format!("{member} is {last}, so it cannot become {stage}")));

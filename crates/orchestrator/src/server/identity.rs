@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use ebb_api::{Credentials, Home, SERVER_NAME};
+use ebb_api::{Credentials, Home, SERVER_NAME, SharedIdentity};
 use rand::distr::{Alphanumeric, SampleString};
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, PKCS_ED25519, PublicKeyData,
@@ -21,9 +21,8 @@ use tokio_rustls::{
 };
 
 pub struct Identity {
-    pub token: String,
-    /// Opens only the web page and metrics, so it may sit in a browser's history or a scraper's config.
-    pub viewer_key: String,
+    pub credentials: Credentials,
+    pub shared: SharedIdentity,
     pub tls: TlsAcceptor,
 }
 
@@ -39,15 +38,17 @@ impl Identity {
         if let Some(pem) = issue_certificate(&token, &ca_pem)? {
             ebb_files::replace(&home.tls_file(), pem.as_bytes())?;
         }
-        let tls = std::fs::read(home.tls_file()).map_err(Into::into).and_then(|pem| acceptor(&pem));
-        let tls = tls.with_context(|| {
+        let pem = std::fs::read_to_string(home.tls_file()).map_err(Into::into);
+        let tls = pem.and_then(|pem| anyhow::Ok((acceptor(pem.as_bytes())?, pem)));
+        let (tls, tls_pem) = tls.with_context(|| {
             format!(
                 "the token is from an earlier release, so it needs its {}; restore that too, or remove the token \
                  and give every other machine the new one that `ebb up` then creates",
                 home.tls_file().display()
             )
         })?;
-        Ok(Identity { token, viewer_key: viewer_key(home)?, tls })
+        let shared = SharedIdentity { viewer_key: viewer_key(home)?, tls_pem };
+        Ok(Identity { credentials: Credentials { token, ca_pem }, shared, tls })
     }
 }
 
@@ -55,6 +56,7 @@ fn random_key() -> String {
     Alphanumeric.sample_string(&mut rand::rng(), 43)
 }
 
+/// It opens only the web page and metrics, so it may sit in a browser's history or a scraper's config.
 fn viewer_key(home: &Home) -> Result<String> {
     let kept = std::fs::read_to_string(home.viewer_key_file()).unwrap_or_default();
     if !kept.trim().is_empty() {

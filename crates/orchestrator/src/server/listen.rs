@@ -2,7 +2,6 @@
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
-    ops::Range,
     path::Path,
     sync::{Arc, OnceLock},
     time::Duration,
@@ -10,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use axum::{Extension, Router, middleware::map_response};
+use ebb_api::CHOSEN_PORTS;
 use ebb_net::{Lobby, Place, open_file_limit};
 use hyper::server::conn::http1;
 use hyper_util::{
@@ -27,8 +27,6 @@ use tower_layer::Layer;
 
 use super::unsent::Unsent;
 
-/// Below the ports of members and of outgoing connections, so that none of those takes it during a restart.
-const PORTS: Range<u16> = 10_000..12_000;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than a client keeps an idle connection, so that no request is sent into a closing one.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -36,12 +34,14 @@ const LARGEST_HEAD: usize = 64 << 10;
 const MOST_UNSENT_BYTES: usize = 256 << 20;
 
 /// Listens on the address in the file, or on a free port of loopback, and records where.
-pub fn bind_remembered(file: &Path) -> Result<TcpListener> {
+pub fn bind_remembered(file: &Path, is_pinned: bool) -> Result<TcpListener> {
     let remembered = std::fs::read_to_string(file).ok().and_then(|text| text.trim().parse().ok());
     let wanted: SocketAddr = remembered.unwrap_or((Ipv4Addr::LOCALHOST, 0).into());
     // A port that we chose ourselves may move, because its clients are on this machine and read the file.
-    let may_move = wanted.port() == 0 || (wanted.ip().is_loopback() && PORTS.contains(&wanted.port()));
-    let spares = std::iter::repeat_with(|| rand::random_range(PORTS)).take(if may_move { 200 } else { 0 });
+    let is_own_choice = wanted.ip().is_loopback() && CHOSEN_PORTS.contains(&wanted.port());
+    let may_move = wanted.port() == 0 || (is_own_choice && !is_pinned);
+    let spares =
+        std::iter::repeat_with(|| rand::random_range(CHOSEN_PORTS)).take(if may_move { 200 } else { 0 });
     let mut attempts = [wanted.port()]
         .into_iter()
         .filter(|&port| port != 0)

@@ -1,7 +1,9 @@
 //! HTTP: who may call, and which paths there are.
 
+mod controllers;
 mod identity;
 mod kube;
+mod leader;
 mod listen;
 mod metrics;
 mod rpc;
@@ -17,15 +19,16 @@ use axum::{
     middleware::{self, Next},
     response::Response,
 };
-use ebb_api::{Error, ErrorKind, Home};
+use ebb_api::{ControllerPlace, Credentials, Error, ErrorKind, Home, SharedIdentity};
 use identity::Identity;
 use subtle::ConstantTimeEq;
 
-use crate::service::Service;
+use crate::{controller::Controller, service::Service};
 
 /// Room for an agent's join with thousands of volumes.
 const LARGEST_BODY: usize = 16 << 20;
 
+/// What a request gets once this controller is known to lead.
 #[derive(Clone)]
 struct App {
     service: Arc<Service>,
@@ -33,23 +36,61 @@ struct App {
     ui_link: Arc<str>,
 }
 
-/// Binds the API's port, and returns the future that serves it.
-pub fn bind(home: &Home, service: Arc<Service>) -> anyhow::Result<impl Future<Output = ()> + use<>> {
-    let Identity { token, viewer_key, tls } = Identity::load_or_create(home)?;
-    let listener = listen::bind_remembered(&home.address_file())?;
-    let mut address = listener.local_addr()?;
-    tracing::info!("listening on {address}");
-    if address.ip().is_unspecified() {
-        address.set_ip(std::net::Ipv4Addr::LOCALHOST.into());
+struct Front {
+    controller: Arc<Controller>,
+    shared_identity: SharedIdentity,
+    ui_link: Arc<str>,
+}
+
+/// The API's port, bound but not yet served.
+pub struct Port {
+    identity: Identity,
+    listener: tokio::net::TcpListener,
+    address: std::net::SocketAddr,
+}
+
+impl Port {
+    pub fn bind(home: &Home) -> anyhow::Result<Port> {
+        let identity = Identity::load_or_create(home)?;
+        // Other controllers know this one by its address.
+        let listener = listen::bind_remembered(&home.address_file(), home.raft_log().exists())?;
+        let address = listener.local_addr()?;
+        tracing::info!("listening on {address}");
+        Ok(Port { identity, listener, address })
     }
-    let app = App { service, ui_link: format!("http://{address}/?key={viewer_key}").into() };
-    let guarded = |routes: Router<App>, keys: Vec<String>| {
-        routes.layer(middleware::from_fn_with_state(Arc::from(keys), require_key)).with_state(app.clone())
-    };
-    let viewer = guarded(viewer::routes(), vec![token.clone(), viewer_key]);
-    let api =
-        guarded(rpc::routes().merge(kube::routes()).layer(DefaultBodyLimit::max(LARGEST_BODY)), vec![token]);
-    Ok(listen::serve(listener, tls, viewer.clone().reset_fallback().merge(api), viewer))
+
+    pub fn place(&self, home: &Home) -> ControllerPlace {
+        let advertised = std::fs::read_to_string(home.advertise_file()).ok().and_then(|ip| ip.parse().ok());
+        ControllerPlace::new(self.address, advertised.unwrap_or(self.address.ip()))
+    }
+
+    pub fn credentials(&self) -> Credentials {
+        self.identity.credentials.clone()
+    }
+
+    pub async fn serve(self, controller: Arc<Controller>) {
+        let Port { identity: Identity { credentials, shared, tls }, listener, mut address } = self;
+        if address.ip().is_unspecified() {
+            address.set_ip(std::net::Ipv4Addr::LOCALHOST.into());
+        }
+        let (token, viewer_key) = (credentials.token, shared.viewer_key.clone());
+        let ui_link = format!("http://{address}/?key={viewer_key}").into();
+        let front = Arc::new(Front { controller, shared_identity: shared, ui_link });
+        let relayed = |routes: Router| {
+            routes.layer(middleware::from_fn_with_state(front.clone(), leader::lead_or_relay))
+        };
+        let guarded = |routes: Router, keys: Vec<String>| {
+            routes.layer(middleware::from_fn_with_state(Arc::from(keys), require_key))
+        };
+        let viewer = guarded(relayed(viewer::routes()), vec![token.clone(), viewer_key]);
+        let rpc = rpc::routes()
+            .route_layer(middleware::from_fn_with_state(front.clone(), leader::lead_or_refuse))
+            .merge(controllers::routes(front.clone()))
+            .route_layer(middleware::from_fn_with_state(front.clone(), leader::name_controllers));
+        let api = rpc.merge(relayed(kube::routes())).layer(DefaultBodyLimit::max(LARGEST_BODY));
+        let secure = viewer.clone().reset_fallback().merge(guarded(api, vec![token]));
+        listen::serve(listener, tls, secure, viewer).await
+    }
 }
 
 /// Runs before any of the body is read. A link cannot carry a header, so the key may also be the query.
@@ -83,6 +124,7 @@ fn http_status(kind: ErrorKind) -> StatusCode {
         ErrorKind::NotFound => StatusCode::NOT_FOUND,
         ErrorKind::Conflict | ErrorKind::Fenced | ErrorKind::NotJoined => StatusCode::CONFLICT,
         ErrorKind::Unauthorized => StatusCode::UNAUTHORIZED,
+        ErrorKind::NotLeader => StatusCode::SERVICE_UNAVAILABLE,
         ErrorKind::Unreachable | ErrorKind::Failed => StatusCode::INTERNAL_SERVER_ERROR,
     }
 }

@@ -1,8 +1,8 @@
 //! The two paths that `ebb` itself calls.
 
 use axum::{
-    Json, Router,
-    extract::{State, rejection::JsonRejection},
+    Extension, Json, Router,
+    extract::rejection::JsonRejection,
     response::{IntoResponse, Response},
     routing::post,
 };
@@ -14,7 +14,7 @@ use serde::Serialize;
 use super::{App, http_status};
 use crate::lookup;
 
-pub fn routes() -> Router<App> {
+pub fn routes() -> Router {
     Router::new().route(REQUEST_PATH, post(request)).route(QUERY_PATH, post(query))
 }
 
@@ -22,20 +22,20 @@ pub fn failure(error: Error) -> Response {
     (http_status(error.kind), Json(error)).into_response()
 }
 
-fn unreadable(rejection: JsonRejection) -> Error {
+pub fn unreadable(rejection: JsonRejection) -> Error {
     Error::invalid(format!("the orchestrator cannot read the request: {}", rejection.body_text()))
 }
 
-fn json(value: impl Serialize) -> Response {
+pub fn json(value: impl Serialize) -> Response {
     Json(value).into_response()
 }
 
-async fn request(State(app): State<App>, body: Result<Json<Request>, JsonRejection>) -> Response {
+async fn request(Extension(app): Extension<App>, body: Result<Json<Request>, JsonRejection>) -> Response {
     let reply = async { app.service.request(body.map_err(unreadable)?.0).await };
     reply.await.map_or_else(failure, json)
 }
 
-async fn query(State(app): State<App>, body: Result<Json<Query>, JsonRejection>) -> Response {
+async fn query(Extension(app): Extension<App>, body: Result<Json<Query>, JsonRejection>) -> Response {
     async { answer(&app, body.map_err(unreadable)?.0).await }.await.unwrap_or_else(failure)
 }
 

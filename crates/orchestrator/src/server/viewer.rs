@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     extract::{Path, Request, State},
     http::{StatusCode, header},
     middleware::{self, Next},
@@ -30,7 +30,7 @@ const EVENTS_SHOWN: usize = 12;
 /// Each may ask every member of the fleet, and gather megabytes.
 const MOST_AT_ONCE: usize = 16;
 
-pub fn routes() -> Router<App> {
+pub fn routes() -> Router {
     // The address holds the key, so it is neither passed on nor cached.
     let headers = [
         (header::CONTENT_SECURITY_POLICY, POLICY),
@@ -55,7 +55,7 @@ async fn take_turn(State(turns): State<Arc<Semaphore>>, request: Request, next: 
     next.run(request).await
 }
 
-async fn fleet(State(app): State<App>) -> Response {
+async fn fleet(Extension(app): Extension<App>) -> Response {
     let mut clusters = app.service.fleet().await;
     clusters.iter_mut().for_each(|status| status.members.clear());
     let objects = &app.service.feed.read().objects;
@@ -64,7 +64,7 @@ async fn fleet(State(app): State<App>) -> Response {
     Json(json!({"clusters": clusters, "hosts": hosts, "rollouts": objects.rollout_rows()})).into_response()
 }
 
-async fn cluster(State(app): State<App>, Path(name): Path<String>) -> Response {
+async fn cluster(Extension(app): Extension<App>, Path(name): Path<String>) -> Response {
     let events = app.service.events(Some(&name), 0).unwrap_or_default();
     let newest: Vec<_> = events.iter().rev().take(EVENTS_SHOWN).collect();
     let (status, latency) = tokio::join!(app.service.status(&name), app.service.survey.latency(&name));
@@ -73,7 +73,7 @@ async fn cluster(State(app): State<App>, Path(name): Path<String>) -> Response {
     status.map_or_else(failure, answer)
 }
 
-async fn scrape(State(app): State<App>) -> Response {
+async fn scrape(Extension(app): Extension<App>) -> Response {
     let text = metrics::scrape(&app.service).await;
     ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response()
 }

@@ -3,11 +3,9 @@
 use axum::{Json, Router, routing::get};
 use serde_json::{Value, json};
 
-use crate::server::App;
-
 const READ: [&str; 3] = ["get", "list", "watch"];
 
-pub fn routes() -> Router<App> {
+pub fn routes() -> Router {
     let group_version = json!({"groupVersion": "ebb/v1", "version": "v1"});
     let group = json!({"name": "ebb", "versions": [group_version], "preferredVersion": group_version});
     let version = concat!("v1.34.0+ebb.", env!("CARGO_PKG_VERSION"));

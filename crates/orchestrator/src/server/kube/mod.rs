@@ -15,12 +15,12 @@ use ebb_api::{Error, ErrorKind};
 use render::Kind;
 use serde_json::{Value, json};
 
-use super::{App, http_status};
+use super::http_status;
 
 const PODS: &str = "/api/v1/namespaces/default/pods";
 const CLUSTERS: &str = "/apis/ebb/v1/clusters";
 
-pub fn routes() -> Router<App> {
+pub fn routes() -> Router {
     let list = |kind| get(move |app, options, headers| read::list(kind, app, options, headers));
     let item = |kind| {
         get(move |app, name, headers| read::get(kind, app, name, headers))
@@ -54,6 +54,10 @@ type Answer<T = Json<Value>> = Result<T, Failure>;
 /// An error as a Kubernetes `Status`.
 struct Failure(Error);
 
+pub fn failure(error: Error) -> Response {
+    Failure(error).into_response()
+}
+
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         Failure(error)
@@ -68,6 +72,7 @@ impl IntoResponse for Failure {
             ErrorKind::Refused => "Forbidden",
             ErrorKind::NotFound => "NotFound",
             ErrorKind::Conflict => "Conflict",
+            ErrorKind::NotLeader => "ServiceUnavailable",
             _ => "InternalError",
         };
         let code = http_status(kind);

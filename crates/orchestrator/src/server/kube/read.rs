@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 use axum::{
-    Json,
+    Extension, Json,
     body::Body,
-    extract::{Path, Query, State},
+    extract::{Path, Query},
     http::{HeaderMap, header},
     response::{IntoResponse, Response},
 };
@@ -92,7 +92,12 @@ fn wants_table(headers: &HeaderMap) -> bool {
         .is_some_and(|accept| accept.contains("as=Table"))
 }
 
-pub async fn get(kind: Kind, State(app): State<App>, Path(name): Path<String>, headers: HeaderMap) -> Answer {
+pub async fn get(
+    kind: Kind,
+    Extension(app): Extension<App>,
+    Path(name): Path<String>,
+    headers: HeaderMap,
+) -> Answer {
     let version = app.service.feed.read().objects.version;
     let item = complete(&app, kind, &name).await?;
     Ok(Json(if wants_table(&headers) { kind.as_table(vec![item], version) } else { item.object }))
@@ -106,7 +111,7 @@ pub async fn complete(app: &App, kind: Kind, name: &str) -> Answer<Rendered> {
 
 pub async fn list(
     kind: Kind,
-    State(app): State<App>,
+    Extension(app): Extension<App>,
     Query(options): Query<ListOptions>,
     headers: HeaderMap,
 ) -> Answer<Response> {
@@ -216,7 +221,7 @@ pub struct LogOptions {
 }
 
 pub async fn log(
-    State(app): State<App>,
+    Extension(app): Extension<App>,
     Path(pod): Path<String>,
     Query(options): Query<LogOptions>,
 ) -> Answer<Body> {

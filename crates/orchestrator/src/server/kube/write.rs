@@ -1,9 +1,9 @@
 //! `apply`, `scale` and `delete`. Each becomes the command that `ebb` would send, so it meets the same refusals.
 
 use axum::{
-    Json,
+    Extension, Json,
     body::Bytes,
-    extract::{Path, Query, State},
+    extract::{Path, Query},
     http::{HeaderMap, header},
 };
 use ebb_api::{Command, Error, Manifest, PodSelection, Scale};
@@ -91,7 +91,7 @@ async fn apply(app: &App, options: &WriteOptions, manifest: Manifest, if_generat
 }
 
 pub async fn create_cluster(
-    State(app): State<App>,
+    Extension(app): Extension<App>,
     Query(options): Query<WriteOptions>,
     body: Bytes,
 ) -> Answer {
@@ -105,7 +105,7 @@ pub async fn create_cluster(
 }
 
 pub async fn update_cluster(
-    State(app): State<App>,
+    Extension(app): Extension<App>,
     Path(name): Path<String>,
     Query(options): Query<WriteOptions>,
     headers: HeaderMap,
@@ -134,12 +134,12 @@ fn scale_of(app: &App, name: &str) -> Answer<Value> {
     }))
 }
 
-pub async fn get_scale(State(app): State<App>, Path(name): Path<String>) -> Answer {
+pub async fn get_scale(Extension(app): Extension<App>, Path(name): Path<String>) -> Answer {
     scale_of(&app, &name).map(Json)
 }
 
 pub async fn update_scale(
-    State(app): State<App>,
+    Extension(app): Extension<App>,
     Path(name): Path<String>,
     Query(options): Query<WriteOptions>,
     headers: HeaderMap,
@@ -156,7 +156,7 @@ pub async fn update_scale(
 
 pub async fn delete(
     kind: Kind,
-    State(app): State<App>,
+    Extension(app): Extension<App>,
     Path(name): Path<String>,
     Query(mut options): Query<WriteOptions>,
     body: Bytes,

@@ -1,0 +1,189 @@
+//! Which controller leads, as far as one client knows.
+//!
+//! The client keeps a question open at every controller but the leader: "answer when you lead". So it learns of a
+//! new leader as soon as there is one, and needs no timeout to give up on a machine that has gone silent.
+
+use std::{
+    collections::BTreeMap,
+    net::SocketAddr,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use tokio::{sync::watch, task::AbortHandle, time::sleep};
+
+use super::link::{Link, Location};
+use super::transport::{Answer, exchange};
+use crate::{
+    CONTROLLER_PATH, ControllerCall, ControllerList, Credentials, Error, ErrorKind, LONG_POLL, Result,
+};
+
+const RETRY: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+struct Knowledge {
+    /// Empty while the orchestrator is not replicated.
+    controllers: Vec<SocketAddr>,
+    leader: Option<Leader>,
+    /// The locations that could not be reached a moment ago.
+    down: BTreeMap<Arc<Location>, Error>,
+}
+
+#[derive(Clone)]
+pub(super) struct Leader {
+    pub link: Link,
+    /// As it gives it. A URL that a person typed may be another name for the same controller.
+    address: Option<SocketAddr>,
+}
+
+impl Leader {
+    fn is(&self, link: &Link, address: Option<SocketAddr>) -> bool {
+        self.link.location == link.location || (address.is_some() && self.address == address)
+    }
+}
+
+struct Shared {
+    knowledge: watch::Sender<Knowledge>,
+    file: Option<ControllerList>,
+}
+
+pub(super) struct Finder {
+    /// From the URL or the home. They are tried for good, whatever the controllers say.
+    pub given: Vec<Link>,
+    credentials: Arc<Credentials>,
+    shared: Arc<Shared>,
+    askers: Mutex<BTreeMap<Location, Asker>>,
+}
+
+struct Asker(AbortHandle);
+
+impl Drop for Asker {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+impl Finder {
+    pub fn new(given: Vec<Link>, credentials: Arc<Credentials>, file: Option<ControllerList>) -> Self {
+        let shared = Arc::new(Shared { knowledge: watch::Sender::default(), file });
+        let finder = Finder { given, credentials, shared, askers: Mutex::default() };
+        finder.read_file();
+        finder
+    }
+
+    /// Another process of this machine may have learnt more.
+    pub fn read_file(&self) {
+        self.shared.add(&self.shared.file.iter().flat_map(ControllerList::read).collect::<Vec<_>>());
+    }
+
+    pub fn controllers(&self) -> Vec<SocketAddr> {
+        self.shared.knowledge.borrow().controllers.clone()
+    }
+
+    pub fn has_choice(&self) -> bool {
+        self.given.len() > 1 || !self.shared.knowledge.borrow().controllers.is_empty()
+    }
+
+    /// Waits until there is one, unless no controller can be reached at all.
+    pub async fn leader(&self) -> Result<Leader> {
+        if !self.has_choice() {
+            return Ok(Leader { link: self.given[0].clone(), address: None });
+        }
+        let mut news = self.shared.knowledge.subscribe();
+        loop {
+            let asked = self.ask_everyone()?;
+            {
+                let Knowledge { leader, down, .. } = &*news.borrow_and_update();
+                if let Some(leader) = leader {
+                    return Ok(leader.clone());
+                }
+                if asked.iter().all(|location| down.contains_key(location)) {
+                    return Err(down[&self.given[0].location].clone());
+                }
+            }
+            news.changed().await.expect("the finder holds the sender");
+        }
+    }
+
+    pub async fn until_replaced(&self, old: &Leader) {
+        let is_other = |new: &Leader| !new.is(&old.link, old.address);
+        let mut news = self.shared.knowledge.subscribe();
+        let _ = news.wait_for(|knowledge| knowledge.leader.as_ref().is_some_and(is_other)).await;
+    }
+
+    pub fn note(&self, link: &Link, answer: &Answer) {
+        self.shared.note(link, answer);
+    }
+
+    /// Returns whom it is asking. A task ends with its runtime, which a client may outlive.
+    fn ask_everyone(&self) -> Result<Vec<Location>> {
+        let given = self.given.iter().map(|link| (*link.location).clone());
+        let wanted = Vec::from_iter(given.chain(self.controllers().into_iter().map(Location::from)));
+        let mut askers = self.askers();
+        askers.retain(|location, asker| wanted.contains(location) && !asker.0.is_finished());
+        for location in &wanted {
+            if !askers.contains_key(location) {
+                let link = Link::new(location.clone(), &self.credentials)?;
+                let task = tokio::spawn(self.shared.clone().keep_asking(link));
+                askers.insert(location.clone(), Asker(task.abort_handle()));
+            }
+        }
+        Ok(wanted)
+    }
+
+    fn askers(&self) -> MutexGuard<'_, BTreeMap<Location, Asker>> {
+        self.askers.lock().expect("a panic ends the process")
+    }
+}
+
+impl Shared {
+    async fn keep_asking(self: Arc<Self>, link: Link) {
+        let (mut news, mut address) = (self.knowledge.subscribe(), None);
+        loop {
+            let _ = news.wait_for(|it| !it.leader.as_ref().is_some_and(|it| it.is(&link, address))).await;
+            self.knowledge.send_if_modified(|knowledge| knowledge.down.remove(&link.location).is_some());
+            let known = self.knowledge.borrow().controllers.clone();
+            let call = ControllerCall::AwaitLead;
+            let answer = exchange(&link, &known, CONTROLLER_PATH, &call, 2 * LONG_POLL).await;
+            address = answer.controllers.first().copied().or(address);
+            self.note(&link, &answer);
+            match answer.body {
+                Ok(_) => {
+                    self.knowledge.send_modify(|it| it.leader = Some(Leader { link: link.clone(), address }))
+                }
+                Err(error) if error.kind == ErrorKind::NotLeader => {}
+                Err(error) => {
+                    self.knowledge.send_modify(|it| drop(it.down.insert(link.location.clone(), error)));
+                    sleep(RETRY).await;
+                }
+            }
+        }
+    }
+
+    /// Only the leader's list can take a controller off.
+    fn note(&self, link: &Link, answer: &Answer) {
+        let mut listed = answer.controllers.clone();
+        listed.sort();
+        if answer.body.is_err() {
+            self.add(&listed);
+        } else if !listed.is_empty() && listed != self.knowledge.borrow().controllers {
+            // It is only a help in finding them, so a home that can't be written is no reason to fail.
+            self.file.iter().for_each(|file| drop(file.write(&listed)));
+            self.knowledge.send_modify(|knowledge| knowledge.controllers = listed);
+        }
+        if answer.shows_no_leader() {
+            let was_leader = |leader: &mut Leader| leader.link.location == link.location;
+            self.knowledge.send_if_modified(|knowledge| knowledge.leader.take_if(was_leader).is_some());
+        }
+    }
+
+    fn add(&self, addresses: &[SocketAddr]) {
+        self.knowledge.send_if_modified(|Knowledge { controllers, .. }| {
+            let before = controllers.len();
+            controllers.extend(addresses);
+            controllers.sort();
+            controllers.dedup();
+            controllers.len() > before
+        });
+    }
+}

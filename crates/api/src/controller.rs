@@ -1,0 +1,65 @@
+//! The processes over which the orchestrator is replicated, and the calls that concern them and not its objects.
+
+use std::net::{IpAddr, SocketAddr};
+
+use serde::{Deserialize, Serialize};
+
+/// Where a [`ControllerCall`] is posted.
+pub const CONTROLLER_PATH: &str = "/rpc/v1/controller";
+/// Where controllers post their Raft messages.
+pub const PEER_PATH: &str = "/rpc/v1/peer";
+/// On each answer of a replicated orchestrator: the addresses of all controllers, the sender's first. A client that
+/// knows of any repeats them in its requests.
+pub const CONTROLLERS_HEADER: &str = "ebb-controllers";
+/// For a controller that is given no port. They are below those of members and of outgoing connections, so that none
+/// of those takes it during a restart.
+pub const CHOSEN_PORTS: std::ops::Range<u16> = 10_000..12_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ControllerCall {
+    /// Succeeds once the receiver leads, and fails if it still doesn't after [`crate::LONG_POLL`].
+    AwaitLead,
+    /// Answered with [`ControllerRow`]s.
+    List,
+    /// Answered with the [`SharedIdentity`].
+    Identity,
+    /// Does nothing if the controller is known. The first one turns a lone orchestrator into a replicated one.
+    Add(ControllerPlace),
+    /// Drops a controller that has stopped, by name.
+    Forget(String),
+    /// The receiver goes on alone from whatever it has stored. It refuses if it has a leader.
+    Recover,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControllerPlace {
+    pub address: SocketAddr,
+    /// Where its machine serves the clusters' endpoints.
+    pub endpoint_ip: IpAddr,
+}
+
+impl ControllerPlace {
+    pub fn new(listen: SocketAddr, advertise: IpAddr) -> Self {
+        let ip = if listen.ip().is_unspecified() { advertise } else { listen.ip() };
+        ControllerPlace { address: SocketAddr::new(ip, listen.port()), endpoint_ip: advertise }
+    }
+}
+
+/// What a new controller needs besides the token file.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SharedIdentity {
+    pub viewer_key: String,
+    /// A token from the first release can't issue a certificate of its own.
+    pub tls_pem: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControllerRow {
+    pub name: String,
+    pub address: SocketAddr,
+    /// `None` while the leader doesn't hear from it.
+    pub pid: Option<u32>,
+    pub leader: bool,
+    /// It votes, and has caught up with the leader.
+    pub ready: bool,
+}

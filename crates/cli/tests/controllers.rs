@@ -1,0 +1,301 @@
+//! A replicated orchestrator, on real processes. A home with a loopback address of its own stands for a machine.
+
+mod support;
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+use serde_json::Value;
+use support::{Ebb, Outcome, STAGES, Tool, check, eventually, number, signal, text};
+
+const SMALL: &str = "members: 3, coordinators: 3, shards: 4";
+
+fn leader(ebb: &Ebb) -> Value {
+    ebb.list("get controllers").into_iter().find(|row| row["leader"] == true).expect("one leads")
+}
+
+fn await_ready(ebb: &Ebb, count: usize) -> Vec<Value> {
+    eventually("the controllers to be ready", || {
+        let rows = ebb.list("get controllers");
+        (rows.len() == count && rows.iter().all(|row| row["ready"] == true)).then_some(rows)
+    })
+}
+
+fn pids(rows: &[Value]) -> Vec<u64> {
+    rows.iter().map(|row| number(&row["pid"])).collect()
+}
+
+fn send(row: &Value, what: Signal) {
+    signal(number(&row["pid"]) as i32, what);
+}
+
+fn is_paused(ebb: &Ebb) -> bool {
+    ebb.status("db")["paused"] == true
+}
+
+fn join(other: &Ebb, url: &str, ip: &str) -> Ebb {
+    let machine = Ebb::extra();
+    machine.ok(&format!("up --join {url} --token-file {}/token --advertise {ip}", other.home().display()));
+    machine
+}
+
+fn copy(from: &Path, to: &Path) {
+    let _ = fs::remove_dir_all(to);
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+fn kubectl(ebb: &Ebb, line: &str) -> String {
+    let mut command = Command::new("kubectl");
+    command.args(line.split_whitespace()).env("KUBECONFIG", "kubeconfig").env("HOME", ebb.home());
+    Outcome::from(command.current_dir(ebb.home()).output().expect("run kubectl")).exited(0, line).stdout
+}
+
+/// Three control machines, a machine of hosts, and a person's. The last two were told only the first one's URL.
+struct Site {
+    _agents: Vec<Tool>,
+    hosts: Ebb,
+    person: Ebb,
+    controllers: Vec<Ebb>,
+}
+
+impl Site {
+    fn grow(spec: &str) -> Site {
+        let (first, hosts, person) = (Ebb::new(), Ebb::extra(), Ebb::extra());
+        let url = text(&first.json("up --hosts none --listen 127.0.0.11:0")["url"]).to_owned();
+        let token = hosts.home().join("token");
+        fs::copy(first.home().join("token"), &token).unwrap();
+        let agent = |zone| {
+            let line =
+                format!("agent --join {url} --token-file {} --zone {zone} --name {zone}", token.display());
+            Tool(hosts.command(&line).stderr(Stdio::null()).spawn().unwrap())
+        };
+        let _agents = Vec::from(["a", "b", "c", "d", "e"].map(agent));
+        person.ok(&format!("connect {url} --token-file {}", token.display()));
+        eventually("the hosts to join", || (person.list("get hosts").len() == 5).then_some(()));
+        person.create("db", spec);
+        let before = (person.endpoint("db"), pids(&person.list("get hosts")), pids(&person.member_pods()));
+
+        let controllers = vec![join(&first, &url, "127.0.0.12"), join(&first, &url, "127.0.0.13"), first];
+        await_ready(&person, 3);
+        assert_eq!(
+            before,
+            (person.endpoint("db"), pids(&person.list("get hosts")), pids(&person.member_pods()))
+        );
+        Site { _agents, hosts, person, controllers }
+    }
+
+    /// Its processes are frozen, so that like a machine without power it closes no connection.
+    fn destroy_leader(&mut self) -> Ebb {
+        let pid = number(&leader(&self.person)["pid"]) as i32;
+        let index = self.controllers.iter().position(|machine| machine.processes().contains(&pid)).unwrap();
+        let machine = self.controllers.remove(index);
+        machine.processes().into_iter().for_each(|pid| signal(pid, Signal::STOP));
+        machine
+    }
+}
+
+#[test]
+fn a_shrink_finishes_after_the_leaders_machine_is_destroyed_and_every_pod_is_deleted() {
+    let mut site = Site::grow("members: 10, shards: 20, drainRate: 1MiB");
+    let (url, agents) = (site.person.endpoint("db"), pids(&site.person.list("get hosts")));
+    let load = site.person.load("db", 8);
+    let began = Instant::now();
+    site.person.ok("scale db --members 6");
+    eventually("data to move", || {
+        (number(&site.person.status("db")["drain"]["bytesMoved"]) > 0).then_some(())
+    });
+    let mut wait = Tool(site.person.command("wait db --timeout 120s").stdout(Stdio::null()).spawn().unwrap());
+
+    let dead = site.destroy_leader();
+    let destroyed = Instant::now();
+    site.person.ok("resume db");
+    eprintln!("commands were served after {:.2?}", destroyed.elapsed());
+    site.person.ok("delete pods --all");
+    assert!(wait.0.wait().unwrap().success(), "a `wait` goes on through the change of leader");
+    eprintln!("the shrink took {:.2?}", began.elapsed());
+    let stages = site.person.stages("db");
+    assert!(stages.len() == 4 && stages.values().all(|stages| *stages == STAGES), "{stages:?}");
+
+    let moved =
+        eventually("the endpoint to move", || Some(site.person.endpoint("db")).filter(|new| *new != url));
+    let password_and_port =
+        |url: &str| (url.split('@').next().unwrap().to_owned(), url.rsplit(':').next().unwrap().to_owned());
+    assert_eq!(password_and_port(&moved), password_and_port(&url));
+    assert!(!support::gateways(&moved).is_empty());
+
+    // Its replacement takes its place, so that one more machine can be lost.
+    let survivor = format!("https://{}", text(&leader(&site.person)["address"]));
+    site.controllers.push(join(&site.hosts, &survivor, "127.0.0.14"));
+    await_ready(&site.person, 3);
+    let also_dead = site.destroy_leader();
+    site.person.ok("scale db --members 7");
+    site.person.wait("db");
+    assert_eq!(pids(&site.person.list("get hosts")), agents);
+    drop((dead, also_dead));
+    check(load);
+}
+
+#[test]
+fn an_agent_that_restarts_while_its_only_url_is_dead_finds_the_others() {
+    let mut site = Site::grow(SMALL);
+    let settings = site.hosts.home().join("hosts/a/agent.json");
+    eventually("it to learn of them", || {
+        let known = fs::read_to_string(settings.with_file_name("controller-addresses")).ok()?;
+        (known.split(',').count() == 3).then_some(())
+    });
+    drop(site.controllers.pop());
+    site._agents.remove(0);
+    let url = serde_json::from_slice::<Value>(&fs::read(settings).unwrap()).unwrap()["url"].clone();
+    let line = format!(
+        "agent --join {} --token-file {}/token --zone a --name a",
+        text(&url),
+        site.hosts.home().display()
+    );
+    let agent = Tool(site.hosts.command(&line).stderr(Stdio::null()).spawn().unwrap());
+    eventually("it to join", || (site.person.list("get hosts")[0]["pid"] == agent.0.id()).then_some(()));
+}
+
+#[test]
+fn three_on_one_machine_survive_each_ones_death_and_kubectl_reaches_the_leader_through_any() {
+    let ebb = Ebb::with_three_members(4);
+    assert_eq!(await_ready(&ebb, 1)[0]["leader"], true);
+    ebb.fails(2, "up --controllers 2");
+    ebb.ok("up --controllers 3");
+    fs::write(ebb.home().join("kubeconfig"), ebb.ok("kubeconfig")).unwrap();
+    for (round, row) in await_ready(&ebb, 3).iter().enumerate() {
+        kubectl(&ebb, &format!("--context {} label cluster db round{round}=done", text(&row["name"])));
+    }
+    for round in 0..3 {
+        send(&leader(&ebb), Signal::KILL);
+        ebb.ok(if round % 2 == 0 { "pause db" } else { "resume db" });
+        assert_eq!(ebb.json("up")["started"].as_array().unwrap().len(), 1);
+        assert_eq!(is_paused(&ebb), round % 2 == 0);
+    }
+    let first = fs::read_to_string(ebb.home().join("orchestrator.pid")).unwrap();
+    assert_eq!(first.trim(), await_ready(&ebb, 3)[0]["pid"].to_string());
+
+    ebb.kill_everything();
+    assert!(ebb.fails(1, "status db").contains("`ebb up`"));
+    ebb.ok("up");
+    assert!(is_paused(&ebb));
+    assert!(kubectl(&ebb, "get clusters -l round0=done,round1=done,round2=done").contains("db"));
+    ebb.ok("down");
+    assert!(ebb.processes().is_empty());
+}
+
+#[test]
+fn a_leader_that_has_lost_the_others_answers_nothing() {
+    let ebb = Ebb::new();
+    ebb.ok("up --hosts a=1,b=1,c=1 --controllers 3");
+    ebb.create("db", SMALL);
+    let followers = Vec::from_iter(await_ready(&ebb, 3).into_iter().filter(|row| row["leader"] == false));
+    followers.iter().for_each(|row| send(row, Signal::STOP));
+    // What was already on its way to the leader has arrived by then.
+    std::thread::sleep(Duration::from_millis(50));
+    assert!(ebb.fails(1, "get clusters").contains("--recover-controllers"));
+    followers.iter().for_each(|row| send(row, Signal::CONT));
+    ebb.ok("pause db");
+}
+
+#[test]
+fn a_controller_with_an_old_or_empty_disk_catches_up_and_never_answers_from_it() {
+    let ebb = Ebb::with_three_members(4);
+    let (own, copies) = (ebb.home().join("orchestrator"), tempfile::tempdir().unwrap());
+    let (alone, early) = (copies.path().join("alone"), copies.path().join("early"));
+    ebb.ok("chaos kill orchestrator");
+    copy(&own, &alone);
+    ebb.ok("up --controllers 3");
+    ebb.ok("chaos kill orchestrator");
+    copy(&own, &early);
+    ebb.ok("up");
+    ebb.ok("pause db");
+    for old in [Some(&early), Some(&alone), None] {
+        send(&await_ready(&ebb, 3)[0], Signal::KILL);
+        ebb.ok("get clusters");
+        match old {
+            Some(old) => copy(old, &own),
+            None => fs::remove_dir_all(&own).unwrap(),
+        }
+        // A copy from before the growth comes with no word of the others.
+        fs::remove_file(ebb.home().join("controller-addresses")).unwrap();
+        if old != Some(&alone) {
+            fs::copy(
+                ebb.home().join("controllers/2/controller-addresses"),
+                ebb.home().join("controller-addresses"),
+            )
+            .unwrap();
+        }
+        ebb.ok("up");
+        await_ready(&ebb, 3);
+        assert!(is_paused(&ebb), "{old:?}");
+        assert!(!ebb.ok("events").contains("Adopted"), "{old:?}");
+    }
+}
+
+#[test]
+fn the_last_controller_goes_on_alone_only_when_told_to() {
+    let mut site = Site::grow(SMALL);
+    site.person.ok("pause db");
+    let last = site.controllers.remove(0);
+    assert!(last.fails(3, "up --recover-controllers").contains("leader"));
+    assert!(last.fails(3, "forget --controller controller-1").contains("running"));
+    site.controllers.clear();
+    last.fails(1, "get clusters");
+
+    last.ok("up --recover-controllers");
+    let url = format!("https://{}", text(&await_ready(&last, 1)[0]["address"]));
+    assert!(is_paused(&site.person));
+    let _new = [join(&last, &url, "127.0.0.15"), join(&last, &url, "127.0.0.16")];
+    await_ready(&site.person, 3);
+    site.person.ok("resume db");
+    site.person.ok("scale db --members 4");
+    site.person.wait("db");
+}
+
+#[test]
+fn a_home_of_another_installation_cannot_join() {
+    let (one, other) = (Ebb::up_with("none"), Ebb::extra());
+    let url = text(&one.json("up")["url"]).to_owned();
+    other.ok("up --hosts none");
+    let line = format!("up --join {url} --token-file {}/token", one.home().display());
+    assert!(other.fails(3, &line).contains("another installation"));
+    one.fails(3, &line);
+    await_ready(&one, 1);
+}
+
+#[test]
+fn a_request_whose_sync_fails_is_not_acknowledged_by_a_lone_controller_and_one_of_three_just_stops() {
+    let ebb = Ebb::new();
+    let library = ebb.home().join("interpose.so");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/faults/interpose.c");
+    let built = Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&library).status();
+    assert!(built.expect("a C compiler is at hand").success());
+    let up = |options: &str| {
+        let mut up = ebb.command(&format!("up {options}"));
+        up.env("LD_PRELOAD", &library).env("EBB_TEST_FAULTS", ebb.home());
+        Outcome::from(up.output().unwrap()).exited(0, "up");
+    };
+    let fail_syncs = || {
+        let pid = number(&leader(&ebb)["pid"]) as i32;
+        fs::write(ebb.home().join(format!("{pid}.sync")), "").unwrap();
+        pid
+    };
+    let await_end = |pid| eventually("it to stop", || (!ebb.processes().contains(&pid)).then_some(()));
+    up("--hosts a=1,b=1,c=1");
+    ebb.create("db", SMALL);
+    let pid = fail_syncs();
+    ebb.fails(1, "pause db");
+    await_end(pid);
+
+    up("--controllers 3");
+    ebb.ok("resume db");
+    let pid = fail_syncs();
+    ebb.run("pause db");
+    await_end(pid);
+    ebb.ok("pause db");
+    up("");
+    assert!(is_paused(&ebb));
+}

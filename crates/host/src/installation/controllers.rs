@@ -1,0 +1,220 @@
+//! `ebb up`'s part in running this machine's controllers: preparing their homes, starting them, and adding them to
+//! the others.
+
+use std::net::{SocketAddr, TcpListener};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use ebb_api::{CHOSEN_PORTS, Client, ControllerPlace, ControllerRow, Credentials, Error, ErrorKind, Home};
+use tokio::time::{sleep, timeout};
+
+use super::up::{Awaited, PATIENCE, POLL, take};
+use super::{Installation, Setup, UpOptions, UpReport};
+use crate::files;
+use crate::memory::Memory;
+use crate::process::{Found, Process, Role};
+
+/// Long enough for an election among controllers that have just started.
+const LEADER_SEARCH: Duration = Duration::from_secs(3);
+
+pub(super) fn parse_count(text: &str) -> Result<usize, String> {
+    let count = text.trim().parse().ok().filter(|count| [1, 3, 5].contains(count));
+    count.ok_or_else(|| "write 1, 3 or 5; an even number survives no more failures than one fewer".into())
+}
+
+/// It can start without a word from the others. Lacking either file, it would start an installation of its own.
+fn is_prepared(home: &Home) -> bool {
+    home.token_file().exists() && !home.controller_list().read().is_empty()
+}
+
+impl Installation {
+    /// Returns a client of the installation that `--join` names, unless this home already belongs to it.
+    pub(super) fn check_join(&self, options: &UpOptions) -> Result<Option<Client>> {
+        let (Some(url), Some(token_file)) = (&options.join, &options.token_file) else { return Ok(None) };
+        let (client, own) = (Client::for_url(url, token_file)?, Credentials::read(&self.home.token_file()));
+        let root = self.home.root().display();
+        if own.is_ok_and(|own| Ok(own) != Credentials::read(token_file)) {
+            bail!(Error::refused(format!(
+                "{root} belongs to another installation; choose another home with --home or EBB_HOME"
+            )));
+        }
+        if self.home.store_file().exists() && !is_prepared(&self.home) {
+            bail!(Error::refused(format!(
+                "{root} has an orchestrator of its own; run `ebb up` here without --join, or join from an empty home"
+            )));
+        }
+        let is_connected = self.home.remote_file().exists();
+        Ok((is_connected || !is_prepared(&self.home)).then_some(client))
+    }
+
+    /// Returns once there is a leader, and each of this machine's controllers has caught up with it.
+    pub(super) async fn start_controllers(
+        &self,
+        setup: &Setup,
+        options: &UpOptions,
+        running: &mut Vec<Found>,
+        report: &mut UpReport,
+    ) -> Result<Client> {
+        let homes = Vec::from_iter((1..=setup.controllers).map(|number| self.home.of_controller(number)));
+        let (present, new): (Vec<_>, Vec<_>) =
+            homes.iter().partition(|home| **home == self.home || is_prepared(home));
+        let mut start = |home| self.start_controller(home, setup, running, report);
+        let mut started = present.into_iter().map(&mut start).collect::<Result<Vec<_>>>()?;
+        if options.recover_controllers {
+            self.recover_controllers(&started[0]).await?;
+        }
+        let client = self.await_leader(&started).await?;
+        for home in new {
+            let ip = setup.listen.map_or(setup.ip, |listen| listen.ip());
+            enlist(home, &client, &Credentials::read(&self.home.token_file())?, (ip, 0).into(), setup)
+                .await?;
+            started.push(start(home)?);
+        }
+        if !client.known_controllers().is_empty() {
+            let rows = await_caught_up(&client, &homes, &started, setup).await?;
+            report.warnings.extend(warning_about(&rows));
+        }
+        Ok(client)
+    }
+
+    fn start_controller(
+        &self,
+        home: &Home,
+        setup: &Setup,
+        running: &mut Vec<Found>,
+        report: &mut UpReport,
+    ) -> Result<Awaited> {
+        let (root, log) = (home.root(), home.orchestrator_log());
+        let name = match root.strip_prefix(self.home.root()) {
+            Ok(folder) if *home != self.home => format!("orchestrator in {}", folder.display()),
+            _ => "orchestrator".into(),
+        };
+        let process = match take(running, Role::Orchestrator, root) {
+            Some(process) => process,
+            None => {
+                home.create()?;
+                // One that was killed a moment ago may still hold its lock and its port.
+                drop(files::lock_soon(&home.orchestrator_lock())?);
+                let _ = files::bound_log(&log);
+                note_surroundings(home, setup);
+                report.started.push(name.clone());
+                Process::spawn(Role::Orchestrator.daemon(&self.executable, root, &log)?)?
+            }
+        };
+        ensure!(!process.is_frozen(), "the {name} is frozen; `ebb chaos heal` thaws it");
+        Ok(Awaited { name: format!("the {name}"), process, log })
+    }
+
+    /// One that has just started, or was dropped, may not know of a leader that there is.
+    async fn recover_controllers(&self, first: &Awaited) -> Result<()> {
+        if timeout(LEADER_SEARCH, self.await_leader(&[])).await.is_ok() {
+            bail!(Error::refused("the controllers have a leader, so there is nothing to recover from"));
+        }
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            match async { Client::for_home(&self.home)?.recover_controllers().await }.await {
+                Err(error) if error.kind == ErrorKind::Unreachable => first.check(&first.name, deadline)?,
+                outcome => return Ok(outcome?),
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    async fn await_leader(&self, started: &[Awaited]) -> Result<Client> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            if let Ok(client) = Client::for_home(&self.home)
+                && let Ok(Ok(_)) = timeout(Duration::from_secs(2), client.ping()).await
+            {
+                return Ok(client);
+            }
+            started.iter().try_for_each(|controller| controller.check(&controller.name, deadline))?;
+            sleep(POLL).await;
+        }
+    }
+}
+
+/// A lone orchestrator needs neither of these, and must start on a full disk too.
+fn note_surroundings(home: &Home, setup: &Setup) {
+    let ip = setup.ip.to_string();
+    if std::fs::read_to_string(home.advertise_file()).ok().as_ref() != Some(&ip) {
+        let _ = ebb_files::replace(&home.advertise_file(), ip.as_bytes());
+    }
+    if let Ok(marks) = Memory::of_this_user().of_host(&home.orchestrator_dir()) {
+        let _ = std::fs::remove_file(home.marks_link());
+        let _ = std::os::unix::fs::symlink(marks, home.marks_link());
+    }
+}
+
+/// Adds a controller to the installation, and gives its home what it needs to start. Port 0 stands for any.
+pub(super) async fn enlist(
+    home: &Home,
+    client: &Client,
+    credentials: &Credentials,
+    listen: SocketAddr,
+    setup: &Setup,
+) -> Result<()> {
+    let identity = client.shared_identity().await?;
+    home.create()?;
+    // An attempt that was cut short may have added it under the address that it chose then.
+    if read_address(home).is_err() {
+        ebb_files::replace(&home.address_file(), free_address(listen)?.to_string().as_bytes())?;
+    }
+    client.add_controller(place_of(home, setup)?).await?;
+    let addresses = Vec::from_iter(client.controllers().await?.iter().map(|row| row.address));
+    ebb_files::replace(&home.tls_file(), identity.tls_pem.as_bytes())?;
+    ebb_files::replace(&home.viewer_key_file(), identity.viewer_key.as_bytes())?;
+    home.controller_list().write(&addresses)?;
+    credentials.write(&home.token_file())?;
+    let _ = std::fs::remove_file(home.remote_file());
+    Ok(())
+}
+
+pub(super) fn free_address(wanted: SocketAddr) -> Result<SocketAddr> {
+    let spares = std::iter::repeat_with(|| rand::random_range(CHOSEN_PORTS)).take(200);
+    let ports = if wanted.port() == 0 { spares.collect() } else { vec![wanted.port()] };
+    let addresses = Vec::from_iter(ports.into_iter().map(|port| SocketAddr::new(wanted.ip(), port)));
+    let address = TcpListener::bind(&addresses[..]).and_then(|listener| listener.local_addr());
+    address.with_context(|| format!("cannot listen on {wanted}; choose another with `ebb up --listen`"))
+}
+
+fn read_address(home: &Home) -> Result<SocketAddr> {
+    Ok(std::fs::read_to_string(home.address_file())?.trim().parse()?)
+}
+
+fn place_of(home: &Home, setup: &Setup) -> Result<ControllerPlace> {
+    Ok(ControllerPlace::new(read_address(home)?, setup.ip))
+}
+
+/// One that the others have dropped, or that lost its address with its disk, is added again.
+async fn await_caught_up(
+    client: &Client,
+    homes: &[Home],
+    started: &[Awaited],
+    setup: &Setup,
+) -> Result<Vec<ControllerRow>> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let (rows, mut are_ready) = (client.controllers().await?, true);
+        for home in homes {
+            let place = place_of(home, setup).ok();
+            let row = rows.iter().find(|row| Some(row.address) == place.map(|place| place.address));
+            if let (None, Some(place)) = (row, place) {
+                client.add_controller(place).await?;
+            }
+            let is_running = |pid| started.iter().any(|controller| controller.process.pid() == pid);
+            are_ready &= row.is_some_and(|row| row.ready && row.pid.is_some_and(is_running));
+        }
+        if are_ready {
+            return Ok(rows);
+        }
+        started.iter().try_for_each(|controller| controller.check(&controller.name, deadline))?;
+        sleep(POLL * 5).await;
+    }
+}
+
+fn warning_about(rows: &[ControllerRow]) -> Option<String> {
+    (rows.len() == 2).then(|| {
+        "with 2 controllers, the loss of either stops the other; add a third with `ebb up --join`".into()
+    })
+}

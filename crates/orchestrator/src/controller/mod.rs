@@ -1,0 +1,228 @@
+//! One controller's process, around the [`Core`](crate::Core) that it runs whenever it leads.
+//!
+//! A lone controller leads from the start, and saves to its `store`. When a second is added it moves what it has
+//! stored into a [`Replica`](crate::replica::Replica), and from then on leads only when elected. It never goes back.
+//! `term` starts what a leader runs, `runner` drives the replica, and `peers` carries its messages.
+
+mod peers;
+mod runner;
+mod term;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::{IpAddr, SocketAddr},
+    sync::{Arc, Mutex, mpsc},
+};
+
+use anyhow::Context;
+use ebb_api::{ControllerPlace, ControllerRow, Credentials, Error, Home, Link, Result};
+use runner::{Job, Runner};
+pub use term::Term;
+use tokio::sync::{oneshot, watch};
+
+use crate::{
+    Settings,
+    replica::{Amendment, Call, Rows, name_of, not_leader},
+    store::Store,
+};
+
+/// What this controller knows of all of them.
+#[derive(Clone, Default)]
+pub struct Standing {
+    /// Its own first. Empty while it is alone.
+    pub addresses: Vec<SocketAddr>,
+    /// Only while it leads.
+    pub term: Option<Arc<Term>>,
+    pub other_leader: Option<SocketAddr>,
+    /// Only a leader's are current.
+    pub rows: Vec<ControllerRow>,
+    /// Of the controllers that a leader hasn't given up on.
+    endpoint_ips: BTreeSet<IpAddr>,
+}
+
+pub struct Controller {
+    home: Home,
+    place: ControllerPlace,
+    credentials: Credentials,
+    settings: Settings,
+    standing: watch::Sender<Standing>,
+    /// They wait in the queue until there is a replica.
+    jobs: mpsc::Sender<Job>,
+    /// Until it stops being alone.
+    leave_solitude: Mutex<Option<oneshot::Sender<Company>>>,
+    links: Mutex<BTreeMap<SocketAddr, Link>>,
+}
+
+/// Why a controller stops being alone.
+enum Company {
+    /// A second one is being added.
+    Founding,
+    /// There are others already, so its own store is an old one, or a new and empty one.
+    Found(Vec<SocketAddr>),
+}
+
+pub fn is_replicated(home: &Home) -> bool {
+    home.raft_log().exists() || !home.controller_list().read().is_empty()
+}
+
+impl Controller {
+    /// `alone` is the store of one that isn't replicated. The future runs until a disk fails.
+    pub fn start(
+        home: &Home,
+        place: ControllerPlace,
+        credentials: Credentials,
+        settings: Settings,
+        alone: Option<(Store, Rows)>,
+    ) -> (Arc<Self>, impl Future<Output = anyhow::Result<()>> + use<>) {
+        let ((jobs, queue), (leave, company)) = (mpsc::channel(), oneshot::channel());
+        let controller = Arc::new(Controller {
+            home: home.clone(),
+            place,
+            credentials,
+            settings,
+            standing: watch::Sender::default(),
+            jobs,
+            leave_solitude: Mutex::new(alone.is_some().then_some(leave)),
+            links: Mutex::default(),
+        });
+        let this = controller.clone();
+        let run = async move {
+            let founding = match alone {
+                Some((store, rows)) => this.lead_alone(store, rows, company).await?,
+                None => None,
+            };
+            Runner::run(this, founding, queue).await
+        };
+        (controller, run)
+    }
+
+    /// Returns what it has stored, if that is what the controllers are to start from.
+    async fn lead_alone(
+        &self,
+        store: Store,
+        rows: Rows,
+        company: oneshot::Receiver<Company>,
+    ) -> anyhow::Result<Option<Rows>> {
+        let store = Arc::new(Mutex::new(Some(store)));
+        let journal = store.clone();
+        let save = move |edits| {
+            journal.lock().expect("a panic ends the process").as_ref().context("it is closed")?.write(edits)
+        };
+        let (term, duties) = Term::begin(self, None, &rows, false, Box::new(save))
+            .map_err(|error| Store::explain(&self.home.store_file(), error))?;
+        drop(rows);
+        let (name, pid) = (name_of(1), Some(std::process::id()));
+        let row = ControllerRow { name, address: self.place.address, pid, leader: true, ready: true };
+        self.standing.send_modify(|standing| (standing.term, standing.rows) = (Some(term), vec![row]));
+        let company = tokio::select! {
+            failure = duties => return Err(failure),
+            company = company => company?,
+        };
+        self.end_term();
+        let store = store.lock().expect("a panic ends the process").take().expect("it is taken once");
+        match company {
+            Company::Founding => Ok(Some(store.read()?)),
+            Company::Found(others) => {
+                tracing::warn!(
+                    "there are other controllers, so this one's store is old; catching up from them"
+                );
+                self.home.controller_list().write(&others)?;
+                Ok(None)
+            }
+        }
+    }
+
+    fn end_term(&self) {
+        self.standing.send_modify(|standing| standing.term.take().iter().for_each(|term| term.end()));
+    }
+
+    fn is_alone(&self) -> bool {
+        self.leave_solitude.lock().expect("a panic ends the process").is_some()
+    }
+
+    /// Returns once a lone term can answer nothing more.
+    async fn leave_solitude(&self, company: Company) {
+        let leave = self.leave_solitude.lock().expect("a panic ends the process").take();
+        if leave.is_some_and(|leave| leave.send(company).is_ok()) {
+            self.until(|standing| !standing.addresses.is_empty()).await;
+        }
+    }
+
+    /// A caller knows of these controllers.
+    pub async fn hear_of(&self, controllers: Vec<SocketAddr>) {
+        if !controllers.is_empty() {
+            self.leave_solitude(Company::Found(controllers)).await;
+        }
+    }
+
+    pub async fn receive(&self, body: &[u8]) -> Result<()> {
+        let envelope = peers::Envelope::decode(body)?;
+        self.hear_of(vec![envelope.from]).await;
+        let _ = self.jobs.send(Job::Mail(envelope));
+        Ok(())
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.standing.borrow().clone()
+    }
+
+    pub fn until<F: Fn(&Standing) -> bool>(&self, is_met: F) -> impl Future<Output = ()> + use<F> {
+        let mut news = self.standing.subscribe();
+        async move { drop(news.wait_for(is_met).await) }
+    }
+
+    /// Succeeds only if no other controller had been elected when this was called.
+    pub async fn confirmed_term(&self) -> Result<Arc<Term>> {
+        self.until(|standing| standing.term.is_some() || !standing.addresses.is_empty()).await;
+        let term = self.standing.borrow().term.clone().ok_or_else(not_leader)?;
+        match term.number {
+            Some(number) => self.call(Call::Confirm { term: number }).await.map_err(|_| not_leader())?,
+            None if self.is_alone() => {}
+            None => return Err(not_leader()),
+        }
+        Ok(term)
+    }
+
+    pub async fn change(&self, amendment: Amendment) -> Result<()> {
+        if self.is_alone() {
+            match &amendment {
+                Amendment::Add(place) if place.address != self.place.address => {
+                    crate::replica::check_reach(self.place, *place)?;
+                    self.leave_solitude(Company::Founding).await;
+                }
+                Amendment::Add(_) => return Ok(()),
+                Amendment::Forget(_) => return Err(Error::refused("there is only one controller")),
+            }
+        }
+        self.confirmed_term().await?;
+        self.call(Call::Amend(amendment)).await
+    }
+
+    pub async fn recover(&self) -> Result<()> {
+        if self.is_alone() {
+            return Err(Error::refused("there is only one controller, and it leads"));
+        }
+        let store = self.home.store_file();
+        let failed = |error: anyhow::Error| Error::failed(format!("{error:#}"));
+        let spare = if store.exists() { Store::open(&store).map_err(failed)?.1 } else { Rows::new() };
+        self.call(Call::Recover { spare }).await
+    }
+
+    async fn call(&self, call: Call) -> Result<()> {
+        self.submit(call).await.unwrap_or_else(|_| Err(Error::lost_lead()))
+    }
+
+    fn submit(&self, call: Call) -> oneshot::Receiver<Result<()>> {
+        let (answer, answered) = oneshot::channel();
+        let _ = self.jobs.send(Job::Call(call, answer));
+        answered
+    }
+
+    pub fn link_to(&self, address: SocketAddr) -> Result<Link> {
+        let mut links = self.links.lock().expect("a panic ends the process");
+        if let Some(link) = links.get(&address) {
+            return Ok(link.clone());
+        }
+        Ok(links.entry(address).or_insert(Link::to(address, &self.credentials)?).clone())
+    }
+}

@@ -1,0 +1,89 @@
+//! What a controller runs for as long as it leads. Each term has a core of its own, restored from what is stored, so
+//! nothing that one term kept in memory, such as a ticket, counts in another.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use anyhow::{Result, anyhow};
+use ebb_api::Request;
+use tokio::sync::watch;
+
+use super::{Controller, Standing};
+use crate::{
+    Core, Entry,
+    feed::Feed,
+    replica::{Rows, entries_of},
+    service::Service,
+    writer::{Clock, Save, Writer},
+};
+
+const ENDPOINT_CHECKS: Duration = Duration::from_millis(250);
+
+pub struct Term {
+    /// `None` for a lone controller.
+    pub(super) number: Option<u64>,
+    pub service: Arc<Service>,
+    has_ended: watch::Sender<bool>,
+}
+
+impl Term {
+    /// The future does the leader's own work, and returns only if something could not be saved.
+    pub(super) fn begin(
+        controller: &Controller,
+        number: Option<u64>,
+        rows: &Rows,
+        is_failover: bool,
+        save: Save,
+    ) -> Result<(Arc<Term>, impl Future<Output = anyhow::Error> + use<>)> {
+        let (saved, settings, clock) = (entries_of(rows)?, controller.settings.clone(), Clock::start());
+        let events = saved
+            .iter()
+            .filter_map(|entry| if let Entry::Event(event) = entry { Some(event.clone()) } else { None });
+        let (events, operator_timeout) = (events.collect(), settings.operator_timeout);
+        let core = Core::restore(saved, settings, rand::random(), clock.now()).after_failover(is_failover);
+        let feed = Arc::new(Feed::new(core.objects().clone(), events, rand::random_range(1..u64::MAX)));
+        let (writer, failure) = Writer::spawn(core, save, feed.clone(), clock);
+        let service = Arc::new(Service::new(feed, writer));
+        let term = Arc::new(Term { number, service: service.clone(), has_ended: watch::Sender::new(false) });
+        let (standing, own_ip) = (controller.standing.subscribe(), controller.place.endpoint_ip);
+        let duties = async move {
+            tokio::select! {
+                never = service.restart_hung_operators(operator_timeout) => never,
+                never = service.drive_rollouts() => never,
+                never = take_over_endpoints(&service, standing, own_ip), if number.is_some() => never,
+                error = failure => error.unwrap_or_else(|_| anyhow!("the store's thread ended")),
+            }
+        };
+        Ok((term, duties))
+    }
+
+    pub(super) fn end(&self) {
+        self.has_ended.send_replace(true);
+    }
+
+    pub fn ended(&self) -> impl Future<Output = ()> + use<> {
+        let mut news = self.has_ended.subscribe();
+        async move { drop(news.wait_for(|has_ended| *has_ended).await) }
+    }
+}
+
+/// Every controller's machine serves each endpoint on the same port. The address that is given out moves only when
+/// its controller is gone.
+async fn take_over_endpoints(
+    service: &Service,
+    standing: watch::Receiver<Standing>,
+    own_ip: std::net::IpAddr,
+) -> ! {
+    loop {
+        tokio::time::sleep(ENDPOINT_CHECKS).await;
+        let served = standing.borrow().endpoint_ips.clone();
+        let moves =
+            Vec::from_iter(service.feed.read().objects.clusters.iter().filter_map(|(name, cluster)| {
+                let old = cluster.endpoint.filter(|old| old.ip() != own_ip && !served.contains(&old.ip()))?;
+                Some(Request::SetEndpoint {
+                    cluster: name.clone(),
+                    address: SocketAddr::new(own_ip, old.port()),
+                })
+            }));
+        futures::future::join_all(moves.into_iter().map(|request| service.request(request))).await;
+    }
+}

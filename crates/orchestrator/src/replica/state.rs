@@ -1,0 +1,129 @@
+//! What the controllers agree on: the core's entries, and who the controllers are.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+};
+
+use anyhow::Context;
+use bytes::Bytes;
+use ebb_api::ControllerPlace;
+use ebb_consensus::Machine;
+use ebb_protocol::MemberId;
+use serde::{Deserialize, Serialize};
+
+use crate::Entry;
+
+/// Of a checkpoint. A log is read only together with one, so it stands for the steps too.
+const VERSION: u8 = 1;
+
+/// The newest entry for each [`Entry::key`], as JSON, which lets objects gain fields.
+pub type Rows = BTreeMap<String, Bytes>;
+/// `None` removes a row.
+pub type Edits = Vec<(String, Option<Bytes>)>;
+
+pub fn edits_of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Edits {
+    let encode = |entry| serde_json::to_vec(entry).expect("an entry is plain data").into();
+    entries.into_iter().map(|entry| (entry.key(), (!entry.is_removal()).then(|| encode(entry)))).collect()
+}
+
+/// As [`Core::restore`](crate::Core::restore) takes them.
+pub fn entries_of(rows: &Rows) -> anyhow::Result<Vec<Entry>> {
+    rows.iter()
+        .map(|(key, row)| serde_json::from_slice(row).with_context(|| format!("entry {key}")))
+        .collect()
+}
+
+/// It follows from the address, so a controller with an empty disk knows which one it is.
+pub fn id_of(address: SocketAddr) -> MemberId {
+    MemberId(xxhash_rust::xxh3::xxh3_64(address.to_string().as_bytes()) as u32 | 1)
+}
+
+pub fn name_of(number: u32) -> String {
+    format!("controller-{number}")
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Enrolled {
+    /// In its name. No number is used twice.
+    pub number: u32,
+    pub place: ControllerPlace,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct State {
+    pub rows: Rows,
+    pub controllers: BTreeMap<MemberId, Enrolled>,
+    last_number: u32,
+    /// The keys of `controllers`.
+    ids: BTreeSet<MemberId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Step {
+    Save(Edits),
+    Add(ControllerPlace),
+    Remove(MemberId),
+}
+
+impl State {
+    /// With this controller as the only one.
+    pub fn led_by(mut self, place: ControllerPlace) -> State {
+        self.controllers.retain(|_, enrolled| enrolled.place.address == place.address);
+        self.apply(Step::Add(place));
+        self
+    }
+
+    pub fn of(rows: Rows) -> State {
+        State { rows, ..State::default() }
+    }
+
+    pub fn ids(&self) -> &BTreeSet<MemberId> {
+        &self.ids
+    }
+
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        let addresses = BTreeSet::from_iter(self.controllers.values().map(|enrolled| enrolled.place.address));
+        addresses.into_iter().collect()
+    }
+}
+
+impl Machine for State {
+    type Command = Step;
+    type Outcome = ();
+    const LAST_RESORT: &'static str = "ebb up --recover-controllers";
+
+    fn apply(&mut self, step: Step) {
+        match step {
+            Step::Save(edits) => edits.into_iter().for_each(|(key, row)| match row {
+                Some(row) => drop(self.rows.insert(key, row)),
+                None => drop(self.rows.remove(&key)),
+            }),
+            Step::Add(place) => {
+                self.controllers.entry(id_of(place.address)).or_insert_with(|| {
+                    self.last_number += 1;
+                    Enrolled { number: self.last_number, place }
+                });
+            }
+            Step::Remove(id) if self.controllers.len() > 1 => drop(self.controllers.remove(&id)),
+            Step::Remove(_) => {}
+        }
+        self.ids = self.controllers.keys().copied().collect();
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![VERSION]).expect("it has no map of unknown length")
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes.strip_prefix(&[VERSION])?).ok()
+    }
+
+    fn voter_target(&self) -> Option<&BTreeSet<MemberId>> {
+        Some(&self.ids)
+    }
+
+    fn members(&self) -> BTreeSet<MemberId> {
+        self.ids.clone()
+    }
+}

@@ -1,0 +1,55 @@
+//! The paths that any controller answers, leading or not.
+
+use std::sync::Arc;
+
+use axum::{
+    Json, Router,
+    body::Bytes,
+    extract::{DefaultBodyLimit, State, rejection::JsonRejection},
+    response::Response,
+    routing::post,
+};
+use ebb_api::{CONTROLLER_PATH, ControllerCall, LONG_POLL, PEER_PATH, Result};
+use tokio::time::timeout;
+
+use super::{
+    Front,
+    rpc::{failure, json, unreadable},
+};
+use crate::replica::Amendment;
+
+/// Room for a checkpoint of the whole store.
+const LARGEST_PEER_BODY: usize = 1 << 30;
+
+pub fn routes(front: Arc<Front>) -> Router {
+    Router::new()
+        .route(CONTROLLER_PATH, post(call))
+        .route(PEER_PATH, post(peer).layer(DefaultBodyLimit::max(LARGEST_PEER_BODY)))
+        .with_state(front)
+}
+
+async fn peer(State(front): State<Arc<Front>>, body: Bytes) -> Response {
+    front.controller.receive(&body).await.map_or_else(failure, json)
+}
+
+async fn call(
+    State(front): State<Arc<Front>>,
+    body: Result<Json<ControllerCall>, JsonRejection>,
+) -> Response {
+    async { answer(&front, body.map_err(unreadable)?.0).await }.await.unwrap_or_else(failure)
+}
+
+async fn answer(front: &Front, call: ControllerCall) -> Result<Response> {
+    let controller = &front.controller;
+    Ok(match call {
+        ControllerCall::AwaitLead => {
+            let _ = timeout(LONG_POLL, controller.until(|standing| standing.term.is_some())).await;
+            json(controller.confirmed_term().await.map(drop)?)
+        }
+        ControllerCall::List => json(controller.confirmed_term().await.map(|_| controller.standing().rows)?),
+        ControllerCall::Identity => json(&front.shared_identity),
+        ControllerCall::Add(place) => json(controller.change(Amendment::Add(place)).await?),
+        ControllerCall::Forget(name) => json(controller.change(Amendment::Forget(name)).await?),
+        ControllerCall::Recover => json(controller.recover().await?),
+    })
+}
