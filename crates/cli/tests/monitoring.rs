@@ -253,3 +253,17 @@ fn the_alert_rules_fire_when_they_should() {
     succeeds(Command::new("promtool").args(["check", "rules", "alerts.yml"]).current_dir(RULES));
     succeeds(Command::new("promtool").args(["test", "rules", "alerts.test.yml"]).current_dir(RULES));
 }
+
+#[test]
+fn the_page_and_the_metrics_show_a_rollout_with_its_time_left() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1");
+    ["c1", "c2"].into_iter().for_each(|name| ebb.create(name, "members: 4, coordinators: 3, shards: 4"));
+    ebb.ok("scale --all --members 3 --at-once 1 --soak 5h");
+    ebb.wait("c1");
+    for page in [link(&ebb), link(&ebb) + "#c2"].map(|link| browse(&link)) {
+        assert!(["rollout-1", "0 of 2", "5.0 h"].iter().all(|words| page.contains(words)), "{page}");
+    }
+    let metrics = get(&ebb, "/metrics");
+    assert_eq!(sum(&metrics, "ebb_rollouts", "running"), 1.0);
+    assert!((17_800.0..18_200.0).contains(&sum(&metrics, "ebb_rollout_left_seconds", "")), "{metrics}");
+}
