@@ -37,7 +37,7 @@ fn main() {
 
         let (export, (mut sending, mut receiving)) =
             (running.store.export(SHARD, 0).unwrap(), ebb_fuzz::storage::socket_pair());
-        let sender = std::thread::spawn(move || export.send(&mut sending).map(|()| sending));
+        let sender = std::thread::spawn(move || export.send(&mut sending, &mut ebb_storage::Unlimited).map(|()| sending));
         receiving.write_all(&ebb_fuzz::storage::all_is_wanted()).unwrap();
         let sending = sender.join().unwrap().unwrap();
         sending.shutdown(std::net::Shutdown::Write).unwrap();

@@ -146,12 +146,7 @@ impl Observer<'_> {
         };
         let mut short = Vec::from_iter(self.copies.short_of_space().iter().copied());
         short.retain(|member| self.view.roster.is(*member, |member| member.disk.is_some()));
-        let lagging =
-            if self.view.unfinished.is_empty() { Vec::new() } else { self.copies.laggards().members() };
         let space = about(Hindrance::NoRoom, short, |names| format!("copies wait for space on {names}"));
-        let lag = about(Hindrance::SlowCopies, lagging, |names| {
-            format!("copies to {names} are slow; check the disk and network")
-        });
         let is_leaving = |member: &MemberId| self.view.roster.is(*member, Presence::is_leaving);
         let has_work = !self.view.unfinished.is_empty()
             || self.view.map.shards.iter().flat_map(|it| &it.home).any(is_leaving);
@@ -160,6 +155,6 @@ impl Observer<'_> {
                 format!("{} can't take copies: {cause}; check its disk and network", list_members(&[member]));
             Blockage { members: [member].into(), ..blockage(Hindrance::SlowCopies, text) }
         });
-        space.into_iter().chain(lag).chain(barred)
+        space.into_iter().chain(barred)
     }
 }

@@ -20,26 +20,21 @@ mod copies;
 mod director;
 mod epochs;
 mod facts;
-mod hand_over;
 mod health;
 mod knowledge;
-mod laggards;
 mod map;
 mod muster;
 mod observe;
-mod pace;
 mod placement;
 mod planning;
 mod proof;
 mod proposer;
 mod publisher;
 mod recover;
-mod restart;
 mod room;
 mod roster;
 mod situation;
 mod sparing;
-mod transfers;
 
 use std::time::Duration;
 

@@ -8,12 +8,12 @@ use ebb_protocol::map::{Proposal, Replica};
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
 use crate::copies::Copies;
+use crate::copies::Transfers;
 use crate::facts::View;
 use crate::map::{Member, named};
 use crate::planning::Planning;
 use crate::room::Rooms;
 use crate::situation::Situation;
-use crate::transfers::Transfers;
 
 /// How many shards or members a sentence names.
 const NAMED_AT_MOST: usize = 5;
@@ -112,10 +112,10 @@ impl Observer<'_> {
             shards,
             copied_bytes: self.view.map.copied_bytes,
             bytes_left,
-            copy_bytes_per_second: self.copies.pace().copy_bytes_per_second as u64,
+            copy_bytes_per_second: self.copies.traffic().copy_bytes_per_second as u64,
             balanced: !moving,
-            requests_per_second: self.copies.pace().requests_per_second as u64,
-            mean_request_micros: self.copies.pace().mean_request_micros as u64,
+            requests_per_second: self.copies.traffic().requests_per_second as u64,
+            mean_request_micros: self.copies.traffic().mean_request_micros as u64,
             short_shards,
             blocked,
         }

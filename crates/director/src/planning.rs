@@ -14,7 +14,6 @@ use crate::health::grace;
 use crate::placement::{Goals, Item, Site, Slot, Tie, place};
 use crate::proposer::Proposer;
 use crate::room::Rooms;
-use crate::roster::Presence;
 use crate::scramble;
 use crate::situation::Situation;
 
@@ -149,7 +148,7 @@ impl Planning {
         if basis != view.map.plan_basis || !homes.is_empty() {
             tracing::info!(shards = homes.len(), "planned new homes");
             self.in_flight = true;
-            proposer.push(Step::Plan { basis, calm_micros: planner.copies.pace().calm_micros as u64, homes });
+            proposer.push(Step::Plan { basis, calm_micros: planner.copies.traffic().calm_micros(), homes });
         }
     }
 }
@@ -210,7 +209,7 @@ impl Planner<'_> {
             if must_empty(id) || member.standing == Standing::Retired || (member.lost && !presence.resting) {
                 continue;
             }
-            let works = member.start.is_some() && !member.lost && !self.is_passed_over(id);
+            let works = member.start.is_some() && !member.lost && !self.copies.transfers().is_barred(id);
             // New shards need a home even on full disks.
             let disk = presence.disk.filter(|disk| !creating || disk.room(Limit::Move) > 0);
             candidates.add(
@@ -221,19 +220,6 @@ impl Planner<'_> {
             );
         }
         candidates
-    }
-
-    /// A slow member is still better than none, so it is passed over only for another of its zone.
-    fn is_passed_over(&self, id: MemberId) -> bool {
-        let is_alternative = |(other, presence): (&MemberId, &Presence)| {
-            presence.zone == self.view.roster.members[&id].zone
-                && presence.is_up()
-                && !presence.is_leaving()
-                && !self.copies.laggards().is_slow(*other)
-                && !self.copies.transfers().is_barred(*other)
-        };
-        self.copies.transfers().is_barred(id)
-            || (self.copies.laggards().is_slow(id) && self.view.roster.members.iter().any(is_alternative))
     }
 
     fn run_placement(&self, candidates: &Candidates, rebalance: bool) -> Vec<Vec<usize>> {

@@ -215,10 +215,6 @@ impl Roster {
         }
     }
 
-    pub fn has_seen_a_restart(&self) -> bool {
-        self.last_restart.is_some()
-    }
-
     pub fn roll_call_until(&self) -> Option<Time> {
         self.roll_call_until
     }

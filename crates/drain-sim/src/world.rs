@@ -112,6 +112,8 @@ struct Process {
     paused_until: Time,
     is_syncing: bool,
     flush_at: Option<Time>,
+    waiting: BTreeSet<CopyStream>,
+    cap: Option<u64>,
     /// What an earlier process left of each copy, which this one has yet to read again.
     unchecked_bytes: BTreeMap<ShardId, f64>,
     copy_bytes_since_heartbeat: f64,
@@ -121,9 +123,16 @@ struct Stream {
     to: MemberId,
     request: CopyRequest,
     copy: MemoryCopy,
-    /// Bytes a second.
+    /// Bytes a second, for all streams from its source to its receiver.
     most: f64,
     missing_bytes: u64,
+}
+
+impl Stream {
+    fn ends(&self) -> [(MemberId, CopyStream); 2] {
+        let CopyRequest { id, shard, from, .. } = self.request;
+        [(self.to, CopyStream::Incoming(id)), (from, CopyStream::Outgoing(shard, self.to))]
+    }
 }
 
 pub struct World {
@@ -418,6 +427,8 @@ impl World {
             paused_until: Time::ZERO,
             is_syncing: false,
             flush_at: None,
+            waiting: BTreeSet::new(),
+            cap: None,
             copy_bytes_since_heartbeat: 0.0,
         });
         let delay = HEARTBEAT_INTERVAL.mul_f64(self.random.random_range(0.0..0.5));
@@ -453,9 +464,13 @@ impl World {
         let load =
             Load { bytes: std::mem::take(&mut process.copy_bytes_since_heartbeat) as u64, ..Load::default() };
         let disk = DiskSpace { id: id.0, size: DISK_BYTES, free: DISK_BYTES, ..DiskSpace::default() };
-        let copied_bytes = process.core.store().copied_bytes();
-        let heartbeat = process.core.heartbeat(Measured { disk, copied_bytes, load });
+        let heartbeat = process.core.heartbeat(Measured { disk, load });
         self.report(id, heartbeat);
+        let own = self.streams.iter().filter(|stream| stream.request.is_paced).flat_map(Stream::ends);
+        let own: BTreeSet<_> = own.filter(|(member, _)| *member == id).map(|(_, end)| end).collect();
+        let process = self.process(id);
+        process.waiting = process.core.pace().take_turn(own.into_iter());
+        process.cap = process.core.pace().bytes_per_second();
     }
 
     fn deliver(&mut self, id: MemberId, input: Input) {
@@ -522,7 +537,11 @@ impl World {
     fn offer(&mut self, id: MemberId, to: MemberId, request: CopyRequest, waited: Duration) {
         let CopyRequest { shard, min_index, .. } = request;
         let core = &mut self.process(id).core;
-        match core.consider_sending(to, FilesWanted { shard, min_index, most_row_bytes: 0 }, waited) {
+        match core.consider_sending(
+            to,
+            FilesWanted { shard, min_index, most_row_bytes: 0, is_paced: request.is_paced },
+            waited,
+        ) {
             Verdict::Wait => self.send(id, STEP, Input::Wanted(to, request, waited + STEP)),
             Verdict::Refuse(why) => {
                 self.send(to, LATENCY, Input::Finished(request, Err(CopyFailure::at_source(why))))
@@ -546,18 +565,30 @@ impl World {
             let Some(process) = machine.process.as_ref().filter(|it| it.paused_until <= now) else {
                 return [0.0; 3];
             };
-            let pace = process.core.pace().bytes_per_second.map_or(f64::INFINITY, |rate| rate as f64);
+            let pace = process.cap.map_or(f64::INFINITY, |rate| rate as f64);
             [machine.speed, machine.most_received.min(pace), machine.most_sent]
         });
-        let demands = self.streams.iter().flat_map(|Stream { to, request, most, missing_bytes, .. }| {
-            let (to, from) = (*to, request.from);
-            let process = self.machine(to).process.as_ref().expect("its streams end with it");
-            let unchecked = process.unchecked_bytes.get(&request.shard).copied().unwrap_or(0.0);
-            let uses = [(to, 0, 1.0), (to, 1, 1.0), (from, 0, SENDING_COST), (from, 2, 1.0)];
-            let uses = uses.map(|(id, kind, cost)| (resource(id, kind), cost)).into();
-            let check = Demand { most: unchecked / seconds, uses: vec![(resource(to, 0), SENDING_COST)] };
-            [Demand { most: most.min(*missing_bytes as f64 / seconds), uses }, check]
-        });
+        let mut pairs = std::collections::HashMap::new();
+        self.streams
+            .iter()
+            .for_each(|stream| *pairs.entry((stream.to, stream.request.from)).or_insert(0.0) += 1.0);
+        let demands =
+            self.streams.iter().flat_map(|stream @ Stream { to, request, most, missing_bytes, .. }| {
+                let waits =
+                    |(id, end)| self.machine(id).process.as_ref().is_some_and(|it| it.waiting.contains(&end));
+                let most = if stream.ends().into_iter().any(waits) {
+                    0.0
+                } else {
+                    most / pairs[&(*to, request.from)]
+                };
+                let (to, from) = (*to, request.from);
+                let process = self.machine(to).process.as_ref().expect("its streams end with it");
+                let unchecked = process.unchecked_bytes.get(&request.shard).copied().unwrap_or(0.0);
+                let uses = [(to, 0, 1.0), (to, 1, 1.0), (from, 0, SENDING_COST), (from, 2, 1.0)];
+                let uses = uses.map(|(id, kind, cost)| (resource(id, kind), cost)).into();
+                let check = Demand { most: unchecked / seconds, uses: vec![(resource(to, 0), SENDING_COST)] };
+                [Demand { most: most.min(*missing_bytes as f64 / seconds), uses }, check]
+            });
         let rates = share(capacities.collect(), &demands.collect::<Vec<_>>());
 
         self.machines.iter_mut().for_each(|machine| machine.load = 0.0);

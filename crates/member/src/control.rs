@@ -15,14 +15,12 @@ use crate::allocator::Allocator;
 use crate::core::Measured;
 use crate::load::LoadMeter;
 use crate::member::Member;
-use crate::neighbours::Allowance;
 
 /// A heartbeat waits this much longer for the leader's pulse, so that the two fall into step. The runtime wakes up to
 /// 64 ms before a timer is due, and with less grace would often do so before the pulse.
 const PULSE_GRACE: Duration = Duration::from_millis(70);
 
 pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<LinkEvent>) {
-    let mut allowance = Allowance::new(&member.launch);
     let mut allocator = Allocator::new(member.launch.config.cache_size);
     let mut load = LoadMeter::new();
     let mut heartbeat_due = pin!(sleep(Duration::ZERO));
@@ -38,8 +36,8 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
                 // A timer that is only put off still wakes the thread at its old time.
                 heartbeat_due.set(sleep(HEARTBEAT_INTERVAL + PULSE_GRACE));
                 member.control.report(heartbeat(&member, &mut load));
-                allowance.review(&member.copies);
                 let mut core = member.node.borrow_mut();
+                member.copies.take_turns(core.pace());
                 allocator.suit(member.now(), core.data_bytes(), core.store().back_pressure() > 0.0);
                 core.store_mut().sync_drag = member.endpoint.disk_drag();
             }
@@ -50,12 +48,12 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
                 heartbeat_due.as_mut().reset(Instant::now());
             }
             Some(LinkEvent::SessionLost) => info!("lost the coordinators"),
-            Some(LinkEvent::Order(order)) => obey(&member, order, &mut allowance),
+            Some(LinkEvent::Order(order)) => obey(&member, order),
         }
     }
 }
 
-fn obey(member: &Member, order: Order, allowance: &mut Allowance) {
+fn obey(member: &Member, order: Order) {
     trace!(?order);
     if let Order::Map(update) = &order {
         update.peers.iter().for_each(|peer| member.peers.notice(peer));
@@ -64,12 +62,10 @@ fn obey(member: &Member, order: Order, allowance: &mut Allowance) {
     if let Order::VolumeSize(bytes) = order {
         member.space.set_volume_size(bytes);
     }
-    let is_pace = matches!(order, Order::Pace { .. });
-    member.feed().obey(order);
-    if is_pace {
-        let pace = member.node.borrow().pace();
-        allowance.set(&member.copies, pace.bytes_per_second, pace.fixed);
+    if let Order::Pace(pace) = order {
+        member.copies.set_cap(pace.bytes_per_second);
     }
+    member.feed().obey(order);
 }
 
 fn heartbeat(member: &Member, meter: &mut LoadMeter) -> Report {
@@ -78,6 +74,6 @@ fn heartbeat(member: &Member, meter: &mut LoadMeter) -> Report {
     let store = core.store();
     let disk =
         member.space.measure(store.shards().into_iter().map(|shard| (shard, store.usage(shard).bytes)));
-    let (load, copied_bytes) = (meter.take(store.throttle()), member.copies.received_bytes());
-    core.heartbeat(Measured { disk, copied_bytes, load })
+    let load = meter.take(store.throttle());
+    core.heartbeat(Measured { disk, load })
 }

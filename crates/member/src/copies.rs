@@ -6,7 +6,6 @@ use std::io;
 use std::net::Shutdown;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use ebb_net::{Channel, FrameReader, FrameWriter, Gate, Handshake};
@@ -20,9 +19,10 @@ use tokio::net::TcpStream;
 use tokio::task::{JoinHandle, spawn_local};
 use tracing::{debug, info};
 
-use crate::intake::Intake;
+use crate::core::Pace;
 use crate::member::Member;
 use crate::space::{Reservation, Space};
+use crate::valves::{Valve, Valves};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(2);
@@ -31,28 +31,24 @@ const NICENESS: i32 = 5;
 #[derive(Default)]
 pub struct Copies {
     tasks: RefCell<BTreeMap<CopyStream, JoinHandle<()>>>,
-    intake: Arc<Intake>,
+    valves: Arc<Valves>,
     /// Lets the coordinators hear of the bytes before they hear that the drain is over.
     pub finished: tokio::sync::Notify,
 }
 
 impl Copies {
-    pub fn received_bytes(&self) -> u64 {
-        self.intake.bytes()
+    pub fn set_cap(&self, bytes_per_second: Option<u64>) {
+        self.valves.set_cap(bytes_per_second);
     }
 
-    pub fn is_receiving(&self) -> bool {
-        self.tasks.borrow().keys().any(|stream| matches!(stream, CopyStream::Incoming(_)))
-    }
-
-    pub fn pace(&self, bytes_per_second: Option<u64>) {
-        self.intake.set_rate(bytes_per_second);
+    /// Due at each heartbeat.
+    pub fn take_turns(&self, pace: &mut Pace) {
+        self.valves.hold(|streams| pace.take_turn(streams.into_iter()));
     }
 
     pub fn start(&self, member: &Rc<Member>, request: CopyRequest) {
-        self.tasks
-            .borrow_mut()
-            .insert(CopyStream::Incoming(request.id), spawn_local(receive(member.clone(), request)));
+        let task = spawn_local(receive(member.clone(), request));
+        self.tasks.borrow_mut().insert(CopyStream::Incoming(request.id), task);
     }
 
     pub fn cancel(&self, stream: CopyStream) {
@@ -96,26 +92,18 @@ async fn fetch(
     member: &Member,
     request: CopyRequest,
 ) -> Result<(DiskCopy, Option<Reservation>), CopyFailure> {
-    let CopyRequest { shard, from, min_index, .. } = request;
+    let CopyRequest { shard, from, min_index, is_paced, .. } = request;
     let address = member.node.borrow().routing().peer(from).and_then(|peer| peer.address);
     let address = address.ok_or_else(|| CopyFailure::at_source("its address is unknown"))?;
     let dialled = member.endpoint.dial(from, address, Channel::Copy).await;
     let (_, mut stream) = dialled.map_err(CopyFailure::at_source)?;
-    let (gate, intake) = (member.endpoint.gate(from), member.copies.intake.clone());
-    let wanted = FilesWanted { shard, min_index, most_row_bytes: intake.piece_bytes() };
+    let (gate, valves) = (member.endpoint.gate(from), &member.copies.valves);
+    let wanted = FilesWanted { shard, min_index, most_row_bytes: valves.piece_bytes(), is_paced };
     FrameWriter::new(&mut stream, gate.clone()).send(&wanted).await.map_err(CopyFailure::at_source)?;
 
-    let cancel = CancelOnDrop(intake.clone(), Arc::default());
-    let mut limits = Limits {
-        shard,
-        purpose: request.purpose,
-        space: member.space.clone(),
-        reservation: None,
-        intake,
-        is_paced: request.is_paced,
-        cancelled: cancel.1.clone(),
-        gate: gate.reversed(),
-    };
+    let (valve, _open) = valves.open(CopyStream::Incoming(request.id), is_paced);
+    let (purpose, space, gate) = (request.purpose, member.space.clone(), gate.reversed());
+    let mut limits = Limits { shard, purpose, space, reservation: None, valve, gate };
     let import = member.feed().store_mut().import(shard);
     let work =
         move |stream: &mut _| import.receive(stream, &mut limits).map(|copy| (copy, limits.reservation));
@@ -128,9 +116,7 @@ struct Limits {
     purpose: Purpose,
     space: Arc<Space>,
     reservation: Option<Reservation>,
-    intake: Arc<Intake>,
-    is_paced: bool,
-    cancelled: Arc<AtomicBool>,
+    valve: Valve,
     gate: Gate,
 }
 
@@ -142,24 +128,7 @@ impl Admission for Limits {
     }
 
     fn admit(&mut self, most: usize) -> io::Result<usize> {
-        let admitted = if self.is_paced {
-            self.intake.take(most, &self.cancelled)
-        } else {
-            self.intake.take_at_once(most)
-        };
-        match (self.cancelled.load(Ordering::Relaxed), self.gate.is_open()) {
-            (true, _) => Err(io::Error::other("cancelled")),
-            (_, false) => Err(io::Error::other("the link is cut")),
-            _ => Ok(admitted),
-        }
-    }
-}
-
-struct CancelOnDrop(Arc<Intake>, Arc<AtomicBool>);
-
-impl Drop for CancelOnDrop {
-    fn drop(&mut self) {
-        self.0.cancel(&self.1);
+        if self.gate.is_open() { self.valve.admit(most) } else { Err(io::Error::other("the link is cut")) }
     }
 }
 
@@ -191,7 +160,9 @@ async fn send(member: &Member, to: MemberId, wanted: FilesWanted, mut stream: Tc
         }
     }
     let export = member.feed().store_mut().export(wanted.shard, wanted.min_index)?;
-    on_own_thread(stream, move |stream| export.send(stream)).await?
+    let (mut valve, _open) =
+        member.copies.valves.open(CopyStream::Outgoing(wanted.shard, to), wanted.is_paced);
+    on_own_thread(stream, move |stream| export.send(stream, &mut valve)).await?
 }
 
 /// Dropping the future ends the work's reads and writes.

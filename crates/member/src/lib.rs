@@ -10,17 +10,16 @@ mod copies;
 pub mod core;
 mod gateways;
 mod huge_pages;
-mod intake;
 mod load;
 mod map_feed;
 mod member;
 mod metrics;
-mod neighbours;
 mod peers;
 mod port;
 pub mod space;
 mod start;
 mod turns;
+mod valves;
 mod warmers;
 
 pub use start::run;

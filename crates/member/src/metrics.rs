@@ -42,7 +42,7 @@ fn read(member: &Member) -> MemberMetrics {
     let mut metrics = MemberMetrics {
         requests: Requests { received_bytes, sent_bytes, ..node.meter().requests().clone() },
         syncs: member.meter.syncs.borrow().clone(),
-        copies: Copies { received_bytes: member.copies.received_bytes(), ..*member.meter.copies.borrow() },
+        copies: Copies { received_bytes: node.store().copied_bytes(), ..*member.meter.copies.borrow() },
         gateway: member.map_feed.own_gateway(),
         ..MemberMetrics::default()
     };

@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::capacity::DiskSpace;
-use crate::copy::CopyReport;
+use crate::copy::{CopyReport, PaceOrder};
 use crate::log::Position;
 use crate::map::{Activation, MapUpdate};
 use crate::waits::{Sidelined, Waits};
@@ -74,6 +74,8 @@ pub struct Heartbeat {
     pub disk: DiskSpace,
     /// Bytes received in shard copies since this boot.
     pub copied_bytes: u64,
+    /// The share of its full number of copies that it can take on.
+    pub pace_percent: u8,
     /// Since this boot.
     pub answered: Answered,
     pub waits: Waits,
@@ -168,12 +170,7 @@ pub enum Order {
         nonce: u64,
         shards: Vec<(ShardId, EpochNumber)>,
     },
-    /// Caps the copy bytes that this member receives each second.
-    Pace {
-        bytes_per_second: Option<u64>,
-        /// The spec sets it. Otherwise the member takes less while other clusters copy into its host.
-        fixed: bool,
-    },
+    Pace(PaceOrder),
     /// Asks for all standing reports again, and then for [`Report::Present`].
     Muster {
         round: u64,

@@ -26,6 +26,8 @@ pub struct FilesWanted {
     pub min_index: u64,
     /// Rows in the source's memory can't be resumed, so it first writes them to a file if they exceed this.
     pub most_row_bytes: u64,
+    /// False for files that stand in for the log, which never waits.
+    pub is_paced: bool,
 }
 
 /// What a receiver's disk has of an unfinished copy.
@@ -77,4 +79,44 @@ pub struct CopyReport {
     pub idle: Duration,
     /// The latest attempt that failed in that time, and how many did.
     pub failure: Option<(CopyFailure, u32)>,
+}
+
+/// The copies that a member receives, and sends, at once at its full pace.
+pub const STREAMS_IN: usize = 4;
+pub const STREAMS_OUT: usize = 8;
+
+/// What every member needs to know to set its own pace.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PaceOrder {
+    /// The spec's cap on what each member receives.
+    pub bytes_per_second: Option<u64>,
+    /// While anything in the cluster is being copied, the tail of its latency from before that.
+    pub calm: Option<Duration>,
+}
+
+/// The tail of latency while nothing is being copied.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Calm(Duration);
+
+impl Calm {
+    pub fn new(latency: Duration) -> Self {
+        Self(latency)
+    }
+
+    /// Zero until it has been measured.
+    pub fn latency(self) -> Duration {
+        self.0
+    }
+
+    /// It falls more readily than it rises, so that a burst just before a drain doesn't pass for the usual.
+    pub fn note(&mut self, latency: Duration) {
+        let weight = if self.0.is_zero() {
+            1.0
+        } else if latency < self.0 {
+            0.4
+        } else {
+            0.1
+        };
+        self.0 = self.0.mul_f64(1.0 - weight) + latency.mul_f64(weight);
+    }
 }

@@ -158,7 +158,7 @@ impl Director {
     }
 
     pub fn has_clients(&self) -> bool {
-        self.copies.pace().requests_per_second >= 1.0
+        self.copies.traffic().requests_per_second >= 1.0
     }
 
     fn advance(&mut self, now: Time) {
@@ -212,17 +212,14 @@ impl Director {
         if self.planning.is_outdated() {
             return;
         }
-        let Some(started) = self.copies.start(self.facts.view(map), &self.rooms, &mut self.actions) else {
-            return;
-        };
-        for (&shard, new) in &started.orders {
-            let orders = map.shard(shard).record.copies.iter().chain(new).copied().collect();
+        for (shard, new) in self.copies.start(self.facts.view(map), &self.rooms, &mut self.actions) {
+            let orders = map.shard(shard).record.copies.iter().copied().chain(new).collect();
             self.propose_for_shard(shard, ShardStep::SetCopies(orders));
         }
         let view = self.facts.view(map);
-        if let Some(imbalance) = self.copies.imbalance(view, started) {
+        if let Some(backlogs) = self.copies.review_late_copies(view) {
             let planner = Planner { view, rooms: &self.rooms, copies: &self.copies };
-            self.planning.hand_over_copies(planner, imbalance, &mut self.proposer);
+            self.planning.change_receivers(planner, backlogs, &mut self.proposer);
         }
     }
 

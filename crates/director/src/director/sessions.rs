@@ -198,7 +198,12 @@ impl Director {
         let copied = heartbeat.copied_bytes.saturating_sub(session.copied_bytes);
         session.copied_bytes = heartbeat.copied_bytes;
         let earlier = session.answered.replace(heartbeat.answered);
-        self.copies.note_heartbeat(member, copied, earlier.map(|earlier| (earlier, heartbeat.answered)));
+        self.copies.note_heartbeat(
+            member,
+            heartbeat.pace_percent,
+            copied,
+            earlier.map(|earlier| (earlier, heartbeat.answered)),
+        );
         if copied > 0 {
             self.proposer.note_copied(member, session.start.boot, heartbeat.copied_bytes);
         }

@@ -9,7 +9,7 @@ use ebb_protocol::COPIES;
 use super::{Item, Layout, Load, SLACK_PERCENT, Tie};
 
 /// A site's load, in percent of its quota, outside which data is copied just to even things out.
-const TOLERATED_PERCENT: std::ops::RangeInclusive<i64> = 75..=115;
+const TOLERATED_PERCENT: std::ops::RangeInclusive<i64> = 60..=115;
 
 /// An item's tie, whether it needs repair, its copyset and its index.
 type Offer = (Tie, bool, [usize; COPIES], usize);

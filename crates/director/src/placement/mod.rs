@@ -5,11 +5,11 @@
 //! their replicas are placed together, which keeps each member's set of peers small.
 
 mod fill;
-mod hand_over;
 mod level;
 mod make_way;
 mod primaries;
 mod quota;
+mod reassign;
 #[cfg(test)]
 mod tests;
 
@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ebb_protocol::COPIES;
 use ebb_protocol::capacity::{DiskSpace, Limit, Purpose};
 
-pub(crate) use hand_over::hand_over;
+pub(crate) use reassign::Reassignment;
 
 /// Added to each shard's size, so that empty shards are spread by count.
 const BASE_WEIGHT: u64 = 64 << 10;

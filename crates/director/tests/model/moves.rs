@@ -188,7 +188,8 @@ fn one_slow_disk_does_not_hold_the_drain_up() {
     cluster.exclude(&leavers);
     let took = cluster.run_until(|cluster| cluster.bytes_on(&leavers) == 0).as_secs_f64();
     assert!(took < 1.3 * least as f64 / (20 * cluster.bandwidth) as f64, "{took} s");
-    assert_eq!(cluster.totals.copied_bytes, least);
+    // It loses the little that it had of the copies that are taken from it.
+    assert!(cluster.totals.copied_bytes <= least + 2 * 128 * MIB);
 }
 
 #[test]
@@ -225,72 +226,16 @@ fn quick_survivors_take_over_from_those_at_half_their_speed() {
 }
 
 #[test]
-fn auto_pace_settles_where_latency_starts_to_suffer() {
-    for knee in [500 * MIB, 1000 * MIB] {
-        let mut cluster = Cluster::new(&[3; 5], 256, 64 * MIB);
-        cluster.latency = Some(match knee / MIB {
-            500 => |rate| if rate > 500 * MIB { 20_000 } else { 4_000 },
-            _ => |rate| if rate > 1000 * MIB { 20_000 } else { 4_000 },
-        });
-        cluster.run_for(seconds(2));
-        cluster.exclude(&cluster.pick(&[1; 5]));
-        cluster.run_for(seconds(3));
-        let before = cluster.totals.copied_bytes;
-        cluster.run_for(seconds(8));
-        let rate = (cluster.totals.copied_bytes - before) / 8;
-        assert!((knee * 7 / 10..knee * 11 / 10).contains(&rate), "{} MiB/s", rate / MIB);
-    }
-}
-
-#[test]
-fn auto_pace_grows_with_the_machines_even_when_clients_are_slowed() {
-    let rate_for_each_survivor = |zone_size: usize, on_one_machine: bool| {
+fn as_many_copies_run_as_each_machine_has_asked_for() {
+    for (on_one_machine, pace_percent, expected) in
+        [(true, 25, 10), (true, 100, 40), (false, 25, 20), (false, 75, 60)]
+    {
         let mut cluster = Cluster::empty(1, Settings::default());
-        cluster.on_one_machine = on_one_machine;
-        let mut cluster = cluster.create(&[zone_size; 5], 128 * zone_size as u32, 64 * MIB);
-        cluster.latency = Some(|rate| if rate > 0 { 30_000 } else { 4_000 });
+        (cluster.on_one_machine, cluster.pace_percent) = (on_one_machine, pace_percent);
+        let mut cluster = cluster.create(&[6; 5], 512, 1024 * MIB);
+        cluster.run_for(seconds(1));
+        cluster.exclude(&cluster.pick(&[2; 5]));
         cluster.run_for(seconds(2));
-        cluster.exclude(&cluster.pick(&[zone_size / 3; 5]));
-        cluster.run_for(seconds(5));
-        let before = cluster.totals.copied_bytes;
-        cluster.run_for(seconds(4));
-        (cluster.totals.copied_bytes - before) / 4 / MIB / (zone_size / 3 * 10) as u64
-    };
-    for zone_size in [3, 18] {
-        let (apart, together) =
-            (rate_for_each_survivor(zone_size, false), rate_for_each_survivor(zone_size, true));
-        assert!((55..70).contains(&apart) && together < 25, "{apart} and {together} MiB/s");
-    }
-}
-
-#[test]
-fn auto_pace_allows_for_the_clients_that_crowd_onto_the_machines_that_stay() {
-    let rate_for_each_survivor = |leavers: [usize; 5]| {
-        let mut cluster = Cluster::empty(1, Settings::default());
-        cluster.on_one_machine = false;
-        let mut cluster = cluster.create(&[6; 5], 1024, 256 * MIB);
-        cluster.latency = Some(|rate| if rate > 0 { 20_000 } else { 4_000 });
-        cluster.run_for(seconds(2));
-        cluster.exclude(&cluster.pick(&leavers));
-        cluster.run_for(seconds(5));
-        let before = cluster.totals.copied_bytes;
-        cluster.run_for(seconds(4));
-        (cluster.totals.copied_bytes - before) / 4 / MIB / (30 - leavers.iter().sum::<usize>()) as u64
-    };
-    let (few_leave, many_leave) = (rate_for_each_survivor([1; 5]), rate_for_each_survivor([2; 5]));
-    assert!(few_leave < 70 && many_leave > 90, "{few_leave} and {many_leave} MiB/s");
-}
-
-#[test]
-fn a_drain_waits_for_a_while_only_after_a_slow_return_from_a_mass_restart() {
-    for (spread, wait) in [(millis(500), seconds(0)..seconds(1)), (seconds(3), seconds(5)..seconds(12))] {
-        let mut cluster = Cluster::new(&[6; 5], 128, MIB);
-        cluster.restart_all(spread);
-        cluster.run_until(Cluster::is_writable);
-        let (leavers, before) = (cluster.pick(&[1; 5]), cluster.totals.copied_bytes);
-        cluster.exclude(&leavers);
-        let waited = cluster.run_until(|cluster| cluster.totals.copied_bytes > before);
-        assert!(wait.contains(&waited), "{waited:?}");
-        cluster.settle();
+        assert_eq!(cluster.map.records().map(|record| record.copies.len()).sum::<usize>(), expected);
     }
 }

@@ -37,7 +37,9 @@ fn orders_per_shard(members: usize) -> u64 {
         cluster.in_zone('b').into_iter().for_each(|member| cluster.kill(member));
         cluster.run_until(Cluster::is_writable);
     });
-    (restart.orders + shrink.orders + zone_loss.orders) / u64::from(shards)
+    // Rounding makes 35% of a small cluster leave, and 39% of a large one.
+    let copies = shrink.copied_bytes / (8 * MIB);
+    (restart.orders + shrink.orders * u64::from(shards) / copies + zone_loss.orders) / u64::from(shards)
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //!
 //! - when a gateway's request may start (`admission.rs`), and how it runs once (`forwarded.rs`);
 //! - what the member tells the coordinators' leader, and how it obeys;
+//! - how much copying it takes on (`pace.rs`);
 //! - when the node gets its next tick (`ticker.rs`).
 //!
 //! Its caller sets the time, feeds it, and calls [`Core::flush`] after each batch and at [`Core::flush_due`].
@@ -11,6 +12,7 @@
 mod admission;
 mod forwarded;
 mod meter;
+mod pace;
 mod room;
 mod ticker;
 
@@ -31,6 +33,7 @@ use self::admission::Admission;
 pub use self::admission::LinkId;
 pub use self::forwarded::{Command, Forwarded};
 pub use self::meter::RequestMeter;
+pub use self::pace::Pace;
 use self::ticker::Ticker;
 
 /// A size is reported again once it has changed by one part in this many.
@@ -70,15 +73,7 @@ pub struct Identity {
 /// What only the process can measure for a heartbeat.
 pub struct Measured {
     pub disk: DiskSpace,
-    pub copied_bytes: u64,
     pub load: Load,
-}
-
-/// The latest [`Order::Pace`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Pace {
-    pub bytes_per_second: Option<u64>,
-    pub fixed: bool,
 }
 
 /// What a flush asks of the process.
@@ -121,12 +116,14 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         Report::Register(Registration { member, boot, disk, address, config, holdings, sidelined })
     }
 
-    pub fn heartbeat(&mut self, Measured { disk, copied_bytes, load }: Measured) -> Report {
+    pub fn heartbeat(&mut self, Measured { disk, load }: Measured) -> Report {
         let now = self.node.now();
         let mut waits = self.node.take_waits(now);
         waits.load = Load { bytes: waits.load.bytes + load.bytes, ..load };
         let (sizes, answered) = (self.changed_sizes(), self.admission.meter.answered());
-        Report::Heartbeat(Heartbeat { sizes, disk, copied_bytes, answered, waits })
+        self.pace.observe(now, answered, waits.disk.mean());
+        let (copied_bytes, pace_percent) = (self.node.store().copied_bytes(), self.pace.percent());
+        Report::Heartbeat(Heartbeat { sizes, disk, copied_bytes, pace_percent, answered, waits })
     }
 
     fn changed_sizes(&mut self) -> Vec<ReplicaSize> {
@@ -155,7 +152,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
 
     pub fn obey(&mut self, order: Order) {
         match order {
-            Order::Pace { bytes_per_second, fixed } => self.pace = Pace { bytes_per_second, fixed },
+            Order::Pace(order) => self.pace.obey(order),
             Order::Room(shards) => self.note_room(shards),
             Order::VolumeSize(bytes) => self.admission.rooms.volume_size = Some(bytes),
             order => self.node.order(order),
@@ -167,9 +164,8 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         self.admission.rooms.set(shards);
     }
 
-    /// For incoming copies.
-    pub fn pace(&self) -> Pace {
-        self.pace
+    pub fn pace(&mut self) -> &mut Pace {
+        &mut self.pace
     }
 
     /// Takes a gateway's request. One that `is_cold` doesn't start until [`Core::warmed`].

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use ebb_protocol::copy::{CopyFailure, FilesWanted};
-use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, MemberId};
 use ebb_replication::{CopyRequest, Verdict};
 use ebb_storage::MemoryCopy;
@@ -60,7 +59,7 @@ impl World {
     fn offer(&mut self, id: MemberId, to: (MemberId, BootId), request: CopyRequest, waited: Duration) {
         let (process, env) = self.running(id);
         let CopyRequest { shard, min_index, .. } = request;
-        let wanted = FilesWanted { shard, min_index, most_row_bytes: 0 };
+        let wanted = FilesWanted { shard, min_index, most_row_bytes: 0, is_paced: request.is_paced };
         let offer = match process.node.consider_sending(to.0, wanted, waited) {
             Verdict::Send => {
                 process.node.store_mut().export(shard, min_index).map_err(CopyFailure::at_source)
@@ -120,7 +119,6 @@ impl World {
         if !process.copies.remove(&request.id) {
             return;
         }
-        process.copied_bytes = process.node.store().copied_bytes();
         let failure = result.as_ref().err().cloned();
         let is_empty = result.as_ref().is_ok_and(|copy| copy.bytes() == 0);
         process.node.copy_finished(request, result);

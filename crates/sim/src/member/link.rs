@@ -48,8 +48,7 @@ impl Process {
 
     fn send_heartbeat(&mut self, env: &mut Environment) {
         let disk = DiskSpace { id: self.id.0.0, size: 1 << 40, free: 1 << 40, ..DiskSpace::default() };
-        let heartbeat =
-            self.node.heartbeat(Measured { disk, copied_bytes: self.copied_bytes, load: Load::default() });
+        let heartbeat = self.node.heartbeat(Measured { disk, load: Load::default() });
         self.report(heartbeat, env);
     }
 }

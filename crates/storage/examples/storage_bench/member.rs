@@ -93,7 +93,7 @@ pub fn key_named(key: u64) -> String {
 pub fn transfer(export: Export, import: Import) -> DiskCopy {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut sending = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    let sender = std::thread::spawn(move || export.send(&mut sending).unwrap());
+    let sender = std::thread::spawn(move || export.send(&mut sending, &mut Unlimited).unwrap());
     let copy = import.receive(&mut listener.accept().unwrap().0, &mut Unlimited).unwrap();
     sender.join().unwrap();
     copy

@@ -14,7 +14,9 @@ use ebb_protocol::log::Position;
 use ebb_protocol::slots::rank_of;
 use serde::{Deserialize, Serialize};
 
+use super::import::Admission;
 use super::jobs::{Report, Reporter};
+use super::residency::Residency;
 use super::sealed::{self, invalid, read_array};
 use super::shadow::Shadow;
 use super::table::{BadTable, Table};
@@ -24,7 +26,10 @@ use crate::rules::take_bytes;
 
 const CHUNK_BYTES: usize = 256 << 10;
 /// Between machines. Clients' packets queue behind these in the network.
-const BYTES_IN_FLIGHT: usize = 512 << 10;
+pub(super) const BYTES_IN_FLIGHT: usize = 512 << 10;
+const PIECE_BYTES: u64 = 1 << 20;
+/// Pages are dropped in steps of this, and this far behind, since sockets hold on to those that were sent last.
+const UNCACHE_BYTES: u64 = 8 << 20;
 /// The receiver's answer to each table.
 pub(super) const SOUND: u8 = 1;
 pub(super) const FAILED_CHECKSUM: u8 = 2;
@@ -70,7 +75,7 @@ impl Export {
     }
 
     /// Blocks until the receiver has checked everything. It reads from `stream` as well as writing to it.
-    pub fn send(mut self, stream: &mut TcpStream) -> io::Result<()> {
+    pub fn send(mut self, stream: &mut TcpStream, admission: &mut dyn Admission) -> io::Result<()> {
         stream.set_nodelay(true)?;
         if joins_two_machines(stream)? {
             // The kernel doubles it.
@@ -86,7 +91,7 @@ impl Export {
         let tables = self.runs.iter().rev().flat_map(|run| &run.tables);
         for (table, held) in tables.zip(held).filter(|(table, held)| *held < table.meta.bytes) {
             let file = File::open(table.path()).map_err(|error| self.damaged(table.bad(error)))?;
-            if let Err(error) = send_file(&file, held..table.meta.bytes, stream) {
+            if let Err(error) = send_file(&file, held..table.meta.bytes, stream, admission) {
                 // The table is at fault only if it also fails when read here.
                 let is_local =
                     error.kind() == io::ErrorKind::UnexpectedEof || error.raw_os_error() == Some(libc::EIO);
@@ -133,13 +138,23 @@ pub(super) fn row_bytes(key: &Bytes, value: &Option<Bytes>) -> usize {
     key.len() + value.as_ref().map_or(0, Bytes::len)
 }
 
-fn send_file(file: &File, range: std::ops::Range<u64>, stream: &TcpStream) -> io::Result<()> {
+/// Leaves the kernel's cache about as it found it, for the sake of the source's own clients.
+fn send_file(
+    file: &File,
+    range: std::ops::Range<u64>,
+    stream: &TcpStream,
+    admission: &mut dyn Admission,
+) -> io::Result<()> {
+    let mut residency = (range.end > PIECE_BYTES).then(|| Residency::of(file, range.end));
+    let mut restore_up_to = |offset| residency.iter_mut().for_each(|it| it.restore_up_to(offset));
     let mut offset = range.start;
     while offset < range.end {
-        let left = (range.end - offset) as usize;
-        if rustix::io::retry_on_intr(|| rustix::fs::sendfile(stream, file, Some(&mut offset), left))? == 0 {
+        let piece = admission.admit((range.end - offset).min(PIECE_BYTES) as usize)?;
+        if rustix::io::retry_on_intr(|| rustix::fs::sendfile(stream, file, Some(&mut offset), piece))? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
+        restore_up_to((offset / UNCACHE_BYTES).saturating_sub(1) * UNCACHE_BYTES);
     }
+    restore_up_to(range.end);
     Ok(())
 }

@@ -16,7 +16,9 @@ use ebb_protocol::log::receipt_rank;
 use ebb_protocol::slots::{MAX_KEY_BYTES, rank_of};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::copy::{FAILED_CHECKSUM, Offer, Opening, RowChunk, SOUND, joins_two_machines, row_bytes};
+use super::copy::{
+    BYTES_IN_FLIGHT, FAILED_CHECKSUM, Offer, Opening, RowChunk, SOUND, joins_two_machines, row_bytes,
+};
 use super::direct::{self, Appender, BLOCK_BYTES};
 use super::governor::{GOVERNOR, Purpose};
 use super::parts::{PartialCopy, Parts};
@@ -66,14 +68,14 @@ pub struct Import {
     pub(super) partial: Arc<PartialCopy>,
 }
 
-/// What an incoming copy may take. An error ends the attempt.
+/// What a copy may take. An error ends the attempt.
 pub trait Admission {
-    /// Called once, with the bytes that are still to come.
+    /// Called once by a receiver, with the bytes that are still to come.
     fn reserve(&mut self, _bytes: u64) -> io::Result<()> {
         Ok(())
     }
 
-    /// How many of `most` bytes may be read now, at least one. It paces the copy by sleeping.
+    /// How many of `most` bytes may cross now, at least one. It paces the copy by sleeping.
     fn admit(&mut self, most: usize) -> io::Result<usize> {
         Ok(most)
     }
@@ -88,6 +90,11 @@ impl Import {
     pub fn receive(self, stream: &mut TcpStream, admission: &mut dyn Admission) -> Result<DiskCopy> {
         Purpose::Copy.adopt();
         stream.set_nodelay(true).map_err(at_source)?;
+        if joins_two_machines(stream).map_err(at_source)? {
+            // Or a stream that is made to wait would go on filling megabytes of buffer.
+            rustix::net::sockopt::set_socket_recv_buffer_size(&*stream, 2 * BYTES_IN_FLIGHT)
+                .map_err(|error| here(error.into()))?;
+        }
         let offer = self.read_offer(stream)?;
         let tables: Vec<TableMeta> = offer.runs.iter().rev().flat_map(|run| run.tables.clone()).collect();
         let mut parts = self.partial.lock();

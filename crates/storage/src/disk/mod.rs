@@ -19,6 +19,7 @@ mod options;
 mod parts;
 mod recovery;
 mod replica;
+mod residency;
 mod sealed;
 mod sense;
 mod shadow;

@@ -114,7 +114,12 @@ fn flushed_source(home: &Home) -> Running {
 }
 
 fn flush(source: &mut Running, min_index: u64) {
-    while !source.store.flush_for_copy(FilesWanted { shard: SHARD, min_index, most_row_bytes: 0 }) {
+    while !source.store.flush_for_copy(FilesWanted {
+        shard: SHARD,
+        min_index,
+        most_row_bytes: 0,
+        is_paced: true,
+    }) {
         source.sync();
     }
     source.sync();
@@ -272,7 +277,7 @@ fn a_stream_that_is_cut_or_altered_is_refused() {
     source.write(SHARD, 1..=205);
     let (mut sending, mut recording) = socket_pair();
     recording.write_all(&all_is_wanted()).unwrap();
-    source.store.export(SHARD, 0).unwrap().send(&mut sending).unwrap();
+    source.store.export(SHARD, 0).unwrap().send(&mut sending, &mut Unlimited).unwrap();
     sending.shutdown(std::net::Shutdown::Write).unwrap();
     let mut stream = Vec::new();
     recording.read_to_end(&mut stream).unwrap();

@@ -198,7 +198,7 @@ pub fn transfer(
     mut admission: impl Admission,
 ) -> (io::Result<()>, Result<DiskCopy, CopyFailure>) {
     let (mut sending, mut receiving) = socket_pair();
-    let sender = std::thread::spawn(move || export.send(&mut sending));
+    let sender = std::thread::spawn(move || export.send(&mut sending, &mut Unlimited));
     let received = import.receive(&mut receiving, &mut admission);
     drop(receiving);
     (sender.join().unwrap(), received)

@@ -11,9 +11,7 @@ use std::time::Duration;
 use ebb_director::{Action, ClusterMap, Command, Director, Event, RequestId, SessionId, Settings};
 use ebb_protocol::admin::AdminReply;
 use ebb_protocol::capacity::DiskSpace;
-use ebb_protocol::control::{
-    Answered, HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, Report, ShardNews,
-};
+use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, Report, ShardNews};
 use ebb_protocol::{MemberConfig, MemberId, Time};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -33,8 +31,8 @@ pub struct Cluster {
     pub random: StdRng,
     /// Bytes a second that a member can receive.
     pub bandwidth: u64,
-    /// Clients' latency in microseconds, given the bytes a second that are being copied.
-    pub latency: Option<fn(u64) -> u64>,
+    /// What every member reports.
+    pub pace_percent: u8,
     /// How long members wait for each other, once clients write.
     pub timing: Option<Timing>,
     /// Where members that start from now on listen.
@@ -72,7 +70,7 @@ impl Cluster {
             sizes: Vec::new(),
             random: StdRng::seed_from_u64(seed),
             bandwidth: 150 * MIB,
-            latency: None,
+            pace_percent: 100,
             timing: None,
             on_one_machine: true,
             leader_paused: false,
@@ -132,14 +130,13 @@ impl Cluster {
             copied += self.receive(id, rate / steps_per_second());
         }
         self.totals.copied_bytes += copied;
-        let latency = self.latency.map(|latency| latency(copied * steps_per_second()));
-        running.into_iter().for_each(|id| self.run_member(id, latency));
+        running.into_iter().for_each(|id| self.run_member(id));
         if !self.leader_paused {
             self.run_leader();
         }
     }
 
-    fn run_member(&mut self, id: MemberId, latency: Option<u64>) {
+    fn run_member(&mut self, id: MemberId) {
         if self.process(id).session.is_none() {
             let session = self.register(id, self.process(id).boot);
             self.sessions.insert(session, id);
@@ -152,17 +149,20 @@ impl Cluster {
         }
         let (now, disk_free_bytes) = (self.now, self.members[&id].disk_free_bytes);
         let process = self.process_mut(id);
-        if let Some(latency) = latency {
-            let one = Answered::new(1, latency, Answered::square_of(Duration::from_micros(latency)));
-            process.answered.add_between(Answered::default(), one);
-        }
         if now >= process.heartbeat_at {
             process.heartbeat_at = now + HEARTBEAT_INTERVAL;
             let (answered, copied_bytes) = (process.answered, process.copied_bytes);
             let waits = self.waits(id);
             let disk =
                 DiskSpace { id: id.0, size: disk_free_bytes, free: disk_free_bytes, ..DiskSpace::default() };
-            let heartbeat = Heartbeat { sizes: Vec::new(), disk, copied_bytes, answered, waits };
+            let heartbeat = Heartbeat {
+                sizes: Vec::new(),
+                disk,
+                copied_bytes,
+                pace_percent: self.pace_percent,
+                answered,
+                waits,
+            };
             self.report(id, Report::Heartbeat(heartbeat));
             self.report(id, Report::Copies(self.copy_reports(id)));
         }
@@ -232,7 +232,7 @@ impl Cluster {
             Order::Room(_) | Order::VolumeSize(_) => {}
             Order::Sidelined(sidelined) => self.process_mut(id).sidelined = sidelined,
             Order::Muster { .. } => unreachable!("no story asks for a muster"),
-            Order::Pace { bytes_per_second, .. } => self.process_mut(id).pace = bytes_per_second,
+            Order::Pace(order) => self.process_mut(id).pace = order.bytes_per_second,
             Order::Prove { nonce, shards } => {
                 for (shard, epoch) in shards {
                     let active = &self.process(id).records[&shard].0.active.as_ref().unwrap().epoch;

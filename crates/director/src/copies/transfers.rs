@@ -36,6 +36,7 @@ struct Running {
     from: MemberId,
     since: Time,
     failed_sources: BTreeSet<MemberId>,
+    slow_sources: BTreeSet<MemberId>,
 }
 
 impl Transfers {
@@ -72,8 +73,19 @@ impl Transfers {
         }
     }
 
-    pub fn has_failed(&self, shard: ShardId, order: CopyOrder) -> bool {
-        self.running.get(&(shard, order.to)).is_some_and(|it| it.failed_sources.contains(&order.from))
+    /// The copy is to have another source, if one is left that it hasn't tried.
+    pub fn note_slow_source(&mut self, shard: ShardId, order: CopyOrder) {
+        self.running
+            .entry((shard, order.to))
+            .and_modify(|running| _ = running.slow_sources.insert(order.from));
+    }
+
+    /// A slow source is still better than one that has failed.
+    pub fn has_failed(&self, shard: ShardId, CopyOrder { to, from }: CopyOrder) -> bool {
+        self.running.get(&(shard, to)).is_some_and(|it| {
+            let has_a_working_source = !it.failed_sources.contains(&it.from);
+            it.failed_sources.contains(&from) || (it.slow_sources.contains(&from) && has_a_working_source)
+        })
     }
 
     pub fn is_barred(&self, member: MemberId) -> bool {
@@ -95,10 +107,17 @@ impl Transfers {
         let mut earlier = std::mem::take(&mut self.running);
         for (situation, order) in orders {
             let key = (situation.record.id, order.to);
-            let fresh = Running { from: order.from, since: now, failed_sources: BTreeSet::new() };
+            let fresh = Running {
+                from: order.from,
+                since: now,
+                failed_sources: BTreeSet::new(),
+                slow_sources: BTreeSet::new(),
+            };
             let mut running = match earlier.remove(&key) {
                 Some(running) if running.from == order.from => running,
-                Some(Running { failed_sources, .. }) => Running { failed_sources, ..fresh },
+                Some(Running { failed_sources, slow_sources, .. }) => {
+                    Running { failed_sources, slow_sources, ..fresh }
+                }
                 None => fresh,
             };
             if let Some(cause) = running.judge(situation, self.report(key.0, order))

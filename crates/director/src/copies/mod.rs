@@ -1,0 +1,170 @@
+//! The leader's part in copies. The plan says where each shard is to be, and this brings the data there.
+//!
+//! `queue` works out the copies that a shard needs. `schedule` starts them as far as each machine's own pace allows, and
+//! chooses their sources. Receivers report on them, from which `transfers` finds those that have stopped, and `speeds`
+//! how fast each end is. `reassign` then moves the copies that would end last. None of it is committed but the orders.
+
+mod queue;
+mod reassign;
+mod schedule;
+mod speeds;
+mod traffic;
+mod transfers;
+
+use std::collections::BTreeSet;
+
+use ebb_protocol::control::Answered;
+use ebb_protocol::copy::{CopyReport, CopyStage};
+use ebb_protocol::map::CopyOrder;
+use ebb_protocol::{MemberId, ShardId, Time};
+
+use self::queue::CopyQueue;
+use self::schedule::Usage;
+use self::speeds::Speeds;
+use self::traffic::Traffic;
+pub(crate) use self::transfers::Transfers;
+use crate::Action;
+use crate::command::ShardStep;
+use crate::facts::View;
+use crate::situation::Situation;
+
+pub(crate) struct Copies {
+    queue: CopyQueue,
+    transfers: Transfers,
+    speeds: Speeds,
+    traffic: Traffic,
+    reassigned_at: Time,
+}
+
+pub(crate) struct Review {
+    /// Former replicas that turn out to need all of a shard's files, though they aren't to keep them.
+    pub futile: Vec<(ShardId, MemberId)>,
+    pub barred_have_changed: bool,
+}
+
+impl Copies {
+    pub fn new(now: Time, calm_micros: u64) -> Self {
+        let (queue, transfers, speeds) = Default::default();
+        Self { queue, transfers, speeds, traffic: Traffic::new(now, calm_micros), reassigned_at: now }
+    }
+
+    pub fn transfers(&self) -> &Transfers {
+        &self.transfers
+    }
+
+    pub fn traffic(&self) -> &Traffic {
+        &self.traffic
+    }
+
+    pub fn receivers(&self) -> BTreeSet<MemberId> {
+        self.queue.running.values().flatten().map(|copy| copy.to).collect()
+    }
+
+    pub fn is_queued(&self, shard: ShardId) -> bool {
+        self.queue.by_shard.contains_key(&shard)
+    }
+
+    /// Targets whose next copy doesn't fit.
+    pub fn short_of_space(&self) -> &BTreeSet<MemberId> {
+        &self.queue.short_of_space
+    }
+
+    /// Something happened that may let a copy start.
+    pub fn look_again(&mut self) {
+        self.queue.changed = true;
+    }
+
+    /// Takes the shard's waiting copies off the queue, until it is next steered.
+    pub fn withdraw(&mut self, shard: ShardId) {
+        self.queue.withdraw(shard);
+    }
+
+    pub fn note_session(&mut self, member: MemberId, has_restarted: bool) {
+        self.transfers.note_reports(member, Vec::new());
+        self.traffic.note_session(member, has_restarted);
+        if has_restarted {
+            self.transfers.note_restart(member);
+        }
+    }
+
+    pub fn note_reports(&mut self, member: MemberId, reports: Vec<CopyReport>) {
+        self.transfers.note_reports(member, reports);
+    }
+
+    /// `answered` is the member's count at its last heartbeat and at this one, unless this is its first.
+    pub fn note_heartbeat(
+        &mut self,
+        member: MemberId,
+        pace_percent: u8,
+        copied_bytes: u64,
+        answered: Option<(Answered, Answered)>,
+    ) {
+        self.traffic.note(member, pace_percent, copied_bytes, answered);
+    }
+
+    /// Brings the shard's copy orders in line with what it needs, and queues the rest.
+    pub fn step(&mut self, view: View, shard: ShardId) -> Option<ShardStep> {
+        let situation = view.situation(shard);
+        let copies = &situation.record.copies;
+        if !situation.is_serving() || situation.record.proposed.is_some() {
+            if !situation.is_serving() {
+                self.queue.set_running(shard, Vec::new());
+            }
+            self.queue.withdraw(shard);
+            return None;
+        }
+        let mut targets = situation.copy_targets();
+        let orders = self.standing_orders(view, situation, &targets);
+        let unchanged = orders.len() == copies.len() && orders.iter().all(|order| copies.contains(order));
+        let running: Vec<CopyOrder> =
+            orders.iter().copied().filter(|copy| situation.is_running(copy)).collect();
+        targets.retain(|target| unchanged && !situation.is_ordered(*target) && view.roster.is_up(*target));
+        let waiting = situation.rank(targets, &running);
+        self.queue.set_running(shard, running);
+        self.queue.set_waiting(shard, waiting);
+        (!unchanged).then_some(ShardStep::SetCopies(orders))
+    }
+
+    /// The orders that need no place in the queue: those still wanted, and returning members'.
+    fn standing_orders(&self, view: View, situation: Situation, targets: &[MemberId]) -> Vec<CopyOrder> {
+        let order = |&to: &MemberId| {
+            let old = situation.record.copies.iter().find(|copy| copy.to == to).copied();
+            let may_send = |from| !self.transfers.has_failed(situation.record.id, CopyOrder { to, from });
+            let usage = match old {
+                Some(copy) if may_send(copy.from) => return old,
+                _ if situation.is_returning(to) => Usage::default(),
+                Some(_) if situation.sources().any(may_send) => self.usage(view),
+                _ => return old,
+            };
+            self.best_source(situation, &usage, to, may_send).map(|(_, from)| CopyOrder { to, from }).or(old)
+        };
+        targets.iter().filter_map(order).collect()
+    }
+
+    /// Measures the copies, and looks for those that get no further or aren't worth their bytes.
+    pub fn review(&mut self, view: View, actions: &mut Vec<Action>) -> Review {
+        let running = self.queue.running().map(|(shard, order)| (view.situation(shard), order));
+        let transfers = &self.transfers;
+        let shipping = running
+            .clone()
+            .filter(|(situation, order)| transfers.stage(*situation, *order) == CopyStage::Shipping);
+        let is_futile = |(situation, order): &(Situation, CopyOrder)| {
+            !situation.home.contains(&order.to) && situation.is_returning(order.to)
+        };
+        let futile = shipping.clone().filter(is_futile).map(|(it, order)| (it.record.id, order.to)).collect();
+        let has_arrived = |shard, to| {
+            let situation = view.situation(shard);
+            let is_in = |order: &CopyOrder| order.to == to && transfers.bytes_left(situation, *order) == 0;
+            situation.is_full_replica(to) || situation.record.copies.iter().any(is_in)
+        };
+        if view.unfinished.is_empty() {
+            self.speeds = Speeds::default();
+        }
+        let progress = shipping.map(|(it, order)| (it.record.id, order, transfers.bytes_left(it, order)));
+        self.speeds.sample(view.now, progress, has_arrived);
+        let barred_have_changed = self.transfers.review(view.now, running);
+        self.traffic.review(view, self.queue.has_work(), actions);
+        self.look_again();
+        Review { futile, barred_have_changed }
+    }
+}

@@ -1,0 +1,135 @@
+//! Which copies a shard needs, and in what order those that wait are to start.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use ebb_protocol::admin::Standing;
+use ebb_protocol::map::CopyOrder;
+use ebb_protocol::{COPIES, MemberId, ShardId};
+
+use super::transfers::WAIT_WITH_ONE_COPY;
+use crate::situation::Situation;
+
+/// Past this, a log held for an absent replica costs more than a new copy.
+const LARGE_BACKLOG_BYTES: u64 = 128 << 20;
+
+/// A copy that waits to start. Those that sort first start first: repairs, then the largest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Waiting {
+    /// The live copies that the shard will have without this one.
+    pub copies: usize,
+    pub bytes: Reverse<u64>,
+    pub shard: ShardId,
+}
+
+#[derive(Default)]
+pub(super) struct CopyQueue {
+    pub by_target: BTreeMap<MemberId, BTreeSet<Waiting>>,
+    pub by_shard: BTreeMap<ShardId, Vec<(MemberId, Waiting)>>,
+    /// Orders, committed or proposed, that are at work.
+    pub running: BTreeMap<ShardId, Vec<CopyOrder>>,
+    pub short_of_space: BTreeSet<MemberId>,
+    /// Whether anything happened that may let a copy start.
+    pub changed: bool,
+}
+
+impl CopyQueue {
+    pub fn has_work(&self) -> bool {
+        !self.running.is_empty() || !self.by_target.is_empty()
+    }
+
+    pub fn running(&self) -> impl Iterator<Item = (ShardId, CopyOrder)> + Clone {
+        self.running.iter().flat_map(|(shard, orders)| orders.iter().map(|order| (*shard, *order)))
+    }
+
+    pub fn set_running(&mut self, shard: ShardId, orders: Vec<CopyOrder>) {
+        if self.running.get(&shard).map_or(&[][..], Vec::as_slice) != orders {
+            self.changed = true;
+            self.running.remove(&shard);
+            self.running.extend((!orders.is_empty()).then_some((shard, orders)));
+        }
+    }
+
+    pub fn set_waiting(&mut self, shard: ShardId, copies: Vec<(MemberId, Waiting)>) {
+        if self.by_shard.get(&shard).map_or(&[][..], Vec::as_slice) == copies {
+            return;
+        }
+        self.withdraw(shard);
+        for (target, waiting) in &copies {
+            self.by_target.entry(*target).or_default().insert(*waiting);
+        }
+        self.by_shard.extend((!copies.is_empty()).then_some((shard, copies)));
+        self.changed = true;
+    }
+
+    pub fn withdraw(&mut self, shard: ShardId) {
+        for (target, waiting) in self.by_shard.remove(&shard).unwrap_or_default() {
+            let queue = self.by_target.entry(target).or_default();
+            queue.remove(&waiting);
+            if queue.is_empty() {
+                self.by_target.remove(&target);
+            }
+        }
+    }
+}
+
+impl Situation<'_> {
+    /// Members that should be made full, whether or not they are up.
+    pub(super) fn copy_targets(&self) -> Vec<MemberId> {
+        let mut targets: Vec<MemberId> = self.owed().collect();
+        targets.retain(|member| {
+            !self.is_leaving(*member) || self.is_returning(*member) || self.is_ordered(*member)
+        });
+        let unplanned = self.record.former.iter().filter(|member| !targets.contains(member));
+        targets.extend(unplanned.copied().filter(|member| self.can_repair(*member)).collect::<Vec<_>>());
+        let home_can_help =
+            targets.iter().any(|member| self.roster.is_up(*member) && !self.has_stalled(*member));
+        for replica in self.replicas().iter().filter(|replica| !replica.full) {
+            let keep_going = self.is_ordered(replica.member) && self.live_copies() <= 1;
+            if !targets.contains(&replica.member) && (keep_going || (!home_can_help && self.is_urgent())) {
+                targets.push(replica.member);
+            }
+        }
+        targets
+    }
+
+    /// Whether a former replica would restore a zone by taking the log that it missed, though it may not stay.
+    fn can_repair(&self, member: MemberId) -> bool {
+        let zone = |member: MemberId| self.roster.get(member).map(|member| member.zone);
+        self.is_returning(member)
+            && self.live_copies() < COPIES
+            && self.map.standing(member) != Some(Standing::Retired)
+            && self.sources().all(|source| zone(source) != zone(member))
+    }
+
+    pub fn is_ordered(&self, member: MemberId) -> bool {
+        self.record.copies.iter().any(|copy| copy.to == member)
+    }
+
+    /// Whether stand-ins should be filled without waiting for absent members.
+    fn is_urgent(&self) -> bool {
+        let may_return = |&member: &MemberId| {
+            self.roster.may_be_restarting(self.now, member)
+                || self.roster.is(member, |member| self.now < member.since + WAIT_WITH_ONE_COPY)
+        };
+        let mut absent = self.record.former.iter().filter(|member| !self.roster.is_up(**member));
+        (self.live_copies() <= 1 && !absent.any(may_return))
+            || self.known.backlog_bytes() >= LARGE_BACKLOG_BYTES
+    }
+
+    /// A copy counts as a repair only if it adds a zone that the shard still lacks.
+    pub(super) fn rank(&self, targets: Vec<MemberId>, running: &[CopyOrder]) -> Vec<(MemberId, Waiting)> {
+        let zone = |member: MemberId| self.roster.members[&member].zone;
+        let covered = self.sources().chain(running.iter().map(|copy| copy.to));
+        let zones: BTreeSet<usize> = covered.map(zone).collect();
+        let rank = |target| {
+            let copies = if zones.contains(&zone(target)) { COPIES } else { COPIES.min(zones.len()) };
+            (target, Waiting { copies, bytes: Reverse(self.known.bytes), shard: self.record.id })
+        };
+        targets.into_iter().map(rank).collect()
+    }
+
+    pub fn is_running(&self, copy: &CopyOrder) -> bool {
+        self.roster.is_up(copy.to) && !self.known.filled.contains(&copy.to)
+    }
+}

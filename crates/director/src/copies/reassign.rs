@@ -1,0 +1,191 @@
+//! Shortens a drain by giving the copies that would end last to quicker machines.
+//!
+//! The plan gives receivers equal shares, but their speeds differ. So the one that would finish last passes copies to
+//! those that would finish first, within the balance that placement allows. A copy that hasn't begun moves for a small
+//! gain. One that has loses its bytes, so it changes its receiver or its source only for a large one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ebb_protocol::copy::CopyStage;
+use ebb_protocol::map::CopyOrder;
+use ebb_protocol::{MemberId, ShardId};
+
+use super::Copies;
+use crate::facts::View;
+use crate::placement::{Item, Reassignment, Slot, Tie};
+use crate::planning::{Planner, Planning};
+use crate::proposer::Proposer;
+
+/// No copy starts while a new plan is being committed, so changes are gathered.
+const INTERVAL: Duration = Duration::from_millis(500);
+/// How many times as long a copy must take where it is, to be moved before it has begun, and after.
+const GAIN_IF_WAITING: f64 = 1.1;
+const GAIN_IF_BEGUN: f64 = 1.4;
+/// A copy at the end of a drain is taken to be this many times as quick as the usual one, which shares its machines.
+const SPEED_UP_WHEN_ALONE: f64 = 1.5;
+/// Rates aren't known well enough to go after less.
+const LEAST_GAIN_SECONDS: f64 = 0.5;
+/// Only so many of the latest receivers, and of the earliest, are looked at in one round.
+const EXTREMES: usize = 32;
+
+struct Backlog {
+    bytes: f64,
+    bytes_per_second: f64,
+    /// Those that could go elsewhere.
+    copies: Vec<Pending>,
+}
+
+#[derive(Clone, Copy)]
+struct Pending {
+    shard: ShardId,
+    bytes: f64,
+    bytes_left: f64,
+    has_begun: bool,
+    /// Any other move is for its receiver's sake, and would do no good to a member that has its share.
+    is_from_leaver: bool,
+}
+
+impl Backlog {
+    fn seconds(&self) -> f64 {
+        self.bytes / self.bytes_per_second
+    }
+}
+
+/// What each receiver has yet to take.
+pub(crate) struct Backlogs {
+    by_receiver: BTreeMap<MemberId, Backlog>,
+    /// Of a copy between machines that have little else to do, in bytes a second.
+    lone_speed: f64,
+}
+
+impl Copies {
+    /// If it is time, gives up on the sources of late copies, and returns what is needed to look for better receivers.
+    pub fn review_late_copies(&mut self, view: View) -> Option<Backlogs> {
+        if view.now < self.reassigned_at + INTERVAL || view.map.policy.paused || !self.queue.has_work() {
+            return None;
+        }
+        self.reassigned_at = view.now;
+        let (lone_speed, by_receiver) =
+            (self.speeds.of_usual_copy()? * SPEED_UP_WHEN_ALONE, self.backlogs(view));
+        let sum =
+            |of: fn(&Backlog) -> f64| by_receiver.values().filter(|it| it.bytes > 0.0).map(of).sum::<f64>();
+        let seconds_left = sum(|it| it.bytes) / sum(|it| it.bytes_per_second).max(1.0);
+        self.change_sources(view, &by_receiver, seconds_left, lone_speed);
+        Some(Backlogs { by_receiver, lone_speed })
+    }
+
+    /// Of the members that are up and have a known speed.
+    fn backlogs(&self, view: View) -> BTreeMap<MemberId, Backlog> {
+        let backlog = |&member: &MemberId| {
+            let bytes_per_second = self.speeds.of_receiver(member).filter(|_| view.roster.is_up(member))?;
+            Some((member, Backlog { bytes: 0.0, bytes_per_second, copies: Vec::new() }))
+        };
+        let mut backlogs: BTreeMap<_, _> = view.roster.members.keys().filter_map(backlog).collect();
+        for situation in view.unfinished.iter().map(|shard| view.situation(*shard)) {
+            let is_free = !situation.known.in_flight && situation.is_fully_replicated();
+            let stays = |member: MemberId| situation.home.contains(&member) || situation.is_leaving(member);
+            for to in situation.owed().filter(|to| !situation.record.former.contains(to)) {
+                let Some(backlog) = backlogs.get_mut(&to) else { continue };
+                let (order, bytes) =
+                    (situation.record.copies.iter().find(|it| it.to == to), situation.known.bytes);
+                let bytes_left =
+                    order.map_or(bytes, |order| self.transfers.bytes_left(situation, *order)) as f64;
+                backlog.bytes += bytes_left;
+                backlog.copies.extend((is_free && bytes_left > 0.0).then(|| Pending {
+                    shard: situation.record.id,
+                    bytes: bytes as f64,
+                    bytes_left,
+                    has_begun: order.is_some(),
+                    is_from_leaver: situation.full_replicas().all(stays),
+                }));
+            }
+        }
+        backlogs
+    }
+
+    /// Gives up on the source of each copy that is far slower than its receiver could be, and would outlast the rest.
+    fn change_sources(
+        &mut self,
+        view: View,
+        backlogs: &BTreeMap<MemberId, Backlog>,
+        seconds_left: f64,
+        lone_speed: f64,
+    ) {
+        let is_late = |&(shard, order): &(ShardId, CopyOrder)| {
+            let situation = view.situation(shard);
+            let (Some(rate), Some(backlog)) = (self.speeds.of_copy(shard, order.to), backlogs.get(&order.to))
+            else {
+                return false;
+            };
+            let seconds = self.transfers.bytes_left(situation, order) as f64 / rate;
+            let anew = (situation.known.bytes as f64 / lone_speed).max(backlog.seconds()).max(seconds_left);
+            self.transfers.stage(situation, order) == CopyStage::Shipping
+                && situation.is_fully_replicated()
+                && seconds > anew * GAIN_IF_BEGUN + LEAST_GAIN_SECONDS
+        };
+        let late: Vec<_> = self.queue.running().filter(is_late).collect();
+        for (shard, order) in late {
+            self.transfers.note_slow_source(shard, order);
+        }
+    }
+}
+
+impl Planning {
+    pub fn change_receivers(&mut self, planner: Planner, backlogs: Backlogs, proposer: &mut Proposer) {
+        let (view, Backlogs { by_receiver: mut backlogs, lone_speed }) = (planner.view, backlogs);
+        if view.holds_moves() || self.left_some_unplaced() {
+            return;
+        }
+        let candidates = planner.present_candidates();
+        backlogs.retain(|member, _| candidates.index.contains_key(member));
+        let items = view.map.shards.iter().zip(view.shards).map(|(shard, known)| {
+            let incumbents: Vec<usize> =
+                shard.home.iter().filter_map(|member| candidates.index.get(member).copied()).collect();
+            let slots = incumbents.iter().map(|&site| Slot { site, tie: Tie::Planned }).collect();
+            Item { bytes: known.bytes, slots, incumbents, ..Item::default() }
+        });
+        let mut layout = Reassignment::new(&candidates.sites, items.collect());
+        let (mut settled, mut has_changed) = (BTreeSet::new(), false);
+        while settled.len() < EXTREMES {
+            let mut members: Vec<MemberId> = backlogs.keys().copied().collect();
+            members.sort_by(|first, second| backlogs[first].seconds().total_cmp(&backlogs[second].seconds()));
+            let Some(&from) = members.iter().rfind(|member| !settled.contains(*member)) else { break };
+            let moved = members.iter().take(EXTREMES).find_map(|&to| {
+                let (late, early) = (&backlogs[&from], &backlogs[&to]);
+                let is_gain = |copy: &&Pending| {
+                    let seconds =
+                        ((early.bytes + copy.bytes) / early.bytes_per_second).max(copy.bytes / lone_speed);
+                    let gain = if copy.has_begun { GAIN_IF_BEGUN } else { GAIN_IF_WAITING };
+                    late.seconds() > seconds * gain + LEAST_GAIN_SECONDS
+                        && (copy.is_from_leaver || early.bytes > 0.0)
+                };
+                let mut copies: Vec<Pending> = late.copies.iter().filter(is_gain).copied().collect();
+                let (from_site, to_site) = (candidates.index[&from], candidates.index[&to]);
+                if !copies.is_empty() {
+                    let new_peers = layout.new_peers(from_site, to_site);
+                    let cost = |it: &Pending| {
+                        (it.has_begun, (it.bytes - it.bytes_left) as u64, new_peers(it.shard.0.into()))
+                    };
+                    copies.sort_by_cached_key(cost);
+                }
+                let copy =
+                    copies.into_iter().find(|it| layout.try_move(it.shard.0.into(), from_site, to_site))?;
+                Some((to, copy))
+            });
+            let Some((to, copy)) = moved else {
+                settled.insert(from);
+                continue;
+            };
+            has_changed = true;
+            backlogs.entry(to).and_modify(|early| early.bytes += copy.bytes);
+            backlogs.entry(from).and_modify(|late| {
+                late.bytes -= copy.bytes_left;
+                late.copies.retain(|other| other.shard != copy.shard);
+            });
+        }
+        if has_changed {
+            self.propose_homes(planner, &candidates, view.map.plan_basis, layout.finish(), proposer);
+        }
+    }
+}

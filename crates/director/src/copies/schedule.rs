@@ -1,0 +1,230 @@
+//! Starts waiting copies. Each machine says at what pace it can go, and a receiver that has room takes the shard whose
+//! source is least busy.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+use ebb_protocol::copy::{CopyStage, STREAMS_IN, STREAMS_OUT};
+use ebb_protocol::map::CopyOrder;
+use ebb_protocol::{COPIES, MemberId, ShardId};
+
+use super::Copies;
+use super::queue::Waiting;
+use crate::Action;
+use crate::facts::View;
+use crate::room::{Holdings, Rooms};
+use crate::situation::Situation;
+
+/// At its full pace, while there are clients. More would only queue in front of the logs.
+const STREAMS_INTO_A_MACHINE: usize = 32;
+/// For each member of a shared machine, or under a cap that they can reach: one ships while the other starts or ends.
+const STREAMS_FOR_EACH: usize = 2;
+/// A smaller copy spends its time on round trips rather than on bytes, so it counts as part of a stream.
+const FULL_COPY_BYTES: f64 = (16 << 20) as f64;
+const MOST_SMALL_COPIES: usize = 8;
+const LIGHTEST_COPY: f64 = 1.0 / 64.0;
+/// A member that stays has clients, so it sends only when that is this many times as quick.
+const COST_OF_STAYING: f64 = 1.5;
+/// A receiver chooses among this many of its next shards.
+const CHOICES: usize = 8;
+
+/// What the running copies take up.
+#[derive(Default)]
+pub(super) struct Usage {
+    receivers: BTreeMap<MemberId, Inflow>,
+    hosts: BTreeMap<usize, u64>,
+    /// Streams into each. Members with one address are taken to be on one machine.
+    machines: BTreeMap<Option<IpAddr>, f64>,
+    sources: BTreeMap<MemberId, Vec<MemberId>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Inflow {
+    copies: usize,
+    streams: f64,
+    bytes: u64,
+}
+
+impl Usage {
+    fn inflow(&self, member: MemberId) -> Inflow {
+        self.receivers.get(&member).copied().unwrap_or_default()
+    }
+}
+
+impl Copies {
+    /// Starts every waiting copy that has room. Returns the orders to be added to each shard's.
+    pub fn start(
+        &mut self,
+        view: View,
+        rooms: &Rooms,
+        actions: &mut Vec<Action>,
+    ) -> BTreeMap<ShardId, Vec<CopyOrder>> {
+        if !std::mem::take(&mut self.queue.changed) {
+            return BTreeMap::new();
+        }
+        // Whoever has most left to receive decides when the drain ends, so it goes first.
+        let mut targets: Vec<_> = self.queue.by_target.iter().map(|(to, queue)| (*to, queue)).collect();
+        targets.sort_by_key(|(_, queue)| (queue.first().map(|next| next.copies), Reverse(queue.len())));
+        if targets.is_empty() {
+            self.queue.short_of_space.clear();
+            return BTreeMap::new();
+        }
+        let (mut usage, slots) = (self.usage(view), self.slots_of_machines(view));
+        let mut started: BTreeMap<ShardId, Vec<CopyOrder>> = BTreeMap::new();
+        let (mut short_of_space, mut holdings) = (BTreeSet::new(), Holdings::default());
+        // One each in a round, so that the first on a machine doesn't take all of its slots.
+        while !targets.is_empty() {
+            targets.retain(|&(to, queue)| {
+                if !self.has_slot(view, &usage, &slots, to) {
+                    return false;
+                }
+                let taken = (usage.inflow(to).bytes, Self::host_bytes(view, &usage, to));
+                let may_start = |next: &&Waiting| {
+                    // One repair may be all that the shard needs. It is ranked again once that has started.
+                    let is_started =
+                        |orders: &Vec<CopyOrder>| next.copies < COPIES || orders.iter().any(|it| it.to == to);
+                    if started.get(&next.shard).is_some_and(is_started) {
+                        return false;
+                    }
+                    let fits = rooms.has_room_for_copy(view, &mut holdings, (to, next.shard), taken);
+                    short_of_space.extend((!fits).then_some(to));
+                    fits
+                };
+                let Some((shard, from)) = self.choose(view, &usage, to, queue.iter().filter(may_start))
+                else {
+                    return false;
+                };
+                Self::count(view, &mut usage, shard, CopyOrder { to, from });
+                started.entry(shard).or_default().push(CopyOrder { to, from });
+                true
+            });
+        }
+        self.queue.short_of_space = short_of_space;
+        if !started.is_empty() {
+            self.traffic.review(view, true, actions);
+        }
+        for (shard, new) in &started {
+            self.queue.running.entry(*shard).or_default().extend(new);
+        }
+        started
+    }
+
+    /// Of the shards that are about as urgent and as large as the first, the one with the best source.
+    fn choose<'a>(
+        &self,
+        view: View,
+        usage: &Usage,
+        to: MemberId,
+        queue: impl Iterator<Item = &'a Waiting>,
+    ) -> Option<(ShardId, MemberId)> {
+        let has_room = |from| usage.sources.get(&from).is_none_or(|receivers| receivers.len() < STREAMS_OUT);
+        let mut offers = queue.filter_map(|next| {
+            let (cost, from) = self.best_source(view.situation(next.shard), usage, to, has_room)?;
+            Some((next, cost, from))
+        });
+        let first = offers.next()?;
+        let is_alike = |(next, ..): &(&Waiting, f64, MemberId)| {
+            next.copies == first.0.copies && next.bytes.0 >= first.0.bytes.0 / 4 * 3
+        };
+        let offers = std::iter::once(first).chain(offers.take_while(is_alike)).take(CHOICES);
+        offers.min_by(|first, second| first.1.total_cmp(&second.1)).map(|(next, _, from)| (next.shard, from))
+    }
+
+    /// With its cost, which is about how long the copy would take, in parts of the usual time.
+    pub(super) fn best_source(
+        &self,
+        situation: Situation,
+        usage: &Usage,
+        to: MemberId,
+        may_send: impl Fn(MemberId) -> bool,
+    ) -> Option<(f64, MemberId)> {
+        let primary = situation.active()?.primary;
+        let cost = |from: MemberId| {
+            let receivers = usage.sources.get(&from).map_or(&[][..], Vec::as_slice);
+            // Two streams between the same machines often share one's worth of bandwidth.
+            let alongside = receivers.iter().filter(|receiver| **receiver == to).count();
+            let streams = 1 + receivers.len() + alongside + usage.inflow(from).copies;
+            let cost = streams as f64 / self.speeds.room_to_send(from);
+            if situation.is_leaving(from) { cost } else { cost * COST_OF_STAYING }
+        };
+        let costs = situation.sources().filter(|from| may_send(*from)).map(|from| (cost(from), from));
+        costs.min_by_key(|&(cost, from)| (situation.is_sidelined(from), (cost * 1e3) as u64, from == primary))
+    }
+
+    pub(super) fn usage(&self, view: View) -> Usage {
+        let mut usage = Usage::default();
+        for (shard, order) in self.queue.running() {
+            let situation = view.situation(shard);
+            let ships = self.transfers.stage(situation, order) <= CopyStage::Shipping;
+            if ships && situation.is_running(&order) && !situation.is_returning(order.to) {
+                Self::count(view, &mut usage, shard, order);
+            }
+        }
+        usage
+    }
+
+    fn count(view: View, usage: &mut Usage, shard: ShardId, CopyOrder { to, from }: CopyOrder) {
+        let bytes = view.known(shard).bytes;
+        let streams = (bytes as f64 / FULL_COPY_BYTES).clamp(LIGHTEST_COPY, 1.0);
+        let Inflow { copies, streams: earlier_streams, bytes: earlier_bytes } = usage.inflow(to);
+        let inflow =
+            Inflow { copies: copies + 1, streams: earlier_streams + streams, bytes: earlier_bytes + bytes };
+        usage.receivers.insert(to, inflow);
+        *usage.hosts.entry(view.roster.members[&to].host).or_default() += bytes;
+        *usage.machines.entry(Self::machine_of(view, to)).or_default() += streams;
+        usage.sources.entry(from).or_default().push(to);
+    }
+
+    fn host_bytes(view: View, usage: &Usage, member: MemberId) -> u64 {
+        view.roster.get(member).and_then(|member| usage.hosts.get(&member.host)).copied().unwrap_or(0)
+    }
+
+    fn machine_of(view: View, member: MemberId) -> Option<IpAddr> {
+        view.roster.session(member).map(|session| session.start.address.ip())
+    }
+
+    /// Each machine's pace is the mean of its staying members'.
+    fn slots_of_machines(&self, view: View) -> BTreeMap<Option<IpAddr>, f64> {
+        let mut paces: BTreeMap<Option<IpAddr>, (usize, f64)> = BTreeMap::new();
+        for (&id, _) in
+            view.roster.members.iter().filter(|(_, member)| member.is_up() && !member.is_leaving())
+        {
+            let (members, sum) = paces.entry(Self::machine_of(view, id)).or_default();
+            (*members, *sum) = (*members + 1, *sum + self.traffic.pace_of(id).unwrap_or(0.0));
+        }
+        let most = if self.traffic.may_have_clients(view.now) { STREAMS_INTO_A_MACHINE } else { usize::MAX };
+        let slots = |(members, sum): (usize, f64)| {
+            sum / members as f64 * (members * STREAMS_FOR_EACH).clamp(STREAMS_IN, most) as f64
+        };
+        paces.into_iter().map(|(machine, pace)| (machine, slots(pace))).collect()
+    }
+
+    fn has_slot(
+        &self,
+        view: View,
+        usage: &Usage,
+        slots: &BTreeMap<Option<IpAddr>, f64>,
+        to: MemberId,
+    ) -> bool {
+        let (own, machine) = (usage.inflow(to), Self::machine_of(view, to));
+        let in_use = usage.machines.get(&machine).copied().unwrap_or(0.0);
+        let machine_has_slot = in_use < slots.get(&machine).copied().unwrap_or(0.0).max(1.0);
+        let has_slot = match view.map.policy.drain_rate {
+            None => machine_has_slot,
+            Some(cap) => {
+                let falls_short = self.speeds.of_receiver(to).is_some_and(|rate| rate < 0.8 * cap as f64);
+                let is_brief = own.bytes < cap / 10;
+                own.copies < STREAMS_FOR_EACH || ((falls_short || is_brief) && machine_has_slot)
+            }
+        };
+        let filled = || {
+            view.roster.members[&to].shards.iter().filter(|it| view.known(**it).filled.contains(&to)).count()
+        };
+        has_slot
+            && own.streams < STREAMS_IN as f64
+            && own.copies < MOST_SMALL_COPIES
+            && view.roster.is_up(to)
+            && view.health.allows_copy(to, || own.copies + filled())
+    }
+}

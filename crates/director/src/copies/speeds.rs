@@ -1,0 +1,130 @@
+//! How fast each copy, receiver and source has been in this drain. It is all measured from receivers' reports.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ebb_protocol::map::CopyOrder;
+use ebb_protocol::{MemberId, ShardId, Time};
+
+/// A rate is an average over about this long, and is believed after half of it.
+const MEMORY: Duration = Duration::from_secs(4);
+/// A source is at its limit if its copies get less than this share of what their receivers' copies get on average.
+const LIMITED_BELOW: f64 = 0.7;
+
+/// How many copies a source is taken to send at the usual speed, until it is found at its limit.
+const USUAL_ROOM: f64 = 6.0;
+
+#[derive(Clone, Copy, Default)]
+struct Meter {
+    bytes: f64,
+    seconds: f64,
+}
+
+impl Meter {
+    fn add(&mut self, bytes: f64, seconds: f64) {
+        let kept = (-seconds / MEMORY.as_secs_f64()).exp();
+        *self = Self { bytes: self.bytes * kept + bytes, seconds: self.seconds * kept + seconds };
+    }
+
+    fn rate(&self) -> Option<f64> {
+        (self.seconds >= MEMORY.as_secs_f64() * 0.4).then(|| (self.bytes / self.seconds).max(1.0))
+    }
+}
+
+struct Stream {
+    from: MemberId,
+    bytes_left: u64,
+    meter: Meter,
+}
+
+#[derive(Default)]
+struct Source {
+    sent: Meter,
+    /// What its copies would have got if each were as quick as its receiver's average.
+    due: Meter,
+    limit: Option<f64>,
+}
+
+#[derive(Default)]
+pub(crate) struct Speeds {
+    sampled_at: Time,
+    streams: BTreeMap<(ShardId, MemberId), Stream>,
+    receivers: BTreeMap<MemberId, Meter>,
+    sources: BTreeMap<MemberId, Source>,
+    /// Of the average stream.
+    usual: Meter,
+}
+
+impl Speeds {
+    /// Takes each copy that is shipping, with the bytes that it has left. `has_arrived` is asked about those that were.
+    pub fn sample(
+        &mut self,
+        now: Time,
+        shipping: impl Iterator<Item = (ShardId, CopyOrder, u64)>,
+        has_arrived: impl Fn(ShardId, MemberId) -> bool,
+    ) {
+        let seconds = (now - std::mem::replace(&mut self.sampled_at, now)).as_secs_f64();
+        let mut earlier = std::mem::take(&mut self.streams);
+        let mut moved = Vec::new();
+        for (shard, CopyOrder { to, from }, bytes_left) in shipping {
+            let mut meter = Meter::default();
+            if let Some(stream) = earlier.remove(&(shard, to)).filter(|stream| stream.from == from) {
+                let bytes = stream.bytes_left.saturating_sub(bytes_left) as f64;
+                meter = stream.meter;
+                meter.add(bytes, seconds);
+                moved.push((CopyOrder { to, from }, bytes));
+            }
+            self.streams.insert((shard, to), Stream { from, bytes_left, meter });
+        }
+        let ended = earlier.into_iter().filter(|((shard, to), _)| has_arrived(*shard, *to));
+        moved.extend(ended.map(|((_, to), it)| (CopyOrder { to, from: it.from }, it.bytes_left as f64)));
+        if !moved.is_empty() {
+            self.add(&moved, seconds);
+        }
+    }
+
+    fn add(&mut self, moved: &[(CopyOrder, f64)], seconds: f64) {
+        self.usual.add(moved.iter().map(|(_, bytes)| bytes).sum::<f64>() / moved.len() as f64, seconds);
+        let mut received: BTreeMap<MemberId, (f64, f64)> = BTreeMap::new();
+        for (order, bytes) in moved {
+            let (total, streams) = received.entry(order.to).or_default();
+            (*total, *streams) = (*total + bytes, *streams + 1.0);
+        }
+        let mut sent: BTreeMap<MemberId, (f64, f64)> = BTreeMap::new();
+        for (order, bytes) in moved {
+            let ((total, due), (all, streams)) = (sent.entry(order.from).or_default(), received[&order.to]);
+            (*total, *due) = (*total + bytes, *due + all / streams);
+        }
+        for (member, (bytes, _)) in received {
+            self.receivers.entry(member).or_default().add(bytes, seconds);
+        }
+        for (member, (bytes, due)) in sent {
+            let source = self.sources.entry(member).or_default();
+            source.sent.add(bytes, seconds);
+            source.due.add(due, seconds);
+            if let (Some(sent), Some(due)) = (source.sent.rate(), source.due.rate()) {
+                source.limit =
+                    if sent < due * LIMITED_BELOW { Some(sent) } else { source.limit.map(|it| it.max(sent)) };
+            }
+        }
+    }
+
+    /// Bytes a second, like the next two.
+    pub fn of_copy(&self, shard: ShardId, to: MemberId) -> Option<f64> {
+        self.streams.get(&(shard, to))?.meter.rate()
+    }
+
+    pub fn of_receiver(&self, member: MemberId) -> Option<f64> {
+        self.receivers.get(&member)?.rate()
+    }
+
+    pub fn of_usual_copy(&self) -> Option<f64> {
+        self.usual.rate()
+    }
+
+    /// How many copies the member can send at the usual speed.
+    pub fn room_to_send(&self, member: MemberId) -> f64 {
+        let limit = self.sources.get(&member).and_then(|source| source.limit).zip(self.of_usual_copy());
+        limit.map_or(f64::MAX, |(limit, usual)| limit / usual).min(USUAL_ROOM)
+    }
+}

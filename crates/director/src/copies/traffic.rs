@@ -1,0 +1,125 @@
+//! The cluster's totals of requests and copied bytes, and what members need of them to set their own pace.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ebb_protocol::control::{Answered, HEARTBEAT_INTERVAL, Order};
+use ebb_protocol::copy::{Calm, PaceOrder};
+use ebb_protocol::{MemberId, Time};
+
+use crate::Action;
+use crate::facts::View;
+
+/// Fewer requests in a window say nothing about latency.
+const ENOUGH_REQUESTS: u64 = 20;
+/// A shorter gap between copies is part of one drain.
+const CALM_AFTER: Duration = Duration::from_secs(2);
+/// A shorter silence may be a new leader's first window, or a restart that clients are waiting out.
+const CLIENTS_GONE_AFTER: Duration = Duration::from_secs(2);
+
+pub(crate) struct Traffic {
+    /// What members have reported in this window.
+    answered: Answered,
+    copied_bytes: u64,
+    window_start: Time,
+    calm: Calm,
+    calm_from: Time,
+    clients_until: Time,
+    /// By member, for its present session.
+    told: BTreeMap<MemberId, PaceOrder>,
+    paces: BTreeMap<MemberId, u8>,
+    pub requests_per_second: f64,
+    pub mean_request_micros: f64,
+    pub copy_bytes_per_second: f64,
+}
+
+impl Traffic {
+    /// A leader that is elected in mid-drain has no calm period to measure, so each plan commits the figure.
+    pub fn new(now: Time, calm_micros: u64) -> Self {
+        Self {
+            answered: Answered::default(),
+            copied_bytes: 0,
+            window_start: now,
+            calm: Calm::new(Duration::from_micros(calm_micros)),
+            calm_from: now,
+            clients_until: if calm_micros > 0 { now + CLIENTS_GONE_AFTER } else { now },
+            told: BTreeMap::new(),
+            paces: BTreeMap::new(),
+            requests_per_second: 0.0,
+            mean_request_micros: 0.0,
+            copy_bytes_per_second: 0.0,
+        }
+    }
+
+    pub fn calm_micros(&self) -> u64 {
+        self.calm.latency().as_micros() as u64
+    }
+
+    pub(super) fn may_have_clients(&self, now: Time) -> bool {
+        now < self.clients_until
+    }
+
+    /// From 0 to 1, as the member last said.
+    pub fn pace_of(&self, member: MemberId) -> Option<f64> {
+        self.paces.get(&member).map(|percent| f64::from(*percent) / 100.0)
+    }
+
+    pub(super) fn note_session(&mut self, member: MemberId, has_restarted: bool) {
+        self.told.remove(&member);
+        self.told.extend(has_restarted.then(|| (member, PaceOrder::default())));
+    }
+
+    pub(super) fn note(
+        &mut self,
+        member: MemberId,
+        pace_percent: u8,
+        copied_bytes: u64,
+        answered: Option<(Answered, Answered)>,
+    ) {
+        self.paces.insert(member, pace_percent);
+        if let Some((earlier, later)) = answered {
+            self.answered.add_between(earlier, later);
+            self.copied_bytes += copied_bytes;
+        }
+    }
+
+    /// Due before any copy is ordered too, so that its receiver knows of a cap.
+    pub(super) fn review(&mut self, view: View, has_work: bool, actions: &mut Vec<Action>) {
+        if has_work || view.unfinished.iter().any(|shard| !view.map.shard(*shard).record.copies.is_empty()) {
+            self.calm_from = view.now + CALM_AFTER;
+        }
+        self.end_window_if_due(view.now);
+        let calm = (view.now < self.calm_from).then(|| self.calm.latency()).filter(|calm| !calm.is_zero());
+        let order = PaceOrder { bytes_per_second: view.map.policy.drain_rate, calm };
+        self.told.retain(|member, _| view.roster.get(*member).is_some());
+        self.paces.retain(|member, _| view.roster.get(*member).is_some());
+        for (member, presence) in &view.roster.members {
+            if let Some(session) = presence.live_session()
+                && self.told.insert(*member, order) != Some(order)
+            {
+                actions.push(Action::Send { session: session.id, order: Order::Pace(order) });
+            }
+        }
+    }
+
+    fn end_window_if_due(&mut self, now: Time) {
+        if now < self.window_start + HEARTBEAT_INTERVAL {
+            return;
+        }
+        let seconds = (now - std::mem::replace(&mut self.window_start, now)).as_secs_f64();
+        let answered = std::mem::take(&mut self.answered);
+        smooth(&mut self.requests_per_second, answered.requests as f64 / seconds);
+        smooth(&mut self.copy_bytes_per_second, std::mem::take(&mut self.copied_bytes) as f64 / seconds);
+        if answered.requests >= ENOUGH_REQUESTS {
+            self.clients_until = now + CLIENTS_GONE_AFTER;
+            smooth(&mut self.mean_request_micros, answered.mean_micros());
+            if now >= self.calm_from || self.calm.latency().is_zero() {
+                self.calm.note(Duration::from_micros(answered.tail_micros() as u64));
+            }
+        }
+    }
+}
+
+fn smooth(average: &mut f64, value: f64) {
+    *average = if *average == 0.0 { value } else { *average + 0.3 * (value - *average) };
+}
