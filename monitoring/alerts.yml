@@ -152,6 +152,13 @@ groups:
         annotations:
           summary: "{{ $labels.member }} on {{ $labels.host }} is slow, and others hold its data. Run: ebb status {{ $labels.cluster }}"
 
+      - alert: EbbControllerDown
+        expr: ebb_controller_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.controller }} is not ready, so the orchestrator survives one failure fewer. Run: ebb get controllers"
+
       - alert: EbbOrchestratorDown
         expr: absent(ebb_operator_up)
         for: 2m

@@ -35,8 +35,10 @@ pub enum Request {
         host: String,
         volume: Uid,
     },
-    /// From the front process, once it listens for a cluster.
+    /// From the front process, once it listens for a cluster. Each controller's machine has one, and the first wins:
+    /// nothing changes unless the endpoint is still `replaces`.
     SetEndpoint {
+        replaces: Option<SocketAddr>,
         cluster: String,
         address: SocketAddr,
     },

@@ -30,17 +30,34 @@ struct Fleet {
     rollouts: Vec<RolloutRow>,
 }
 
+/// Nothing else shows the loss of one, until a second is lost too.
+async fn warn_of_controllers(client: &Client) {
+    if client.known_controllers().is_empty() {
+        return;
+    }
+    for row in client.controllers().await.iter().flatten().filter(|row| !row.ready) {
+        output::note(&format!(
+            "warning: {} at {} is not ready; run `ebb up` there, or replace it with `ebb up --join`",
+            row.name, row.address
+        ));
+    }
+}
+
 pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
     match action {
         Read::Wait { clusters, timeout } => wait::run(client, clusters.into(), timeout, format).await,
         Read::Status { name: Some(name), watch, members } => {
             let as_text = |status: &_| view::status::cluster(status, members);
-            show(format, watch, async || client.status(&name).await, as_text).await
+            show(format, watch, async || client.status(&name).await, as_text).await?;
+            warn_of_controllers(client).await;
+            Ok(())
         }
         Read::Status { name: None, watch, .. } => {
             let fetch =
                 async || Ok(Fleet { clusters: client.fleet().await?, rollouts: client.rollouts().await? });
-            show(format, watch, fetch, |fleet| view::status::fleet(&fleet.clusters, &fleet.rollouts)).await
+            show(format, watch, fetch, |fleet| view::status::fleet(&fleet.clusters, &fleet.rollouts)).await?;
+            warn_of_controllers(client).await;
+            Ok(())
         }
         Read::Ledger { name } => {
             let mut records = client.ledger(&name).await?;

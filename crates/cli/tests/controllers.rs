@@ -2,11 +2,16 @@
 
 mod support;
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
+use ebb_api::{Client, Home, Reply, Request};
+use ebb_protocol::admin::Proof;
 use rustix::process::Signal;
 use serde_json::Value;
 use support::{Ebb, Outcome, STAGES, Tool, check, eventually, number, signal, text};
@@ -47,10 +52,15 @@ fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
-fn kubectl(ebb: &Ebb, line: &str) -> String {
+fn kubectl_command(ebb: &Ebb, line: &str) -> Command {
     let mut command = Command::new("kubectl");
     command.args(line.split_whitespace()).env("KUBECONFIG", "kubeconfig").env("HOME", ebb.home());
-    Outcome::from(command.current_dir(ebb.home()).output().expect("run kubectl")).exited(0, line).stdout
+    command.current_dir(ebb.home());
+    command
+}
+
+fn kubectl(ebb: &Ebb, line: &str) -> String {
+    Outcome::from(kubectl_command(ebb, line).output().expect("run kubectl")).exited(0, line).stdout
 }
 
 /// Three control machines, a machine of hosts, and a person's. The last two were told only the first one's URL.
@@ -171,6 +181,7 @@ fn three_on_one_machine_survive_each_ones_death_and_kubectl_reaches_the_leader_t
     for round in 0..3 {
         send(&leader(&ebb), Signal::KILL);
         ebb.ok(if round % 2 == 0 { "pause db" } else { "resume db" });
+        assert!(ebb.run("status db").stderr.contains("is not ready"));
         assert_eq!(ebb.json("up")["started"].as_array().unwrap().len(), 1);
         assert_eq!(is_paused(&ebb), round % 2 == 0);
     }
@@ -298,4 +309,71 @@ fn a_request_whose_sync_fails_is_not_acknowledged_by_a_lone_controller_and_one_o
     ebb.ok("pause db");
     up("");
     assert!(is_paused(&ebb));
+}
+
+#[test]
+fn controllers_agree_on_a_new_clusters_endpoint_at_once_and_any_of_them_serves_the_page_and_watches() {
+    let first = Ebb::up_with("a=1,b=1,c=1");
+    let url = text(&first.json("up")["url"]).to_owned();
+    let others = [join(&first, &url, "127.0.0.1"), join(&first, &url, "127.0.0.17")];
+    let follower =
+        others.iter().find(|home| !home.processes().contains(&(number(&leader(home)["pid"]) as i32)));
+    let link = follower.unwrap().ok("ui --no-open");
+    let (address, key) = link.trim().trim_start_matches("http://").split_once('/').unwrap();
+    assert_ne!(address, leader(&first)["address"]);
+    let (mut stream, mut metrics) = (TcpStream::connect(address).unwrap(), String::new());
+    write!(stream, "GET /metrics{key} HTTP/1.0\r\n\r\n").unwrap();
+    stream.read_to_string(&mut metrics).unwrap();
+    assert!(metrics.contains(r#"ebb_controller_ready{controller="controller-3"} 1"#), "{metrics}");
+
+    fs::write(first.home().join("kubeconfig"), first.ok("kubeconfig")).unwrap();
+    let seen = first.home().join("seen");
+    let mut watch = kubectl_command(&first, "get clusters --watch");
+    let _watch = Tool(watch.stdout(fs::File::create(&seen).unwrap()).spawn().unwrap());
+    let names = ["one", "two", "three"];
+    let endpoints = names.map(|name| {
+        first.apply(name, SMALL);
+        first.endpoint(name)
+    });
+    for (name, endpoint) in names.iter().zip(endpoints) {
+        first.wait(name);
+        assert_eq!(first.endpoint(name), endpoint);
+        assert!(!support::gateways(&endpoint).is_empty());
+    }
+    eventually("the watch to see them", || {
+        fs::read_to_string(&seen).unwrap().contains("three").then_some(())
+    });
+}
+
+#[test]
+fn a_lease_outlives_its_leader_and_a_ticket_does_not() {
+    let ebb = Ebb::new();
+    let mut up = ebb.command("up --hosts a=1,b=1,c=1 --controllers 3");
+    Outcome::from(up.env("EBB_TICKET_LIFETIME", "1h").output().unwrap()).exited(0, "up");
+    ebb.create("db", SMALL);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = Client::for_home(&Home::new(ebb.home()).unwrap()).unwrap();
+    let objects = runtime.block_on(client.objects()).unwrap();
+    let (lease, members) = (objects.lease.number, BTreeSet::from([objects.volumes["db-1"].member]));
+    let take = || {
+        let take = Request::TakeTicket { lease, cluster: "db".into(), members: members.clone() };
+        let Ok(Reply::Ticket(ticket)) = runtime.block_on(client.request(take)) else { panic!("no ticket") };
+        ticket
+    };
+    // A ticket is checked before the ledger, which has no removal to destroy anything for.
+    let spend = |ticket| {
+        let proof = Proof { nonce: 1, map_version: 1, leavers: Vec::new(), replicas: BTreeSet::new() };
+        let destroy = Request::Destroy { cluster: "db".into(), members: members.clone(), ticket, proof };
+        runtime.block_on(client.request(destroy)).unwrap_err().message
+    };
+    let old = take();
+    assert!(spend(old.clone()).contains("the ledger"));
+
+    let paused = leader(&ebb);
+    send(&paused, Signal::STOP);
+    ebb.ok("resume db");
+    send(&paused, Signal::CONT);
+    runtime.block_on(client.ping()).unwrap();
+    assert!(spend(old).contains("void"));
+    assert!(spend(take()).contains("the ledger"));
 }

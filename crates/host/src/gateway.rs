@@ -270,7 +270,7 @@ impl Front {
             let is_news =
                 |address: &SocketAddr| cluster.endpoint.is_none_or(|it| it != *address && !self.has_peers);
             if let Some(address) = address.filter(is_news) {
-                client.set_endpoint(name, address).await?;
+                client.set_endpoint(cluster, address).await?;
             }
         }
         Ok(())

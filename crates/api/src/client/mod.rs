@@ -237,7 +237,13 @@ impl Client {
 
     /// The URL of the read-only web page, with the key that opens it.
     pub async fn ui_link(&self) -> Result<String> {
-        self.query(Query::UiLink).await
+        let link: String = self.query(Query::UiLink).await?;
+        // A browser is served only by a controller on its own machine, which may not be the leader.
+        let is_here = matches!(*self.transport.finder.given[0].location, Location::File(_));
+        Ok(match link.rsplit_once('/') {
+            Some((_, key)) if is_here => format!("{}/{key}", self.url()?.replacen("https", "http", 1)),
+            _ => link,
+        })
     }
 }
 
@@ -281,8 +287,9 @@ impl Client {
         self.request(Request::Report(report)).await.map(drop)
     }
 
-    pub async fn set_endpoint(&self, cluster: &str, address: SocketAddr) -> Result<()> {
-        self.request(Request::SetEndpoint { cluster: cluster.into(), address }).await.map(drop)
+    pub async fn set_endpoint(&self, cluster: &Cluster, address: SocketAddr) -> Result<()> {
+        let (cluster, replaces) = (cluster.name().into(), cluster.endpoint);
+        self.request(Request::SetEndpoint { cluster, address, replaces }).await.map(drop)
     }
 
     /// Answers requests for this host's logs for ever. `log_file` gives the file of a pod, by name.

@@ -80,6 +80,7 @@ async fn take_over_endpoints(
             Vec::from_iter(service.feed.read().objects.clusters.iter().filter_map(|(name, cluster)| {
                 let old = cluster.endpoint.filter(|old| old.ip() != own_ip && !served.contains(&old.ip()))?;
                 Some(Request::SetEndpoint {
+                    replaces: Some(old),
                     cluster: name.clone(),
                     address: SocketAddr::new(own_ip, old.port()),
                 })

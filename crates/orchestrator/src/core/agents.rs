@@ -144,9 +144,14 @@ impl Transaction<'_> {
         self.put_pod(Pod { status, ..pod });
     }
 
-    pub(super) fn set_endpoint(&mut self, cluster: &str, address: SocketAddr) -> Result<()> {
+    pub(super) fn set_endpoint(
+        &mut self,
+        cluster: &str,
+        address: SocketAddr,
+        replaces: Option<SocketAddr>,
+    ) -> Result<()> {
         let mut cluster = lookup::cluster(self.objects(), cluster)?.clone();
-        if cluster.endpoint.replace(address) != Some(address) {
+        if cluster.endpoint == replaces && cluster.endpoint.replace(address) != Some(address) {
             self.put_cluster(cluster);
         }
         Ok(())

@@ -45,7 +45,11 @@ pub async fn lead_or_relay(State(front): State<Arc<Front>>, request: Request, ne
 }
 
 async fn answer(front: &Front, term: Arc<Term>, mut request: Request, next: Next) -> Result<Response> {
-    request.extensions_mut().insert(App { service: term.service.clone(), ui_link: front.ui_link.clone() });
+    request.extensions_mut().insert(App {
+        service: term.service.clone(),
+        controller: front.controller.clone(),
+        ui_link: front.ui_link.clone(),
+    });
     tokio::select! {
         biased;
         () = term.ended() => Err(Error::lost_lead()),

@@ -32,6 +32,7 @@ const LARGEST_BODY: usize = 16 << 20;
 #[derive(Clone)]
 struct App {
     service: Arc<Service>,
+    controller: Arc<Controller>,
     /// The address of the web page, with its key.
     ui_link: Arc<str>,
 }

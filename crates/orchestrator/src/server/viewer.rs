@@ -74,6 +74,6 @@ async fn cluster(Extension(app): Extension<App>, Path(name): Path<String>) -> Re
 }
 
 async fn scrape(Extension(app): Extension<App>) -> Response {
-    let text = metrics::scrape(&app.service).await;
+    let text = metrics::scrape(&app.service, &app.controller.standing().rows).await;
     ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response()
 }

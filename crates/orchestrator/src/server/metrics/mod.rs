@@ -6,7 +6,9 @@ mod sheet;
 
 use std::collections::BTreeMap;
 
-use ebb_api::{MemberStatus, OPERATOR_POD, Objects, RolloutState, Safety, Stage, State, Status};
+use ebb_api::{
+    ControllerRow, MemberStatus, OPERATOR_POD, Objects, RolloutState, Safety, Stage, State, Status,
+};
 use futures::future::join_all;
 use jiff::Timestamp;
 pub use prometheus_client::encoding::prometheus_text::CONTENT_TYPE;
@@ -15,13 +17,19 @@ use sheet::Sheet;
 
 use crate::{service::Service, survey::Answers};
 
-pub async fn scrape(service: &Service) -> String {
+pub async fn scrape(service: &Service, controllers: &[ControllerRow]) -> String {
     let names: Vec<_> = service.feed.read().objects.clusters.keys().cloned().collect();
     let ask = async |name: String| tokio::join!(service.status(&name), service.survey.members(&name));
     let fleet = join_all(names.into_iter().map(ask)).await;
 
     let mut sheet = Sheet::default();
     installation(&mut sheet, &service.feed.read().objects);
+    for ControllerRow { name, leader, ready, .. } in controllers {
+        sheet.labelled(&[("controller", name)], |sheet| {
+            sheet.gauge("controller_ready", "Whether the controller has caught up, and votes", *ready);
+            sheet.gauge("controller_leader", "Whether the controller leads", *leader);
+        });
+    }
     rollouts(&mut sheet, &service.feed.read().objects);
     if let Some((age, metrics)) = service.survey.operator() {
         processes::operator(&mut sheet, age, &metrics);
