@@ -55,6 +55,9 @@ class Changes:
         self, flags: str = "", expect: tuple[int, ...] = (0,), **keys: Any
     ) -> None:
         spec = {k: v for k, v in (self.spec() | keys).items() if v is not None}
+        # Going back to a size from before an `ebb scale` is refused unless it is meant.
+        if "members" in keys and expect == (0,):
+            flags += " --force"
         self.ask(f"apply -f - {flags}", keys, document(spec), expect)
 
     def scale(self, members: int) -> None:

@@ -109,14 +109,30 @@ class Faults:
     def kill_everything(self) -> None:
         start = now()
         self.home.signal(self.home.processes(), SIGKILL)
-        self.home.record.add("endpoint-killed", start=start)
+        self.home.record.add("everything-killed", start=start)
         self.linger(1)
         self.home.run("up")
 
     def kill_endpoint(self) -> None:
-        start = now()
         self.chaos("kill endpoint")
-        self.home.record.add("endpoint-killed", start=start)
+
+    def some_gateways(self) -> str:
+        hosts = sorted({pod["host"] for pod in self.home.pods("member")}) or ["a-1"]
+        chosen = self.rng.sample(hosts, self.rng.randint(1, min(3, len(hosts))))
+        return " ".join(f"{host}/gateway" for host in chosen)
+
+    def kill_gateways(self) -> None:
+        """With writes under way that they may have sent more than once."""
+        self.kill_members()
+        self.chaos(f"kill {self.some_gateways()}")
+
+    def freeze_gateways(self) -> None:
+        """They wake with an old map, and with writes whose members have died since."""
+        names = self.some_gateways()
+        self.chaos(f"freeze {names}")
+        self.rng.choice([self.kill_members, self.delete_pods])()
+        self.linger(5)
+        self.chaos(f"thaw {names}")
 
     def freeze_endpoint(self) -> None:
         """It wakes with writes under way whose members have died since."""

@@ -13,6 +13,13 @@ from workers import Workers
 ZONES = "abcde"
 HOSTS = ",".join(f"{zone}=2" for zone in ZONES)
 
+# Lists of which the record keeps only the audited cluster's rows, and the key that names a row's cluster.
+OF_EVERY_CLUSTER = {
+    "get clusters": "name",
+    "get pods": "cluster",
+    "get volumes": "cluster",
+}
+
 
 class Home:
     def __init__(self, binary: Path, path: Path, record: Record) -> None:
@@ -56,8 +63,19 @@ class Home:
             result["out"] = json.loads(result["out"]) if result["code"] == 0 else None
         except ValueError:
             result |= {"code": None, "err": "its output is not JSON"}
+        if result["code"] == 0 and what in OF_EVERY_CLUSTER:
+            key = OF_EVERY_CLUSTER[what]
+            result["out"] = [
+                row
+                for row in result["out"]
+                if row[key] == CLUSTER or row.get("role") == "operator"
+            ]
         self.record.add("view", what=what, **result)
         return result["out"] if result["code"] == 0 else None
+
+    def read(self, line: str) -> Any:
+        """For what lies beyond the audited cluster."""
+        return json.loads(self.run(f"{line} -o json")["out"])
 
     def pods(self, role: str) -> list[Event]:
         return [

@@ -1,7 +1,8 @@
-"""The promises about full volumes, the proxy, scans, and addresses that members have left."""
+"""The promises about full volumes, gateways, the proxy, scans, and addresses that members have left."""
 
 import re
 from collections import Counter
+from collections.abc import Callable
 
 from judge_data import histories, refusals_have_no_effect
 from linear import READS, writes
@@ -10,7 +11,10 @@ from record import Cases, Event, Record, unless
 DELETIONS = {"DEL", "GETDEL"}
 # "Writes go on within seconds" of a larger `volumeSize`.
 ROOM_SECONDS = 5.0
-PROXY_PATIENCE = 29.0
+# A write is given up in the last second of a wait of 30 s or 4.5 s.
+PROXY_PATIENCE, GATEWAY_PATIENCE = 29.0, 3.4
+KILLING = {("chaos", "kill"), ("chaos", "down")}
+ENDPOINT, HOSTS_GATEWAY = re.compile("endpoint"), re.compile(r"[a-e](-\d(/gateway)?)?")
 # A killed process takes a moment to go, and may accept a connection meanwhile.
 DYING_SECONDS = 0.5
 OUR_KEY = re.compile(r"\{g\d+\}[abn]|\{probe\}k*")
@@ -31,7 +35,7 @@ def out_of_room(record: Record) -> Cases:
 
 
 def counted_once(record: Record) -> Cases:
-    """A counter that one proxied client owns rises by one for each answer, and by one at most for each lost."""
+    """A counter that one client owns rises by one for each answer, and by one at most for each lost."""
     for history in histories(record).values():
         answered = doubtful = 0
         for op in (op for op in history if op["phase"] == "count"):
@@ -50,18 +54,63 @@ def counted_once(record: Record) -> Cases:
                 )
 
 
+def gateway_deaths(record: Record, of_endpoint: bool) -> list[Event]:
+    """The times at which the audit itself killed the endpoint, or else any host's gateway."""
+
+    def kills(line: str) -> bool:
+        program, verb, *targets = [*line.split(), ""]
+        reaches = ENDPOINT if of_endpoint else HOSTS_GATEWAY
+        return (program, verb) in KILLING and any(map(reaches.fullmatch, targets))
+
+    commands = [c for c in record.of("command") if kills(c["line"])]
+    return commands + record.of("everything-killed")
+
+
+def explained_closures(record: Record) -> Callable[[Event], bool]:
+    endpoints = {v["out"]["url"].rsplit(":", 1)[1] for v in record.views("endpoint")}
+    deaths = {kind: gateway_deaths(record, kind) for kind in (False, True)}
+    return lambda op: any(
+        op["opened"] < d["end"] + DYING_SECONDS and d["start"] < op["end"]
+        for d in deaths[str(op["port"]) in endpoints]
+    )
+
+
+def connections_stay_open(record: Record) -> Cases:
+    """A client's own timeout is no closure."""
+    is_explained = explained_closures(record)
+    for op in record.of("op"):
+        error = op.get("error", "")
+        closed = error.startswith("CLOSED") and "timed out" not in error
+        yield str(op) if closed and not is_explained(op) else None
+
+
+def gateways_wait(record: Record) -> Cases:
+    """A short fault shows as a delay, and not as an error."""
+    for op in record.of("op"):
+        if op.get("error", "").startswith(("UNCERTAIN", "CLUSTERDOWN", "TRYAGAIN")):
+            waited = op["end"] - op["start"]
+            yield unless(waited > GATEWAY_PATIENCE, f"after {waited:.2f} s: {op}")
+
+
+def resends_keep_order(record: Record) -> Cases:
+    """A stock client resends such a refusal after the rest of its pipeline, so none of the rest may have run."""
+    refused = set()
+    for op in record.of("op"):
+        if op["pipeline"] in refused:
+            yield unless(op["outcome"] != "ok", f"it ran behind a refusal: {op}")
+        if op.get("error", "").startswith(("MOVED", "CLUSTERDOWN", "TRYAGAIN")):
+            refused.add(op["pipeline"])
+        elif op["phase"] == "outage":
+            yield None
+
+
 def proxy_hides_faults(record: Record) -> Cases:
-    deaths = record.of("endpoint-killed")
+    is_explained = explained_closures(record)
 
     def excused(op: Event) -> bool:
         code = op["error"].split(" ")[0]
         if code == "CLOSED":
-            return any(
-                op["opened"] < d["end"] + DYING_SECONDS and d["start"] < op["end"]
-                for d in deaths
-            )
-        if code == "UNCERTAIN" and "took effect" in op["error"]:
-            return op["phase"] != "count"
+            return is_explained(op)
         waited = op["end"] - op["start"] > PROXY_PATIENCE
         return code == "OOM" or (code in ("CLUSTERDOWN", "UNCERTAIN") and waited)
 

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import Any
 
-from judge_removal import whole
+from judge_removal import lineage, time_of, whole
 from record import Cases, Event, Record, unless
 
 # "After 30 to 41 s".
@@ -73,6 +73,15 @@ SHAPES: dict[str, Any] = {
             "member": TEXT,
             "stage": STAGE,
             "at": re.compile(r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{3}(Z|[+-]\d\d:\d\d)"),
+        }
+    ],
+    "get controllers": [
+        {
+            "name": TEXT,
+            "address": TEXT,
+            "pid": (int, NULL),
+            "leader": bool,
+            "ready": bool,
         }
     ],
     "endpoint": {"url": re.compile(r"redis://:[^@]+@[^:]+:\d+")},
@@ -231,7 +240,8 @@ def unmet(status: Event, spec: Event) -> Iterator[str]:
         == len(status["coordinators"])
         == spec["coordinators"],
         "spread": len({voter["zone"] for voter in voters}) >= zones_required(spec),
-        "copies": shards["total"] == shards["fullyReplicated"] == spec["shards"],
+        "copies": shards["total"] == shards["fullyReplicated"],
+        "shards": spec.get("shards", "auto") in ("auto", shards["total"]),
     }
     return (name for name, met in facts.items() if not met)
 
@@ -334,6 +344,28 @@ def shrinks_outlive_the_store(record: Record) -> Cases:
         )
 
 
+def rollouts_keep_their_pace(record: Record) -> Cases:
+    """By the ledgers, a cluster has its turn from its first record until the soak after its last."""
+    for rollout in record.of("rollout"):
+        turns = {
+            name: (time_of(ledger[0]), time_of(ledger[-1]) + rollout["soak"])
+            for name, ledger in rollout["ledgers"].items()
+            if ledger
+        }
+        for name, (start, _) in turns.items():
+            beside = [n for n, (first, last) in turns.items() if first <= start < last]
+            yield unless(
+                len(beside) <= rollout["at_once"], f"{name} started among {beside}"
+            )
+        yield unless(
+            set(rollout["sizes"].values()) == {rollout["wanted"]},
+            f"a rollout to {rollout['wanted']} ended with {rollout['sizes']}",
+        )
+    for halt in record.of("halted"):
+        changed = [n for n, old in halt["before"].items() if halt["after"][n] != old]
+        yield unless(len(changed) == 1, f"a bad config reached {changed}")
+
+
 def rolls_back(record: Record) -> Cases:
     for r in record.of("rollback"):
         old, new = r["before"][0], r["after"][0]
@@ -367,7 +399,7 @@ def map_is_sound(record: Record) -> Cases:
             for s in later["out"]
         )
         onward = one["end"] >= later["start"] or all(
-            a["epoch"] <= b["epoch"] for a, b in zip(one["out"], later["out"])
+            a["epoch"] <= b["epoch"] for a, b in lineage(one, later)
         )
         yield unless(
             covered and spread and onward,

@@ -61,7 +61,7 @@ def linearizable(record: Record) -> Cases:
 
 def pipeline_order(record: Record) -> Cases:
     for history in histories(record).values():
-        if len({op["pipeline"] for op in history}) < len(history):
+        if len({op["opened"] for op in history}) < len(history):
             yield explain(history, True)
 
 

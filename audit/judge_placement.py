@@ -13,6 +13,10 @@ LET_BACK_SECONDS = 150.0
 FULLEST, EMPTIEST = 1.15, 0.75
 # What a copy may send before its pace first holds it back.
 BURST_BYTES = 1 << 20
+# Each fault may cost what was in flight. A copy that started again would cost half its size or more.
+RESENT = 1.3
+# A disk keeps 128 MiB for logs, which may use some of it.
+RESERVE_BYTES = 112 << 20
 
 
 def holds(view: Event, member: str) -> bool:
@@ -97,3 +101,24 @@ def survivors_are_even(record: Record) -> Cases:
                     <= FULLEST * min(quota, zone),
                     f"at {shrunk['end']}, {member['name']} is out of line in {held}",
                 )
+
+
+def copies_resume(record: Record) -> Cases:
+    for copy in record.of("resumed"):
+        yield unless(
+            copy["least"] / RESENT < copy["moved"] < copy["least"] * RESENT,
+            f"through its faults, a copy of {copy['least']} bytes moved {copy['moved']}",
+        )
+
+
+def drains_wait_for_room(record: Record) -> Cases:
+    """That no write is refused meanwhile is for `oom` and `serves` to judge."""
+    for squeeze in record.of("squeezed"):
+        yield unless(
+            squeeze["least_free"] > RESERVE_BYTES,
+            f"drains left a disk with {squeeze['least_free']} bytes free",
+        )
+        yield unless(
+            any("space" in " ".join(s["waitingOn"]) for s in squeeze["statuses"]),
+            f"no status spoke of space: {[s['waitingOn'] for s in squeeze['statuses']]}",
+        )

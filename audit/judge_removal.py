@@ -1,8 +1,9 @@
 """The promises about the ledger and volumes."""
 
 import re
+from bisect import bisect
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from datetime import datetime
 from itertools import pairwise
 
@@ -66,20 +67,42 @@ def whole(shard: Event, without: set[str]) -> bool:
     )
 
 
+def lineage(one: Event, later: Event) -> Iterator[tuple[Event, Event]]:
+    """Each shard of the later map, after the shard of the earlier one that had its first slot."""
+    olds = sorted(one["out"], key=lambda shard: shard["slots"])
+    firsts = [shard["slots"][0] for shard in olds]
+    for new in later["out"] if olds else []:
+        yield olds[bisect(firsts, new["slots"][0]) - 1], new
+
+
+def slots_of(shards: Iterable[Event]) -> set[int]:
+    ranges = {tuple(shard["slots"]) for shard in shards}
+    return {slot for first, last in ranges for slot in range(first, last + 1)}
+
+
 def states(maps: list[Event]) -> Iterator[Event]:
     """Each shard as sampled. For an epoch that came and went between two samples, the replicas of both stand."""
     for view in maps:
         yield from view["out"]
     for one, later in pairwise(maps):
-        for old, new in zip(one["out"], later["out"]):
+        for old, new in lineage(one, later):
             if new["epoch"] > old["epoch"] + 1:
-                yield old | {"replicas": old["replicas"] + new["replicas"]}
+                yield new | {"replicas": old["replicas"] + new["replicas"]}
 
 
 def destroyed_on_proof(record: Record) -> Cases:
-    """In the life of the ticket, each shard that the leaver ever held had 3 full, running copies elsewhere."""
+    """In the life of the ticket, each slot that the leaver ever held had 3 full, running copies elsewhere."""
     maps = sorted(record.views("shards"), key=lambda view: view["start"])
-    for member, at in destructions(record).items():
+    destroyed = destructions(record)
+    # A folder that outlives its record needs a proof of its own.
+    folders = {e["member"]: e for e in record.of("folder")}
+    late = [
+        (member, last["end"])
+        for member, last in folders.items()
+        if not last["exists"]
+        and last["end"] > destroyed.get(member, float("inf")) + TICKET_SECONDS
+    ]
+    for member, at in [*destroyed.items(), *late]:
         since = at - TICKET_SECONDS - SLACK
         useless = (
             {member}
@@ -90,22 +113,22 @@ def destroyed_on_proof(record: Record) -> Cases:
                 if f["start"] < since and at < f["end"]
             }
         )
-        held = {
-            s["id"]
+        held = slots_of(
+            s
             for view in maps
             if view["end"] < at
             for s in view["out"]
             if any(r["member"] == member for r in s["replicas"])
-        }
+        )
         near = [v for v in maps if v["end"] > since and v["start"] < at + BLIND_SECONDS]
-        short = held - {s["id"] for s in states(near) if whole(s, useless)}
+        short = held - slots_of(s for s in states(near) if whole(s, useless))
         watched = any(at - BLIND_SECONDS < v["start"] < at for v in near) and any(
             v["start"] > at for v in near
         )
         if watched or not short:
             yield unless(
                 not short,
-                f"{member} was destroyed at {at}, when shards {sorted(short)} lacked 3 copies outside {sorted(useless)}",
+                f"{member} was destroyed at {at}, when {len(short)} slots from {min(short, default=0)} lacked 3 copies outside {sorted(useless)}",
             )
 
 

@@ -1,6 +1,8 @@
 """Searches for an order of one group's operations that explains every reply."""
 
 from collections import defaultdict
+from functools import reduce
+from operator import or_
 from typing import Any
 
 from record import Event
@@ -72,6 +74,23 @@ def earlier_in_pipeline(ops: list[Event]) -> list[int]:
     return masks
 
 
+def earlier_in_doubt(ops: list[Event]) -> list[int]:
+    """For each sure write, a mask of the earlier writes to its key, on its connection, that got `UNCERTAIN`."""
+    doubtful: dict[tuple[float, str], int] = defaultdict(int)
+    masks = []
+    for index, op in enumerate(ops):
+        keys = [
+            (op["opened"], command[1])
+            for command in op["step"]
+            if command[0] in ("INCR", "INCRBY", "MSET")
+            or (command[0] == "SET" and command[3:] in ([], ["GET"]))
+        ]
+        masks.append(reduce(or_, (doubtful[key] for key in keys), 0))
+        for key in keys if op.get("error", "").startswith("UNCERTAIN") else []:
+            doubtful[key] |= 1 << index
+    return masks
+
+
 def unexplained(history: list[Event], pipelines: bool = True) -> Event | None:
     """Returns the reply that no order gets past, or None if the history is linearizable.
 
@@ -86,7 +105,9 @@ def unexplained(history: list[Event], pipelines: bool = True) -> Event | None:
         ),
         key=lambda op: op["start"],
     )
-    before = earlier_in_pipeline(ops) if pipelines else [0] * len(ops)
+    before = [0] * len(ops)
+    if pipelines:
+        before = list(map(or_, earlier_in_pipeline(ops), earlier_in_doubt(ops)))
     answered = sum(1 << i for i, op in enumerate(ops) if op["outcome"] == "ok")
     unknown = [i for i, op in enumerate(ops) if op["outcome"] != "ok"]
     is_read = [not writes(op) for op in ops]

@@ -22,8 +22,8 @@ HOT_GROUPS = 10
 # Groups are short-lived, which keeps the search for an order small.
 OPERATIONS_A_GROUP = 250
 UNKNOWNS_A_GROUP = 3
-# Clients by number. Those before the readers write too, and connect to members.
-READERS, PROXIED, COUNTERS = range(11, 16), range(16, 19), range(19, 22)
+# Clients by number. Those before the readers write too, and follow the map.
+READERS, PROXIED, COUNTERS = range(11, 16), range(16, 19), range(19, 25)
 
 # The commands of one atomic step: one command, or a transaction. Keys have no tag yet.
 Step = list[list[Any]]
@@ -94,7 +94,8 @@ class Client:
         error = next(reply for reply in replies if isinstance(reply, Error))
         if error.code == "MOVED":
             self.router.follow(error)
-        outcome = "refused" if error.code in NO_EFFECT else "unknown"
+        refused = error.code in NO_EFFECT or error.text.startswith("UNCERTAIN not run")
+        outcome = "refused" if refused else "unknown"
         return {"outcome": outcome, "error": error.text, "end": end}
 
     def insist(self, group: str, step: Step, phase: str, deadline: float) -> bool:
@@ -120,6 +121,7 @@ class Load(Workers):
     def __init__(self, url: str, record: Record, seed: int) -> None:
         self.url, self.record, self.seed = url, record, seed
         self.groups: list[str] = []
+        self.share_of_large_values = 0.001
         self.serial = itertools.count()
         self.hot = [self.new_group() for _ in range(HOT_GROUPS)]
         self.wear: Counter[str] = Counter()
@@ -133,7 +135,7 @@ class Load(Workers):
         return group
 
     def value(self, rng: random.Random) -> bytes:
-        if rng.random() < 0.001:
+        if rng.random() < self.share_of_large_values:
             return rng.randbytes(rng.choice([70_000] * 30 + [1 << 20] * 9 + [8 << 20]))
         return b"v%d" % next(self.serial)
 
@@ -182,12 +184,23 @@ class Load(Workers):
     def client(self, name: str, timeout: float) -> Client:
         return Client(name, Router(self.url, timeout), self.record)
 
+    def router(self, number: int, rng: random.Random) -> Router:
+        if number < PROXIED.start:
+            # Patient clients hear how an epoch change ended; hasty ones move on to the new primary.
+            return Router(self.url, 15.0 if number % 4 == 0 else 1.0)
+        if number < COUNTERS.start + 3:
+            return Proxied(self.url)
+        if number == COUNTERS.start + 3:
+            return Proxied(self.url, rng.choice(self.first_map))
+        return Router(self.url, 15.0)
+
+    def start(self) -> None:
+        self.first_map = Router(self.url, 15.0).addresses()
+        super().start()
+
     def work(self, number: int) -> None:
         rng = random.Random(f"{self.seed}/client/{number}")
-        # Patient clients hear how an epoch change ended; hasty ones move on to the new primary.
-        timeout = 15.0 if number % 4 == 0 else 1.0
-        direct = number < PROXIED.start
-        router = Router(self.url, timeout) if direct else Proxied(self.url)
+        router = self.router(number, rng)
         client = Client(f"c{number}", router, self.record)
         if number in COUNTERS:
             self.count(client, rng)

@@ -432,6 +432,120 @@ def one_survivor_takes_a_quarter_of_the_shards_too(record: Record) -> None:
         shard["replicas"][0]["member"] = shrunk["members"][0]["name"]
 
 
+@breaks("append-only")
+def a_record_gains_a_field(record: Record) -> None:
+    final_ledger(record)[0]["note"] = "added later"
+
+
+@breaks("stays-open", "gateways")
+def a_pods_death_closes_a_connection(record: Record) -> None:
+    deleted = next(c for c in record.of("command") if c["line"].startswith("delete"))
+    next(
+        op
+        for op in answered(record, "count")
+        if op["end"] > deleted["end"] and not op["proxied"]
+    ).update(outcome="unknown", error="CLOSED closed")
+
+
+@breaks("stays-open", "gateways")
+def the_endpoint_dies_with_a_hosts_gateway(record: Record) -> None:
+    port = int(record.views("endpoint")[0]["out"]["url"].rsplit(":", 1)[1])
+    closed = (op for op in record.of("op") if op.get("error") == "CLOSED closed")
+    next(closed)["port"] = port
+
+
+@breaks("exactly-once", "gateways")
+def a_hosts_gateway_applies_an_increment_twice(record: Record) -> None:
+    counts = (ops for ops in certain(record) if ops and ops[0]["phase"] == "count")
+    next(ops for ops in counts if not ops[0]["proxied"])[0]["replies"][0] += 1
+
+
+@breaks("only-a-delay", "gateways")
+def a_gateway_gives_up_at_once(record: Record) -> None:
+    next(answered(record, "count")).update(outcome="unknown", error="UNCERTAIN")
+
+
+def short_pipeline(record: Record) -> list[Event]:
+    ops = next(ops for ops in certain(record) if ops[4:] and is_one_pipeline(ops[:5]))
+    return ops[:5]
+
+
+def is_one_pipeline(ops: list[Event]) -> bool:
+    return len({op["pipeline"] for op in ops}) == 1
+
+
+@breaks("resend-order", "outage")
+def the_head_of_a_pipeline_is_refused_and_the_rest_runs(record: Record) -> None:
+    short_pipeline(record)[0].update(outcome="refused", error="CLUSTERDOWN")
+
+
+@breaks("no-effect", "outage")
+def a_write_that_was_not_run_is_read(record: Record) -> None:
+    short_pipeline(record)[0].update(outcome="refused", error="UNCERTAIN not run")
+
+
+@breaks("pipeline-order", "outage")
+def an_uncertain_write_lands_after_the_next(record: Record) -> None:
+    ops = next(ops for ops in certain(record) if not is_one_pipeline(ops[:2]))
+    late = {"step": [["SET", "a", "late"]], "outcome": "unknown", "error": "UNCERTAIN"}
+    record.events.append(ops[0] | late | {"pipeline": "late", "start": 0, "end": 1})
+    ops[-1]["replies"] = [["late", None, None]]
+
+
+@breaks("copies-resume", "resume")
+def a_copy_starts_again_half_way(record: Record) -> None:
+    record.of("resumed")[0]["moved"] *= 1.5
+
+
+@breaks("room", "full-disks")
+def two_drains_take_the_same_room(record: Record) -> None:
+    record.of("squeezed")[0]["least_free"] -= 30 << 20
+
+
+@breaks("room", "full-disks")
+def a_drain_waits_and_does_not_say_why(record: Record) -> None:
+    for status in record.of("squeezed")[0]["statuses"]:
+        status["waitingOn"] = []
+
+
+@breaks("oom", "full-disks")
+def a_drain_costs_clients_their_room(record: Record) -> None:
+    next(answered(record, "squeezed")).update(outcome="refused", error="OOM")
+
+
+@breaks("rollout", "rollout")
+def a_rollout_skips_its_soak(record: Record) -> None:
+    record.of("rollout")[0]["soak"] += 100
+
+
+@breaks("rollout", "rollout")
+def a_rollout_forgets_a_cluster(record: Record) -> None:
+    record.of("rollout")[0]["sizes"]["other-3"] = 6
+
+
+@breaks("rollout", "rollout")
+def a_bad_config_reaches_a_second_cluster(record: Record) -> None:
+    record.of("halted")[0]["after"]["other-2"] += 1
+
+
+@breaks("lost-disks", "witness")
+def an_old_disk_beside_empty_ones_serves(record: Record) -> None:
+    record.of("wiped")[0]["served"].append(next(answered(record, "final")))
+
+
+@breaks("pause", "held-store")
+def a_pause_is_lost_with_the_store(record: Record) -> None:
+    record.of("paused")[0]["end"] = float("inf")
+
+
+@breaks("proof", "gateways")
+def a_folder_goes_long_after_its_proof(record: Record) -> None:
+    member, at = min(destructions(record).items(), key=lambda item: item[1])
+    record.add("folder", member=member, exists=False, end=at + 20)
+    for name in record.of("settled")[-1]["alive"]:
+        record.add("frozen", member=name, start=at + 15, end=at + 20.01)
+
+
 def count_broken(promise: str, record: Record) -> int:
     return sum(case is not None for case in PROMISES[promise](record))
 

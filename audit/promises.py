@@ -8,7 +8,7 @@ import judge_control as control
 import judge_data as data
 import judge_placement as placement
 import judge_removal as removal
-from record import Cases, Record
+from record import Cases, Event, Record
 
 PROMISES: dict[str, Callable[[Record], Cases]] = {
     "saved": data.saved,
@@ -18,6 +18,9 @@ PROMISES: dict[str, Callable[[Record], Cases]] = {
     "no-effect": data.refusals_have_no_effect,
     "oom": clients.out_of_room,
     "exactly-once": clients.counted_once,
+    "stays-open": clients.connections_stay_open,
+    "only-a-delay": clients.gateways_wait,
+    "resend-order": clients.resends_keep_order,
     "proxy-serves": clients.proxy_hides_faults,
     "scan": clients.scans_are_whole,
     "old-addresses": clients.old_addresses_answer,
@@ -45,6 +48,9 @@ PROMISES: dict[str, Callable[[Record], Cases]] = {
     "lost-store": control.shrinks_outlive_the_store,
     "slow-member": placement.slow_members_are_sidelined,
     "capped-drain": placement.capped_drains_finish,
+    "copies-resume": placement.copies_resume,
+    "room": placement.drains_wait_for_room,
+    "rollout": control.rollouts_keep_their_pace,
     "balance": placement.survivors_are_even,
     "map": control.map_is_sound,
     "progress": control.progress_survives,
@@ -55,26 +61,41 @@ PROMISES: dict[str, Callable[[Record], Cases]] = {
 }
 
 
-def report(records: dict[str, Record]) -> bool:
+def judge(record: Record) -> Event:
+    """One story's counts, and for each promise its number of cases and the evidence against it."""
+    cases = {name: list(check(record)) for name, check in PROMISES.items()}
+    return {
+        "operations": Counter(
+            op.get("error", "ok").split(" ")[0] for op in record.of("op")
+        ),
+        "actions": Counter(action["name"] for action in record.of("action")),
+        "volumes": {"destroyed": len(removal.destructions(record))},
+        "cases": {name: len(judged) for name, judged in cases.items()},
+        "broken": {name: list(filter(None, judged)) for name, judged in cases.items()},
+        "aborted": [stopped["why"] for stopped in record.of("aborted")],
+    }
+
+
+def report(stories: dict[str, Event]) -> bool:
     """Prints a verdict for each promise. One that no story put to the test is no pass."""
-    whole = Record([event for record in records.values() for event in record.events])
-    outcomes = Counter(op.get("error", "ok").split(" ")[0] for op in whole.of("op"))
-    print("operations:", outcomes.total(), dict(outcomes))
-    print("actions:", dict(Counter(action["name"] for action in whole.of("action"))))
-    print(
-        "volumes destroyed:",
-        sum(len(removal.destructions(r)) for r in records.values()),
-    )
+    for what in ["operations", "actions", "volumes"]:
+        counts: Counter[str] = sum(
+            (Counter(s[what]) for s in stories.values()), Counter()
+        )
+        print(f"{what}: {counts.total()}", dict(counts))
     passed = True
-    for name, check in PROMISES.items():
-        cases = [(story, case) for story, r in records.items() for case in check(r)]
-        broken = [(story, case) for story, case in cases if case]
-        verdict = "BROKEN" if broken else "held" if cases else "UNTESTED"
-        print(f"{verdict:9}{name:16}{len(cases) - len(broken)} of {len(cases)} cases")
-        for story, evidence in broken[:3]:
-            print(f"           {story}: {evidence[:700]!r}")
+    for name in PROMISES:
+        cases = sum(story["cases"][name] for story in stories.values())
+        broken = {title: story["broken"][name] for title, story in stories.items()}
+        count = sum(map(len, broken.values()))
+        verdict = "BROKEN" if count else "held" if cases else "UNTESTED"
+        print(f"{verdict:9}{name:16}{cases - count} of {cases} cases")
+        for title, evidence in broken.items():
+            for case in evidence[:2]:
+                print(f"           {title}: {case[:700]!r}")
         passed &= verdict == "held"
-    for stopped in whole.of("aborted"):
-        print("A story stopped early:", stopped["why"])
-        passed = False
+    for title, story in stories.items():
+        for why in story["aborted"]:
+            print(f"The story {title} stopped early:", why)
+            passed = False
     return passed

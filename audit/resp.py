@@ -147,8 +147,8 @@ class Pinned(Router):
 
 
 class Proxied(Pinned):
-    """Logs in at the endpoint as `proxy`, with the timeout that the docs ask for."""
+    """Logs in as `proxy`, at the endpoint or a host's gateway, with the timeout that the docs ask for."""
 
-    def __init__(self, url: str) -> None:
-        super().__init__(url, 40.0)
+    def __init__(self, url: str, address: Address | None = None) -> None:
+        super().__init__(url, 40.0, address)
         self.login = [b"proxy", *self.login]

@@ -2,54 +2,30 @@
 """Runs clusters through faults under load, and checks the record against each promise."""
 
 import argparse
+import json
 import shutil
+import subprocess
 import sys
 import tempfile
-import traceback
-from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from signal import SIGKILL
 
-import short_stories
-from home import Home
-from promises import report
-from record import Record
-from story import tell
+from play import SHORT_STORIES
+from promises import judge, report
+from record import Event, Record, now
 
-SHORT_STORIES: dict[str, Callable[[Home, int], None]] = {
-    "slow": short_stories.slow_members,
-    "operator": short_stories.hung_operators,
-    "cap": short_stories.outrun_copies,
-    "ports": short_stories.reused_ports,
-    "balance": short_stories.even_shrink,
-    "maps": short_stories.old_maps,
-    "hardware": short_stories.broken_hardware,
-    "store": short_stories.lost_store,
-    "old-store": short_stories.old_store,
-    "clocks": short_stories.skewed_clocks,
-    "creation": short_stories.first_write,
-    "config": short_stories.held_config,
-    "disks": short_stories.too_few_disks,
-}
+# Nobody else sees this story's small file systems, and they go when it ends.
+OWN_MOUNTS = {"full-disks": ["unshare", "--mount", "--map-current-user", "--keep-caps"]}
 
 
-def play(story: str, folder: Path, seed: int, seconds: float) -> Record:
-    """In a home of its own, which is stopped however the story ends."""
-    print(f"story {story}", flush=True)
-    record = Record()
-    home = Home(folder / "ebb", folder / story, record)
-    try:
-        if story in SHORT_STORIES:
-            SHORT_STORIES[story](home, seed)
-        else:
-            tell(home, seed, seconds)
-    except (OSError, LookupError, TypeError, ValueError):
-        record.add("aborted", why=traceback.format_exc())
-    finally:
-        home.run("down")
-        home.signal(home.processes(), SIGKILL)
-        record.save(folder / f"{story}.jsonl")
-    return record
+def play(story: str, folder: Path, seed: int, seconds: float) -> Event:
+    start, program = now(), [sys.executable, Path(__file__).with_name("play.py")]
+    words = [*OWN_MOUNTS.get(story, []), *program, folder, story, seed, seconds]
+    code = subprocess.call(list(map(str, words)))
+    print(f"story {story} took {now() - start:.0f} s", flush=True)
+    if code:
+        return judge(Record([{"kind": "aborted", "why": f"it exited {code}"}]))
+    return dict(json.loads((folder / f"{story}.verdict").read_text()))
 
 
 def main() -> int:
@@ -67,6 +43,7 @@ def main() -> int:
         action="store_true",
         help="keep the records even if every promise held",
     )
+    parser.add_argument("--jobs", type=int, default=1, help="stories at a time")
     stories = ["main", *SHORT_STORIES]
     parser.add_argument(
         "--only",
@@ -84,10 +61,12 @@ def main() -> int:
     folder = Path(tempfile.mkdtemp(prefix=f"ebb-audit-{options.seed}-")).resolve()
     # A copy, so that a build during the run changes nothing.
     shutil.copy(options.binary, folder / "ebb")
-    records = {
-        story: play(story, folder, options.seed, options.seconds)
-        for story in options.only
-    }
+    with ThreadPoolExecutor(options.jobs) as pool:
+        verdicts = pool.map(
+            lambda story: play(story, folder, options.seed, options.seconds),
+            options.only,
+        )
+        records = dict(zip(options.only, verdicts))
 
     passed = report(records)
     if passed:

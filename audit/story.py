@@ -67,6 +67,8 @@ class Story:
             f.drift,
             f.kill_endpoint,
             f.freeze_endpoint,
+            f.kill_gateways,
+            f.freeze_gateways,
         ]
         self.harms = deck(rng, harms)
         self.disks = deck(rng, [f.old_disk, f.empty_disks, None])

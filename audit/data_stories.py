@@ -1,0 +1,212 @@
+"""Stories aimed at a request's path and at a shard's copies."""
+
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from signal import SIGKILL
+
+from changes import FIRST_SPEC
+from home import HOSTS, Home
+from load import READ_ALL, Client, Load, Step, at_once
+from record import CLUSTER, Event, Record
+from resp import Proxied, Router
+from short_stories import cast, members
+from stage import busy, create, until, watched
+from workers import Workers
+
+# More than a gateway takes from one connection at a time.
+LONG_PIPELINE = 1100
+
+
+def holders(shard: Event) -> list[str]:
+    return [replica["member"] for replica in shard["replicas"]]
+
+
+def dying_gateways(home: Home, seed: int) -> None:
+    """First only pods die, which may close no connection. Then gateways and whole hosts die and freeze too."""
+    rng, changes, faults = cast(home, seed)
+    load = create(home, f"--hosts {HOSTS}", FIRST_SPEC, seed)
+
+    def lose_replies() -> None:
+        """Entries reach frozen followers, whose primaries die before they can answer."""
+        one, other = faults.some_zones(2)
+        primaries = [pod["pid"] for pod in faults.members_in([other])]
+        faults.freeze(faults.members_in([one]), 0.3)
+        home.signal(primaries, SIGKILL)
+        faults.thaw()
+
+    def lose_a_machine() -> None:
+        home.run(f"chaos down {rng.choice(members(home))['host']}")
+        load.each(load.write_to_each(home.view("shards")), "machine down", 20)
+
+    of_pods = [lose_replies, faults.delete_pods, faults.kill_members]
+    of_hosts = [faults.kill_gateways, faults.freeze_gateways, lose_a_machine]
+    with watched(home, load):
+        load.fill(groups=600, size=20_000)
+        with busy(load):
+            for harms in [of_pods, of_pods, of_pods + of_hosts, of_hosts]:
+                changes.resize()
+                for harm in rng.sample(harms, len(harms)):
+                    home.record.add("action", name=harm.__name__)
+                    harm()
+                    faults.linger(1.5)
+                faults.heal()
+                changes.settle()
+                load.each(load.write_to_each(home.view("shards")), "healed", 20)
+
+
+def long_outages(home: Home, seed: int) -> None:
+    """Pipelines, long and short, run into outages that end before and after each of a gateway's two deadlines."""
+    rng, changes, faults = cast(home, seed)
+    load = create(home, f"--hosts {HOSTS}", FIRST_SPEC, seed)
+
+    def overwrite(stream: Callable[[], Workers], router: Router, depth: int) -> None:
+        client = Client(f"outage{next(load.serial)}", router, home.record)
+        group, sent = load.new_group(), 0
+        while not stream().stopping.wait(0.001 * depth):
+            values = [b"v%d" % next(load.serial) for _ in range(depth)]
+            steps: list[Step] = [[["SET", "a", value, "GET"]] for value in values]
+            ops = client.attempt(group, steps, "outage")
+            sent += depth
+            # After a failure it keeps its key, so that a late write would show.
+            if sent > 100 and all(op["outcome"] == "ok" for op in ops):
+                group, sent = load.new_group(), 0
+        router.reset()
+
+    def outage(seconds: float) -> None:
+        clients = [
+            (lambda: writers, router, depth)
+            for depth in [1, 1, 5, 5, LONG_PIPELINE]
+            for router in [Router(load.url, 40), Proxied(load.url)]
+        ]
+        writers: Workers = Workers(overwrite, clients)
+        pods, zones = home.pods("member"), faults.some_zones(3)
+        writers.start()
+        try:
+            time.sleep(1)
+            faults.freeze([pod for pod in pods if pod["zone"] in zones])
+            home.signal([p["pid"] for p in pods if p["zone"] not in zones], SIGKILL)
+            time.sleep(seconds)
+            rng.choice([faults.thaw, faults.delete_pods])()
+            faults.heal()
+            changes.settle()
+        finally:
+            writers.stop()
+
+    with watched(home, load):
+        for seconds in [2, 4.4, 10, 31]:
+            outage(seconds)
+
+
+def interrupted_copy(home: Home, seed: int) -> None:
+    """One slow copy meets a fault after each seventh. Another has a kept file damaged, and then answers the last reads."""
+    rng, changes, faults = cast(home, seed)
+    spec = {"members": 3, "coordinators": 3, "shards": 1}
+    load = create(home, "--hosts a=1,b=1,c=1", spec, seed)
+    groups, size = 600, 40_000
+    least = groups * size
+
+    def moved() -> int:
+        return int((home.view("status") or {}).get("drain", {}).get("bytesMoved", 0))
+
+    def receiver() -> Event:
+        return dict(next(v for v in home.view("get volumes") if v["member"] not in old))
+
+    def freeze_each() -> None:
+        for pod in home.pods("member"):
+            faults.freeze([pod], 1.5)
+            faults.thaw()
+
+    def kill_the_receiver() -> None:
+        home.run(f"chaos kill {receiver()['member']}")
+
+    def kill_the_others() -> None:
+        home.run(f"chaos kill {' '.join(old)}")
+
+    def damage_a_kept_file() -> None:
+        name, folder = receiver()["member"], Path(receiver()["path"])
+        home.run(f"chaos down {name}")
+        part = min(folder.rglob("*.part"), key=lambda file: file.stat().st_size < 2000)
+        with part.open("r+b") as file:
+            byte = file.read(1500)[-1]
+            file.seek(1499)
+            file.write(bytes([byte ^ 1]))
+        home.run(f"chaos revive {name}")
+
+    def replace_one(harms: list[Callable[[], None]]) -> str:
+        old[:] = holders(home.view("shards")[0])
+        changes.ask(f"replace {CLUSTER} {rng.choice(old)}")
+        for step, harm in enumerate(harms, 1):
+            until(partial(lambda step: moved() > least * step / 7, step), 60)
+            home.record.add("action", name=harm.__name__)
+            harm()
+        changes.settle()
+        return str(receiver()["member"])
+
+    old: list[str] = []
+    harms = [freeze_each, kill_the_receiver, kill_the_others]
+    harms += [faults.delete_pods, faults.kill_everything]
+    with watched(home, load):
+        load.fill(groups, size)
+        load.share_of_large_values = 0
+        changes.apply(drainRate="768KiB")
+        changes.settle()
+        with busy(load):
+            replace_one(rng.sample(harms, len(harms)))
+            # The clients' small writes add to what had to move.
+            held = min(member["bytes"] for member in members(home))
+            home.record.add("resumed", least=held, moved=moved())
+            changes.apply(drainRate="4MiB")
+            changes.settle()
+            heir = replace_one([damage_a_kept_file])
+        others = " ".join(m["host"] for m in members(home) if m["name"] != heir)
+        home.run(f"maintenance {others} --for 5m --force")
+        until(lambda: home.view("shards")[0]["primary"] == heir, 30)
+        if home.view("shards")[0]["primary"] != heir:
+            raise ValueError("the damaged copy never became the primary")
+
+
+def sole_witness(home: Home, seed: int) -> None:
+    """Two of a shard's disks are wiped as the third's host reboots. That disk is first current, and then old."""
+    rng, changes, faults = cast(home, seed)
+    spec = FIRST_SPEC | {"members": 15, "coordinators": 3}
+    load = create(home, f"--hosts {HOSTS}", spec, seed)
+    # What `recover` is allowed to lose stays out of the record.
+    forfeit = Load(load.url, Record(), seed)
+    forfeit.serial = load.serial
+
+    def strike(is_old: bool, writer: Load) -> None:
+        shards, voters = home.view("shards"), set(home.view("status")["coordinators"])
+        shard = rng.choice([s for s in shards if len(voters & set(holders(s))) < 2])
+        witness, *wiped = rng.sample(holders(shard), 3)
+        home.run(f"chaos snapshot {witness}")
+        changes.settle()
+        jobs = [job for _ in range(5) for job in writer.write_to_each([shard])]
+        writer.each(jobs, "fill", 20)
+        names = " ".join([witness, *wiped])
+        home.run(f"chaos down {names}")
+        if is_old:
+            home.run(f"chaos restore {witness}")
+        home.run(f"chaos drop-marks {witness}")
+        home.run(f"chaos wipe {' '.join(wiped)}")
+        home.run(f"chaos revive {names}")
+        before = len(writer.record.events)
+        reads: list[tuple[str, Step]] = [(group, [READ_ALL]) for group, _ in jobs]
+        for _ in range(2):
+            time.sleep(3)
+            at_once([writer.client("lost", 3) for _ in reads], reads, "lost")
+            faults.delete_pods()
+        if is_old:
+            served = [e for e in writer.record.events[before:] if e.get("replies")]
+            home.record.add("wiped", names=names, served=served)
+        until(lambda: all(member["up"] for member in members(home)), 20)
+        until(lambda: "ebb recover" in str(home.view("status")["blockers"]), 30)
+        changes.ask(f"recover {CLUSTER} --dry-run")
+        home.run(f"recover {CLUSTER} --accept-data-loss {CLUSTER}")
+        changes.settle()
+
+    with watched(home, load):
+        load.fill(groups=600, size=1000)
+        strike(False, load)
+    strike(True, forfeit)

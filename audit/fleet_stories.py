@@ -1,0 +1,150 @@
+"""Stories about what clusters share: disks, rollouts and the orchestrator's store."""
+
+import os
+import shutil
+import subprocess
+import time
+from collections import Counter
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from changes import FIRST_SPEC, SMALLEST, document
+from home import HOSTS, Home
+from record import CLUSTER, Event, now
+from short_stories import STORE, cast, members, orchestrator_down
+from stage import busy, create, until, watched
+
+SIX = {"members": 6, "coordinators": 3, "shards": 24}
+SIX_HOSTS = "--hosts a=2,b=2,c=2"
+MIB = 1 << 20
+
+
+def leave_free(disk: Path, free: int) -> None:
+    """As another program might."""
+    with (disk / "filler").open("ab") as filler, suppress(OSError):
+        size = shutil.disk_usage(disk).free - free
+        os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, size)
+
+
+def full_disks(home: Home, seed: int) -> None:
+    """Two clusters shrink onto small disks, which other files first narrow and then fill."""
+    rng, changes, faults = cast(home, seed)
+    disks = [home.path / f"hosts/{z}-{n}/volumes" for z in "abc" for n in (1, 2)]
+    for disk in disks:
+        disk.mkdir(parents=True)
+        if subprocess.call(["mount", "-ttmpfs", "-osize=400m", "disk", disk]):
+            raise OSError(f"{disk} wasn't mounted")
+    load = create(home, SIX_HOSTS, SIX, seed)
+    load.share_of_large_values = 0
+    home.run("apply -f -", document(SIX, "other"))
+    home.run("wait other --timeout 90s")
+
+    def narrow() -> None:
+        """Each disk holds 48 MiB and has room for about 30 more, where the shrinks need 48."""
+        for disk in disks:
+            leave_free(disk, 162 * MIB)
+        time.sleep(2)
+
+    def free() -> None:
+        for disk in disks:
+            (disk / "filler").unlink(missing_ok=True)
+        time.sleep(2)
+
+    with watched(home, load):
+        load.fill(groups=1200, size=40_000)
+        home.run("bench other --data 48MiB --value-size 32KiB --rate 10 --duration 1s")
+        with busy(load):
+            narrow()
+            changes.ask("scale --all --members 3", expect=(3,))
+            free()
+            home.run("pause --all")
+            changes.ask("scale --all --members 3", {"members": 3})
+            narrow()
+            home.run("resume --all")
+            frees: list[int] = []
+            for harm in [faults.linger, faults.delete_pods, faults.kill_members]:
+                harm()
+                until(lambda: frees.extend(shutil.disk_usage(d).free for d in disks), 4)
+            load.each(load.write_to_each(home.view("shards")), "squeezed", 20)
+            statuses = home.read("status")
+            home.record.add("squeezed", least_free=min(frees), statuses=statuses)
+
+            start = now()
+            for disk in rng.sample(disks, 4):
+                leave_free(disk, 0)
+            time.sleep(4)
+            faults.delete_pods()
+            time.sleep(4)
+            free()
+            home.run("wait --all --timeout 120s")
+            home.record.add("cramped", start=start)
+            changes.settle()
+
+
+def rollout(home: Home, seed: int) -> None:
+    """Four clusters shrink in turn while everything dies. Then a config that can't start is rolled out."""
+    rng, changes, faults = cast(home, seed)
+    spec, others = SIX | {"drainRate": "1MiB"}, ["other-1", "other-2", "other-3"]
+    load = create(home, SIX_HOSTS, spec, seed)
+    home.run("apply -f -", "\n---\n".join(document(spec, name) for name in others))
+    home.run("wait --all --timeout 90s")
+    at_once, soak = rng.randint(1, 2), 4
+
+    def generations() -> Event:
+        return {c["name"]: c["generation"] for c in home.read("get clusters")}
+
+    with watched(home, load):
+        load.fill(groups=400, size=20_000)
+        with busy(load):
+            home.run(f"scale --all --members 3 --at-once {at_once} --soak {soak}s")
+            for harm in [faults.delete_pods, faults.kill_everything] * 2:
+                faults.linger(4)
+                harm()
+            home.run("wait --all --timeout 180s")
+            home.record.add(
+                "rollout",
+                at_once=at_once,
+                soak=soak,
+                wanted=3,
+                ledgers={name: home.read(f"ledger {name}") for name in generations()},
+                sizes=Counter(v["cluster"] for v in home.read("get volumes")),
+            )
+            changes.settle()
+            bad = changes.spec() | {"config": {"cacheSize": "900TiB"}}
+            before = generations()
+            file = "\n---\n".join(document(bad, name) for name in [*others, CLUSTER])
+            home.run("apply -f - --at-once 1", file)
+            faults.delete_pods()
+            home.run("wait --all --timeout 90s", expect=(1,))
+            faults.kill_everything()
+            time.sleep(5)
+            home.record.add("halted", before=before, after=generations())
+            home.run("cancel --all")
+            changes.settle()
+
+
+def lost_store_in_a_pause(home: Home, seed: int) -> None:
+    """A shrink is paused, and the store is lost or goes back to before the pause. The pause must hold."""
+    rng, changes, faults = cast(home, seed)
+    load = create(home, f"--hosts {HOSTS}", FIRST_SPEC | {"drainRate": "256KiB"}, seed)
+    load.fill(groups=600, size=20_000)
+    with ExitStack() as watch, busy(load):
+        home.run(f"scale {CLUSTER} --members {SMALLEST}")
+        until(changes.leavers, 5)
+        with orchestrator_down(home, faults):
+            shutil.copy(home.path / STORE, home.path / "old-store")
+        home.run(f"pause {CLUSTER}")
+        home.run(f"scale {CLUSTER} --members {SMALLEST} --drain-rate auto")
+        start = now()
+        with orchestrator_down(home, faults):
+            (home.path / STORE).unlink()
+            if rng.random() < 0.5:
+                (home.path / "old-store").replace(home.path / STORE)
+        until(lambda: home.view("get clusters"), 30)
+        watch.enter_context(watched(home, load))
+        faults.delete_pods()
+        home.run(f"wait {CLUSTER} --timeout 10s", expect=(4,))
+        home.record.add("paused", start=start)
+        home.run(f"resume {CLUSTER}")
+        changes.settle()
+        home.record.add("adopted", wanted=SMALLEST, members=members(home))
