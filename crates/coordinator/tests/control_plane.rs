@@ -35,6 +35,7 @@ async fn run_member(launch: MemberLaunch, listener: std::net::TcpListener, has_m
         (Endpoint::for_member(&launch, boot), tokio::time::interval(HEARTBEAT_INTERVAL));
     let MemberLaunch { member, address, config, .. } = launch;
     let registration = Registration {
+        sharding: Default::default(),
         member,
         boot,
         disk: DiskId(1),

@@ -53,6 +53,10 @@ pub(crate) enum Step {
         newest_epoch: EpochNumber,
         shards: Vec<Salvage>,
     },
+    /// A member's disk shows splits that a forced restart of the quorum has lost.
+    Split {
+        count: u32,
+    },
 }
 
 /// A shard that goes on without witnesses.
@@ -90,5 +94,7 @@ pub struct Outcome {
     pub(crate) members: BTreeSet<MemberId>,
     pub(crate) records: BTreeSet<ShardId>,
     pub(crate) homes: Vec<ShardId>,
+    /// Each parent with its child, in the order of the children.
+    pub(crate) splits: Vec<(ShardId, ShardId)>,
     pub(crate) policy_changed: bool,
 }

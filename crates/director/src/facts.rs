@@ -65,6 +65,18 @@ impl Facts {
         &mut self.shards[usize::from(shard.0)]
     }
 
+    /// Whoever has any of the parent has the same of the child, or will as soon as it hears of the split.
+    pub fn split(&mut self, parent: ShardId, child: ShardId) {
+        let known = self.known_mut(parent);
+        known.bytes /= 2;
+        let Knowledge { bytes, forced, .. } = *known;
+        let (holders, damaged, watchers) =
+            (known.holders.clone(), known.damaged.clone(), known.watchers.clone());
+        let known = self.known_mut(child);
+        (known.bytes, known.forced, known.holders, known.damaged) = (bytes, forced, holders, damaged);
+        watchers.into_iter().for_each(|member| self.watch(member, child));
+    }
+
     /// Has the member sent the shard's record from now on.
     pub fn watch(&mut self, member: MemberId, shard: ShardId) {
         if let Some(presence) = self.roster.get_mut(member) {

@@ -96,6 +96,7 @@ impl Observer<'_> {
             }
             shards.writable += usize::from(writable && !full.contains(&situation.record.id));
             shards.fully_replicated += usize::from(writable && copies == COPIES);
+            shards.changing += usize::from(situation.record.proposed.is_some());
             shards.by_copies[copies] += 1;
             bytes_left += situation.bytes_left(self.copies.transfers());
             moving |= situation.is_moving();

@@ -221,7 +221,7 @@ fn route(record: &ShardRecord) -> Option<(ShardId, MemberId)> {
 fn with_routes(map: &ClusterMap, shards: impl Iterator<Item = ShardId>) -> MapUpdate {
     MapUpdate {
         version: map.version(),
-        shard_count: map.shards.len() as u32,
+        sharding: map.sharding(),
         routes: shards.filter_map(|shard| route(&map.shard(shard).record)).collect(),
         ..MapUpdate::default()
     }

@@ -112,7 +112,13 @@ pub(crate) fn assess(view: View) -> Result<(Vec<ShardAtRisk>, Vec<ShardId>), Ref
     for situation in view.map.records().map(|record| view.situation(record.id)) {
         let (shard, risk) = (situation.record.id, situation.risk());
         stuck.extend((risk.is_some() || situation.is_adrift()).then_some(shard));
-        at_risk.extend(risk.map(|reason| ShardAtRisk { shard, best_copy: situation.best_copy(), reason }));
+        let slots = view.map.sharding().slots(shard).into_inner().into();
+        at_risk.extend(risk.map(|reason| ShardAtRisk {
+            shard,
+            slots,
+            best_copy: situation.best_copy(),
+            reason,
+        }));
     }
     Ok((at_risk, stuck))
 }

@@ -11,7 +11,7 @@ use ebb_member::core::{self, Core, Identity, Measured, Outputs};
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, MemberSpec, Observation};
 use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, Order, Report};
-use ebb_protocol::copy::{CopyFailure, FilesWanted};
+use ebb_protocol::copy::CopyFailure;
 use ebb_protocol::operation::{Keys, Operation, Session, Stamp};
 use ebb_protocol::store::{Damage, Store, SyncId};
 use ebb_protocol::waits::Load;
@@ -537,11 +537,7 @@ impl World {
     fn offer(&mut self, id: MemberId, to: MemberId, request: CopyRequest, waited: Duration) {
         let CopyRequest { shard, min_index, .. } = request;
         let core = &mut self.process(id).core;
-        match core.consider_sending(
-            to,
-            FilesWanted { shard, min_index, most_row_bytes: 0, is_paced: request.is_paced },
-            waited,
-        ) {
+        match core.consider_sending(to, request.wanted(0), waited) {
             Verdict::Wait => self.send(id, STEP, Input::Wanted(to, request, waited + STEP)),
             Verdict::Refuse(why) => {
                 self.send(to, LATENCY, Input::Finished(request, Err(CopyFailure::at_source(why))))

@@ -124,7 +124,7 @@ impl Cluster {
     fn publish(&mut self, shards: Vec<ShardRecord>) {
         let peer = |id| Peer { id: MemberId(id), address: None, boot: Some(BOOT), up: true, leaving: false };
         let map = MapUpdate {
-            shard_count: SHARDS,
+            sharding: ebb_protocol::sharding::Sharding::even(SHARDS as usize),
             peers: (0..3).map(peer).collect(),
             shards,
             ..MapUpdate::default()

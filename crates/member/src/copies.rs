@@ -92,13 +92,13 @@ async fn fetch(
     member: &Member,
     request: CopyRequest,
 ) -> Result<(DiskCopy, Option<Reservation>), CopyFailure> {
-    let CopyRequest { shard, from, min_index, is_paced, .. } = request;
+    let CopyRequest { shard, from, is_paced, .. } = request;
     let address = member.node.borrow().routing().peer(from).and_then(|peer| peer.address);
     let address = address.ok_or_else(|| CopyFailure::at_source("its address is unknown"))?;
     let dialled = member.endpoint.dial(from, address, Channel::Copy).await;
     let (_, mut stream) = dialled.map_err(CopyFailure::at_source)?;
     let (gate, valves) = (member.endpoint.gate(from), &member.copies.valves);
-    let wanted = FilesWanted { shard, min_index, most_row_bytes: valves.piece_bytes(), is_paced };
+    let wanted = request.wanted(valves.piece_bytes());
     FrameWriter::new(&mut stream, gate.clone()).send(&wanted).await.map_err(CopyFailure::at_source)?;
 
     let (valve, _open) = valves.open(CopyStream::Incoming(request.id), is_paced);

@@ -122,9 +122,10 @@ fn view(member: &Member) -> Option<View> {
         is_leaving: peer.leaving,
         gateway: gateways.get(&peer.id).copied().unwrap_or(Attendance::Unknown),
     };
-    (routing.shard_count() > 0).then(|| View {
+    (routing.sharding().count() > 0).then(|| View {
         version: member.map_feed.version.get(),
-        primaries: (0..routing.shard_count()).map(primary).collect(),
+        sharding: routing.sharding(),
+        primaries: (0..routing.sharding().count()).map(primary).collect(),
         members: routing.peers().map(describe).collect(),
     })
 }

@@ -11,9 +11,8 @@ use ebb_protocol::admin::{self, AdminReply, AdminRequest, Census, MemberSpec, Re
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    lookup,
     observer::answered,
-    service::{Service, slot_range, unexpected_reply},
+    service::{Service, unexpected_reply},
 };
 
 /// A new leader judges no shard until the members have had time to register.
@@ -85,7 +84,6 @@ fn founder_without_a_log(
 
 impl Service {
     pub async fn recover(&self, name: &str, dry_run: bool, by: &str) -> Result<Recovery> {
-        let shard_count = lookup::running_cluster(&self.feed.read().objects, name)?.layout.shards as usize;
         let mut client = self.observer.client(name)?;
         let mut recovery = Recovery { dry_run, ..Default::default() };
         let mut reply = ask_after_roll_call(&mut client, dry_run).await;
@@ -113,7 +111,7 @@ impl Service {
             self.note_recovery(name, message.clone(), by).await?;
         }
         recovery.messages.push(message);
-        recovery.shards_at_risk = at_risk.iter().map(|risk| describe(name, shard_count, risk)).collect();
+        recovery.shards_at_risk = at_risk.iter().map(|risk| describe(name, risk)).collect();
         Ok(recovery)
     }
 
@@ -151,11 +149,11 @@ async fn ask_after_roll_call(client: &mut AdminClient, dry_run: bool) -> Result<
     }
 }
 
-fn describe(cluster: &str, shard_count: usize, risk: &admin::ShardAtRisk) -> ShardAtRisk {
+fn describe(cluster: &str, risk: &admin::ShardAtRisk) -> ShardAtRisk {
     let source = match risk.best_copy {
         Some(member) => format!("goes on from the copy on {}", member_name(cluster, member)),
         None => "starts again empty".into(),
     };
     let detail = format!("{}; {source}", ebb_plan::name_members(cluster, &risk.reason));
-    ShardAtRisk { id: risk.shard.0.into(), slots: slot_range(risk.shard, shard_count), detail }
+    ShardAtRisk { id: risk.shard.0.into(), slots: risk.slots, detail }
 }

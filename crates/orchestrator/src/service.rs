@@ -13,9 +13,8 @@ use ebb_api::{
     member_name,
 };
 use ebb_protocol::{
-    ShardId,
     admin::{AdminReply, AdminRequest, Observation, ShardView},
-    slots::slots_of,
+    sharding::Sharding,
 };
 use futures::future::{join_all, select_all};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -348,6 +347,8 @@ impl Service {
             return Err(unexpected_reply());
         };
         let objects = &self.feed.read().objects;
+        let first = lookup::cluster(objects, name)?.layout.shards as usize;
+        let sharding = Sharding::even(first).with_count(shards.len());
         let row = |ShardView { record, .. }: &ShardView| {
             let epoch = record.active.as_ref().map(|active| &active.epoch);
             let replicas = epoch.iter().flat_map(|epoch| &epoch.replicas).map(|replica| {
@@ -357,13 +358,14 @@ impl Service {
             });
             ShardRow {
                 id: record.id.0.into(),
-                slots: slot_range(record.id, shards.len()),
+                slots: sharding.slots(record.id).into_inner().into(),
                 epoch: epoch.map_or(0, |epoch| epoch.number),
                 primary: epoch.map(|epoch| member_name(name, epoch.primary)),
                 replicas: replicas.collect(),
             }
         };
-        Ok(shards.iter().map(row).collect())
+        let in_slot_order = sharding.shards_from(0).filter_map(|(shard, _)| shards.get(usize::from(shard.0)));
+        Ok(in_slot_order.map(row).collect())
     }
 
     pub async fn endpoint(&self, name: &str) -> Result<String> {
@@ -404,10 +406,6 @@ impl Service {
         };
         self.relay.ask_log(&host, pod, from).await
     }
-}
-
-pub fn slot_range(shard: ShardId, shard_count: usize) -> [u16; 2] {
-    slots_of(shard, shard_count).into_inner().into()
 }
 
 pub fn unexpected_reply() -> Error {

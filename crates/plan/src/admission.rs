@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use ebb_api::{Admission, ClusterSpec, Error, Layout, Preview, Result, Scale, Snapshot};
 use ebb_protocol::MemberId;
-use ebb_protocol::admin::{Observation, default_shard_count};
+use ebb_protocol::admin::Observation;
 use ebb_protocol::capacity::Claims;
 use jiff::Timestamp;
 
@@ -93,7 +93,7 @@ pub fn cancel(snapshot: &Snapshot, seen: Option<&Observation>, now: Timestamp) -
     let Some(origin) = world.cluster.requests.origin.clone() else { return Ok(None) };
     let mut admission = admit(
         &world,
-        origin.spec,
+        ClusterSpec { shards: crate::shards::after_cancel(&world, origin.spec.shards), ..origin.spec },
         (origin.layout.zones, origin.layout.scaled_from),
         BTreeSet::new(),
         Wording::ScaleCommand,
@@ -168,7 +168,7 @@ fn admit(
     replace: BTreeSet<MemberId>,
     wording: Wording,
 ) -> Result<Admission> {
-    let shards = shard_count(world, &spec)?;
+    let shards = crate::shards::admit(world, &spec)?;
     let target = Target::new(&spec, zones, replace.clone());
     if usable_zones(world).is_empty() {
         return Err(Error::refused(
@@ -191,17 +191,6 @@ fn admit(
     after.cluster.requests.adopted = false;
     let (preview, claims) = preview(world, &after);
     Ok(Admission { spec, layout, replace, claims, preview })
-}
-
-fn shard_count(world: &World, spec: &ClusterSpec) -> Result<u32> {
-    match (world.cluster.layout.shards, spec.shards) {
-        (0, asked) => Ok(asked.unwrap_or_else(|| default_shard_count(spec.members as usize))),
-        (fixed, Some(asked)) if asked != fixed => Err(Error::refused(format!(
-            "{}: shards is fixed at creation, and is {fixed}; write `shards: {fixed}` or leave it out",
-            world.cluster.name()
-        ))),
-        (fixed, _) => Ok(fixed),
-    }
 }
 
 fn refusal(world: &World, target: &Target, problem: String, wording: Wording) -> Error {

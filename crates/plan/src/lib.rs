@@ -24,6 +24,7 @@ mod preview;
 mod quorum;
 pub mod removal;
 mod rollout;
+mod shards;
 mod status;
 mod step;
 mod target;

@@ -108,7 +108,7 @@ fn changes(before: &Cluster, after: &Cluster) -> Vec<String> {
             ("zones", zones::show(&layout.zones)),
             ("coordinators", spec.coordinators.to_string()),
             ("coordinatorZones", spec.required_coordinator_zones().to_string()),
-            ("shards", layout.shards.to_string()),
+            ("shards", spec.shards.map_or("auto".into(), |count| count.to_string())),
             ("minMembers", spec.min_members.map_or("none".into(), |least| least.to_string())),
             ("volumeSize", spec.volume_size.to_string()),
             ("drainRate", spec.drain_rate.to_string()),

@@ -362,6 +362,7 @@ fn orders(
     if seen.shards.total == 0 && changes.is_empty() && awaits_nobody && can_hold_data(world, seen) {
         changes.push(Change::CreateShards { count: world.cluster.layout.shards });
     }
+    changes.extend(crate::shards::next_split(world, seen));
     let strays = |keep: fn(&MemberView) -> bool| -> BTreeSet<MemberId> {
         world.strays.iter().filter(|stray| keep(stray)).map(|stray| stray.spec.id).collect()
     };

@@ -63,6 +63,7 @@ pub fn unmet(world: &World, plan: &Membership) -> Vec<Wait> {
             waits.extend(roster(world, plan));
             waits.extend(removals(world, seen, plan));
             waits.extend(shards(seen));
+            waits.extend(crate::shards::unmet(world, seen));
             waits.extend(coordinators(world, seen, plan));
             waits.extend(config(world));
         }

@@ -64,6 +64,10 @@ pub enum Change {
     ProveAndRetire(BTreeSet<MemberId>),
     /// Drops retired members whose volumes are gone. Their ids stay refused.
     Forget(BTreeSet<MemberId>),
+    /// Splits shards until there are this many. Does nothing if there are already.
+    SplitShards {
+        count: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -239,6 +243,8 @@ pub struct ShardCounts {
     pub writable: usize,
     /// Writable, and all 3 are full.
     pub fully_replicated: usize,
+    /// A new epoch is proposed.
+    pub changing: usize,
     /// Shards with 0, 1, 2 and 3 live full replicas.
     pub by_copies: [usize; 4],
 }
@@ -271,12 +277,14 @@ pub struct Proof {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardAtRisk {
     pub shard: ShardId,
+    /// The first and the last.
+    pub slots: [u16; 2],
     /// Who holds the best full copy left. With none, the shard starts again empty.
     pub best_copy: Option<MemberId>,
     pub reason: String,
 }
 
-/// The shard count of a cluster whose spec names none. A member then holds 12 to 48 replicas: enough
+/// The fewest shards that `auto` gives a cluster. A member then holds at least 12 to 48 replicas: enough
 /// to even out bytes after a shrink, and few enough that each tree gets a useful share of memory.
 pub fn default_shard_count(members: usize) -> u32 {
     let wanted = (members * 8).min(256).max(members * 4);

@@ -14,6 +14,7 @@ use crate::capacity::DiskSpace;
 use crate::copy::{CopyReport, PaceOrder};
 use crate::log::Position;
 use crate::map::{Activation, MapUpdate};
+use crate::sharding::Sharding;
 use crate::waits::{Sidelined, Waits};
 use crate::{BootId, DiskId, EpochNumber, MemberConfig, MemberId, ShardId};
 
@@ -54,6 +55,8 @@ pub struct Registration {
     pub config: MemberConfig,
     /// Every shard that it has any data for.
     pub holdings: Vec<Holding>,
+    /// How far those have been split. The default if they never have.
+    pub sharding: Sharding,
     /// The latest [`Order::Sidelined`], from any leader.
     pub sidelined: Option<Sidelined>,
 }

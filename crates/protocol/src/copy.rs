@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::sharding::Depth;
 use crate::{MemberId, ShardId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -22,6 +23,7 @@ pub enum CopyStage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FilesWanted {
     pub shard: ShardId,
+    pub depth: Depth,
     /// The copy must cover this entry.
     pub min_index: u64,
     /// Rows in the source's memory can't be resumed, so it first writes them to a file if they exceed this.

@@ -101,6 +101,21 @@ impl Entry {
         })
     }
 
+    /// The same entry, without its rows outside `ranks`.
+    pub fn within(&self, ranks: &std::ops::Range<u64>) -> Self {
+        if self.rows().all(|(rank, _)| ranks.contains(&rank)) {
+            return self.clone();
+        }
+        let effects = self.effects().filter(|row| ranks.contains(&rank_of(&row.key)));
+        let receipts = self.receipts().filter(|row| ranks.contains(&receipt_rank(&row.key).expect(SOUND)));
+        Self::with_receipts(
+            self.position,
+            &Vec::from_iter(effects),
+            self.proof_nonce(),
+            &Vec::from_iter(receipts),
+        )
+    }
+
     /// Each with whether it is a receipt.
     fn parts(&self) -> impl Iterator<Item = (Effect, bool)> {
         let mut rest = &self.encoded[..];

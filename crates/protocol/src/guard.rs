@@ -52,10 +52,14 @@ pub enum Guard {
     LoneRefusals,
     RedirectFence,
     ShortEpochReceipts,
+    SplitFence,
+    CopiesAtOneDepth,
+    HoldingsFollowSplits,
+    SplitsAreRecovered,
 }
 
 impl Guard {
-    pub const ALL: [Guard; 49] = [
+    pub const ALL: [Guard; 53] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::BootIds,
@@ -105,6 +109,10 @@ impl Guard {
         Guard::LoneRefusals,
         Guard::RedirectFence,
         Guard::ShortEpochReceipts,
+        Guard::SplitFence,
+        Guard::CopiesAtOneDepth,
+        Guard::HoldingsFollowSplits,
+        Guard::SplitsAreRecovered,
     ];
 }
 

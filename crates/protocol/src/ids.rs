@@ -39,7 +39,7 @@ identity!(
     DiskId(u64), "{:016x}"
 );
 identity!(
-    /// Counts from 0, in slot order.
+    /// Counts from 0. [`Sharding`](crate::sharding::Sharding) says which slots each has.
     ShardId(u16), "{}"
 );
 

@@ -15,6 +15,7 @@ pub mod metrics;
 pub mod operation;
 mod peers;
 mod routes;
+pub mod sharding;
 pub mod slots;
 pub mod store;
 pub mod waits;

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::log::Position;
+use crate::sharding::Sharding;
 use crate::{BootId, COPIES, DiskId, EpochNumber, MemberId, ShardId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,8 +124,7 @@ pub struct MapUpdate {
     pub version: u64,
     /// Lists every peer and route, not only those that changed.
     pub complete: bool,
-    /// 0 until the cluster has shards.
-    pub shard_count: u32,
+    pub sharding: Sharding,
     #[serde(with = "crate::peers")]
     pub peers: Vec<Peer>,
     /// Members that are gone for good.

@@ -16,7 +16,7 @@ pub trait Keys {
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damage>;
     /// `None` deletes.
     fn set(&mut self, key: Bytes, value: Option<Bytes>);
-    /// See [`crate::store::Store::scan`].
+    /// See [`crate::store::Store::scan`]. At the end of the shard, the next rank may be the next shard's first.
     fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, Damage>;
 }
 

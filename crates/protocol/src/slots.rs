@@ -22,6 +22,7 @@ pub fn hash_tag(key: &[u8]) -> Option<&[u8]> {
     (!tag.is_empty()).then_some(tag)
 }
 
+/// Among shards that have never split, as is [`slots_of`].
 pub fn shard_of(slot: u16, shard_count: usize) -> ShardId {
     ShardId((usize::from(slot) * shard_count / SLOTS) as u16)
 }

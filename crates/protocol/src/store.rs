@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use crate::copy::{CopyProgress, FilesWanted};
 use crate::log::{Entry, LogShape, Position};
+use crate::sharding::Sharding;
 use crate::{BootId, DiskId, ShardId};
 
 pub const HELD_LOG_BYTES: u64 = 64 << 20;
@@ -63,6 +64,12 @@ pub trait Store {
     fn shards(&self) -> Vec<ShardId>;
     fn state(&self, shard: ShardId) -> &ReplicaState;
     fn usage(&self, shard: ShardId) -> ReplicaUsage;
+
+    /// How far the replicas have been split. The default until the first [`Self::split`].
+    fn sharding(&self) -> Sharding;
+    /// Goes on to a sharding with more shards, atomically. Each new shard starts with the state, the log and the rows
+    /// of the one that had its slots, and with its log held. From then on each has only the rows of its own slots.
+    fn split(&mut self, sharding: Sharding);
 
     /// Adds consecutive entries, in place of any at or after the first one's index, which is above
     /// `committed` and at most one past the log's end.

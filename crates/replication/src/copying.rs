@@ -14,9 +14,10 @@
 use std::time::Duration;
 
 use ebb_protocol::capacity::Purpose;
-use ebb_protocol::copy::{CopyFailure, CopyProgress, CopyReport, CopyStage};
+use ebb_protocol::copy::{CopyFailure, CopyProgress, CopyReport, CopyStage, FilesWanted};
 use ebb_protocol::log::Position;
 use ebb_protocol::map::ShardRecord;
+use ebb_protocol::sharding::Depth;
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, MemberId, ShardId, Time};
 
@@ -38,10 +39,24 @@ const MOST_PASSES: u32 = 4;
 pub struct CopyRequest {
     pub id: u64,
     pub shard: ShardId,
+    depth: Depth,
     pub from: MemberId,
     pub min_index: u64,
     pub purpose: Purpose,
     pub is_paced: bool,
+}
+
+impl CopyRequest {
+    /// What to ask of the source.
+    pub fn wanted(self, most_row_bytes: u64) -> FilesWanted {
+        FilesWanted {
+            shard: self.shard,
+            depth: self.depth,
+            min_index: self.min_index,
+            most_row_bytes,
+            is_paced: self.is_paced,
+        }
+    }
 }
 
 enum Step {
@@ -174,7 +189,8 @@ impl Copying {
                 let (id, is_paced) =
                     (local.copies_started, self.history.passes == 0 && !self.history.is_outrun);
                 let (min_index, purpose) = (call.min_index, Purpose::of(record));
-                let request = CopyRequest { id, shard: self.shard, from, min_index, purpose, is_paced };
+                let (shard, depth) = (self.shard, local.depth(self.shard));
+                let request = CopyRequest { id, shard, depth, from, min_index, purpose, is_paced };
                 local.outputs.push(Output::StartCopy(request));
                 self.step = Step::Shipping { request, call, source_boot: boot_of(local, from) };
                 self.history.active_at = local.now;

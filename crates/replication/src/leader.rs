@@ -186,6 +186,7 @@ impl Leader {
             return local.reply(request.ticket, Outcome::TryAgain(DAMAGED));
         };
         local.value_bytes_read += view.bytes_read;
+        let has_scanned = view.has_scanned;
         let (effects, receipts, observed) = view.finish();
         assert!(effects.is_empty() || self.epoch.takes_writes(), "no write runs on too few replicas");
         let (index, round) = if effects.is_empty() && receipts.is_empty() {
@@ -194,7 +195,7 @@ impl Leader {
         } else {
             (self.append(local, effects, None, &receipts), 0)
         };
-        waiters.push(self.term.epoch, Waiter { request, reply, index, round });
+        waiters.push(self.term.epoch, Waiter { request, reply, index, round, has_scanned });
     }
 
     pub fn prove<S: Store, R>(&mut self, local: &mut Local<S, R>, nonce: u64) {

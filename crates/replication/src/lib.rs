@@ -16,7 +16,8 @@
 //!                    (candidate.rs)             (leader.rs, progress.rs)          (serves)
 //! ```
 //!
-//! A planned change serves before it is activated, escorted by the old replicas (leader.rs).
+//! A planned change serves before it is activated, escorted by the old replicas (leader.rs). A split is a change too, for
+//! both halves (split.rs).
 //!
 //! A promise to refuse older epochs lives only in memory: epochs name each replica's boot, so a
 //! restarted process refuses them all anyway.
@@ -37,6 +38,7 @@ mod requests;
 mod routing;
 mod sending;
 mod shard;
+mod split;
 mod stopwatch;
 mod timing;
 

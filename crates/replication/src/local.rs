@@ -7,6 +7,7 @@ use ebb_protocol::guard::Guard;
 use ebb_protocol::log::{Entry, LogShape, Position};
 use ebb_protocol::map::{Epoch, Replica};
 use ebb_protocol::operation::Outcome;
+use ebb_protocol::sharding::Depth;
 use ebb_protocol::store::{Store, SyncId};
 use ebb_protocol::waits::Waits;
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
@@ -14,6 +15,7 @@ use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 use crate::copying::CopyRequest;
 use crate::message::{Answer, Ask, BATCH_BYTES, Body, Message, Testimony};
 use crate::routing::Routing;
+use crate::split;
 use crate::stopwatch::Stopwatch;
 
 /// The caller's name for a request.
@@ -95,6 +97,10 @@ impl<S: Store, Reply> Local<S, Reply> {
         self.store.state(shard).committed
     }
 
+    pub fn depth(&self, shard: ShardId) -> Depth {
+        split::depth(&self.store, shard).expect("a member acts only for shards that it has split off")
+    }
+
     pub fn is_full(&self, shard: ShardId) -> bool {
         !self.store.state(shard).log_only || !Guard::FilesMeetLog.holds()
     }
@@ -117,7 +123,7 @@ impl<S: Store, Reply> Local<S, Reply> {
     }
 
     fn send(&mut self, to: MemberId, Term { shard, epoch }: Term, body: Body) {
-        self.outputs.push(Output::Send(to, Message { shard, epoch, body }));
+        self.outputs.push(Output::Send(to, Message { shard, depth: self.depth(shard), epoch, body }));
     }
 
     pub fn report(&mut self, Term { shard, epoch }: Term, news: ShardNews) {

@@ -2,6 +2,7 @@
 
 use ebb_protocol::log::{Entry, LogShape, Position};
 use ebb_protocol::map::Activation;
+use ebb_protocol::sharding::Depth;
 use ebb_protocol::{BootId, DiskId, EpochNumber, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +12,7 @@ pub const BATCH_BYTES: usize = 128 << 10;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
     pub(crate) shard: ShardId,
+    pub(crate) depth: Depth,
     /// The epoch of the primary that sends the message, or that it answers.
     pub(crate) epoch: EpochNumber,
     pub(crate) body: Body,

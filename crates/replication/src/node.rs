@@ -6,6 +6,7 @@ use ebb_protocol::control::{HEARTBEAT_INTERVAL, Holding, Order, Report};
 use ebb_protocol::copy::{CopyFailure, FilesWanted};
 use ebb_protocol::map::MapUpdate;
 use ebb_protocol::operation::{Operation, Outcome};
+use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::Store;
 use ebb_protocol::waits::{Sidelined, Waits};
 use ebb_protocol::{BootId, MemberId, ShardId, Time};
@@ -17,6 +18,7 @@ use crate::requests::Request;
 use crate::routing::Routing;
 use crate::sending::Verdict;
 use crate::shard::Shard;
+use crate::split::{self, Fence};
 use crate::timing;
 
 /// The most that the time between two ticks counts against a peer. The rest is this process's own pause or overload.
@@ -27,6 +29,7 @@ const NO_MAP: &str = "this member has not heard from the coordinators yet";
 pub struct Node<S, O: Operation> {
     local: Local<S, O::Reply>,
     shards: Shards<O>,
+    fence: Fence,
     /// Requests that came before the first map.
     unrouted: VecDeque<Request<O>>,
     requests: u64,
@@ -53,6 +56,20 @@ impl<O: Operation> Shards<O> {
         shard
     }
 
+    fn split<S: Store>(&mut self, local: &mut Local<S, O::Reply>, sharding: Sharding) {
+        let count_before = local.store.sharding().count();
+        local.store.split(sharding);
+        for parent in Vec::from_iter(self.all.keys().copied()) {
+            let ids = Vec::from_iter(sharding.descendants(parent, count_before));
+            if !ids.is_empty() {
+                for (child, id) in self.touch(parent).fork(local, &ids).into_iter().zip(ids) {
+                    self.all.insert(id, Box::new(child));
+                    self.touch(id);
+                }
+            }
+        }
+    }
+
     fn touch_each(&mut self, is_wanted: impl Fn(&Shard<O>) -> bool, mut visit: impl FnMut(&mut Shard<O>)) {
         let wanted: Vec<ShardId> =
             self.all.iter().filter(|(_, shard)| is_wanted(shard)).map(|(&id, _)| id).collect();
@@ -68,6 +85,7 @@ impl<S: Store, O: Operation> Node<S, O> {
         Self {
             local: Local::new(me, boot, store, now),
             shards,
+            fence: Fence::default(),
             unrouted: VecDeque::new(),
             requests: 0,
             ticked: now,
@@ -125,7 +143,9 @@ impl<S: Store, O: Operation> Node<S, O> {
     }
 
     /// `boot` is the sender's.
-    pub fn receive(&mut self, from: MemberId, boot: BootId, Message { shard, epoch, body }: Message) {
+    pub fn receive(&mut self, from: MemberId, boot: BootId, message: Message) {
+        let admitted = self.fence.admit(&self.local.store, (from, boot), message);
+        let Some(Message { shard, epoch, body, .. }) = admitted else { return };
         let term = Term { shard, epoch };
         match body {
             Body::Ask(ask) => self.shards.touch(shard).asked(&mut self.local, from, term, ask),
@@ -182,8 +202,14 @@ impl<S: Store, O: Operation> Node<S, O> {
         let is_leaving =
             |local: &Local<S, O::Reply>| local.routing.peer(local.me).is_some_and(|me| me.leaving);
         let was_leaving = is_leaving(local);
-        if !local.routing.apply(&update) {
+        // The leader takes in a member's splits before it sends it a map, so one that lacks any is out of date.
+        let (sharding, own) = (update.sharding, local.store.sharding());
+        if sharding.count() < own.count() || !local.routing.apply(&update) {
             return;
+        }
+        let has_split = sharding.has_split() && sharding != own;
+        if has_split {
+            self.shards.split(local, sharding);
         }
         for record in update.shards {
             self.shards.touch(record.id).learn(local, record);
@@ -198,6 +224,9 @@ impl<S: Store, O: Operation> Node<S, O> {
         }
         self.shards.touch_each(Shard::watches_routing, |shard| shard.routing_changed(local));
         std::mem::take(&mut self.unrouted).into_iter().for_each(|request| self.route(request));
+        if has_split {
+            self.fence.take_early().for_each(|(from, boot, seal)| self.receive(from, boot, seal));
+        }
     }
 
     pub fn copy_finished(&mut self, request: CopyRequest, result: Result<S::Copy, CopyFailure>) {
@@ -206,6 +235,9 @@ impl<S: Store, O: Operation> Node<S, O> {
 
     /// Whether to export a shard to a member that asked for it `waited` ago.
     pub fn consider_sending(&mut self, to: MemberId, wanted: FilesWanted, waited: Time) -> Verdict {
+        if split::depth(&self.local.store, wanted.shard).is_none() {
+            return Verdict::Refuse("the source has not heard of this shard yet");
+        }
         self.shards.touch(wanted.shard).consider_sending(&mut self.local, to, wanted, waited)
     }
 

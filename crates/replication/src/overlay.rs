@@ -51,6 +51,7 @@ pub(crate) struct View<'a, S> {
     is_whole: bool,
     observed: u64,
     pub bytes_read: usize,
+    pub has_scanned: bool,
 }
 
 impl<'a, S: Store> View<'a, S> {
@@ -64,6 +65,7 @@ impl<'a, S: Store> View<'a, S> {
             is_whole,
             observed: 0,
             bytes_read: 0,
+            has_scanned: false,
         }
     }
 
@@ -116,7 +118,9 @@ impl<S: Store> Keys for View<'_, S> {
 
     fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
         let KeyPage { mut keys, next_rank } = self.store.scan(self.shard, from_rank, limit)?;
-        let ranks = from_rank..next_rank.unwrap_or(u64::MAX);
+        self.has_scanned = true;
+        // Whoever asks may not know that the shard has split.
+        let ranks = from_rank..next_rank.unwrap_or(self.store.sharding().ranks(self.shard).end);
         let pending = self.overlay.written.iter().map(|(_, key)| key).chain(self.writes.keys());
         let mut pending: Vec<Bytes> = pending.filter(|key| ranks.contains(&rank_of(key))).cloned().collect();
         pending.sort();
@@ -127,6 +131,6 @@ impl<S: Store> Keys for View<'_, S> {
                 keys.push(key);
             }
         }
-        Ok(KeyPage { keys, next_rank })
+        Ok(KeyPage { keys, next_rank: next_rank.or(self.store.sharding().has_split().then_some(ranks.end)) })
     }
 }

@@ -1,6 +1,7 @@
 //! Requests that have run on a primary, and whose answers wait on the other replicas.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use ebb_protocol::map::Activation;
 use ebb_protocol::operation::{Operation, Outcome};
@@ -27,6 +28,8 @@ pub(crate) struct Waiter<O: Operation> {
     pub index: u64,
     /// The confirming round that a read needs. 0 for a write, whose own entry confirms the epoch.
     pub round: u64,
+    /// It has read more than its own slot.
+    pub has_scanned: bool,
 }
 
 impl<O: Operation> Waiter<O> {
@@ -59,6 +62,25 @@ impl<O: Operation> Waiters<O> {
     /// For a primary that goes on into the next epoch with its whole log.
     pub fn carry_over(&mut self, epoch: EpochNumber) {
         self.epoch = epoch;
+    }
+
+    /// Takes out the requests on these slots, for the shard that now has them.
+    pub fn split_off(&mut self, slots: &RangeInclusive<u16>) -> Self {
+        let goes = |waiter: &Waiter<O>| slots.contains(&waiter.request.operation.slot());
+        Self {
+            epoch: self.epoch,
+            writes: take_from(&mut self.writes, goes),
+            reads: take_from(&mut self.reads, goes),
+        }
+    }
+
+    /// What a scan saw may be kept by one half of a shard and not by the other.
+    pub fn give_up_scans<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
+        for waiters in [&mut self.writes, &mut self.reads] {
+            for scan in take_from(waiters, |waiter| waiter.has_scanned) {
+                local.reply(scan.request.ticket, Self::unanswerable(&scan));
+            }
+        }
     }
 
     pub fn push(&mut self, epoch: EpochNumber, waiter: Waiter<O>) {
@@ -129,4 +151,11 @@ impl<O: Operation> Waiters<O> {
     fn unanswerable(waiter: &Waiter<O>) -> Outcome<O::Reply> {
         if waiter.round == 0 { Outcome::Uncertain } else { Outcome::TryAgain(NOT_CONFIRMED) }
     }
+}
+
+/// Both parts keep their order.
+pub(crate) fn take_from<T>(queue: &mut VecDeque<T>, goes: impl Fn(&T) -> bool) -> VecDeque<T> {
+    let taken;
+    (taken, *queue) = queue.drain(..).partition(goes);
+    taken
 }

@@ -3,25 +3,27 @@
 use std::collections::BTreeMap;
 
 use ebb_protocol::map::{MapUpdate, Peer};
-use ebb_protocol::{MemberId, ShardId, slots};
+use ebb_protocol::sharding::Sharding;
+use ebb_protocol::{MemberId, ShardId};
 
 /// May lag behind the map. It directs clients and messages, and decides nothing.
 #[derive(Debug, Default)]
 pub struct Routing {
     version: u64,
     peers: BTreeMap<MemberId, Peer>,
+    sharding: Sharding,
     primaries: Vec<Option<MemberId>>,
     changes: u64,
 }
 
 impl Routing {
-    /// 0 until the first map with shards arrives.
-    pub fn shard_count(&self) -> usize {
-        self.primaries.len()
+    /// Empty until the first map with shards arrives.
+    pub fn sharding(&self) -> Sharding {
+        self.sharding
     }
 
     pub fn shard_of(&self, slot: u16) -> Option<ShardId> {
-        (self.shard_count() > 0).then(|| slots::shard_of(slot, self.shard_count()))
+        self.sharding.shard_of(slot)
     }
 
     pub fn peer(&self, member: MemberId) -> Option<&Peer> {
@@ -62,7 +64,14 @@ impl Routing {
             self.peers.remove(member);
         }
         let changed = !update.peers.is_empty() || !update.forgotten.is_empty();
-        self.primaries.resize(update.shard_count as usize, None);
+        if update.sharding != self.sharding {
+            // Until its route comes, a new shard is led by whoever led its slots.
+            let first_slot = |shard| *update.sharding.slots(ShardId(shard as u16)).start();
+            let leader = |shard| self.primaries[usize::from(self.shard_of(first_slot(shard))?.0)];
+            self.primaries = (0..update.sharding.count()).map(leader).collect();
+            self.sharding = update.sharding;
+            self.changes += 1;
+        }
         let recorded = update
             .shards
             .iter()

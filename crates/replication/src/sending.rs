@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ebb_protocol::MemberId;
 use ebb_protocol::copy::FilesWanted;
+use ebb_protocol::guard::Guard;
 use ebb_protocol::map::{CopyOrder, ShardRecord};
 use ebb_protocol::store::Store;
 
@@ -41,6 +42,8 @@ pub(crate) fn consider<S: Store, R>(
     let state = local.store.state(wanted.shard);
     if !record.copies.contains(&CopyOrder { to, from: local.me }) {
         wait_or_refuse("the source has no order for this copy")
+    } else if local.depth(wanted.shard) != wanted.depth && Guard::CopiesAtOneDepth.holds() {
+        wait_or_refuse("the shard has split")
     } else if state.log_only {
         wait_or_refuse("the source has lost its files")
     } else if state.committed < wanted.min_index {

@@ -17,7 +17,7 @@ use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::local::{Durable, Local, Term};
 use crate::message::{Answer, Ask, BATCH_BYTES};
-use crate::requests::{Request, Waiters};
+use crate::requests::{Request, Waiters, take_from};
 use crate::sending::{self, Verdict};
 use crate::timing;
 
@@ -64,6 +64,26 @@ impl<O: Operation> Shard<O> {
             reported_at: Time::ZERO,
             is_touched: false,
         }
+    }
+
+    /// Ends all that was being done for the shard as a whole, now that the store has split it. See [`crate::split`].
+    pub fn fork<S: Store>(&mut self, local: &mut Local<S, O::Reply>, children: &[ShardId]) -> Vec<Self> {
+        let record = ShardRecord { copies: Vec::new(), ..self.record.clone() };
+        sending::follow_orders(local, &self.record, &record);
+        self.copying.follow_order(local, None);
+        (self.record, self.role, self.copy_caller) = (record, Role::Bystander, None);
+        self.waiters.give_up_scans(local);
+        let fork = |&id| {
+            let slots = local.store.sharding().slots(id);
+            Self {
+                record: ShardRecord { id, ..self.record.clone() },
+                promised: self.promised,
+                held: take_from(&mut self.held, |request| slots.contains(&request.operation.slot())),
+                waiters: self.waiters.split_off(&slots),
+                ..Self::new(id)
+            }
+        };
+        children.iter().map(fork).collect()
     }
 
     pub fn is_serving(&self) -> bool {

@@ -7,7 +7,7 @@ use ebb_protocol::control::{Obstacle, ShardNews};
 use ebb_protocol::operation::Outcome::{ClusterDown, Done, Moved, TryAgain, Uncertain};
 use ebb_protocol::store::{ReplicaState, Store};
 use ebb_replication::TICK;
-use support::Op::{Bulk, Increment, Read};
+use support::Op::{Bulk, Increment, Read, Scan};
 use support::{Cluster, SHARD, address};
 
 fn is_filled(cluster: &Cluster, id: u32) -> bool {
@@ -297,4 +297,38 @@ fn writes_that_outrun_a_learner_are_slowed_until_it_has_caught_up_and_never_stop
         }
     }
     assert_eq!(cluster.copies_made, 0);
+}
+
+#[test]
+fn a_primary_that_has_not_heard_of_a_split_gets_nothing_confirmed_by_a_replica_that_has() {
+    let mut cluster = Cluster::new();
+    cluster.without_maps.extend([1, 2]);
+    cluster.split(&[1, 2, 3]);
+    let (write, read) = (cluster.send(1, Increment), cluster.send(1, Read));
+    assert_eq!((cluster.reply(write), cluster.reply(read)), (None, None));
+    cluster.reconnect_all();
+    assert!(cluster.activate());
+    assert_eq!((cluster.reply(write), cluster.reply(read)), (Some(Done(1)), Some(Done(1))));
+}
+
+#[test]
+fn a_seal_that_overtakes_the_news_of_a_split_need_not_be_sent_again() {
+    let mut cluster = Cluster::new();
+    cluster.without_maps.insert(3);
+    cluster.split(&[1, 2, 3]);
+    assert!(!cluster.activate());
+    cluster.reconnect_all();
+    assert!(cluster.activate());
+}
+
+#[test]
+fn a_scan_that_is_open_at_a_split_is_not_answered_on_the_word_of_one_half() {
+    let mut cluster = Cluster::new();
+    cluster.hung_disks.insert(3);
+    let tickets = [Increment, Scan, Increment].map(|op| cluster.send(1, op));
+    cluster.hung_disks.clear();
+    cluster.split(&[1, 2, 3]);
+    assert!(cluster.activate());
+    let replies = tickets.map(|ticket| cluster.reply(ticket));
+    assert!(matches!(replies, [Some(Done(1)), Some(TryAgain(_)), Some(Done(2))]), "{replies:?}");
 }

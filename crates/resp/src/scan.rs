@@ -25,6 +25,8 @@ pub(crate) struct Page {
     cursor: u64,
     count: usize,
     pattern: Option<Bytes>,
+    /// Where the shard's ranks end. The member may know it as wider or narrower, having heard of other splits.
+    shard_end: u64,
     /// Where the next shard of the scan begins, or 0 after the last.
     cursor_after_shard: u64,
 }
@@ -40,13 +42,12 @@ impl Page {
             Some(only) => shard == only,
             None => server.scans(shard, page.cursor != 0),
         };
-        let mut starts = (topology.shards_from(topology.shard_of(page.slot)?))
-            .filter(|&(shard, _)| is_read(shard))
-            .map(|(_, first_slot)| first_slot);
-        let slot = starts.next().ok_or_else(finished)?.max(page.slot);
-        let cursor = page.cursor.max(first_rank(slot));
-        let cursor_after_shard = starts.next().map_or(0, first_rank);
-        Ok(Self { slot, cursor, cursor_after_shard, ..page })
+        let mut shards = topology.sharding()?.shards_from(page.slot).filter(|&(shard, _)| is_read(shard));
+        let (first, last) = shards.next().ok_or_else(finished)?.1.into_inner();
+        let slot = first.max(page.slot);
+        let (cursor, shard_end) = (page.cursor.max(first_rank(slot)), first_rank(last + 1));
+        let cursor_after_shard = shards.next().map_or(0, |(_, slots)| first_rank(*slots.start()));
+        Ok(Self { slot, cursor, shard_end, cursor_after_shard, ..page })
     }
 
     fn parse(arguments: &[Bytes]) -> Result<Self, Reply> {
@@ -67,16 +68,19 @@ impl Page {
             return Err(Reply::error("ERR pattern is too large: it may have 1 KiB"));
         }
         let slot = slot_of_rank(cursor).filter(|_| wants_strings).ok_or_else(finished)?;
-        Ok(Self { slot, cursor, count, pattern, cursor_after_shard: 0 })
+        Ok(Self { slot, cursor, count, pattern, shard_end: 0, cursor_after_shard: 0 })
     }
 
     pub fn run(&self, keys: &mut dyn Keys) -> Result<Reply, Damage> {
         let mut found = keys.scan(self.cursor, self.count)?;
-        found.keys.retain(|key| !key.starts_with(OLD_RECEIPTS));
+        found.keys.retain(|key| !key.starts_with(OLD_RECEIPTS) && first_rank(slot_of(key)) < self.shard_end);
         if let Some(pattern) = &self.pattern {
             found.keys.retain(|key| glob::matches(pattern, key));
         }
-        Ok(reply(found.next_rank.unwrap_or(self.cursor_after_shard), found.keys))
+        Ok(reply(
+            found.next_rank.filter(|&rank| rank < self.shard_end).unwrap_or(self.cursor_after_shard),
+            found.keys,
+        ))
     }
 }
 

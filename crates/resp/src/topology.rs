@@ -6,7 +6,8 @@ use std::net::SocketAddr;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
-use ebb_protocol::slots::{SLOTS, shard_of, slots_of};
+use ebb_protocol::sharding::Sharding;
+use ebb_protocol::slots::SLOTS;
 use ebb_protocol::{ClusterId, ShardId};
 
 use crate::reply::{Protocol, Reply};
@@ -38,19 +39,19 @@ pub struct Topology {
     cluster: ClusterId,
     version: u64,
     myself: SocketAddr,
-    shard_count: usize,
+    sharding: Sharding,
     runs: Vec<Run>,
     /// Clients ask for this again after each `MOVED`, so during a shrink they ask all the time.
     encoded_slots: OnceLock<Bytes>,
 }
 
 impl Topology {
-    /// `ranges` come in order, and may leave gaps. `shard_count` is 0 until there is a map.
+    /// `ranges` come in order, and may leave gaps. `sharding` is empty until there is a map.
     pub fn new(
         cluster: ClusterId,
         version: u64,
         myself: SocketAddr,
-        shard_count: usize,
+        sharding: Sharding,
         ranges: impl IntoIterator<Item = SlotRange>,
     ) -> Self {
         let mut runs: Vec<Run> = Vec::new();
@@ -60,18 +61,18 @@ impl Topology {
                 _ => runs.push(Run { first, last, node: Node { address: node, is_alias: false } }),
             }
         }
-        Self { cluster, version, myself, shard_count, runs, encoded_slots: OnceLock::new() }
+        Self { cluster, version, myself, sharding, runs, encoded_slots: OnceLock::new() }
     }
 
     /// Every slot is at `myself`, which has two names, because `redis-benchmark --cluster` wants two nodes.
-    pub fn of_one_server(cluster: ClusterId, version: u64, myself: SocketAddr, shard_count: usize) -> Self {
+    pub fn of_one_server(cluster: ClusterId, version: u64, myself: SocketAddr, sharding: Sharding) -> Self {
         const HALF: u16 = SLOTS as u16 / 2;
         let half = |first| Run {
             first,
             last: first + HALF - 1,
             node: Node { address: myself, is_alias: first > 0 },
         };
-        Self { runs: vec![half(0), half(HALF)], ..Self::new(cluster, version, myself, shard_count, []) }
+        Self { runs: vec![half(0), half(HALF)], ..Self::new(cluster, version, myself, sharding, []) }
     }
 
     pub fn node_of(&self, slot: u16) -> Option<SocketAddr> {
@@ -93,16 +94,13 @@ impl Topology {
 
     /// `Err` until there is a map.
     pub(crate) fn shard_of(&self, slot: u16) -> Result<ShardId, Reply> {
-        match self.shard_count {
-            0 => Err(Reply::error("CLUSTERDOWN this gateway has no slot map yet; see `ebb status`")),
-            count => Ok(shard_of(slot, count)),
-        }
+        let no_map = || Reply::error("CLUSTERDOWN this gateway has no slot map yet; see `ebb status`");
+        self.sharding.shard_of(slot).ok_or_else(no_map)
     }
 
-    /// Each shard with its first slot, from `first` on.
-    pub(crate) fn shards_from(&self, first: ShardId) -> impl Iterator<Item = (ShardId, u16)> {
-        let count = self.shard_count;
-        (first.0..count as u16).map(ShardId).map(move |shard| (shard, *slots_of(shard, count).start()))
+    /// `Err` until there is a map.
+    pub(crate) fn sharding(&self) -> Result<Sharding, Reply> {
+        self.shard_of(0).map(|_| self.sharding)
     }
 
     /// Clients expect 40 hexadecimal digits.
@@ -189,7 +187,7 @@ impl Topology {
              cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{size}\r\n\
              cluster_size:{size}\r\ncluster_current_epoch:{version}\r\ncluster_my_epoch:{version}\r\n\
              ebb_cut_off:{cut_off}\r\nebb_shards:{}\r\n",
-            self.shard_count
+            self.sharding.count()
         ))
     }
 

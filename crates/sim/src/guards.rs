@@ -4,7 +4,7 @@ use ebb_protocol::guard::Guard;
 
 use crate::environment::millis;
 pub use crate::faults::ControlScheme;
-use crate::faults::{Fault, GatewayFault, Reach, Scheme, UserRequest};
+use crate::faults::{Fault, GatewayFault, Reach, Scheme, SplitFault, UserRequest};
 use crate::scenario::{Plot, Scenario};
 use crate::world::World;
 use crate::{Broken, Summary, verdict};
@@ -43,6 +43,10 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::ShortEpochReceipts => vec![Fault::PowerLoss(Reach::Shard), Fault::Crash(Reach::Shard)],
         Guard::RedirectFence => vec![Fault::Gateway(GatewayFault::Flapping)],
         Guard::ReserveAtReceiver => vec![Fault::Request(UserRequest::Scale), Fault::Crash(Reach::Member)],
+        Guard::SplitFence => vec![Fault::Split(SplitFault::Unheard)],
+        Guard::CopiesAtOneDepth => vec![Fault::Split(SplitFault::InDrain)],
+        Guard::HoldingsFollowSplits => vec![Fault::Split(SplitFault::InDrain), Fault::Crash(Reach::Member)],
+        Guard::SplitsAreRecovered => vec![Fault::Scheme(Scheme::Amnesia), Fault::Split(SplitFault::Sudden)],
         Guard::CommittedTrees => vec![Fault::Partition(Reach::Member)],
         Guard::CommittedReplies => vec![Fault::HangDisk, Fault::PowerLoss(Reach::Everything)],
         Guard::ActivationBeforeServing

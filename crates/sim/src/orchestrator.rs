@@ -145,7 +145,7 @@ impl World {
         for shard in self.checks.records.iter().map(|record| record.id) {
             require!(
                 DestroyedOnlyOnProof,
-                disk.state(shard).log.last().index == 0
+                disk.state(self.checks.replica_with(shard, disk.sharding())).log.last().index == 0
                     || self.checks.logs.is_proved(shard, since, |it| it != id),
                 "the folder of member {id} is deleted, and no fresh proof covers its shard {shard}"
             );

@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use ebb_coordinator::quorum::DirectCall;
 use ebb_orchestrator::QuorumRestart;
-use ebb_protocol::ShardId;
 use ebb_protocol::admin::AdminRequest;
 use ebb_protocol::map::ShardRecord;
+use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::{ReplicaState, Store};
 use tracing::info;
 
@@ -23,7 +23,8 @@ impl World {
         let intact = active.epoch.replicas.iter().filter_map(|replica| {
             let store = self.members.get(&replica.member)?.process.as_ref()?.node.store();
             let is_intact = store.disk_id() == replica.disk
-                && store.state(record.id).log.last() >= active.activation.start;
+                && store.state(self.checks.replica_with(record.id, store.sharding())).log.last()
+                    >= active.activation.start;
             is_intact.then(|| store.is_unbroken_since(replica.boot))
         });
         active.epoch.takes_writes() && intact.eq([false])
@@ -55,18 +56,24 @@ impl World {
 
     /// The latest version of a key that any whole copy on a running member holds, or that such a copy can reach
     /// through another member's log. Nothing older may be read after a recovery.
-    fn best_left(&mut self, shard: ShardId, key: &Bytes) -> u64 {
+    fn best_left(&mut self, key: &Bytes) -> u64 {
+        let sharding = self.checks.sharding;
+        let shard_in = |store: &ebb_storage::MemoryStore| {
+            sharding.with_count(store.sharding().count()).shard_of(slot_of(key)).expect("there are shards")
+        };
         let (members, retired) = (self.members.iter_mut(), &self.checks.retired);
         let running =
             members.filter(|(id, _)| !retired.contains(id)).filter_map(|(_, it)| it.process.as_mut());
         let mut stores = Vec::from_iter(running.map(|process| process.node.store_mut()));
         let (mut count, mut reach) = (0, None);
-        for store in stores.iter_mut().filter(|store| !store.state(shard).log_only) {
+        for store in stores.iter_mut().filter(|store| !store.state(shard_in(store)).log_only) {
+            let shard = shard_in(store);
             count = count.max(Version::decode(store.get(shard, key).expect("it was scrubbed")).count);
             reach = reach.max(Some(store.state(shard).committed));
         }
-        stores.sort_by_key(|store| store.state(shard).log.base);
+        stores.sort_by_key(|store| store.state(shard_in(store)).log.base);
         for store in stores {
+            let shard = shard_in(store);
             let ReplicaState { log, committed, .. } = store.state(shard).clone();
             let Some(from) = reach.filter(|reach| (log.base.index..committed).contains(reach)) else {
                 continue;
@@ -85,8 +92,8 @@ impl World {
     /// Notes what the recovery must keep, before anything acts on it.
     fn take_stock(&mut self) {
         self.scrub();
-        for (shard, key) in self.clients.keys.clone() {
-            let count = self.best_left(shard, &key);
+        for (_, key) in self.clients.keys.clone() {
+            let count = self.best_left(&key);
             self.checks.history.left.insert(key, count);
         }
     }

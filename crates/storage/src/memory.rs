@@ -9,6 +9,7 @@ use std::convert::Infallible;
 use bytes::Bytes;
 use ebb_protocol::copy::{CopyProgress, FilesWanted};
 use ebb_protocol::log::{Entry, Position, receipt_rank};
+use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{Damage, KeyPage, ReplicaState, ReplicaUsage, Store, SyncId};
 use ebb_protocol::{BootId, DiskId, ShardId};
@@ -30,6 +31,8 @@ enum Change {
     Merge,
     LoseTree,
     Discard,
+    /// Of every shard.
+    Split(Sharding),
 }
 
 #[derive(Clone, Debug, Default)]
@@ -76,6 +79,7 @@ impl Replica {
                 (self.tree, self.padding_bytes) = (Memtable::default(), 0);
             }
             Change::Discard => *self = Self::default(),
+            Change::Split(_) => unreachable!("a split changes the whole disk"),
         }
     }
 
@@ -97,6 +101,7 @@ impl Replica {
 pub struct MemoryDisk {
     id: DiskId,
     reach: Reach,
+    sharding: Sharding,
     replicas: BTreeMap<ShardId, Replica>,
     partial_copies: BTreeMap<ShardId, (FilesName, CopyProgress)>,
     /// Trees with damage that nothing has found yet.
@@ -111,6 +116,7 @@ impl MemoryDisk {
         Self {
             id,
             reach: Reach::default(),
+            sharding: Sharding::default(),
             replicas: BTreeMap::new(),
             partial_copies: BTreeMap::new(),
             rotten: BTreeSet::new(),
@@ -127,6 +133,10 @@ impl MemoryDisk {
         self.replicas.get(&shard).map_or(&rules::UNKNOWN, |replica| &replica.state)
     }
 
+    pub fn sharding(&self) -> Sharding {
+        self.sharding
+    }
+
     /// The next start finds the log damaged. Done to an old copy, this is a log cut in its middle.
     pub fn damage_log(&mut self) {
         self.log_damaged = true;
@@ -140,7 +150,26 @@ impl MemoryDisk {
         }
     }
 
+    fn split(&mut self, sharding: Sharding) {
+        let before = sharding.with_count(std::mem::replace(&mut self.sharding, sharding).count());
+        let known =
+            std::mem::take(&mut self.replicas).into_iter().filter(|(_, it)| it.state != rules::UNKNOWN);
+        for (parent, whole) in known {
+            for shard in sharding.descendants(parent, before.count()).chain([parent]) {
+                let tree = whole.tree.within(&sharding.ranks(shard));
+                let (own, all) = (sharding.slots(shard).len() as u64, before.slots(parent).len() as u64);
+                let (padding_bytes, merges) =
+                    (whole.padding_bytes * own / all, whole.merges + u64::from(own < all));
+                self.replicas.insert(shard, Replica { tree, padding_bytes, merges, ..whole.clone() });
+                self.rotten.extend(self.rotten.contains(&parent).then_some(shard));
+            }
+        }
+    }
+
     fn change(&mut self, shard: ShardId, change: &Change) {
+        if let Change::Split(sharding) = change {
+            return self.split(*sharding);
+        }
         self.replicas.entry(shard).or_default().change(change);
         if matches!(change, Change::Install(_) | Change::LoseTree | Change::Discard) {
             self.rotten.remove(&shard);
@@ -314,6 +343,14 @@ impl Store for MemoryStore {
         })
     }
 
+    fn sharding(&self) -> Sharding {
+        self.visible.sharding
+    }
+
+    fn split(&mut self, sharding: Sharding) {
+        self.change(ShardId::default(), Change::Split(sharding));
+    }
+
     fn append(&mut self, shard: ShardId, entries: &[Entry]) {
         if !entries.is_empty() {
             self.change(shard, Change::Append(entries.to_vec()));
@@ -355,7 +392,9 @@ impl Store for MemoryStore {
     }
 
     fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
-        let Ok(page) = memtable::page(self.tree(shard)?.rows_from(from_rank).map(Ok::<_, Infallible>), limit);
+        let end = self.sharding().ranks(shard).end;
+        let Ok(page) =
+            memtable::page(self.tree(shard)?.rows_from(from_rank).map(Ok::<_, Infallible>), end, limit);
         Ok(page)
     }
 

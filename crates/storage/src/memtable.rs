@@ -57,8 +57,17 @@ pub struct Memtable {
 
 impl Memtable {
     pub fn apply(&mut self, entry: &Entry) {
-        for (rank, Effect { key, value }) in entry.rows() {
-            let row = Row { rank, key, value };
+        self.insert(entry.rows().map(|(rank, Effect { key, value })| Row { rank, key, value }));
+    }
+
+    pub fn within(&self, ranks: &std::ops::Range<u64>) -> Self {
+        let mut part = Self::default();
+        part.insert(self.rows.iter().filter(|row| ranks.contains(&row.rank)).cloned());
+        part
+    }
+
+    fn insert(&mut self, rows: impl Iterator<Item = Row>) {
+        for row in rows {
             self.bytes += row.bytes();
             self.deletions += u64::from(row.value.is_none() && !row.is_receipt());
             if let Some(place) = self.find(row.rank, &row.key) {
@@ -105,13 +114,16 @@ impl Memtable {
 /// So that a stretch of deleted keys or receipts can't make one call slow.
 const MAX_DELETIONS_IN_A_PAGE: usize = 10_000;
 
-/// The first page of rows that are in order and name each key once.
-pub fn page<E>(rows: impl Iterator<Item = Result<Row, E>>, limit: usize) -> Result<KeyPage, E> {
+/// The first page, below the rank `end`, of rows that are in order and name each key once.
+pub fn page<E>(rows: impl Iterator<Item = Result<Row, E>>, end: u64, limit: usize) -> Result<KeyPage, E> {
     let mut page = KeyPage::default();
     let mut last_rank = None;
     let mut deletions = 0;
     for row in rows {
         let row = row?;
+        if row.rank >= end {
+            break;
+        }
         let is_full = page.keys.len() >= limit.max(1) || deletions >= MAX_DELETIONS_IN_A_PAGE;
         if is_full && last_rank != Some(row.rank) {
             page.next_rank = Some(row.rank);

@@ -81,9 +81,9 @@ pub struct ClusterSpec {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schemars(range(min = 3, max = 9))]
     pub coordinator_zones: Option<u32>,
-    /// Fixed at creation. Default: sized from `members`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schemars(range(min = 1, max = MOST_SHARDS))]
+    /// `auto`, the default, splits shards as data and members grow. A number stays as it is until it is raised.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "units::shards")]
+    #[schemars(range(min = 1, max = MOST_SHARDS), extend("type" = ["integer", "string", "null"], "pattern" = "^auto$"))]
     pub shards: Option<u32>,
     /// Any request for fewer members is refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -217,7 +217,7 @@ impl ClusterSpec {
                 format!("coordinatorZones is {spread}; use 3 or more, up to coordinators ({coordinators})");
             problem("coordinatorZones", message)
         } else if let Some(shards) = self.shards.filter(|shards| !(1..=MOST_SHARDS).contains(shards)) {
-            problem("shards", format!("shards is {shards}; use 1 to {MOST_SHARDS}, or leave it out"))
+            problem("shards", format!("shards is {shards}; use 1 to {MOST_SHARDS}, or auto"))
         } else if self.volume_size.0 == 0 {
             problem("volumeSize", "volumeSize is 0; give a member's capacity, such as 256GiB".into())
         } else {

@@ -143,6 +143,23 @@ pub(super) fn drain_rate<'de, D: Deserializer<'de>>(deserializer: D) -> Result<D
     deserializer.deserialize_any(Text("drainRate: ", str::parse))
 }
 
+/// `auto` is the same as no value.
+pub(super) fn shards<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u32>, D::Error> {
+    struct Shards(Option<u32>);
+    impl<'de> Deserialize<'de> for Shards {
+        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+            deserializer.deserialize_any(Text("shards: ", |text| match text.trim() {
+                auto if auto.eq_ignore_ascii_case("auto") => Ok(Shards(None)),
+                count => count
+                    .parse()
+                    .map(|count| Shards(Some(count)))
+                    .map_err(|_| format!("{text:?} is not a number of shards; write one, or auto")),
+            }))
+        }
+    }
+    Ok(Option::<Shards>::deserialize(deserializer)?.and_then(|Shards(count)| count))
+}
+
 /// Reads a string or a bare number. It holds what an error starts with, and the parser.
 struct Text<T>(&'static str, fn(&str) -> Result<T, String>);
 
@@ -158,6 +175,10 @@ impl<T> de::Visitor<'_> for Text<T> {
     }
 
     fn visit_u64<E: de::Error>(self, number: u64) -> Result<T, E> {
+        self.visit_str(&number.to_string())
+    }
+
+    fn visit_i64<E: de::Error>(self, number: i64) -> Result<T, E> {
         self.visit_str(&number.to_string())
     }
 

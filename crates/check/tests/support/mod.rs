@@ -211,6 +211,12 @@ impl Server for FakeCluster {
             let (first, last) = slots_of(ShardId(shard as u16), SHARDS).into_inner();
             SlotRange { first, last, node: state.primary(shard) }
         };
-        Arc::new(Topology::new(ClusterId(1), 1, self.endpoint, SHARDS, (0..SHARDS).map(range)))
+        Arc::new(Topology::new(
+            ClusterId(1),
+            1,
+            self.endpoint,
+            ebb_protocol::sharding::Sharding::even(SHARDS),
+            (0..SHARDS).map(range),
+        ))
     }
 }

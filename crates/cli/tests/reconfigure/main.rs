@@ -9,3 +9,4 @@ mod config;
 mod coordinators;
 mod loaded;
 mod sizes;
+mod splits;

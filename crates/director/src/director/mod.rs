@@ -264,6 +264,7 @@ impl Director {
 
     fn on_applied(&mut self, map: &ClusterMap, outcome: Outcome) {
         self.facts.shards.resize_with(map.shards.len(), Knowledge::default);
+        outcome.splits.iter().for_each(|&(parent, child)| self.facts.split(parent, child));
         if outcome.policy_changed || !outcome.members.is_empty() || !outcome.homes.is_empty() {
             self.planning.note_change();
         }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ebb_protocol::admin::Standing;
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, Report};
+use ebb_protocol::guard::Guard;
 use ebb_protocol::{MemberId, ShardId, Time};
 
 use super::Director;
@@ -70,6 +71,13 @@ impl Director {
                 if map.forgotten.contains(&member) { "was removed for good" } else { "is not admitted" };
             return self.refuse(session, format!("member {member} {why}"));
         };
+        // Only a forced restart of the quorum loses splits. Without them, half of a shard would pass for all of it.
+        let count = registration.sharding.count();
+        if count > map.shards.len() && Guard::SplitsAreRecovered.holds() {
+            self.proposer.push(Step::Split { count: count as u32 });
+            self.facts.roster.note_registration(self.facts.now, true);
+            return self.refuse(session, "the map is taking in splits that it had lost".into());
+        }
         match &presence.session {
             Some(current) if current.start.boot != registration.boot && presence.is_heard(self.facts.now) => {
                 self.dismiss_contender(member);
@@ -105,7 +113,8 @@ impl Director {
     }
 
     fn open_session(&mut self, map: &ClusterMap, id: SessionId, registration: Registration) {
-        let Registration { member, boot, disk, address, config, holdings, sidelined } = registration;
+        let Registration { member, boot, disk, address, config, holdings, sharding, sidelined } =
+            registration;
         let (start, committed) = (Start { boot, disk, address }, &map.members[&member]);
         let restarted = committed.start.is_none_or(|committed| committed.boot != boot);
         let session =
@@ -123,10 +132,15 @@ impl Director {
             self.refuse(replaced.id, "a newer session is open".into());
         }
         for holding in holdings.iter().filter(|holding| usize::from(holding.shard.0) < map.shards.len()) {
-            self.facts.watch(member, holding.shard);
-            let holder = Holder { full: holding.full, last: holding.last, ..Holder::default() };
-            self.facts.known_mut(holding.shard).holders.insert(member, holder);
-            self.note_size(map, member, holding.shard, holding.bytes);
+            // It has yet to hear of the splits that made these.
+            let descendants = map.sharding().descendants(holding.shard, sharding.count());
+            let shards = Vec::from_iter(descendants.chain([holding.shard]));
+            for &shard in &shards {
+                self.facts.watch(member, shard);
+                let holder = Holder { full: holding.full, last: holding.last, ..Holder::default() };
+                self.facts.known_mut(shard).holders.insert(member, holder);
+                self.note_size(map, member, shard, holding.bytes / shards.len() as u64);
+            }
         }
         self.sessions.insert(id, member);
         self.copies.note_session(member, restarted);

@@ -24,6 +24,7 @@ impl ClusterMap {
             Change::Bootstrap { .. } => Ok(()),
             Change::Admit(specs) => self.admit(specs, outcome),
             Change::CreateShards { count } => self.create_shards(count, outcome),
+            Change::SplitShards { count } => self.split(count as usize, outcome),
             Change::Exclude { if_version, members } => self.exclude(if_version, &members, outcome),
             Change::SetVoters { voters, zones } => self.set_voter_target(voters, zones),
             Change::SetPolicy(policy) => {

@@ -4,6 +4,7 @@
 mod changes;
 mod recovery;
 mod shards;
+mod split;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -37,6 +38,8 @@ pub struct ClusterMap {
     pub(crate) copied_bytes: u64,
     /// Always empty. Stored maps have a place for it, in which an earlier release listed what each address had led.
     unused_leads: BTreeMap<SocketAddr, BTreeSet<ShardId>>,
+    /// How many of the shards were made by splits.
+    splits: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,9 +82,9 @@ impl Shard {
 }
 
 impl ClusterMap {
-    /// Reads a map that this build or an earlier one encoded. The first release's ends before `unused_leads`.
+    /// Reads a map that this build or an earlier one encoded. Theirs end before `unused_leads`, or after it.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let map: Self = postcard::from_bytes(&[bytes, &[0]].concat())?;
+        let map: Self = postcard::from_bytes(&[bytes, &[0, 0]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), ..map })
     }
 
@@ -186,6 +189,7 @@ impl ClusterMap {
                 self.apply_to_shard(shard, step)?;
                 outcome.records.insert(shard);
             }
+            Step::Split { count } => self.split(count as usize, outcome)?,
             Step::Recover { newest_epoch, shards } => self.recover(newest_epoch, shards, outcome),
         }
         Ok(())
@@ -250,7 +254,8 @@ mod tests {
         let unused_leads = [(([127, 0, 0, 1], 7001).into(), [ShardId(3)].into())].into();
         let with_leads = postcard::to_stdvec(&ClusterMap { unused_leads, ..map.clone() }).unwrap();
         let own = postcard::to_stdvec(&map).unwrap();
-        for bytes in [&with_leads, &own, own.strip_suffix(&[0]).unwrap()] {
+        for bytes in [&with_leads, &own, own.strip_suffix(&[0]).unwrap(), own.strip_suffix(&[0, 0]).unwrap()]
+        {
             assert_eq!(ClusterMap::decode(bytes), Ok(map.clone()));
         }
     }

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ebb_protocol::slots::{shard_of, slots_of};
+use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{ClusterId, MemberId, ShardId, Time};
 use ebb_resp::{SlotRange, Topology};
 
@@ -33,6 +33,7 @@ pub struct SlotMap {
     cluster: ClusterId,
     role: Role,
     myself: SocketAddr,
+    sharding: Sharding,
     shards: Vec<Shard>,
     members: BTreeMap<MemberId, MemberView>,
     topology: Arc<Topology>,
@@ -44,12 +45,13 @@ pub struct SlotMap {
 
 impl SlotMap {
     pub fn new(cluster: ClusterId, role: Role, myself: SocketAddr) -> Self {
-        let topology = Arc::new(Topology::new(cluster, 0, myself, 0, []));
-        let (shards, members, scanner) = Default::default();
+        let topology = Arc::new(Topology::new(cluster, 0, myself, Sharding::default(), []));
+        let (sharding, shards, members, scanner) = Default::default();
         Self {
             cluster,
             role,
             myself,
+            sharding,
             shards,
             members,
             one_node: topology.clone(),
@@ -76,8 +78,11 @@ impl SlotMap {
             _ => live[member.id.0 as usize % live.len()],
         };
 
-        if self.shards.len() != view.primaries.len() {
-            self.shards = vec![Shard::default(); view.primaries.len()];
+        if self.sharding != view.sharding {
+            let first_slot = |shard| *view.sharding.slots(ShardId(shard as u16)).start();
+            let as_before = |shard| self.shard(first_slot(shard)).copied().unwrap_or_default();
+            (self.shards, self.sharding) =
+                ((0..view.sharding.count()).map(as_before).collect(), view.sharding);
         }
         let mut is_whole = !self.shards.is_empty();
         for (shard, primary) in self.shards.iter_mut().zip(view.primaries) {
@@ -100,19 +105,18 @@ impl SlotMap {
 
     /// Clients must know the `scanner`, so it is shown with the first slot if it has no other.
     fn show(&mut self, version: u64, scanner: Option<SocketAddr>) {
-        let count = self.shards.len();
-        let range = |(number, shard): (usize, &Shard)| {
-            let (first, last) = slots_of(ShardId(number as u16), count).into_inner();
-            Some(SlotRange { first, last, node: shard.gateway? })
-        };
-        let mut ranges = Vec::from_iter(self.shards.iter().enumerate().filter_map(range));
+        let sharding = self.sharding;
+        let mut ranges = Vec::from_iter(sharding.shards_from(0).filter_map(|(shard, slots)| {
+            let (first, last) = slots.into_inner();
+            Some(SlotRange { first, last, node: self.shards[usize::from(shard.0)].gateway? })
+        }));
         if let Some(node) = scanner.filter(|&scanner| ranges.iter().all(|range| range.node != scanner)) {
             ranges.retain(|range| range.last > 0);
             ranges.first_mut().into_iter().for_each(|range| range.first = range.first.max(1));
             ranges.insert(0, SlotRange { first: 0, last: 0, node });
         }
-        self.topology = Arc::new(Topology::new(self.cluster, version, self.myself, count, ranges));
-        self.one_node = Arc::new(Topology::of_one_server(self.cluster, version, self.myself, count));
+        self.topology = Arc::new(Topology::new(self.cluster, version, self.myself, sharding, ranges));
+        self.one_node = Arc::new(Topology::of_one_server(self.cluster, version, self.myself, sharding));
     }
 
     /// Whether there has been a map with every slot in it.
@@ -125,7 +129,7 @@ impl SlotMap {
     }
 
     fn shard(&self, slot: u16) -> Option<&Shard> {
-        self.shards.get(usize::from(shard_of(slot, self.shards.len()).0))
+        self.shards.get(usize::from(self.sharding.shard_of(slot)?.0))
     }
 
     pub fn primary(&self, slot: u16) -> Option<MemberId> {
@@ -157,7 +161,9 @@ impl SlotMap {
         match self.role {
             Role::Host => continues || self.scanner.has_duty(opened, now),
             Role::Endpoint => true,
-            Role::Member(member) => self.shards[usize::from(shard.0)].primary == Some(member),
+            Role::Member(member) => {
+                self.shards.get(usize::from(shard.0)).is_some_and(|it| it.primary == Some(member))
+            }
         }
     }
 
@@ -200,7 +206,7 @@ mod tests {
             gateway: Attendance::At(gateway(id)),
         };
         let primaries = primaries.map(|id| Some(MemberId(id))).into();
-        View { version: 1, primaries, members: (1..=3).map(member).collect() }
+        View { version: 1, sharding: Sharding::even(2), primaries, members: (1..=3).map(member).collect() }
     }
 
     fn map_at(host: u32, view: View) -> SlotMap {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ebb_protocol::MemberId;
 use ebb_protocol::metrics::GatewayMetrics;
+use ebb_protocol::sharding::Sharding;
 use serde::{Deserialize, Serialize};
 
 /// The longest that a member keeps [`Question::Map`] waiting for a change.
@@ -34,7 +35,8 @@ pub struct News {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     pub version: u64,
-    /// For each shard, in order.
+    pub sharding: Sharding,
+    /// By the shards' ids.
     pub primaries: Vec<Option<MemberId>>,
     pub members: Vec<MemberView>,
 }

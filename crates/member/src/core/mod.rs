@@ -112,8 +112,8 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         self.note_room(BTreeMap::new());
         let Identity { member, boot, address, config } = self.identity;
         let (disk, sidelined) = (self.node.store().disk_id(), self.node.sidelined());
-        let holdings = self.node.open_session();
-        Report::Register(Registration { member, boot, disk, address, config, holdings, sidelined })
+        let (holdings, sharding) = (self.node.open_session(), self.node.store().sharding());
+        Report::Register(Registration { member, boot, disk, address, config, holdings, sharding, sidelined })
     }
 
     pub fn heartbeat(&mut self, Measured { disk, load }: Measured) -> Report {

@@ -66,7 +66,13 @@ impl Fleet {
             writes: volumes.chain([Write::Finish]).collect(),
         };
         self.story.send(Request::Operate(batch)).unwrap();
-        let shards = ShardCounts { total: 64, writable: 64, fully_replicated: 64, by_copies: [0, 0, 0, 64] };
+        let shards = ShardCounts {
+            total: 64,
+            writable: 64,
+            fully_replicated: 64,
+            changing: 0,
+            by_copies: [0, 0, 0, 64],
+        };
         let last_member = MemberId(3 * hosts);
         self.story
             .observed

@@ -8,6 +8,7 @@ use ebb_protocol::control::{Order, Report, ShardNews};
 use ebb_protocol::copy::CopyFailure;
 use ebb_protocol::map::{ActiveEpoch, CopyOrder, Epoch, MapUpdate, Peer, Proposal, Replica, ShardRecord};
 use ebb_protocol::operation::{Keys, Operation, Outcome};
+use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::{Damage, ReplicaState, Store};
 use ebb_protocol::{BootId, DiskId, MemberId, ShardId, Time};
 use ebb_replication::{Node, Output, TICK, Ticket};
@@ -21,6 +22,8 @@ pub enum Op {
     Increment,
     /// Writes this many bytes to another key, and leaves the counter alone.
     Bulk(usize),
+    /// Counts the keys instead.
+    Scan,
 }
 
 impl Operation for Op {
@@ -31,10 +34,13 @@ impl Operation for Op {
     }
 
     fn may_write(&self) -> bool {
-        !matches!(self, Op::Read)
+        !matches!(self, Op::Read | Op::Scan)
     }
 
     fn run(&self, keys: &mut dyn Keys) -> Result<u8, Damage> {
+        if let Op::Scan = self {
+            return Ok(keys.scan(0, 100)?.keys.len() as u8);
+        }
         if let Op::Bulk(bytes) = self {
             keys.set(Bytes::from_static(b"bulk"), Some(vec![0; *bytes].into()));
             return Ok(0);
@@ -55,11 +61,13 @@ pub fn address(member: u32) -> SocketAddr {
 pub struct Cluster {
     nodes: BTreeMap<u32, (BootId, Node<MemoryStore, Op>)>,
     record: ShardRecord,
+    splits: usize,
     counter: u64,
     now: Time,
     replies: BTreeMap<Ticket, Outcome<u8>>,
     /// Members that hear nothing and aren't heard, by peers or coordinators.
     pub cut_off: BTreeSet<u32>,
+    pub without_maps: BTreeSet<u32>,
     pub hung_disks: BTreeSet<u32>,
     pub news: Vec<ShardNews>,
     pub copies_made: usize,
@@ -147,6 +155,12 @@ impl Cluster {
         self.publish();
     }
 
+    /// Only the lower half, which has the counter, is followed from then on.
+    pub fn split(&mut self, members: &[u32]) {
+        self.splits += 1;
+        self.propose(members);
+    }
+
     /// Returns false if the proposal isn't prepared.
     pub fn activate(&mut self) -> bool {
         let prepared = self.news.iter().find_map(|news| match news {
@@ -199,9 +213,18 @@ impl Cluster {
             leaving: false,
         });
         let shards = vec![self.record.clone()];
-        let update =
-            MapUpdate { version, shard_count: 1, peers: peers.collect(), shards, ..MapUpdate::default() };
-        for (_, (_, node)) in self.nodes.iter_mut().filter(|(member, _)| !self.cut_off.contains(member)) {
+        let update = MapUpdate {
+            version,
+            sharding: Sharding::even(1).with_count(1 + self.splits),
+            peers: peers.collect(),
+            shards,
+            ..MapUpdate::default()
+        };
+        for (_, (_, node)) in self
+            .nodes
+            .iter_mut()
+            .filter(|(it, _)| !self.cut_off.contains(it) && !self.without_maps.contains(it))
+        {
             node.order(Order::Map(update.clone()));
         }
         self.run();
@@ -209,6 +232,7 @@ impl Cluster {
 
     pub fn reconnect_all(&mut self) {
         self.cut_off.clear();
+        self.without_maps.clear();
         self.publish();
     }
 

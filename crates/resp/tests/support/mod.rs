@@ -102,7 +102,7 @@ impl Server for Member {
             ClusterId(0xabc),
             9,
             node(1),
-            PRIMARIES.len(),
+            ebb_protocol::sharding::Sharding::even(PRIMARIES.len()),
             (0..).zip(PRIMARIES).map(range),
         ))
     }

@@ -1,9 +1,12 @@
 //! Promises 1 and 2, judged from what is really on the disks, whatever any process believes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ebb_protocol::log::{Entry, Position};
+use ebb_protocol::sharding::Sharding;
+use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::{ReplicaState, Store};
 use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId, Time};
 use ebb_replication::Ticket;
@@ -25,13 +28,22 @@ pub struct Progress {
 
 /// An entry, and who has had it on disk.
 struct Tracked {
-    shard: ShardId,
+    /// A write's own, or all that a proof covers. They say which shard has it, however shards split.
+    slots: RangeInclusive<u16>,
     position: Position,
     written_at: Time,
     holders: BTreeMap<MemberId, Zone>,
 }
 
+impl Tracked {
+    fn shard(&self, sharding: Sharding) -> ShardId {
+        sharding.shard_of(*self.slots.start()).expect("there are shards")
+    }
+}
+
 pub struct Logs {
+    /// As far as the map or any member has come. What a member does before its own split counts for each half.
+    sharding: Sharding,
     /// For each shard, the epoch of each index that anyone has committed or acknowledged.
     decided: Vec<BTreeMap<u64, EpochNumber>>,
     /// The last entry seen of each epoch.
@@ -46,40 +58,74 @@ pub struct Logs {
 impl Logs {
     pub fn new(shards: usize) -> Logs {
         let (newest, unanswered, answered, proofs) = Default::default();
-        Logs { decided: vec![BTreeMap::new(); shards], newest, unanswered, answered, proofs }
+        Logs {
+            sharding: Sharding::even(shards),
+            decided: vec![BTreeMap::new(); shards],
+            newest,
+            unanswered,
+            answered,
+            proofs,
+        }
     }
 
     /// Takes in what a member has appended and committed since the last call.
-    pub fn watch(&mut self, member: MemberId, now: Time, store: &mut MemoryStore, progress: &mut [Progress]) {
+    pub fn watch(
+        &mut self,
+        member: MemberId,
+        now: Time,
+        store: &mut MemoryStore,
+        progress: &mut Vec<Progress>,
+    ) {
+        let theirs = self.sharding.with_count(store.sharding().count());
+        self.split(theirs.count());
+        progress.resize(theirs.count(), Progress::default());
         for (shard, seen) in (0..).map(ShardId).zip(progress) {
+            let sharding = self.sharding;
+            let family = || sharding.descendants(shard, theirs.count()).chain([shard]);
             let ReplicaState { log, committed, .. } = store.state(shard);
             for index in (seen.committed + 1).max(log.base.index)..=*committed {
                 let position = log.position_at(index).expect("it is within the log");
-                self.decide(shard, position, format_args!("member {member} commits"));
+                family()
+                    .for_each(|shard| self.decide(shard, position, format_args!("member {member} commits")));
             }
             let (base, last) = (log.base.index, log.last());
             if std::mem::replace(seen, Progress { last, committed: *committed }).last != last {
-                let newest = self.newest.entry((shard, last.epoch)).or_default();
-                let from = std::mem::replace(newest, last.index.max(*newest)).max(base) + 1;
+                let from = self.newest.get(&(shard, last.epoch)).map_or(base, |newest| base.max(*newest)) + 1;
+                for shard in family() {
+                    let newest = self.newest.entry((shard, last.epoch)).or_default();
+                    *newest = last.index.max(*newest);
+                }
                 if from <= last.index {
                     let entries = store.entries(shard, from, usize::MAX).expect("memory doesn't fail");
                     let fresh = entries.iter().filter(|entry| entry.position.epoch == last.epoch);
-                    fresh.for_each(|entry| self.track(shard, entry, now));
+                    fresh.for_each(|entry| self.track(theirs.slots(shard), entry, now));
                 }
             }
         }
     }
 
-    fn track(&mut self, shard: ShardId, entry: &Entry, now: Time) {
+    /// Each new shard starts with its parent's history.
+    pub fn split(&mut self, count: usize) {
+        while let Some(parent) = self.sharding.next_to_split().filter(|_| self.decided.len() < count) {
+            let child = ShardId(self.decided.len() as u16);
+            self.decided.push(self.decided[usize::from(parent.0)].clone());
+            let epochs = self.newest.range((parent, 0)..=(parent, EpochNumber::MAX));
+            self.newest.extend(Vec::from_iter(epochs.map(|(&(_, epoch), &index)| ((child, epoch), index))));
+            self.sharding = self.sharding.with_count(self.decided.len());
+        }
+    }
+
+    fn track(&mut self, slots: RangeInclusive<u16>, entry: &Entry, now: Time) {
         let tracked =
-            || Tracked { shard, position: entry.position, written_at: now, holders: BTreeMap::new() };
+            |slots| Tracked { slots, position: entry.position, written_at: now, holders: BTreeMap::new() };
         let writer = entry.effects().find_map(|effect| Some(Version::decode(Some(effect.value?)).writer));
         if let Some(writer) = writer.filter(|writer| !self.answered.contains(writer)) {
-            self.unanswered.entry(writer).or_default().push(tracked());
+            let slot = entry.effects().map(|effect| slot_of(&effect.key)).next().expect("it has a writer");
+            self.unanswered.entry(writer).or_default().push(tracked(slot..=slot));
         }
         if entry.proof_nonce().is_some() {
             self.proofs.retain(|proof| now < proof.written_at + PROOFS_KEPT);
-            self.proofs.push(tracked());
+            self.proofs.push(tracked(slots));
         }
     }
 
@@ -95,12 +141,15 @@ impl Logs {
     pub fn note_durable(&mut self, member: MemberId, zone: Zone, disk: &MemoryDisk) {
         let writes = self.unanswered.values_mut().flatten();
         let proofs = self.proofs.iter_mut();
-        for tracked in writes.chain(proofs.filter(|proof| !disk.state(proof.shard).log_only)) {
-            let (state, Position { epoch, index }) = (disk.state(tracked.shard), tracked.position);
+        let theirs = self.sharding.with_count(disk.sharding().count());
+        for tracked in writes.chain(proofs.filter(|proof| !disk.state(proof.shard(theirs)).log_only)) {
+            let (state, Position { epoch, index }) = (disk.state(tracked.shard(theirs)), tracked.position);
             let holds = match index > state.log.base.index {
                 true => state.log.contains(tracked.position),
                 false => {
-                    !state.log_only && self.decided[usize::from(tracked.shard.0)].get(&index) == Some(&epoch)
+                    !state.log_only
+                        && self.decided[usize::from(tracked.shard(self.sharding).0)].get(&index)
+                            == Some(&epoch)
                 }
             };
             if holds {
@@ -116,11 +165,11 @@ impl Logs {
             return;
         }
         // An old primary may answer before anyone has committed. The entry that is chosen then is decided below.
-        let write = entries.into_iter().max_by_key(|Tracked { shard, position, holders, .. }| {
-            let decided = self.decided[usize::from(shard.0)].get(&position.index);
+        let write = entries.into_iter().max_by_key(|tracked @ Tracked { position, holders, .. }| {
+            let decided = self.decided[usize::from(tracked.shard(self.sharding).0)].get(&position.index);
             (decided.map_or(1, |epoch| if *epoch == position.epoch { 2 } else { 0 }), holders.len())
         });
-        let Some(Tracked { shard, position, holders, .. }) = write else {
+        let Some(write @ Tracked { position, holders, .. }) = &write else {
             fail(Promise::Saved, format!("write {ticket} is acknowledged, but in no log"))
         };
         let zones: BTreeSet<_> = holders.values().collect();
@@ -129,15 +178,19 @@ impl Logs {
             zones.len() >= COPIES,
             "write {ticket} is acknowledged, but durable only on {holders:?}"
         );
-        self.decide(shard, position, format_args!("write {ticket} is acknowledged as"));
+        self.decide(write.shard(self.sharding), *position, format_args!("write {ticket} is acknowledged as"));
     }
 
     /// Whether full replicas in 3 zones, all of which `count`, synced a nonce that was written after `since`.
     pub fn is_proved(&self, shard: ShardId, since: Time, counts: impl Fn(MemberId) -> bool) -> bool {
+        let slots = self.sharding.slots(shard);
         self.proofs.iter().any(|proof| {
             let holders = proof.holders.iter().filter(|(member, _)| counts(**member));
             let zones: BTreeSet<_> = holders.map(|(_, zone)| zone).collect();
-            proof.shard == shard && proof.written_at >= since && zones.len() >= COPIES
+            proof.slots.contains(slots.start())
+                && proof.slots.contains(slots.end())
+                && proof.written_at >= since
+                && zones.len() >= COPIES
         })
     }
 }
@@ -150,7 +203,7 @@ mod tests {
     fn is_saved(entries: &[(EpochNumber, u8)], decided: Option<EpochNumber>) -> bool {
         let mut logs = Logs::new(1);
         let tracked = |&(epoch, holders): &(EpochNumber, u8)| Tracked {
-            shard: ShardId(0),
+            slots: 0..=0,
             position: Position { epoch, index: 10 },
             written_at: Time::ZERO,
             holders: (0..holders).map(|holder| (MemberId(holder.into()), Zone(holder))).collect(),

@@ -11,6 +11,8 @@ use ebb_api::{Snapshot, Stage, Volume};
 use ebb_coordinator::quorum::{Coordinator, Membership};
 use ebb_protocol::admin::Standing;
 use ebb_protocol::map::{Epoch, ShardRecord};
+use ebb_protocol::sharding::Sharding;
+use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::Store;
 use ebb_protocol::{COPIES, MemberConfig, MemberId, ShardId, Time};
 use tracing::info;
@@ -32,6 +34,7 @@ pub struct Checks {
     reports: reports::Reports,
     /// As of the last entry that any coordinator has applied.
     pub records: Vec<ShardRecord>,
+    pub sharding: Sharding,
     pub voters: BTreeSet<MemberId>,
     pub membership: Membership,
     /// The fewest zones that any accepted spec has asked the coordinators to span.
@@ -61,6 +64,7 @@ impl Checks {
             logs,
             reports: Default::default(),
             records,
+            sharding: Sharding::even(scenario.shards()),
             voters,
             membership: Membership::default(),
             coordinator_zones,
@@ -90,6 +94,12 @@ impl Checks {
         self.applied.last_key_value().map_or(0, |(index, _)| *index)
     }
 
+    /// The replica that has the shard's rows, on a disk that has come this far in splitting.
+    pub fn replica_with(&self, shard: ShardId, theirs: Sharding) -> ShardId {
+        let slot = *self.sharding.slots(shard).start();
+        self.sharding.with_count(theirs.count()).shard_of(slot).expect("there are shards")
+    }
+
     /// A process never gives up a log that an active epoch counts on it for.
     pub fn check_replicas_of(&self, process: &Process) {
         let (member, boot) = process.id;
@@ -97,9 +107,12 @@ impl Checks {
             self.records.iter().filter_map(|record| Some((record.id, record.active.as_ref()?)))
         {
             let is_replica = active.epoch.replica(member).is_some_and(|replica| replica.boot == boot);
+            let store = process.node.store();
             require!(
                 Saved,
-                !is_replica || process.node.store().state(shard).log.last() >= active.activation.start,
+                !is_replica
+                    || store.state(self.replica_with(shard, store.sharding())).log.last()
+                        >= active.activation.start,
                 "member {member} has dropped shard {shard}, of which it is a replica"
             );
         }
@@ -143,6 +156,8 @@ impl Checks {
                 None => {}
             }
         }
+        self.sharding = self.sharding.with_count(core.map().records().len());
+        self.logs.split(self.sharding.count());
         self.records.resize(core.map().records().len(), ShardRecord::default());
         for (known, record) in self.records.iter_mut().zip(core.map().records()) {
             if known != record {
@@ -195,6 +210,9 @@ impl World {
         }
         let (index, voters_before) = (core.applied().index, self.checks.voters.clone());
         self.checks.take_map(core, self.env.hosts.keys().copied(), self.env.now);
+        for (shard, key) in &mut self.clients.keys {
+            *shard = self.checks.sharding.shard_of(slot_of(key)).expect("there are shards");
+        }
         if self.checks.are_waived {
             return;
         }
@@ -227,7 +245,9 @@ impl World {
         let since = excluded_at.max(self.env.now.saturating_sub(ticket_lifetime));
         let disk = self.members.get(&id).map(|member| member.durable().data);
         for shard in checks.records.iter().map(|record| record.id) {
-            let has_data = disk.as_ref().is_some_and(|disk| disk.state(shard).log.last().index > 0);
+            let has_data = disk.as_ref().is_some_and(|disk| {
+                disk.state(checks.replica_with(shard, disk.sharding())).log.last().index > 0
+            });
             let counts = |holder| holder != id && !checks.destroyed.contains(&holder);
             require!(
                 DestroyedOnlyOnProof,
@@ -263,6 +283,7 @@ impl World {
         ensure(voters.len() as u32 == spec.coordinators, "the coordinators are too many or too few")?;
         ensure(spread >= spec.required_coordinator_zones(), "the coordinators span too few zones")?;
         ensure(snapshot.removals.values().all(|record| !record.stage.is_open()), "a removal is open")?;
+        ensure(spec.shards <= Some(self.checks.records.len() as u32), "the shards are too few")?;
         ensure(self.checks.records.iter().all(|record| self.is_whole(record)), "a shard is short of copies")
     }
 
@@ -271,7 +292,14 @@ impl World {
         let replicas = record.active.iter().flat_map(|active| &active.epoch.replicas);
         let sound = replicas.filter(|replica| {
             let process = self.members.get(&replica.member).and_then(|member| member.process.as_ref());
-            process.is_some_and(|it| it.id.1 == replica.boot && !it.node.store().state(record.id).log_only)
+            process.is_some_and(|it| {
+                it.id.1 == replica.boot
+                    && !it
+                        .node
+                        .store()
+                        .state(self.checks.replica_with(record.id, it.node.store().sharding()))
+                        .log_only
+            })
         });
         record.is_settled() && self.zones_of(sound.map(|replica| replica.member)).len() >= COPIES
     }

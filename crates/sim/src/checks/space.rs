@@ -14,6 +14,7 @@ use ebb_protocol::capacity::{
     Account, DiskReport, DiskSpace, LOG_RESERVE_BYTES, Limit, Purpose, Shortage, Usage,
 };
 use ebb_protocol::control::Report;
+use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, COPIES, MemberId, ShardId};
 use ebb_replication::CopyRequest;
@@ -58,6 +59,7 @@ struct Tenant {
 struct Volume {
     disk: usize,
     account: Account,
+    sharding: Sharding,
     shards: BTreeSet<ShardId>,
     copies: BTreeSet<(BootId, u64)>,
 }
@@ -94,8 +96,12 @@ impl Space {
         space
     }
 
-    fn size_of(&self, shard: ShardId) -> u64 {
-        self.shard_sizes[usize::from(shard.0)]
+    /// Each split that the member knows of has halved it.
+    fn size_of(&self, member: MemberId, shard: ShardId) -> u64 {
+        let (id, first) = (usize::from(shard.0), self.shard_sizes.len());
+        let count = self.volumes.get(&member).map_or(0, |volume| volume.sharding.count());
+        let depth = Sharding::even(first).with_count(count.max(id + 1)).depth(shard);
+        self.shard_sizes[id % first] >> depth.expect("it is counted")
     }
 
     fn measure(&self, disk: usize) -> DiskSpace {
@@ -152,7 +158,7 @@ impl Space {
     }
 
     fn note_held(&mut self, member: MemberId, shards: BTreeSet<ShardId>) {
-        let sizes = Vec::from_iter(shards.iter().map(|&shard| (shard, self.size_of(shard))));
+        let sizes = Vec::from_iter(shards.iter().map(|&shard| (shard, self.size_of(member, shard))));
         let volume = self.volumes.get_mut(&member).expect("it was just listed");
         let (disk, has_grown) = (volume.disk, !shards.is_subset(&volume.shards));
         volume.account.set_held(sizes);
@@ -166,7 +172,8 @@ impl Space {
 
     /// Puts nominal sizes and the member's disk into its report.
     pub fn weigh(&self, member: MemberId, report: &mut Report) {
-        let nominal = |shard, bytes: &mut u64| *bytes = if *bytes > 0 { self.size_of(shard) } else { 0 };
+        let nominal =
+            |shard, bytes: &mut u64| *bytes = if *bytes > 0 { self.size_of(member, shard) } else { 0 };
         match report {
             Report::Register(it) => {
                 it.holdings.iter_mut().for_each(|held| nominal(held.shard, &mut held.bytes))
@@ -196,8 +203,10 @@ impl World {
     fn update_accounts(&mut self) {
         self.space.volumes.retain(|id, _| self.members.contains_key(id));
         for (&id, member) in &self.members {
-            let (disk, (account, shards, copies)) = (self.space.disk_of[&member.host], Default::default());
-            let volume = self.space.volumes.entry(id).or_insert(Volume { disk, account, shards, copies });
+            let (disk, (account, sharding, shards, copies)) =
+                (self.space.disk_of[&member.host], Default::default());
+            let volume =
+                self.space.volumes.entry(id).or_insert(Volume { disk, account, sharding, shards, copies });
             let goes_on = |&(boot, copy): &(BootId, u64)| {
                 member.process.as_ref().is_some_and(|it| it.is_receiving(boot, copy))
             };
@@ -206,6 +215,7 @@ impl World {
                 .extract_if(.., |copy| !goes_on(copy))
                 .for_each(|(_, copy)| volume.account.release(copy));
             if let Some(store) = member.process.as_ref().map(|process| process.node.store()) {
+                volume.sharding = store.sharding();
                 let held = store.shards().into_iter().filter(|shard| store.usage(*shard).bytes > 0);
                 self.space.note_held(id, held.collect());
             }
@@ -239,7 +249,7 @@ impl World {
         is_empty: bool,
     ) -> Result<(), Shortage> {
         self.update_accounts();
-        let bytes = if is_empty { 0 } else { self.space.size_of(request.shard) };
+        let bytes = if is_empty { 0 } else { self.space.size_of(to.0, request.shard) };
         let volume = self.space.volumes.get_mut(&to.0).expect("it is running");
         if !volume.copies.insert((to.1, request.id)) {
             return Ok(());

@@ -7,7 +7,7 @@ use ebb_gateway::forward::{ClientId, Forwarder, Reply, Shell, Tag};
 use ebb_gateway::wire::{Answer, Forward};
 use ebb_member::core::LinkId;
 use ebb_protocol::operation::Session;
-use ebb_protocol::{BootId, MemberId, ShardId, Time, slots};
+use ebb_protocol::{BootId, MemberId, ShardId, Time};
 use rand::Rng;
 use tracing::{debug, trace};
 
@@ -30,7 +30,7 @@ pub struct Gateway {
     pub host: HostId,
     pub core: Forwarder<Access>,
     /// The primary of each shard.
-    pub routes: Vec<Option<MemberId>>,
+    pub routes: Routes,
     pub links: BTreeMap<MemberId, LinkId>,
     wake_at: Option<Time>,
 }
@@ -58,6 +58,18 @@ impl Gateways {
     }
 }
 
+#[derive(Default, PartialEq)]
+pub struct Routes {
+    sharding: ebb_protocol::sharding::Sharding,
+    primaries: Vec<Option<MemberId>>,
+}
+
+impl Routes {
+    pub fn primary(&self, slot: u16) -> Option<MemberId> {
+        self.primaries[usize::from(self.sharding.shard_of(slot)?.0)]
+    }
+}
+
 enum Action {
     Dial(MemberId),
     HangUp(MemberId),
@@ -66,13 +78,13 @@ enum Action {
 }
 
 struct Recorder<'a> {
-    routes: &'a [Option<MemberId>],
+    routes: &'a Routes,
     actions: Vec<Action>,
 }
 
 impl Shell<Access> for Recorder<'_> {
     fn primary(&self, slot: u16) -> Option<MemberId> {
-        self.routes[usize::from(slots::shard_of(slot, self.routes.len()).0)]
+        self.routes.primary(slot)
     }
 
     fn dial(&mut self, member: MemberId) {
@@ -96,7 +108,7 @@ impl World {
     pub fn start_gateway(&mut self, host: HostId) -> GatewayId {
         let id = self.env.new_id();
         let session = Session { generation: self.env.now.as_millis() as u64, id: self.env.random.random() };
-        let (core, routes) = (Forwarder::new(session), vec![None; self.scenario.shards()]);
+        let (core, routes) = (Forwarder::new(session), Routes::default());
         self.gateways
             .running
             .insert(id, Gateway { host, core, routes, links: BTreeMap::new(), wake_at: None });
@@ -151,13 +163,15 @@ impl World {
         let host = self.gateways.running[&id].host;
         let awake = || self.members.values().filter_map(|member| Some((member.host, member.awake()?)));
         let local = || awake().filter(|(at, _)| *at == host).map(|(_, process)| process);
-        let has_map = awake().map(|(_, it)| it).filter(|it| it.node.routing().shard_count() > 0);
+        let has_map = awake().map(|(_, it)| it).filter(|it| it.node.routing().sharding().count() > 0);
         let Some(source) = self.env.pick(has_map) else { return };
         let route = |shard| {
             let believer = local().find(|process| process.node.may_serve(shard)).map(|process| process.id.0);
             believer.or_else(|| Some(source.node.routing().primary(shard)?.id))
         };
-        let routes: Vec<_> = (0..self.scenario.shards() as u16).map(ShardId).map(route).collect();
+        let sharding = source.node.routing().sharding();
+        let routes =
+            Routes { sharding, primaries: (0..sharding.count() as u16).map(ShardId).map(route).collect() };
         let gateway = self.gateway(id).expect("it runs");
         if gateway.routes != routes {
             gateway.routes = routes;

@@ -162,7 +162,7 @@ impl World {
             let operation = Access { ticket, key, kind: step.kind, value_bytes };
             debug!("{operation:?}, at {place} in pipeline {id}, goes to gateway {to}");
             self.checks.history.sent(&operation, (id, place, to));
-            let primary = gateway.routes[usize::from(step.shard.0)];
+            let primary = gateway.routes.primary(ebb_protocol::slots::slot_of(&step.key));
             let is_remote = primary.is_some_and(|primary| self.env.hosts[&primary] != gateway.host);
             let is_elsewhere = flap.unwrap_or(is_remote) && pipeline.resends < MOST_RESENDS;
             burst.push(Submission { tag: ticket, operation, is_elsewhere, is_redirectable });

@@ -6,6 +6,7 @@ mod gateways;
 mod requests;
 mod schemes;
 mod slowness;
+mod splits;
 mod voters;
 
 use std::time::Duration;
@@ -23,6 +24,7 @@ pub use self::gateways::GatewayFault;
 pub use self::requests::UserRequest;
 pub use self::schemes::{Scheme, Sequel};
 pub use self::slowness::Slowness;
+pub use self::splits::SplitFault;
 use crate::environment::{Cut, HostId, Random, Side, Site, millis};
 use crate::member::End;
 use crate::scenario::Plot;
@@ -49,6 +51,7 @@ pub enum Fault {
     LateDestruction,
     CrashOrchestrator,
     Gateway(GatewayFault),
+    Split(SplitFault),
     Disk(DiskFault),
     Scheme(Scheme),
     Control(ControlScheme),
@@ -100,6 +103,10 @@ impl Fault {
         (Fault::Gateway(GatewayFault::Crowd), 1),
         (Fault::Gateway(GatewayFault::Flapping), 2),
         (Fault::Gateway(GatewayFault::NoRoom), 2),
+        (Fault::Split(SplitFault::Requested), 3),
+        (Fault::Split(SplitFault::Sudden), 4),
+        (Fault::Split(SplitFault::Unheard), 2),
+        (Fault::Split(SplitFault::InDrain), 2),
         (Fault::Disk(DiskFault::Old), 5),
         (Fault::Disk(DiskFault::Empty), 3),
         (Fault::Disk(DiskFault::TwoZonesEmpty), 1),
@@ -212,7 +219,7 @@ impl World {
     }
 
     fn choose_victim(&mut self) -> Option<MemberId> {
-        let shard = ShardId(self.env.random.random_range(0..self.scenario.shards() as u16));
+        let shard = ShardId(self.env.random.random_range(0..self.checks.sharding.count() as u16));
         let preferred = match self.env.random.random_range(0..5) {
             0 => self.would_serve(shard),
             1 => self.replicas_of(shard),
@@ -290,6 +297,7 @@ impl World {
                 self.strike_operator(fault, length);
             }
             Fault::Gateway(fault) => self.strike_gateway(fault, member, length),
+            Fault::Split(fault) => self.strike_split(fault, member),
             Fault::Disk(fault) => self.strike_disk(fault, member, length),
             Fault::Request(request) => self.make_request(request, member),
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ebb_protocol::copy::{CopyFailure, FilesWanted};
+use ebb_protocol::copy::CopyFailure;
 use ebb_protocol::{BootId, MemberId};
 use ebb_replication::{CopyRequest, Verdict};
 use ebb_storage::MemoryCopy;
@@ -59,7 +59,7 @@ impl World {
     fn offer(&mut self, id: MemberId, to: (MemberId, BootId), request: CopyRequest, waited: Duration) {
         let (process, env) = self.running(id);
         let CopyRequest { shard, min_index, .. } = request;
-        let wanted = FilesWanted { shard, min_index, most_row_bytes: 0, is_paced: request.is_paced };
+        let wanted = request.wanted(0);
         let offer = match process.node.consider_sending(to.0, wanted, waited) {
             Verdict::Send => {
                 process.node.store_mut().export(shard, min_index).map_err(CopyFailure::at_source)

@@ -173,7 +173,7 @@ impl World {
             seeker: Default::default(),
             address,
             copies: BTreeSet::new(),
-            progress: vec![Progress::default(); self.scenario.shards()],
+            progress: Vec::new(),
             wake_at: None,
             is_syncing: false,
             is_batching: false,

@@ -190,7 +190,11 @@ impl Import {
                 let table = Table::new(&self.shelf, meta);
                 fs::hard_link(self.partial.path(meta.checksum), table.path()).map(|()| Arc::new(table))
             };
-            runs.extend(Run::new(run.tables.into_iter().map(link).collect::<io::Result<_>>()?, run.shadow));
+            runs.extend(Run::clipped(
+                run.tables.into_iter().map(link).collect::<io::Result<_>>()?,
+                run.shadow,
+                run.clip,
+            ));
         }
         match Run::new(newest.finish()?, offer.shadow) {
             Some(newest) => runs.insert(0, newest),

@@ -1,5 +1,6 @@
 //! Work that waits for the disk. Each job has a thread of its own, so an idle store has none.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
@@ -31,10 +32,23 @@ pub enum Lane {
 }
 
 /// A replica as it was when a job began.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Subject {
     pub shard: ShardId,
+    pub ranks: Range<u64>,
     pub incarnation: u64,
+}
+
+impl Subject {
+    /// Of rows in order, leaves out those that a split has given to other shards.
+    fn own(
+        &self,
+        rows: impl Iterator<Item = Result<Row, BadTable>>,
+    ) -> impl Iterator<Item = Result<Row, BadTable>> {
+        let rank = |row: &Result<Row, BadTable>| row.as_ref().ok().map(|row| row.rank);
+        rows.skip_while(move |row| rank(row).is_some_and(|rank| rank < self.ranks.start))
+            .take_while(move |row| rank(row).is_none_or(|rank| rank < self.ranks.end))
+    }
 }
 
 /// What a flush takes out of memory.
@@ -143,12 +157,13 @@ impl Jobs {
             let FlushInput { memtables, older_runs, spilled } = input;
             let flush = || {
                 let shadow = Shadow::cast_by(&memtables, &older_runs).map_err(Fault::Input)?;
-                let tables =
-                    writer.write(newest_rows(memtable_rows(&memtables, 0)), older_runs.is_empty())?;
+                let tables = writer
+                    .write(subject.own(newest_rows(memtable_rows(&memtables, 0))), older_runs.is_empty())?;
                 let spills = writer.write(spilled.into_iter().map(spill_row).map(Ok), false)?;
                 Ok(Flushed { run: Run::new(tables, shadow), spills })
             };
-            Report::Flushed(subject, plan, flush())
+            let flushed = flush();
+            Report::Flushed(subject, plan, flushed)
         });
     }
 
@@ -160,7 +175,7 @@ impl Jobs {
                 give_way();
             }
             let sources = runs.iter().map(|run| counted(run.all_rows(), &merged_bytes));
-            let merged = writer.write(newest_rows(sources.collect()), is_oldest);
+            let merged = writer.write(subject.own(newest_rows(sources.collect())), is_oldest);
             let output = merged.map(|tables| {
                 let mut run = Run::new(tables, Shadow::default())?;
                 if !is_oldest {
@@ -169,6 +184,25 @@ impl Jobs {
                 Some(run)
             });
             Report::Merged(subject, runs.iter().map(Run::id).collect(), output)
+        });
+    }
+
+    /// Writes the shard's own part of each table that a clipped run shares. It reports as a merge of that one run.
+    pub fn trim(&mut self, lane: Lane, subject: Subject, run: Run, is_urgent: bool) {
+        self.start(lane, "ebb-trim", move |writer| {
+            if !is_urgent {
+                give_way();
+            }
+            let trimmed = run.tables_to_trim().into_iter().map(|(table, is_shared)| match is_shared {
+                true => writer.write(subject.own(table.all_rows()), false),
+                false => Ok(vec![table.clone()]),
+            });
+            let tables = trimmed.collect::<Result<Vec<_>, _>>();
+            Report::Merged(
+                subject,
+                vec![run.id()],
+                tables.map(|tables| Run::new(tables.concat(), run.shadow)),
+            )
         });
     }
 

@@ -7,6 +7,7 @@ use ebb_protocol::ShardId;
 use super::DiskStore;
 use super::garbage::Space;
 use super::jobs::{Lane, Subject};
+use super::replica::Replica;
 use super::tree::{Run, Tree};
 use super::upkeep::Activity;
 
@@ -33,6 +34,7 @@ impl DiskStore {
         if !self.jobs.has_room(Lane::SmallMerge) && !self.jobs.has_room(Lane::LargeMerge) {
             return;
         }
+        self.start_trims(|replica| replica.holds_files);
         let space = self.space();
         let priced_ratio = (space.price(self.limits.window_bytes) > 0.0).then(|| space.garbage_ratio());
         let need = |tree: &Tree| match priced_ratio {
@@ -45,6 +47,31 @@ impl DiskStore {
         for (_, shard) in queue {
             if let Some((lane, runs)) = self.choose_merge(shard, priced_ratio) {
                 self.start_merge(shard, lane, runs);
+            }
+        }
+        self.start_trims(|_| true);
+    }
+
+    /// The largest runs go first. A replica that is being copied can't wait, and any other lets merges go before it.
+    fn start_trims(&mut self, is_wanted: fn(&Replica) -> bool) {
+        for (&shard, replica) in self.replicas.iter_mut().filter(|(_, it)| !it.treeless && is_wanted(it)) {
+            for run in replica.tree.runs.iter_mut().rev().filter(|run| run.clip.is_some() && !run.merging) {
+                if !self.jobs.has_room(Lane::SmallMerge) && !self.jobs.has_room(Lane::LargeMerge) {
+                    return;
+                }
+                let shared = run.tables_to_trim().into_iter().filter(|(_, is_shared)| *is_shared);
+                let bytes = shared.map(|(table, _)| table.meta.bytes).sum();
+                let lane = lane_for(bytes, self.limits.table_bytes);
+                if self.jobs.has_room(lane) && self.shelf.volume.has_room_for(bytes.min(run.bytes)) {
+                    run.merging = true;
+                    let (ranks, incarnation) = (self.sharding.ranks(shard), replica.incarnation);
+                    self.jobs.trim(
+                        lane,
+                        Subject { shard, ranks, incarnation },
+                        run.clone(),
+                        replica.holds_files,
+                    );
+                }
             }
         }
     }
@@ -68,7 +95,7 @@ impl DiskStore {
         let fan_in = 6 + jitter as usize % 3;
         tree.runs_to_merge(garbage_ratio, fan_in).into_iter().flatten().find_map(|runs| {
             let bytes = tree.runs[runs.clone()].iter().map(|run| run.bytes).sum();
-            let lane = if bytes <= self.limits.table_bytes / 2 { Lane::SmallMerge } else { Lane::LargeMerge };
+            let lane = lane_for(bytes, self.limits.table_bytes);
             // A merge of all runs writes only what is live, so deleting keys gets a full disk going again.
             let output = if runs.len() == tree.runs.len() { tree.space().live } else { bytes };
             (self.jobs.has_room(lane) && self.shelf.volume.has_room_for(output)).then_some((lane, runs))
@@ -82,7 +109,11 @@ impl DiskStore {
             replica.tree.runs.len() >= URGENT_RUNS || self.upkeep.debt.bytes >= self.limits.window_bytes / 2;
         let runs = &mut replica.tree.runs[chosen];
         runs.iter_mut().for_each(|run| run.merging = true);
-        let subject = Subject { shard, incarnation: replica.incarnation };
+        let subject = Subject { shard, ranks: self.sharding.ranks(shard), incarnation: replica.incarnation };
         self.jobs.merge(lane, subject, runs.to_vec(), is_oldest, is_urgent);
     }
+}
+
+fn lane_for(bytes: u64, table_bytes: u64) -> Lane {
+    if bytes <= table_bytes / 2 { Lane::SmallMerge } else { Lane::LargeMerge }
 }

@@ -23,6 +23,7 @@ mod residency;
 mod sealed;
 mod sense;
 mod shadow;
+mod split;
 mod store;
 mod table;
 mod trash;
@@ -35,6 +36,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
+use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::{Damage, Store, SyncId};
 use ebb_protocol::{DiskId, ShardId};
 
@@ -66,6 +68,7 @@ pub struct DiskStore {
     jobs: Jobs,
     shelf: Arc<Shelf>,
     limits: Limits,
+    sharding: Sharding,
     replicas: BTreeMap<ShardId, Replica>,
     partial_copies: PartialCopies,
     mark: Mark,
@@ -132,6 +135,7 @@ impl DiskStore {
             partial_copies: PartialCopies::find(shelf.volume.clone())?,
             shelf,
             limits,
+            sharding: found.sharding,
             replicas: found.replicas,
             mark,
             temperature: Arc::default(),
@@ -152,9 +156,11 @@ impl DiskStore {
     /// Gives up tables that are missing, and removes those that a crash left unfinished or replaced.
     fn check_tables(&mut self) -> io::Result<()> {
         let volume = self.shelf.volume.clone();
-        let mut unclaimed = volume.list(Kind::Table)?;
+        let present = volume.list(Kind::Table)?;
+        let mut unclaimed = present.clone();
         let tables = self.replicas.values().flat_map(Replica::tables);
-        let missing = tables.filter(|table| !unclaimed.remove(&table.meta.number));
+        let claimed = tables.inspect(|table| _ = unclaimed.remove(&table.meta.number));
+        let missing = claimed.filter(|table| !present.contains(&table.meta.number));
         let missing: Vec<_> = missing.map(|table| table.bad(io::ErrorKind::NotFound.into())).collect();
         missing.iter().for_each(|bad| self.give_up_table(bad));
         unclaimed.into_iter().for_each(|number| volume.remove(volume.path(Kind::Table, number)));
@@ -198,8 +204,9 @@ impl DiskStore {
         let replica = self.replicas.entry(shard).or_default();
         self.clock += self.log.push(&Record::Manifest(shard, replica.manifest()));
         let tables: Vec<_> = replica.tables().cloned().collect();
-        tables.iter().for_each(|table| table.set_named_in_log(true));
-        let numbers: BTreeSet<_> = tables.iter().map(|table| table.meta.number).collect();
+        let numbers = |tables: &[Arc<Table>]| BTreeSet::from_iter(tables.iter().map(|it| it.meta.number));
+        let (old_numbers, numbers) = (numbers(&replica.logged_tables), numbers(&tables));
+        tables.iter().filter(|table| !old_numbers.contains(&table.meta.number)).for_each(|it| it.add_name());
         let previous = std::mem::replace(&mut replica.logged_tables, tables);
         let replaced = previous.into_iter().filter(|table| !numbers.contains(&table.meta.number));
         self.replaced_tables.extend(replaced.map(|table| (self.log.pending(), table)));
@@ -210,7 +217,7 @@ impl DiskStore {
             self.log.push(&Record::Commit(shard, self.state(shard).committed));
         }
         if self.log.segment_bytes() >= self.limits.segment_bytes {
-            self.log.push(&checkpoint(self.mark.disk, &self.replicas));
+            self.log.push(&checkpoint(self.mark.disk, self.sharding, &self.replicas));
             self.log.roll();
             self.last_roll = self.log.pending();
             self.upkeep.due = true;
@@ -241,12 +248,17 @@ impl DiskStore {
 
     fn give_up_table(&mut self, bad: &BadTable) {
         let is_bad = |table: &Arc<Table>| table.meta.number == bad.number;
-        let Some((&shard, replica)) = self.replicas.iter_mut().find(|(_, it)| it.tables().any(is_bad)) else {
-            return;
-        };
+        let sharers = self.replicas.iter().filter(|(_, replica)| replica.tables().any(is_bad));
+        for shard in Vec::from_iter(sharers.map(|(&shard, _)| shard)) {
+            self.give_up_table_of(shard, bad);
+        }
+    }
+
+    fn give_up_table_of(&mut self, shard: ShardId, bad: &BadTable) {
         self.partial_copies.suspect(shard);
+        let replica = self.replica(shard);
         let was_treeless = replica.treeless;
-        match replica.backlog.spills.iter().find(|spill| is_bad(spill)) {
+        match replica.backlog.spills.iter().find(|spill| spill.meta.number == bad.number) {
             Some(spill) => replica.lose_entries(backlog::last_index(spill)),
             None if was_treeless => return,
             None => replica.lose_tree(),
@@ -259,9 +271,9 @@ impl DiskStore {
     }
 }
 
-fn checkpoint(disk: DiskId, replicas: &BTreeMap<ShardId, Replica>) -> Record<'static> {
+fn checkpoint(disk: DiskId, sharding: Sharding, replicas: &BTreeMap<ShardId, Replica>) -> Record<'static> {
     let known = replicas.iter().filter(|(_, replica)| replica.state != rules::UNKNOWN);
-    Record::Checkpoint(disk, known.map(|(&shard, replica)| (shard, replica.manifest())).collect())
+    Record::Checkpoint(disk, sharding, known.map(|(&shard, replica)| (shard, replica.manifest())).collect())
 }
 
 /// Syncs a first frame, which names this boot. It goes at the log's end, unless the disk has a new id or a crash
@@ -275,7 +287,7 @@ fn start_log(mut segments: Segments, found: &Recovered, disk: DiskId, options: &
             (segment, last_frame.end)
         }
         _ => {
-            checkpoint(disk, &found.replicas).encode(&mut records);
+            checkpoint(disk, found.sharding, &found.replicas).encode(&mut records);
             (if is_whole { found.highest_segment.max(1) } else { found.highest_segment + 1 }, 0)
         }
     };

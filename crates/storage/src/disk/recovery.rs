@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ebb_protocol::log::{LogShape, Position};
+use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{DiskId, ShardId};
 
 use super::backlog;
@@ -25,6 +26,7 @@ use crate::rules;
 #[derive(Default)]
 pub struct Recovered {
     pub replicas: BTreeMap<ShardId, Replica>,
+    pub sharding: Sharding,
     pub disk: DiskId,
     pub reach: Reach,
     /// The segment and the frame at which the log ends, if there is a log.
@@ -53,8 +55,10 @@ pub fn recover(shelf: &Arc<Shelf>) -> io::Result<Recovered> {
         if let Some(manifests) =
             replay(Salt::new(volume.first_disk_id, number), number, &buffer, &mut recovered)?
         {
-            let replicas =
-                manifests.into_iter().map(|(shard, it)| (shard, Replica::from_manifest(shelf, it)));
+            let mut tables = BTreeMap::new();
+            let replicas = manifests
+                .into_iter()
+                .map(|(shard, it)| (shard, Replica::from_manifest(shelf, it, &mut tables)));
             recovered.replicas = replicas.collect();
             break;
         }
@@ -138,11 +142,12 @@ fn replay(
         recovered.end = Some((number, frame.offset as u64..end as u64));
         for record in record::decode(frame.records) {
             match (record.map_err(unreadable)?, &mut manifests) {
-                (Record::Checkpoint(disk, all), _) => {
+                (Record::Checkpoint(disk, sharding, all), _) => {
                     all.iter().try_for_each(|(_, manifest)| sense::check_manifest(manifest))?;
-                    recovered.disk = disk;
+                    (recovered.disk, recovered.sharding) = (disk, sense::check_sharding(sharding)?);
                     manifests = Some(BTreeMap::from_iter(all));
                 }
+                (Record::Split(sharding), Some(_)) => recovered.sharding = sense::check_sharding(sharding)?,
                 (record, Some(manifests)) => change(manifests, record)?,
                 (_, None) => {}
             }
@@ -164,7 +169,10 @@ fn change(manifests: &mut BTreeMap<ShardId, Manifest>, record: Record) -> io::Re
             sense::check_manifest(&manifest)?;
             manifests.insert(shard, manifest);
         }
-        Record::Repeat(..) | Record::Checkpoint(..) => {}
+        Record::Repeat(..) | Record::Checkpoint(..) | Record::Split(_) => {}
+        Record::ManifestV1(..) | Record::CheckpointV1(..) => {
+            unreachable!("they are upgraded as they are read")
+        }
     }
     Ok(())
 }

@@ -7,7 +7,7 @@ use ebb_protocol::store::{ReplicaState, SyncId};
 
 use super::backlog::{self, Backlog};
 use super::log::record::Manifest;
-use super::table::{BadTable, Shelf, Table, TableMeta};
+use super::table::{BadTable, Shelf, Table, TableMeta, TablesByNumber};
 use super::tree::{Run, Tree};
 use crate::rules;
 
@@ -49,11 +49,14 @@ pub struct Replica {
 
 impl Replica {
     /// The replica that a manifest describes, still without its recent entries.
-    pub fn from_manifest(shelf: &Arc<Shelf>, manifest: Manifest) -> Self {
-        let tables =
-            |metas: Vec<TableMeta>| metas.into_iter().map(|meta| Table::in_log(shelf, meta)).collect();
-        let runs =
-            manifest.runs.into_iter().filter_map(|run| Run::new(tables(run.tables), run.shadow)).collect();
+    pub fn from_manifest(shelf: &Arc<Shelf>, manifest: Manifest, found: &mut TablesByNumber) -> Self {
+        let mut tables =
+            |metas: Vec<TableMeta>| metas.into_iter().map(|meta| Table::in_log(shelf, meta, found)).collect();
+        let runs = manifest
+            .runs
+            .into_iter()
+            .filter_map(|run| Run::clipped(tables(run.tables), run.shadow, run.clip))
+            .collect();
         let mut replica = Self {
             treeless: manifest.state.log_only,
             state: manifest.state,
@@ -142,7 +145,7 @@ impl Replica {
         self.trim_up_to(index.max(self.state.log.base.index));
     }
 
-    fn start_over(&mut self) {
+    pub fn start_over(&mut self) {
         self.incarnation = rand::random();
         self.flushing = false;
         self.unflushed_cost = 0;

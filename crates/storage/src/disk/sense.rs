@@ -4,6 +4,7 @@
 use std::io;
 
 use ebb_protocol::log::{Entry, Position};
+use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::ReplicaState;
 
 use super::log::record::Manifest;
@@ -45,6 +46,10 @@ pub fn check_manifest(Manifest { state, flushed, runs, spills }: &Manifest) -> i
         && spills.iter().all(is_spill)
         && spills.is_sorted_by_key(last_index);
     require(is_possible, "a shard's manifest")
+}
+
+pub fn check_sharding(sharding: Sharding) -> io::Result<Sharding> {
+    require(sharding.is_sound(), "the number of shards").map(|()| sharding)
 }
 
 pub fn check_copy(position: Position, shadow: Shadow, runs: &[RunMeta]) -> io::Result<()> {

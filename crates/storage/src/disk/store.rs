@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use ebb_protocol::copy::{CopyProgress, FilesWanted};
 use ebb_protocol::log::{Entry, Position, receipt_rank};
+use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{Damage, KeyPage, ReplicaState, ReplicaUsage, Store, SyncId};
 use ebb_protocol::{BootId, DiskId, ShardId};
@@ -71,6 +72,14 @@ impl Store for DiskStore {
         }
     }
 
+    fn sharding(&self) -> Sharding {
+        self.sharding
+    }
+
+    fn split(&mut self, sharding: Sharding) {
+        self.split_replicas(sharding);
+    }
+
     fn append(&mut self, shard: ShardId, entries: &[Entry]) {
         let now = self.now();
         self.upkeep.activity = Activity::Writing;
@@ -128,7 +137,8 @@ impl Store for DiskStore {
     }
 
     fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
-        self.read(shard, |tree, _| tree.scan(from_rank, limit))
+        let end = self.sharding.ranks(shard).end;
+        self.read(shard, |tree, _| tree.scan(from_rank..end, limit))
     }
 
     fn hold_files(&mut self, shard: ShardId, hold: bool) {
@@ -144,7 +154,7 @@ impl Store for DiskStore {
         let row_bytes: u64 = replica.tree.memtables.iter().map(|memtable| memtable.bytes).sum();
         // Under heavy writes, memory has filled again by the time that a flush ends.
         if row_bytes <= wanted.most_row_bytes || replica.tree.flushed >= wanted.min_index {
-            return true;
+            return !replica.tree.is_clipped();
         }
         replica.must_flush |= !replica.flushing;
         self.upkeep.due = true;
@@ -214,7 +224,7 @@ impl Store for DiskStore {
             self.synced_segment = self.log.segment;
         }
         while let Some((_, table)) = self.replaced_tables.pop_front_if(|(sync, _)| *sync <= self.synced) {
-            table.set_named_in_log(false);
+            table.remove_name();
         }
         self.keep_up();
         if self.log.has_records() {

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
@@ -84,26 +84,33 @@ impl Shelf {
     }
 }
 
+pub type TablesByNumber = std::collections::BTreeMap<u64, Arc<Table>>;
+
 /// The file is removed when the last user lets go of it, unless the log names it.
 pub struct Table {
     pub meta: TableMeta,
     shelf: Arc<Shelf>,
-    named_in_log: AtomicBool,
+    /// How many shards' manifests name it. After a split, there are several.
+    names_in_log: AtomicU32,
 }
 
 impl Drop for Table {
     fn drop(&mut self) {
         self.shelf.open.remove(&self.meta.number);
         self.shelf.files.remove_for_table(&self.id());
-        if !*self.named_in_log.get_mut() {
+        if *self.names_in_log.get_mut() == 0 {
             self.shelf.volume.remove(self.path());
         }
     }
 }
 
 impl Table {
-    pub fn in_log(shelf: &Arc<Shelf>, meta: TableMeta) -> Arc<Self> {
-        Arc::new(Self { meta, shelf: shelf.clone(), named_in_log: true.into() })
+    /// A table that a manifest names. `found` has those that other manifests have named.
+    pub fn in_log(shelf: &Arc<Shelf>, meta: TableMeta, found: &mut TablesByNumber) -> Arc<Self> {
+        let new = || Arc::new(Self { meta, shelf: shelf.clone(), names_in_log: 0.into() });
+        let table = found.entry(meta.number).or_insert_with(new);
+        table.add_name();
+        table.clone()
     }
 
     /// A table whose file is still to be made.
@@ -111,12 +118,19 @@ impl Table {
         Self {
             meta: TableMeta { number: rand::random(), ..meta },
             shelf: shelf.clone(),
-            named_in_log: false.into(),
+            names_in_log: 0.into(),
         }
     }
 
-    pub fn set_named_in_log(&self, named: bool) {
-        self.named_in_log.store(named, Ordering::Release);
+    pub fn add_name(&self) {
+        self.names_in_log.fetch_add(1, Ordering::Release);
+    }
+
+    pub fn remove_name(&self) {
+        assert!(
+            self.names_in_log.fetch_sub(1, Ordering::Release) > 0,
+            "a table loses only a name that it has"
+        );
     }
 
     /// To `lsm-tree`, each file is table 0 of a tree of its own.

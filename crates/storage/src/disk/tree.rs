@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::entry::StoredEntry;
 use super::garbage::Space;
 use super::shadow::{ROW_OVERHEAD_BYTES, Shadow};
+use super::split::Clip;
 use super::table::{BadTable, Table, TableKey, TableMeta};
 use super::warming::Temperature;
 use crate::memtable::{self, Memtable, Row};
@@ -24,6 +25,7 @@ pub type Rows<'a> = Box<dyn Iterator<Item = Result<Row, BadTable>> + 'a>;
 pub struct RunMeta {
     pub tables: Vec<TableMeta>,
     pub shadow: Shadow,
+    pub clip: Option<Clip>,
 }
 
 /// One or more tables whose ranks don't overlap, in order.
@@ -31,6 +33,8 @@ pub struct RunMeta {
 pub struct Run {
     pub tables: Vec<Arc<Table>>,
     pub shadow: Shadow,
+    pub clip: Option<Clip>,
+    /// These three count only the shard's own part of the tables.
     pub bytes: u64,
     pub values: u64,
     deletions: u64,
@@ -41,12 +45,24 @@ pub struct Run {
 
 impl Run {
     pub fn new(tables: Vec<Arc<Table>>, shadow: Shadow) -> Option<Self> {
-        let sum = |field: fn(&TableMeta) -> u64| tables.iter().map(|table| field(&table.meta)).sum();
+        Self::clipped(tables, shadow, None)
+    }
+
+    pub fn clipped(tables: Vec<Arc<Table>>, shadow: Shadow, clip: Option<Clip>) -> Option<Self> {
+        let sum = |field: fn(&TableMeta) -> u64| {
+            let shares = clip.iter().flat_map(|clip| clip.shares(&tables)).chain(std::iter::repeat(1.0));
+            tables
+                .iter()
+                .zip(shares)
+                .map(|(table, share)| (field(&table.meta) as f64 * share).round() as u64)
+                .sum()
+        };
         let (bytes, deletions) = (sum(|meta| meta.bytes), sum(|meta| meta.deletions));
         let values = sum(|meta| meta.rows - meta.deletions);
         (!tables.is_empty()).then_some(Self {
             tables,
             shadow,
+            clip,
             bytes,
             values,
             deletions,
@@ -55,12 +71,20 @@ impl Run {
         })
     }
 
+    pub fn with_hold(self, held: bool) -> Self {
+        Self { held, ..self }
+    }
+
     pub fn id(&self) -> u64 {
         self.tables[0].meta.number
     }
 
     pub fn meta(&self) -> RunMeta {
-        RunMeta { tables: self.tables.iter().map(|table| table.meta).collect(), shadow: self.shadow }
+        RunMeta {
+            tables: self.tables.iter().map(|table| table.meta).collect(),
+            shadow: self.shadow,
+            clip: self.clip.clone(),
+        }
     }
 
     /// About how much a merge of this run with all older ones would free.
@@ -122,16 +146,20 @@ impl Tree {
         self.runs.iter().map(move |run| &run.tables_from(rank)[0])
     }
 
-    pub fn scan(&self, rank: u64, limit: usize) -> Result<KeyPage, BadTable> {
+    pub fn scan(&self, Range { start: rank, end }: Range<u64>, limit: usize) -> Result<KeyPage, BadTable> {
         let mut sources = memtable_rows(&self.memtables, rank);
         for run in &self.runs {
             sources.push(Box::new(run.tables_from(rank).iter().flat_map(move |table| table.rows_from(rank))));
         }
-        memtable::page(newest_rows(sources), limit)
+        memtable::page(newest_rows(sources), end, limit)
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
         self.runs.iter().flat_map(|run| &run.tables)
+    }
+
+    pub fn is_clipped(&self) -> bool {
+        self.runs.iter().any(|run| run.clip.is_some())
     }
 
     pub fn bytes(&self) -> u64 {

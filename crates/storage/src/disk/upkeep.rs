@@ -231,7 +231,7 @@ impl DiskStore {
 
         let (applied, cost) = (replica.tree.applied, replica.unflushed_cost);
         let plan = FlushPlan { memtables: memtables.len(), cost, applied, committed, started };
-        let subject = Subject { shard, incarnation: replica.incarnation };
+        let subject = Subject { shard, ranks: self.sharding.ranks(shard), incarnation: replica.incarnation };
         let older_runs = if replica.treeless { Vec::new() } else { replica.tree.runs.clone() };
         self.jobs.flush(subject, plan, FlushInput { memtables, older_runs, spilled });
     }
@@ -245,13 +245,13 @@ impl DiskStore {
         }
     }
 
-    fn unchanged(&mut self, subject: Subject) -> Option<&mut Replica> {
+    fn unchanged(&mut self, subject: &Subject) -> Option<&mut Replica> {
         self.replicas.get_mut(&subject.shard).filter(|replica| replica.incarnation == subject.incarnation)
     }
 
     fn finish_flush(&mut self, subject: Subject, plan: FlushPlan, flushed: Result<Flushed, Fault>) {
         let held_log_bytes = self.limits.held_log_bytes;
-        let Some(replica) = self.unchanged(subject) else { return };
+        let Some(replica) = self.unchanged(&subject) else { return };
         replica.flushing = false;
         let Flushed { run, spills } = match flushed {
             Ok(flushed) => flushed,
@@ -282,12 +282,19 @@ impl DiskStore {
     }
 
     fn finish_merge(&mut self, subject: Subject, inputs: &[u64], merged: Result<Option<Run>, Fault>) {
-        let Some(replica) = self.unchanged(subject) else { return };
+        let Some(replica) = self.unchanged(&subject) else { return };
         let runs = &mut replica.tree.runs;
         let first =
             runs.iter().position(|run| run.id() == inputs[0]).expect("runs stay while they are merged");
         let inputs = first..first + inputs.len();
+        let is_trim = inputs.len() == 1 && runs[first].clip.is_some();
         match merged {
+            // It replaces two tables at most, and spares a copy the rows of other shards.
+            Ok(run) if is_trim => {
+                let held = runs[first].held;
+                runs.splice(inputs, run.map(|run| run.with_hold(held)));
+                self.log_manifest(subject.shard);
+            }
             // It began before a copy did, which must find the same files if it is resumed.
             Ok(_) if runs[inputs.clone()].iter().any(|run| run.held) => {
                 runs[inputs].iter_mut().for_each(|run| run.merging = false);

@@ -116,6 +116,7 @@ fn flushed_source(home: &Home) -> Running {
 fn flush(source: &mut Running, min_index: u64) {
     while !source.store.flush_for_copy(FilesWanted {
         shard: SHARD,
+        depth: 0,
         min_index,
         most_row_bytes: 0,
         is_paced: true,

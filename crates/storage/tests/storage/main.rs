@@ -8,4 +8,5 @@ mod failing_disk;
 mod receipts;
 mod restarts;
 mod space;
+mod splits;
 mod support;

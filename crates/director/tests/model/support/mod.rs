@@ -171,6 +171,7 @@ impl Cluster {
     /// Opens a session as this boot of the member, which need not be the one that is running.
     pub fn register(&mut self, member: MemberId, boot: ebb_protocol::BootId) -> SessionId {
         let registration = Registration {
+            sharding: Default::default(),
             member,
             boot,
             disk: self.members[&member].disk,

@@ -63,6 +63,12 @@ impl ToyDatabase {
                 (0..count as usize * COPIES)
                     .for_each(|_| self.emptiest().expect("a member is up").replicas += 1);
             }
+            Change::SplitShards { count } => {
+                for _ in self.seen.shards.total * COPIES..count as usize * COPIES {
+                    self.emptiest().expect("a member is up").replicas += 1;
+                }
+                self.seen.shards.total = self.seen.shards.total.max(count as usize);
+            }
             Change::Exclude { if_version, .. } if if_version != self.seen.exclusion_version => {
                 return Err(Refusal::Conflict);
             }

@@ -1,24 +1,40 @@
 //! What frames hold.
 
+use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::ReplicaState;
 use ebb_protocol::{DiskId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::disk::shadow::Shadow;
 use crate::disk::table::TableMeta;
 use crate::disk::tree::RunMeta;
 
 /// All that is known about a replica, apart from the contents of its recent entries.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Manifest {
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest<Run = RunMeta> {
     /// Here `log_only` means that the tree is missing or damaged, never that it is catching up.
     #[serde(with = "StoredState")]
     pub state: ReplicaState,
     /// The last entry that `runs` cover.
     pub flushed: u64,
     /// Newest first.
-    pub runs: Vec<RunMeta>,
+    pub runs: Vec<Run>,
     /// Committed entries that have left the log, oldest first.
     pub spills: Vec<TableMeta>,
+}
+
+impl Default for Manifest {
+    fn default() -> Self {
+        Self { state: ReplicaState::default(), flushed: 0, runs: Vec::new(), spills: Vec::new() }
+    }
+}
+
+/// As the first release wrote it, whose shards never split.
+type ManifestV1 = Manifest<(Vec<TableMeta>, Shadow)>;
+
+fn upgrade(Manifest { state, flushed, runs, spills }: ManifestV1) -> Manifest {
+    let runs = runs.into_iter().map(|(tables, shadow)| RunMeta { tables, shadow, clip: None }).collect();
+    Manifest { state, flushed, runs, spills }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -36,9 +52,14 @@ pub enum Record<'a> {
     /// The contents of an entry again, so that an older segment can go.
     Repeat(ShardId, #[serde(serialize_with = "in_one_piece")] &'a [u8]),
     Commit(ShardId, u64),
+    /// [`decode`] gives these two in their present forms.
+    ManifestV1(ShardId, ManifestV1),
+    CheckpointV1(DiskId, Vec<(ShardId, ManifestV1)>),
     Manifest(ShardId, Manifest),
     /// Ends the first frame of every segment, and stands for all the records before it.
-    Checkpoint(DiskId, Vec<(ShardId, Manifest)>),
+    Checkpoint(DiskId, Sharding, Vec<(ShardId, Manifest)>),
+    /// The manifests of the shards that it changes follow in the same frame.
+    Split(Sharding),
 }
 
 fn in_one_piece<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -58,7 +79,14 @@ pub fn decode(mut bytes: &[u8]) -> impl Iterator<Item = postcard::Result<Record<
         (!unread.is_empty()).then(|| {
             let (record, rest) = postcard::take_from_bytes(unread)?;
             bytes = rest;
-            Ok(record)
+            Ok(match record {
+                Record::ManifestV1(shard, manifest) => Record::Manifest(shard, upgrade(manifest)),
+                Record::CheckpointV1(disk, all) => {
+                    let all = all.into_iter().map(|(shard, manifest)| (shard, upgrade(manifest)));
+                    Record::Checkpoint(disk, Sharding::default(), all.collect())
+                }
+                record => record,
+            })
         })
     })
 }

@@ -1,0 +1,39 @@
+//! Shards that split.
+
+use crate::loaded::{FIVE_ZONES, Loaded};
+use crate::support::{eventually, number};
+
+fn total(db: &Loaded) -> u64 {
+    number(&db.status("db")["shards"]["total"])
+}
+
+#[track_caller]
+fn assert_listed_in_slot_order(db: &Loaded, count: usize) {
+    let (shards, mut next_slot) = (db.list("shards db"), 0);
+    for shard in &shards {
+        assert_eq!(number(&shard["slots"][0]), next_slot);
+        next_slot = number(&shard["slots"][1]) + 1;
+    }
+    assert_eq!((shards.len(), next_slot), (count, 16_384));
+}
+
+#[test]
+fn a_raised_number_splits_shards_while_every_pod_is_deleted() {
+    let db = Loaded::start(FIVE_ZONES, "members: 5");
+    db.apply("db", "members: 5, shards: 200");
+    for passed in [16, 100] {
+        eventually("some splits", || (total(&db) > passed).then_some(()));
+        db.ok("delete pods --all");
+    }
+    db.wait("db");
+    assert_listed_in_slot_order(&db, 200);
+
+    let lower = db.home().join("lower.yaml");
+    std::fs::write(
+        &lower,
+        "{apiVersion: ebb/v1, kind: Cluster, metadata: {name: db}, spec: {members: 5, shards: 64}}",
+    )
+    .unwrap();
+    assert!(db.fails(3, &format!("apply -f {}", lower.display())).contains("never merge, and there are 200"));
+    db.finish();
+}

@@ -1,0 +1,139 @@
+//! Splits replicas without reading or writing a table.
+//!
+//! Rows are in slot order, so each side takes the tables that reach into its slots, and shares those that cross the
+//! boundary. A run with such a table is *clipped*: its size counts only its own part, and it is later *trimmed*, by
+//! writing that part of those tables again. Until then the other side's rows are never seen, since no key of theirs
+//! is asked for, a scan stops at the shard's end, and flushes and merges drop them.
+//!
+//! All that a split logs goes in one frame, so a crash keeps the whole of it or none.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use ebb_protocol::ShardId;
+use ebb_protocol::sharding::Sharding;
+use serde::{Deserialize, Serialize};
+
+use super::DiskStore;
+use super::backlog::Backlog;
+use super::log::record::Record;
+use super::replica::Replica;
+use super::shadow::Shadow;
+use super::table::Table;
+use super::tree::{Run, Tree};
+
+/// What a run needs to know if its first or last table has rows of other shards.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clip {
+    /// The shard's ranks.
+    pub own: Range<u64>,
+    /// The last table's ranks end before this.
+    pub end: u64,
+}
+
+impl Clip {
+    /// About how much of each table is the shard's own. Only a table that is wholly its own has 1.
+    pub fn shares(&self, tables: &[Arc<Table>]) -> impl Iterator<Item = f64> {
+        spans(tables, self.end).map(|span| {
+            if self.own.start <= span.start && span.end <= self.own.end {
+                return 1.0;
+            }
+            let overlap = span.end.min(self.own.end).saturating_sub(span.start.max(self.own.start));
+            (overlap as f64 / span.end.saturating_sub(span.start).max(1) as f64).min(1.0_f64.next_down())
+        })
+    }
+}
+
+/// The ranks within which each table's rows lie.
+fn spans(tables: &[Arc<Table>], end: u64) -> impl Iterator<Item = Range<u64>> {
+    let starts = tables.iter().map(|table| table.meta.first_rank);
+    starts.clone().zip(starts.skip(1).chain([end])).map(|(start, end)| start..end)
+}
+
+impl Run {
+    /// Each table, and whether it has rows of other shards.
+    pub fn tables_to_trim(&self) -> Vec<(&Arc<Table>, bool)> {
+        let shares = self.clip.iter().flat_map(|clip| clip.shares(&self.tables));
+        self.tables.iter().zip(shares.map(|share| share < 1.0)).collect()
+    }
+
+    /// The part that a shard with the ranks `own` takes, from one whose ranks ended at `old_end`.
+    fn within(&self, own: &Range<u64>, old_end: u64) -> Option<Self> {
+        let spans = spans(&self.tables, self.clip.as_ref().map_or(old_end, |clip| clip.end));
+        let reaches_in = |span: &Range<u64>| span.start < own.end && span.end > own.start;
+        let (tables, spans): (Vec<_>, Vec<_>) =
+            self.tables.iter().cloned().zip(spans).filter(|(_, span)| reaches_in(span)).unzip();
+        let (start, end) = (spans.first()?.start, spans.last()?.end);
+        let clip = (start < own.start || end > own.end).then(|| Clip { own: own.clone(), end });
+        let mut run = Self::clipped(tables, Shadow::default(), clip)?;
+        let part = |whole| part_of(whole, run.bytes, self.bytes);
+        run.shadow = Shadow { rows: part(self.shadow.rows), bytes: part(self.shadow.bytes) };
+        Some(run)
+    }
+}
+
+fn part_of(whole: u64, numerator: u64, denominator: u64) -> u64 {
+    (u128::from(whole) * u128::from(numerator.min(denominator)) / u128::from(denominator.max(1))) as u64
+}
+
+impl Replica {
+    /// The tree's part within `own`, and about what its memtables cost.
+    fn tree_within(&self, own: &Range<u64>, old_end: u64) -> (Tree, u64) {
+        let tree = Tree {
+            memtables: self.tree.memtables.iter().map(|memtable| Arc::new(memtable.within(own))).collect(),
+            runs: self.tree.runs.iter().filter_map(|run| run.within(own, old_end)).collect(),
+            ..self.tree
+        };
+        let bytes = |tree: &Tree| tree.memtables.iter().map(|memtable| memtable.bytes).sum();
+        // A side that got no rows still has entries that only a flush lets go.
+        let least = self.unflushed_cost.min(1);
+        let cost = part_of(self.unflushed_cost, bytes(&tree), bytes(&self.tree)).max(least);
+        (tree, cost)
+    }
+}
+
+impl DiskStore {
+    pub(super) fn split_replicas(&mut self, sharding: Sharding) {
+        let before = sharding.with_count(std::mem::replace(&mut self.sharding, sharding).count());
+        self.log.push(&Record::Split(sharding));
+        for parent in ebb_protocol::store::Store::shards(self) {
+            let (old, own) = (before.ranks(parent), sharding.ranks(parent));
+            if old == own {
+                continue;
+            }
+            sharding.descendants(parent, before.count()).for_each(|child| self.fork(parent, child, old.end));
+            let replica = self.replica(parent);
+            let (tree, cost) = replica.tree_within(&own, old.end);
+            replica.start_over();
+            (replica.tree, replica.unflushed_cost) = (tree, cost);
+            self.log_manifest(parent);
+        }
+        self.upkeep.due = true;
+    }
+
+    /// The child's recent entries are logged under its own id, with only the rows that it had when it was made. The
+    /// parent's stay whole, because a start that finds the log damaged may pair them with a state before the split.
+    fn fork(&mut self, parent: ShardId, child: ShardId, old_end: u64) {
+        let (now, parent) = (self.now(), &self.replicas[&parent]);
+        let first_ranks = self.sharding.with_count(usize::from(child.0) + 1).ranks(child);
+        let mut backlog = Backlog::new(parent.backlog.spills.clone());
+        for stored in parent.backlog.recent(0, u64::MAX) {
+            let stored = backlog.arena.keep(&stored.entry().within(&first_ranks));
+            self.log.push(&Record::Repeat(child, &stored.0));
+            self.clock += backlog.push(stored);
+        }
+        let (tree, unflushed_cost) = parent.tree_within(&self.sharding.ranks(child), old_end);
+        let replica = Replica {
+            state: parent.state.clone(),
+            tree,
+            treeless: parent.treeless,
+            oldest: backlog.first_recent().map(|_| now),
+            backlog,
+            unflushed_cost,
+            incarnation: rand::random(),
+            ..Replica::default()
+        };
+        self.replicas.insert(child, replica);
+        self.log_manifest(child);
+    }
+}

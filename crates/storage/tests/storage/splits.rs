@@ -1,0 +1,215 @@
+//! Replicas that split: what each side has, what it costs, and what a loss of power leaves.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::SeqCst;
+
+use bytes::Bytes;
+use ebb_protocol::ShardId;
+use ebb_protocol::copy::FilesWanted;
+use ebb_protocol::log::Effect;
+use ebb_protocol::sharding::Sharding;
+use ebb_protocol::slots::{first_rank, slot_of};
+use ebb_protocol::store::Store;
+use ebb_storage::{DiskStore, Limits};
+
+use crate::device::Device;
+use crate::support::{Home, Running, TINY, at, copy, flip_bit, numbered, put};
+
+const FIRST: ShardId = ShardId(0);
+const SECOND: ShardId = ShardId(1);
+
+fn sharding(count: usize) -> Sharding {
+    Sharding::even(1).with_count(count)
+}
+
+fn sharding_of(store: &DiskStore) -> Sharding {
+    sharding(store.sharding().count())
+}
+
+fn row(number: u64) -> Effect {
+    numbered(number).effects().next().unwrap()
+}
+
+/// Writes each numbered key to the shard that has its slot.
+fn write(running: &mut Running, numbers: std::ops::RangeInclusive<u64>) {
+    for Effect { key, value } in numbers.map(row) {
+        let shard = sharding_of(&running.store).shard_of(slot_of(&key)).unwrap();
+        let next = running.store.state(shard).log.last().index + 1;
+        running.store.append(shard, &[put(at(1, next), key, value)]);
+    }
+    running.sync();
+    running.store.shards().into_iter().for_each(|shard| running.store.commit(shard, u64::MAX));
+}
+
+/// Each shard must have the first `count` keys that are its own, and no key of another's.
+#[track_caller]
+fn assert_has(running: &mut Running, shard: ShardId, count: u64) {
+    running.store.commit(shard, u64::MAX);
+    running.until(|store| !store.state(shard).log_only);
+    let slots = sharding_of(&running.store).slots(shard);
+    let (mut scanned, mut next) = (BTreeSet::<Bytes>::new(), Some(first_rank(*slots.start())));
+    while let Some(rank) = next {
+        let page = running.store.scan(shard, rank, 50).unwrap();
+        scanned.extend(page.keys);
+        next = page.next_rank;
+    }
+    assert!(scanned.iter().all(|key| slots.contains(&slot_of(key))));
+    for Effect { key, value } in (1..=count).map(row).filter(|row| slots.contains(&slot_of(&row.key))) {
+        assert!(scanned.contains(&key), "{key:?}");
+        assert_eq!(running.store.get(shard, &key).unwrap(), value, "{key:?}");
+    }
+}
+
+fn is_trimmed(running: &mut Running, shard: ShardId) -> bool {
+    running.store.maintain();
+    running.store.flush_for_copy(FilesWanted {
+        shard,
+        depth: 0,
+        min_index: 0,
+        most_row_bytes: 0,
+        is_paced: true,
+    })
+}
+
+fn trim(running: &mut Running, shard: ShardId) {
+    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(60);
+    while !is_trimmed(running, shard) {
+        assert!(std::time::Instant::now() < deadline, "it is never trimmed");
+        std::thread::yield_now();
+    }
+}
+
+fn table_bytes(home: &Home) -> u64 {
+    home.files("table").iter().filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
+}
+
+fn loaded(home: &Home, limits: Limits, count: u64) -> Running {
+    let mut running = home.open(limits);
+    running.store.hold_log(FIRST, false);
+    (0..count / 50).for_each(|batch| write(&mut running, batch * 50 + 1..=batch * 50 + 50));
+    running
+}
+
+#[test]
+fn losing_power_at_any_sync_of_a_split_loses_nothing_that_was_acknowledged() {
+    let home = Home::in_memory();
+    let device = Device::under(home.data());
+    let mut running = home.open(TINY);
+    let disk = running.store.disk_id();
+    for last in (10..=900).step_by(10) {
+        write(&mut running, last - 9..=last);
+        device.acknowledged.store(last, SeqCst);
+        match last {
+            300 => running.store.split(sharding(2)),
+            400 => running.store.hold_log(FIRST, false),
+            // A member that was away learns of several at once.
+            600 => running.store.split(sharding(7)),
+            _ => {}
+        }
+    }
+    drop(running);
+
+    let (after, mut counts) = (Home::in_memory(), BTreeSet::new());
+    for (image, acknowledged) in device.power_cuts().into_iter().filter(|(_, acknowledged)| *acknowledged > 0)
+    {
+        after.restore(&image);
+        let mut running = after.open(TINY);
+        assert_eq!(running.store.disk_id(), disk, "a loss of power is not damage");
+        let count = sharding_of(&running.store).count();
+        assert_eq!(running.store.shards().len(), count);
+        counts.insert(count);
+        // As the map would have it do.
+        if count < 7 && acknowledged % 20 == 0 {
+            running.store.split(sharding(7));
+        }
+        for shard in running.store.shards() {
+            assert_has(&mut running, shard, acknowledged);
+        }
+        assert_eq!(running.damaged, []);
+        after.lose_mark();
+    }
+    assert_eq!(counts, [1, 2, 7].into());
+}
+
+#[test]
+fn a_split_writes_no_table_and_counts_no_byte_twice() {
+    let home = Home::in_memory();
+    let mut running = loaded(&home, Limits { table_bytes: 1 << 20, ..TINY }, 4000);
+    let whole = running.store.usage(FIRST);
+    running.store.split(sharding(4));
+    let parts = [0, 1, 2, 3].map(|shard| running.store.usage(ShardId(shard)));
+    for part in parts {
+        assert!(part.bytes.abs_diff(whole.bytes / 4) < whole.bytes / 20, "{part:?} of {whole:?}");
+        assert!(part.keys.abs_diff(1000) < 200, "{part:?}");
+    }
+    assert!(parts.iter().map(|part| part.bytes).sum::<u64>().abs_diff(whole.bytes) < 100);
+}
+
+#[test]
+fn a_half_is_copied_without_its_sibling_and_shared_files_go_with_their_last_user() {
+    let (home, target_home) = (Home::in_memory(), Home::in_memory());
+    let limits = Limits { table_bytes: 1 << 20, ..TINY };
+    let (mut running, mut target) = (loaded(&home, limits, 4000), target_home.open(limits));
+    let whole = running.store.usage(FIRST).bytes;
+    [&mut running, &mut target].into_iter().for_each(|it| it.store.split(sharding(2)));
+
+    // At once, its files have both halves, and the receiver trims them itself.
+    let early = copy(&mut running, &mut target, SECOND);
+    target.store.install(SECOND, early);
+    assert_has(&mut target, SECOND, 4000);
+    trim(&mut target, SECOND);
+    target.store.drop_partial_copy(SECOND);
+    target.eventually(|| table_bytes(&target_home) < whole * 2 / 3);
+
+    running.store.discard(FIRST);
+    running.sync();
+    drop(running);
+    let mut running = home.open(limits);
+    assert_has(&mut running, SECOND, 4000);
+    trim(&mut running, SECOND);
+    let before = target.store.copied_bytes();
+    target.store.discard(SECOND);
+    let late = copy(&mut running, &mut target, SECOND);
+    assert!(target.store.copied_bytes() - before < whole * 2 / 3);
+    target.store.install(SECOND, late);
+    assert_has(&mut target, SECOND, 4000);
+
+    running.store.discard(SECOND);
+    running.eventually(|| home.files("table").is_empty());
+}
+
+#[test]
+fn a_stand_in_splits_its_log_and_each_half_is_filled_by_itself() {
+    let (home, source_home) = (Home::in_memory(), Home::in_memory());
+    let (mut running, mut source) = (home.open(TINY), source_home.open(TINY));
+    source.write(FIRST, 1..=100);
+    running.store.start_log(FIRST, at(1, 100));
+    running.write(FIRST, 101..=1000);
+    [&mut running, &mut source].into_iter().for_each(|it| it.store.split(sharding(2)));
+    running.sync();
+    drop(running);
+
+    let mut running = home.open(TINY);
+    for shard in [SECOND, FIRST] {
+        assert!(running.store.state(shard).log_only);
+        let files = copy(&mut source, &mut running, shard);
+        running.store.install(shard, files);
+        assert_has(&mut running, shard, 1000);
+    }
+}
+
+#[test]
+fn damage_to_a_shared_table_costs_both_halves_their_trees() {
+    let home = Home::in_memory();
+    let limits = Limits { table_bytes: 1 << 20, ..TINY };
+    let mut running = loaded(&home, limits, 2000);
+    trim(&mut running, FIRST);
+    drop(running);
+    for table in home.files("table") {
+        flip_bit(&table, table.metadata().unwrap().len() as usize - 1, 0);
+    }
+    let mut running = home.open(limits);
+    running.store.split(sharding(2));
+    assert!(running.store.scan(FIRST, 0, 10).is_err());
+    assert!([FIRST, SECOND].iter().all(|&shard| running.store.state(shard).log_only));
+}
