@@ -79,6 +79,8 @@ pub struct Outcome {
     pub moved_bytes: u64,
     /// What the leavers held, or what the newcomers came to hold.
     pub least_bytes: u64,
+    /// From a tenth of the way: when the drain would end at its present rate.
+    pub foreseen: Duration,
     /// Summed over the shards.
     pub short_of_copies: Duration,
     pub p99_before: Duration,
@@ -93,7 +95,7 @@ impl fmt::Display for Outcome {
         write!(
             f,
             "{took:.1} s ({:.2} of the shortest), {:.0} GB ({:.3} of the least), last 1% {:.1}% of the time, \
-             p99 {:.1?} to {:.1?}, {:.0} shard-seconds short, fullest {:.2}",
+             p99 {:.1?} to {:.1?}, {:.0} shard-seconds short, fullest {:.2}, foreseen {:.2}",
             took / self.shortest.as_secs_f64(),
             self.moved_bytes as f64 / 1e9,
             self.moved_bytes as f64 / self.least_bytes as f64,
@@ -102,6 +104,7 @@ impl fmt::Display for Outcome {
             self.p99_during,
             self.short_of_copies.as_secs_f64(),
             self.imbalance,
+            self.foreseen.div_duration_f64(self.took),
         )
     }
 }
@@ -204,6 +207,11 @@ impl Job {
                 next_pause += gap;
                 let member = MemberId(world.random.random_range(1..=self.from.max(self.to)));
                 world.pause(member, PAUSE);
+            }
+            if outcome.foreseen.is_zero() && world.moved_bytes >= half / 5 {
+                let seen = world.observe();
+                let left = seen.bytes_left as f64 / seen.copy_bytes_per_second.max(1) as f64;
+                outcome.foreseen = world.now - began + Duration::from_secs_f64(left);
             }
             if !is_deleted && world.moved_bytes >= half {
                 is_deleted = true;

@@ -8,3 +8,20 @@ fn the_main_job_moves_hardly_more_than_the_leavers_hold() {
     assert!((7.0e12..7.4e12).contains(&(outcome.least_bytes as f64)), "{outcome}");
     assert!((1.0..1.02).contains(&(outcome.moved_bytes as f64 / outcome.least_bytes as f64)), "{outcome}");
 }
+
+/// The mean time of a few runs at 9 GB a member.
+fn seconds(job: Job) -> f64 {
+    let run = |seed| Job { seed, gigabytes: 9.0, writes: 100, ..job }.run().took.as_secs_f64();
+    (0..3).map(run).sum::<f64>() / 3.0
+}
+
+#[test]
+fn one_slow_source_or_receiver_costs_little() {
+    let sound = seconds(Job::default());
+    let slow_source = seconds(Job { slow_source: Some(40.0), ..Job::default() });
+    let slow_receiver = seconds(Job { slow_receiver: Some(40.0), ..Job::default() });
+    assert!(
+        slow_source.max(slow_receiver) < 1.15 * sound,
+        "{slow_source} and {slow_receiver} s, against {sound} s"
+    );
+}

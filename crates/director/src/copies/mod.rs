@@ -19,6 +19,7 @@ use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{MemberId, ShardId, Time};
 
 use self::queue::CopyQueue;
+use self::reassign::Lateness;
 use self::schedule::Usage;
 use self::speeds::Speeds;
 use self::traffic::Traffic;
@@ -34,6 +35,7 @@ pub(crate) struct Copies {
     speeds: Speeds,
     traffic: Traffic,
     reassigned_at: Time,
+    lateness: Lateness,
 }
 
 pub(crate) struct Review {
@@ -44,8 +46,15 @@ pub(crate) struct Review {
 
 impl Copies {
     pub fn new(now: Time, calm_micros: u64) -> Self {
-        let (queue, transfers, speeds) = Default::default();
-        Self { queue, transfers, speeds, traffic: Traffic::new(now, calm_micros), reassigned_at: now }
+        let (queue, transfers, speeds, lateness) = Default::default();
+        Self {
+            queue,
+            transfers,
+            speeds,
+            lateness,
+            traffic: Traffic::new(now, calm_micros),
+            reassigned_at: now,
+        }
     }
 
     pub fn transfers(&self) -> &Transfers {
@@ -157,8 +166,8 @@ impl Copies {
             let is_in = |order: &CopyOrder| order.to == to && transfers.bytes_left(situation, *order) == 0;
             situation.is_full_replica(to) || situation.record.copies.iter().any(is_in)
         };
-        if view.unfinished.is_empty() {
-            self.speeds = Speeds::default();
+        if view.unfinished.is_empty() || self.speeds.cap != view.map.policy.drain_rate {
+            self.speeds = Speeds::under(view.map.policy.drain_rate);
         }
         let progress = shipping.map(|(it, order)| (it.record.id, order, transfers.bytes_left(it, order)));
         self.speeds.sample(view.now, progress, has_arrived);

@@ -2,14 +2,15 @@
 //!
 //! The plan gives receivers equal shares, but their speeds differ. So the one that would finish last passes copies to
 //! those that would finish first, within the balance that placement allows. A copy that hasn't begun moves for a small
-//! gain. One that has loses its bytes, so it changes its receiver or its source only for a large one.
+//! gain. One that has loses its bytes, so it changes its receiver or its source only for a large one, and only once
+//! it has been late for as long as those bytes are worth. So a pause or a restart moves nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::copy::CopyStage;
 use ebb_protocol::map::CopyOrder;
-use ebb_protocol::{MemberId, ShardId};
+use ebb_protocol::{MemberId, ShardId, Time};
 
 use super::Copies;
 use crate::facts::View;
@@ -23,7 +24,7 @@ const INTERVAL: Duration = Duration::from_millis(500);
 const GAIN_IF_WAITING: f64 = 1.1;
 const GAIN_IF_BEGUN: f64 = 1.4;
 /// A copy at the end of a drain is taken to be this many times as quick as the usual one, which shares its machines.
-const SPEED_UP_WHEN_ALONE: f64 = 1.5;
+const SPEED_UP_WHEN_ALONE: f64 = 1.25;
 /// Rates aren't known well enough to go after less.
 const LEAST_GAIN_SECONDS: f64 = 0.5;
 /// Only so many of the latest receivers, and of the earliest, are looked at in one round.
@@ -32,6 +33,7 @@ const EXTREMES: usize = 32;
 struct Backlog {
     bytes: f64,
     bytes_per_second: f64,
+    best_bytes_per_second: f64,
     /// Those that could go elsewhere.
     copies: Vec<Pending>,
 }
@@ -59,6 +61,20 @@ pub(crate) struct Backlogs {
     lone_speed: f64,
 }
 
+/// Since when each receiver, or the one copy into it that is named, has been late without a break.
+#[derive(Default)]
+pub(super) struct Lateness(BTreeMap<(MemberId, Option<ShardId>), Time>);
+
+impl Lateness {
+    fn update(&mut self, now: Time, late: impl Iterator<Item = (MemberId, Option<ShardId>)>) {
+        self.0 = late.map(|key| (key, self.0.get(&key).copied().unwrap_or(now))).collect();
+    }
+
+    fn has_lasted(&self, now: Time, key: (MemberId, Option<ShardId>), seconds: f64) -> bool {
+        self.0.get(&key).is_some_and(|since| (now - *since).as_secs_f64() >= seconds)
+    }
+}
+
 impl Copies {
     /// If it is time, gives up on the sources of late copies, and returns what is needed to look for better receivers.
     pub fn review_late_copies(&mut self, view: View) -> Option<Backlogs> {
@@ -66,12 +82,27 @@ impl Copies {
             return None;
         }
         self.reassigned_at = view.now;
-        let (lone_speed, by_receiver) =
+        let (lone_speed, mut by_receiver) =
             (self.speeds.of_usual_copy()? * SPEED_UP_WHEN_ALONE, self.backlogs(view));
-        let sum =
-            |of: fn(&Backlog) -> f64| by_receiver.values().filter(|it| it.bytes > 0.0).map(of).sum::<f64>();
+        let sum = |of: fn(&Backlog) -> f64| by_receiver.values().map(of).sum::<f64>();
         let seconds_left = sum(|it| it.bytes) / sum(|it| it.bytes_per_second).max(1.0);
-        self.change_sources(view, &by_receiver, seconds_left, lone_speed);
+        let late_copies = self.late_copies(view, &by_receiver, seconds_left, lone_speed);
+        let late_receivers = by_receiver.iter().filter(|(_, it)| it.seconds() > seconds_left * GAIN_IF_BEGUN);
+        let late = late_copies.iter().map(|(shard, order)| (order.to, Some(*shard)));
+        self.lateness.update(view.now, late.chain(late_receivers.map(|(member, _)| (*member, None))));
+
+        let is_overdue =
+            |key, bytes_lost: f64| self.lateness.has_lasted(view.now, key, bytes_lost / lone_speed);
+        for (&to, backlog) in &mut by_receiver {
+            backlog.copies.retain(|it| !it.has_begun || is_overdue((to, None), it.bytes - it.bytes_left));
+        }
+        for (shard, order) in late_copies {
+            let situation = view.situation(shard);
+            let bytes_lost = situation.known.bytes - self.transfers.bytes_left(situation, order);
+            if is_overdue((order.to, Some(shard)), bytes_lost as f64) {
+                self.transfers.note_slow_source(shard, order);
+            }
+        }
         Some(Backlogs { by_receiver, lone_speed })
     }
 
@@ -79,7 +110,11 @@ impl Copies {
     fn backlogs(&self, view: View) -> BTreeMap<MemberId, Backlog> {
         let backlog = |&member: &MemberId| {
             let bytes_per_second = self.speeds.of_receiver(member).filter(|_| view.roster.is_up(member))?;
-            Some((member, Backlog { bytes: 0.0, bytes_per_second, copies: Vec::new() }))
+            let best_bytes_per_second = self.speeds.best_of_receiver(member);
+            Some((
+                member,
+                Backlog { bytes: 0.0, bytes_per_second, best_bytes_per_second, copies: Vec::new() },
+            ))
         };
         let mut backlogs: BTreeMap<_, _> = view.roster.members.keys().filter_map(backlog).collect();
         for situation in view.unfinished.iter().map(|shard| view.situation(*shard)) {
@@ -101,17 +136,21 @@ impl Copies {
                 }));
             }
         }
+        // The last that was measured of one that has finished is the trickle of its last copy.
+        for idle in backlogs.values_mut().filter(|backlog| backlog.bytes == 0.0) {
+            idle.bytes_per_second = idle.best_bytes_per_second;
+        }
         backlogs
     }
 
-    /// Gives up on the source of each copy that is far slower than its receiver could be, and would outlast the rest.
-    fn change_sources(
-        &mut self,
+    /// Those that are far slower than their receiver could be, and would outlast the rest.
+    fn late_copies(
+        &self,
         view: View,
         backlogs: &BTreeMap<MemberId, Backlog>,
         seconds_left: f64,
         lone_speed: f64,
-    ) {
+    ) -> Vec<(ShardId, CopyOrder)> {
         let is_late = |&(shard, order): &(ShardId, CopyOrder)| {
             let situation = view.situation(shard);
             let (Some(rate), Some(backlog)) = (self.speeds.of_copy(shard, order.to), backlogs.get(&order.to))
@@ -119,15 +158,15 @@ impl Copies {
                 return false;
             };
             let seconds = self.transfers.bytes_left(situation, order) as f64 / rate;
-            let anew = (situation.known.bytes as f64 / lone_speed).max(backlog.seconds()).max(seconds_left);
+            let pace = self.traffic.pace_of(order.to).unwrap_or(1.0);
+            let anew = (situation.known.bytes as f64 / lone_speed)
+                .max(backlog.bytes / backlog.bytes_per_second.max(backlog.best_bytes_per_second * pace))
+                .max(seconds_left);
             self.transfers.stage(situation, order) == CopyStage::Shipping
                 && situation.is_fully_replicated()
                 && seconds > anew * GAIN_IF_BEGUN + LEAST_GAIN_SECONDS
         };
-        let late: Vec<_> = self.queue.running().filter(is_late).collect();
-        for (shard, order) in late {
-            self.transfers.note_slow_source(shard, order);
-        }
+        self.queue.running().filter(is_late).collect()
     }
 }
 

@@ -18,12 +18,15 @@ const USUAL_ROOM: f64 = 6.0;
 struct Meter {
     bytes: f64,
     seconds: f64,
+    /// The highest rate so far.
+    best: f64,
 }
 
 impl Meter {
     fn add(&mut self, bytes: f64, seconds: f64) {
         let kept = (-seconds / MEMORY.as_secs_f64()).exp();
-        *self = Self { bytes: self.bytes * kept + bytes, seconds: self.seconds * kept + seconds };
+        (self.bytes, self.seconds) = (self.bytes * kept + bytes, self.seconds * kept + seconds);
+        self.best = self.best.max(self.rate().unwrap_or(0.0));
     }
 
     fn rate(&self) -> Option<f64> {
@@ -47,6 +50,8 @@ struct Source {
 
 #[derive(Default)]
 pub(crate) struct Speeds {
+    /// What was measured under one `drainRate` says nothing about another.
+    pub cap: Option<u64>,
     sampled_at: Time,
     streams: BTreeMap<(ShardId, MemberId), Stream>,
     receivers: BTreeMap<MemberId, Meter>,
@@ -56,6 +61,10 @@ pub(crate) struct Speeds {
 }
 
 impl Speeds {
+    pub fn under(cap: Option<u64>) -> Self {
+        Self { cap, ..Self::default() }
+    }
+
     /// Takes each copy that is shipping, with the bytes that it has left. `has_arrived` is asked about those that were.
     pub fn sample(
         &mut self,
@@ -109,7 +118,7 @@ impl Speeds {
         }
     }
 
-    /// Bytes a second, like the next two.
+    /// Bytes a second, like the next three.
     pub fn of_copy(&self, shard: ShardId, to: MemberId) -> Option<f64> {
         self.streams.get(&(shard, to))?.meter.rate()
     }
@@ -118,8 +127,14 @@ impl Speeds {
         self.receivers.get(&member)?.rate()
     }
 
+    /// A receiver whose last copy is slow has been quicker, unless it is to blame.
+    pub fn best_of_receiver(&self, member: MemberId) -> f64 {
+        self.receivers.get(&member).map_or(0.0, |meter| meter.best)
+    }
+
+    /// At its best, since the copies that are left at the end are the slow ones.
     pub fn of_usual_copy(&self) -> Option<f64> {
-        self.usual.rate()
+        self.usual.rate().map(|_| self.usual.best)
     }
 
     /// How many copies the member can send at the usual speed.
