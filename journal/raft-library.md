@@ -42,6 +42,25 @@ A key-value store would have worked, but the simulator then couldn't tear its wr
 plain bytes, and the format with its recovery is about 150 lines. One record holds the vote, the commit
 index and a batch of entries, so a commit costs one sync, and the leader's runs alongside its followers'.
 
+## One hosting for two machines
+
+The controllers need everything above, so it moved into a crate that is generic over a small `Machine` trait. The leader's own logic stays outside:
+its user polls, proposes, and asks for a numbered round of confirmation. We weighed a second trait through which Raft would host that logic, as it had hosted
+the director. The orchestrator's core runs on another thread and can't be called back, so only the polled shape fits both. The coordinators' files didn't change by a byte,
+and the disk thread is shared. The transport isn't: controllers already had HTTPS between them.
+
+Simulating controllers found a fault at once, in 3 of the first 300 seeds. A controller that had been the only voter came back on a backup from that time, with
+no mark, and led beside the two that had joined since. A sole coordinator asks every member first, but this one knew of nobody to ask.
+
+| Option | Against |
+| --- | --- |
+| Listen for a second before going on | Depends on a clock, and a partition or a slow boot of the others defeats it |
+| Go on, and yield on meeting the real leader | It has answered from old state by then, and its log can outrank theirs |
+| Go on under a lower lineage, which yields to any other | If it was right to go on and then grows, one forgotten machine could wipe the whole group |
+| **Wait for the others' call, or for a person** | A reboot while a replicated installation is down to one controller takes a command |
+
+The default single controller has no Raft log, and isn't affected.
+
 ## Time to a leader
 
 Measured from the members' logs with 30 real members, on a 32-core machine that was busy with other

@@ -68,6 +68,9 @@ struct Kind {
     /// Load one shard heavily, on slow disks and a lossy network
     #[arg(long)]
     rough: bool,
+    /// Run three or five controllers by themselves
+    #[arg(long)]
+    controllers: bool,
 }
 
 fn parse_guard(name: &str) -> Result<Guard, String> {
@@ -108,6 +111,7 @@ fn run_seed(seed: u64, kind: Kind) -> Result<Summary, Broken> {
         Some(guard) => ebb_sim::guards::stress(guard, seed),
         None if kind.limp => ebb_sim::limp(seed),
         None if kind.rough => ebb_sim::rough(seed),
+        None if kind.controllers => ebb_sim::controllers::run(&[], seed).map(Summary::from),
         None => ebb_sim::run(seed),
     }
 }

@@ -7,6 +7,7 @@
 mod agent;
 mod checks;
 mod clients;
+pub mod controllers;
 mod environment;
 mod faults;
 pub mod guards;

@@ -60,7 +60,7 @@ pub struct Story {
 }
 
 /// A run that broke no promise.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Summary {
     pub steps: u64,
     pub length: Duration,

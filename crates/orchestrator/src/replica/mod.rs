@@ -218,8 +218,12 @@ impl Replica {
             let enrolled = self.quorum.machine().ids().iter().copied();
             let voters =
                 BTreeSet::from_iter(self.told_of.iter().chain([&self.place.address]).map(|&it| id_of(it)));
-            let members = enrolled.chain(voters.iter().copied()).collect();
-            self.quorum.handle(now, consensus::Input::Directory { members, voters });
+            let members = BTreeSet::from_iter(enrolled.chain(voters.iter().copied()));
+            // With no other controller to ask, its log could be a backup from before others joined. It would then lead
+            // beside them, so it waits for their call or for a person.
+            if members.len() > 1 {
+                self.quorum.handle(now, consensus::Input::Directory { members, voters });
+            }
         }
         loop {
             self.advance(now);
