@@ -63,8 +63,12 @@ The seed's log from its days as sole voter needed a rule of its own, because a w
 member now says which voters its host has heard of, and the seed waits if one of those has no log, or if any log shows damage. The seed's own host
 isn't enough, since a machine restored whole has an old directory too.
 
+We thought that was enough, and 5 of the next 36,000 seeds disagreed. In each, the orchestrator's store was lost or old as well, and had overwritten every host's
+list. The one trace that no store can rewrite is the data: shards are created only after other voters have joined. So a sole voter with no mark also waits if
+any member holds a shard. That covers the moments after `ebb recover` too, at the price of running it again if power fails just then.
+
 ## What is left
 
-- A sole voter has no second log to be checked against. For the moments after a creation or an `ebb recover`, until another voter has its
-  commits or any host has heard of one, an old copy of its disk passes for current. Waiting instead would make a plain power cut during a creation need a person.
+- The seed's first log passes for current if no trace of anything later is left: no shard on any member, no other voter's log, and no host's list. That
+  can't be told from a power cut during the creation.
 - Two old disks that no mark reveals, on one shard or among the coordinators, are still beyond the promises.

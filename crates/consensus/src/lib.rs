@@ -68,6 +68,8 @@ pub enum Input {
     Directory {
         members: BTreeSet<MemberId>,
         voters: BTreeSet<MemberId>,
+        /// The host holds something that no sole voter could have brought about.
+        has_grown: bool,
     },
     /// This write and all before it are durable, and its mark is in place.
     Written(WriteId),
@@ -102,6 +104,7 @@ pub struct Quorum<M: Machine> {
     askers: BTreeMap<MemberId, u64>,
     /// As the host's directory last named them.
     named_voters: BTreeSet<MemberId>,
+    has_grown: bool,
     asked_for_checkpoint: Time,
 }
 
@@ -138,6 +141,7 @@ impl<M: Machine> Quorum<M> {
             leadership: None,
             askers: BTreeMap::new(),
             named_voters: BTreeSet::new(),
+            has_grown: false,
             asked_for_checkpoint: now,
             member,
             random,
@@ -166,11 +170,11 @@ impl<M: Machine> Quorum<M> {
                     self.node.step_down();
                 }
             }
-            (Input::Directory { members, voters }, _) => {
+            (Input::Directory { members, voters, has_grown }, _) => {
                 if let Some(rejoin) = &mut self.rejoin {
-                    rejoin.read_directory(members, &voters, self.node.machine());
+                    rejoin.read_directory(members, &voters, has_grown, self.node.machine());
                 }
-                self.named_voters = voters;
+                (self.named_voters, self.has_grown) = (voters, has_grown);
                 self.enter_least_term();
             }
             (Input::Written(id), _) => self.node.written(id),
@@ -261,7 +265,11 @@ impl<M: Machine> Quorum<M> {
     }
 
     fn summary(&self) -> LogSummary {
-        LogSummary { named_voters: self.named_voters.clone(), ..summary(&self.node) }
+        LogSummary {
+            named_voters: self.named_voters.clone(),
+            has_grown: self.has_grown,
+            ..summary(&self.node)
+        }
     }
 
     fn answer_askers(&mut self) {
@@ -379,6 +387,7 @@ fn summary(node: &Node<impl Machine>) -> LogSummary {
         applied: node.store().applied,
         membership: node.membership().clone(),
         integrity: node.integrity,
+        has_grown: false,
         named_voters: BTreeSet::new(),
     }
 }

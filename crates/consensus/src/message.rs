@@ -61,6 +61,8 @@ pub(crate) struct LogSummary {
     pub integrity: Integrity,
     /// The voters that its host has heard of.
     pub named_voters: BTreeSet<MemberId>,
+    /// Its host holds something that no sole voter could have brought about.
+    pub has_grown: bool,
 }
 
 impl LogSummary {

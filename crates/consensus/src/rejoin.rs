@@ -16,7 +16,8 @@
 //!
 //! A disk that shows a sole voter may date from the cluster's first moments. It names no one to ask, so
 //! every member must answer, and the floor is the latest entry that any of them knows to be committed. There is
-//! none if any member's host has heard of another voter, and that voter's log is gone.
+//! none if any member's host has heard of another voter, and that voter's log is gone, or if
+//! any member holds something that only a larger quorum could have brought about.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -54,6 +55,8 @@ pub(crate) struct Rejoin {
     integrity: Integrity,
     /// Every voter that any member's host has heard of.
     named_voters: BTreeSet<MemberId>,
+    /// Some member has shown that the quorum once had more than one voter.
+    has_grown: bool,
 }
 
 impl Rejoin {
@@ -74,6 +77,7 @@ impl Rejoin {
             warn_after: FIRST_WARNING,
             integrity: own.integrity,
             named_voters: BTreeSet::new(),
+            has_grown: false,
         }
     }
 
@@ -100,9 +104,11 @@ impl Rejoin {
         &mut self,
         listed: BTreeSet<MemberId>,
         voters: &BTreeSet<MemberId>,
+        has_grown: bool,
         machine: &impl Machine,
     ) {
         self.named_voters.extend(voters);
+        self.has_grown |= has_grown;
         let may_be_complete = !voters.is_empty() && listed.contains(&member_of(self.node));
         if !may_be_complete && Guard::SettledDirectory.holds() {
             return;
@@ -161,10 +167,7 @@ impl Rejoin {
     /// It has waited for a while, though the logs that answered would be enough if none were an old copy.
     pub fn suspects_old_disk(&self) -> bool {
         let is_overdue = self.warn_after > FIRST_WARNING && self.floor.is_none();
-        is_overdue
-            && !self.is_sole_voter()
-            && self.have_enough_logs(0, |_| true)
-            && !self.have_enough_logs(1, |_| true)
+        is_overdue && self.is_proved(0, |_| true) && !self.is_proved(1, |_| true)
     }
 
     pub fn vouched(&mut self, nonce: u64, fresh: LogPosition) {
@@ -192,6 +195,7 @@ impl Rejoin {
         }
         self.highest_term = self.highest_term.max(summary.term);
         self.named_voters.extend(&summary.named_voters);
+        self.has_grown |= summary.has_grown;
         self.replies.insert(member_of(summary.node), summary);
         self.conclude();
     }
@@ -212,25 +216,34 @@ impl Rejoin {
     }
 
     fn meet_every_majority(&self, counts: impl Fn(&LogSummary) -> bool) -> bool {
-        if self.is_sole_voter() { self.is_still_sole_voter(counts) } else { self.have_enough_logs(1, counts) }
+        self.is_proved(1, counts)
     }
 
-    fn is_still_sole_voter(&self, counts: impl Fn(&LogSummary) -> bool) -> bool {
+    /// Whether the replies that count cover every commit, even if `old_disks` of the unconfirmed logs are old copies.
+    fn is_proved(&self, old_disks: usize, counts: impl Fn(&LogSummary) -> bool) -> bool {
+        if self.is_sole_voter() {
+            self.is_still_sole_voter(old_disks, counts)
+        } else {
+            self.have_enough_logs(old_disks, counts)
+        }
+    }
+
+    fn is_still_sole_voter(&self, old_disks: usize, counts: impl Fn(&LogSummary) -> bool) -> bool {
         let has_answered =
             |member| self.replies.get(member).is_some_and(|summary| summary.is_empty() || counts(summary));
         let may_have_known_more = |(member, summary): (&MemberId, &LogSummary)| {
             summary.integrity == Integrity::Lost || (summary.is_empty() && self.named_voters.contains(member))
         };
         let has_lost_writes = self.integrity == Integrity::Lost && Guard::DamagedMajorityWaits.holds();
-        let is_evidence_gone =
-            self.replies.iter().any(may_have_known_more) && Guard::LostVotersStopSeed.holds();
+        let is_evidence_gone = old_disks > 0
+            && (self.has_grown || self.replies.iter().any(may_have_known_more))
+            && Guard::LostVotersStopSeed.holds();
         !has_lost_writes
             && !is_evidence_gone
             && self.members.is_some()
             && self.whom_to_ask().iter().all(has_answered)
     }
 
-    /// Whether the logs meet every majority, even if `old_disks` of the unconfirmed ones are old copies.
     fn have_enough_logs(&self, old_disks: usize, counts: impl Fn(&LogSummary) -> bool) -> bool {
         let integrity_of = |voter: &NodeId| match self.replies.get(&member_of(*voter)) {
             _ if *voter == self.node => Some(self.integrity),

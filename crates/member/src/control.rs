@@ -25,6 +25,7 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
     let mut load = LoadMeter::new();
     let mut heartbeat_due = pin!(sleep(Duration::ZERO));
     loop {
+        member.control.note_shards(|| !member.node.borrow().store().shards().is_empty());
         let event = tokio::select! {
             event = events.recv() => Some(event.expect("the link to the coordinators runs as long as the process")),
             () = &mut heartbeat_due => None,

@@ -46,8 +46,15 @@ pub fn rough(seed: u64) -> Result<Summary, Broken> {
         match loss {
             None if world.story.is_stormy() && is_settled => {
                 // The fault is held back until the cluster can afford it.
+                let log = world.members[&primary].disk.quorum_log.clone();
                 world.strike(Fault::Disk(DiskFault::Empty), primary);
                 loss = world.process(primary).is_none().then_some((now, epoch));
+                // A power cut may follow, and two of three coordinators would then rightly wait for a person.
+                if let Some(member) =
+                    world.members.get_mut(&primary).filter(|_| loss.is_some() && coordinators == 3)
+                {
+                    (member.disk.quorum_log, member.marks.quorum) = (log, Vec::new());
+                }
             }
             None => {}
             Some((lost_at, old_epoch)) => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ebb_api::Stage;
-use ebb_coordinator::quorum::{Integrity, NodeId, member_of};
+use ebb_coordinator::quorum::{Coordinator, Integrity, NodeId, member_of};
 use ebb_protocol::admin::Observation;
 use ebb_protocol::{MemberId, ShardId, Time};
 use ebb_replication::Ticket;
@@ -251,10 +251,12 @@ impl World {
         let (voters, membership) = (&self.checks.voters, &self.checks.membership);
         let is_lost = |node: &&NodeId| {
             let member = member_of(**node);
-            let seat = self.members.get(&member).and_then(|it| it.process.as_ref()?.seat.as_ref());
+            let process = self.members.get(&member).and_then(|it| it.process.as_ref());
+            // Only a member with no log, or none that names it, gives up its seat.
+            let is_lost =
+                |core: &Coordinator| core.node_id() != **node || core.integrity() == Integrity::Lost;
             self.hosts[&self.env.hosts[&member]].is_destroyed
-                || seat
-                    .is_some_and(|it| it.core.node_id() != **node || it.core.integrity() == Integrity::Lost)
+                || process.is_some_and(|it| it.seat.as_ref().is_none_or(|seat| is_lost(&seat.core)))
         };
         let is_short = |half: &BTreeSet<NodeId>| {
             let lost = half.iter().filter(is_lost).count();

@@ -8,6 +8,7 @@ mod peers;
 mod service;
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -49,6 +50,7 @@ struct Shared {
     belief: watch::Sender<Belief>,
     /// When a leader that serves this member last spoke to it.
     heard: Mutex<Option<Instant>>,
+    holds_shards: AtomicBool,
 }
 
 impl Shared {
@@ -82,6 +84,7 @@ impl ControlPlane {
             endpoint,
             belief: watch::Sender::default(),
             heard: Mutex::default(),
+            holds_shards: AtomicBool::new(false),
         });
         let service = log_path(launch).exists().then(|| ServiceThread::spawn(shared.clone()));
         let (reports, outgoing) = mpsc::unbounded_channel();
@@ -104,6 +107,14 @@ impl ControlPlane {
     /// Whether a leader has spoken to this member so recently.
     pub fn has_heard_within(&self, time: Duration) -> bool {
         self.shared.heard().is_some_and(|heard| heard.elapsed() < time)
+    }
+
+    /// A seed that returns on its first log must learn that the cluster has moved on. `holds_shards` is asked until it
+    /// says yes.
+    pub fn note_shards(&self, holds_shards: impl FnOnce() -> bool) {
+        if !self.shared.holds_shards.load(Ordering::Relaxed) && holds_shards() {
+            self.shared.holds_shards.store(true, Ordering::Relaxed);
+        }
     }
 
     /// Dropped when there is no session.

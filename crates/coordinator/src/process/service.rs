@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use std::{io, thread};
 
@@ -227,7 +228,9 @@ impl Service {
             let directory = self.peers.directory();
             let members = directory.members.keys().chain(&directory.coordinators).copied().collect();
             let coordinators = directory.coordinators.iter().copied().collect();
-            self.core.handle(self.started.elapsed(), Input::Directory { members, coordinators });
+            let holds_shards = self.shared.holds_shards.load(Ordering::Relaxed);
+            self.core
+                .handle(self.started.elapsed(), Input::Directory { members, coordinators, holds_shards });
         }
         for output in self.core.poll(self.started.elapsed()) {
             match output {

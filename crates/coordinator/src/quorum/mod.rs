@@ -60,6 +60,8 @@ pub enum Input {
     Directory {
         members: BTreeSet<MemberId>,
         coordinators: BTreeSet<MemberId>,
+        /// This member does. Shards are created only once the seed has been joined by other voters.
+        holds_shards: bool,
     },
     /// A connection has arrived, whose first message may be on its way.
     Connected,
@@ -151,8 +153,8 @@ impl Coordinator {
         match (input, &mut self.leadership) {
             (Input::Peer { from, message }, _) => quorum.handle(now, Raft::Peer { from, message }),
             (Input::PeerLost(member), _) => quorum.handle(now, Raft::PeerLost(member)),
-            (Input::Directory { members, coordinators }, _) => {
-                quorum.handle(now, Raft::Directory { members, voters: coordinators })
+            (Input::Directory { members, coordinators, holds_shards }, _) => {
+                quorum.handle(now, Raft::Directory { members, voters: coordinators, has_grown: holds_shards })
             }
             (Input::Written(id), _) => quorum.handle(now, Raft::Written(id)),
             (Input::Connected, _) => self.last_connection = now,

@@ -276,6 +276,32 @@ fn the_seed_back_on_its_very_first_disk_starts_no_second_quorum() {
     world.write_and_read();
 }
 
+/// No host has heard of another voter, as if the orchestrator's store were old too.
+fn put_back_the_seed_beside_wiped_voters(holds_shards: bool) -> World {
+    let (mut world, seed) = (World::seeded(1), MemberId(1));
+    let first_log = world.machine(seed).log.clone();
+    world.settle_on(&five());
+    five().into_iter().for_each(|member| world.wipe(member));
+    world.machine(seed).log = first_log;
+    world.kill(MemberId(9));
+    world.machine(MemberId(9)).holds_shards = holds_shards;
+    world.start_all();
+    world.run_for(millis(10_000));
+    world
+}
+
+#[test]
+fn a_member_with_shards_stops_the_seed_when_nothing_else_shows_its_log_to_be_old() {
+    let mut world = put_back_the_seed_beside_wiped_voters(true);
+    assert!(world.leader().is_none() && world.core(MemberId(1)).survivor().unwrap().suspects_old_disk);
+}
+
+#[test]
+#[should_panic(expected = "two histories")]
+fn with_no_trace_of_a_later_quorum_the_seeds_old_log_passes() {
+    put_back_the_seed_beside_wiped_voters(false);
+}
+
 #[test]
 fn a_power_loss_at_any_moment_of_the_first_voter_change_is_survived() {
     for moment in 0..60 {

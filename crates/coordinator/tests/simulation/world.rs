@@ -30,6 +30,7 @@ pub struct Machine {
     pub core: Option<Coordinator>,
     pub log: Vec<u8>,
     pub mark: Vec<u8>,
+    pub holds_shards: bool,
     pub frozen_until: Time,
     pub disk_hangs_until: Time,
     unwritten: VecDeque<(Time, Write)>,
@@ -128,7 +129,14 @@ impl World {
             let found = Recovered::read(&machine.log, &machine.mark).unwrap();
             let settings = Settings { compact_after_bytes: 2000, ..Settings::default() };
             let core = machine.core.insert(Coordinator::new(now, member, seed, found, settings).unwrap());
-            core.handle(now, Input::Directory { members: ids(1..=MEMBERS), coordinators: ids([1]) });
+            core.handle(
+                now,
+                Input::Directory {
+                    members: ids(1..=MEMBERS),
+                    coordinators: ids([1]),
+                    holds_shards: machine.holds_shards,
+                },
+            );
         }
     }
 

@@ -222,7 +222,7 @@ impl Replica {
             // With no other controller to ask, its log could be a backup from before others joined. It would then lead
             // beside them, so it waits for their call or for a person.
             if members.len() > 1 {
-                self.quorum.handle(now, consensus::Input::Directory { members, voters });
+                self.quorum.handle(now, consensus::Input::Directory { members, voters, has_grown: false });
             }
         }
         loop {
@@ -323,7 +323,11 @@ impl Replica {
 
     /// Empty unless it leads.
     pub fn rows(&self, now: Time) -> Vec<ControllerRow> {
-        self.lead.iter().flat_map(|lead| lead.roster.rows(now, self.quorum.machine(), self.pid)).collect()
+        let (state, membership) = (self.quorum.machine(), self.quorum.membership());
+        // While one that was dropped still votes, the rest survive less than their number suggests.
+        let is_complete = consensus::members_of(membership.all_voters()).is_subset(state.ids());
+        let rows = self.lead.iter().flat_map(|lead| lead.roster.rows(now, state, self.pid));
+        rows.map(|row| ControllerRow { ready: row.ready && is_complete, ..row }).collect()
     }
 
     /// Of the controllers that the leader hasn't given up on.

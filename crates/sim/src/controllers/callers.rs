@@ -110,7 +110,7 @@ impl Job {
         let request = match self.errand.clone() {
             Errand::Read => None,
             Errand::Write(port) => {
-                Some(Request::SetEndpoint { cluster, address: ([10, 0, 0, 1], port).into() })
+                Some(Request::SetEndpoint { cluster, address: ([10, 0, 0, 1], port).into(), replaces: None })
             }
             Errand::Join(zone) => Some(join(zone)),
             Errand::TakeLease => Some(Request::AcquireLease { pod: None, floor: 0 }),

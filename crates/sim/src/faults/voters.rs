@@ -48,6 +48,10 @@ impl World {
         if scheme == Scheme::SeedBesideLostVoters {
             let others = Vec::from_iter(self.checks.voters.iter().copied().filter(|voter| *voter != seed));
             others.into_iter().for_each(|voter| self.lose_quorum_log(voter));
+            // As if the orchestrator's store had gone back too.
+            if self.env.chance(0.5) {
+                self.members.values_mut().for_each(|member| member.named_coordinators = [seed].into());
+            }
         }
     }
 

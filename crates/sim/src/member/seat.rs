@@ -6,6 +6,7 @@ use std::time::Duration;
 use ebb_coordinator::quorum::{self, Coordinator, DirectCall, Output, Recovered, Settings, Write};
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change};
 use ebb_protocol::control::{Order, Report};
+use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, MemberId, Time};
 use rand::Rng;
 use tracing::{debug, trace};
@@ -184,8 +185,9 @@ impl World {
         if self.seated(id).is_some_and(|(seat, ..)| seat.needs_poll && seat.core.wants_directory()) {
             let member = &self.members[&id];
             let (members, coordinators) = (member.directory.clone(), member.named_coordinators.clone());
+            let holds_shards = !self.running(id).0.node.store().shards().is_empty();
             let (seat, now, _) = self.take_seat(id);
-            seat.handle(now, quorum::Input::Directory { members, coordinators });
+            seat.handle(now, quorum::Input::Directory { members, coordinators, holds_shards });
         }
         let Some((seat, now, _)) = self.seated(id).filter(|(seat, ..)| seat.needs_poll) else { return };
         seat.needs_poll = false;
