@@ -36,6 +36,9 @@ pub enum Guard {
     DamagedMajorityWaits,
     OldVoterIsDiscounted,
     LostVotersStopSeed,
+    ConfirmedLead,
+    SaveInItsTerm,
+    LoneReplicaWaits,
     SoleWitnessWaits,
     SettledDirectory,
     EveryKnownMember,
@@ -59,7 +62,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 53] = [
+    pub const ALL: [Guard; 56] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::BootIds,
@@ -93,6 +96,9 @@ impl Guard {
         Guard::DamagedMajorityWaits,
         Guard::OldVoterIsDiscounted,
         Guard::LostVotersStopSeed,
+        Guard::ConfirmedLead,
+        Guard::SaveInItsTerm,
+        Guard::LoneReplicaWaits,
         Guard::SoleWitnessWaits,
         Guard::SettledDirectory,
         Guard::EveryKnownMember,

@@ -2,6 +2,7 @@
 
 use ebb_protocol::guard::Guard;
 
+use crate::controllers::{self, ControllerFault};
 use crate::environment::millis;
 pub use crate::faults::ControlScheme;
 use crate::faults::{Fault, GatewayFault, Reach, Scheme, SplitFault, UserRequest};
@@ -11,7 +12,13 @@ use crate::{Broken, Summary, verdict};
 
 /// An ordinary seed, but with only those faults. The caller switches the guard off, or leaves it on.
 pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
-    storm(faults_for(guard), seed)
+    let faults = match guard {
+        Guard::ConfirmedLead => [ControllerFault::Pause, ControllerFault::Isolation],
+        Guard::SaveInItsTerm => [ControllerFault::StalledCore, ControllerFault::Crash],
+        Guard::LoneReplicaWaits => [ControllerFault::FoundersFirstDisk, ControllerFault::Isolation],
+        _ => return storm(faults_for(guard), seed),
+    };
+    controllers::run(&faults, seed).map(Summary::from)
 }
 
 /// An ordinary seed, but with only this scheme.
@@ -77,6 +84,9 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::DamagedMajorityWaits => vec![Fault::Scheme(Scheme::DamagedVoters)],
         Guard::OldVoterIsDiscounted => vec![Fault::Scheme(Scheme::OldVoterBesideLostLogs)],
         Guard::LostVotersStopSeed => vec![Fault::Scheme(Scheme::SeedBesideLostVoters)],
+        Guard::ConfirmedLead | Guard::SaveInItsTerm | Guard::LoneReplicaWaits => {
+            unreachable!("controllers run alone")
+        }
         Guard::SoleWitnessWaits => vec![Fault::Scheme(Scheme::OldSoleWitness)],
         Guard::SettledDirectory => vec![Fault::Scheme(Scheme::SeedWithRebuiltDirectory)],
         Guard::EveryKnownMember => vec![Fault::Scheme(Scheme::SeedWithPartialDirectory)],

@@ -22,7 +22,7 @@ use std::{
 
 use ebb_api::{ControllerPlace, ControllerRow, Error, ErrorKind, Result};
 use ebb_consensus::{self as consensus, LogError, Quorum, Recovered, Write, WriteId};
-use ebb_protocol::{MemberId, Time};
+use ebb_protocol::{MemberId, Time, guard::Guard};
 use roster::Roster;
 pub use roster::{Amendment, check_reach};
 use serde::{Deserialize, Serialize};
@@ -183,11 +183,12 @@ impl Replica {
         let (quorum, current) = (&mut self.quorum, self.terms);
         match (call, &mut self.lead) {
             (Call::Recover { spare }, _) => self.recover(now, id, spare)?,
-            (Call::Save { term, edits }, Some(lead)) if term == current => {
+            (Call::Save { term, edits }, Some(lead)) if term == current || !Guard::SaveInItsTerm.holds() => {
                 lead.propose(quorum, Step::Save(edits), Some(id));
             }
             (Call::Confirm { term }, Some(lead)) if term == current => {
-                lead.confirming.push_back((quorum.confirm(), id));
+                let round = if Guard::ConfirmedLead.holds() { quorum.confirm() } else { 0 };
+                lead.confirming.push_back((round, id));
             }
             (Call::Amend(amendment), Some(lead)) => {
                 let step = lead.roster.judge(now, quorum.machine(), self.place, amendment)?;
@@ -221,7 +222,7 @@ impl Replica {
             let members = BTreeSet::from_iter(enrolled.chain(voters.iter().copied()));
             // With no other controller to ask, its log could be a backup from before others joined. It would then lead
             // beside them, so it waits for their call or for a person.
-            if members.len() > 1 {
+            if members.len() > 1 || !Guard::LoneReplicaWaits.holds() {
                 self.quorum.handle(now, consensus::Input::Directory { members, voters, has_grown: false });
             }
         }

@@ -109,9 +109,11 @@ impl Job {
         let (cluster, members) = (CLUSTER.to_owned(), BTreeSet::from([LEAVER]));
         let request = match self.errand.clone() {
             Errand::Read => None,
-            Errand::Write(port) => {
-                Some(Request::SetEndpoint { cluster, address: ([10, 0, 0, 1], port).into(), replaces: None })
-            }
+            Errand::Write(port) => Some(Request::SetEndpoint {
+                cluster,
+                address: ([10, 0, 0, 1], port).into(),
+                replaces: core.objects().clusters[CLUSTER].endpoint,
+            }),
             Errand::Join(zone) => Some(join(zone)),
             Errand::TakeLease => Some(Request::AcquireLease { pod: None, floor: 0 }),
             Errand::TakeTicket => Some(Request::TakeTicket { lease: self.sent.1.lease, cluster, members }),
