@@ -104,7 +104,11 @@ impl Group {
                     self.cut_power(id, length);
                 }
             }
-            ControllerFault::Pause => self.machine(id).paused_until = until,
+            ControllerFault::Pause => {
+                self.machine(id).paused_until = until;
+                // It may wake to its callers before it hears from its peers.
+                self.isolated.extend(self.random.random_bool(0.5).then_some((id, until + millis(500))));
+            }
             ControllerFault::Isolation => drop(self.isolated.insert(id, until)),
             ControllerFault::ClockJump => {
                 let error = SignedDuration::from_secs(self.random.random_range(-600..600));
