@@ -86,3 +86,13 @@ loading took 330 s in place of 127, and the shrink was then refused for lack of 
 data, and a new cluster has no size, so adding a member made no host look fuller. Any fleet with one empty host in a zone would have
 put the whole zone on it. Fullness now only rules hosts out, at the limit for admission; among the rest, the number of this cluster's
 members comes first. Placement already weighs each member by its room, so unequal disks still fill evenly.
+
+## A cost that grew with the square of a machine's members
+
+At first each member read the whole file of usage records twice at every heartbeat. With 40 clusters of 90 on one 32-core machine, idle members
+saturated it, and healthy ones were taken for dead. A member without a reservation now rewrites only its own record, and reads the others'
+once in 2 ms for each member there, so a machine with up to about a hundred is as before. The free space is still read every time, and that alone decides
+when writes stop. The file also never shrank, so later clusters went on paying; its unused end is now cut off.
+
+With 900 idle members and a file of 3,700 places, in an unoptimised build on a busy machine, they used 184% and 175% of a core before, and 125% after.
+Reading the file had been the top of the profile, and no longer shows in it.

@@ -7,6 +7,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
@@ -23,6 +24,11 @@ const HEADER_BYTES: usize = 8;
 const RECORD_BYTES: usize = 56;
 /// Members publish at every heartbeat. This outlasts a pause and a restart.
 const RECORD_LASTS: Duration = Duration::from_secs(10);
+/// Unless it has room reserved, a member reads the whole file only once in this time for each member there. Otherwise the
+/// machine's cost would grow with the square of its members.
+const MILLIS_PER_MEMBER: u64 = 2;
+/// Free places kept after the last record. New members take the first free one, so none is cut off with the rest.
+const SPARE_PLACES: usize = 128;
 
 pub type Owner = (ClusterId, MemberId);
 
@@ -59,12 +65,22 @@ impl Record {
 pub struct SpaceMeter {
     folder: PathBuf,
     records: PathBuf,
+    last_reading: Mutex<Option<Reading>>,
+}
+
+/// What a member found when it last read the whole file.
+#[derive(Clone, Copy)]
+struct Reading {
+    place: usize,
+    id: u32,
+    others: Usage,
+    good_until: u64,
 }
 
 impl SpaceMeter {
     /// `memory` is the host's folder in memory.
     pub fn new(folder: &Path, memory: &Path) -> Self {
-        Self { folder: folder.into(), records: memory.join(DISK_USAGE_FILE) }
+        Self { folder: folder.into(), records: memory.join(DISK_USAGE_FILE), last_reading: Mutex::default() }
     }
 
     /// The disk, and what each running member takes up on it.
@@ -79,21 +95,45 @@ impl SpaceMeter {
 
     /// Shows a member's usage to the others, and then measures. Without the shared file, it counts that member alone.
     pub fn publish(&self, owner: Owner, usage: Usage) -> DiskSpace {
+        if let Some(disk) = self.publish_by_last_reading(owner, usage) {
+            return disk;
+        }
         // Two new members can take the same place in the file. The loser then takes another.
         let shared = (0..3).find_map(|_| {
-            let (disk, members) = self.write(owner, usage).and_then(|()| self.measure()).ok()?;
+            let place = self.write(owner, usage).ok()?;
+            let (disk, members) = self.measure().ok()?;
+            let others = members.iter().filter(|(it, _)| *it != owner).map(|(_, usage)| *usage).sum();
+            let good_until = now_millis() + members.len() as u64 * MILLIS_PER_MEMBER;
+            *self.last_reading.lock().ok()? = Some(Reading { place, id: disk.id, others, good_until });
             members.contains(&(owner, usage)).then_some(disk)
         });
         shared.or_else(|| self.space(owner.1.0, usage).ok()).unwrap_or_default()
     }
 
-    fn write(&self, owner: Owner, usage: Usage) -> io::Result<()> {
+    /// The others' usage may then be a little old, though never the free space. That won't do for a reservation.
+    fn publish_by_last_reading(&self, owner: Owner, usage: Usage) -> Option<DiskSpace> {
+        let last = self.last_reading.lock().ok()?.filter(|last| now_millis() < last.good_until)?;
+        let (file, mut bytes) = (self.open().ok()?, [0; RECORD_BYTES]);
+        file.read_exact_at(&mut bytes, offset_of(last.place)).ok()?;
+        let own = Record::decode(&bytes).filter(|it| it.owner == owner && usage.reserved == 0)?;
+        file.write_all_at(&Record { usage, millis: now_millis(), ..own }.encode(), offset_of(last.place))
+            .ok()?;
+        self.space(last.id, [last.others, usage].into_iter().sum()).ok()
+    }
+
+    /// Returns the record's place.
+    fn write(&self, owner: Owner, usage: Usage) -> io::Result<usize> {
         let file = self.open()?;
         let (_, records) = read(&file)?;
         let own = records.iter().position(|record| record.is_some_and(|it| it.owner == owner));
         let place = own.or_else(|| records.iter().position(Option::is_none)).unwrap_or(records.len());
         let record = Record { owner, device: self.folder.metadata()?.dev(), usage, millis: now_millis() };
-        file.write_all_at(&record.encode(), (HEADER_BYTES + place * RECORD_BYTES) as u64)
+        file.write_all_at(&record.encode(), offset_of(place))?;
+        let needed = records.iter().rposition(Option::is_some).unwrap_or(0).max(place) + SPARE_PLACES;
+        if records.len() > needed + SPARE_PLACES {
+            file.set_len(offset_of(needed))?;
+        }
+        Ok(place)
     }
 
     fn open(&self) -> io::Result<File> {
@@ -105,6 +145,10 @@ impl SpaceMeter {
         let bytes = |blocks: u64| blocks.saturating_mul(space.f_frsize);
         Ok(DiskSpace { id, size: bytes(space.f_blocks), free: bytes(space.f_bavail), usage })
     }
+}
+
+fn offset_of(place: usize) -> u64 {
+    (HEADER_BYTES + place * RECORD_BYTES) as u64
 }
 
 /// The machine's number, and each place's record unless it has lapsed.
@@ -145,6 +189,29 @@ mod tests {
 
         let (elsewhere, members) = SpaceMeter::new(Path::new("/proc"), home.path()).measure().unwrap();
         assert!(elsewhere.id != last.id && members.is_empty());
+    }
+
+    #[test]
+    fn on_a_crowded_machine_only_a_reservation_is_sure_to_read_everyone_elses_usage() {
+        let home = tempfile::tempdir().unwrap();
+        let [own, other] = [(); 2].map(|()| SpaceMeter::new(home.path(), home.path()));
+        let (usage, owner) =
+            (|data| Usage { data, ..Usage::default() }, |member| (ClusterId(1), MemberId(member)));
+        own.publish(owner(0), usage(1));
+        own.last_reading.lock().unwrap().as_mut().unwrap().good_until = u64::MAX;
+        other.publish(owner(1), usage(100));
+        assert_eq!(own.publish(owner(0), usage(2)).usage.data, 2);
+        assert_eq!(other.measure().unwrap().0.usage.data, 102);
+        assert_eq!(own.publish(owner(0), Usage { reserved: 1, ..usage(3) }).usage.data, 103);
+    }
+
+    #[test]
+    fn the_places_of_members_that_are_gone_are_given_back() {
+        let home = tempfile::tempdir().unwrap();
+        let meter = SpaceMeter::new(home.path(), home.path());
+        meter.open().unwrap().set_len(offset_of(3600)).unwrap();
+        meter.publish((ClusterId(1), MemberId(1)), Usage::default());
+        assert_eq!(meter.records.metadata().unwrap().len(), offset_of(SPARE_PLACES));
     }
 
     #[test]
