@@ -111,6 +111,8 @@ fn a_bad_value_is_reported_at_its_line() {
         ("config: {logLevel: loud}", "not a log level"),
         ("shards: \"15\"", "whole number"),
         ("shards: 1.5", "whole number"),
+        ("shards: -4", "whole number"),
+        ("shards: many", "auto"),
         ("config: 3", "`key: value`"),
         ("members: 10", "members"),
     ] {
@@ -123,6 +125,13 @@ fn a_key_left_empty_takes_its_default_or_asks_for_a_value() {
     assert_eq!(spec("  members: 9\n  zones:\n  config:"), ClusterSpec::new(9));
     assert_rejected(document("", "  members: 9"), &["line 4", "needs a value"]);
     assert_rejected(document("db", "  shards: 9"), &["add `members:`"]);
+}
+
+#[test]
+fn auto_shards_are_the_default_however_it_is_written() {
+    for written in ["auto", "AUTO", "\" auto\"", ""] {
+        assert_eq!(spec(&format!("  members: 9\n  shards: {written}")), ClusterSpec::new(9));
+    }
 }
 
 #[test]

@@ -145,19 +145,19 @@ pub(super) fn drain_rate<'de, D: Deserializer<'de>>(deserializer: D) -> Result<D
 
 /// `auto` is the same as no value.
 pub(super) fn shards<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u32>, D::Error> {
-    struct Shards(Option<u32>);
-    impl<'de> Deserialize<'de> for Shards {
-        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-            deserializer.deserialize_any(Text("shards: ", |text| match text.trim() {
-                auto if auto.eq_ignore_ascii_case("auto") => Ok(Shards(None)),
-                count => count
-                    .parse()
-                    .map(|count| Shards(Some(count)))
-                    .map_err(|_| format!("{text:?} is not a number of shards; write one, or auto")),
-            }))
-        }
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "shards: write a whole number, or auto")]
+    enum Shards {
+        Count(u32),
+        Word(String),
     }
-    Ok(Option::<Shards>::deserialize(deserializer)?.and_then(|Shards(count)| count))
+    match Option::deserialize(deserializer)? {
+        Some(Shards::Count(count)) => Ok(Some(count)),
+        Some(Shards::Word(word)) if !word.trim().eq_ignore_ascii_case("auto") => {
+            Err(de::Error::custom(format!("shards: {word:?} is neither a whole number nor auto")))
+        }
+        _ => Ok(None),
+    }
 }
 
 /// Reads a string or a bare number. It holds what an error starts with, and the parser.
@@ -175,10 +175,6 @@ impl<T> de::Visitor<'_> for Text<T> {
     }
 
     fn visit_u64<E: de::Error>(self, number: u64) -> Result<T, E> {
-        self.visit_str(&number.to_string())
-    }
-
-    fn visit_i64<E: de::Error>(self, number: i64) -> Result<T, E> {
         self.visit_str(&number.to_string())
     }
 

@@ -54,9 +54,18 @@ fn each_refusal_gives_its_reason_and_a_request_that_works() {
 }
 
 #[test]
-fn the_number_of_shards_is_fixed() {
-    let mut model = Model::cluster("members: 5, shards: 16");
-    assert!(model.refused(apply("members: 5, shards: 32")).contains("fixed at creation"));
+fn a_number_of_shards_stays_until_it_is_raised_and_never_falls() {
+    let mut model = Model::cluster("members: 5, shards: 12");
+    model.ask(scale(15));
+    model.converge();
+    assert_eq!(model.status().shards.total, 12);
+    assert!(model.refused(apply("members: 15, shards: 16384")).contains("12288 at most"));
+
+    model.ask(apply("members: 15, shards: 100"));
+    model.assert_waits_on("shards to split into 100");
+    model.converge();
+    assert_eq!(model.status().shards.total, 100);
+    assert!(model.refused(apply("members: 15, shards: 99")).contains("never merge, and there are 100"));
 }
 
 #[test]
