@@ -1,5 +1,7 @@
 # Drain pacing
 
+The mechanism described here has been replaced. [machine-pace.md](machine-pace.md) says by what, and why.
+
 ## The problem
 
 Copies and clients share disks, network and cores. Unpaced, a drain takes all three and client latency

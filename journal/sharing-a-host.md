@@ -1,5 +1,7 @@
 # Sharing a host's copy bandwidth
 
+The mechanism described here has been replaced. [machine-pace.md](machine-pace.md) says by what, and why.
+
 **Problem.** Each leader paces its cluster as if it were alone. Forty clusters start at forty times the budget, their floors add
 up, and a cluster with no clients has no limit at all, whatever its neighbours' clients suffer. Nobody knows what a host can bear,
 and no process but the orchestrator sees more than one cluster.

@@ -142,7 +142,11 @@ impl Running {
         let is_source_away = !situation.sources().any(|source| source == self.from);
         let failure = report.and_then(|report| report.failure.as_ref());
         let held_bytes = report.map(|report| report.held_bytes);
+        // Nothing keeps its log up to date any more, so it can finish a stream but can't begin another.
+        let is_source_dropped =
+            situation.replica(self.from).is_none() && !situation.record.former.contains(&self.from);
         let patience = match held_bytes {
+            _ if is_source_dropped && failure.is_some() => Duration::ZERO,
             _ if is_source_away && situation.live_copies() <= 1 => WAIT_WITH_ONE_COPY,
             _ => WAIT_FOR_SOURCE + Duration::from_secs(held_bytes.unwrap_or(0) / BYTES_WORTH_A_SECOND),
         };
