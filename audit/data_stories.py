@@ -11,6 +11,7 @@ from home import HOSTS, Home
 from load import READ_ALL, Client, Load, Step, at_once
 from record import CLUSTER, Event, Record
 from resp import Proxied, Router
+from scans import scan_with_map
 from short_stories import cast, members
 from stage import busy, create, until, watched
 from workers import Workers
@@ -210,3 +211,48 @@ def sole_witness(home: Home, seed: int) -> None:
         load.fill(groups=600, size=1000)
         strike(False, load)
     strike(True, forfeit)
+
+
+def splits(home: Home, seed: int) -> None:
+    """Each doubling of the shards meets a change of size, a fault, and a member or a gateway that misses it."""
+    rng, changes, faults = cast(home, seed)
+    load = create(home, f"--hosts {HOSTS}", FIRST_SPEC | {"shards": 3}, seed)
+
+    def count() -> int:
+        return len(home.view("shards") or [])
+
+    harms = [faults.kill_members, faults.delete_pods, faults.kill_everything]
+    harms += [faults.freeze_members, faults.partition, faults.freeze_gateways]
+    disks = [faults.old_disk, faults.empty_disks, faults.linger] * 2
+    with watched(home, load):
+        load.fill(groups=600, size=20_000)
+        with busy(load):
+            for harm, disk in zip(rng.sample(harms, 6), rng.sample(disks, 6)):
+                before, old_map = count(), Router(load.url, 15).addresses()
+                faults.take_snapshot()
+                changes.apply(shards=2 * changes.spec()["shards"])
+                until(partial(lambda before: count() > before, before), 10)
+                for action in rng.sample([harm, harm, changes.resize], 3) + [disk]:
+                    home.record.add("action", name=action.__name__)
+                    action()
+                faults.heal()
+                changes.settle()
+                load.each(load.write_to_each(home.view("shards")), "split", 20)
+                scan_with_map(load.url, old_map, home.record)
+
+
+def growth_splits(home: Home, seed: int) -> None:
+    """With `shards: auto`, a cluster grows to five times its size while every pod is deleted, and shrinks again."""
+    _, changes, faults = cast(home, seed)
+    load = create(home, f"--hosts {HOSTS}", {"members": 5}, seed)
+    with watched(home, load):
+        load.fill(groups=600, size=20_000)
+        with busy(load):
+            for size in [25, 8]:
+                changes.ask(f"scale {CLUSTER} --members {size}", {"members": size})
+                for _ in range(2):
+                    faults.linger(2)
+                    faults.delete_pods()
+                changes.settle()
+                shards = home.view("shards")
+                home.record.add("grown", shards=shards, members=members(home))

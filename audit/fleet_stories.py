@@ -1,15 +1,18 @@
-"""Stories about what clusters share: disks, rollouts and the orchestrator's store."""
+"""Stories about what clusters share: disks, rollouts, the orchestrator's store and its controllers."""
 
 import os
 import shutil
 import subprocess
 import time
 from collections import Counter
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
+from signal import SIGCONT, SIGKILL, SIGSTOP, Signals
 
 from changes import FIRST_SPEC, SMALLEST, document
-from home import HOSTS, Home
+from home import HOSTS, Home, is_stopped
 from record import CLUSTER, Event, now
 from short_stories import STORE, cast, members, orchestrator_down
 from stage import busy, create, until, watched
@@ -148,3 +151,85 @@ def lost_store_in_a_pause(home: Home, seed: int) -> None:
         home.run(f"resume {CLUSTER}")
         changes.settle()
         home.record.add("adopted", wanted=SMALLEST, members=members(home))
+
+
+def changing_controllers(home: Home, seed: int) -> None:
+    """One controller becomes three. Then their leader is lost, in one way after another, just after it accepted a resize."""
+    rng, changes, faults = cast(home, seed)
+    load = create(home, f"--hosts {HOSTS}", FIRST_SPEC, seed)
+
+    def controllers() -> tuple[Event, list[Event]]:
+        """The leader and the others, once all three are ready."""
+        rows: list[Event] = []
+
+        def are_ready() -> bool:
+            rows[:] = home.view("get controllers") or []
+            return sum(row["ready"] for row in rows) == 3
+
+        until(are_ready, 30)
+        (leader,) = (row for row in rows if row["leader"])
+        return leader, [row for row in rows if row is not leader]
+
+    def folder(controller: Event) -> Path:
+        files = home.path.rglob("orchestrator.pid")
+        (file,) = (f for f in files if int(f.read_text()) == controller["pid"])
+        return file.with_name("orchestrator")
+
+    def lose_the_leader(how: Signals, disk: str | None = None) -> None:
+        leader, _ = controllers()
+        state, backup = folder(leader) / "raft", home.path / "old-raft"
+        shutil.rmtree(backup, ignore_errors=True)
+        shutil.copytree(state, backup)
+        changes.resize()
+        before = home.view("get clusters")
+        faults.linger(1)
+        home.signal([leader["pid"]], how)
+        wait_for_leader()
+        faults.delete_pods()
+        after = home.view("get clusters")
+        home.record.add("failover", lost=leader["name"], before=before, after=after)
+        # A leader that wakes after this has missed a request.
+        changes.configure()
+        if disk:
+            shutil.rmtree(state)
+        if disk == "old":
+            backup.rename(state)
+        home.signal([leader["pid"]], SIGCONT)
+
+    def wait_for_leader() -> None:
+        until(lambda: home.view("get clusters"), 20)
+
+    def lose_the_majority() -> None:
+        _, others = controllers()
+        changes.resize()
+        pids = [row["pid"] for row in others]
+        start = now()
+        home.signal(pids, SIGSTOP)
+        until(lambda: all(map(is_stopped, pids)), 5)
+        codes = [home.execute(["get", "clusters"])["code"]]
+        load.each(jobs, "no majority", 20)
+        home.record.add("minority", start=start, codes=codes)
+        home.signal(pids, SIGCONT)
+        wait_for_leader()
+
+    scenes: list[Callable[[], None]] = [
+        partial(lose_the_leader, SIGKILL),
+        partial(lose_the_leader, SIGSTOP),
+        partial(lose_the_leader, SIGKILL, "old"),
+        partial(lose_the_leader, SIGKILL, "empty"),
+        lose_the_majority,
+    ]
+    jobs = load.write_to_each(home.view("shards"))
+    with watched(home, load):
+        load.fill(groups=600, size=20_000)
+        with busy(load):
+            changes.resize()
+            home.run("up --controllers 3")
+            changes.settle()
+            for scene in rng.sample(scenes, len(scenes)):
+                scene()
+                faults.heal()
+                changes.settle()
+            changes.resize()
+            faults.kill_everything()
+            changes.settle()

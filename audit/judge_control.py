@@ -119,9 +119,18 @@ def exit_codes(record: Record) -> Cases:
             c["code"] in c["expect"] and explained,
             f"`{c['line']}` at {c['end']} exited {c['code']}, not {c['expect']}: {c['err'][-400:]}",
         )
+    leaderless = record.of("minority") + record.of("everything-killed")
     for view in record.of("view"):
         excused = view["code"] == 1 and (
-            view["what"] == "shards" or "orchestrator" in view["err"]
+            view["what"] == "shards"
+            or "orchestrator" in view["err"]
+            or (
+                "none of the controllers" in view["err"]
+                and any(
+                    gap["start"] < view["end"] and view["start"] < gap["end"]
+                    for gap in leaderless
+                )
+            )
         )
         yield unless(
             view["code"] == 0 or excused,
@@ -364,6 +373,20 @@ def rollouts_keep_their_pace(record: Record) -> Cases:
     for halt in record.of("halted"):
         changed = [n for n, old in halt["before"].items() if halt["after"][n] != old]
         yield unless(len(changed) == 1, f"a bad config reached {changed}")
+
+
+def controllers_fail_over(record: Record) -> Cases:
+    """That no request or record is lost on the way is for `requests` and `append-only` to judge."""
+    for change in record.of("failover"):
+        yield unless(
+            change["after"] == change["before"],
+            f"with {change['lost']} lost, {change['before']} became {change['after']}",
+        )
+    for alone in record.of("minority"):
+        yield unless(
+            0 not in alone["codes"],
+            f"one controller of three answered before {alone['end']}: {alone['codes']}",
+        )
 
 
 def rolls_back(record: Record) -> Cases:

@@ -10,6 +10,7 @@ from resp import slot_of
 
 SIDELINED_SECONDS = 60.0
 LET_BACK_SECONDS = 150.0
+SHARDS_A_MEMBER = 4
 FULLEST, EMPTIEST = 1.15, 0.75
 # What a copy may send before its pace first holds it back.
 BURST_BYTES = 1 << 20
@@ -121,4 +122,14 @@ def drains_wait_for_room(record: Record) -> Cases:
         yield unless(
             any("space" in " ".join(s["waitingOn"]) for s in squeeze["statuses"]),
             f"no status spoke of space: {[s['waitingOn'] for s in squeeze['statuses']]}",
+        )
+
+
+def shards_follow_members(record: Record) -> Cases:
+    for grown in record.of("grown"):
+        shards, names = grown["shards"], {m["name"] for m in grown["members"]}
+        idle = names - {shard["primary"] for shard in shards}
+        yield unless(
+            len(shards) >= SHARDS_A_MEMBER * len(names) and not idle,
+            f"{len(names)} members have {len(shards)} shards, and {idle} lead none",
         )

@@ -546,6 +546,34 @@ def a_folder_goes_long_after_its_proof(record: Record) -> None:
         record.add("frozen", member=name, start=at + 15, end=at + 20.01)
 
 
+@breaks("controllers", "controllers")
+def a_new_leader_lacks_the_last_request(record: Record) -> None:
+    record.of("failover")[0]["after"][0]["generation"] -= 1
+
+
+@breaks("controllers", "controllers")
+def a_leader_answers_without_its_majority(record: Record) -> None:
+    record.of("minority")[0]["codes"] = [0]
+
+
+@breaks("auto-shards", "auto-splits")
+def a_grown_cluster_keeps_its_few_shards(record: Record) -> None:
+    del record.of("grown")[0]["shards"][64:]
+
+
+@breaks("map", "splits")
+def the_upper_half_of_a_split_starts_at_epoch_0(record: Record) -> None:
+    first = next(v for v in record.views("shards") if len(v["out"]) > 3)
+    max(first["out"], key=lambda shard: shard["id"])["epoch"] = 0
+
+
+@breaks("proof", "splits")
+def a_proof_leaves_out_the_upper_halves(record: Record) -> None:
+    for shard in (s for view in record.views("shards") for s in view["out"]):
+        for replica in shard["replicas"] if shard["id"] >= 3 else []:
+            replica["full"] = False
+
+
 def count_broken(promise: str, record: Record) -> int:
     return sum(case is not None for case in PROMISES[promise](record))
 
@@ -562,11 +590,13 @@ def is_caught(promise: str, plant: Plant, record: Record) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="the records from `run.py --keep`")
-    folder, load = parser.parse_args().folder, cache(Record.load)
+    parser.add_argument("--only", nargs="+", help="plant only in these stories")
+    options, load = parser.parse_args(), cache(Record.load)
+    plants = [p for p in PLANTS if not options.only or p[0] in options.only]
     assert {promise for _, promise, _ in PLANTS} == set(PROMISES)
     caught = 0
-    for story, promise, plant in PLANTS:
-        record = load(folder / f"{story}.jsonl")
+    for story, promise, plant in plants:
+        record = load(options.folder / f"{story}.jsonl")
         gc.freeze()
         found = is_caught(promise, plant, record)
         caught += found
@@ -574,8 +604,8 @@ def main() -> int:
             f"{'caught' if found else 'MISSED':8}{promise:16}{plant.__name__}",
             flush=True,
         )
-    print(f"{caught} of {len(PLANTS)} planted faults were caught")
-    return 0 if caught == len(PLANTS) else 1
+    print(f"{caught} of {len(plants)} planted faults were caught")
+    return 0 if caught == len(plants) else 1
 
 
 if __name__ == "__main__":

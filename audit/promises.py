@@ -51,6 +51,8 @@ PROMISES: dict[str, Callable[[Record], Cases]] = {
     "copies-resume": placement.copies_resume,
     "room": placement.drains_wait_for_room,
     "rollout": control.rollouts_keep_their_pace,
+    "auto-shards": placement.shards_follow_members,
+    "controllers": control.controllers_fail_over,
     "balance": placement.survivors_are_even,
     "map": control.map_is_sound,
     "progress": control.progress_survives,
