@@ -17,8 +17,9 @@ pub const CHOSEN_PORTS: std::ops::Range<u16> = 10_000..12_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ControllerCall {
-    /// Succeeds once the receiver leads, and fails if it still doesn't after [`crate::LONG_POLL`].
-    AwaitLead,
+    /// Succeeds once the receiver leads. It fails after [`crate::LONG_POLL`], or as soon as the receiver knows of a
+    /// controller that the caller doesn't.
+    AwaitLead { known: Vec<SocketAddr> },
     /// Answered with [`ControllerRow`]s.
     List,
     /// Answered with the [`SharedIdentity`].

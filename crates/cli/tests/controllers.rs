@@ -5,7 +5,7 @@ mod support;
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -376,4 +376,44 @@ fn a_lease_outlives_its_leader_and_a_ticket_does_not() {
     runtime.block_on(client.ping()).unwrap();
     assert!(spend(old).contains("void"));
     assert!(spend(take()).contains("the ledger"));
+}
+
+#[test]
+fn five_survive_two_and_can_become_three() {
+    let ebb = Ebb::new();
+    ebb.ok("up --hosts a=1,b=1,c=1 --controllers 5");
+    let rows = await_ready(&ebb, 5);
+    let sixth = format!(
+        "up --join https://{} --token-file {}/token",
+        text(&rows[0]["address"]),
+        ebb.home().display()
+    );
+    assert!(Ebb::extra().fails(3, &sixth).contains("the most"));
+    rows[..2].iter().for_each(|row| send(row, Signal::KILL));
+    ebb.create("db", SMALL);
+    eventually("it to count as stopped", || {
+        (ebb.run("forget --controller controller-1").code == Some(0)).then_some(())
+    });
+    assert_eq!(pids(&await_ready(&ebb, 3)), pids(&rows[2..]));
+}
+
+#[test]
+fn a_controller_that_cannot_start_keeps_nothing_else_from_starting() {
+    let ebb = Ebb::with_three_members(4);
+    ebb.ok("up --controllers 3");
+    let address = await_ready(&ebb, 3)[2]["address"].clone();
+    ebb.ok("down");
+    let _taken = TcpListener::bind(text(&address)).unwrap();
+    assert!(ebb.fails(1, "up").contains("cannot listen"));
+    ebb.wait("db");
+}
+
+#[test]
+fn a_home_that_has_never_heard_of_the_leader_learns_of_it_from_a_follower() {
+    let (ebb, person) = (Ebb::new(), Ebb::extra());
+    ebb.ok("up --hosts none --controllers 3");
+    let follower = await_ready(&ebb, 3).into_iter().find(|row| row["leader"] == false).unwrap();
+    person.ok(&format!("connect {} --token-file {}/token", text(&follower["address"]), ebb.home().display()));
+    fs::write(person.home().join("controller-addresses"), text(&follower["address"])).unwrap();
+    assert_eq!(leader(&person), leader(&ebb));
 }

@@ -108,7 +108,13 @@ impl Finder {
     pub async fn until_replaced(&self, old: &Leader) {
         let is_other = |new: &Leader| !new.is(&old.link, old.address);
         let mut news = self.shared.knowledge.subscribe();
-        let _ = news.wait_for(|knowledge| knowledge.leader.as_ref().is_some_and(is_other)).await;
+        while !news.borrow_and_update().leader.as_ref().is_some_and(is_other) {
+            news.changed().await.expect("the finder holds the sender");
+            // It may have just learnt of the next leader's address.
+            if self.has_choice() {
+                let _ = self.ask_everyone();
+            }
+        }
     }
 
     pub fn note(&self, link: &Link, answer: &Answer) {
@@ -143,7 +149,7 @@ impl Shared {
             let _ = news.wait_for(|it| !it.leader.as_ref().is_some_and(|it| it.is(&link, address))).await;
             self.knowledge.send_if_modified(|knowledge| knowledge.down.remove(&link.location).is_some());
             let known = self.knowledge.borrow().controllers.clone();
-            let call = ControllerCall::AwaitLead;
+            let call = ControllerCall::AwaitLead { known: known.clone() };
             let answer = exchange(&link, &known, CONTROLLER_PATH, &call, 2 * LONG_POLL).await;
             address = answer.controllers.first().copied().or(address);
             self.note(&link, &answer);

@@ -77,6 +77,9 @@ impl Transport {
             }
             let may_repeat =
                 answer.had_no_effect() || (answer.shows_no_leader() && repeat == Repeat::Harmless);
+            if !may_repeat && answer.shows_no_leader() && finder.has_choice() {
+                return Err(Error::lost_lead());
+            }
             if !may_repeat || !(finder.has_choice() || answer.is(ErrorKind::NotLeader)) {
                 return decode(&answer.body?);
             }

@@ -47,15 +47,15 @@ impl Installation {
         Ok((is_connected || !is_prepared(&self.home)).then_some(client))
     }
 
-    /// Returns once there is a leader, and each of this machine's controllers has caught up with it.
+    /// Returns once there is a leader, with the processes of this machine's controllers.
     pub(super) async fn start_controllers(
         &self,
         setup: &Setup,
         options: &UpOptions,
         running: &mut Vec<Found>,
         report: &mut UpReport,
-    ) -> Result<Client> {
-        let homes = Vec::from_iter((1..=setup.controllers).map(|number| self.home.of_controller(number)));
+    ) -> Result<(Client, Vec<Awaited>)> {
+        let homes = self.controller_homes(setup);
         let (present, new): (Vec<_>, Vec<_>) =
             homes.iter().partition(|home| **home == self.home || is_prepared(home));
         let mut start = |home| self.start_controller(home, setup, running, report);
@@ -70,11 +70,27 @@ impl Installation {
                 .await?;
             started.push(start(home)?);
         }
-        if !client.known_controllers().is_empty() {
-            let rows = await_caught_up(&client, &homes, &started, setup).await?;
-            report.warnings.extend(warning_about(&rows));
+        Ok((client, started))
+    }
+
+    /// Returns a warning, if there is cause for one.
+    pub(super) async fn await_controllers(
+        &self,
+        client: &Client,
+        started: &[Awaited],
+        setup: &Setup,
+    ) -> Result<Option<String>> {
+        if client.known_controllers().is_empty() {
+            return Ok(None);
         }
-        Ok(client)
+        let rows = await_caught_up(client, &self.controller_homes(setup), started, setup).await?;
+        let advice =
+            "with 2 controllers, the loss of either stops the other; add a third with `ebb up --join`";
+        Ok((rows.len() == 2).then(|| advice.into()))
+    }
+
+    fn controller_homes(&self, setup: &Setup) -> Vec<Home> {
+        (1..=setup.controllers).map(|number| self.home.of_controller(number)).collect()
     }
 
     fn start_controller(
@@ -120,6 +136,7 @@ impl Installation {
         }
     }
 
+    /// It takes only most of the controllers.
     async fn await_leader(&self, started: &[Awaited]) -> Result<Client> {
         let deadline = Instant::now() + PATIENCE;
         loop {
@@ -128,7 +145,8 @@ impl Installation {
             {
                 return Ok(client);
             }
-            started.iter().try_for_each(|controller| controller.check(&controller.name, deadline))?;
+            let mut troubles = started.iter().filter_map(|it| it.check(&it.name, deadline).err());
+            troubles.nth(started.len() / 2).map_or(Ok(()), Err)?;
             sleep(POLL).await;
         }
     }
@@ -211,10 +229,4 @@ async fn await_caught_up(
         started.iter().try_for_each(|controller| controller.check(&controller.name, deadline))?;
         sleep(POLL * 5).await;
     }
-}
-
-fn warning_about(rows: &[ControllerRow]) -> Option<String> {
-    (rows.len() == 2).then(|| {
-        "with 2 controllers, the loss of either stops the other; add a third with `ebb up --join`".into()
-    })
 }

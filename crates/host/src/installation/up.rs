@@ -277,14 +277,20 @@ impl Installation {
         mut running: Vec<Found>,
     ) -> Result<UpReport> {
         let mut report = UpReport { warnings: limits::warnings(), ..Default::default() };
-        let client = self.start_controllers(setup, options, &mut running, &mut report).await?;
+        let start_endpoint =
+            || self.start_gateway(Role::Endpoint, self.home.root(), &gateway::endpoint_folder(&self.home));
+        // It serves from what it remembers, even if too few controllers are up to elect a leader.
+        if !self.home.controller_list().read().is_empty() && self.home.token_file().exists() {
+            start_endpoint()?;
+        }
+        let (client, controllers) = self.start_controllers(setup, options, &mut running, &mut report).await?;
         report.url = client.url()?;
         let mut watch = client.watch(Filter::All);
         watch.refresh().await?;
         let has_operator = self.processes()?.iter().any(|found| found.role == Role::Operator);
         let old_lease = if has_operator { 0 } else { watch.objects().lease.number };
 
-        self.start_gateway(Role::Endpoint, self.home.root(), &gateway::endpoint_folder(&self.home))?;
+        start_endpoint()?;
         let (mut agents, mut zones) = (Vec::new(), std::collections::BTreeSet::new());
         for settings in setup.agents(&self.home) {
             let forgotten = watch.objects().hosts.get(&settings.name).is_some_and(|host| host.forgotten);
@@ -295,6 +301,7 @@ impl Installation {
         }
         (report.hosts, report.zones) = (agents.len(), zones.len());
         self.await_ready(&mut watch, &agents, old_lease).await?;
+        report.warnings.extend(self.await_controllers(&client, &controllers, setup).await?);
         Ok(report)
     }
 

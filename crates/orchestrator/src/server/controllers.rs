@@ -16,7 +16,7 @@ use super::{
     Front,
     rpc::{failure, json, unreadable},
 };
-use crate::replica::Amendment;
+use crate::{controller::Standing, replica::Amendment};
 
 /// Room for a checkpoint of the whole store.
 const LARGEST_PEER_BODY: usize = 1 << 30;
@@ -42,8 +42,10 @@ async fn call(
 async fn answer(front: &Front, call: ControllerCall) -> Result<Response> {
     let controller = &front.controller;
     Ok(match call {
-        ControllerCall::AwaitLead => {
-            let _ = timeout(LONG_POLL, controller.until(|standing| standing.term.is_some())).await;
+        ControllerCall::AwaitLead { known } => {
+            let has_news =
+                |now: &Standing| now.term.is_some() || now.addresses.iter().any(|it| !known.contains(it));
+            let _ = timeout(LONG_POLL, controller.until(has_news)).await;
             json(controller.confirmed_term().await.map(drop)?)
         }
         ControllerCall::List => json(controller.confirmed_term().await.map(|_| controller.standing().rows)?),

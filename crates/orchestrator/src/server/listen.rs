@@ -49,8 +49,11 @@ pub fn bind_remembered(file: &Path, is_pinned: bool) -> Result<TcpListener> {
         .map(|port| bind((wanted.ip(), port).into()));
     let first = attempts.next().context("there is no port to try")?;
     let listener = first.or_else(|error| attempts.find_map(Result::ok).ok_or(error));
-    let listener = listener
-        .with_context(|| format!("cannot listen on {wanted}; choose another with `ebb up --listen`"))?;
+    let advice = match is_pinned {
+        true => "the other controllers know this one by that address, so stop whatever has it",
+        false => "choose another with `ebb up --listen`",
+    };
+    let listener = listener.with_context(|| format!("cannot listen on {wanted}; {advice}"))?;
     let address = listener.local_addr()?;
     if Some(address) != remembered {
         ebb_files::replace(file, format!("{address}\n").as_bytes())?;
