@@ -24,6 +24,8 @@ const RETRY: Duration = Duration::from_millis(200);
 struct Knowledge {
     /// Empty while the orchestrator is not replicated.
     controllers: Vec<SocketAddr>,
+    /// As a leader last listed them, and as they were saved.
+    confirmed: Vec<SocketAddr>,
     leader: Option<Leader>,
     /// The locations that could not be reached a moment ago.
     down: BTreeMap<Arc<Location>, Error>,
@@ -172,10 +174,10 @@ impl Shared {
         listed.sort();
         if answer.body.is_err() {
             self.add(&listed);
-        } else if !listed.is_empty() && listed != self.knowledge.borrow().controllers {
+        } else if !listed.is_empty() && listed != self.knowledge.borrow().confirmed {
             // It is only a help in finding them, so a home that can't be written is no reason to fail.
             self.file.iter().for_each(|file| drop(file.write(&listed)));
-            self.knowledge.send_modify(|knowledge| knowledge.controllers = listed);
+            self.knowledge.send_modify(|it| (it.confirmed, it.controllers) = (listed.clone(), listed));
         }
         if answer.shows_no_leader() {
             let was_leader = |leader: &mut Leader| leader.link.location == link.location;
