@@ -19,8 +19,12 @@ Only the first was built into Ebb. The second was judged by its design, not by a
 | Dependencies | `protobuf` 2.28, built by a bundled `protoc` | Pure Rust |
 
 We chose `raft` for the first three rows. The cost is its age. `protobuf` 2.28 has an advisory for deeply
-nested input (RUSTSEC-2024-0437); it parses only what an authenticated peer sent. We'd switch if it
-stopped building.
+nested input (RUSTSEC-2024-0437); the library needs that crate even with its `prost` codec, and 0.7 is its last
+release, so the advisory stays in the lock file. We'd switch libraries if this one stopped building.
+
+We wrote an encoding of our own for the library's messages, to keep peers' bytes from that parser, and then its test passed with the fix taken out. In 2.28,
+`skip_group` doesn't recurse: a group inside a group is an error, and a megabyte of them is refused at once. The advisory's range takes in a version that lacks
+its fault, so we dropped those 70 lines. The parser also reads only what an authenticated peer sent.
 
 ## What we had to add
 
@@ -60,6 +64,15 @@ no mark, and led beside the two that had joined since. A sole coordinator asks e
 | **Wait for the others' call, or for a person** | A reboot while a replicated installation is down to one controller takes a command |
 
 The default single controller has no Raft log, and isn't affected.
+
+In 3 of 3,000 more seeds the list of controllers showed all as ready while one that had been dropped still voted, so the next loss stopped the quorum. They now
+show as ready only once that change is over. The 3,000 then passed, with 19,724 terms, 8,013 lost disks, and 14,509 tickets refused by a later leader within their lifetime.
+
+| Guard switched off | Seeds of its faults that break a promise, of 100 |
+| --- | --- |
+| `ConfirmedLead` | 6 |
+| `SaveInItsTerm` | 9 |
+| `LoneReplicaWaits` | 92 |
 
 ## Time to a leader
 
