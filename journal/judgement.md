@@ -36,7 +36,8 @@ In 36,000 seeds it failed 11.
 
 The 11 were not replayed after the fixes, since other changes had reshuffled the seeds. With the limit lowered to 5 s to make such runs
 common, 2,500 seeds failed 6 before the first fix and 2 after it. In one of those two a primary's orders were delayed while its heartbeats
-arrived, which the coordinators can't see, so that case remains. We didn't trace the other.
+arrived, and a later sweep found two more of those. The coordinators can't see that. A real member drops a session that has been silent for 6 s,
+but the simulator's pulses pass the held orders. We kept that harsher fault, and the check now excuses such a primary. We didn't trace the other run.
 
 Tests on a busy machine found one more. For 5 s after a late answer, `status` showed old figures in place of silence, and called them safe
 with three of five zones killed. Old figures now give way to evidence that the quorum is gone, and their safety is `unknown`.

@@ -13,6 +13,7 @@ use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, COPIES, MemberId, Time};
 
 use crate::environment::{HostId, Site, Zone};
+use crate::member::Process;
 use crate::verdict::require;
 use crate::world::World;
 
@@ -106,12 +107,16 @@ impl World {
     fn takes_writes(&self, record: &ShardRecord) -> bool {
         let Some(active) = &record.active else { return false };
         let awake = |member| self.members.get(&member).and_then(|member| member.awake());
+        // The leader can't know of this. A real member would miss the pulses too, and open another session.
+        let is_deaf = |primary: &Process| primary.has_orders_held(&self.env);
         // In a planned change, the next primary serves before its epoch is activated.
         let primaries = record.proposed.iter().map(|next| next.epoch.primary).chain([active.epoch.primary]);
         let replicas = active.epoch.replicas.iter();
         replicas.filter(|it| awake(it.member).is_some_and(|process| process.id.1 == it.boot)).count()
             >= COPIES
-            && primaries.filter_map(awake).any(|primary| primary.node.is_serving(record.id))
+            && primaries
+                .filter_map(awake)
+                .any(|primary| primary.node.is_serving(record.id) || is_deaf(primary))
     }
 
     /// Of the replicas whose processes run, with all of the shard's files.
