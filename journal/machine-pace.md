@@ -13,9 +13,9 @@ simulation one source at 40 MB/s made it three times as long.
 | The hold after a slow mass restart | Other clusters that were still returning | Nothing. Its effect had never been measured |
 | The override for an outrun copy | A cap below the write rate | The primary's call says so ([durable-copies.md](durable-copies.md)) |
 | The board in `/dev/shm` | Clusters on one host | Each backs off on its own latency. One with no clients no longer yields to its neighbours |
-| The governor's gap | The log's syncs on a crowded disk | Kept, and not measured again |
+| The governor's gap | The log's syncs on a crowded disk | The pace, which counts syncs too. Removed last: see below |
 
-They were removed together, so there are no on and off figures for each.
+The others were removed together, so there are no on and off figures for each.
 
 ## What to control
 
@@ -76,6 +76,10 @@ the full-size job moved 1.02 to 1.026 times the least. A begun copy now moves on
 | b02935d | 49.9 s | 15% | 45 to 90 ms |
 | Durable copies, with the old budget | 54.8 s | 15 s | 48 ms |
 | The pace for each machine | 46.1 s | 14 s | 83 to 121 ms, and 290 in the first window |
+
+In both of the later runs the last copy trickled at 20 to 22 MB/s, where one connection carries 50 or more. That is the governor's longest gap, 50 ms, between direct
+writes of 1 MiB, shared by all of a member's copies once its syncs are 32 ms late. The simulation has no governor, so it never showed this. Copies no longer wait for it. We inferred
+the cause from that figure, and had no run without it when this was written. With 1,024 shards, and the governor still on, the job took 42.2 s, 12% of it for the last 1%.
 
 ## What is left
 

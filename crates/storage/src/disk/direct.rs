@@ -6,7 +6,6 @@ use std::io::{self, Read, Write};
 use aligned_vec::{AVec, ConstAlign};
 use rustix::fs::OFlags;
 
-use super::governor::GOVERNOR;
 use super::volume::{WRITE_BEHIND_BYTES, write_behind};
 
 /// Offsets, lengths and addresses are multiples of this, which suits every device.
@@ -38,7 +37,7 @@ pub fn read(mut file: File, mut take: impl FnMut(&[u8])) -> io::Result<()> {
     Ok(())
 }
 
-/// Adds to the end of a file at the governor's pace, and doesn't sync it.
+/// Adds to the end of a file, and doesn't sync it.
 pub struct Appender<'a> {
     file: &'a File,
     buffer: Blocks,
@@ -78,9 +77,6 @@ impl<'a> Appender<'a> {
         let bytes = if is_direct { self.filled - self.filled % BLOCK_BYTES } else { self.filled };
         if bytes == 0 {
             return Ok(());
-        }
-        if is_direct {
-            GOVERNOR.wait_for_turn();
         }
         self.file.write_all(&self.buffer[..bytes])?;
         self.buffer.copy_within(bytes..self.filled, 0);

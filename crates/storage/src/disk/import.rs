@@ -20,7 +20,6 @@ use super::copy::{
     BYTES_IN_FLIGHT, FAILED_CHECKSUM, Offer, Opening, RowChunk, SOUND, joins_two_machines, row_bytes,
 };
 use super::direct::{self, Appender, BLOCK_BYTES};
-use super::governor::{GOVERNOR, Purpose};
 use super::parts::{PartialCopy, Parts};
 use super::sealed;
 use super::table::{Shelf, Table, TableMeta, TableWriter};
@@ -88,7 +87,6 @@ impl Admission for Unlimited {}
 impl Import {
     /// Blocks until the copy is durable.
     pub fn receive(self, stream: &mut TcpStream, admission: &mut dyn Admission) -> Result<DiskCopy> {
-        Purpose::Copy.adopt();
         stream.set_nodelay(true).map_err(at_source)?;
         if joins_two_machines(stream).map_err(at_source)? {
             // Or a stream that is made to wait would go on filling megabytes of buffer.
@@ -169,14 +167,12 @@ impl Import {
         direct::read(file, |piece| {
             hasher.update(piece);
             self.partial.work.fetch_add(1, Relaxed);
-            GOVERNOR.wait_for_turn();
         })?;
         Ok(hasher)
     }
 
     /// Says of each table whether its part is sound, until `stop` is set.
     fn check_kept(&self, tables: &[TableMeta], stop: &AtomicBool) -> Vec<(u128, bool)> {
-        Purpose::Copy.adopt();
         let is_sound =
             |checksum| self.hash_stored(checksum).is_ok_and(|hasher| hasher.digest128() == checksum);
         let checksums = tables.iter().map(|table| table.checksum).take_while(|_| !stop.load(Relaxed));
