@@ -13,6 +13,10 @@ use crate::world::World;
 /// A split holds a shard's requests for one epoch change, so one step splits at most one shard in this many.
 const SHARDS_PER_SPLIT: usize = 8;
 
+/// With `auto`, shards split when their mean size passes the first number, for as long as there are fewer than the
+/// second for each member. Small shards shorten a drain's tail, but each costs its members memory and flushes.
+const GRAINS: [(u64, usize); 2] = [(256 << 20, 10), (4 << 30, usize::MAX)];
+
 fn first_sharding(world: &World) -> Sharding {
     Sharding::even(world.cluster.layout.shards as usize)
 }
@@ -46,14 +50,36 @@ pub fn after_cancel(world: &World, earlier: Option<u32>) -> Option<u32> {
     earlier.map(|earlier| earlier.max(present(world) as u32))
 }
 
-/// What the spec asks for.
+/// The least number that is `count` or more and leaves all shards equally wide, or else the most that there can be.
+fn even_count(world: &World, count: usize) -> usize {
+    let first = first_sharding(world);
+    first.with_count(first.count() * count.div_ceil(first.count().max(1)).next_power_of_two()).count()
+}
+
+/// What the spec asks for, whatever the data.
 fn required(world: &World) -> usize {
-    first_sharding(world).with_count(world.cluster.spec.shards.unwrap_or(0) as usize).count()
+    match world.cluster.spec.shards {
+        Some(count) => first_sharding(world).with_count(count as usize).count(),
+        None => even_count(world, default_shard_count(world.cluster.spec.members as usize) as usize),
+    }
+}
+
+fn wanted(world: &World, seen: &Observation) -> usize {
+    let (total, members) = (seen.shards.total, world.cluster.spec.members as usize);
+    if world.cluster.spec.shards.is_some() {
+        return required(world);
+    }
+    let mean_bytes = world.data_bytes().unwrap_or(0) / total.max(1) as u64;
+    let is_coarse =
+        |&(bytes, each): &(u64, usize)| mean_bytes > bytes && total < each.saturating_mul(members);
+    // A split starts a shard's copies again, and size alone is no reason to hurry.
+    let doubles = seen.balanced && GRAINS.iter().any(is_coarse);
+    required(world).max(even_count(world, total + usize::from(doubles)))
 }
 
 /// Splitting is safe at any time. It waits for a sound cluster so as to add nothing to an outage.
 pub fn next_split(world: &World, seen: &Observation) -> Option<Change> {
-    let (total, wanted) = (seen.shards.total, required(world));
+    let (total, wanted) = (seen.shards.total, wanted(world, seen));
     let is_calm = world.is_whole() && seen.shards.changing == 0 && !seen.is_registering();
     let count = wanted.min(total + total.div_ceil(SHARDS_PER_SPLIT)) as u32;
     (total < wanted && is_calm && !world.cluster.requests.paused).then_some(Change::SplitShards { count })

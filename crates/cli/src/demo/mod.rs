@@ -64,7 +64,7 @@ pub struct Options {
     /// Members in each of the zones a to e before the shrink [default: even]
     #[arg(long, value_name = "a=3,b=3,...", value_parser = zone_counts)]
     pub zones: Option<BTreeMap<String, u32>>,
-    /// The number of shards [default: sized from --members]
+    /// The number of shards [default: auto]
     #[arg(long, value_name = "N")]
     pub shards: Option<u32>,
     /// How long the load runs before its latency counts, so that the merges of the first writes can end

@@ -1,7 +1,9 @@
 //! Shards that split.
 
+use std::collections::BTreeMap;
+
 use crate::loaded::{FIVE_ZONES, Loaded};
-use crate::support::{eventually, number};
+use crate::support::{eventually, items, number, text};
 
 fn total(db: &Loaded) -> u64 {
     number(&db.status("db")["shards"]["total"])
@@ -35,5 +37,27 @@ fn a_raised_number_splits_shards_while_every_pod_is_deleted() {
     )
     .unwrap();
     assert!(db.fails(3, &format!("apply -f {}", lower.display())).contains("never merge, and there are 200"));
+    db.finish();
+}
+
+#[test]
+fn a_cluster_that_grows_splits_its_shards_and_every_member_leads_its_share() {
+    let db = Loaded::start(FIVE_ZONES, "members: 5");
+    db.apply("db", "members: 20, shards: auto");
+    eventually("some splits", || (total(&db) > 16).then_some(()));
+    db.ok("delete pods --all");
+    db.wait("db");
+    assert_listed_in_slot_order(&db, 256);
+    eventually("the primaries to be even", || {
+        let mut led = BTreeMap::<String, u64>::new();
+        db.list("shards db").iter().for_each(|it| *led.entry(text(&it["primary"]).into()).or_default() += 1);
+        (led.len() == items(&db.status("db")["members"]).len()
+            && led.values().all(|led| (10..=16).contains(led)))
+        .then_some(())
+    });
+
+    db.ok("scale db --members 10");
+    db.wait("db");
+    assert_eq!(total(&db), 256);
     db.finish();
 }

@@ -53,6 +53,12 @@ fn open_and_finish(release: &str, members: usize) {
     assert_begins_with(&ebb.list("ledger db"), &saved_list("ledger.json"), ["member", "stage", "at"]);
     assert_begins_with(&ebb.list("events db"), &saved_list("events.json"), ["reason", "message", "at"]);
     assert_eq!(Vec::from_iter(ebb.stages("db").into_values()), [STAGES; 4]);
+
+    ebb.apply("db", "members: 5, shards: auto");
+    ebb.wait("db");
+    assert_eq!(ebb.list("shards db").len(), 64);
+    ebb.ok("delete pods --all");
+    check_data(&ebb);
     check_logs(&ebb);
 }
 

@@ -69,6 +69,25 @@ fn a_number_of_shards_stays_until_it_is_raised_and_never_falls() {
 }
 
 #[test]
+fn auto_doubles_the_shards_for_members_and_for_data_and_not_while_paused() {
+    let mut model = Model::cluster("members: 5, shards: 3, volumeSize: 10TiB");
+    model.ask(apply("members: 5, volumeSize: 10TiB"));
+    model.converge();
+    assert_eq!(model.status().shards.total, 96);
+    model.ask(scale(10));
+    model.converge();
+    assert_eq!(model.status().shards.total, 192);
+
+    model.ask(pause(true));
+    model.database.data_bytes = Some(2 << 40);
+    model.run_for(5);
+    assert_eq!(model.status().shards.total, 192);
+    model.ask(pause(false));
+    model.run_for(20);
+    assert_eq!(model.status().shards.total, 768);
+}
+
+#[test]
 fn a_shrink_accepted_while_the_database_was_down_waits_if_the_data_turns_out_not_to_fit() {
     let mut model = Model::cluster("members: 15, shards: 64, volumeSize: 30MiB");
     model.frozen = model.voters();

@@ -13,6 +13,8 @@ pub struct ToyDatabase {
     pub seen: Observation,
     pub bootstrapped: BTreeSet<MemberId>,
     pub voter_changes: usize,
+    /// One copy of all the data, in place of a fixed size for each replica.
+    pub data_bytes: Option<u64>,
     /// The processes that are running and can be heard.
     running: BTreeMap<MemberId, MemberConfig>,
     admitted: BTreeSet<MemberId>,
@@ -194,7 +196,8 @@ impl ToyDatabase {
         for view in members.iter_mut() {
             let votes =
                 quorum.voters.iter().chain(quorum.target.iter().flatten()).any(|&id| id == view.spec.id);
-            view.bytes = view.replicas as u64 * REPLICA_BYTES;
+            view.bytes = view.replicas as u64
+                * self.data_bytes.map_or(REPLICA_BYTES, |all| all / shards.total.max(1) as u64);
             view.drained = view.standing != Standing::Active && view.replicas == 0 && !votes;
         }
         let missing: usize = members.iter().filter(|view| !view.up).map(|view| view.replicas).sum();
