@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ebb_api::words::{count, list};
 use ebb_api::{Harm, OPERATOR_POD};
-use ebb_protocol::admin::{Blockage, Hindrance};
+use ebb_protocol::admin::{Blockage, Hindrance, MemberView};
 use ebb_protocol::{MemberId, ShardId};
 
 use crate::drain;
@@ -50,8 +50,11 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
     if !shards.is_empty() {
         text = format!("{}: {text}", count(shards.len(), "shard"));
     }
+    let is_awaited = |stray: &&MemberView| members.contains(&stray.spec.id) && !world.is_lost(stray);
     let help = match kind {
         Hindrance::Impasse | Hindrance::TooFewZones if restarting => None,
+        // After a lost store, a host that is away has yet to show its volumes.
+        Hindrance::Impasse if world.strays.iter().any(is_awaited) => Some("ebb get hosts".into()),
         // While the disks are only out of reach, going on without them would lose writes for nothing.
         Hindrance::Impasse => revive(world, &down).or_else(|| {
             text += " (`ebb recover` goes on without, and may lose writes)";

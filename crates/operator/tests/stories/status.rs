@@ -98,3 +98,24 @@ fn progress_shown_by_a_leader_that_was_still_registering_outlasts_its_silence() 
     let silent = ebb_plan::status_with(&model.snapshot(), None, hindsight, jiff::Timestamp::UNIX_EPOCH).drain;
     assert_eq!((silent.bytes_moved, silent.bytes_left), (shown.bytes_moved + 1000, shown.bytes_left - 1000));
 }
+
+#[test]
+fn no_recovery_is_suggested_for_a_member_whose_host_has_yet_to_rejoin_a_new_store() {
+    use ebb_protocol::admin::{Blockage, Hindrance};
+    let model = Model::cluster("members: 6");
+    let (mut snapshot, mut seen) = (model.snapshot(), model.database.observe().unwrap());
+    let (away, _) = snapshot.volumes.pop_last().unwrap();
+    let text = "no full copy is on a member that is up".into();
+    seen.blocked.push(Blockage {
+        kind: Hindrance::Impasse,
+        text,
+        shards: Vec::new(),
+        members: [away].into(),
+    });
+    for (seconds_away, help) in [(10, "ebb get hosts"), (1000, "ebb recover db --dry-run")] {
+        let view = seen.members.iter_mut().find(|view| view.spec.id == away).unwrap();
+        (view.up, view.steady_millis) = (false, seconds_away * 1000);
+        let status = ebb_plan::status(&snapshot, Some(&seen), jiff::Timestamp::UNIX_EPOCH);
+        assert_eq!(status.blockers[0].help.as_deref(), Some(help));
+    }
+}
