@@ -39,6 +39,8 @@ common, 2,500 seeds failed 6 before the first fix and 2 after it. In one of thos
 arrived, and a later sweep found two more of those. The coordinators can't see that. A real member drops a session that has been silent for 6 s,
 but the simulator's pulses pass the held orders. We kept that harsher fault, and the check now excuses such a primary. We didn't trace the other run.
 
+Another sweep found `ebb recover` suggested after a lost store, for members whose hosts were off and so had no volumes in the new one. They now count as awaited.
+
 Tests on a busy machine found one more. For 5 s after a late answer, `status` showed old figures in place of silence, and called them safe
 with three of five zones killed. Old figures now give way to evidence that the quorum is gone, and their safety is `unknown`.
 

@@ -51,3 +51,14 @@ for now. That record is in its volumes' labels, so losing the store doesn't star
 | Keep the scaled values and apply the rest | The cluster then silently differs from its file |
 | Compare with the last applied spec | It misses a file that was exported between two scales |
 | **Compare with each spec that a scale has replaced since the last apply** | It refuses exactly a value that is put back |
+
+## What has been run
+
+On real processes, the test rolls six clusters from 6 members to 3, two at a time and under checked load. It goes through a deletion of every pod and
+a kill of every process, halts at a cluster that has lost a zone, and finishes after a resume. The events show that no more than two ever changed at once.
+
+The full size, 40 clusters of 90 to 54, has not been seen through. In the one attempt, on an unoptimised build and a machine that other work kept
+at a load of 80, a rollout of `apply` created all 40, eight at a time, and they had converged after 151 s. The shrink's dry run and its admission each took
+about a second. But the idle members saturated the machine, through [a cost that grew with the square of their number](capacity.md#a-cost-that-grew-with-the-square-of-a-machines-members),
+and we stopped the run just after the shrink had begun. That cost is fixed, and the run is still to be repeated. So whether 30 s is enough for 3,600 pods to
+return rests only on the earlier 15.5 s.
