@@ -100,6 +100,10 @@ impl Story {
         self.act == Act::Over
     }
 
+    pub fn is_creating(&self) -> bool {
+        self.act == Act::Creation
+    }
+
     pub fn is_stormy(&self) -> bool {
         matches!(self.act, Act::Storm { .. })
     }

@@ -28,6 +28,8 @@ use crate::world::World;
 
 const MIB: u64 = 1 << 20;
 const OTHER_CLUSTERS: usize = 2;
+/// A cluster on small disks that isn't created by then gets larger ones.
+const CREATION_PATIENCE: std::time::Duration = std::time::Duration::from_secs(60);
 /// The most shards that another cluster brings to one disk.
 const OTHERS_SHARDS: usize = 4;
 
@@ -226,7 +228,10 @@ impl World {
     pub fn tend_disks(&mut self) {
         self.update_accounts();
         let (is_stormy, space) = (self.story.is_stormy(), &mut self.space);
-        if std::mem::replace(&mut space.was_stormy, is_stormy) && !is_stormy && space.is_small {
+        let has_calmed = std::mem::replace(&mut space.was_stormy, is_stormy) && !is_stormy;
+        // Disks may be too small even for the first copies, and then no storm ever begins.
+        let is_stuck = self.story.is_creating() && self.env.now > CREATION_PATIENCE;
+        if (has_calmed || is_stuck) && std::mem::take(&mut space.is_small) {
             info!("a person enlarges every disk");
             space.disks.iter_mut().for_each(|disk| disk.size *= 10);
         }
