@@ -1,0 +1,91 @@
+# Splitting shards
+
+## The problem
+
+The number of shards was fixed at creation. A cluster created with 5 members had 64, so after growing to 90 there were 26 members that led
+nothing. At 200 GB a member, each of 512 shards was 12 GB, and the last few copies set the length of a drain. Splitting touches epochs,
+witnesses, proofs and recovery, so the aim was the design with the shortest argument, and no second protocol.
+
+## The argument
+
+Think of a shard as having always been its two halves, running in step. Each half has the parent's epochs and the parent's log, with only its own
+rows, and every message, promise and sync counts for both. A write touches one slot, so each half is a correct run of the protocol by itself.
+
+A split ends the lockstep and does nothing else. The map copies the record and proposes an epoch for each half. A member forks its tree, log, promise and
+open requests when it hears of that, however late. Until then it acts for both halves at once, which is still the lockstep. So witnesses, stand-ins,
+former holders and absent replicas need no new rule, and a split is safe in any state of the shard.
+
+What is left is that nothing done for one half may be taken as done for both. Each such rule has a guard. The last column is for 120 seeds of the faults aimed at it, all of which pass with the rule on.
+
+| Rule | Guard | Without it | Seeds that fail |
+| --- | --- | --- | --- |
+| A message counts only between members that have split its shard equally often | `SplitFence` | A primary that hasn't heard commits an upper key into its followers' lower halves | 49 |
+| So does a copy | `CopiesAtOneDepth` | A receiver installs one half as the whole, and forks an empty sibling from it | 4 |
+| Whoever held the parent has held the child | `HoldingsFollowSplits` | A volume is destroyed with no proof for the child | 48 |
+| A map that lost splits takes them from the members' disks | `SplitsAreRecovered` | After `ebb recover`, no member that has forked serves again | over 3 |
+
+A scan is the one request that spans slots, and so the one exception to the lockstep. One that is open at a fork is refused and sent again. The simulator
+has no scans, so a story in the replication tests covers it. Receipts are rows of their slot, and gateways order requests by slot, so neither needed any code.
+
+## Options
+
+Only the chosen ones were built. The others fell on reasoning.
+
+| When members fork | Verdict |
+| --- | --- |
+| When a split entry in the log commits | The commit point can fall back after a restart, and a replica that gets files from after the entry never sees it |
+| While an epoch is prepared, with the map told at its activation | A failed attempt leaves children that no map has. After a lost map they can't be told from real ones, and a replica that missed the split needs a whole copy of the child |
+| **On the map's word, which comes first** | Chosen. Every fork on any disk is of a committed split |
+| The same, and also on a peer's word | It saves a wait when a seal overtakes the map. But a member could then be ahead of its map, and take a record of the whole shard for one of a half. Keeping the early seal until the map comes saves the same wait |
+
+| Which shard splits | Verdict |
+| --- | --- |
+| Any, by its own size | It needs a table of ranges in every map, message and disk, and a rule to merge two such tables in a recovery. Slots are hashed, so shards are uneven only by hash tags, and no split divides a tag |
+| All at once | Every shard stalls together, and a number can only double |
+| **Each in turn, as in linear hashing** | Chosen. Two numbers describe all shards and their lineage, any number can be reached, and ids stay dense |
+
+| How files are shared | Verdict |
+| --- | --- |
+| Hard links, so that each table has one owner | The links must be synced before the manifest, on the member's event loop |
+| **Several manifests name one table** | Chosen. A split writes only to the log, in one frame |
+
+A child's recent entries are logged again under its own id, without its sibling's rows. We first meant to strip the parent's too. But a start that finds the log damaged
+falls back to an earlier state, and takes entries' contents from any later frame. It could then have paired the whole shard with half an entry, and called itself full.
+
+## The grain
+
+`ebb-drain-sim --gigabytes G --shards N --runs 3 --writes 200`: 90 to 54 members, with every pod deleted half way and a pause each minute. Each figure is the mean of three seeds.
+
+| Shards | 9 GB a member | Its last 1% | With a source at 40 MB/s | 200 GB a member | Its last 1% | With a source at 40 MB/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 512 | 37.1 s | 18% | 37.1 s | 756 s | 13% | 712 s |
+| 1,024 | 31.4 s | 9% | 31.6 s | 642 s | 7% | 671 s |
+| 2,048 | 29.8 s | 7% | 32.8 s | 613 s | 7% | 651 s |
+| 4,096 | 28.9 s | 6% | 29.4 s | 582 s | 7% | 588 s |
+
+The first doubling gains 15%, and each later one 3 to 5%. We had expected 25 to 65% from two doublings, as an earlier model gave. Copies have since become durable, and late ones
+move to quicker machines, which had already taken most of that. More shards also cost something: at 200 GB, shards spent about 180, 290, 470 and 830 shard-seconds short of a copy.
+
+On 30 real machines with 9 GB each, one run apiece, 256 shards took 46 s with 31% of it in the last 1%. With 1,024 it took 42 s and 12%, but the p99 before the drain was
+48 ms against 33 ms, both with debug logs on. So `auto` splits at a mean of 256 MiB only until there are 10 shards for each member, and after that at 4 GiB. On 90 members that gives 1,024 shards at 9 GB each, and
+2,048 at 200 GB. The second threshold rests on the simulation alone.
+
+## On real processes
+
+These are single runs of a debug build, on a 32-core VM at a load of 55 to 180, with homes in memory.
+
+| Case | Result |
+| --- | --- |
+| 16 shards to 64 on 5 members, 1.44 GB with replicas, 2,000 requests/s | It converged in 0.57 s and moved no bytes. The longest stall was 126 ms, and the p99 of those 6 s was 63 ms against 1.7 ms. No answer was wrong |
+| Its sizes | Members reported 1.50 GB just after, and 1.45 GB twelve seconds later. The home took 1,635 MiB before, 1,957 during the trims and 1,710 after |
+| A cluster of 5 that b02935d made and loaded, grown to 90 under load | It converged in 6.7 s with 512 shards. Every member led 4 to 7 and held 16 to 18. It moved 383 MB, where the newcomers came to hold about 350 |
+
+We didn't find out how the 63 ms divides between the epoch changes, dividing the memtables on the event loop, and the trims.
+
+A sweep of 32,400 ordinary seeds, about a third of them with splits, and 6,120 aimed at the four guards found nothing wrong with a split.
+
+## What is left
+
+- A primary answers the writes that were open at a fork only when the new epoch is active, so it waits for one commit of the coordinators. If they lose their quorum just then, those shards wait for it.
+- A source waits at most 2 s for a trim before it sends. A large shard that is copied right after a split can ship its sibling's part of two tables in each run.
+- The simulator raises numbers and forces splits. The policy of `auto` is tested on the operator's model and on real processes.
