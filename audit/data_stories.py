@@ -9,7 +9,7 @@ from signal import SIGKILL
 from changes import FIRST_SPEC
 from home import HOSTS, Home
 from load import READ_ALL, Client, Load, Step, at_once
-from record import CLUSTER, Event, Record
+from record import CLUSTER, Event, Record, now
 from resp import Proxied, Router
 from scans import scan_with_map
 from short_stories import cast, members
@@ -154,7 +154,9 @@ def interrupted_copy(home: Home, seed: int) -> None:
         changes.apply(drainRate="768KiB")
         changes.settle()
         with busy(load):
+            start = now()
             replace_one(rng.sample(harms, len(harms)))
+            home.record.add("limited", start=start, cap=768 << 10)
             # The clients' small writes add to what had to move.
             held = min(member["bytes"] for member in members(home))
             home.record.add("resumed", least=held, moved=moved())

@@ -71,6 +71,19 @@ def capped_drains_finish(record: Record) -> Cases:
         )
 
 
+def caps_outlast_restarts(record: Record) -> Cases:
+    """Each of the story's five faults may bring another burst."""
+    for limited in record.of("limited"):
+        for view in record.views("status"):
+            seconds = view["end"] - limited["start"]
+            if limited["start"] < view["start"] and view["end"] < limited["end"]:
+                moved = view["out"]["drain"]["bytesMoved"]
+                yield unless(
+                    moved <= limited["cap"] * seconds + 5 * BURST_BYTES,
+                    f"{moved} bytes had moved after {seconds:.1f} s",
+                )
+
+
 def survivors_are_even(record: Record) -> Cases:
     """By the map and the keys that were written, which are all of one size, and again by what `status` says."""
     slots = [

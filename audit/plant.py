@@ -574,6 +574,11 @@ def a_proof_leaves_out_the_upper_halves(record: Record) -> None:
             replica["full"] = False
 
 
+@breaks("cap-holds", "resume")
+def a_restart_lifts_the_cap(record: Record) -> None:
+    record.of("limited")[0]["start"] += 15
+
+
 def count_broken(promise: str, record: Record) -> int:
     return sum(case is not None for case in PROMISES[promise](record))
 

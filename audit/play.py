@@ -1,6 +1,7 @@
 """Plays and judges one story. `run.py` starts this in a process of its own: FOLDER STORY SEED SECONDS."""
 
 import json
+import shutil
 import sys
 import traceback
 from collections.abc import Callable
@@ -43,7 +44,7 @@ SHORT_STORIES: dict[str, Callable[[Home, int], None]] = {
 
 
 def play(folder: Path, story: str, seed: int, seconds: float) -> None:
-    """In a home of its own, which is stopped however the story ends."""
+    """In a home of its own, which is stopped however the story ends, and kept only if it failed."""
     record = Record()
     home = Home(folder / "ebb", folder / story, record)
     try:
@@ -57,7 +58,11 @@ def play(folder: Path, story: str, seed: int, seconds: float) -> None:
         home.run("down")
         home.signal(home.processes(), SIGKILL)
         record.save(folder / f"{story}.jsonl")
-    (folder / f"{story}.verdict").write_text(json.dumps(judge(record)))
+    verdict = judge(record)
+    (folder / f"{story}.verdict").write_text(json.dumps(verdict))
+    if not verdict["aborted"] and not any(verdict["broken"].values()):
+        # Mount points stay until this process has ended.
+        shutil.rmtree(home.path, ignore_errors=True)
 
 
 if __name__ == "__main__":

@@ -48,6 +48,7 @@ PROMISES: dict[str, Callable[[Record], Cases]] = {
     "lost-store": control.shrinks_outlive_the_store,
     "slow-member": placement.slow_members_are_sidelined,
     "capped-drain": placement.capped_drains_finish,
+    "cap-holds": placement.caps_outlast_restarts,
     "copies-resume": placement.copies_resume,
     "room": placement.drains_wait_for_room,
     "rollout": control.rollouts_keep_their_pace,

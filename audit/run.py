@@ -69,11 +69,10 @@ def main() -> int:
         records = dict(zip(options.only, verdicts))
 
     passed = report(records)
-    if passed:
-        for path in [folder / story for story in records] if options.keep else [folder]:
-            shutil.rmtree(path)
     if options.keep or not passed:
         print(f"The records are in {folder}")
+    else:
+        shutil.rmtree(folder)
     return 0 if passed else 1
 
 
