@@ -86,6 +86,24 @@ Gateways are kept for what the alternative can't promise. This table is reasonin
 So the alternative covers one of the events, and needs most of a gateway beside it for the rest. If pipelined throughput comes to matter more, the
 way to it is an opt-in login that is shown the members' own ports and served on their main threads, with no promise that a write counts once.
 
+## Where the pipelined cost goes
+
+A proxy should need about 2 µs for a pipelined request, and the gateway took 17 to 20. The guess was allocations or the second parse. Counting the
+times that each thread was scheduled showed that it is the size of the batches. These are single runs on a heavily loaded 32-core machine:
+
+| Load | Writes for each wake-up of a gateway | µs a write in the gateway | In the member's main thread |
+| --- | --- | --- | --- |
+| `redis-benchmark -P 256 -c 30` | 158 | 2.0 | 10 |
+| `redis-benchmark -P 16 -c 60` | 15, 16 | 5.6, 5.4 | 23, 20 |
+| `ebb bench --clients 64 --pipeline 16` | 4.1, 4.4 | 19, 16 | 43, 37 |
+
+That fits 2 µs a request and 55 to 70 µs a wake-up, with its system calls. `ebb bench` sends a new request for each reply, to whichever node has its key,
+so a gateway sees a trickle and not batches of 16. No work on the code for each request can gain more than those 2 µs.
+
+`experiments/gateway/gather-replies.patch` holds the first replies to a pipeline for up to 1 ms, until the rest have come. In two alternating pairs of runs,
+`-P 16` fell from 5.6 and 5.4 µs to 4.3 and 4.3, but the members' time fell by as much, which the patch doesn't explain. Under `ebb bench` it gave 16 and 21 against 19 and 16.
+It passes the clients' tests. It is left out, since it adds delay and its gain has not been shown on a quiet machine.
+
 ## How gateways are found
 
 | Option | Verdict |
