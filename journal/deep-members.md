@@ -141,3 +141,87 @@ membership. The spill file's loss is now survived, and the others are errors. Fo
 The test of a drain that runs out of `volumeSize` failed in two runs of the suite. We first blamed a busy machine, but it takes a quick one: 7 MiB were written, and the drain resumed
 and ended, within 0.3 s, so the leader judged room by sizes from before the write. Having the test wait for the new sizes passed five times of five, but only avoids the race, so it was
 not kept. The cure is still to be built: fresh sizes before a drain's copies start, or a check at the receiver.
+
+## The runs behind the storage page
+
+Three members of 32 shards, each holding every key, with 128 B values and default settings. Each ran in a cgroup of 512 MiB, page
+cache included. The machine was a 32-core VM with 125 GiB of memory and one ext4 disk, which the three shared. Nothing else loaded that
+disk, but builds and tests shared the cores (load average 20 to 51).
+
+```sh
+ebb-measure deep --cgroup DIR    # 12 minutes, 42 GB of disk
+ebb-measure churn --cgroup DIR   # 35 minutes, 20 GB
+```
+
+`DIR` is a memory cgroup, of either version, in which you may make others. Only version 1 has been tried.
+
+### Depth
+
+`deep` fills the members, waits 15 s, kills them and empties their caches. It then sends 5,000 writes and 1,000 reads a second, and
+1,000 writes a second on connections of their own, whose latency is given here. After 40 s it replaces a member. Each cell has two runs, in order,
+at 0e3294c:
+
+| | 1 GB a member | 9.9 GB | Target |
+| --- | --- | --- | --- |
+| Keys read back, all right | 6.1 million | 61 million | Met |
+| Most private memory, MiB | 228, 222 | 205, 224 | 320 (`cacheSize` plus 256): met |
+| From death until every shard takes writes, s | 0.28, 0.21 | 0.19, 0.28 | Flat: met |
+| Proof, ms | 9, 8 | 13, 18 | Flat: missed, by 4 and 10 ms |
+| Second proof and deletion, ms | 11, 9 | 22, 19 | Flat: missed, by 11 and 10 ms |
+| Drain, MB/s | 403, 472 | 525, 372 | Flat: met, 30% faster and then 21% slower |
+| Write p50 in the first 20 s, ms | 1.2, 1.0 | 1.1, 2.2 | Flat: met in one run |
+| Write p99 in the first 20 s, ms | 2.9, 4.0 | 5.9, 11.5 | Flat: missed |
+| Write p50 in the next 20 s, ms | 1.1, 1.0 | 1.1, 2.4 | Flat: met in one run |
+| Write p99 in the next 20 s, ms | 2.9, 2.8 | 10.7, 11.1 | Flat: missed |
+| Write p50 in the drain, ms | 1.9, 1.6 | 1.8, 2.7 | Flat: met in one run |
+| Write p99 in the drain, ms | 12.2, 10.6 | 10.4, 13.6 | Flat: met |
+
+The larger members were still merging what the fill had left for most or all of the 40 s, with up to 540 MB/s going to the disk against
+about 60 for the smaller. That is the likely cause of their slower writes, but no run has waited for the merges to end. A proof reads no rows:
+it waits for log syncs and checks each table's size.
+
+### Overwrites and deletions
+
+`churn` fills each member with 24 million keys (3.5 GB). For 30 minutes it then keeps 4,096 writes in flight, nine overwrites to each
+deletion, on keys chosen evenly. One run, at 0e3294c:
+
+| | Measured | Target |
+| --- | --- | --- |
+| Writes | 262 million, at 146,000/s. None failed, and no member restarted | |
+| Keys read back, all right | 24 million | Met |
+| Write p50, p99 and longest stall | 26, 61 and 174 ms | No collapse: met |
+| Rate in each 3 minutes | 126,000 to 164,000/s; the slowest was 0.89 of the median | 0.5: met |
+| Most disk use over live keys and values, log included | 1.77 times, and 1.73 from the tenth minute on | 2: met |
+| Most private memory | 255 MiB in the fill, and 238 after it | 320: met |
+| Bytes to the disk for each byte that a replica took | 4.8 | |
+
+Back-pressure held the fill to the pace of flushes. After it, merges kept up with all that the clients could send on busy cores: garbage
+brought a warning only once, for a delay of 10 ms.
+
+### Cold reads
+
+With 3 GiB of 4 KiB values under the same cap, 64 clients got 8,950 random reads a second, at a p99 of 21 ms. That was one run at
+d2c72fa, on a disk that `churn` was using too:
+
+```sh
+ebb bench NAME --data 3GiB --value-size 4KiB --mix get=1 --skew 0 --clients 64 --duration 15s
+```
+
+## The budgets as they were last tuned
+
+| What | Bound |
+| --- | --- |
+| Entries and memtables | 80 MiB for the process. Once the oldest entry is 40 to 60 MiB behind the log's end, all shards are flushed in turn, during the next 16 MiB. After 30 s without a write, a store that holds over 2.5 MiB flushes everything |
+| Start-up | Reads the log, which the same window bounds, and lists the folder. It waits for no table |
+| Block cache | `cacheSize` |
+| Open tables | 4,096, or a quarter of `ulimit -n` if that is less, and 40 MiB of their top-level indexes |
+| Log held for an absent replica | 64 MiB a shard, or half its tree if that is more. A stand-in's is not capped |
+| Space | 6 to 8 runs of about one size are merged. All of a shard's runs are merged when its garbage, estimated by sampling at each flush, reaches 40 to 70% of its live data. That needs free space for one shard. Under 60 MiB of garbage in the whole member waits until writes pause, unless a fifth of a shard has been deleted |
+| Garbage | As the whole member's goes from 40 to 55% of its live data, each byte written owes from 0 to 8 bytes of merging, and the shards with the most go first. Under 80 MiB is free |
+| Back-pressure | Each sync waits, up to 200 ms, while memory is between 80 and 140 MiB, a tree has 40 to 56 runs, or writes owe 80 to 320 MiB of merging. Meanwhile the member admits fewer requests: from 64 MiB of unanswered ones down to one for each connection. Its log warns of it |
+| Freed memory | Goes back to the system after a second. Under back-pressure, and above `cacheSize` plus 160 MiB, it goes at once, and the member takes no huge pages |
+| Bulk writes | A flush or merge sends 256 KiB at a time. The slower the log's syncs are than their best, the longer it waits between pieces: up to 40 ms for a flush and 500 for a merge. With no clients, or under back-pressure, nothing waits. A copy from another machine writes 1 MiB at a time past the kernel's cache, but for the last 2 to 3 MiB of each table |
+| Syncs | A busy log whose syncs are lastingly over 1.1 ms slower than their best spaces them, up to 7 ms apart. Many clients who wait over 4 ms anyway also space them, up to 3 ms |
+| Removal | Files are freed 4 MiB at a time, with pauses unless more than 80 MiB and a twelfth of the live data are waiting. A destroyed volume is renamed to `.trash-*` at once, and then freed |
+| Scrub | 4 MiB about every 15 s, or what it takes to read everything in a week |
+| Threads | One when idle. Up to 2 flushes, 2 merges, a scrub, a file remover, 4 table openers and 16 warmers come and go |
