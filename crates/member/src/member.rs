@@ -100,9 +100,9 @@ impl Member {
             {
                 timer.as_mut().reset(self.started + due);
             }
-            let answered = node.meter().answered();
+            let members = || self.space.members_on_disk();
             let finished_sync =
-                cadence.note_batch((self.started + now).into_std(), node.store_mut(), || answered);
+                cadence.note_batch((self.started + now).into_std(), node.store_mut(), members);
             finished_sync.into_iter().for_each(|took| self.meter.note_sync(took));
             drop(node);
             self.gateways.note_flush();

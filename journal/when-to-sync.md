@@ -1,0 +1,62 @@
+# When the log syncs
+
+## The problem
+
+Five loops decided when a member synced and napped: a nap by the sync's time, a nap by clients' mean wait, a least cycle from that wait, naps aligned to the next sync, and spacing by the disk's
+delay. Two fed on themselves, since a nap lengthens the wait that sizes it. All were tuned for 90 members on one disk. On real machines 2 ms apart, at only 1,667 writes/s a member, write p50 was 11 ms.
+The tools for what follows are in [experiments/sync-cycle](../experiments/sync-cycle/README.md).
+
+## A stat cost a third of each sync
+
+An earlier entry blamed ext4 without a journal for writing the inode at every sync. The cause was ours. After each sync the log checks that its file is still there, and it used a full `stat`. Once a
+file's times have been read, Linux gives its next write a fine-grained time, which dirties the inode. `statx` for the inode's number alone doesn't.
+
+| One sync of a small frame; three runs of 1,500, at a load of 40 | p50, µs | Processor, µs | Waits for the device |
+| --- | --- | --- | --- |
+| With `stat` | 311 to 330 | 110 to 119 | 3.00 |
+| **With the inode's number only** | 207 to 221 | 63 to 78 | 2.06 |
+| The same, direct, in 512 B sectors | 188 to 212 | 49 to 62 | 2.06 |
+| And with `O_DSYNC` | 173 to 196 | 56 to 61 | 2.05 |
+
+The inode is still written once in each 4 ms tick of the kernel's clock. So when the machine was so loaded that a sync took 3 ms, the change gained nothing.
+
+The log stays buffered. Sector-sized direct writes would cut its padding from 4 KiB a sync to 512 B, but a restart would find the cache cold, which [doubled the stall](main-job-latency.md#buffered-or-direct) after a
+mass deletion. Reading the log back to keep it warm would, by our arithmetic, cost a crowded disk as many bytes as were saved.
+
+## A disk for each member
+
+30 real machines, 1,667 writes/s a member, 300 connections, no drain, before the change above. Medians of 3 rounds on 6 load machines.
+
+| Rule | Write p50, ms | p99 |
+| --- | --- | --- |
+| The five loops | 10.6 | 26.7 |
+| **None of them** | 9.1 | 23.4 |
+| Cycle of 3 times the syncs' delay, naps of a third of it | 11.6 | 30.5 |
+| Cycle of 6 times the delay beyond 0.3 ms | 11.6 | 27.3 |
+
+We had expected the delay alone to tell a crowded disk from a member's own. It doesn't: a virtual disk's syncs are usually well above their best with nobody else on it, and spacing them there only adds
+waiting. So the rule also counts the members on the disk, which they already tell each other for the sake of room.
+
+We also switched each loop off by itself, on 9 members of a busy machine. Two runs of each differed more by the machine's noise than by the switch (p50 2.3 to 5.7 ms), so each loop's own share is not known.
+
+## One disk for all
+
+A quiet 32-core machine with ext4, three alternating runs, 256 B writes. The first form of the rule was a cycle of the delay times a fifth of the other members, up to 8 times and 7 ms.
+
+| Load | The five loops | First form |
+| --- | --- | --- |
+| 15 members, 512 clients | 129,000 to 136,000/s; p50 3.2 ms, p99 14 to 17; 114 µs; 2,200 B | 77,000 to 80,000/s; 6.4, 9.7; 82 µs; 1,950 B |
+| 15 members, 64 clients 64 deep | 452,000 to 507,000/s; p99 35 to 46 | 404,000 to 421,000/s; p99 20 |
+| 15 members, 25,000/s | p50 2.0; 319 µs; 4,560 B | 2.7; 279 µs; 3,350 B |
+| 90 members, 150,000/s | p50 13.9, p99 19.3; 96 µs; 2,165 B | 15.4, 20.2; 85 µs; 2,150 B |
+| One client | p50 0.7 | 0.7 |
+
+Microseconds are those of all processes for a write, and bytes are those that the three logs wrote, inodes not counted.
+
+Spacing saved processor time and shortened the tail, but cost clients who wait for each reply 40% of their rate. The rule that we kept therefore leaves up to 16 members alone, grows by one delay for every 8 more, and
+stops at 6 ms. It counts members whether they are busy or not, so one busy cluster on hosts with many idle ones is spaced more than it need be.
+
+## Left as it was
+
+A store whose flushes or merges are behind still delays its own syncs, as well as admitting fewer writes. Admission happens at the primary, and a late acknowledgement is the only way in which a follower, or a
+learner that is catching up, can slow what it is sent. Replacing it needs the pressure in each acknowledgement and a run on data larger than memory.
