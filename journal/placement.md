@@ -88,7 +88,7 @@ around it show. The default is 8 to 16 for each member.
 ## Cost
 
 The director's own work in the model, optimised build, one run (`SIZES=90,300,1000`, see
-[placement](../docs/placement.md)).
+[placement](../docs/internals/placement.md)).
 
 | Members | Shards | One observation | Dry run | Mass restart | Shrink by 40% | Sent to members in a mass restart |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -26,7 +26,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     running.sync();
 });
 
-/// A frame of `docs/storage.md`.
+/// A frame of `docs/internals/storage.md`.
 fn frame(records: &[u8], offset: usize) -> Vec<u8> {
     let (length, boot, syncs) = (records.len() as u32, 1u64, offset as u64 + 1);
     let numbers = [boot, syncs, xxh3_64(records)].map(u64::to_le_bytes).concat();

@@ -1,5 +1,5 @@
 //! A member's replicas: [`DiskStore`] on a volume, and [`MemoryStore`] for tests and simulation.
-//! `docs/storage.md` describes the files.
+//! `docs/internals/storage.md` describes the files.
 
 mod disk;
 mod disk_usage;
