@@ -35,7 +35,7 @@ mass deletion. Reading the log back to keep it warm would, by our arithmetic, co
 | Cycle of 6 times the delay beyond 0.3 ms | 11.6 | 27.3 |
 
 We had expected the delay alone to tell a crowded disk from a member's own. It doesn't: a virtual disk's syncs are usually well above their best with nobody else on it, and spacing them there only adds
-waiting. So the rule also counts the members on the disk, which they already tell each other for the sake of room.
+waiting. So the rule that we built next also counts the members on the disk, which they already tell each other for the sake of room.
 
 We also switched each loop off by itself, on 9 members of a busy machine. Two runs of each differed more by the machine's noise than by the switch (p50 2.3 to 5.7 ms), so each loop's own share is not known.
 
@@ -53,8 +53,21 @@ A quiet 32-core machine with ext4, three alternating runs, 256 B writes. The fir
 
 Microseconds are those of all processes for a write, and bytes are those that the three logs wrote, inodes not counted.
 
-Spacing saved processor time and shortened the tail, but cost clients who wait for each reply 40% of their rate. The rule that we kept therefore leaves up to 16 members alone, grows by one delay for every 8 more, and
-stops at 6 ms. It counts members whether they are busy or not, so one busy cluster on hosts with many idle ones is spaced more than it need be.
+Spacing saved processor time and shortened the tail, but cost clients who wait for each reply 40% of their rate. The second form left up to 16 members alone, grew by one delay for every 8 more, and
+stopped at 6 ms. It is the commit "Space the log's syncs by one rule".
+
+| Load | The five loops | Second form |
+| --- | --- | --- |
+| 15 members, 512 clients | 136,000/s; p50 3.2 ms; 111 µs | 82,000 to 85,000/s; 6.1; 79 µs |
+| 15 members, 64 clients 64 deep | 472,000 to 525,000/s | 315,000 to 394,000/s |
+| 15 members at 25,000/s, and 90 at 150,000/s | | About the same |
+
+Fifteen members should not have been spaced at all. The likely cause is the count. It covers every member on the disk, busy or not and of any installation, and a member's record lasts 10 s after it stops. The
+512 clients ran first, just after the other commit's 90 members had stopped. On another machine with about 130 members of other homes on the disk, we saw 15 members spaced in the same way. The first form's loss with
+512 clients may have had this cause too.
+
+That is a fault of the rule and not only of the benchmark, since hosts are meant to be shared by many clusters. **So it was reverted, and the five loops stay,** at a known cost of about 1.5 ms where each member has its own
+disk. The next thing to try is the same rule, counting only the logs that have been busy in the last second.
 
 ## Left as it was
 

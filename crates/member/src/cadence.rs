@@ -1,26 +1,34 @@
-//! When the log syncs, and how often the event loop comes round meanwhile.
+//! Batches the event loop's work while clients wait for the disk or the network anyway.
 //!
-//! A log that shares its disk with few others syncs as soon as the last sync has ended. Where many share a disk, their syncs queue
-//! behind each other, and fewer and larger ones are quicker for all. So the time from one sync to the next is the
-//! syncs' usual delay, times a factor that grows with the members on the disk. While syncs are spaced, the loop naps
-//! for a part of that time, since what it would wake for has to wait anyway.
+//! A loop that wakes for each packet spends most of its time on wake-ups and tiny sends. When a request
+//! takes milliseconds, a short nap before each wait, and between syncs, lets work pile up and costs clients little.
+//! With quick answers, or nothing to sync, there is no nap.
 
 use std::sync::{Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
+use ebb_protocol::control::Answered;
 use ebb_protocol::store::{Store, SyncId};
 use ebb_storage::DiskStore;
 
-/// With no more than these on a disk, spacing costs clients who wait for each reply more than it saves.
-const FEW_MEMBERS: usize = 16;
-/// The factor grows by 1 for this many more.
-const MEMBERS_PER_DELAY: f64 = 8.0;
-const MOST_DELAYS: f64 = 8.0;
-const LONGEST_CYCLE: Duration = Duration::from_millis(6);
-const TURNS_PER_CYCLE: u32 = 3;
+/// Clients who wait no longer than this would notice any nap.
+const QUICK_WAIT: Duration = Duration::from_millis(4);
+/// The loop comes round this many times during the rest of a longer wait.
+const TURNS_PER_WAIT: u32 = 3;
+/// So that one hiccup doesn't bring a long run of naps.
+const LONGEST_COUNTED_SYNC: Duration = Duration::from_millis(10);
+const LONGEST_TURN: Duration = Duration::from_millis(2);
 /// A shorter nap would cost as much as the wake-up that it saves.
 const SHORTEST_NAP: Duration = Duration::from_micros(200);
-const COUNT_LASTS: Duration = Duration::from_secs(2);
+/// The time that a turn needs, waking included, to get what has arrived into the next sync.
+const LEAD: Duration = Duration::from_micros(500);
+const ANSWERS_WINDOW: Duration = Duration::from_millis(100);
+/// With this long between requests, there is too little to batch.
+const SPARSE_REQUESTS: Duration = Duration::from_millis(2);
+/// A turn with more would save little, and clients who send one request at a time would lose throughput.
+const REQUESTS_PER_TURN: u32 = 6;
+/// A sync costs more than a turn, so a busy member has fewer of them, however quick its disk.
+const TURNS_PER_SYNC: f64 = 1.5;
 
 #[derive(Default)]
 pub struct Cadence {
@@ -30,18 +38,43 @@ pub struct Cadence {
 
 #[derive(Default)]
 struct State {
-    /// On the disk, and when they were counted.
-    members: Option<(usize, Instant)>,
+    /// How long a sync has lately taken.
+    sync_time: Duration,
+    /// The turn that suits the clients of the last window.
+    clients_turn: Duration,
+    answers_counted: Option<(Instant, Answered)>,
     awaited: Option<(SyncId, Instant)>,
+    next_sync: Option<Instant>,
     /// When the store last woke the loop, which is when it finished a sync.
     store_woke: Option<Instant>,
-    turn_ends: Option<Instant>,
+    turn_began: Option<Instant>,
     last_batch: Option<Instant>,
 }
 
-fn cycle(delay: Duration, members: usize) -> Duration {
-    let factor = (members.saturating_sub(FEW_MEMBERS) as f64 / MEMBERS_PER_DELAY).min(MOST_DELAYS);
-    delay.mul_f64(factor).min(LONGEST_CYCLE)
+fn turn_for(wait: Duration) -> Duration {
+    (wait.saturating_sub(QUICK_WAIT) / TURNS_PER_WAIT).min(LONGEST_TURN)
+}
+
+impl State {
+    /// The turns before a sync are of one length, and the last ends just ahead of it. What other members sent
+    /// meanwhile then loses no time by the nap.
+    fn turn_from(&self, began: Instant) -> Duration {
+        let turn = turn_for(self.sync_time).max(self.clients_turn);
+        let left = self.next_sync.map(|sync| sync.saturating_duration_since(began + LEAD));
+        match left.filter(|&left| left.min(turn) >= SHORTEST_NAP) {
+            Some(left) => left.div_f64(left.div_duration_f64(turn).round().max(1.0)),
+            None => turn,
+        }
+    }
+
+    fn note_answers(&mut self, now: Instant, all: Answered) {
+        let Some((counted, earlier)) = self.answers_counted.replace((now, all)) else { return };
+        let mut recent = Answered::default();
+        recent.add_between(earlier, all);
+        let gap = (now - counted).checked_div(recent.requests as u32).filter(|&gap| gap < SPARSE_REQUESTS);
+        let turn = turn_for(Duration::from_micros(recent.mean_micros() as u64));
+        self.clients_turn = turn.min(gap.unwrap_or_default() * REQUESTS_PER_TURN);
+    }
 }
 
 impl Cadence {
@@ -59,23 +92,27 @@ impl Cadence {
         &self,
         now: Instant,
         store: &mut DiskStore,
-        count_members: impl FnOnce() -> usize,
+        answered: impl Fn() -> Answered,
     ) -> Option<Duration> {
         let (pending, synced) = (store.pending_sync(), store.synced());
         let mut state = self.state();
-        state.last_batch = Some(now);
+        (state.last_batch, state.next_sync) = (Some(now), store.next_sync());
+        if state.answers_counted.is_none_or(|(counted, _)| now >= counted + ANSWERS_WINDOW) {
+            state.note_answers(now, answered());
+            store.least_sync_cycle = state.clients_turn.mul_f64(TURNS_PER_SYNC);
+        }
         let mut finished = None;
         if let Some((_, began)) = state.awaited.take_if(|(sync, _)| *sync <= synced) {
-            finished = Some(state.store_woke.unwrap_or(now).saturating_duration_since(began));
-            state.members.take_if(|(_, counted)| now >= *counted + COUNT_LASTS);
-            let (members, _) = *state.members.get_or_insert_with(|| (count_members(), now));
-            store.least_sync_cycle = cycle(store.sync_delay(), members);
+            // Counting the nap itself would make each nap longer than the last.
+            let took = state.store_woke.unwrap_or(now).saturating_duration_since(began);
+            state.sync_time = (state.sync_time * 7 + took.min(LONGEST_COUNTED_SYNC)) / 8;
+            finished = Some(took);
         }
         if pending > synced {
             state.awaited.get_or_insert((pending, now));
-            if store.next_sync().is_some() {
-                state.turn_ends.get_or_insert(now + store.least_sync_cycle / TURNS_PER_CYCLE);
-            }
+        }
+        if state.awaited.is_some() {
+            state.turn_began.get_or_insert(now);
         }
         finished
     }
@@ -83,7 +120,7 @@ impl Cadence {
     /// Called when the loop has nothing left to do. A finished sync ends the nap, because replies wait for it.
     pub fn nap(&self) {
         let mut state = self.state();
-        let nap = state.turn_ends.take().map(|end| end.saturating_duration_since(Instant::now()));
+        let nap = state.turn_began.take().map(|began| state.turn_from(began).saturating_sub(began.elapsed()));
         if let Some(nap) = nap.filter(|&nap| nap >= SHORTEST_NAP) {
             drop(
                 self.store_woke.wait_timeout_while(state, nap, |state| state.store_woke <= state.last_batch),
@@ -96,12 +133,33 @@ impl Cadence {
 mod tests {
     use super::*;
 
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    /// After this many requests in a window, each of which took `millis`.
+    fn after(requests: u64, millis: u64, now: Instant) -> State {
+        let mut state = State::default();
+        state.note_answers(now - ANSWERS_WINDOW, Answered::default());
+        state.note_answers(now, Answered::new(requests, requests * millis * 1000, 0));
+        state
+    }
+
     #[test]
-    fn syncs_are_spaced_only_on_a_disk_that_is_both_shared_by_many_and_crowded() {
-        let millis = Duration::from_millis;
-        assert_eq!(cycle(millis(3), 16), Duration::ZERO);
-        assert_eq!(cycle(Duration::ZERO, 90), Duration::ZERO);
-        assert_eq!(cycle(millis(1), 40), millis(3));
-        assert_eq!(cycle(millis(1), 90), LONGEST_CYCLE);
+    fn only_many_clients_who_wait_long_anyway_are_batched() {
+        let now = Instant::now();
+        assert_eq!(after(200, 7, now).turn_from(now), MILLISECOND);
+        assert_eq!(after(200, 900, now).turn_from(now), LONGEST_TURN);
+        assert_eq!(after(200, 2, now).turn_from(now), Duration::ZERO);
+        assert_eq!(after(1000, 900, now).turn_from(now), 6 * MILLISECOND / 10);
+        assert_eq!(after(0, 0, now).turn_from(now), Duration::ZERO);
+        assert_eq!(after(10, 7, now).turn_from(now), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_turn_ends_just_ahead_of_a_sync() {
+        let now = Instant::now();
+        let turn = |sync| State { next_sync: Some(sync), ..after(200, 11, now) }.turn_from(now);
+        assert_eq!(turn(now + LEAD + 5 * MILLISECOND / 2), 5 * MILLISECOND / 2);
+        assert_eq!(turn(now + LEAD + 3 * MILLISECOND), 3 * MILLISECOND / 2);
+        assert_eq!(turn(now), LONGEST_TURN);
     }
 }

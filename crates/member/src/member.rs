@@ -100,9 +100,9 @@ impl Member {
             {
                 timer.as_mut().reset(self.started + due);
             }
-            let members = || self.space.members_on_disk();
+            let answered = node.meter().answered();
             let finished_sync =
-                cadence.note_batch((self.started + now).into_std(), node.store_mut(), members);
+                cadence.note_batch((self.started + now).into_std(), node.store_mut(), || answered);
             finished_sync.into_iter().for_each(|took| self.meter.note_sync(took));
             drop(node);
             self.gateways.note_flush();

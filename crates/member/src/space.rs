@@ -46,11 +46,6 @@ impl Space {
         self.meter.publish(self.owner, account.usage())
     }
 
-    /// Of all clusters, this one included.
-    pub fn members_on_disk(&self) -> usize {
-        self.meter.measure().map_or(1, |(_, members)| members.len())
-    }
-
     pub fn reserve(
         self: &Arc<Self>,
         shard: ShardId,

@@ -1,7 +1,7 @@
 //! Shares a disk between the log's syncs, which every client write waits for, and bulk writes.
 //!
 //! A disk serves its queue in order, so a sync takes as long as all that is ahead of it, whichever
-//! process wrote it. Each process therefore spaces its bulk writes by how much slower
+//! process wrote it. Each process therefore spaces its bulk writes, and its syncs too, by how much slower
 //! than their best its own syncs have become. All that share a disk see the same delay and make the same
 //! choice, so they share it evenly without talking to each other.
 
@@ -11,13 +11,19 @@ use std::time::{Duration, Instant};
 
 /// A log that hasn't synced for this long has no client to protect.
 const LOG_IDLE_AFTER: Duration = Duration::from_millis(100);
-/// A few slow syncs behind a flush are no sign of a crowded disk.
+/// Each sync costs the disk three requests and two blocks beyond its data. Past this much delay, fewer
+/// and larger syncs are quicker than many, so they are spaced by a multiple of the excess.
+const HARMLESS_DELAY: Duration = Duration::from_micros(1100);
+const CYCLE_PER_DELAY: u32 = 16;
+/// Only lasting crowding spaces the syncs, not a few slow ones behind a flush.
 const LONGEST_COUNTED_DELAY: Duration = Duration::from_millis(3);
+const LONGEST_CYCLE: Duration = Duration::from_millis(7);
 
 /// What a thread's bulk writes are for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
     Flush,
+    Copy,
     Merge,
 }
 
@@ -36,6 +42,7 @@ impl Purpose {
     fn gap(self, delay: Duration) -> Duration {
         let [tolerated, gap_there, longest] = match self {
             Self::Flush => [6, 12, 40],
+            Self::Copy => [20, 12, 50],
             Self::Merge => [2, 48, 500],
         }
         .map(Duration::from_millis);
@@ -53,7 +60,7 @@ struct State {
     crowding: Duration,
     last_sync: Option<Instant>,
     /// When the latest piece was let through, for each purpose.
-    turns: [Option<Instant>; 2],
+    turns: [Option<Instant>; 3],
     is_behind: bool,
 }
 
@@ -73,7 +80,7 @@ impl Governor {
             quickest_sync,
             crowding: Duration::ZERO,
             last_sync: None,
-            turns: [None; 2],
+            turns: [None; 3],
             is_behind: false,
         }))
     }
@@ -87,13 +94,15 @@ impl Governor {
         self.state().is_behind = is_behind;
     }
 
-    pub fn note_sync(&self, began: Instant, ended: Instant) {
+    /// Returns the least time from this sync's start to the next one's.
+    pub fn note_sync(&self, began: Instant, ended: Instant) -> Duration {
         let mut state = self.state();
         state.sync_time = (state.sync_time * 3 + (ended - began)) / 4;
         state.quickest_sync = state.quickest_sync.min(ended - began);
         state.last_sync = Some(ended);
         let delay = (ended - began - state.quickest_sync).min(LONGEST_COUNTED_DELAY);
         state.crowding = (state.crowding * 31 + delay) / 32;
+        (state.crowding.saturating_sub(HARMLESS_DELAY) * CYCLE_PER_DELAY).min(LONGEST_CYCLE)
     }
 
     /// Sleeps until the calling thread may send its next piece to the disk.
@@ -107,7 +116,7 @@ impl Governor {
         let mut state = self.state();
         let has_clients =
             state.last_sync.is_some_and(|at| now.saturating_duration_since(at) < LOG_IDLE_AFTER);
-        if !has_clients || state.is_behind {
+        if !has_clients || (state.is_behind && purpose != Purpose::Copy) {
             return Duration::ZERO;
         }
         let gap = purpose.gap(state.delay());
@@ -116,25 +125,17 @@ impl Governor {
     }
 }
 
-impl super::DiskStore {
-    /// How much longer than their best the log's syncs have lately taken, as a rule.
-    pub fn sync_delay(&self) -> Duration {
-        GOVERNOR.state().crowding
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// A governor whose syncs took 200 µs at best and take `micros` now, and their usual delay.
+    /// A governor whose syncs took 200 µs at best and take `micros` now, and its cycle.
     fn after_syncs_of(micros: u64, now: Instant) -> (Governor, Duration) {
         let governor = Governor::new();
         let sync = |micros| governor.note_sync(now - Duration::from_micros(micros), now);
         sync(200);
-        (0..40).for_each(|_| sync(micros));
-        let delay = governor.state().crowding;
-        (governor, delay)
+        let cycle = (0..40).fold(Duration::ZERO, |_, _| sync(micros));
+        (governor, cycle)
     }
 
     fn second_wait(governor: &Governor, purpose: Purpose, now: Instant) -> Duration {
@@ -145,21 +146,20 @@ mod tests {
     #[test]
     fn a_quick_disk_holds_nothing_back() {
         let now = Instant::now();
-        let (governor, delay) = after_syncs_of(250, now);
-        assert!(delay < Duration::from_micros(50));
+        let (governor, cycle) = after_syncs_of(250, now);
+        assert_eq!(cycle, Duration::ZERO);
         assert!(second_wait(&governor, Purpose::Merge, now) < Duration::from_micros(1));
     }
 
     #[test]
     fn on_a_crowded_disk_merges_yield_most_until_writes_wait_for_them() {
         let now = Instant::now();
-        let (governor, delay) = after_syncs_of(8_000, now);
-        assert!(delay > Duration::from_millis(2));
-        let flush = second_wait(&governor, Purpose::Flush, now);
-        assert!(Duration::ZERO < flush && flush < second_wait(&governor, Purpose::Merge, now));
+        let (governor, cycle) = after_syncs_of(8_000, now);
+        assert_eq!(cycle, LONGEST_CYCLE);
+        let copy = second_wait(&governor, Purpose::Copy, now);
+        assert!(Duration::ZERO < copy && copy < second_wait(&governor, Purpose::Merge, now));
         governor.note_behind(true);
         assert_eq!(second_wait(&governor, Purpose::Merge, now), Duration::ZERO);
-        governor.note_behind(false);
-        assert_eq!(second_wait(&governor, Purpose::Flush, now + LOG_IDLE_AFTER), Duration::ZERO);
+        assert_eq!(second_wait(&governor, Purpose::Copy, now + LOG_IDLE_AFTER), Duration::ZERO);
     }
 }

@@ -21,8 +21,8 @@ use super::governor::GOVERNOR;
 use super::volume::{is_full, spawn, stop};
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
-/// Only a log with this many records to a sync spaces its syncs. A quieter one would only delay its few clients.
-const BUSY_RECORDS: usize = 4;
+/// Only a log with this many records to a sync spaces its syncs. A quieter one would save few by waiting.
+const BUSY_RECORDS: usize = 12;
 
 struct Batch {
     sync: SyncId,
@@ -39,7 +39,7 @@ pub struct Orders {
     pub oldest_segment: u64,
     /// Back-pressure: how long to wait before the sync.
     pub delay: Duration,
-    /// The least time from this sync's start to the next one's, if the log is busy.
+    /// The least time from this sync's start to the next one's.
     pub least_cycle: Duration,
 }
 
@@ -196,16 +196,17 @@ impl Syncer {
                 return;
             }
             let file = self.segments.sync().unwrap_or_else(|error| stop("the log can't be synced", error));
-            GOVERNOR.note_sync(began, Instant::now());
+            let cycle = GOVERNOR.note_sync(began, Instant::now());
             if std::mem::replace(&mut self.segment, batch.segment) != batch.segment {
                 self.shared.queue.lock().unwrap().current_file = Some(file.clone());
             }
-            let next_sync = (batch.record_count >= BUSY_RECORDS).then(|| began + batch.orders.least_cycle);
-            self.shared.queue.lock().unwrap().next_sync = next_sync;
+            let cycle = if batch.record_count >= BUSY_RECORDS { cycle } else { Duration::ZERO };
+            let next_sync = began + cycle.max(batch.orders.least_cycle);
+            self.shared.queue.lock().unwrap().next_sync = Some(next_sync);
             self.shared.synced.store(batch.sync, Ordering::Release);
             (self.wake)();
             self.segments.retire_below(batch.orders.oldest_segment);
-            std::thread::sleep(next_sync.unwrap_or(began).saturating_duration_since(Instant::now()));
+            std::thread::sleep(next_sync.saturating_duration_since(Instant::now()));
         }
     }
 
