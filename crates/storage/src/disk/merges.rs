@@ -45,7 +45,7 @@ impl DiskStore {
         let mut queue: Vec<_> = mergeable.map(|(shard, tree)| (need(tree), shard)).collect();
         queue.sort_by_key(|&(need, _)| std::cmp::Reverse(need));
         for (_, shard) in queue {
-            if let Some((lane, runs)) = self.choose_merge(shard, priced_ratio) {
+            if let Some((lane, runs)) = self.choose_merge(shard, &space, priced_ratio) {
                 self.start_merge(shard, lane, runs);
             }
         }
@@ -78,18 +78,23 @@ impl DiskStore {
 
     /// A small member under overwrites would otherwise write all its data again after every other flush, to free
     /// less than its log takes.
-    fn lets_garbage_gather(&self) -> bool {
-        self.upkeep.activity == Activity::Writing && self.space().garbage < self.limits.window_bytes * 3 / 4
+    fn lets_garbage_gather(&self, space: &Space) -> bool {
+        self.upkeep.activity == Activity::Writing && space.garbage < self.limits.window_bytes * 3 / 4
     }
 
     /// No tree waits for more garbage than `priced_ratio`, the member's. So writes never pay with nothing to merge.
-    fn choose_merge(&self, shard: ShardId, priced_ratio: Option<f64>) -> Option<(Lane, Range<usize>)> {
+    fn choose_merge(
+        &self,
+        shard: ShardId,
+        space: &Space,
+        priced_ratio: Option<f64>,
+    ) -> Option<(Lane, Range<usize>)> {
         let tree = &self.replicas[&shard].tree;
         let jitter = self.jitter(shard, tree.runs.last().map_or(0, Run::id));
         let garbage_ratio = match self.upkeep.kept_compact.contains(&shard) {
             true => COMPACT_GARBAGE_RATIO,
             false if tree.has_shrunk() => 0.0,
-            false if self.lets_garbage_gather() => f64::INFINITY,
+            false if self.lets_garbage_gather(space) => f64::INFINITY,
             false => (0.4 + jitter as f64 * 0.003).min(priced_ratio.unwrap_or(f64::MAX)),
         };
         let fan_in = 6 + jitter as usize % 3;
