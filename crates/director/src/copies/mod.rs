@@ -14,6 +14,7 @@ mod transfers;
 use std::collections::BTreeSet;
 
 use ebb_protocol::control::Answered;
+use ebb_protocol::copy::PaceOrder;
 use ebb_protocol::copy::{CopyReport, CopyStage};
 use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{MemberId, ShardId, Time};
@@ -88,12 +89,18 @@ impl Copies {
         self.queue.withdraw(shard);
     }
 
-    pub fn note_session(&mut self, member: MemberId, has_restarted: bool) {
+    /// Returns what the member must be told at once.
+    pub fn note_session(
+        &mut self,
+        member: MemberId,
+        has_restarted: bool,
+        cap: Option<u64>,
+    ) -> Option<PaceOrder> {
         self.transfers.note_reports(member, Vec::new());
-        self.traffic.note_session(member, has_restarted);
         if has_restarted {
             self.transfers.note_restart(member);
         }
+        self.traffic.note_session(member, has_restarted, cap)
     }
 
     pub fn note_reports(&mut self, member: MemberId, reports: Vec<CopyReport>) {

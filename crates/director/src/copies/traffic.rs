@@ -64,9 +64,16 @@ impl Traffic {
         self.paces.get(&member).map(|percent| f64::from(*percent) / 100.0)
     }
 
-    pub(super) fn note_session(&mut self, member: MemberId, has_restarted: bool) {
+    pub(super) fn note_session(
+        &mut self,
+        member: MemberId,
+        has_restarted: bool,
+        cap: Option<u64>,
+    ) -> Option<PaceOrder> {
+        let order = PaceOrder { bytes_per_second: cap, calm: None };
         self.told.remove(&member);
-        self.told.extend(has_restarted.then(|| (member, PaceOrder::default())));
+        self.told.extend((has_restarted || cap.is_some()).then_some((member, order)));
+        cap.map(|_| order)
     }
 
     pub(super) fn note(

@@ -143,7 +143,9 @@ impl Director {
             }
         }
         self.sessions.insert(id, member);
-        self.copies.note_session(member, restarted);
+        // Before it hears of any copy: one that it resumes would run with no cap until the next sweep.
+        let pace = self.copies.note_session(member, restarted, map.policy.drain_rate);
+        self.actions.extend(pace.map(|pace| Action::Send { session: id, order: Order::Pace(pace) }));
         self.facts.roster.note_registration(self.facts.now, restarted);
         self.facts.health.note_registration(self.facts.now, member, sidelined, restarted);
         if self.facts.health.record(member) != sidelined {

@@ -69,3 +69,16 @@ fn bytes_left_fall_while_a_copy_runs_and_a_new_leader_knows_them() {
         assert!(shown.abs_diff(cluster.sizes[0] - moved) < 100 * MIB, "{shown} are left");
     }
 }
+
+#[test]
+fn a_receiver_that_restarts_knows_the_cap_before_it_hears_of_its_copy() {
+    for phase in 0..10 {
+        let (mut cluster, order) = in_mid_copy();
+        cluster.set_policy(Policy { drain_rate: Some(MIB), ..Policy::default() });
+        cluster.run_for(millis(1000 + 30 * phase));
+        cluster.kill(order.to);
+        cluster.start(order.to);
+        cluster.run_until(|cluster| !cluster.process(order.to).records.is_empty());
+        assert_eq!(cluster.process(order.to).pace, Some(MIB));
+    }
+}
