@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""What writes cost on one machine: run.py EBB MEMBERS FOLDER SECONDS "ARGUMENTS OF ebb bench"..."""
+"""What writes cost on one machine: time_writes.py EBB MEMBERS FOLDER SECONDS "ARGUMENTS OF ebb bench"..."""
 
 import json
 import shutil
