@@ -67,6 +67,10 @@ We thought that was enough, and 5 of the next 36,000 seeds disagreed. In each, t
 list. The one trace that no store can rewrite is the data: shards are created only after other voters have joined. So a sole voter with no mark also waits if
 any member holds a shard. That covers the moments after `ebb recover` too, at the price of running it again if power fails just then.
 
+Then 6 of the next 102,600 seeds disagreed. In five, the data had moved to members that the seed never knew, or the holders' disks were old too. But the
+seed's own log ended in the change that made the others voters, which is proposed only once they have logs. Voters that its log proposes now count as named,
+and those five pass. The sixth, 10049889, puts old logs back on two of three coordinators, which is beyond the promises; the schemes that did so are unchanged.
+
 ## What is left
 
 - The seed's first log passes for current if no trace of anything later is left: no shard on any member, no other voter's log, and no host's list. That

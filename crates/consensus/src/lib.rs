@@ -134,8 +134,8 @@ impl<M: Machine> Quorum<M> {
             node.write(Vec::new());
         }
         node.advance(|_, _| {});
-        let rejoin =
-            (node.integrity != Integrity::Whole).then(|| Rejoin::new(now, random.random(), summary(&node)));
+        let rejoin = (node.integrity != Integrity::Whole)
+            .then(|| Rejoin::new(now, random.random(), summary(&node), &node.store().proposed_voters()));
         Ok(Self {
             election: Election::at_start(now, &node),
             leadership: None,

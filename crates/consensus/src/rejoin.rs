@@ -16,7 +16,7 @@
 //!
 //! A disk that shows a sole voter may date from the cluster's first moments. It names no one to ask, so
 //! every member must answer, and the floor is the latest entry that any of them knows to be committed. There is
-//! none if any member's host has heard of another voter, and that voter's log is gone, or if
+//! none if its own log or any member's host names another voter, and that voter's log is gone, or if
 //! any member holds something that only a larger quorum could have brought about.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -53,14 +53,14 @@ pub(crate) struct Rejoin {
     ask_at: Time,
     warn_after: Duration,
     integrity: Integrity,
-    /// Every voter that any member's host has heard of.
+    /// Every voter that its own log proposes, or that any member's host has heard of.
     named_voters: BTreeSet<MemberId>,
     /// Some member has shown that the quorum once had more than one voter.
     has_grown: bool,
 }
 
 impl Rejoin {
-    pub fn new(now: Time, nonce: u64, own: LogSummary) -> Self {
+    pub fn new(now: Time, nonce: u64, own: LogSummary, proposed_voters: &[NodeId]) -> Self {
         Self {
             node: own.node,
             nonce,
@@ -76,7 +76,7 @@ impl Rejoin {
             ask_at: now,
             warn_after: FIRST_WARNING,
             integrity: own.integrity,
-            named_voters: BTreeSet::new(),
+            named_voters: members_of(proposed_voters),
             has_grown: false,
         }
     }

@@ -303,6 +303,23 @@ fn with_no_trace_of_a_later_quorum_the_seeds_old_log_passes() {
 }
 
 #[test]
+fn a_seed_whose_old_log_proposes_voters_waits_when_their_logs_are_gone() {
+    let (mut world, seed) = (World::seeded(1), MemberId(1));
+    world.ask_for_voters(&five());
+    while world.core(seed).membership().all_voters().count() == 1 {
+        world.run_for(std::time::Duration::from_micros(100));
+    }
+    // It holds the change, and no word yet that it is committed.
+    let last_log_alone = world.machine(seed).log.clone();
+    world.settle_on(&five());
+    five().into_iter().for_each(|member| world.wipe(member));
+    world.machine(seed).log = last_log_alone;
+    world.start_all();
+    world.run_for(millis(10_000));
+    assert!(world.leader().is_none() && world.core(seed).survivor().unwrap().suspects_old_disk);
+}
+
+#[test]
 fn a_power_loss_at_any_moment_of_the_first_voter_change_is_survived() {
     for moment in 0..60 {
         let mut world = World::seeded(moment);
