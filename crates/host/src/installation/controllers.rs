@@ -140,7 +140,10 @@ impl Installation {
     async fn await_leader(&self, started: &[Awaited]) -> Result<Client> {
         let deadline = Instant::now() + PATIENCE;
         loop {
-            if let Ok(client) = Client::for_home(&self.home)
+            // The others may answer before a controller with an empty disk has written down its address.
+            let is_settled = self.home.address_file().exists() || started[0].check("", deadline).is_err();
+            if is_settled
+                && let Ok(client) = Client::for_home(&self.home)
                 && let Ok(Ok(_)) = timeout(Duration::from_secs(2), client.ping()).await
             {
                 return Ok(client);
