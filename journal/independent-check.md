@@ -18,6 +18,65 @@ were read only after its first run.
 | Waiting for all three copies | `three-zones` failed for 14 of 15 writes. `pipeline-order` failed too: a read that is run again relies on no later write having been acknowledged |
 | The confirming round | **Passed at first.** Readers timed out on other keys and dropped their maps. With a scene that keeps readers on a deposed primary, `linearizable` failed for 4 groups |
 
+## The result at 75f073d
+
+Of 50 checks, all held in one run, and four broke in the other. No run lost a write or gave a client a wrong answer.
+Both used a release build and `--seconds 0 --jobs 4`, side by side, with homes in memory, at load averages of 43 to 81 on 32 cores.
+
+| Seed | Requests | Volumes destroyed | Held | Untested | Broken |
+|---|---|---|---|---|---|
+| 311 | 1,362,002 | 127 | 44 | 2 | **`converges`, `serves`, `saved`, `exit-codes`** |
+| 312 | 1,570,790 | 163 | 50 | 0 | 0 |
+
+**One old disk and a reboot of every host left the database waiting for a person.** There were three coordinators. One was put back to a
+snapshot, and every mark was dropped. Its disk had been wiped since that snapshot, so the log that came back was presumably that of a Raft node
+that had been replaced, and counted as lost. [The stricter rule for old logs](sole-witness.md) then wants more than the other two. `status` said so, and named `ebb recover`.
+The main story never runs that command, so it stopped half way, with two checks untested. `saved` broke only because no key could be read.
+
+We then started the kept home and ran `ebb recover`. The cluster converged in 1.6 s, and the last reads of all 2,232 groups of keys were explained by their
+acknowledged writes. So the wait is safe, and follows the rule for coordinators' restarts. But the fault model in the guarantees allows this fault and doesn't name
+this wait. The audit is unchanged, and will report it again whenever a seed draws that order.
+
+**One `ebb status` exited 1 while one controller was becoming three**, with "the leading controller changed before it answered; see whether the request took effect".
+No fault was in force. A read could simply be sent again. This is Ebb's fault, and is there at 75f073d.
+
+### What was added
+
+Gateways, copies that resume, capacity by real disks, the sole witness, rollouts, splits and controllers got ten stories and nine checks. Their design was read from
+the docs, but this time their tests and some of their code had been read too. Proofs and epochs are judged by slot, so that they hold across a split. Each of 81 planted faults
+was caught, in the records of the runs below. Those were debug builds at load averages of 60 and more.
+
+| Commit | Seeds | Played | Broken |
+|---|---|---|---|
+| 008e242 | 1 | The 21 stories of that time | `append-only` in three stories, and `only-a-delay` |
+| 92a040d | 5, 6 | All | `auto-shards`, which wasn't built yet. With seed 5, `exit-codes`, since a copy had ended too soon |
+| 50522f8 | 5, 7, 8, 9 | `resume`, `auto-splits` | `cap-holds` in two runs |
+
+| Finding | Outcome |
+|---|---|
+| A `destroyed` record's JSON gained and lost the field `folderRemainsOn`, so one reading of the ledger wasn't the start of the next. A lost store was suspected at first, wrongly | The field left the JSON |
+| After every pod was deleted, a copy capped at 768 KiB/s moved 17 MB in a second. The receiver heard of its copy before it heard of the cap. Only a stray exit code showed it, so `cap-holds` was added | Fixed in 4fee02f |
+| A gateway gave writes up after 3.5 s, where the docs said 4.5 | The docs now give the range, and the new check's limit went from 4.3 s to 3.4 |
+
+One other check was eased after it failed. A reading command may now fail with "none of the controllers leads" while the audit has killed or frozen most of them.
+
+### Changes to tests since b02935d
+
+Changes to existing tests, and to the simulator's checks, were read as diffs. Most follow a change of design and are as strict as before. These are the exceptions.
+
+| Change | As strict? |
+|---|---|
+| The simulator stopped putting an old coordinator's log back beside lost ones, and the guarantees were narrowed (c8e4b41) | No. acea405 fixed the product, and restored both |
+| The simulator's check of `status` restarts its 8 s whenever any process stops or starts (d283d89) | Weaker. It does so for all six claims, whichever process it was, so a lasting untruth goes unseen while faults come less than 8 s apart |
+| That check takes an escorted epoch's next primary, and a primary whose orders are held, for serving (d283d89, cfb3614) | It excuses more, with cause. The second also excuses such a primary if it has stopped serving for another reason |
+| `messages_grow_no_faster_than_the_cluster` passed only once the size of a small copy was raised past its shards' (474b2d6) | It now also runs shards of 64 MiB, and allows them one more order each. That growth is real, and not fixed |
+| In `--rough` runs with three coordinators, a wiped primary keeps its coordinator's log (9c7682e) | Narrower, with cause: the old fault and a power cut now rightly wait for a person. It is close to the wait that seed 311 met |
+| Two wiped coordinators of five no longer heal after a power loss, nor does a shard with a sole witness (acea405, b723337) | Yes. The tests require the wait, and then that recovery loses nothing unless a disk was put back |
+| An `UNCERTAIN` write must precede later ones only through one gateway (788f936) | Yes. It is what the guarantees promise, and more than was checked before |
+| A resent write is judged by the entry that can be committed (403d257) | Yes. A test shows that a deposed primary's entry can't save a write whose own entry is decided |
+| The simulator no longer judges replies to requests that were open across a `recover` | Slightly weaker |
+| The tests of how clusters share a host's bandwidth went with that mechanism (474b2d6) | We saw none that takes their place |
+
 ## The result at 962dcf6
 
 Of 41 checks, 40 held in both runs, and `slow-member` broke in one. No run lost a write or gave a client a wrong answer.
@@ -181,7 +240,7 @@ Each of the five promises has a check. These parts of them have none in the audi
 
 - That no answer depends on the rate of a monotonic clock, or on the orchestrator's wall clock. It pauses processes, and skews
   the other wall clocks.
-- That a write is synced, and survives a power loss. Nor does it try a full file system or a failed sync.
+- That a write is synced, and survives a power loss. Nor does it try a failed sync.
 - That a proof is a fresh nonce, logged after the exclusion. `proof` sees only the map and what was frozen, and
   accepts a map sampled up to 1 s after the deletion.
 - That a crash at *every* step converges. Its crashes come at random.
