@@ -45,6 +45,9 @@ fn most_at_once(ebb: &Ebb, first: usize) -> i32 {
 fn a_fleet_shrinks_two_at_a_time_through_crashes_and_halts_at_a_broken_cluster() {
     let ebb = fleet(&["c1", "c2", "c3", "c4", "c5", "c6"]);
     let loads = ["c1", "c3"].map(|name| ebb.load(name, 1));
+    // Sizes come with heartbeats, and the data has only just been written.
+    let has_sizes = || items(&ebb.status("c1")["members"]).iter().all(|member| number(&member["bytes"]) > 0);
+    eventually("sizes to be reported", || has_sizes().then_some(()));
     let plan = ebb.json("scale -l tier=gold --members 3 --at-once 2 --dry-run");
     assert!(
         number(&plan["rollout"]["bytesLeft"]) > 0 && plan["rollout"]["fullestHosts"][0].is_object(),
