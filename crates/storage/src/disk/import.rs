@@ -20,6 +20,7 @@ use super::copy::{
     BYTES_IN_FLIGHT, FAILED_CHECKSUM, Offer, Opening, RowChunk, SOUND, joins_two_machines, row_bytes,
 };
 use super::direct::{self, Appender, BLOCK_BYTES};
+use super::governor::Purpose;
 use super::parts::{PartialCopy, Parts};
 use super::sealed;
 use super::table::{Shelf, Table, TableMeta, TableWriter};
@@ -92,6 +93,9 @@ impl Import {
             // Or a stream that is made to wait would go on filling megabytes of buffer.
             rustix::net::sockopt::set_socket_recv_buffer_size(&*stream, 2 * BYTES_IN_FLIGHT)
                 .map_err(|error| here(error.into()))?;
+        } else {
+            // Both ends and every other member's log may share one disk, which no one member's pace can protect.
+            Purpose::Copy.adopt();
         }
         let offer = self.read_offer(stream)?;
         let tables: Vec<TableMeta> = offer.runs.iter().rev().flat_map(|run| run.tables.clone()).collect();
