@@ -34,11 +34,14 @@ that had been replaced, and counted as lost. [The stricter rule for old logs](so
 The main story never runs that command, so it stopped half way, with two checks untested. `saved` broke only because no key could be read.
 
 We then started the kept home and ran `ebb recover`. The cluster converged in 1.6 s, and the last reads of all 2,232 groups of keys were explained by their
-acknowledged writes. So the wait is safe, and follows the rule for coordinators' restarts. But the fault model in the guarantees allows this fault and doesn't name
-this wait. The audit is unchanged, and will report it again whenever a seed draws that order.
+acknowledged writes. So the wait is safe, and follows the rule for coordinators' restarts. The fault model in the guarantees didn't name
+this wait until 92a81ed. The audit is unchanged, and will report it again whenever a seed draws that order.
 
 **One `ebb status` exited 1 while one controller was becoming three**, with "the leading controller changed before it answered; see whether the request took effect".
 No fault was in force. A read could simply be sent again. This is Ebb's fault, and is there at 75f073d.
+
+Two small fixes followed, to a seed's old log and to `ebb up` with a wiped controller. At 32c8278, which has both, a debug build played only `controllers`, `witness`,
+`disks`, `creation`, `store` and `old-store`, with seed 315. In 177,175 requests, the 30 checks that those reach all held.
 
 ### What was added
 
