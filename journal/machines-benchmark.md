@@ -43,3 +43,45 @@ walked the list of sources in the same order, with four streams, so all asked th
 | Writes of unknown fate | 2,109 of 3.4 million | |
 | The endpoint | | 20,000 descriptors within 6 s, and 16,000 dials half open from then on |
 | `status` | Always answered | "database down ... try `ebb up`" |
+
+## What each change gained
+
+30 to 18 members, 9 GB each, 300 connections a member, every pod deleted. One run each, on three different sets of machines, so differences under
+10 s mean little. The plain copy is its median and its slowest receiver in the same sitting.
+
+| | Shrink | Last 1% | Moved | Write p99 before; mid-drain | Plain copy, MB/s |
+|---|---|---|---|---|---|
+| `b02935d`, 18 connections | 49.9 s | 15% | 1.11 | 31; 45 to 99 ms | |
+| Gateways, durable copies, the judge of health | 54.8 s | 27% | 1.00 | 34; 48 to 63, and 110 in the tail | 245; 159 |
+| And a pace for each machine | 46.1 s | 31% | 1.01 | 33; 83 to 291 | 177; 145 |
+| And 1,024 shards in place of 256 (debug logs) | 42.2 s | 12% | 1.00 | 49; 56 to 136 | |
+| No governor on copies, and `shards: auto` | 51.3 s | 9% | 1.05 | 43; 50 to 59 | 256; 180 |
+
+The last row probably began while halves still shared files after their splits, which would explain the 5%; that wasn't checked.
+
+With 1 GB a member and gateways, 26,000 connections took 7.3 s and 540 took 7.0. The longest stall was 0.8 s, and `status` took 0.14 s at most.
+
+## 90 machines
+
+One run at `6b89180`: 85.6 s for 335 GB, against 84 s in an earlier review of `b02935d` with few connections. So nothing was gained in time yet.
+
+- Mid-drain ran at about 165 MB/s a survivor, and 338 GB had moved after 42 s. The plain copy gave 202 to its median receiver and 129 to its slowest.
+- At 50 s a survivor was sidelined for answers of 505 ms, and it came back at 84 s. Nine leavers were destroyed within a second of that. A sidelined
+  replica doesn't count as full, so it holds every proof that needs it. **This is the first thing to fix:** it follows the log, and so could vouch, or
+  its shards could be finished elsewhere.
+- Loading took 227 s, against 146 for `b02935d` on the same machines. Two members were sidelined during it, one for 105 s.
+- 31 writes ended with an unknown fate, and 1 and 10 did in two of the runs above. No machine died. The load generator closes a connection that has
+  been silent for a second if its slot has moved, and stalls were a little longer than that, so it may be the cause. That wasn't confirmed.
+- `b02935d` gave no time to compare with. Its control plane collapsed after the deletion even at 18 connections a member, since this crowd dials
+  all its connections again at once. It was stopped after 150 s. Time it with the load generator's plain connections.
+
+## Other finds
+
+- **4,096 shards on 6 members** made them look dead. 80% of the main thread went to totalling all trees' garbage once for each tree. With the
+  total taken once, that shrink ends in 17.5 s with no stall over 0.2 s. With 256 shards it takes 1 s, so something else is still not linear.
+- **Copies on one machine need the governor.** With it off everywhere, the one-machine main job took 13.8, 9.8 and 9.0 s against 17.6, 16.7 and 16.5 for
+  `b02935d`, but every 5 s window had a write p99 of 640 to 1,740 ms. It is now off only for copies between two machines.
+  On another machine that gave 10.3, 10.1 and 6.1 s against 7.0, 12.6 and 12.8, with a worst p99 of 820 to 870 ms against 480 to 705. That is still worse than
+  the old shared budget, which also counted the streams of all members on a disk. The two benchmarks ran on different machines, so the governor's own share is not certain.
+- **Three controllers on 30 machines.** The leader's machine was destroyed 11 s into a capped shrink. A command was served 1.0 s later and deleted every pod. The
+  shrink took 17.6 s, as without the loss. All 1.4 million writes were acknowledged, and every key read back right.

@@ -113,7 +113,7 @@ while; [it was built later](slow-replicas.md). By hand, `ebb retire` of the slow
 
 ## The main job on four cores
 
-The current figures are in [performance.md](../docs/performance.md#separate-machines). Both the code and the machines changed since the runs
+The current figures are in [performance.md](second-release-figures.md#separate-machines). Both the code and the machines changed since the runs
 above, so the gain from 37 to 100 MB/s a survivor is not all Ebb's: the plain copy's median went from 120 to 270 MB/s, though with four streams
 in place of two. As a share of it, Ebb went from 31% to 37% over the whole shrink, and reaches 89% in mid-drain.
 

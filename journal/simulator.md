@@ -168,3 +168,15 @@ fail at b2d4366 too. The cause was found later: [health.md](health.md#what-went-
 | `ReserveAtReceiver` | A receiver takes a copy without reserving room for it | No copy fills a disk |
 | `EmptyHostsAreJudged` | A host without members can always be retired | Zone spread |
 | `IdsPassedOver` | After `ebb recover` or a lost store, new members take the next ids | No id twice |
+
+## Two long runs with gateways, splits and finite disks
+
+| Seeds | Coordinators disagree | A disk filled | `status` too hopeful | Not converged |
+|---|---|---|---|---|
+| 102,600 from 10,001,000, at `75f073d` | 6 | 1 | 5 | 0 |
+| 102,600 from 11,001,000, at `32c8278` | 2 | 2 | 2 | 0 |
+
+Five of the first six were [one fault](sole-witness.md), now fixed. Seeds 10049889, 11044714 and 11061830 each run both `OldVoterBesideLostLogs` and
+`SeedWithRebuiltDirectory`, and each of those puts an old log back on a coordinator. The first has two old logs at once, which is beyond the promises. The other
+two look the same, and weren't traced. The disks are seeds 10020400, 11028157 and 11052027. The reports are 10019393, 10027491, 10061136, 10080410,
+10098801, 11005202 and 11060485. None of those ten has been traced.

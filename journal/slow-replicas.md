@@ -92,7 +92,7 @@ With the count, and the machine shared with other heavy work, nobody was sidelin
 
 ## On 90 machines
 
-[performance.md](../docs/performance.md#separate-machines) has the runs at `0e3294c`, on 15 and 90 machines. In all four, p99 came back once the
+[performance.md](second-release-figures.md#separate-machines) has the runs at `0e3294c`, on 15 and 90 machines. In all four, p99 came back once the
 member was sidelined. Earlier, at about `35d61db` on 15 machines, a capped disk was sidelined after 4.1 s and p99 went back to 12 ms; before the count of
 stalls, 5% loss took p99 from 8 ms to between 80 and 325.
 
