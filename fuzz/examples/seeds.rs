@@ -24,7 +24,7 @@ fn main() {
     save("resp", "framed", b"\x83*3\r\n$4\r\nMSET\r\n$1\r\nk\r\n$1\r\n1\r\n*2\r\n$5\r\nHELLO\r\n$1\r\n3\r\n");
     let hello = [&[ebb_net::MAGIC, 2, 0][..], &1u64.to_le_bytes(), &2u32.to_le_bytes(), &[7; 28], SEPARATOR];
     save("handshake", "hello", &hello.concat());
-    save("coordinator_log", "bootstrap", &unsealed(&coordinator_log(), 16, usize::MAX));
+    save("coordinator_log", "bootstrap", &bodies_of(&coordinator_log(), 16, usize::MAX));
     for writes in [3, 300] {
         let home = Home::new();
         let mut running = home.open(Limits { segment_bytes: 1 << 10, ..TINY });
@@ -33,7 +33,7 @@ fn main() {
         running.store.append(ShardId(1), &[put(at(3, 6), "gone", None)]);
         running.sync();
         let segment = fs::read(home.files("log").last().unwrap()).unwrap();
-        save("log", &writes.to_string(), &unsealed(&segment, 40, usize::MAX));
+        save("log", &writes.to_string(), &bodies_of(&segment, 40, usize::MAX));
 
         let (export, (mut sending, mut receiving)) =
             (running.store.export(SHARD, 0).unwrap(), ebb_fuzz::storage::socket_pair());
@@ -44,7 +44,7 @@ fn main() {
         let mut stream = Vec::new();
         receiving.read_to_end(&mut stream).unwrap();
         // The header, one lot of rows, and the empty lot.
-        save("copy", &writes.to_string(), &unsealed(&stream, 16, 3));
+        save("copy", &writes.to_string(), &bodies_of(&stream, 16, 3));
     }
 }
 
@@ -54,7 +54,7 @@ fn save(target: &str, name: &str, bytes: &[u8]) {
 }
 
 /// In all three formats, a header has its body's length in bytes 4 to 8.
-fn unsealed(mut bytes: &[u8], header_bytes: usize, most: usize) -> Vec<u8> {
+fn bodies_of(mut bytes: &[u8], header_bytes: usize, most: usize) -> Vec<u8> {
     let mut input = Vec::new();
     for _ in 0..most {
         let Some((header, rest)) = bytes.split_at_checked(header_bytes) else { break };

@@ -1,7 +1,7 @@
 //! What the targets share.
 //!
 //! A fuzzer never guesses a checksum. So an input for a checksummed format is a row of bodies, which the target
-//! seals as Ebb would, and then a tail that it leaves as it is.
+//! frames as Ebb would, and then a tail that it leaves as it is.
 
 #[path = "../../crates/storage/tests/storage/support.rs"]
 pub mod storage;
@@ -16,17 +16,17 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const SEPARATOR: &[u8] = b"\xfe|\xfe";
 
-/// Calls `seal` with each body and the offset at which it will lie.
-pub fn sealed(input: &[u8], seal: impl Fn(&[u8], usize) -> Vec<u8>) -> Vec<u8> {
+/// Calls `frame` with each body and the offset at which it will lie.
+pub fn framed(input: &[u8], frame: impl Fn(&[u8], usize) -> Vec<u8>) -> Vec<u8> {
     let (mut bytes, mut start) = (Vec::new(), 0);
     for end in memchr::memmem::find_iter(input, SEPARATOR) {
-        bytes.extend(seal(&input[start..end], bytes.len()));
+        bytes.extend(frame(&input[start..end], bytes.len()));
         start = end + SEPARATOR.len();
     }
     [&bytes, &input[start..]].concat()
 }
 
-/// A sealed value of `docs/internals/storage.md`.
+/// A checksummed block of `docs/internals/storage.md`.
 pub fn storage_value(body: &[u8]) -> Vec<u8> {
     let (format, length) = (1u32.to_le_bytes(), (body.len() as u32).to_le_bytes());
     [&format[..], &length, &xxh3_64_with_seed(body, 1).to_le_bytes(), body].concat()

@@ -11,7 +11,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let block = |body: &[u8], _| {
         [&b"EbbQ"[..], &(body.len() as u32).to_le_bytes(), &xxh3_64(body).to_le_bytes(), body].concat()
     };
-    let log = ebb_fuzz::sealed(input, block);
+    let log = ebb_fuzz::framed(input, block);
     for mark in [&[], &log[..]] {
         let Ok(mut found) = Recovered::read(&log, mark) else { return };
         let mut again = Recovered::read(&log[..found.intact_bytes], mark).unwrap();

@@ -13,7 +13,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut running = home.open(TINY);
     let (mut sending, mut receiving) = ebb_fuzz::loopback();
     // Inputs are small enough for the socket's buffer.
-    sending.write_all(&ebb_fuzz::sealed(input, |body, _| ebb_fuzz::storage_value(body))).unwrap();
+    sending.write_all(&ebb_fuzz::framed(input, |body, _| ebb_fuzz::storage_value(body))).unwrap();
     sending.shutdown(Shutdown::Write).unwrap();
     let Ok(copy) = running.store.import(SHARD).receive(&mut receiving, &mut ebb_storage::Unlimited) else { return };
     running.store.install(SHARD, copy);

@@ -21,7 +21,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let key = hmac::Key::new(hmac::HMAC_SHA256, KEY.as_bytes());
     let sign = |hello: &[u8], _| [hello, hmac::sign(&key, &[&[0], hello].concat()).as_ref()].concat();
     let (mut dialler, acceptor) = ebb_fuzz::loopback();
-    dialler.write_all(&ebb_fuzz::sealed(input, sign)).unwrap();
+    dialler.write_all(&ebb_fuzz::framed(input, sign)).unwrap();
     dialler.shutdown(Shutdown::Write).unwrap();
     acceptor.set_nonblocking(true).unwrap();
     let endpoint = Endpoint::new(ClusterId(1), MemberId(2), BootId(3), KEY);

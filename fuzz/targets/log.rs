@@ -18,7 +18,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let identity = postcard::to_stdvec(&(options.cluster, options.member, DISK)).unwrap();
     fs::create_dir(home.data()).unwrap();
     fs::write(home.data().join("identity"), ebb_fuzz::storage_value(&identity)).unwrap();
-    fs::write(home.data().join(format!("{SEGMENT:016x}.log")), ebb_fuzz::sealed(input, frame)).unwrap();
+    fs::write(home.data().join(format!("{SEGMENT:016x}.log")), ebb_fuzz::framed(input, frame)).unwrap();
     let Ok(mut running) = Running::open(options, TINY) else { return };
     for shard in running.store.shards() {
         ebb_fuzz::read_everything(&mut running.store, shard);

@@ -96,7 +96,7 @@ crashes! {
     a_crash_once_new_coordinators_are_asked_for: "voters-requested",
     a_crash_before_a_learner_is_added: "add-learner",
     a_crash_before_the_joint_change: "enter-joint",
-    a_crash_before_the_old_leader_hands_over: "hand-over",
+    a_crash_before_the_old_leader_transfers_the_lead: "lead-transfer",
     a_crash_within_the_joint_change: "leave-joint",
     a_crash_before_the_old_coordinator_is_dropped: "remove-learner",
     a_crash_once_a_leaver_is_drained: "drained",

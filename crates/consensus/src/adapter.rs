@@ -96,7 +96,7 @@ impl<M: Machine> Raft<M> {
         self.0.raft.has_pending_conf()
     }
 
-    pub fn is_handing_over(&self) -> bool {
+    pub fn is_transferring_lead(&self) -> bool {
         self.0.raft.lead_transferee.is_some()
     }
 
@@ -121,7 +121,7 @@ impl<M: Machine> Raft<M> {
         self.0.raft.become_follower(term, INVALID_ID);
     }
 
-    /// Fails during a hand-over.
+    /// Fails during a transfer of the lead.
     pub fn propose(&mut self, data: Vec<u8>) -> raft::Result<()> {
         self.0.propose(Vec::new(), data)
     }
@@ -138,7 +138,7 @@ impl<M: Machine> Raft<M> {
         self.0.read_index(context);
     }
 
-    pub fn hand_over(&mut self, to: NodeId) {
+    pub fn transfer_lead(&mut self, to: NodeId) {
         self.0.transfer_leader(to);
     }
 

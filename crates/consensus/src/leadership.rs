@@ -18,7 +18,7 @@ const RECENTLY: Duration = Duration::from_millis(500);
 /// A node within this many entries of the commit index keeps up.
 const CLOSE_ENOUGH: u64 = 64;
 const REPEAT_QUESTION: Duration = Duration::from_millis(50);
-/// A leader applies only what its own disk holds, so one whose disk trails the others' hands over.
+/// A leader applies only what its own disk holds, so one whose disk trails the others' gives up the lead.
 const SLOW_DISK: Duration = Duration::from_secs(2);
 /// Under overload the successor's disk is likely to be as slow, and a new leader has more to do.
 const SLOWEST_DISK: Duration = Duration::from_secs(15);
@@ -38,7 +38,7 @@ pub(crate) struct Leadership<M: Machine> {
     pub term: u64,
     /// Whether its user has work, and how long a stall that user would put up with.
     pub load: (bool, Duration),
-    /// Held while leadership is being handed over, which may yet be called off.
+    /// Held while leadership is being transferred, which may yet be called off.
     unproposed: Vec<M::Command>,
     wants_round: bool,
     rounds: VecDeque<ReadRound>,
@@ -57,7 +57,7 @@ pub(crate) struct Leadership<M: Machine> {
     commit_time: Duration,
     /// The log's last index, and when the cluster was last seen at work.
     last_work: (u64, Time),
-    /// Proposals wait during a hand-over, so one that isn't needed is tried only once.
+    /// Proposals wait during a transfer of the lead, so one that isn't needed is tried only once.
     has_offered_lead: bool,
 }
 
@@ -99,7 +99,7 @@ impl<M: Machine> Leadership<M> {
     }
 
     fn may_propose(&self, node: &Node<M>) -> bool {
-        !self.unproposed.is_empty() && !node.raft.is_handing_over()
+        !self.unproposed.is_empty() && !node.raft.is_transferring_lead()
     }
 
     pub fn heard_from(&mut self, now: Time, node: NodeId) {
@@ -184,12 +184,12 @@ impl<M: Machine> Leadership<M> {
         }
         let disk_is_slow = self.disk_is_slow(now, node);
         match step {
-            _ if node.raft.is_handing_over() => {}
-            _ if disk_is_slow => hand_over(node, &keeping_up),
+            _ if node.raft.is_transferring_lead() => {}
+            _ if disk_is_slow => transfer_lead(node, &keeping_up),
             _ if node.raft.has_pending_change() => {}
-            Some(Step::HandOver) => {
-                ebb_breakpoint::reach("hand-over");
-                hand_over(node, &keeping_up);
+            Some(Step::TransferLead) => {
+                ebb_breakpoint::reach("lead-transfer");
+                transfer_lead(node, &keeping_up);
             }
             Some(Step::Change(change)) => {
                 tracing::info!(?change, "changing the voters");
@@ -197,17 +197,17 @@ impl<M: Machine> Leadership<M> {
                 let change = change.for_raft(node.membership());
                 node.raft.propose_change(change).expect("a leader that stays takes every proposal");
             }
-            None => self.hand_over_before_rest(node, &keeping_up),
+            None => self.transfer_before_rest(node, &keeping_up),
         }
     }
 
     /// If the leader went down with the others that rest, whatever waits for them would wait for an election too.
-    fn hand_over_before_rest(&mut self, node: &mut Node<M>, keeping_up: &BTreeSet<NodeId>) {
+    fn transfer_before_rest(&mut self, node: &mut Node<M>, keeping_up: &BTreeSet<NodeId>) {
         let rests = |id: NodeId| node.machine().rests(member_of(id));
         if !self.has_offered_lead && rests(node.id()) {
             let successors = keeping_up.iter().copied().filter(|&successor| !rests(successor)).collect();
-            hand_over(node, &successors);
-            self.has_offered_lead = node.raft.is_handing_over();
+            transfer_lead(node, &successors);
+            self.has_offered_lead = node.raft.is_transferring_lead();
         }
     }
 
@@ -233,7 +233,7 @@ impl<M: Machine> Leadership<M> {
     }
 }
 
-fn hand_over<M: Machine>(node: &mut Node<M>, keeping_up: &BTreeSet<NodeId>) {
+fn transfer_lead<M: Machine>(node: &mut Node<M>, keeping_up: &BTreeSet<NodeId>) {
     let matched =
         |successor: &NodeId| node.raft.matched().find(|(id, _)| id == successor).map(|(_, index)| index);
     let successors = node
@@ -243,7 +243,7 @@ fn hand_over<M: Machine>(node: &mut Node<M>, keeping_up: &BTreeSet<NodeId>) {
         .copied()
         .filter(|successor| *successor != node.id());
     if let Some(successor) = successors.max_by_key(matched) {
-        tracing::info!(to = %member_of(successor), "handing over the lead");
-        node.raft.hand_over(successor);
+        tracing::info!(to = %member_of(successor), "transferring the lead");
+        node.raft.transfer_lead(successor);
     }
 }

@@ -1,22 +1,22 @@
 //! The bytes of a node's log and mark.
 //!
-//! Both are made of [sealed blocks](ebb_files::seal), whose values begin with a version
+//! Both are made of [checksummed blocks](ebb_files::block), whose values begin with a version
 //! byte. A log is a run of [`Record`]s. A mark is the checksum of the last
 //! record synced, and so stands for a vote and a log position.
 
 use std::ops::Range;
 
 use bytes::Bytes;
-use ebb_files::Seal;
-use ebb_files::seal::HEADER_BYTES;
-pub(crate) use ebb_files::seal::checksum_of;
+use ebb_files::BlockFormat;
+use ebb_files::block::HEADER_BYTES;
+pub(crate) use ebb_files::block::checksum_of;
 use ebb_protocol::guard::Guard;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::membership::{Membership, NodeId};
 
-const SEAL: Seal = Seal { tag: *b"EbbQ", seed: 0 };
+const BLOCK: BlockFormat = BlockFormat { tag: *b"EbbQ", seed: 0 };
 /// Version 2 added [`Record::has_lost_writes`].
 const VERSION: u8 = 2;
 
@@ -76,8 +76,8 @@ pub enum LogError {
     Foreign(ebb_protocol::MemberId),
 }
 
-pub(crate) fn seal(value: &impl Serialize) -> Vec<u8> {
-    SEAL.encode(&(VERSION, value))
+pub(crate) fn encode_block(value: &impl Serialize) -> Vec<u8> {
+    BLOCK.encode(&(VERSION, value))
 }
 
 fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, LogError> {
@@ -121,10 +121,10 @@ pub struct Recovered {
 impl Recovered {
     /// Pass an empty slice for a file that is missing.
     pub fn read(log: &[u8], mark: &[u8]) -> Result<Self, LogError> {
-        let mark: Option<u64> = SEAL.body(mark).and_then(|body| decode(body).ok());
+        let mark: Option<u64> = BLOCK.body(mark).and_then(|body| decode(body).ok());
         let (mut state, mut intact_bytes, mut last_checksum, mut meets_mark) = (None, 0, 0, false);
         let mut proved_bytes = None;
-        while let Some(body) = SEAL.body(&log[intact_bytes..]) {
+        while let Some(body) = BLOCK.body(&log[intact_bytes..]) {
             let record: Record = decode(body)?;
             last_checksum = checksum_of(&log[intact_bytes..]);
             // The log may be ahead of the mark: nothing is answered between a sync and its mark.
@@ -136,7 +136,8 @@ impl Recovered {
             }
         }
         let is_torn = log[intact_bytes..].iter().any(|byte| *byte != 0);
-        let resumes_later = || is_torn && (intact_bytes..log.len()).any(|at| SEAL.body(&log[at..]).is_some());
+        let resumes_later =
+            || is_torn && (intact_bytes..log.len()).any(|at| BLOCK.body(&log[at..]).is_some());
         let is_damaged = match state {
             Some(_) => !meets_mark && (mark.is_some() || resumes_later()),
             None => !log.is_empty(),
@@ -178,8 +179,8 @@ mod tests {
     fn a_log_and_a_mark_of_version_1_are_read() {
         let checkpoint = Some(Checkpoint { membership: Membership::sole(1), ..Checkpoint::default() });
         let log =
-            SEAL.encode(&(1u8, 0u64, Promises::default(), 0u64, &checkpoint, Vec::<StoredEntry>::new()));
-        let found = Recovered::read(&log, &SEAL.encode(&(1u8, checksum_of(&log)))).unwrap();
+            BLOCK.encode(&(1u8, 0u64, Promises::default(), 0u64, &checkpoint, Vec::<StoredEntry>::new()));
+        let found = Recovered::read(&log, &BLOCK.encode(&(1u8, checksum_of(&log)))).unwrap();
         assert_eq!(
             (found.state, found.integrity),
             (Some(Record { checkpoint, ..Record::default() }), Integrity::Whole)
@@ -191,7 +192,7 @@ mod tests {
         let read = |learner| {
             let membership = Membership { learners: [learner].into(), ..Membership::sole(1) };
             let checkpoint = Some(Checkpoint { membership, ..Checkpoint::default() });
-            Recovered::read(&seal(&Record { checkpoint, ..Record::default() }), &[]).map(drop)
+            Recovered::read(&encode_block(&Record { checkpoint, ..Record::default() }), &[]).map(drop)
         };
         assert_eq!([2, 1, 0].map(read), [Ok(()), Err(LogError::Senseless), Err(LogError::Senseless)]);
     }

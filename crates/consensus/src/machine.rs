@@ -32,7 +32,7 @@ pub trait Machine: Default {
     /// Called on every node, in the log's order, when the membership changes.
     fn set_quorum(&mut self, _voters: BTreeSet<MemberId>, _learners: BTreeSet<MemberId>) {}
 
-    /// Whether the member is about to be stopped, and so should hand over the lead.
+    /// Whether the member is about to be stopped, and so should give up the lead.
     fn rests(&self, _member: MemberId) -> bool {
         false
     }

@@ -9,7 +9,9 @@ use raft::eraftpb::{ConfChangeV2, Message, MessageType};
 use raft::{ReadState, StateRole};
 
 use crate::adapter::Raft;
-use crate::log::{Integrity, LogError, LogPosition, Promises, Record, StoredEntry, checksum_of, seal};
+use crate::log::{
+    Integrity, LogError, LogPosition, Promises, Record, StoredEntry, checksum_of, encode_block,
+};
 use crate::membership::{Membership, NodeId, member_of};
 use crate::message::{Body, PeerMessage};
 use crate::store::{Store, apply_commands};
@@ -222,13 +224,13 @@ impl<M: Machine> Node<M> {
         if replaces_log {
             self.compact_into(&mut record);
         }
-        let bytes = seal(&record);
+        let bytes = encode_block(&record);
         self.compaction.appended_bytes += bytes.len();
         self.last_write += 1;
         let id = self.last_write;
         self.pending.push_back(PendingWrite { id, ready: 0, term: promises.term, messages: Vec::new() });
         self.last_checksum = checksum_of(&bytes);
-        let mark = (self.integrity == Integrity::Whole).then(|| seal(&self.last_checksum));
+        let mark = (self.integrity == Integrity::Whole).then(|| encode_block(&self.last_checksum));
         self.outputs.push(Output::Write(Write { id, replaces_log, bytes, mark }));
     }
 

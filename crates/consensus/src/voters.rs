@@ -14,7 +14,7 @@ use crate::membership::{Membership, NodeId, member_of};
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Step {
     Change(MembershipChange),
-    HandOver,
+    TransferLead,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -60,7 +60,7 @@ impl Situation<'_> {
     pub fn next_step(&self) -> Option<Step> {
         let (membership, wanted) = (self.membership, self.wanted());
         let change = if !membership.voters.contains(&self.leader) {
-            return Some(Step::HandOver);
+            return Some(Step::TransferLead);
         } else if membership.is_joint() {
             MembershipChange::LeaveJoint
         } else if let Some(node) = wanted.iter().find(|node| !membership.contains(**node)) {

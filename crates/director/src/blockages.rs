@@ -22,7 +22,7 @@ impl Situation<'_> {
     fn absent(&self, kind: Hindrance) -> impl Iterator<Item = MemberId> {
         let holders = self.replicas().iter().map(|replica| &replica.member).chain(&self.record.former);
         let holders = holders.filter(move |_| kind == Hindrance::Impasse);
-        let can_help = kind != Hindrance::Impasse || !self.is_adrift() || self.known.forced;
+        let can_help = kind != Hindrance::Impasse || !self.is_unrecovered() || self.known.forced;
         self.home.iter().chain(holders).copied().filter(move |member| can_help && !self.roster.is_up(*member))
     }
 
@@ -30,7 +30,7 @@ impl Situation<'_> {
     fn unresponsive(&self) -> impl Iterator<Item = MemberId> {
         let timed_out = self.known.timeouts > 0 && self.known.attempt.obstacle.is_none();
         let is_late = move |member| self.has_stalled(member) || (timed_out && self.has(member, Fault::Unfit));
-        self.sources().filter(move |member| is_late(*member) && !self.is_adrift())
+        self.sources().filter(move |member| is_late(*member) && !self.is_unrecovered())
     }
 
     fn hindrance(&self) -> Option<(Hindrance, String)> {
@@ -70,7 +70,7 @@ impl Situation<'_> {
 
 impl Observer<'_> {
     pub fn blocked(&self) -> Vec<Blockage> {
-        if self.view.roster.roll_call_until().is_some() {
+        if self.view.roster.registration_deadline().is_some() {
             let text = "the coordinators have a new leader, and members are still registering";
             return vec![blockage(Hindrance::Registering, text)];
         }

@@ -43,7 +43,7 @@ impl Situation<'_> {
     pub fn epoch_step(&self) -> Option<ShardStep> {
         match &self.record.proposed {
             Some(proposal) => self.follow_up(proposal),
-            None => self.mark_fullness().or_else(|| self.change_epoch()),
+            None => self.record_fullness().or_else(|| self.change_epoch()),
         }
     }
 
@@ -77,7 +77,7 @@ impl Situation<'_> {
     }
 
     /// Records that a replica has become full, or has stopped being so, with no epoch change.
-    fn mark_fullness(&self) -> Option<ShardStep> {
+    fn record_fullness(&self) -> Option<ShardStep> {
         let epoch = self.active().filter(|_| self.is_serving())?;
         let changed = epoch.replicas.iter().find(|replica| replica.full != self.has_files(replica.member))?;
         let step = ShardStep::SetFull { epoch: epoch.number, member: changed.member, full: !changed.full };
@@ -90,7 +90,7 @@ impl Situation<'_> {
                 self.roster
                     .is(*member, |member| !member.is_up() && self.now < member.since + WAIT_AT_CREATION)
             };
-            let ready = match self.is_adrift() {
+            let ready = match self.is_unrecovered() {
                 true => self.known.forced,
                 false => !self.home.is_empty() && !self.home.iter().any(late),
             };
@@ -189,7 +189,7 @@ impl Situation<'_> {
         if self.has(member, Fault::Unconnected) {
             return None;
         }
-        if self.replica(member).is_some() || (self.is_adrift() && self.is_abreast(member)) {
+        if self.replica(member).is_some() || (self.is_unrecovered() && self.is_abreast(member)) {
             return Some(if self.has_files(member) { Claim::Current } else { Claim::StandIn });
         }
         if has_caught_up {

@@ -19,7 +19,7 @@ pub(crate) struct Knowledge {
     /// Targets of copy orders that have caught up with the active epoch.
     pub filled: BTreeSet<MemberId>,
     pub damaged: BTreeSet<MemberId>,
-    marks: Vec<Mark>,
+    findings: Vec<Finding>,
     pub attempt: Attempt,
     /// Proposals in a row that made no progress.
     pub timeouts: u32,
@@ -68,7 +68,7 @@ pub(crate) enum Fault {
 }
 
 #[derive(Debug)]
-struct Mark {
+struct Finding {
     member: MemberId,
     fault: Fault,
     until: Time,
@@ -78,31 +78,35 @@ struct Mark {
 pub(crate) const FINDING_LASTS: Duration = Duration::from_secs(30);
 
 impl Knowledge {
-    pub fn mark(&mut self, member: MemberId, fault: Fault, until: Time) {
-        self.marks.retain(|mark| (mark.member, mark.fault) != (member, fault));
-        self.marks.push(Mark { member, fault, until });
+    pub fn note_fault(&mut self, member: MemberId, fault: Fault, until: Time) {
+        self.findings.retain(|finding| (finding.member, finding.fault) != (member, fault));
+        self.findings.push(Finding { member, fault, until });
     }
 
-    pub fn unmark(&mut self, wrong: impl Fn(MemberId, Fault) -> bool) {
-        self.marks.retain(|mark| !wrong(mark.member, mark.fault));
+    pub fn clear_faults(&mut self, wrong: impl Fn(MemberId, Fault) -> bool) {
+        self.findings.retain(|finding| !wrong(finding.member, finding.fault));
     }
 
     /// The faults that still count, each with whose it is.
     pub fn faults(&self, now: Time) -> impl Iterator<Item = (MemberId, Fault)> {
-        self.marks.iter().filter(move |mark| now < mark.until).map(|mark| (mark.member, mark.fault))
+        self.findings
+            .iter()
+            .filter(move |finding| now < finding.until)
+            .map(|finding| (finding.member, finding.fault))
     }
 
     /// Whom this primary has reported since the shard was last in order.
     pub fn accused_by(&self, primary: MemberId) -> impl Iterator<Item = MemberId> {
-        let reports = self.marks.iter().filter(move |mark| mark.fault == Fault::Stalled { of: primary });
-        reports.map(|mark| mark.member)
+        let reports =
+            self.findings.iter().filter(move |finding| finding.fault == Fault::Stalled { of: primary });
+        reports.map(|finding| finding.member)
     }
 
     /// What was known of an earlier process says nothing about a new one.
     pub fn forget_process(&mut self, member: MemberId) {
         self.filled.remove(&member);
         self.damaged.remove(&member);
-        self.unmark(|marked, _| marked == member);
+        self.clear_faults(|found, _| found == member);
     }
 
     pub fn backlog_bytes(&self) -> u64 {

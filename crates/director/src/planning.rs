@@ -26,7 +26,7 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(crate) struct Planning {
     /// Whether the members may have changed since the homes were last checked against them.
-    in_doubt: bool,
+    is_stale: bool,
     in_flight: bool,
     /// Whether the latest plan found no place for some replica.
     left_some_unplaced: bool,
@@ -47,7 +47,7 @@ pub(crate) struct Planner<'a> {
 impl Planning {
     /// The members may have changed, so the homes are to be checked against them.
     pub fn note_change(&mut self) {
-        self.in_doubt = true;
+        self.is_stale = true;
     }
 
     pub fn note_applied(&mut self) {
@@ -59,7 +59,7 @@ impl Planning {
     }
 
     pub fn is_outdated(&self) -> bool {
-        self.in_doubt || self.in_flight
+        self.is_stale || self.in_flight
     }
 
     /// Called often, and cheap unless there is a reason to plan.
@@ -67,11 +67,11 @@ impl Planning {
         let view = planner.view;
         let periodic = view.now >= self.reviewed_at + RETRY_INTERVAL;
         // Sizes and holdings are known only once the members have registered.
-        let blind = view.roster.roll_call_until().is_some();
+        let blind = view.roster.registration_deadline().is_some();
         if view.map.shards.is_empty() {
-            self.in_doubt = false;
+            self.is_stale = false;
         }
-        if view.map.shards.is_empty() || blind || self.in_flight || !(self.in_doubt || periodic) {
+        if view.map.shards.is_empty() || blind || self.in_flight || !(self.is_stale || periodic) {
             return;
         }
         self.reviewed_at = view.now;
@@ -82,7 +82,7 @@ impl Planning {
         if stale || self.is_time_to_retry(planner) {
             self.plan(planner, &candidates, basis, !held, proposer);
         }
-        self.in_doubt = false;
+        self.is_stale = false;
     }
 
     /// A stand-in may have been adopted, or a member retired, under a plan that was on its way.

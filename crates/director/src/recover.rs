@@ -12,8 +12,8 @@ use crate::situation::Situation;
 
 impl Situation<'_> {
     /// Whether the map has lost track of it, so that only what members hold says where it is.
-    pub fn is_adrift(&self) -> bool {
-        self.map.is_adrift(self.record.id)
+    pub fn is_unrecovered(&self) -> bool {
+        self.map.is_unrecovered(self.record.id)
     }
 
     /// The last epoch in the member's log, if it is up.
@@ -34,7 +34,7 @@ impl Situation<'_> {
 
     /// Why acknowledged writes may be missing from the best copy.
     fn risk(&self) -> Option<String> {
-        if !self.is_adrift() {
+        if !self.is_unrecovered() {
             return self.impasse();
         }
         let epochs = || self.known.holders.keys().filter_map(|member| self.epoch_held_by(*member));
@@ -65,7 +65,7 @@ impl Situation<'_> {
 
     /// Why the shard can't start a new epoch safely with the members that are up.
     pub fn impasse(&self) -> Option<String> {
-        if self.is_adrift() && !self.known.forced {
+        if self.is_unrecovered() && !self.known.forced {
             return Some("the coordinators were restarted by force, and can't prove the latest state".into());
         }
         if self.record.active.is_none()
@@ -104,14 +104,15 @@ impl Situation<'_> {
 /// The shards that may lose writes by going on, and all those that can't go on otherwise.
 pub(crate) fn assess(view: View) -> Result<(Vec<ShardAtRisk>, Vec<ShardId>), Refusal> {
     // A restarted quorum doesn't know whom to expect, and any member may hold the best copy.
-    let misses_someone = view.map.has_shards_adrift() && view.roster.may_still_hear_from_someone(view.now);
-    if misses_someone || view.roster.roll_call_until().is_some() {
+    let misses_someone =
+        view.map.has_unrecovered_shards() && view.roster.may_still_hear_from_someone(view.now);
+    if misses_someone || view.roster.registration_deadline().is_some() {
         return Err(Refusal::Waiting("members are still registering; try again".into()));
     }
     let (mut at_risk, mut stuck) = (Vec::new(), Vec::new());
     for situation in view.map.records().map(|record| view.situation(record.id)) {
         let (shard, risk) = (situation.record.id, situation.risk());
-        stuck.extend((risk.is_some() || situation.is_adrift()).then_some(shard));
+        stuck.extend((risk.is_some() || situation.is_unrecovered()).then_some(shard));
         let slots = view.map.sharding().slots(shard).into_inner().into();
         at_risk.extend(risk.map(|reason| ShardAtRisk {
             shard,

@@ -70,7 +70,7 @@ pub(crate) struct Roster {
     up: BTreeSet<(u64, MemberId)>,
     up_by_zone: BTreeMap<usize, usize>,
     elected_at: Time,
-    roll_call_until: Option<Time>,
+    registration_deadline: Option<Time>,
     last_restart: Option<Time>,
 }
 
@@ -109,7 +109,7 @@ impl Roster {
             up: BTreeSet::new(),
             up_by_zone: BTreeMap::new(),
             elected_at: now,
-            roll_call_until: Some(now + WAIT_AFTER_RECONNECT),
+            registration_deadline: Some(now + WAIT_AFTER_RECONNECT),
             last_restart: None,
         };
         for (&id, member) in &map.members {
@@ -207,7 +207,7 @@ impl Roster {
         if restarted {
             self.last_restart = Some(now);
         }
-        if let Some(until) = &mut self.roll_call_until {
+        if let Some(until) = &mut self.registration_deadline {
             let wait = if restarted { WAIT_AFTER_RESTART } else { WAIT_AFTER_RECONNECT };
             // Where the first were slow to come, the last will be too.
             let wait = wait.max(now.saturating_sub(self.elected_at) / 2);
@@ -215,8 +215,8 @@ impl Roster {
         }
     }
 
-    pub fn roll_call_until(&self) -> Option<Time> {
-        self.roll_call_until
+    pub fn registration_deadline(&self) -> Option<Time> {
+        self.registration_deadline
     }
 
     /// Whether a member that isn't up yet has had too little time to find this leader.
@@ -226,18 +226,18 @@ impl Roster {
     }
 
     /// Ends the wait for members to find a new leader, if it is time. Returns those that haven't.
-    pub fn end_roll_call(&mut self, now: Time) -> Vec<MemberId> {
-        let Some(until) = self.roll_call_until else { return Vec::new() };
+    pub fn end_registration(&mut self, now: Time) -> Vec<MemberId> {
+        let Some(until) = self.registration_deadline else { return Vec::new() };
         let expected = self.members.iter().filter(|(_, member)| member.liveness == Liveness::Expected);
         let absent: Vec<MemberId> = expected.map(|(id, _)| *id).collect();
         if now < until && !absent.is_empty() {
             return Vec::new();
         }
         if absent.len() > self.up.len() && now < self.elected_at + WAIT_FOR_MOST {
-            self.roll_call_until = Some(now + WAIT_AFTER_RECONNECT);
+            self.registration_deadline = Some(now + WAIT_AFTER_RECONNECT);
             return Vec::new();
         }
-        self.roll_call_until = None;
+        self.registration_deadline = None;
         absent
     }
 
@@ -256,7 +256,7 @@ impl Roster {
         for session in self.members.values_mut().filter_map(|member| member.session.as_mut()) {
             session.heard_at += pause;
         }
-        if let Some(until) = &mut self.roll_call_until {
+        if let Some(until) = &mut self.registration_deadline {
             *until += pause;
             self.elected_at += pause;
         }

@@ -44,7 +44,7 @@ impl<'a> Situation<'a> {
             Some(replica) => replica.full,
             None => self.known.holders.get(&member).is_some_and(|holder| holder.full),
         };
-        let is_new = self.record.active.is_none() && !self.is_adrift();
+        let is_new = self.record.active.is_none() && !self.is_unrecovered();
         self.roster.is_up(member)
             && !self.known.damaged.contains(&member)
             && (full || self.known.filled.contains(&member) || is_new || self.claims_files(member))
@@ -59,7 +59,7 @@ impl<'a> Situation<'a> {
     /// Whether it has the files and, as far as is known, a log that reaches into the active epoch.
     pub fn is_current(&self, member: MemberId) -> bool {
         let Some(active) = &self.record.active else {
-            return self.has_files(member) && (!self.is_adrift() || self.is_abreast(member));
+            return self.has_files(member) && (!self.is_unrecovered() || self.is_abreast(member));
         };
         let reaches = |replica: &Replica| {
             self.roster.has_stayed(replica)
@@ -77,12 +77,12 @@ impl<'a> Situation<'a> {
     }
 
     pub fn has(&self, member: MemberId, fault: Fault) -> bool {
-        self.known.faults(self.now).any(|marked| marked == (member, fault))
+        self.known.faults(self.now).any(|found| found == (member, fault))
     }
 
     pub fn has_stalled(&self, member: MemberId) -> bool {
         let mut faults = self.known.faults(self.now);
-        faults.any(|(marked, fault)| marked == member && matches!(fault, Fault::Stalled { .. }))
+        faults.any(|(found, fault)| found == member && matches!(fault, Fault::Stalled { .. }))
             || self.roster.is(member, |member| member.is_out_of_disk)
             || self.health.is_hung(member)
     }

@@ -27,7 +27,7 @@ impl Allocator {
         Self { cache_bytes, frugal_until: None }
     }
 
-    pub fn suit(&mut self, now: Time, data_bytes: u64, is_overloaded: bool) {
+    pub fn adapt(&mut self, now: Time, data_bytes: u64, is_overloaded: bool) {
         let has_data = data_bytes >= NOTABLE_DATA_BYTES;
         if is_overloaded || has_data && resident_bytes() >= Some(self.cache_bytes + FRUGAL_FROM_BYTES) {
             if self.frugal_until.replace(now + FRUGAL_FOR).is_none() {
@@ -36,7 +36,7 @@ impl Allocator {
         } else if self.frugal_until.take_if(|until| now >= *until).is_some() {
             set_purge_delay(USUAL_PURGE_MILLISECONDS);
         }
-        huge_pages::suit(data_bytes, self.frugal_until.is_some());
+        huge_pages::adapt(data_bytes, self.frugal_until.is_some());
     }
 }
 

@@ -10,7 +10,7 @@ thread_local! {
 }
 
 /// A huge page comes whole, so a member that is short of memory does without.
-pub fn suit(data_bytes: u64, is_frugal: bool) {
+pub fn adapt(data_bytes: u64, is_frugal: bool) {
     let allow = data_bytes >= WORTHWHILE_FROM_BYTES && !is_frugal;
     if ALLOWED.replace(Some(allow)) != Some(allow) {
         let _ = rustix::thread::disable_transparent_huge_pages(!allow);
@@ -23,5 +23,5 @@ pub fn suit_folder(folder: &Path) {
     let mut sizes = files.filter_map(|file| file.metadata().ok()).map(|file| file.len());
     let small_total =
         sizes.try_fold(0, |sum, size| Some(sum + size).filter(|sum| *sum < WORTHWHILE_FROM_BYTES));
-    suit(small_total.unwrap_or(WORTHWHILE_FROM_BYTES), false);
+    adapt(small_total.unwrap_or(WORTHWHILE_FROM_BYTES), false);
 }

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ebb_gateway::server::view::{ATTEND_EVERY, Attendance, LONGEST_POLL, MemberView, News, Question, View};
+use ebb_gateway::server::view::{CHECK_IN_EVERY, LONGEST_POLL, MemberView, News, Presence, Question, View};
 use ebb_net::{Handshake, NetError};
 use ebb_protocol::control::Report;
 use ebb_protocol::map::{MapUpdate, Peer};
@@ -33,10 +33,10 @@ pub struct MapFeed {
     changed: watch::Sender<()>,
     routing_changes: Cell<u64>,
     version: Cell<u64>,
-    gateways: RefCell<BTreeMap<MemberId, Attendance>>,
+    gateways: RefCell<BTreeMap<MemberId, Presence>>,
     /// `None` until this host's gateway has come, or has had its time to.
     own_gateway: Cell<Option<Option<(SocketAddr, GatewayMetrics)>>>,
-    attended: Notify,
+    checked_in: Notify,
 }
 
 impl MapFeed {
@@ -50,9 +50,8 @@ impl MapFeed {
     pub fn note_update(&self, update: &MapUpdate) {
         self.version.update(|version| version.max(update.version));
         let mut gateways = self.gateways.borrow_mut();
-        gateways.extend(
-            update.gateways.iter().map(|(id, at)| (*id, at.map_or(Attendance::Absent, Attendance::At))),
-        );
+        gateways
+            .extend(update.gateways.iter().map(|(id, at)| (*id, at.map_or(Presence::Absent, Presence::At))));
         gateways.retain(|member, _| !update.forgotten.contains(member));
         if !update.gateways.is_empty() {
             self.changed.send_replace(());
@@ -78,13 +77,13 @@ fn note_gateway(member: &Member, gateway: Option<(SocketAddr, GatewayMetrics)>) 
 }
 
 pub async fn watch_gateway(member: Rc<Member>) {
-    let attended = || member.map_feed.attended.notified();
+    let checked_in = || member.map_feed.checked_in.notified();
     loop {
-        if timeout(ATTEND_EVERY + LATENESS, attended()).await.is_err()
-            && timeout(LATENESS, attended()).await.is_err()
+        if timeout(CHECK_IN_EVERY + LATENESS, checked_in()).await.is_err()
+            && timeout(LATENESS, checked_in()).await.is_err()
         {
             note_gateway(&member, None);
-            attended().await;
+            checked_in().await;
         }
     }
 }
@@ -101,9 +100,9 @@ pub async fn serve(member: &Member, peer: Handshake, stream: TcpStream) -> Resul
                     member.now() > CUT_OFF_AFTER && !member.control.has_heard_within(CUT_OFF_AFTER);
                 writer.send(&News { is_cut_off, view }).await?;
             }
-            Question::Attend(address, metrics) => {
+            Question::CheckIn(address, metrics) => {
                 note_gateway(member, Some((address, metrics)));
-                member.map_feed.attended.notify_one();
+                member.map_feed.checked_in.notify_one();
                 writer.send(&led_keys(member)).await?;
             }
             Question::Keys => writer.send(&led_keys(member)).await?,
@@ -120,7 +119,7 @@ fn view(member: &Member) -> Option<View> {
         address: peer.address,
         is_up: peer.up,
         is_leaving: peer.leaving,
-        gateway: gateways.get(&peer.id).copied().unwrap_or(Attendance::Unknown),
+        gateway: gateways.get(&peer.id).copied().unwrap_or(Presence::Unknown),
     };
     (routing.sharding().count() > 0).then(|| View {
         version: member.map_feed.version.get(),

@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tracing::debug;
 
-use crate::cadence::Cadence;
+use crate::batching::Batching;
 use crate::copies::Copies;
 use crate::core::{Identity, Outputs};
 use crate::gateways::Gateways;
@@ -81,7 +81,7 @@ impl Member {
         node
     }
 
-    pub async fn pump(self: Rc<Self>, cadence: Arc<Cadence>) -> Infallible {
+    pub async fn pump(self: Rc<Self>, batching: Arc<Batching>) -> Infallible {
         let mut outputs = Outputs::default();
         let (mut timer, mut due) = (pin!(sleep(Time::ZERO)), Some(Time::ZERO));
         loop {
@@ -102,7 +102,7 @@ impl Member {
             }
             let answered = node.meter().answered();
             let finished_sync =
-                cadence.note_batch((self.started + now).into_std(), node.store_mut(), || answered);
+                batching.note_batch((self.started + now).into_std(), node.store_mut(), || answered);
             finished_sync.into_iter().for_each(|took| self.meter.note_sync(took));
             drop(node);
             self.gateways.note_flush();

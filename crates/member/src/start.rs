@@ -19,7 +19,7 @@ use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tracing::{Level, error, info};
 
-use crate::cadence::Cadence;
+use crate::batching::Batching;
 use crate::member::Member;
 use crate::{control, huge_pages, map_feed, port};
 
@@ -74,13 +74,13 @@ fn serve(launch: MemberLaunch) -> anyhow::Result<std::convert::Infallible> {
     volume.lock().context("cannot lock the volume")?;
     huge_pages::suit_folder(&launch.volume.join("data"));
     let boot = BootId(rand::random());
-    let (wake, cadence) = (Arc::new(Notify::new()), Arc::new(Cadence::default()));
+    let (wake, batching) = (Arc::new(Notify::new()), Arc::new(Batching::default()));
     let store =
-        open_store(&launch, boot, wake.clone(), cadence.clone()).context("cannot open the volume's data")?;
+        open_store(&launch, boot, wake.clone(), batching.clone()).context("cannot open the volume's data")?;
     info!(member = %launch.member, %boot, address = %launch.address, "started");
-    let napping = cadence.clone();
+    let napping = batching.clone();
     let mut runtime = Builder::new_current_thread();
-    runtime.enable_all().on_thread_park(move || napping.nap());
+    runtime.enable_all().on_thread_park(move || napping.linger());
     runtime.build_local(LocalOptions::default())?.block_on(async {
         let listener = inherited_listener().context("standard input is not a listening socket")?;
         let (control, events) = ControlPlane::start(&launch, boot);
@@ -88,7 +88,7 @@ fn serve(launch: MemberLaunch) -> anyhow::Result<std::convert::Infallible> {
         spawn_local(control::converse(member.clone(), events));
         spawn_local(map_feed::watch_gateway(member.clone()));
         spawn_local(port::listen(member.clone(), listener));
-        Ok(spawn_local(member.pump(cadence)).await?)
+        Ok(spawn_local(member.pump(batching)).await?)
     })
 }
 
@@ -96,7 +96,7 @@ fn open_store(
     launch: &MemberLaunch,
     boot: BootId,
     wake: Arc<Notify>,
-    cadence: Arc<Cadence>,
+    batching: Arc<Batching>,
 ) -> io::Result<DiskStore> {
     DiskStore::open(Options {
         dir: launch.volume.join("data"),
@@ -106,7 +106,7 @@ fn open_store(
         boot,
         cache_bytes: launch.config.cache_size,
         wake: Arc::new(move || {
-            cadence.note_store_wake();
+            batching.note_store_wake();
             wake.notify_one();
         }),
     })

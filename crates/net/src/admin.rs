@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ebb_protocol::admin::{AdminReply, AdminRequest, Census, Change, MemberSpec, Refusal};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, MemberSpec, Refusal};
 use ebb_protocol::launch::Directory;
 use ebb_protocol::{BootId, ClusterId, MemberId};
 use serde::{Deserialize, Serialize};
@@ -38,7 +38,7 @@ pub enum AdminError {
 pub enum DirectCall {
     Bootstrap { seed: MemberSpec, fence: u64 },
     Inspect,
-    ForceQuorum(Census),
+    ForceQuorum(Inventory),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -195,8 +195,12 @@ impl AdminClient {
 
     /// The last resort when the quorum is lost for good: restarts it on this member, whose log may lack the
     /// latest changes or be empty. Refused while the member can reach a leader.
-    pub async fn force_quorum(&self, founder: MemberId, census: Census) -> Result<AdminReply, AdminError> {
-        self.order(founder, DirectCall::ForceQuorum(census)).await
+    pub async fn force_quorum(
+        &self,
+        founder: MemberId,
+        inventory: Inventory,
+    ) -> Result<AdminReply, AdminError> {
+        self.order(founder, DirectCall::ForceQuorum(inventory)).await
     }
 
     async fn order(&self, member: MemberId, call: DirectCall) -> Result<AdminReply, AdminError> {

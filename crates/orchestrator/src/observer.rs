@@ -33,8 +33,8 @@ use crate::{
 
 /// After this the coordinators count as silent.
 const OBSERVE_TIMEOUT: Duration = Duration::from_millis(900);
-/// A muster waits for silent members besides.
-const MUSTER_TIMEOUT: Duration = Duration::from_millis(1300);
+/// A round of pings waits for silent members besides.
+const PING_TIMEOUT: Duration = Duration::from_millis(1300);
 /// Coordinators that take this long to answer are overloaded.
 const SLOW_ANSWER: Duration = Duration::from_millis(200);
 /// For this long after that, their silence is more likely to be a late answer than an outage.
@@ -49,7 +49,7 @@ pub enum Evidence {
     /// The leader has not missed it yet.
     Heartbeats,
     /// It has answered the leader during this call.
-    Muster,
+    Ping,
 }
 
 type SharedLine = Arc<tokio::sync::Mutex<Line>>;
@@ -138,7 +138,7 @@ impl Observer {
     pub async fn observe_by(&self, evidence: Evidence, cluster: &str) -> Option<Arc<Observation>> {
         let (request, limit) = match evidence {
             Evidence::Heartbeats => (AdminRequest::Observe, OBSERVE_TIMEOUT),
-            Evidence::Muster => (AdminRequest::Muster, MUSTER_TIMEOUT),
+            Evidence::Ping => (AdminRequest::Ping, PING_TIMEOUT),
         };
         let wanted = Instant::now();
         let contact = self.contact(cluster).ok()?;
@@ -167,9 +167,9 @@ impl Observer {
         line.last = Some((asked, seen.clone()));
         self.copied().extend(seen.as_ref().map(|seen| (contact.id, seen.copied_bytes)));
         if let Some(observation) = seen.clone().filter(|seen| !seen.is_registering()) {
-            // A muster that waited for a silent member says nothing of the leader's speed.
+            // A round of pings that waited for a silent member says nothing of the leader's speed.
             let has_waited =
-                evidence == Evidence::Muster && observation.members.iter().any(|member| !member.up);
+                evidence == Evidence::Ping && observation.members.iter().any(|member| !member.up);
             let mut words = self.last_words();
             let earlier = words.get(&contact.id).map(|(_, hearing)| *hearing);
             let hearing =

@@ -7,7 +7,7 @@ use ebb_api::words::{count, list};
 use ebb_api::{Command, Error, Recovery, Result, ShardAtRisk, Snapshot, Volume, member_name};
 use ebb_net::admin::{AdminClient, AdminError, Survivor};
 use ebb_protocol::MemberId;
-use ebb_protocol::admin::{self, AdminReply, AdminRequest, Census, MemberSpec, Refusal};
+use ebb_protocol::admin::{self, AdminReply, AdminRequest, Inventory, MemberSpec, Refusal};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -16,13 +16,13 @@ use crate::{
 };
 
 /// A new leader judges no shard until the members have had time to register.
-const ROLL_CALL_PATIENCE: Duration = Duration::from_secs(30);
+const REGISTRATION_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// How a lost quorum is to be started again.
 pub struct QuorumRestart {
     pub founder: MemberId,
-    pub census: Census,
+    pub inventory: Inventory,
     /// What was found, for people.
     found: String,
 }
@@ -48,12 +48,12 @@ impl QuorumRestart {
             host: volume.host.clone(),
             capacity_bytes: volume.size,
         };
-        let census = Census {
+        let inventory = Inventory {
             members: snapshot.volumes.values().map(spec).collect(),
             last_member: MemberId(snapshot.cluster.state.next_member.0.saturating_sub(1)),
             shards: snapshot.cluster.layout.shards,
         };
-        Ok(Self { founder, census, found: format!("the coordinators have no quorum, and {found}") })
+        Ok(Self { founder, inventory, found: format!("the coordinators have no quorum, and {found}") })
     }
 }
 
@@ -86,7 +86,7 @@ impl Service {
     pub async fn recover(&self, name: &str, dry_run: bool, by: &str) -> Result<Recovery> {
         let mut client = self.observer.client(name)?;
         let mut recovery = Recovery { dry_run, ..Default::default() };
-        let mut reply = ask_after_roll_call(&mut client, dry_run).await;
+        let mut reply = ask_after_registration(&mut client, dry_run).await;
         if let Err(AdminError::NoLeader(_)) = reply {
             let message = self.restart_quorum(&client, name, dry_run).await?;
             recovery.messages.push(message.clone());
@@ -94,7 +94,7 @@ impl Service {
                 return Ok(recovery);
             }
             self.note_recovery(name, message, by).await?;
-            reply = ask_after_roll_call(&mut client, dry_run).await;
+            reply = ask_after_registration(&mut client, dry_run).await;
         }
         let AdminReply::AtRisk(at_risk) = answered(name, reply)? else { return Err(unexpected_reply()) };
         let message = match (at_risk.len(), dry_run) {
@@ -120,14 +120,14 @@ impl Service {
         let answers = client.inspect().await;
         let snapshot = self.feed.read().objects.snapshot(name);
         let snapshot = snapshot.ok_or_else(|| Error::failed(format!("{name} was destroyed meanwhile")))?;
-        let QuorumRestart { founder, census, found } = QuorumRestart::plan(&snapshot, &answers)?;
+        let QuorumRestart { founder, inventory, found } = QuorumRestart::plan(&snapshot, &answers)?;
         let on = member_name(name, founder);
         if dry_run {
             return Ok(format!(
                 "{found}; they would start again on {on}, and only then are the shards at risk known"
             ));
         }
-        answered(name, client.force_quorum(founder, census).await)?;
+        answered(name, client.force_quorum(founder, inventory).await)?;
         Ok(format!("{found}; they have started again on {on}"))
     }
 
@@ -137,8 +137,8 @@ impl Service {
     }
 }
 
-async fn ask_after_roll_call(client: &mut AdminClient, dry_run: bool) -> Result<AdminReply, AdminError> {
-    let deadline = Instant::now() + ROLL_CALL_PATIENCE;
+async fn ask_after_registration(client: &mut AdminClient, dry_run: bool) -> Result<AdminReply, AdminError> {
+    let deadline = Instant::now() + REGISTRATION_PATIENCE;
     loop {
         match client.request(&AdminRequest::Recover { dry_run }).await {
             Ok(AdminReply::Refused(Refusal::Waiting(_))) if Instant::now() < deadline => {

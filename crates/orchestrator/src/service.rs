@@ -20,15 +20,14 @@ use futures::future::{join_all, select_all};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::{
-    Observations,
-    attendance::Attendance,
-    clusters_to_observe,
+    Observations, clusters_to_observe,
+    collector::Collector,
     core::not_joined,
     feed::{Feed, host_of},
     lookup,
     observer::{Evidence, Observer},
+    operator_presence::OperatorPresence,
     relay::Relay,
-    survey::Survey,
     writer::Writer,
 };
 
@@ -40,15 +39,15 @@ const SILENCE_PATIENCE: Duration = Duration::from_secs(6);
 /// `ebb status` and a dry run answer within a second, so the coordinators get this long. Their own followers give a
 /// leader no longer.
 const QUESTION_PATIENCE: Duration = Duration::from_millis(700);
-/// A muster that takes longer is waiting for a member.
-const QUICK_MUSTER: Duration = Duration::from_millis(250);
+/// A round of pings that takes longer is waiting for a member.
+const QUICK_PING: Duration = Duration::from_millis(250);
 
 pub struct Service {
     pub feed: Arc<Feed>,
     pub relay: Relay,
     pub observer: Observer,
-    pub survey: Survey,
-    pub operator: Attendance,
+    pub collector: Collector,
+    pub operator: OperatorPresence,
     pub writer: Writer,
 }
 
@@ -56,10 +55,10 @@ impl Service {
     pub fn new(feed: Arc<Feed>, writer: Writer) -> Self {
         Service {
             observer: Observer::new(feed.clone()),
-            survey: Survey::new(feed.clone()),
+            collector: Collector::new(feed.clone()),
             feed,
             relay: Relay::default(),
-            operator: Attendance::new(),
+            operator: OperatorPresence::new(),
             writer,
         }
     }
@@ -262,15 +261,15 @@ impl Service {
     }
 
     pub async fn status(&self, name: &str) -> Result<Status> {
-        self.status_by(Evidence::Muster, name).await
+        self.status_by(Evidence::Ping, name).await
     }
 
-    /// For a person. It waits out a slow muster only if nothing else keeps the cluster from being converged.
+    /// For a person. It waits out a slow round of pings only if nothing else keeps the cluster from being converged.
     pub async fn prompt_status(&self, name: &str) -> Result<Status> {
         let deadline = Instant::now() + QUESTION_PATIENCE;
-        let mut mustered = pin!(self.status(name));
-        let unmustered = async {
-            sleep(QUICK_MUSTER).await;
+        let mut pinged = pin!(self.status(name));
+        let unpinged = async {
+            sleep(QUICK_PING).await;
             let observed = timeout_at(deadline, self.observer.observe(name)).await.ok().flatten();
             sleep_until(deadline).await;
             match self.observer.last_seen_if_overloaded(name).filter(|_| observed.is_none()) {
@@ -280,10 +279,10 @@ impl Service {
         };
         let status = tokio::select! {
             biased;
-            status = &mut mustered => return status,
-            status = unmustered => status?,
+            status = &mut pinged => return status,
+            status = unpinged => status?,
         };
-        if status.converged { mustered.await } else { Ok(status) }
+        if status.converged { pinged.await } else { Ok(status) }
     }
 
     /// For callers that ask again and again. It troubles the members only to confirm that all is well.

@@ -30,7 +30,7 @@ pub enum AdminRequest {
         dry_run: bool,
     },
     /// Like `Observe`, but a member counts as up only if it answers the leader after this request arrived.
-    Muster,
+    Ping,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,7 +81,7 @@ pub struct MemberSpec {
 /// What the orchestrator knows of a cluster whose quorum is restarted by force. The log that is left, if any,
 /// may be older than these members and shards.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Census {
+pub struct Inventory {
     /// One for each volume.
     pub members: Vec<MemberSpec>,
     /// The highest id that is known to have been used.

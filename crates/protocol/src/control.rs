@@ -36,8 +36,8 @@ pub enum Report {
     },
     /// Every copy that it is to receive. Sent as often as heartbeats while there are any, and once after.
     Copies(Vec<CopyReport>),
-    /// Answers [`Order::Muster`].
-    Present {
+    /// Answers [`Order::Ping`].
+    Pong {
         round: u64,
     },
     /// Where the gateway of the member's host listens, or `None` if it has fallen silent. Sent at each change, and
@@ -174,8 +174,8 @@ pub enum Order {
         shards: Vec<(ShardId, EpochNumber)>,
     },
     Pace(PaceOrder),
-    /// Asks for all standing reports again, and then for [`Report::Present`].
-    Muster {
+    /// Asks for all standing reports again, and then for [`Report::Pong`].
+    Ping {
         round: u64,
     },
     /// All of the member's shards that are short of room, on whichever replica. A session starts with none.

@@ -16,7 +16,7 @@ const PERIOD: Duration = Duration::from_secs(1);
 
 /// Indexes in the shard's log.
 #[derive(Clone, Copy)]
-pub(crate) struct Marks {
+pub(crate) struct Indexes {
     pub last: u64,
     pub committed: u64,
     /// At the learner.
@@ -31,7 +31,7 @@ pub(crate) enum Behind {
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
-    period: Option<(Time, Marks)>,
+    period: Option<(Time, Indexes)>,
     /// The entries that this period may commit.
     allowance: Option<u64>,
     committed_per_period: u64,
@@ -47,32 +47,32 @@ impl CatchUp {
         }
     }
 
-    pub fn tick(&mut self, now: Time, behind: Option<Behind>, marks: Marks) {
+    pub fn tick(&mut self, now: Time, behind: Option<Behind>, indexes: Indexes) {
         let Some(behind) = behind else {
             (self.period, self.allowance) = (None, None);
             return;
         };
-        let (since, before) = *self.period.get_or_insert((now, marks));
+        let (since, before) = *self.period.get_or_insert((now, indexes));
         if now < since + PERIOD {
             return;
         }
         let per_period = |entries: u64| (entries as f64 * PERIOD.div_duration_f64(now - since)) as u64;
-        self.committed_per_period = per_period(marks.committed.saturating_sub(before.committed));
-        let synced = per_period(marks.synced.saturating_sub(before.synced));
+        self.committed_per_period = per_period(indexes.committed.saturating_sub(before.committed));
+        let synced = per_period(indexes.synced.saturating_sub(before.synced));
         let allowance = match behind {
             Behind::InFiles => self.allowance_while_shipping,
             Behind::InLog => (before.synced > 0 && synced > 0).then_some(synced - synced / 4),
         };
-        self.allowance = allowance.map(|entries| entries.max(marks.last - marks.committed));
-        self.period = Some((now, marks));
+        self.allowance = allowance.map(|entries| entries.max(indexes.last - indexes.committed));
+        self.period = Some((now, indexes));
     }
 
     /// The last entry that may be committed now.
     pub fn commit_limit(&self, now: Time) -> Option<u64> {
-        let (allowance, (since, marks)) = (self.allowance?, self.period?);
+        let (allowance, (since, indexes)) = (self.allowance?, self.period?);
         // Nothing may look again before the next tick.
         let periods = (now.saturating_sub(since) + TICK).div_duration_f64(PERIOD);
-        Some(marks.committed.saturating_add((allowance as f64 * periods).ceil() as u64))
+        Some(indexes.committed.saturating_add((allowance as f64 * periods).ceil() as u64))
     }
 }
 
@@ -84,18 +84,18 @@ mod tests {
     /// behind syncs `speed` a tick. Returns the ticks until it has caught up, and the entries written in them.
     fn chase(demand: u64, speed: u64) -> Option<(u64, u64)> {
         let (mut catch_up, start) = (CatchUp::default(), 100_001);
-        let mut marks = Marks { last: start, committed: start, synced: 1 };
+        let mut indexes = Indexes { last: start, committed: start, synced: 1 };
         for tick in 1..100_000 {
             let now = TICK * tick;
-            catch_up.tick(now, Some(Behind::InLog), marks);
-            marks.committed = catch_up
+            catch_up.tick(now, Some(Behind::InLog), indexes);
+            indexes.committed = catch_up
                 .commit_limit(now)
                 .unwrap_or(u64::MAX)
-                .clamp(marks.committed, marks.committed + demand);
-            marks.last = marks.committed + 100;
-            marks.synced += speed;
-            if marks.synced >= marks.last {
-                return Some((tick.into(), marks.committed - start));
+                .clamp(indexes.committed, indexes.committed + demand);
+            indexes.last = indexes.committed + 100;
+            indexes.synced += speed;
+            if indexes.synced >= indexes.last {
+                return Some((tick.into(), indexes.committed - start));
             }
         }
         None
@@ -115,8 +115,8 @@ mod tests {
 
     #[test]
     fn a_learner_that_has_stopped_slows_nothing() {
-        let (mut catch_up, marks) = (CatchUp::default(), Marks { last: 900, committed: 800, synced: 5 });
-        (0..3).for_each(|period| catch_up.tick(PERIOD * period, Some(Behind::InLog), marks));
+        let (mut catch_up, indexes) = (CatchUp::default(), Indexes { last: 900, committed: 800, synced: 5 });
+        (0..3).for_each(|period| catch_up.tick(PERIOD * period, Some(Behind::InLog), indexes));
         assert_eq!(catch_up.commit_limit(PERIOD * 2), None);
     }
 
@@ -128,7 +128,7 @@ mod tests {
             catch_up.tick(
                 PERIOD * period,
                 Some(Behind::InFiles),
-                Marks { last: entries, committed: entries, synced: 0 },
+                Indexes { last: entries, committed: entries, synced: 0 },
             );
             catch_up.note_outrun();
             catch_up.commit_limit(PERIOD * (period + 1) - TICK)

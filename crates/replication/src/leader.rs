@@ -77,8 +77,8 @@ impl Leader {
             wants_commit_shared: false,
         };
         let is_short = !leader.epoch.takes_writes();
-        let marks = if is_short { receipts::mark_short(&mut local.store, term.shard) } else { Vec::new() };
-        leader.append(local, Vec::new(), None, &marks);
+        let flags = if is_short { receipts::flag_short(&mut local.store, term.shard) } else { Vec::new() };
+        leader.append(local, Vec::new(), None, &flags);
         let mut parts: Vec<_> =
             leader.epoch.replicas.iter().map(|replica| (*replica, Part::Replica)).collect();
         if let Some(old) =

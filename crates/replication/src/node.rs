@@ -36,8 +36,8 @@ pub struct Node<S, O: Operation> {
     ticked: Time,
     /// `None` if the leader was last told that there are none.
     copies_reported_at: Option<Time>,
-    /// The leader's latest muster, until it is answered.
-    muster: Option<u64>,
+    /// The leader's latest round of pings, until it is answered.
+    ping: Option<u64>,
     sidelined: Option<Sidelined>,
 }
 
@@ -90,7 +90,7 @@ impl<S: Store, O: Operation> Node<S, O> {
             requests: 0,
             ticked: now,
             copies_reported_at: None,
-            muster: None,
+            ping: None,
             sidelined: None,
         }
     }
@@ -186,9 +186,9 @@ impl<S: Store, O: Operation> Node<S, O> {
                     self.shards.touch(shard).prove(&mut self.local, epoch, nonce);
                 }
             }
-            Order::Muster { round } => {
+            Order::Ping { round } => {
                 self.shards.touch_each(|shard| !shard.is_idle(), Shard::forget_reports);
-                self.muster = Some(round);
+                self.ping = Some(round);
             }
             Order::Sidelined(sidelined) => {
                 (self.sidelined, self.local.is_sidelined) = (sidelined, sidelined.is_some())
@@ -285,7 +285,7 @@ impl<S: Store, O: Operation> Node<S, O> {
                 self.shards.touch(durable.term.shard).synced(durable);
             }
             if self.shards.touched.is_empty() {
-                let answer = self.muster.take().map(|round| Output::Report(Report::Present { round }));
+                let answer = self.ping.take().map(|round| Output::Report(Report::Pong { round }));
                 self.local.outputs.extend(answer);
                 return self.local.outputs.drain(..);
             }

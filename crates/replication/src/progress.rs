@@ -6,7 +6,7 @@ use ebb_protocol::log::{Entry, Position};
 use ebb_protocol::store::{HELD_LOG_BYTES, Store, held_log_room};
 use ebb_protocol::{BootId, MemberId, Time};
 
-use crate::catch_up::{Behind, CatchUp, Marks};
+use crate::catch_up::{Behind, CatchUp, Indexes};
 use crate::local::{Local, Term};
 use crate::message::{Ack, Answer, Append, Ask, BATCH_BYTES, CopyCall, Testimony};
 use crate::stopwatch::Stopwatch;
@@ -297,7 +297,7 @@ impl Progress {
 
     pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>) {
         let (last, committed) = (local.log(self.term.shard).last().index, local.committed(self.term.shard));
-        self.catch_up.tick(local.now, self.behind(), Marks { last, committed, synced: self.ack.durable });
+        self.catch_up.tick(local.now, self.behind(), Indexes { last, committed, synced: self.ack.durable });
         // A stand-in's news that it is full can get lost like any other acknowledgement.
         let awaits_fill = self.copy_source.is_some() && !self.ack.full;
         let waiting_since = self.owing_since.or(awaits_fill.then_some(self.heard));

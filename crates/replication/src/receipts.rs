@@ -11,7 +11,7 @@
 //! dropped is never taken for a new one, and none of its requests runs again.
 //!
 //! A reply from a receipt acknowledges a write, which must then be on 3 disks. A committed entry has been, unless an
-//! epoch with fewer replicas inherited it. Such an epoch marks those receipts as *short* in its first entry, and they
+//! epoch with fewer replicas inherited it. Such an epoch flags those receipts as *short* in its first entry, and they
 //! answer only while 3 replicas are full.
 
 use std::collections::hash_map::Entry;
@@ -179,8 +179,8 @@ impl Listed {
     }
 }
 
-/// The rows that mark the receipts of all uncommitted entries as short. Damage ends the primary's role before it serves.
-pub(crate) fn mark_short<S: Store>(store: &mut S, shard: ShardId) -> Vec<Effect> {
+/// The rows that flag the receipts of all uncommitted entries as short. Damage ends the primary's role before it serves.
+pub(crate) fn flag_short<S: Store>(store: &mut S, shard: ShardId) -> Vec<Effect> {
     let (mut next, last) = (store.state(shard).committed + 1, store.state(shard).log.last().index);
     let mut rows = BTreeMap::new();
     while next <= last
@@ -189,12 +189,12 @@ pub(crate) fn mark_short<S: Store>(store: &mut S, shard: ShardId) -> Vec<Effect>
         next += entries.len() as u64;
         rows.extend(entries.iter().flat_map(|entry| entry.receipts()).map(|row| (row.key, row.value)));
     }
-    let marked = |(key, value): (Bytes, Option<Bytes>)| {
+    let flagged = |(key, value): (Bytes, Option<Bytes>)| {
         let mut stored = value.filter(|_| key[2] != LIST)?.to_vec();
         *stored.first_mut()? |= SHORT;
         Some(Effect { key, value: Some(stored.into()) })
     };
-    rows.into_iter().filter_map(marked).collect()
+    rows.into_iter().filter_map(flagged).collect()
 }
 
 /// A row, as entry `index` left it.

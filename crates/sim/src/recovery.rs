@@ -41,11 +41,11 @@ impl World {
         let answers = running.into_iter().map(|member| (member, self.take_seat(member).0.core.survivor()));
         let answers = answers.collect();
         let snapshot = self.orchestrator.snapshot().expect("the faults have stopped");
-        let QuorumRestart { founder, census, .. } = QuorumRestart::plan(&snapshot, &answers)
+        let QuorumRestart { founder, inventory, .. } = QuorumRestart::plan(&snapshot, &answers)
             .unwrap_or_else(|error| fail(Promise::Convergence, format!("`ebb recover` is refused: {error}")));
         let log = self.take_seat(founder).0.core.survivor();
         info!("the quorum is restarted on member {founder}, from {log:?}");
-        self.call_directly(founder, Caller::NOBODY, DirectCall::ForceQuorum(census));
+        self.call_directly(founder, Caller::NOBODY, DirectCall::ForceQuorum(inventory));
         let lineage = self.take_seat(founder).0.core.survivor().map(|log| log.lineage);
         let Some(lineage) = lineage.filter(|_| lineage > log.as_ref().map(|log| log.lineage)) else {
             fail(Promise::Convergence, format!("member {founder} refuses to restart the quorum"));

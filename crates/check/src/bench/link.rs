@@ -94,7 +94,7 @@ impl Link {
         Ok(())
     }
 
-    /// Hands over the replies that have arrived, even if the connection then failed.
+    /// Delivers the replies that have arrived, even if the connection then failed.
     pub fn receive(
         &mut self,
         closing: bool,

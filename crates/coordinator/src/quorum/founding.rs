@@ -33,9 +33,9 @@ impl Coordinator {
             DirectCall::ForceQuorum(_) if has_leader && Guard::NoForceBesideLeader.holds() => {
                 refusal("the coordinators have a leader, so their quorum isn't lost")
             }
-            DirectCall::ForceQuorum(census) => {
+            DirectCall::ForceQuorum(inventory) => {
                 tracing::warn!("restarting the coordinators from this member alone");
-                self.quorum.restart_by_force(now, |Map(map)| map.restart(census));
+                self.quorum.restart_by_force(now, |Map(map)| map.restart(inventory));
                 return self.founders.push(id);
             }
         };

@@ -65,7 +65,7 @@ fn an_idle_quorum_talks_less_and_replaces_a_frozen_leader_no_later() {
 }
 
 #[test]
-fn a_leader_whose_disk_hangs_hands_over() {
+fn a_leader_whose_disk_hangs_transfers_the_lead() {
     let (mut world, leader, _) = working_quorum();
     world.machine(leader).disk_hangs_until = world.now + millis(60_000);
     world.write();
@@ -74,7 +74,7 @@ fn a_leader_whose_disk_hangs_hands_over() {
 }
 
 #[test]
-fn a_leader_does_not_hand_over_to_followers_whose_disks_are_slow_too() {
+fn a_leader_does_not_transfer_the_lead_to_followers_whose_disks_are_slow_too() {
     let (mut world, leader, _) = working_quorum();
     let now = world.now;
     world.machines.values_mut().for_each(|machine| machine.disk_hangs_until = now + millis(600));
@@ -86,7 +86,7 @@ fn a_leader_does_not_hand_over_to_followers_whose_disks_are_slow_too() {
 }
 
 #[test]
-fn a_leader_that_is_to_be_restarted_hands_over_to_one_that_is_not() {
+fn a_leader_that_is_to_be_restarted_transfers_the_lead_to_one_that_is_not() {
     let (mut world, leader, followers) = working_quorum();
     let terms = world.leaders.len();
     world.rest(five());

@@ -1,6 +1,6 @@
 //! The leader's loop, which connects the parts. It decides little itself.
 //!
-//! Events change the [`Facts`], and mark the shards that they touch. [`Director::poll`] then steers only those shards,
+//! Events change the [`Facts`], and flag the shards that they touch. [`Director::poll`] then steers only those shards,
 //! so an event costs what it concerns, and a timer's *sweep* covers what no event announces. Every step is proposed to
 //! the map, which checks again whatever safety rests on. The facts may therefore be stale or wrong, at the cost of time.
 //!
@@ -33,8 +33,8 @@ use crate::command::{Outcome, ShardStep, Step};
 use crate::copies::Copies;
 use crate::facts::Facts;
 use crate::knowledge::{FINDING_LASTS, Fault, Knowledge};
-use crate::muster::Musters;
 use crate::observe::Observer;
+use crate::ping::PingRounds;
 use crate::planning::{Planner, Planning};
 use crate::proof::Proofs;
 use crate::proposer::{Proposer, Sequel};
@@ -64,7 +64,7 @@ pub struct Director {
     copies: Copies,
     rooms: Rooms,
     proofs: Proofs,
-    musters: Musters,
+    pings: PingRounds,
     publisher: Publisher,
     proposer: Proposer,
     actions: Vec<Action>,
@@ -84,7 +84,7 @@ impl Director {
             copies: Copies::new(now, map.calm_micros),
             rooms: Rooms::default(),
             proofs: Proofs::new(seed),
-            musters: Musters::default(),
+            pings: PingRounds::default(),
             publisher: Publisher::default(),
             proposer: Proposer::new(seed),
             actions: Vec::new(),
@@ -109,7 +109,7 @@ impl Director {
     pub fn poll(&mut self, now: Time, map: &ClusterMap) -> Vec<Action> {
         self.advance(now);
         self.settle_contests(map);
-        for member in self.facts.roster.end_roll_call(self.facts.now) {
+        for member in self.facts.roster.end_registration(self.facts.now) {
             // One that has registered is up as soon as its boot is committed.
             if self.facts.roster.is(member, |member| member.session.is_none()) {
                 self.set_liveness(member, Liveness::Down);
@@ -135,7 +135,7 @@ impl Director {
             self.start_copies(map);
         }
         self.proofs.advance(self.facts.view(map), &mut self.proposer, &mut self.actions);
-        for (id, silent) in self.musters.take_finished(self.facts.view(map)) {
+        for (id, silent) in self.pings.take_finished(self.facts.view(map)) {
             self.actions.push(Action::Reply { id, reply: self.observe(map, &silent) });
         }
         self.actions.extend(self.proposer.next_command(sweeping).map(Action::Propose));
@@ -145,8 +145,8 @@ impl Director {
     /// When to poll again if nothing happens before.
     pub fn deadline(&self) -> Time {
         let timers = [
-            self.facts.roster.roll_call_until(),
-            self.musters.deadline(),
+            self.facts.roster.registration_deadline(),
+            self.pings.deadline(),
             self.publisher.deadline(self.facts.roster.members.len()),
         ];
         timers.into_iter().flatten().fold(self.next_sweep, Time::min)
@@ -188,7 +188,7 @@ impl Director {
         }
         let until = self.facts.now + FINDING_LASTS;
         for (shard, member) in review.futile {
-            self.facts.known_mut(shard).mark(member, Fault::Unconnected, until);
+            self.facts.known_mut(shard).note_fault(member, Fault::Unconnected, until);
         }
         for member in self.rooms.review(self.facts.view(map), &mut self.actions) {
             let presence =
@@ -236,7 +236,7 @@ impl Director {
     fn on_request(&mut self, map: &ClusterMap, id: RequestId, request: AdminRequest) {
         let reply = match request {
             AdminRequest::Observe => self.observe(map, &BTreeSet::new()),
-            AdminRequest::Muster => return self.musters.begin(self.facts.view(map), id, &mut self.actions),
+            AdminRequest::Ping => return self.pings.begin(self.facts.view(map), id, &mut self.actions),
             AdminRequest::Shards => {
                 let views = map.records().zip(&self.facts.shards);
                 let view = |(record, known): (&_, &Knowledge)| ShardView {

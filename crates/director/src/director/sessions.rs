@@ -46,7 +46,7 @@ impl Director {
             Report::Heartbeat(heartbeat) => self.on_heartbeat(map, member, heartbeat),
             Report::Gateway(address) => self.publisher.note_gateway(member, address),
             Report::Copies(reports) => self.copies.note_reports(member, reports),
-            Report::Present { round } => self.musters.on_present(member, round),
+            Report::Pong { round } => self.pings.on_pong(member, round),
             Report::Shard { shard, epoch, news } if self.facts.roster.is_up(member) && self.exists(shard) => {
                 self.on_news(map, member, shard, epoch, news);
                 self.dirty.insert(shard);
@@ -247,7 +247,7 @@ impl Director {
             self.dirty.extend(self.facts.roster.get(member).iter().flat_map(|member| &member.shards));
         }
         // Until the members have registered, nobody knows who could be spared.
-        if self.facts.roster.roll_call_until().is_some() {
+        if self.facts.roster.registration_deadline().is_some() {
             return;
         }
         let sparing = Sparing { planner: self.planner(map), planning: &self.planning };

@@ -29,7 +29,7 @@ impl Director {
         if let Some(active) = active.filter(|_| epochs.0 != before.0) {
             (known.timeouts, known.forced) = (0, false);
             known.filled.clear();
-            known.unmark(|_, fault| fault == Fault::Unfit);
+            known.clear_faults(|_, fault| fault == Fault::Unfit);
             for replica in
                 active.epoch.replicas.iter().filter(|replica| self.facts.roster.has_stayed(replica))
             {
@@ -71,7 +71,7 @@ impl Director {
             self.propose_for_shard(shard, step);
         } else if at_rest {
             self.facts.unfinished.remove(&shard);
-            self.facts.known_mut(shard).unmark(|_, _| true);
+            self.facts.known_mut(shard).clear_faults(|_, _| true);
         } else {
             self.facts.unfinished.insert(shard);
             self.facts.known_mut(shard).is_waiting = is_waiting;
@@ -86,7 +86,7 @@ impl Director {
     ) -> Option<ShardStep> {
         tracing::warn!(%shard, primary = %failed, "a proposed epoch makes no progress");
         let until = self.facts.now + FINDING_LASTS;
-        self.facts.known_mut(shard).mark(failed, Fault::Unfit, until);
+        self.facts.known_mut(shard).note_fault(failed, Fault::Unfit, until);
         let step = self.facts.view(map).situation(shard).epoch_step();
         self.facts.known_mut(shard).timeouts += 1;
         step
@@ -130,9 +130,9 @@ impl Director {
             }
             ShardNews::Stuck(obstacle) if proposed.is_some() => {
                 match obstacle {
-                    Obstacle::PrimaryUnfit => known.mark(from, Fault::Unfit, now + FINDING_LASTS),
+                    Obstacle::PrimaryUnfit => known.note_fault(from, Fault::Unfit, now + FINDING_LASTS),
                     Obstacle::Unconnected(member) => {
-                        known.mark(member, Fault::Unconnected, now + FINDING_LASTS)
+                        known.note_fault(member, Fault::Unconnected, now + FINDING_LASTS)
                     }
                     Obstacle::NoWitness { .. } => {}
                 }
@@ -150,7 +150,9 @@ impl Director {
                     known.filled.insert(member);
                     known.damaged.remove(&member);
                     known.holders.entry(member).or_default().full = true;
-                    known.unmark(|marked, fault| marked == member && !matches!(fault, Fault::Stalled { .. }));
+                    known.clear_faults(|found, fault| {
+                        found == member && !matches!(fault, Fault::Stalled { .. })
+                    });
                 }
             }
             ShardNews::Damaged => {
@@ -197,10 +199,10 @@ impl Director {
         let until = self.facts.health.blame(now, culprit);
         let known = self.facts.known_mut(shard);
         if culprit == primary {
-            known.unmark(|_, fault| fault == Fault::Stalled { of: primary });
+            known.clear_faults(|_, fault| fault == Fault::Stalled { of: primary });
         }
         known.filled.remove(&culprit);
-        known.mark(culprit, Fault::Stalled { of: primary }, until);
+        known.note_fault(culprit, Fault::Stalled { of: primary }, until);
     }
 
     pub(super) fn recover(&mut self, map: &ClusterMap, id: RequestId, dry_run: bool) {
@@ -226,7 +228,7 @@ impl Director {
     fn force(&mut self, map: &ClusterMap, shard: ShardId) -> Option<Salvage> {
         let known = self.facts.known_mut(shard);
         known.forced = true;
-        known.unmark(|_, _| true);
+        known.clear_faults(|_, _| true);
         let holders = known.holders.keys().copied().collect();
         Some(Salvage { shard, holders, epoch: self.facts.view(map).situation(shard).best_epoch()? })
     }

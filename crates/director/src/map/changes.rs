@@ -131,7 +131,7 @@ impl ClusterMap {
     /// Excluded or retired, named by no shard, and not a coordinator.
     pub(crate) fn check_drained(&self, id: MemberId) -> Result<(), Refusal> {
         let waiting = |why: &str| Err(Refusal::Waiting(format!("{} {why}", named(id))));
-        if self.has_shards_adrift() {
+        if self.has_unrecovered_shards() {
             return waiting("may hold the best copy of a shard that is still to be recovered");
         }
         // An id that was passed over can't be told from a forgotten one by those who ask.

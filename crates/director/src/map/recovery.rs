@@ -1,10 +1,10 @@
 //! The map's part in `ebb recover`.
 //!
 //! A quorum that is restarted by force may have lost any number of commits, so its map can't say where a shard
-//! is. Every shard is then *adrift*: its record is blank, so no member drops a copy, and it gets no epoch until
+//! is. Every shard is then *unrecovered*: its record is blank, so no member drops a copy, and it gets no epoch until
 //! the members have said what they hold and a person's request has picked the best.
 
-use ebb_protocol::admin::Census;
+use ebb_protocol::admin::Inventory;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::map::Proposal;
 use ebb_protocol::slots::SLOTS;
@@ -18,17 +18,18 @@ const LEAP: u64 = 1 << 32;
 
 impl ClusterMap {
     /// For a quorum that restarts from a log which may lack the last commits, or from no log at all.
-    pub fn restart(&mut self, census: Census) {
+    pub fn restart(&mut self, inventory: Inventory) {
         self.leap(self.records().map(shards::latest_epoch).max().unwrap_or(0));
-        let is_counted = self.members.is_empty() || Guard::CensusAtRestart.holds();
-        for spec in census.members.into_iter().filter(|spec| is_counted && !self.forgotten.contains(&spec.id))
+        let is_counted = self.members.is_empty() || Guard::InventoryAtRestart.holds();
+        for spec in
+            inventory.members.into_iter().filter(|spec| is_counted && !self.forgotten.contains(&spec.id))
         {
             self.members.entry(spec.id).or_insert_with(|| Member::new(spec));
         }
-        let last = self.last_member().max(census.last_member);
+        let last = self.last_member().max(inventory.last_member);
         self.forgotten.extend(Guard::IdsPassedOver.holds().then_some(last.past_lost_ids()));
         let count =
-            if self.shards.is_empty() { SLOTS.min(census.shards as usize) } else { self.shards.len() };
+            if self.shards.is_empty() { SLOTS.min(inventory.shards as usize) } else { self.shards.len() };
         self.shards = (0..count as u16).map(ShardId).map(Shard::new).collect();
         self.plan_basis = 0;
     }
@@ -41,16 +42,16 @@ impl ClusterMap {
         self.version = self.epoch_floor;
     }
 
-    pub(crate) fn is_adrift(&self, shard: ShardId) -> bool {
+    pub(crate) fn is_unrecovered(&self, shard: ShardId) -> bool {
         self.epoch_floor > 0 && self.shard(shard).record.active.is_none()
     }
 
-    pub(crate) fn has_shards_adrift(&self) -> bool {
+    pub(crate) fn has_unrecovered_shards(&self) -> bool {
         self.epoch_floor > 0 && self.records().any(|record| record.active.is_none())
     }
 
     pub(super) fn recover(&mut self, newest_epoch: EpochNumber, shards: Vec<Salvage>, outcome: &mut Outcome) {
-        if self.has_shards_adrift() {
+        if self.has_unrecovered_shards() {
             self.leap(newest_epoch);
             // They may have ignored every update so far as too old.
             outcome.members.extend(self.members.keys());
@@ -63,7 +64,7 @@ impl ClusterMap {
             epoch.number = self.next_epoch(shard);
             let replicas = Vec::from_iter(epoch.replicas.iter().map(|replica| replica.member));
             // If a replica has restarted meanwhile, the leader proposes another epoch.
-            if self.propose(shard, Proposal { epoch, forced: true }).is_ok() && self.is_adrift(shard) {
+            if self.propose(shard, Proposal { epoch, forced: true }).is_ok() && self.is_unrecovered(shard) {
                 (self.shard_mut(shard).home, self.plan_basis) = (replicas, 0);
                 outcome.homes.push(shard);
             }
@@ -89,7 +90,7 @@ mod tests {
         let id = MemberId(1);
         let spec = MemberSpec { id, zone: "a".into(), host: "a-1".into(), capacity_bytes: 1 };
         let mut map = ClusterMap::default();
-        map.restart(Census { members: vec![spec], shards: 4, ..Census::default() });
+        map.restart(Inventory { members: vec![spec], shards: 4, ..Inventory::default() });
         map.members.get_mut(&id).unwrap().standing = Standing::Excluded;
         let epoch = Epoch { number: map.epoch_floor, primary: MemberId(2), replicas: Vec::new() };
         let activation = Activation { start: Default::default(), inherited: None };

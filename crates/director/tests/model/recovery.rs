@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_director::ClusterMap;
-use ebb_protocol::admin::{AdminReply, AdminRequest, Census, Change, ShardAtRisk};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, ShardAtRisk};
 use ebb_protocol::control::{Report, ShardNews};
 use ebb_protocol::{MemberId, ShardId};
 
@@ -13,7 +13,7 @@ const SHARDS: u32 = 16;
 
 fn restart_quorum(cluster: &mut Cluster, mut map: ClusterMap) {
     let members = cluster.members.values().map(|member| member.spec.clone()).collect();
-    map.restart(Census { members, shards: SHARDS, ..Census::default() });
+    map.restart(Inventory { members, shards: SHARDS, ..Inventory::default() });
     cluster.change_leader();
     cluster.map = map;
     cluster.change_leader();

@@ -67,7 +67,7 @@ fn a_mass_restart_costs_each_member_few_bytes_for_each_of_the_others() {
         });
         restart.order_bytes as usize / members
     };
-    // Its address and the routes to its four shards take 10, and the roll call may repeat the address.
+    // Its address and the routes to its four shards take 10, and its registration may repeat the address.
     let for_each_other = bytes_a_member(200).saturating_sub(bytes_a_member(50)) / 150;
     assert!(for_each_other <= 16, "{for_each_other}");
 }

@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 
 use super::contacts::{Contacts, Line};
-use super::view::{ATTEND_EVERY, LONGEST_POLL, News, Question};
+use super::view::{CHECK_IN_EVERY, LONGEST_POLL, News, Question};
 use super::{Event, Role};
 
 /// A source that overstays its poll by this long is dropped. It may be the member whose shards are about to move.
@@ -32,7 +32,7 @@ const VIEW_GAP_PER_MEMBER: Duration = Duration::from_micros(100);
 
 pub async fn run(contacts: Arc<Contacts>) {
     let follower = Follower { contacts: &contacts, known: Mutex::default() };
-    tokio::join!(follower.run(), attend_local_members(&contacts));
+    tokio::join!(follower.run(), check_in_with_local_members(&contacts));
 }
 
 struct Source {
@@ -155,12 +155,12 @@ impl Follower<'_> {
 }
 
 /// The figures come from the event loop, so a gateway whose loop is stuck falls silent.
-async fn attend_local_members(contacts: &Arc<Contacts>) {
+async fn check_in_with_local_members(contacts: &Arc<Contacts>) {
     if contacts.role != Role::Host {
         return;
     }
     let (mut members, pulse) = (contacts.members.clone(), watch::Sender::new(GatewayMetrics::default()));
-    let (mut tasks, mut attended, mut beat) = (JoinSet::new(), BTreeMap::new(), interval(ATTEND_EVERY));
+    let (mut tasks, mut checked_in, mut beat) = (JoinSet::new(), BTreeMap::new(), interval(CHECK_IN_EVERY));
     beat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     members.mark_changed();
     loop {
@@ -168,13 +168,13 @@ async fn attend_local_members(contacts: &Arc<Contacts>) {
             Ok(()) = members.changed() => {
                 let local = members.borrow().local.clone();
                 for &member in &local {
-                    let start = || tasks.spawn(attend(contacts.clone(), member, pulse.subscribe()));
-                    attended.entry(member).or_insert_with(start);
+                    let start = || tasks.spawn(check_in(contacts.clone(), member, pulse.subscribe()));
+                    checked_in.entry(member).or_insert_with(start);
                 }
-                attended.extract_if(.., |member, _| !local.contains(member)).for_each(|(_, task)| task.abort());
+                checked_in.extract_if(.., |member, _| !local.contains(member)).for_each(|(_, task)| task.abort());
             }
             Some(_) = tasks.join_next() => {}
-            _ = beat.tick(), if !attended.is_empty() => {
+            _ = beat.tick(), if !checked_in.is_empty() => {
                 let (asker, answer) = oneshot::channel();
                 contacts.tell(Event::Measure(asker));
                 if let Ok(metrics) = answer.await {
@@ -185,13 +185,13 @@ async fn attend_local_members(contacts: &Arc<Contacts>) {
     }
 }
 
-async fn attend(contacts: Arc<Contacts>, member: MemberId, mut pulse: watch::Receiver<GatewayMetrics>) {
+async fn check_in(contacts: Arc<Contacts>, member: MemberId, mut pulse: watch::Receiver<GatewayMetrics>) {
     let (mut members, mut pause, mut last_keys) = (contacts.members.clone(), FIRST_PAUSE, 0);
     loop {
         let address = members.borrow_and_update().addresses.get(&member).copied();
         if let Some(mut line) = contacts.open_line(member, None).await {
             loop {
-                let question = Question::Attend(contacts.address, *pulse.borrow_and_update());
+                let question = Question::CheckIn(contacts.address, *pulse.borrow_and_update());
                 let Ok(keys) = line.ask(&question).await else { break };
                 if std::mem::replace(&mut last_keys, keys) != keys {
                     contacts.tell(Event::Keys(member, keys));

@@ -11,7 +11,7 @@ const WINDOW: Duration = Duration::from_millis(50);
 /// A request meets half a turn on its way in and half on its way out, so this is also the share that it loses.
 const TURNS_PER_REQUEST: u32 = 8;
 const LONGEST_TURN: Duration = Duration::from_millis(1);
-/// A shorter nap would cost as much as the wake-up that it saves.
+/// A shorter pause would cost as much as the wake-up that it saves.
 const SHORTEST_TURN: Duration = Duration::from_micros(100);
 /// A turn with more would save little.
 const BURSTS_PER_TURN: u32 = 16;

@@ -65,7 +65,7 @@ mod tests {
     }
 
     #[test]
-    fn a_scanner_that_is_still_listed_hands_over_at_once() {
+    fn a_scanner_that_is_still_listed_yields_at_once() {
         let scanner = after_a_term_of_member_2(3, true);
         assert!(scanner.has_duty(at(161), at(161)) && !scanner.has_duty(at(110), at(170)));
     }

@@ -15,7 +15,7 @@ use ebb_resp::{SlotRange, Topology};
 
 use super::Role;
 use super::scanner::Scanner;
-use super::view::{Attendance, MemberView, View};
+use super::view::{MemberView, Presence, View};
 
 /// All gateways hear of a move within about this long. Until then a redirect could be sent straight back.
 const SETTLING: Duration = Duration::from_secs(1);
@@ -65,7 +65,7 @@ impl SlotMap {
     pub fn update(&mut self, view: View, now: Time) -> bool {
         let has_new_primary = !self.shards.iter().map(|shard| &shard.primary).eq(&view.primaries);
         let with_last_gateway = |mut member: MemberView| {
-            if let (Attendance::Unknown, Some(known)) = (member.gateway, self.members.get(&member.id)) {
+            if let (Presence::Unknown, Some(known)) = (member.gateway, self.members.get(&member.id)) {
                 member.gateway = known.gateway;
             }
             (member.id, member)
@@ -73,7 +73,7 @@ impl SlotMap {
         self.members = view.members.into_iter().map(with_last_gateway).collect();
         let live = Vec::from_iter(BTreeSet::from_iter(self.members.values().filter_map(live_gateway)));
         let gateway_of = |member: &MemberView| match member.gateway {
-            Attendance::At(gateway) => gateway,
+            Presence::At(gateway) => gateway,
             _ if live.is_empty() => self.myself,
             _ => live[member.id.0 as usize % live.len()],
         };
@@ -87,7 +87,7 @@ impl SlotMap {
         let mut is_whole = !self.shards.is_empty();
         for (shard, primary) in self.shards.iter_mut().zip(view.primaries) {
             let member = primary.and_then(|primary| self.members.get(&primary));
-            is_whole &= member.is_some_and(|member| !member.is_up || member.gateway != Attendance::Unknown);
+            is_whole &= member.is_some_and(|member| !member.is_up || member.gateway != Presence::Unknown);
             let gateway = member.map(gateway_of);
             let leaves = shard.gateway == Some(self.myself) && gateway != shard.gateway;
             let is_up = member.is_some_and(|member| member.is_up);
@@ -141,7 +141,7 @@ impl SlotMap {
     }
 
     pub fn is_local(&self, member: MemberId) -> bool {
-        self.members.get(&member).is_some_and(|member| member.gateway == Attendance::At(self.myself))
+        self.members.get(&member).is_some_and(|member| member.gateway == Presence::At(self.myself))
     }
 
     pub fn shown_at(&self, slot: u16) -> SocketAddr {
@@ -181,7 +181,7 @@ impl SlotMap {
 
 fn live_gateway(member: &MemberView) -> Option<SocketAddr> {
     match member.gateway {
-        Attendance::At(gateway) if member.is_up => Some(gateway),
+        Presence::At(gateway) if member.is_up => Some(gateway),
         _ => None,
     }
 }
@@ -203,7 +203,7 @@ mod tests {
             address: None,
             is_up: true,
             is_leaving: false,
-            gateway: Attendance::At(gateway(id)),
+            gateway: Presence::At(gateway(id)),
         };
         let primaries = primaries.map(|id| Some(MemberId(id))).into();
         View { version: 1, sharding: Sharding::even(2), primaries, members: (1..=3).map(member).collect() }
@@ -218,7 +218,7 @@ mod tests {
     #[test]
     fn a_dead_gateways_slots_are_shown_at_a_live_one() {
         let mut view = view([1, 2]);
-        view.members[1].gateway = Attendance::Absent;
+        view.members[1].gateway = Presence::Absent;
         let [one, three] = [1, 3].map(|host| map_at(host, view.clone()).topology(false).node_of(16_000));
         assert!(one == three && [gateway(1), gateway(3)].contains(&one.unwrap()));
     }
@@ -226,7 +226,7 @@ mod tests {
     #[test]
     fn a_member_that_has_forgotten_the_gateways_changes_nothing() {
         let (mut map, mut forgetful) = (map_at(1, view([1, 2])), view([1, 2]));
-        forgetful.members.iter_mut().for_each(|member| member.gateway = Attendance::Unknown);
+        forgetful.members.iter_mut().for_each(|member| member.gateway = Presence::Unknown);
         assert!(!map_at(1, forgetful.clone()).is_ready());
         map.update(forgetful, SECOND);
         assert_eq!(map.shown_at(16_000), gateway(2));

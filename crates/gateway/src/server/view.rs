@@ -10,15 +10,15 @@ use serde::{Deserialize, Serialize};
 
 /// The longest that a member keeps [`Question::Map`] waiting for a change.
 pub const LONGEST_POLL: Duration = Duration::from_millis(300);
-/// The gap between two of [`Question::Attend`].
-pub const ATTEND_EVERY: Duration = Duration::from_secs(1);
+/// The gap between two of [`Question::CheckIn`].
+pub const CHECK_IN_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
     /// Answered by [`News`], once the member has any that this connection hasn't been sent.
     Map,
     /// The gateway of the member's host is alive, at this address. Answered like `Keys`.
-    Attend(SocketAddr, GatewayMetrics),
+    CheckIn(SocketAddr, GatewayMetrics),
     /// Answered by a `u64`: about how many keys there are in the shards that the member leads.
     Keys,
 }
@@ -47,12 +47,12 @@ pub struct MemberView {
     pub address: Option<SocketAddr>,
     pub is_up: bool,
     pub is_leaving: bool,
-    pub gateway: Attendance,
+    pub gateway: Presence,
 }
 
 /// What a member has said of its host's gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Attendance {
+pub enum Presence {
     Unknown,
     Absent,
     At(SocketAddr),

@@ -73,7 +73,7 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
             json(())
         }
         Query::Metrics(metrics) => {
-            service.survey.note_operator(metrics);
+            service.collector.note_operator(metrics);
             json(())
         }
         Query::UiLink => json(&*app.ui_link),

@@ -67,7 +67,7 @@ async fn fleet(Extension(app): Extension<App>) -> Response {
 async fn cluster(Extension(app): Extension<App>, Path(name): Path<String>) -> Response {
     let events = app.service.events(Some(&name), 0).unwrap_or_default();
     let newest: Vec<_> = events.iter().rev().take(EVENTS_SHOWN).collect();
-    let (status, latency) = tokio::join!(app.service.status(&name), app.service.survey.latency(&name));
+    let (status, latency) = tokio::join!(app.service.status(&name), app.service.collector.latency(&name));
     let answer =
         |status| Json(json!({"status": status, "latency": latency, "events": newest})).into_response();
     status.map_or_else(failure, answer)

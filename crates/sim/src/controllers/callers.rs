@@ -72,7 +72,7 @@ struct Known {
 }
 
 #[derive(Clone, Debug)]
-enum Errand {
+enum Task {
     Read,
     Write(u16),
     Join(&'static str),
@@ -87,7 +87,7 @@ type Issue = (TermId, Time);
 
 #[derive(Clone, Debug)]
 pub struct Job {
-    errand: Errand,
+    task: Task,
     /// When it was sent, and what was known by then.
     sent: (Time, Known),
 }
@@ -101,26 +101,26 @@ pub struct Answer {
 }
 
 impl Job {
-    fn new(errand: Errand) -> Job {
-        Job { errand, sent: Default::default() }
+    fn new(task: Task) -> Job {
+        Job { task, sent: Default::default() }
     }
 
     pub fn put_to(&self, core: &mut Core, now: Now) -> (Answer, Vec<Entry>) {
         let (cluster, members) = (CLUSTER.to_owned(), BTreeSet::from([LEAVER]));
-        let request = match self.errand.clone() {
-            Errand::Read => None,
-            Errand::Write(port) => Some(Request::SetEndpoint {
+        let request = match self.task.clone() {
+            Task::Read => None,
+            Task::Write(port) => Some(Request::SetEndpoint {
                 cluster,
                 address: ([10, 0, 0, 1], port).into(),
                 replaces: core.objects().clusters[CLUSTER].endpoint,
             }),
-            Errand::Join(zone) => Some(join(zone)),
-            Errand::TakeLease => Some(Request::AcquireLease { pod: None, floor: 0 }),
-            Errand::TakeTicket => Some(Request::TakeTicket { lease: self.sent.1.lease, cluster, members }),
-            Errand::Destroy(ticket, _) => {
+            Task::Join(zone) => Some(join(zone)),
+            Task::TakeLease => Some(Request::AcquireLease { pod: None, floor: 0 }),
+            Task::TakeTicket => Some(Request::TakeTicket { lease: self.sent.1.lease, cluster, members }),
+            Task::Destroy(ticket, _) => {
                 Some(Request::Destroy { cluster, members, proof: proof(ticket.id), ticket })
             }
-            Errand::MayDelete(ticket, _) => {
+            Task::MayDelete(ticket, _) => {
                 ticket.volumes.iter().next().map(|&volume| Request::MayDelete { host: host("e"), volume })
             }
         };
@@ -157,14 +157,14 @@ impl Group {
     pub(super) fn call(&mut self) {
         let pause = self.up_to(millis(80));
         self.after(pause, Turn::Caller);
-        let errand = match self.random.random_range(0..200) {
-            0 => Errand::TakeLease,
-            1..40 => Errand::Join(ZONES.choose(&mut self.random).expect("there are zones")),
-            40..70 => Errand::TakeTicket,
-            70..130 => Errand::Read,
-            _ => Errand::Write(self.random.random()),
+        let task = match self.random.random_range(0..200) {
+            0 => Task::TakeLease,
+            1..40 => Task::Join(ZONES.choose(&mut self.random).expect("there are zones")),
+            40..70 => Task::TakeTicket,
+            70..130 => Task::Read,
+            _ => Task::Write(self.random.random()),
         };
-        self.send(Job::new(errand));
+        self.send(Job::new(task));
     }
 
     /// To any controller that believes that it leads. Callers reach even one that its peers can't.
@@ -178,23 +178,14 @@ impl Group {
     }
 
     pub(super) fn take_answer(&mut self, term: TermId, job: Job, answer: Answer) {
-        let (Job { errand, sent: (sent_at, known) }, Answer { reply, version, lease, has_written }) =
+        let (Job { task, sent: (sent_at, known) }, Answer { reply, version, lease, has_written }) =
             (job, answer);
         if sent_at < self.callers.since {
             return;
         }
-        require!(
-            Saved,
-            version >= known.version,
-            "{errand:?} finds version {version} after {}",
-            known.version
-        );
-        require!(Saved, lease >= known.lease, "{errand:?} finds lease {lease} after {}", known.lease);
-        require!(
-            Linearizable,
-            Some(term) >= known.term,
-            "a leader that has been replaced answers {errand:?}"
-        );
+        require!(Saved, version >= known.version, "{task:?} finds version {version} after {}", known.version);
+        require!(Saved, lease >= known.lease, "{task:?} finds lease {lease} after {}", known.lease);
+        require!(Linearizable, Some(term) >= known.term, "a leader that has been replaced answers {task:?}");
         if has_written {
             require!(Saved, self.callers.versions.insert(version), "two writes make version {version}");
             self.tally.writes += 1;
@@ -207,11 +198,9 @@ impl Group {
         };
 
         let lifetime = Settings::default().ticket_lifetime;
-        let next = match (errand, reply) {
-            (Errand::TakeTicket, Some(Ok(Reply::Ticket(ticket)))) => {
-                Errand::Destroy(ticket, (term, self.now))
-            }
-            (Errand::Destroy(ticket, issue @ (issuer, at)), Some(Ok(_))) => {
+        let next = match (task, reply) {
+            (Task::TakeTicket, Some(Ok(Reply::Ticket(ticket)))) => Task::Destroy(ticket, (term, self.now)),
+            (Task::Destroy(ticket, issue @ (issuer, at)), Some(Ok(_))) => {
                 require!(DestroyedOnlyOnProof, issuer == term, "one leader's ticket is spent under another");
                 require!(DestroyedOnlyOnProof, sent_at < at + lifetime, "a ticket is spent after its time");
                 require!(
@@ -221,14 +210,14 @@ impl Group {
                 );
                 self.tally.tickets_spent += 1;
                 self.callers.cleared_in.insert(term);
-                Errand::MayDelete(ticket, issue)
+                Task::MayDelete(ticket, issue)
             }
-            (Errand::Destroy(_, (issuer, at)), Some(Err(error))) => {
+            (Task::Destroy(_, (issuer, at)), Some(Err(error))) => {
                 let is_voided =
                     error.kind == ErrorKind::Refused && issuer != term && self.now < at + lifetime;
                 return self.tally.tickets_voided += u64::from(is_voided);
             }
-            (Errand::MayDelete(_, (issuer, _)), Some(Ok(Reply::MayDelete(true)))) => {
+            (Task::MayDelete(_, (issuer, _)), Some(Ok(Reply::MayDelete(true)))) => {
                 let is_cleared = issuer == term || self.callers.cleared_in.contains(&term);
                 return require!(
                     DestroyedOnlyOnProof,

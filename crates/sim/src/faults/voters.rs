@@ -86,11 +86,12 @@ impl World {
         let fit = Vec::from_iter(snapshot.volumes.keys().copied().filter(is_fit));
         let Some(id) = self.env.pick(fit) else { return };
         let answers = snapshot.volumes.keys().map(|member| (*member, None)).collect();
-        let Ok(QuorumRestart { census, .. }) = QuorumRestart::plan(&snapshot, &answers) else { return };
-        let call = match census.members.iter().find(|spec| spec.id == id && scheme == Scheme::LateBootstrap) {
-            Some(seed) => DirectCall::Bootstrap { seed: seed.clone(), fence: 0 },
-            None => DirectCall::ForceQuorum(census),
-        };
+        let Ok(QuorumRestart { inventory, .. }) = QuorumRestart::plan(&snapshot, &answers) else { return };
+        let call =
+            match inventory.members.iter().find(|spec| spec.id == id && scheme == Scheme::LateBootstrap) {
+                Some(seed) => DirectCall::Bootstrap { seed: seed.clone(), fence: 0 },
+                None => DirectCall::ForceQuorum(inventory),
+            };
         self.call_directly(id, Caller::NOBODY, call);
     }
 }

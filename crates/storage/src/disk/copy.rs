@@ -14,10 +14,10 @@ use ebb_protocol::log::Position;
 use ebb_protocol::slots::rank_of;
 use serde::{Deserialize, Serialize};
 
+use super::block::{self, invalid, read_array};
 use super::import::Admission;
 use super::jobs::{Report, Reporter};
 use super::residency::Residency;
-use super::sealed::{self, invalid, read_array};
 use super::shadow::Shadow;
 use super::table::{BadTable, Table};
 use super::tree::{Run, RunMeta, memtable_rows, newest_rows};
@@ -71,7 +71,7 @@ impl Export {
 
     /// What to send in place of an export.
     pub fn refusal(why: &str) -> Vec<u8> {
-        sealed::encode(&Opening::Err(why.into()))
+        block::encode(&Opening::Err(why.into()))
     }
 
     /// Blocks until the receiver has checked everything. It reads from `stream` as well as writing to it.
@@ -85,8 +85,8 @@ impl Export {
         let shadow = Shadow::cast_by(&self.memtables, &self.runs).map_err(|bad| self.damaged(bad))?;
         let row_bytes = self.memtables.iter().map(|memtable| memtable.bytes).sum();
         let offer = Offer { shard: self.shard, position: self.position, row_bytes, shadow, runs };
-        stream.write_all(&sealed::encode(&Opening::Ok(offer)))?;
-        let held: Vec<u64> = sealed::read(stream)?;
+        stream.write_all(&block::encode(&Opening::Ok(offer)))?;
+        let held: Vec<u64> = block::read(stream)?;
         send_rows(&std::mem::take(&mut self.memtables), stream)?;
         let tables = self.runs.iter().rev().flat_map(|run| &run.tables);
         for (table, held) in tables.zip(held).filter(|(table, held)| *held < table.meta.bytes) {
@@ -127,7 +127,7 @@ fn send_rows(memtables: &[Arc<Memtable>], stream: &mut TcpStream) -> io::Result<
         .map(|row| (row.rank != rank_of(&row.key), row.key, row.value));
     loop {
         let chunk: RowChunk = take_bytes(&mut rows, CHUNK_BYTES, |(_, key, value)| 8 + row_bytes(key, value));
-        stream.write_all(&sealed::encode(&chunk))?;
+        stream.write_all(&block::encode(&chunk))?;
         if chunk.is_empty() {
             return Ok(());
         }

@@ -16,14 +16,14 @@ use ebb_protocol::log::receipt_rank;
 use ebb_protocol::slots::{MAX_KEY_BYTES, rank_of};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use super::block;
 use super::copy::{
     BYTES_IN_FLIGHT, FAILED_CHECKSUM, Offer, Opening, RowChunk, SOUND, joins_two_machines, row_bytes,
 };
 use super::direct::{self, Appender, BLOCK_BYTES};
 use super::governor::Purpose;
 use super::parts::{PartialCopy, Parts};
-use super::sealed;
-use super::table::{Shelf, Table, TableMeta, TableWriter};
+use super::table::{Table, TableCache, TableMeta, TableWriter};
 use super::tree::Run;
 use super::volume::WRITE_BEHIND_BYTES;
 use crate::memtable::Row;
@@ -64,7 +64,7 @@ impl DiskCopy {
 
 pub struct Import {
     pub(super) shard: ShardId,
-    pub(super) shelf: Arc<Shelf>,
+    pub(super) table_cache: Arc<TableCache>,
     pub(super) partial: Arc<PartialCopy>,
 }
 
@@ -106,7 +106,7 @@ impl Import {
         let held = self.take_stock(&mut parts, &tables);
         let missing = tables.iter().zip(&held).map(|(table, held)| table.bytes - held);
         admission.reserve(missing.fold(offer.row_bytes, u64::saturating_add)).map_err(here)?;
-        stream.write_all(&sealed::encode(&held)).map_err(at_source)?;
+        stream.write_all(&block::encode(&held)).map_err(at_source)?;
 
         let is_unchecked = |table: &TableMeta| {
             !parts.sound.contains(&table.checksum) && self.partial.length(table.checksum) == table.bytes
@@ -129,14 +129,14 @@ impl Import {
     }
 
     fn read_offer(&self, stream: &mut TcpStream) -> Result<Offer> {
-        let offer = sealed::read::<Opening>(stream).map_err(at_source)?.map_err(CopyFailure::at_source)?;
+        let offer = block::read::<Opening>(stream).map_err(at_source)?.map_err(CopyFailure::at_source)?;
         if offer.shard != self.shard {
             let (asked, sent) = (self.shard, offer.shard);
             return Err(CopyFailure::at_source(format!(
                 "asked for shard {asked}, and was sent shard {sent}"
             )));
         }
-        super::sense::check_copy(offer.position, offer.shadow, &offer.runs).map_err(at_source)?;
+        super::validate::check_copy(offer.position, offer.shadow, &offer.runs).map_err(at_source)?;
         Ok(offer)
     }
 
@@ -187,7 +187,7 @@ impl Import {
         let mut runs = Vec::new();
         for run in offer.runs {
             let link = |meta: TableMeta| {
-                let table = Table::new(&self.shelf, meta);
+                let table = Table::new(&self.table_cache, meta);
                 fs::hard_link(self.partial.path(meta.checksum), table.path()).map(|()| Arc::new(table))
             };
             runs.extend(Run::clipped(
@@ -199,10 +199,10 @@ impl Import {
         match Run::new(newest.finish()?, offer.shadow) {
             Some(newest) => runs.insert(0, newest),
             None if runs.is_empty() => {}
-            None => self.shelf.volume.sync_folder()?,
+            None => self.table_cache.volume.sync_folder()?,
         }
         for table in runs.iter().flat_map(|run| &run.tables) {
-            table.open().map_err(|bad| sealed::invalid(bad.cause))?;
+            table.open().map_err(|bad| block::invalid(bad.cause))?;
         }
         Ok(DiskCopy { shard: self.shard, position: offer.position, runs })
     }
@@ -262,10 +262,10 @@ impl Attempt<'_> {
     }
 
     fn receive_rows(&mut self) -> Result<TableWriter> {
-        let mut writer = TableWriter::new(&self.import.shelf);
+        let mut writer = TableWriter::new(&self.import.table_cache);
         let mut last = None;
         loop {
-            let chunk: RowChunk = sealed::read(self.stream).map_err(at_source)?;
+            let chunk: RowChunk = block::read(self.stream).map_err(at_source)?;
             if chunk.is_empty() {
                 return Ok(writer);
             }
@@ -364,7 +364,7 @@ impl Attempt<'_> {
         let mut synced = sync_together(&files);
         // The end of a copy syncs the folder anyway.
         if unfinished.is_some() {
-            synced = synced.and_then(|()| self.import.shelf.volume.sync_folder());
+            synced = synced.and_then(|()| self.import.table_cache.volume.sync_folder());
         }
         for (checksum, _) in whole {
             match synced {

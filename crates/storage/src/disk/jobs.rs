@@ -12,7 +12,7 @@ use super::entry::StoredEntry;
 use super::governor::Purpose;
 use super::replica::Stamp;
 use super::shadow::{ROW_OVERHEAD_BYTES, Shadow};
-use super::table::{BadTable, Fault, Shelf, Table, TableWriter};
+use super::table::{BadTable, Fault, Table, TableCache, TableWriter};
 use super::tree::{Rows, Run, memtable_rows, newest_rows};
 use super::volume::spawn;
 use crate::memtable::{Memtable, Row};
@@ -101,7 +101,7 @@ impl Reporter {
 }
 
 pub struct Jobs {
-    shelf: Arc<Shelf>,
+    table_cache: Arc<TableCache>,
     pub reporter: Reporter,
     reports: mpsc::Receiver<(Option<Lane>, Report)>,
     running: [usize; 4],
@@ -111,11 +111,11 @@ pub struct Jobs {
 }
 
 impl Jobs {
-    pub fn new(shelf: Arc<Shelf>, wake: Arc<dyn Fn() + Send + Sync>) -> Self {
+    pub fn new(table_cache: Arc<TableCache>, wake: Arc<dyn Fn() + Send + Sync>) -> Self {
         let (sender, reports) = mpsc::channel();
         let reporter = Reporter { reports: sender, wake };
         Self {
-            shelf,
+            table_cache,
             reporter,
             reports,
             running: [0; 4],
@@ -215,7 +215,7 @@ impl Jobs {
 
     fn start(&mut self, lane: Lane, name: &str, job: impl FnOnce(&Writer) -> Report + Send + 'static) {
         self.running[lane as usize] += 1;
-        let writer = Writer { shelf: self.shelf.clone(), closing: self.closing.clone() };
+        let writer = Writer { table_cache: self.table_cache.clone(), closing: self.closing.clone() };
         let reporter = self.reporter.clone();
         self.threads.push(spawn(name, move || {
             reporter.report(Some(lane), job(&writer));
@@ -247,7 +247,7 @@ impl Drop for Jobs {
 }
 
 struct Writer {
-    shelf: Arc<Shelf>,
+    table_cache: Arc<TableCache>,
     closing: Arc<AtomicBool>,
 }
 
@@ -257,7 +257,7 @@ impl Writer {
         rows: impl Iterator<Item = Result<Row, BadTable>>,
         drop_deletions: bool,
     ) -> Result<Vec<Arc<Table>>, Fault> {
-        let mut writer = TableWriter::new(&self.shelf);
+        let mut writer = TableWriter::new(&self.table_cache);
         for row in rows {
             let row = row.map_err(Fault::Input)?;
             if self.closing.load(Ordering::Relaxed) {

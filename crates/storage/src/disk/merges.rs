@@ -6,10 +6,10 @@ use ebb_protocol::ShardId;
 
 use super::DiskStore;
 use super::garbage::Space;
+use super::housekeeping::Activity;
 use super::jobs::{Lane, Subject};
 use super::replica::Replica;
 use super::tree::{Run, Tree};
-use super::upkeep::Activity;
 
 /// A tree with this many runs is half way to holding writes back.
 const URGENT_RUNS: usize = 20;
@@ -62,7 +62,7 @@ impl DiskStore {
                 let shared = run.tables_to_trim().into_iter().filter(|(_, is_shared)| *is_shared);
                 let bytes = shared.map(|(table, _)| table.meta.bytes).sum();
                 let lane = lane_for(bytes, self.limits.table_bytes);
-                if self.jobs.has_room(lane) && self.shelf.volume.has_room_for(bytes.min(run.bytes)) {
+                if self.jobs.has_room(lane) && self.table_cache.volume.has_room_for(bytes.min(run.bytes)) {
                     run.merging = true;
                     let (ranks, incarnation) = (self.sharding.ranks(shard), replica.incarnation);
                     self.jobs.trim(
@@ -79,7 +79,7 @@ impl DiskStore {
     /// A small member under overwrites would otherwise write all its data again after every other flush, to free
     /// less than its log takes.
     fn lets_garbage_gather(&self, space: &Space) -> bool {
-        self.upkeep.activity == Activity::Writing && space.garbage < self.limits.window_bytes * 3 / 4
+        self.housekeeping.activity == Activity::Writing && space.garbage < self.limits.window_bytes * 3 / 4
     }
 
     /// No tree waits for more garbage than `priced_ratio`, the member's. So writes never pay with nothing to merge.
@@ -91,7 +91,7 @@ impl DiskStore {
     ) -> Option<(Lane, Range<usize>)> {
         let tree = &self.replicas[&shard].tree;
         let jitter = self.jitter(shard, tree.runs.last().map_or(0, Run::id));
-        let garbage_ratio = match self.upkeep.kept_compact.contains(&shard) {
+        let garbage_ratio = match self.housekeeping.kept_compact.contains(&shard) {
             true => COMPACT_GARBAGE_RATIO,
             false if tree.has_shrunk() => 0.0,
             false if self.lets_garbage_gather(space) => f64::INFINITY,
@@ -103,15 +103,15 @@ impl DiskStore {
             let lane = lane_for(bytes, self.limits.table_bytes);
             // A merge of all runs writes only what is live, so deleting keys gets a full disk going again.
             let output = if runs.len() == tree.runs.len() { tree.space().live } else { bytes };
-            (self.jobs.has_room(lane) && self.shelf.volume.has_room_for(output)).then_some((lane, runs))
+            (self.jobs.has_room(lane) && self.table_cache.volume.has_room_for(output)).then_some((lane, runs))
         })
     }
 
     fn start_merge(&mut self, shard: ShardId, lane: Lane, chosen: Range<usize>) {
         let replica = self.replicas.get_mut(&shard).expect("the shard was just found");
         let is_oldest = chosen.end == replica.tree.runs.len();
-        let is_urgent =
-            replica.tree.runs.len() >= URGENT_RUNS || self.upkeep.debt.bytes >= self.limits.window_bytes / 2;
+        let is_urgent = replica.tree.runs.len() >= URGENT_RUNS
+            || self.housekeeping.debt.bytes >= self.limits.window_bytes / 2;
         let runs = &mut replica.tree.runs[chosen];
         runs.iter_mut().for_each(|run| run.merging = true);
         let subject = Subject { shard, ranks: self.sharding.ranks(shard), incarnation: replica.incarnation };

@@ -5,11 +5,13 @@
 //! it are durable, and installing or discarding a shard is one record.
 
 mod backlog;
+mod block;
 mod copy;
 mod direct;
 mod entry;
 mod garbage;
 mod governor;
+mod housekeeping;
 mod import;
 mod jobs;
 mod log;
@@ -20,15 +22,13 @@ mod parts;
 mod recovery;
 mod replica;
 mod residency;
-mod sealed;
-mod sense;
 mod shadow;
 mod split;
 mod store;
 mod table;
 mod trash;
 mod tree;
-mod upkeep;
+mod validate;
 mod volume;
 mod warming;
 
@@ -41,6 +41,7 @@ use ebb_protocol::store::{Damage, Store, SyncId};
 use ebb_protocol::{DiskId, ShardId};
 
 pub use self::copy::Export;
+use self::housekeeping::Housekeeping;
 pub use self::import::{Admission, DiskCopy, Import, Unlimited};
 use self::jobs::Jobs;
 use self::log::record::Record;
@@ -50,8 +51,7 @@ pub use self::options::{Limits, Options};
 use self::parts::PartialCopies;
 use self::recovery::Recovered;
 use self::replica::{Replica, Stamp};
-use self::table::{BadTable, Shelf, Table};
-use self::upkeep::Upkeep;
+use self::table::{BadTable, Table, TableCache};
 pub use self::volume::DISK_FAILURE_EXIT_CODE;
 use self::volume::{Kind, Volume, in_context};
 use self::warming::Temperature;
@@ -66,7 +66,7 @@ pub struct DiskStore {
     pub least_sync_cycle: std::time::Duration,
     log: Log,
     jobs: Jobs,
-    shelf: Arc<Shelf>,
+    table_cache: Arc<TableCache>,
     limits: Limits,
     sharding: Sharding,
     replicas: BTreeMap<ShardId, Replica>,
@@ -87,7 +87,7 @@ pub struct DiskStore {
     replaced_tables: VecDeque<(SyncId, Arc<Table>)>,
     bad_tables: Vec<BadTable>,
     newly_damaged: Vec<ShardId>,
-    upkeep: Upkeep,
+    housekeeping: Housekeeping,
 }
 
 impl DiskStore {
@@ -113,8 +113,8 @@ impl DiskStore {
 
     fn recover(options: &Options, limits: Limits) -> io::Result<Self> {
         let volume = Arc::new(Volume::open(options)?);
-        let shelf = Arc::new(Shelf::new(volume.clone(), options.cache_bytes, limits.table_bytes));
-        let found = recovery::recover(&shelf)?;
+        let table_cache = Arc::new(TableCache::new(volume.clone(), options.cache_bytes, limits.table_bytes));
+        let found = recovery::recover(&table_cache)?;
         let old_mark = MarkFile::read(&options.marks_dir);
         let Recovered { disk, reach, damaged, .. } = found;
         let seen = Found { disk, reach, damaged };
@@ -125,15 +125,15 @@ impl DiskStore {
         }
         let mark_file = MarkFile::create(&options.marks_dir, mark.clone())?;
         let segments = Segments::new(volume, Reach { boot: options.boot, ..reach }, mark_file)?;
-        let mut upkeep = Upkeep::default();
-        upkeep.last_scrubbed = rand::random();
+        let mut housekeeping = Housekeeping::default();
+        housekeeping.last_scrubbed = rand::random();
         Ok(Self {
             sync_drag: Default::default(),
             least_sync_cycle: Default::default(),
             log: start_log(segments, &found, mark.disk, options)?,
-            jobs: Jobs::new(shelf.clone(), options.wake.clone()),
-            partial_copies: PartialCopies::find(shelf.volume.clone())?,
-            shelf,
+            jobs: Jobs::new(table_cache.clone(), options.wake.clone()),
+            partial_copies: PartialCopies::find(table_cache.volume.clone())?,
+            table_cache,
             limits,
             sharding: found.sharding,
             replicas: found.replicas,
@@ -149,13 +149,13 @@ impl DiskStore {
             replaced_tables: VecDeque::new(),
             bad_tables: Vec::new(),
             newly_damaged: Vec::new(),
-            upkeep,
+            housekeeping,
         })
     }
 
     /// Gives up tables that are missing, and removes those that a crash left unfinished or replaced.
     fn check_tables(&mut self) -> io::Result<()> {
-        let volume = self.shelf.volume.clone();
+        let volume = self.table_cache.volume.clone();
         let present = volume.list(Kind::Table)?;
         let mut unclaimed = present.clone();
         let tables = self.replicas.values().flat_map(Replica::tables);
@@ -169,7 +169,7 @@ impl DiskStore {
 
     /// Free space on the file system that holds the volume.
     pub fn free_bytes(&self) -> u64 {
-        self.shelf.volume.free_bytes()
+        self.table_cache.volume.free_bytes()
     }
 
     /// No sync starts before this.
@@ -188,7 +188,7 @@ impl DiskStore {
     }
 
     pub fn import(&mut self, shard: ShardId) -> Import {
-        Import { shard, shelf: self.shelf.clone(), partial: self.partial_copies.want(shard) }
+        Import { shard, table_cache: self.table_cache.clone(), partial: self.partial_copies.want(shard) }
     }
 
     fn replica(&mut self, shard: ShardId) -> &mut Replica {
@@ -220,11 +220,11 @@ impl DiskStore {
             self.log.push(&checkpoint(self.mark.disk, self.sharding, &self.replicas));
             self.log.roll();
             self.last_roll = self.log.pending();
-            self.upkeep.due = true;
+            self.housekeeping.due = true;
         }
         // The segment before this one stands in if this one's checkpoint is damaged.
         let oldest_segment = self.oldest_pinned_segment.min(self.log.segment - 1);
-        let delay = self.upkeep.delay.saturating_add(self.sync_drag);
+        let delay = self.housekeeping.delay.saturating_add(self.sync_drag);
         self.log.submit(Orders { oldest_segment, delay, least_cycle: self.least_sync_cycle });
     }
 

@@ -12,13 +12,13 @@ use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{DiskId, ShardId};
 
 use super::backlog;
+use super::block::invalid;
 use super::entry::{Arena, Head, StoredEntry};
 use super::log::frame::{Salt, sound_frames};
 use super::log::record::{self, Manifest, Record};
 use super::replica::{Replica, Stamp};
-use super::sealed::invalid;
-use super::sense;
-use super::table::Shelf;
+use super::table::TableCache;
+use super::validate;
 use super::volume::{Kind, Volume};
 use crate::mark::Reach;
 use crate::rules;
@@ -37,8 +37,8 @@ pub struct Recovered {
     pub damaged: bool,
 }
 
-pub fn recover(shelf: &Arc<Shelf>) -> io::Result<Recovered> {
-    let volume = &shelf.volume;
+pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
+    let volume = &table_cache.volume;
     let segments = volume.list(Kind::Segment)?;
     let mut recovered = Recovered {
         disk: volume.first_disk_id,
@@ -58,7 +58,7 @@ pub fn recover(shelf: &Arc<Shelf>) -> io::Result<Recovered> {
             let mut tables = BTreeMap::new();
             let replicas = manifests
                 .into_iter()
-                .map(|(shard, it)| (shard, Replica::from_manifest(shelf, it, &mut tables)));
+                .map(|(shard, it)| (shard, Replica::from_manifest(table_cache, it, &mut tables)));
             recovered.replicas = replicas.collect();
             break;
         }
@@ -143,11 +143,13 @@ fn replay(
         for record in record::decode(frame.records) {
             match (record.map_err(unreadable)?, &mut manifests) {
                 (Record::Checkpoint(disk, sharding, all), _) => {
-                    all.iter().try_for_each(|(_, manifest)| sense::check_manifest(manifest))?;
-                    (recovered.disk, recovered.sharding) = (disk, sense::check_sharding(sharding)?);
+                    all.iter().try_for_each(|(_, manifest)| validate::check_manifest(manifest))?;
+                    (recovered.disk, recovered.sharding) = (disk, validate::check_sharding(sharding)?);
                     manifests = Some(BTreeMap::from_iter(all));
                 }
-                (Record::Split(sharding), Some(_)) => recovered.sharding = sense::check_sharding(sharding)?,
+                (Record::Split(sharding), Some(_)) => {
+                    recovered.sharding = validate::check_sharding(sharding)?
+                }
                 (record, Some(manifests)) => change(manifests, record)?,
                 (_, None) => {}
             }
@@ -161,12 +163,12 @@ fn change(manifests: &mut BTreeMap<ShardId, Manifest>, record: Record) -> io::Re
         Record::Append(shard, entry) => {
             let state = &mut manifests.entry(shard).or_default().state;
             let position = Head::of(entry).map_err(unreadable)?.position;
-            sense::check_append(state, position)?;
+            validate::check_append(state, position)?;
             rules::append(state, position)
         }
         Record::Commit(shard, index) => rules::commit(&mut manifests.entry(shard).or_default().state, index),
         Record::Manifest(shard, manifest) => {
-            sense::check_manifest(&manifest)?;
+            validate::check_manifest(&manifest)?;
             manifests.insert(shard, manifest);
         }
         Record::Repeat(..) | Record::Checkpoint(..) | Record::Split(_) => {}
@@ -250,7 +252,7 @@ impl Contents {
             wanted.entries.resize(place + 1, None);
         }
         if wanted.entries[place].is_none() {
-            sense::check_entry(entry)?;
+            validate::check_entry(entry)?;
             wanted.entries[place] = Some(wanted.arena.copy(entry));
             wanted.oldest = Some(wanted.oldest.map_or(stamp, |oldest| oldest.min(stamp)));
             self.missing -= 1;

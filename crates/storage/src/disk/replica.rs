@@ -7,7 +7,7 @@ use ebb_protocol::store::{ReplicaState, SyncId};
 
 use super::backlog::{self, Backlog};
 use super::log::record::Manifest;
-use super::table::{BadTable, Shelf, Table, TableMeta, TablesByNumber};
+use super::table::{BadTable, Table, TableCache, TableMeta, TablesByNumber};
 use super::tree::{Run, Tree};
 use crate::rules;
 
@@ -49,9 +49,14 @@ pub struct Replica {
 
 impl Replica {
     /// The replica that a manifest describes, still without its recent entries.
-    pub fn from_manifest(shelf: &Arc<Shelf>, manifest: Manifest, found: &mut TablesByNumber) -> Self {
-        let mut tables =
-            |metas: Vec<TableMeta>| metas.into_iter().map(|meta| Table::in_log(shelf, meta, found)).collect();
+    pub fn from_manifest(
+        table_cache: &Arc<TableCache>,
+        manifest: Manifest,
+        found: &mut TablesByNumber,
+    ) -> Self {
+        let mut tables = |metas: Vec<TableMeta>| {
+            metas.into_iter().map(|meta| Table::in_log(table_cache, meta, found)).collect()
+        };
         let runs = manifest
             .runs
             .into_iter()

@@ -108,7 +108,7 @@ impl DiskStore {
             (replica.tree, replica.unflushed_cost) = (tree, cost);
             self.log_manifest(parent);
         }
-        self.upkeep.due = true;
+        self.housekeeping.due = true;
     }
 
     /// The child's recent entries are logged under its own id, with only the rows that it had when it was made. The

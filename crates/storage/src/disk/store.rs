@@ -9,11 +9,11 @@ use ebb_protocol::store::{Damage, KeyPage, ReplicaState, ReplicaUsage, Store, Sy
 use ebb_protocol::{BootId, DiskId, ShardId};
 
 use super::entry::StoredEntry;
+use super::housekeeping::{Activity, CATCH_UP_SLICE_BYTES};
 use super::log::record::Record;
 use super::replica::Replica;
 use super::table::BadTable;
 use super::tree::Tree;
-use super::upkeep::{Activity, CATCH_UP_SLICE_BYTES};
 use super::volume::{Kind, spawn};
 use super::warming::Temperature;
 use super::{DiskCopy, DiskStore};
@@ -25,7 +25,7 @@ impl DiskStore {
     fn check_segments(&mut self, shard: ShardId) -> bool {
         let Replica { oldest, repair, .. } = *self.replica(shard);
         let first = oldest.map_or(u64::MAX, |oldest| oldest.segment);
-        let is_there = |segment| self.shelf.volume.path(Kind::Segment, segment).exists();
+        let is_there = |segment| self.table_cache.volume.path(Kind::Segment, segment).exists();
         let all_there = (first..=self.synced_segment).all(is_there);
         if !all_there {
             self.replica(shard).must_flush = true;
@@ -82,7 +82,7 @@ impl Store for DiskStore {
 
     fn append(&mut self, shard: ShardId, entries: &[Entry]) {
         let now = self.now();
-        self.upkeep.activity = Activity::Writing;
+        self.housekeeping.activity = Activity::Writing;
         let replica = self.replicas.entry(shard).or_default();
         for entry in entries {
             rules::append(&mut replica.state, entry.position);
@@ -117,7 +117,7 @@ impl Store for DiskStore {
 
     fn hold_log(&mut self, shard: ShardId, hold: bool) {
         let was_released = std::mem::replace(&mut self.replica(shard).released, !hold);
-        self.upkeep.due |= !hold && !was_released;
+        self.housekeeping.due |= !hold && !was_released;
     }
 
     fn let_cool(&mut self, shard: ShardId) {
@@ -145,7 +145,7 @@ impl Store for DiskStore {
         let replica = self.replica(shard);
         if std::mem::replace(&mut replica.holds_files, hold) != hold {
             replica.hold_offered_runs();
-            self.upkeep.due = true;
+            self.housekeeping.due = true;
         }
     }
 
@@ -157,7 +157,7 @@ impl Store for DiskStore {
             return !replica.tree.is_clipped();
         }
         replica.must_flush |= !replica.flushing;
-        self.upkeep.due = true;
+        self.housekeeping.due = true;
         false
     }
 
@@ -186,7 +186,7 @@ impl Store for DiskStore {
         self.replica(shard).install(copy.runs, copy.position);
         self.log_manifest(shard);
         self.catch_up(shard, CATCH_UP_SLICE_BYTES);
-        self.upkeep.due = true;
+        self.housekeeping.due = true;
     }
 
     fn discard(&mut self, shard: ShardId) {
@@ -194,7 +194,7 @@ impl Store for DiskStore {
         let logged_tables = std::mem::take(&mut replica.logged_tables);
         *replica = Replica { logged_tables, incarnation: rand::random(), ..Replica::default() };
         self.log_manifest(shard);
-        self.upkeep.due = true;
+        self.housekeeping.due = true;
     }
 
     fn is_on_disk(&mut self, shard: ShardId) -> bool {

@@ -59,7 +59,7 @@ pub enum Fault {
 }
 
 /// What all of a process's tables share.
-pub struct Shelf {
+pub struct TableCache {
     pub volume: Arc<Volume>,
     blocks: Arc<lsm_tree::Cache>,
     no_blocks: Arc<lsm_tree::Cache>,
@@ -69,7 +69,7 @@ pub struct Shelf {
     table_bytes: u64,
 }
 
-impl Shelf {
+impl TableCache {
     pub fn new(volume: Arc<Volume>, cache_bytes: u64, table_bytes: u64) -> Self {
         let blocks = Arc::new(lsm_tree::Cache::with_capacity_bytes(cache_bytes));
         let no_blocks = Arc::new(lsm_tree::Cache::with_capacity_bytes(0));
@@ -89,35 +89,35 @@ pub type TablesByNumber = std::collections::BTreeMap<u64, Arc<Table>>;
 /// The file is removed when the last user lets go of it, unless the log names it.
 pub struct Table {
     pub meta: TableMeta,
-    shelf: Arc<Shelf>,
+    table_cache: Arc<TableCache>,
     /// How many shards' manifests name it. After a split, there are several.
     names_in_log: AtomicU32,
 }
 
 impl Drop for Table {
     fn drop(&mut self) {
-        self.shelf.open.remove(&self.meta.number);
-        self.shelf.files.remove_for_table(&self.id());
+        self.table_cache.open.remove(&self.meta.number);
+        self.table_cache.files.remove_for_table(&self.id());
         if *self.names_in_log.get_mut() == 0 {
-            self.shelf.volume.remove(self.path());
+            self.table_cache.volume.remove(self.path());
         }
     }
 }
 
 impl Table {
     /// A table that a manifest names. `found` has those that other manifests have named.
-    pub fn in_log(shelf: &Arc<Shelf>, meta: TableMeta, found: &mut TablesByNumber) -> Arc<Self> {
-        let new = || Arc::new(Self { meta, shelf: shelf.clone(), names_in_log: 0.into() });
+    pub fn in_log(table_cache: &Arc<TableCache>, meta: TableMeta, found: &mut TablesByNumber) -> Arc<Self> {
+        let new = || Arc::new(Self { meta, table_cache: table_cache.clone(), names_in_log: 0.into() });
         let table = found.entry(meta.number).or_insert_with(new);
         table.add_name();
         table.clone()
     }
 
     /// A table whose file is still to be made.
-    pub fn new(shelf: &Arc<Shelf>, meta: TableMeta) -> Self {
+    pub fn new(table_cache: &Arc<TableCache>, meta: TableMeta) -> Self {
         Self {
             meta: TableMeta { number: rand::random(), ..meta },
-            shelf: shelf.clone(),
+            table_cache: table_cache.clone(),
             names_in_log: 0.into(),
         }
     }
@@ -139,7 +139,7 @@ impl Table {
     }
 
     pub fn path(&self) -> PathBuf {
-        self.shelf.volume.path(Kind::Table, self.meta.number)
+        self.table_cache.volume.path(Kind::Table, self.meta.number)
     }
 
     pub fn get(&self, key: &TableKey) -> Lookup {
@@ -148,7 +148,7 @@ impl Table {
 
     /// Looks keys up as `get` does, without taking room in the cache from those that clients read.
     pub fn prober(&self) -> Result<impl Fn(&TableKey) -> Lookup, BadTable> {
-        let table = self.open_with(self.shelf.no_blocks.clone())?;
+        let table = self.open_with(self.table_cache.no_blocks.clone())?;
         Ok(move |key: &TableKey| self.get_from(&table, key))
     }
 
@@ -180,7 +180,9 @@ impl Table {
     }
 
     pub fn open(&self) -> Result<lsm_tree::Table, BadTable> {
-        self.shelf.open.get_or_insert_with(&self.meta.number, || self.open_with(self.shelf.blocks.clone()))
+        self.table_cache
+            .open
+            .get_or_insert_with(&self.meta.number, || self.open_with(self.table_cache.blocks.clone()))
     }
 
     fn open_with(&self, blocks: Arc<lsm_tree::Cache>) -> Result<lsm_tree::Table, BadTable> {
@@ -192,11 +194,11 @@ impl Table {
             return Err(self.bad(io::Error::other("its end fails its checksum")));
         }
         let checksum = Checksum::from_raw(self.meta.checksum);
-        let files = Some(self.shelf.files.clone());
+        let files = Some(self.table_cache.files.clone());
         let table =
             lsm_tree::Table::recover(self.path(), checksum, 0, self.meta.number, blocks, files, false, false)
                 .map_err(|error| self.bad(to_io(error)))?;
-        self.shelf.files.insert_for_table(self.id(), Arc::new(file));
+        self.table_cache.files.insert_for_table(self.id(), Arc::new(file));
         Ok(table)
     }
 
@@ -289,7 +291,7 @@ fn to_io(error: lsm_tree::Error) -> io::Error {
 
 /// Writes sorted rows as tables of bounded size, never splitting one rank.
 pub struct TableWriter {
-    shelf: Arc<Shelf>,
+    table_cache: Arc<TableCache>,
     finished: Vec<Arc<Table>>,
     current: Option<Unfinished>,
 }
@@ -304,20 +306,20 @@ struct Unfinished {
 }
 
 impl TableWriter {
-    pub fn new(shelf: &Arc<Shelf>) -> Self {
-        Self { shelf: shelf.clone(), finished: Vec::new(), current: None }
+    pub fn new(table_cache: &Arc<TableCache>) -> Self {
+        Self { table_cache: table_cache.clone(), finished: Vec::new(), current: None }
     }
 
     pub fn push(&mut self, row: Row) -> io::Result<()> {
         let is_full = |open: &Unfinished| {
-            open.table.meta.bytes >= self.shelf.table_bytes || open.index_bytes >= MAX_INDEX_BYTES
+            open.table.meta.bytes >= self.table_cache.table_bytes || open.index_bytes >= MAX_INDEX_BYTES
         };
         if self.current.as_ref().is_some_and(|open| is_full(open) && open.last_rank != row.rank) {
             self.finish_table()?;
         }
         let open = match &mut self.current {
             Some(open) => open,
-            none => none.insert(Unfinished::start(&self.shelf, &row, !self.finished.is_empty())?),
+            none => none.insert(Unfinished::start(&self.table_cache, &row, !self.finished.is_empty())?),
         };
         open.index_bytes += index_bytes(&row);
         let meta = &mut open.table.meta;
@@ -371,8 +373,8 @@ fn index_part_bytes(first: &Row, is_in_long_run: bool) -> u32 {
 }
 
 impl Unfinished {
-    fn start(shelf: &Arc<Shelf>, first: &Row, is_in_long_run: bool) -> io::Result<Self> {
-        let table = Table::new(shelf, TableMeta { first_rank: first.rank, ..TableMeta::default() });
+    fn start(table_cache: &Arc<TableCache>, first: &Row, is_in_long_run: bool) -> io::Result<Self> {
+        let table = Table::new(table_cache, TableMeta { first_rank: first.rank, ..TableMeta::default() });
         let writer = lsm_tree::table::Writer::new(table.path(), 0, 0).map_err(to_io)?;
         let writer = writer.use_partitioned_index().use_partitioned_filter();
         let writer = writer.use_meta_partition_size(index_part_bytes(first, is_in_long_run));

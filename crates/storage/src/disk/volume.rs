@@ -11,7 +11,7 @@ use ebb_protocol::{ClusterId, DiskId, MemberId};
 use serde::{Deserialize, Serialize};
 
 use super::trash::Trash;
-use super::{Options, sealed};
+use super::{Options, block};
 use crate::removal::free_bytes;
 
 /// A process exits with this code when it can no longer vouch for its disk.
@@ -78,21 +78,21 @@ impl Volume {
             Self { folder: File::open(&dir)?, dir, first_disk_id: DiskId(0), trash: Trash::default() };
         let path = volume.dir.join("identity");
         let identity = match File::open(&path) {
-            Ok(mut file) => sealed::read(&mut file).map_err(|error| {
-                sealed::invalid(format!("can't read the identity file: {error}. Replace this member"))
+            Ok(mut file) => block::read(&mut file).map_err(|error| {
+                block::invalid(format!("can't read the identity file: {error}. Replace this member"))
             })?,
             Err(error) if error.kind() == io::ErrorKind::NotFound => volume.new_identity(options)?,
             Err(error) => return Err(error),
         };
         if (identity.cluster, identity.member) != (options.cluster, options.member) {
-            return Err(sealed::invalid(format!(
+            return Err(block::invalid(format!(
                 "it belongs to member {} of cluster {}, not to member {} of cluster {}. Check the volume's path",
                 identity.member, identity.cluster, options.member, options.cluster
             )));
         }
         // A log is begun only once the identity is durable. Until there is one, an earlier sync may have failed.
         if volume.list(Kind::Segment)?.is_empty() {
-            ebb_files::replace(&path, &sealed::encode(&identity))?;
+            ebb_files::replace(&path, &block::encode(&identity))?;
             ebb_files::sync_folder_of(&volume.dir)?;
         }
         volume.first_disk_id = identity.disk;
@@ -101,7 +101,7 @@ impl Volume {
 
     fn new_identity(&self, options: &Options) -> io::Result<Identity> {
         if !self.list(Kind::Segment)?.is_empty() || !self.list(Kind::Table)?.is_empty() {
-            return Err(sealed::invalid("it holds data but no identity file. Replace this member"));
+            return Err(block::invalid("it holds data but no identity file. Replace this member"));
         }
         Ok(Identity { cluster: options.cluster, member: options.member, disk: DiskId(rand::random()) })
     }

@@ -189,7 +189,8 @@ pub fn socket_pair() -> (TcpStream, TcpStream) {
 
 /// All that a receiver which has nothing says to a source of up to 64 tables.
 pub fn all_is_wanted() -> Vec<u8> {
-    [ebb_files::Seal { tag: 1u32.to_le_bytes(), seed: 1 }.encode(&vec![0u64; 64]), vec![1; 64]].concat()
+    [ebb_files::BlockFormat { tag: 1u32.to_le_bytes(), seed: 1 }.encode(&vec![0u64; 64]), vec![1; 64]]
+        .concat()
 }
 
 pub fn transfer(

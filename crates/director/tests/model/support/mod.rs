@@ -232,7 +232,7 @@ impl Cluster {
             Order::Map(update) => self.member(id).learn(now, update),
             Order::Room(_) | Order::VolumeSize(_) => {}
             Order::Sidelined(sidelined) => self.process_mut(id).sidelined = sidelined,
-            Order::Muster { .. } => unreachable!("no story asks for a muster"),
+            Order::Ping { .. } => unreachable!("no story asks for a round of pings"),
             Order::Pace(order) => self.process_mut(id).pace = order.bytes_per_second,
             Order::Prove { nonce, shards } => {
                 for (shard, epoch) in shards {

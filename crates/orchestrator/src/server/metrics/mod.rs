@@ -15,11 +15,11 @@ pub use prometheus_client::encoding::prometheus_text::CONTENT_TYPE;
 use serde_json::json;
 use sheet::Sheet;
 
-use crate::{service::Service, survey::Answers};
+use crate::{collector::Answers, service::Service};
 
 pub async fn scrape(service: &Service, controllers: &[ControllerRow]) -> String {
     let names: Vec<_> = service.feed.read().objects.clusters.keys().cloned().collect();
-    let ask = async |name: String| tokio::join!(service.status(&name), service.survey.members(&name));
+    let ask = async |name: String| tokio::join!(service.status(&name), service.collector.members(&name));
     let fleet = join_all(names.into_iter().map(ask)).await;
 
     let mut sheet = Sheet::default();
@@ -31,7 +31,7 @@ pub async fn scrape(service: &Service, controllers: &[ControllerRow]) -> String 
         });
     }
     rollouts(&mut sheet, &service.feed.read().objects);
-    if let Some((age, metrics)) = service.survey.operator() {
+    if let Some((age, metrics)) = service.collector.operator() {
         processes::operator(&mut sheet, age, &metrics);
     }
     for (status, answers) in fleet {

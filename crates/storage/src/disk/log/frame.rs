@@ -5,7 +5,7 @@ use std::io::Read;
 use ebb_protocol::{BootId, DiskId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::disk::sealed::read_array;
+use crate::disk::block::read_array;
 use crate::mark::Reach;
 
 /// The last byte is the format's version.

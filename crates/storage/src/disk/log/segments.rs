@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use super::frame::{self, Salt};
 use super::segment::{FileId, Segment};
-use crate::disk::sealed;
+use crate::disk::block;
 use crate::disk::volume::{Kind, Volume, in_context};
 use crate::mark::{Mark, Reach};
 
@@ -28,7 +28,7 @@ impl MarkFile {
     }
 
     pub fn read(marks_dir: &Path) -> Option<Mark> {
-        sealed::read(&mut File::open(Self::path(marks_dir)).ok()?).ok()
+        block::read(&mut File::open(Self::path(marks_dir)).ok()?).ok()
     }
 
     pub fn create(marks_dir: &Path, mark: Mark) -> io::Result<Self> {
@@ -38,7 +38,7 @@ impl MarkFile {
             let file = OpenOptions::new().write(true).create(true).truncate(false).open(&path)?;
             // An old mark that the disk fell short of stays until the disk's new id is durable.
             if mark.continues_an_earlier_boot() {
-                file.write_all_at(&sealed::encode(&mark), 0)?;
+                file.write_all_at(&block::encode(&mark), 0)?;
             }
             Ok(file)
         };
@@ -47,7 +47,7 @@ impl MarkFile {
 
     fn advance(&mut self, synced: Reach) -> io::Result<()> {
         self.mark.synced = synced;
-        self.file.write_all_at(&sealed::encode(&self.mark), 0)
+        self.file.write_all_at(&block::encode(&self.mark), 0)
     }
 }
 

@@ -7,8 +7,8 @@ use ebb_protocol::log::{Entry, Position};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::ReplicaState;
 
+use super::block::invalid;
 use super::log::record::Manifest;
-use super::sealed::invalid;
 use super::shadow::Shadow;
 use super::table::TableMeta;
 use super::tree::RunMeta;

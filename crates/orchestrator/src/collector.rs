@@ -50,7 +50,7 @@ struct Window {
     latency: Option<Latency>,
 }
 
-pub struct Survey {
+pub struct Collector {
     feed: Arc<Feed>,
     /// One for each connection to a member, over all clusters and callers.
     descriptors: Semaphore,
@@ -58,10 +58,10 @@ pub struct Survey {
     operator: Mutex<Option<(Instant, OperatorMetrics)>>,
 }
 
-impl Survey {
+impl Collector {
     pub fn new(feed: Arc<Feed>) -> Self {
         let descriptors = Semaphore::new((open_file_limit() / 8).min(Semaphore::MAX_PERMITS));
-        Survey { feed, descriptors, windows: Mutex::default(), operator: Mutex::default() }
+        Collector { feed, descriptors, windows: Mutex::default(), operator: Mutex::default() }
     }
 
     pub async fn members(&self, cluster: &str) -> Answers {

@@ -1,4 +1,4 @@
-//! A sealed block: a 4-byte tag, a `u32` length and an XXH3 checksum, then a postcard value.
+//! A checksummed block: a 4-byte tag, a `u32` length and an XXH3 checksum, then a postcard value.
 
 use std::io::{self, Read};
 
@@ -9,7 +9,7 @@ pub const HEADER_BYTES: usize = 16;
 
 /// One kind of block. Its version is either in the tag or the first thing in the value.
 #[derive(Clone, Copy)]
-pub struct Seal {
+pub struct BlockFormat {
     pub tag: [u8; 4],
     /// Of the checksum.
     pub seed: u64,
@@ -27,7 +27,7 @@ pub enum Broken {
     Io(#[from] io::Error),
 }
 
-impl Seal {
+impl BlockFormat {
     pub fn encode(&self, value: &impl Serialize) -> Vec<u8> {
         let mut block = postcard::to_extend(value, vec![0; HEADER_BYTES]).expect("memory takes any value");
         let (header, body) = block.split_at_mut(HEADER_BYTES);
@@ -81,21 +81,21 @@ pub fn checksum_of(block: &[u8]) -> u64 {
 mod tests {
     use super::*;
 
-    const SEAL: Seal = Seal { tag: *b"Test", seed: 7 };
+    const BLOCK: BlockFormat = BlockFormat { tag: *b"Test", seed: 7 };
 
     #[test]
     fn a_block_is_tag_length_checksum_and_value() {
         let checksum = xxh3_64_with_seed(b"\x02hi", 7).to_le_bytes();
-        let block = SEAL.encode(&"hi");
+        let block = BLOCK.encode(&"hi");
         assert_eq!(block, [b"Test\x03\0\0\0", &checksum[..], b"\x02hi"].concat());
-        assert_eq!(SEAL.body(&[&block[..], b"more"].concat()), Some(&b"\x02hi"[..]));
-        assert_eq!(SEAL.read_body(&mut &block[..], 3).unwrap(), b"\x02hi");
-        assert!(matches!(SEAL.read_body(&mut &block[..], 2), Err(Broken::Length(3))));
+        assert_eq!(BLOCK.body(&[&block[..], b"more"].concat()), Some(&b"\x02hi"[..]));
+        assert_eq!(BLOCK.read_body(&mut &block[..], 3).unwrap(), b"\x02hi");
+        assert!(matches!(BLOCK.read_body(&mut &block[..], 2), Err(Broken::Length(3))));
     }
 
     #[test]
     fn any_cut_or_flipped_bit_is_noticed() {
-        let block = SEAL.encode(&"some words");
+        let block = BLOCK.encode(&"some words");
         let cut = (0..block.len()).map(|length| block[..length].to_vec());
         let flipped = (0..block.len() * 8).map(|bit| {
             let mut block = block.clone();
@@ -103,7 +103,7 @@ mod tests {
             block
         });
         for damaged in cut.chain(flipped) {
-            assert!(SEAL.body(&damaged).is_none() && SEAL.read_body(&mut &damaged[..], 1 << 10).is_err());
+            assert!(BLOCK.body(&damaged).is_none() && BLOCK.read_body(&mut &damaged[..], 1 << 10).is_err());
         }
     }
 }

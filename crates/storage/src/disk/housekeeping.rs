@@ -49,7 +49,7 @@ pub enum Activity {
 }
 
 #[derive(Default)]
-pub struct Upkeep {
+pub struct Housekeeping {
     /// Something other than an append has happened since the last look at the replicas.
     pub due: bool,
     clock_at_last_look: u64,
@@ -78,33 +78,33 @@ pub struct Upkeep {
 impl DiskStore {
     /// Has these shards, and no others, give back garbage promptly, at the cost of more merging.
     pub fn keep_compact(&mut self, shards: BTreeSet<ShardId>) {
-        self.upkeep.kept_compact = shards;
+        self.housekeeping.kept_compact = shards;
         self.look_again_soon();
     }
 
     /// How far flushes and merges are behind: 0 if they aren't, and 1 if they are as far as they may get.
     pub fn back_pressure(&self) -> f64 {
-        self.upkeep.pressure
+        self.housekeeping.pressure
     }
 
     /// How long each sync is held back for that.
     pub fn throttle(&self) -> Duration {
-        self.upkeep.delay
+        self.housekeeping.delay
     }
 
     pub(super) fn keep_up(&mut self) {
         while let Some(report) = self.jobs.next_report() {
             self.take_report(report);
-            self.upkeep.due = true;
+            self.housekeeping.due = true;
         }
         if self.log.alarm_rang() {
-            self.upkeep.waits_for_space = false;
-            self.upkeep.due = true;
+            self.housekeeping.waits_for_space = false;
+            self.housekeeping.due = true;
             self.tick();
         }
-        let logged = self.clock - self.upkeep.clock_at_last_look;
-        if std::mem::take(&mut self.upkeep.due) || logged >= self.limits.window_bytes / 512 {
-            self.upkeep.clock_at_last_look = self.clock;
+        let logged = self.clock - self.housekeeping.clock_at_last_look;
+        if std::mem::take(&mut self.housekeeping.due) || logged >= self.limits.window_bytes / 512 {
+            self.housekeeping.clock_at_last_look = self.clock;
             // So that a replica gains on its log, however quickly that grows.
             self.continue_catching_up(CATCH_UP_SLICE_BYTES + 2 * logged as usize);
             self.look_at_replicas();
@@ -120,13 +120,13 @@ impl DiskStore {
             self.replicas.iter_mut().filter_map(|(&shard, it)| it.trim(held_log_bytes).then_some(shard));
         trimmed.collect::<Vec<_>>().into_iter().for_each(|shard| self.log_manifest(shard));
         self.schedule_compact_flushes();
-        if !self.upkeep.waits_for_space {
+        if !self.housekeeping.waits_for_space {
             self.start_flushes();
             self.start_merges();
         }
         self.bound_space();
-        self.upkeep.pressure = self.measure_pressure();
-        self.set_delay(self.limits.longest_delay.mul_f64(self.upkeep.pressure.powi(2)));
+        self.housekeeping.pressure = self.measure_pressure();
+        self.set_delay(self.limits.longest_delay.mul_f64(self.housekeeping.pressure.powi(2)));
         let pins = self.replicas.values().filter_map(|replica| replica.oldest);
         self.oldest_pinned_segment = pins.map(|stamp| stamp.segment).min().unwrap_or(self.log.segment);
         self.schedule_tick();
@@ -150,7 +150,7 @@ impl DiskStore {
     }
 
     pub(super) fn look_again_soon(&mut self) {
-        self.upkeep.due = true;
+        self.housekeeping.due = true;
         self.jobs.reporter.wake();
     }
 
@@ -161,27 +161,27 @@ impl DiskStore {
     }
 
     fn schedule_compact_flushes(&mut self) {
-        let (upkeep, now) = (&mut self.upkeep, Instant::now());
-        if upkeep.kept_compact.is_empty() {
-            return upkeep.compact_flushes.clear();
+        let (housekeeping, now) = (&mut self.housekeeping, Instant::now());
+        if housekeeping.kept_compact.is_empty() {
+            return housekeeping.compact_flushes.clear();
         }
-        if upkeep.next_compact_flushes.take_if(|time| *time <= now).is_some() {
-            upkeep.compact_flushes.clone_from(&upkeep.kept_compact);
+        if housekeeping.next_compact_flushes.take_if(|time| *time <= now).is_some() {
+            housekeeping.compact_flushes.clone_from(&housekeeping.kept_compact);
         }
-        self.log.set_alarm(*upkeep.next_compact_flushes.get_or_insert(now + COMPACT_FLUSH_GAP) - now);
+        self.log.set_alarm(*housekeeping.next_compact_flushes.get_or_insert(now + COMPACT_FLUSH_GAP) - now);
     }
 
     fn start_flushes(&mut self) {
         self.start_sweep_if_due();
         while self.jobs.has_room(Lane::Flush) {
             let is_short = self.memory() >= self.limits.window_bytes;
-            let is_quiet = self.upkeep.activity == Activity::Quiet;
+            let is_quiet = self.housekeeping.activity == Activity::Quiet;
             let due = self.replicas.iter().filter(|(shard, replica)| {
                 let can_free_memory = replica.unflushed_cost > 0
                     || replica.backlog.first_recent().is_some_and(|first| first <= replica.state.committed);
                 let is_due = replica.must_flush
-                    || replica.unflushed_cost > 0 && self.upkeep.compact_flushes.contains(shard)
-                    || replica.unflushed_cost > 0 && self.upkeep.overdue_flushes.contains(shard)
+                    || replica.unflushed_cost > 0 && self.housekeeping.compact_flushes.contains(shard)
+                    || replica.unflushed_cost > 0 && self.housekeeping.overdue_flushes.contains(shard)
                     || self.is_swept_now(**shard, replica)
                     || can_free_memory
                         && (is_short || is_quiet || replica.memory() >= self.limits.window_bytes / 3);
@@ -196,28 +196,28 @@ impl DiskStore {
     /// log would always be that long, and a restart would read twice as much.
     fn start_sweep_if_due(&mut self) {
         let oldest = self.replicas.values().filter_map(|replica| replica.oldest).map(|it| it.clock).min();
-        let Some(oldest) = oldest.filter(|&oldest| oldest >= self.upkeep.sweep_began) else { return };
-        let percents = if self.upkeep.sweep_began == 0 { FIRST_SWEEP_PERCENT } else { SWEEP_PERCENT };
+        let Some(oldest) = oldest.filter(|&oldest| oldest >= self.housekeeping.sweep_began) else { return };
+        let percents = if self.housekeeping.sweep_began == 0 { FIRST_SWEEP_PERCENT } else { SWEEP_PERCENT };
         if self.clock - oldest >= self.part_of_window(percents, ShardId(0)) {
-            self.upkeep.sweep_began = self.clock;
+            self.housekeeping.sweep_began = self.clock;
         }
     }
 
     fn is_swept_now(&self, shard: ShardId, replica: &Replica) -> bool {
-        let began = self.upkeep.sweep_began;
+        let began = self.housekeeping.sweep_began;
         replica.oldest.is_some_and(|oldest| oldest.clock < began)
             && self.clock >= began + self.part_of_window(SWEEP_LENGTH_PERCENT, shard)
     }
 
     fn part_of_window(&self, (least, most): (u64, u64), shard: ShardId) -> u64 {
-        let hundredths = least * 100 + (most - least) * self.jitter(shard, self.upkeep.sweep_began);
+        let hundredths = least * 100 + (most - least) * self.jitter(shard, self.housekeeping.sweep_began);
         self.limits.window_bytes * hundredths / 10_000
     }
 
     fn start_flush(&mut self, shard: ShardId) {
         let started = self.now();
-        self.upkeep.compact_flushes.remove(&shard);
-        self.upkeep.overdue_flushes.remove(&shard);
+        self.housekeeping.compact_flushes.remove(&shard);
+        self.housekeeping.overdue_flushes.remove(&shard);
         let replica = self.replicas.get_mut(&shard).expect("the shard was just found");
         let committed = replica.state.committed;
         for entry in replica.backlog.recent(committed, u64::MAX) {
@@ -315,7 +315,7 @@ impl DiskStore {
             Fault::Input(bad) => self.bad_tables.push(bad),
             Fault::Output(error) if is_full(&error) => {
                 tracing::error!("the disk is full, and flushes wait until space is freed");
-                self.upkeep.waits_for_space = true;
+                self.housekeeping.waits_for_space = true;
                 self.log.set_alarm(FULL_DISK_RETRY);
             }
             Fault::Output(error) => stop("a table can't be written", error),
@@ -325,9 +325,9 @@ impl DiskStore {
     fn set_delay(&mut self, delay: Duration) {
         let worth_a_warning = self.limits.longest_delay / 20;
         if delay >= worth_a_warning
-            && self.upkeep.last_warning.is_none_or(|time| time.elapsed() > WARNING_GAP)
+            && self.housekeeping.last_warning.is_none_or(|time| time.elapsed() > WARNING_GAP)
         {
-            self.upkeep.last_warning = Some(Instant::now());
+            self.housekeeping.last_warning = Some(Instant::now());
             let (unflushed_mib, runs) = (self.memory() >> 20, self.most_runs());
             let garbage_percent = (self.space().garbage_ratio() * 100.0) as u64;
             tracing::warn!(
@@ -337,15 +337,15 @@ impl DiskStore {
                 "flushes or merges are behind, so each sync waits {delay:.0?}"
             );
         }
-        self.upkeep.delay = delay;
+        self.housekeeping.delay = delay;
     }
 
     fn bound_space(&mut self) {
         let (space, window) = (self.space(), self.limits.window_bytes);
-        self.shelf.volume.trash.tolerate(window.max(space.live / LIVE_BYTES_PER_TRASH_BYTE));
+        self.table_cache.volume.trash.tolerate(window.max(space.live / LIVE_BYTES_PER_TRASH_BYTE));
         let price = if self.jobs.is_merging() { space.price(window) } else { 0.0 };
-        self.upkeep.debt.update(price, self.clock, self.jobs.merged_bytes());
-        if self.upkeep.debt.bytes > window * DEBT_WINDOWS.0 {
+        self.housekeeping.debt.update(price, self.clock, self.jobs.merged_bytes());
+        if self.housekeeping.debt.bytes > window * DEBT_WINDOWS.0 {
             self.log.set_alarm(DEBT_LOOK_GAP);
         }
     }
@@ -357,11 +357,11 @@ impl DiskStore {
         let window = self.limits.window_bytes;
         let runs = if self.jobs.is_merging() { self.most_runs() } else { 0 };
         // Uncommitted entries can't be flushed, and only a sync gets them committed.
-        let is_flushing = self.jobs.is_running(Lane::Flush) || self.upkeep.waits_for_space;
+        let is_flushing = self.jobs.is_running(Lane::Flush) || self.housekeeping.waits_for_space;
         let memory = if is_flushing { self.memory() } else { 0 };
         let pressure = excess(memory, (window, window * 7 / 4))
             .max(excess(runs, CROWDED_RUNS))
-            .max(excess(self.upkeep.debt.bytes, (window * DEBT_WINDOWS.0, window * DEBT_WINDOWS.1)));
+            .max(excess(self.housekeeping.debt.bytes, (window * DEBT_WINDOWS.0, window * DEBT_WINDOWS.1)));
         GOVERNOR.note_behind(pressure > 0.0);
         pressure.min(1.0)
     }
@@ -369,10 +369,10 @@ impl DiskStore {
     /// An empty store sets no timer.
     fn schedule_tick(&mut self) {
         let has_tables = || self.replicas.values().any(|replica| !replica.logged_tables.is_empty());
-        if self.upkeep.next_tick.is_none() && (has_tables() || self.has_memory_to_give_back()) {
+        if self.housekeeping.next_tick.is_none() && (has_tables() || self.has_memory_to_give_back()) {
             // Members that started together would otherwise all scrub at the same moment.
             let wait = self.limits.tick.mul_f64(rand::random_range(0.5..1.5));
-            self.upkeep.next_tick = Some(Instant::now() + wait);
+            self.housekeeping.next_tick = Some(Instant::now() + wait);
             self.log.set_alarm(wait);
         }
     }
@@ -382,18 +382,18 @@ impl DiskStore {
     }
 
     fn tick(&mut self) {
-        let Some(time) = self.upkeep.next_tick else { return };
+        let Some(time) = self.housekeeping.next_tick else { return };
         if let Some(wait) = time.checked_duration_since(Instant::now()) {
             return self.log.set_alarm(wait);
         }
-        self.upkeep.next_tick = None;
-        let is_quiet = self.upkeep.activity != Activity::Writing && self.has_memory_to_give_back();
-        self.upkeep.activity = if is_quiet { Activity::Quiet } else { Activity::NoneSinceTick };
-        let last_tick = std::mem::replace(&mut self.upkeep.clock_at_last_tick, self.clock);
+        self.housekeeping.next_tick = None;
+        let is_quiet = self.housekeeping.activity != Activity::Writing && self.has_memory_to_give_back();
+        self.housekeeping.activity = if is_quiet { Activity::Quiet } else { Activity::NoneSinceTick };
+        let last_tick = std::mem::replace(&mut self.housekeeping.clock_at_last_tick, self.clock);
         let overdue = self.replicas.iter().filter(|(_, replica)| {
             replica.oldest.is_some_and(|oldest| oldest.clock < last_tick) && replica.tree.may_have_shrunk()
         });
-        self.upkeep.overdue_flushes = overdue.map(|(shard, _)| *shard).collect();
+        self.housekeeping.overdue_flushes = overdue.map(|(shard, _)| *shard).collect();
         self.scrub_some();
     }
 
@@ -404,19 +404,20 @@ impl DiskStore {
         let mut tables: Vec<&Arc<Table>> = sound.collect();
         let share =
             MIN_SCRUB_BYTES.max(tables.iter().map(|table| table.meta.bytes).sum::<u64>() / SCRUB_TICKS);
-        let upkeep = &mut self.upkeep;
-        upkeep.scrub_debt = upkeep.scrub_debt.saturating_sub(share);
+        let housekeeping = &mut self.housekeeping;
+        housekeeping.scrub_debt = housekeeping.scrub_debt.saturating_sub(share);
         if !self.jobs.has_room(Lane::Scrub) {
             return;
         }
-        tables.sort_by_key(|table| table.meta.number.wrapping_sub(upkeep.last_scrubbed).wrapping_sub(1));
+        tables
+            .sort_by_key(|table| table.meta.number.wrapping_sub(housekeeping.last_scrubbed).wrapping_sub(1));
         let mut chosen = Vec::new();
         for table in tables {
-            if upkeep.scrub_debt >= share {
+            if housekeeping.scrub_debt >= share {
                 break;
             }
-            upkeep.scrub_debt += table.meta.bytes;
-            upkeep.last_scrubbed = table.meta.number;
+            housekeeping.scrub_debt += table.meta.bytes;
+            housekeeping.last_scrubbed = table.meta.number;
             chosen.push(table.clone());
         }
         if !chosen.is_empty() {

@@ -16,7 +16,7 @@ use crate::{Action, RequestId, SessionId};
 const LONGEST_WAIT: Duration = Duration::from_millis(1100);
 
 #[derive(Default)]
-pub(crate) struct Musters {
+pub(crate) struct PingRounds {
     last_round: u64,
     rounds: BTreeMap<u64, Round>,
 }
@@ -29,12 +29,12 @@ struct Round {
     unanswered: BTreeMap<MemberId, SessionId>,
 }
 
-impl Musters {
+impl PingRounds {
     pub fn deadline(&self) -> Option<Time> {
         self.rounds.values().map(|round| round.deadline).min()
     }
 
-    pub fn on_present(&mut self, member: MemberId, round: u64) {
+    pub fn on_pong(&mut self, member: MemberId, round: u64) {
         for (_, round) in self.rounds.range_mut(..=round) {
             round.unanswered.remove(&member);
         }
@@ -45,7 +45,7 @@ impl Musters {
         let round = self.last_round;
         let sessions = view.roster.members.iter().filter_map(|(id, it)| Some((*id, it.session.as_ref()?.id)));
         let unanswered: BTreeMap<MemberId, SessionId> = sessions.collect();
-        let ask = |&session| Action::Send { session, order: Order::Muster { round } };
+        let ask = |&session| Action::Send { session, order: Order::Ping { round } };
         actions.extend(unanswered.values().map(ask));
         let extension = view.health.patience().min(LONGEST_WAIT).saturating_sub(QUIET);
         let deadline = view.now + QUIET + extension;

@@ -1,8 +1,8 @@
 //! Batches the event loop's work while clients wait for the disk or the network anyway.
 //!
 //! A loop that wakes for each packet spends most of its time on wake-ups and tiny sends. When a request
-//! takes milliseconds, a short nap before each wait, and between syncs, lets work pile up and costs clients little.
-//! With quick answers, or nothing to sync, there is no nap.
+//! takes milliseconds, a short pause before each wait, and between syncs, lets work pile up and costs clients little.
+//! With quick answers, or nothing to sync, there is no pause.
 
 use std::sync::{Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
@@ -11,15 +11,15 @@ use ebb_protocol::control::Answered;
 use ebb_protocol::store::{Store, SyncId};
 use ebb_storage::DiskStore;
 
-/// Clients who wait no longer than this would notice any nap.
+/// Clients who wait no longer than this would notice any pause.
 const QUICK_WAIT: Duration = Duration::from_millis(4);
 /// The loop comes round this many times during the rest of a longer wait.
 const TURNS_PER_WAIT: u32 = 3;
-/// So that one hiccup doesn't bring a long run of naps.
+/// So that one hiccup doesn't bring a long run of pauses.
 const LONGEST_COUNTED_SYNC: Duration = Duration::from_millis(10);
 const LONGEST_TURN: Duration = Duration::from_millis(2);
-/// A shorter nap would cost as much as the wake-up that it saves.
-const SHORTEST_NAP: Duration = Duration::from_micros(200);
+/// A shorter pause would cost as much as the wake-up that it saves.
+const SHORTEST_LINGER: Duration = Duration::from_micros(200);
 /// The time that a turn needs, waking included, to get what has arrived into the next sync.
 const LEAD: Duration = Duration::from_micros(500);
 const ANSWERS_WINDOW: Duration = Duration::from_millis(100);
@@ -31,7 +31,7 @@ const REQUESTS_PER_TURN: u32 = 6;
 const TURNS_PER_SYNC: f64 = 1.5;
 
 #[derive(Default)]
-pub struct Cadence {
+pub struct Batching {
     state: Mutex<State>,
     store_woke: Condvar,
 }
@@ -57,11 +57,11 @@ fn turn_for(wait: Duration) -> Duration {
 
 impl State {
     /// The turns before a sync are of one length, and the last ends just ahead of it. What other members sent
-    /// meanwhile then loses no time by the nap.
+    /// meanwhile then loses no time by the pause.
     fn turn_from(&self, began: Instant) -> Duration {
         let turn = turn_for(self.sync_time).max(self.clients_turn);
         let left = self.next_sync.map(|sync| sync.saturating_duration_since(began + LEAD));
-        match left.filter(|&left| left.min(turn) >= SHORTEST_NAP) {
+        match left.filter(|&left| left.min(turn) >= SHORTEST_LINGER) {
             Some(left) => left.div_f64(left.div_duration_f64(turn).round().max(1.0)),
             None => turn,
         }
@@ -77,7 +77,7 @@ impl State {
     }
 }
 
-impl Cadence {
+impl Batching {
     fn state(&self) -> std::sync::MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -103,7 +103,7 @@ impl Cadence {
         }
         let mut finished = None;
         if let Some((_, began)) = state.awaited.take_if(|(sync, _)| *sync <= synced) {
-            // Counting the nap itself would make each nap longer than the last.
+            // Counting the pause itself would make each pause longer than the last.
             let took = state.store_woke.unwrap_or(now).saturating_duration_since(began);
             state.sync_time = (state.sync_time * 7 + took.min(LONGEST_COUNTED_SYNC)) / 8;
             finished = Some(took);
@@ -117,13 +117,14 @@ impl Cadence {
         finished
     }
 
-    /// Called when the loop has nothing left to do. A finished sync ends the nap, because replies wait for it.
-    pub fn nap(&self) {
+    /// Called when the loop has nothing left to do. A finished sync ends the pause, because replies wait for it.
+    pub fn linger(&self) {
         let mut state = self.state();
-        let nap = state.turn_began.take().map(|began| state.turn_from(began).saturating_sub(began.elapsed()));
-        if let Some(nap) = nap.filter(|&nap| nap >= SHORTEST_NAP) {
+        let rest =
+            state.turn_began.take().map(|began| state.turn_from(began).saturating_sub(began.elapsed()));
+        if let Some(rest) = rest.filter(|&rest| rest >= SHORTEST_LINGER) {
             drop(
-                self.store_woke.wait_timeout_while(state, nap, |state| state.store_woke <= state.last_batch),
+                self.store_woke.wait_timeout_while(state, rest, |state| state.store_woke <= state.last_batch),
             );
         }
     }

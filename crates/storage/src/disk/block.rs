@@ -2,13 +2,13 @@
 
 use std::io::{self, Read};
 
-use ebb_files::{Broken, Seal};
+use ebb_files::{BlockFormat, Broken};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Covers every file in a volume, and the stream that carries a copy.
 pub const FORMAT: u32 = 1;
-const SEAL: Seal = Seal { tag: FORMAT.to_le_bytes(), seed: FORMAT as u64 };
+const BLOCK: BlockFormat = BlockFormat { tag: FORMAT.to_le_bytes(), seed: FORMAT as u64 };
 const MAX_BYTES: usize = 32 << 20;
 
 pub fn invalid(message: impl Into<String>) -> io::Error {
@@ -16,11 +16,11 @@ pub fn invalid(message: impl Into<String>) -> io::Error {
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    SEAL.encode(value)
+    BLOCK.encode(value)
 }
 
 pub fn read<T: DeserializeOwned>(input: &mut impl Read) -> io::Result<T> {
-    let body = SEAL.read_body(input, MAX_BYTES).map_err(|broken| match broken {
+    let body = BLOCK.read_body(input, MAX_BYTES).map_err(|broken| match broken {
         Broken::Io(error) => error,
         Broken::Tag(tag) => {
             let format = u32::from_le_bytes(tag);

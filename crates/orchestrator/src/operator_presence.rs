@@ -11,13 +11,13 @@ use crate::service::Service;
 const CHECKS: u32 = 120;
 
 /// How many watches of everything are open, and when the last one ended.
-pub struct Attendance(Mutex<(usize, Instant)>);
+pub struct OperatorPresence(Mutex<(usize, Instant)>);
 
-pub struct Visit<'a>(&'a Attendance);
+pub struct Visit<'a>(&'a OperatorPresence);
 
-impl Attendance {
+impl OperatorPresence {
     pub fn new() -> Self {
-        Attendance(Mutex::new((0, Instant::now())))
+        OperatorPresence(Mutex::new((0, Instant::now())))
     }
 
     pub fn visit(&self) -> Visit<'_> {
