@@ -68,16 +68,16 @@ pub enum Role {
 #[derive(Subcommand)]
 pub enum Install {
     /// Start the orchestrator, the agents and the operator, or whichever of them are missing
-    Up(ebb_host::UpOptions),
+    Up(ebb_install::UpOptions),
     /// Stop every process of this home, and keep all data
     Down,
     /// Make this machine a host of an orchestrator elsewhere
-    Agent(ebb_host::JoinOptions),
+    Agent(ebb_install::JoinOptions),
     /// Send this home's commands to an orchestrator on another machine
-    Connect(ebb_host::ConnectOptions),
+    Connect(ebb_install::ConnectOptions),
     /// Inject a fault into this home's own processes and disks
     #[command(subcommand)]
-    Chaos(ebb_host::chaos::Fault),
+    Chaos(ebb_chaos::Fault),
 }
 
 #[derive(Args, Clone, Copy)]

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use ebb_api::Home;
-use ebb_host::{Installation, chaos};
+use ebb_install::Installation;
 use serde_json::json;
 
 use crate::args::Install;
@@ -34,7 +34,7 @@ pub fn run(home: &Home, action: Install, format: Format) -> Result<()> {
             format.print(&json!({ "url": url }), |_| format!("commands in this home now go to {url}\n"))
         }
         Install::Chaos(fault) => {
-            let done = chaos::inject(&installation, &fault)?;
+            let done = ebb_chaos::inject(&installation, &fault)?;
             format.print(&json!({ "message": done }), |_| format!("{done}\n"))
         }
     }

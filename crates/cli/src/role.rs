@@ -21,7 +21,7 @@ pub fn play(role: Role, path: &Path) -> ExitCode {
         Role::Agent => ebb_host::run_agent,
         Role::Endpoint => ebb_host::run_endpoint,
         Role::Gateway => ebb_host::run_gateway,
-        Role::Guard => ebb_host::run_guard,
+        Role::Guard => ebb_install::run_guard,
     };
     start_logging(Level::INFO);
     run(path)

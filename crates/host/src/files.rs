@@ -15,26 +15,26 @@ use crate::limits::explain;
 /// A log is moved to `NAME.old` once it is this long.
 const LOG_BYTES: u64 = 4 << 20;
 
-pub(crate) fn create_private_dir(path: &Path) -> Result<()> {
+pub fn create_private_dir(path: &Path) -> Result<()> {
     let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
     created.map_err(explain).with_context(|| format!("cannot create {}", path.display()))
 }
 
 /// A folder that is already gone is no error.
-pub(crate) fn remove_dir(path: &Path) -> Result<()> {
+pub fn remove_dir(path: &Path) -> Result<()> {
     match fs::remove_dir_all(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         outcome => outcome.with_context(|| format!("cannot remove {}", path.display())),
     }
 }
 
-pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let parsed = fs::read(path).map_err(explain).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
     parsed.with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Replaces a file atomically, without a sync: for what can be written again after a power cut.
-pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     let bytes = serde_json::to_vec(value)?;
     if fs::read(path).is_ok_and(|present| present == bytes) {
         return Ok(());
@@ -44,7 +44,7 @@ pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
 }
 
 /// Replaces a file atomically and durably.
-pub(crate) fn save_json(path: &Path, value: &impl Serialize) -> Result<()> {
+pub fn save_json(path: &Path, value: &impl Serialize) -> Result<()> {
     let saved = ebb_files::replace(path, &serde_json::to_vec_pretty(value)?);
     saved.map_err(explain).with_context(|| format!("cannot write {}", path.display()))
 }
@@ -54,14 +54,14 @@ fn open_lock(path: &Path) -> Result<File> {
 }
 
 /// The lock lasts until the file is dropped or its process ends.
-pub(crate) fn lock(path: &Path) -> Result<File> {
+pub fn lock(path: &Path) -> Result<File> {
     let file = open_lock(path)?;
     file.lock().with_context(|| format!("cannot lock {}", path.display()))?;
     Ok(file)
 }
 
 /// `None` if another process holds the lock.
-pub(crate) fn try_lock(path: &Path) -> Result<Option<File>> {
+pub fn try_lock(path: &Path) -> Result<Option<File>> {
     let file = open_lock(path)?;
     match file.try_lock() {
         Ok(()) => Ok(Some(file)),
@@ -71,12 +71,12 @@ pub(crate) fn try_lock(path: &Path) -> Result<Option<File>> {
 }
 
 /// `None` if the lock stays taken for longer than a killed holder takes to end.
-pub(crate) fn lock_soon(path: &Path) -> Result<Option<File>> {
+pub fn lock_soon(path: &Path) -> Result<Option<File>> {
     soon(|| try_lock(path))
 }
 
 /// Tries for up to a second.
-pub(crate) fn soon<T>(mut attempt: impl FnMut() -> Result<Option<T>>) -> Result<Option<T>> {
+pub fn soon<T>(mut attempt: impl FnMut() -> Result<Option<T>>) -> Result<Option<T>> {
     for _ in 0..200 {
         if let Some(value) = attempt()? {
             return Ok(Some(value));
@@ -87,7 +87,7 @@ pub(crate) fn soon<T>(mut attempt: impl FnMut() -> Result<Option<T>>) -> Result<
 }
 
 /// Copies and truncates, because the writer keeps its descriptor and may outlive whoever rotates.
-pub(crate) fn bound_log(path: &Path) -> io::Result<()> {
+pub fn bound_log(path: &Path) -> io::Result<()> {
     let length = fs::metadata(path)?.len();
     if length > LOG_BYTES {
         let mut log = OpenOptions::new().read(true).write(true).open(path)?;
@@ -103,7 +103,7 @@ pub(crate) fn bound_log(path: &Path) -> io::Result<()> {
 
 /// The last line of a log that says anything, safe to show on a terminal. On a full disk that may be an old line,
 /// or half of one, so the disk is named too.
-pub(crate) fn last_line(path: &Path) -> Option<String> {
+pub fn last_line(path: &Path) -> Option<String> {
     let line = last_written_line(path);
     match rustix::fs::statvfs(path).is_ok_and(|space| space.f_blocks > 0 && space.f_bavail == 0) {
         true => Some(format!("(the disk is full; free some space) {}", line.unwrap_or_default())),

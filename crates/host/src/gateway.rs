@@ -12,15 +12,14 @@ use anyhow::{Context, Result, bail};
 use ebb_api::{Client, Cluster, Filter, Home, Objects, Touched};
 use ebb_gateway::server::{Access, Gateway, Limits, Members, Role, Service};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
-use crate::agent::Settings;
-use crate::installation::Setup;
 use crate::memory::Memory;
 use crate::ports::Ports;
+use crate::process::{self, Process};
 use crate::saver::Saver;
-use crate::{FORMAT, files, off_thread};
+use crate::{FORMAT, Settings, Setup, files, off_thread};
 
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
@@ -28,13 +27,37 @@ const LONGEST_RETRY: Duration = Duration::from_secs(1);
 const BATCH: Duration = Duration::from_millis(5);
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 
-pub(crate) fn endpoint_folder(home: &Home) -> PathBuf {
+pub fn endpoint_folder(home: &Home) -> PathBuf {
     home.root().join("endpoint")
 }
 
 /// A host's gateway is given the agent's settings, and its folder lies beside them.
 pub(crate) fn folder_beside(settings_file: &Path) -> PathBuf {
     settings_file.with_file_name("gateway")
+}
+
+/// The running endpoint or host's gateway, or a new one. `None` while someone else is starting it.
+pub fn start(executable: &Path, role: process::Role, path: &Path, folder: &Path) -> Result<Option<Process>> {
+    files::create_private_dir(folder)?;
+    let Some(_turn) = files::try_lock(&folder.join("starting"))? else { return Ok(None) };
+    match process::find(|found, found_path| found == role && found_path == path)?.pop() {
+        Some(found) => Ok(Some(found.process)),
+        None => Process::spawn(role.daemon(executable, path, &folder.join("log"))?).map(Some),
+    }
+}
+
+/// Every local agent does this for the endpoint too, which so comes back as long as any of them runs.
+pub(crate) async fn keep_running(executable: PathBuf, role: process::Role, path: PathBuf, folder: PathBuf) {
+    loop {
+        let (began, executable, path, folder) =
+            (Instant::now(), executable.clone(), path.clone(), folder.clone());
+        match off_thread(move || start(&executable, role, &path, &folder)).await {
+            Ok(Some(process)) => drop(process.ended().await),
+            Ok(None) => {}
+            Err(error) => warn!("cannot start the {}: {error:#}", role.name()),
+        }
+        sleep(Duration::from_millis(500).saturating_sub(began.elapsed())).await;
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -14,15 +14,17 @@ use ebb_protocol::ClusterId;
 /// destroyed/ID            a cluster that a person destroyed
 /// ```
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct HostDir(pub PathBuf);
+pub struct HostDir(pub PathBuf);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct PodDir(pub PathBuf);
+pub struct PodDir(pub PathBuf);
 
-pub(crate) const LABEL: &str = "label.json";
+/// While the host's folder has this file, which `ebb agent --take-over` makes, the next join asks for the name.
+pub const TAKE_OVER: &str = "take-over";
+pub const LABEL: &str = "label.json";
 
 /// While a host's or a pod's folder has this file, which `ebb chaos down` makes, it isn't started.
-pub(crate) const HELD_DOWN: &str = "held-down";
+pub const HELD_DOWN: &str = "held-down";
 
 impl HostDir {
     pub fn settings(&self) -> PathBuf {
@@ -92,7 +94,7 @@ impl PodDir {
 }
 
 /// In order of name. A missing folder has none.
-pub(crate) fn children(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+pub fn children(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten();
     let mut paths: Vec<_> = entries.map(|entry| entry.path()).collect();
     paths.sort();

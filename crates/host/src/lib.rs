@@ -1,30 +1,29 @@
-//! What runs on a machine besides the database: an agent and a gateway for each host, the clusters' endpoint,
-//! and the commands that start, stop and disturb them.
+//! The processes that a host runs beside its members: the agent and the gateway, each a shell around the core in its
+//! own crate.
 //!
-//! Every process is `ebb internal ROLE PATH`. An [`Installation`] starts the orchestrator, the agents and
-//! the endpoint; an agent starts members, the operator and its gateway.
+//! Every process is `ebb internal ROLE PATH`. The public modules say how those are found and where their files lie,
+//! which `ebb-install` and `ebb-chaos` need as well.
 
 mod agent;
-pub mod chaos;
-mod files;
-mod gateway;
-mod host_dir;
-mod installation;
-mod limits;
-mod memory;
+pub mod files;
+pub mod gateway;
+pub mod host_dir;
+pub mod limits;
+pub mod memory;
 mod ports;
-mod process;
+pub mod process;
 mod saver;
+mod settings;
 
 use std::path::Path;
 use std::process::ExitCode;
 
-pub use installation::{ConnectOptions, Guard, Installation, JoinOptions, Layout, UpOptions, UpReport};
 pub use limits::reserve_descriptors;
 pub use ports::PortRange;
+pub use settings::{Layout, Settings, Setup};
 
 /// Of the files that this crate writes.
-const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 1;
 
 /// `ebb internal agent FILE`.
 pub fn run_agent(settings: &Path) -> ExitCode {
@@ -41,12 +40,8 @@ pub fn run_gateway(settings: &Path) -> ExitCode {
     serve(gateway::run_on_host(settings))
 }
 
-/// `ebb internal guard HOME`.
-pub fn run_guard(home: &Path) -> ExitCode {
-    serve(async { installation::stand_guard(home) })
-}
-
-fn serve(role: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
+/// Runs a role until it ends, and logs why if it fails.
+pub fn serve(role: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
     limits::raise();
     match block_on(role) {
         Ok(()) => ExitCode::SUCCESS,
@@ -57,7 +52,7 @@ fn serve(role: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
     }
 }
 
-fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime = builder.enable_all().max_blocking_threads(32).build().map_err(limits::explain)?;
     let outcome = runtime.block_on(work);

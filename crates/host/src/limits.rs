@@ -33,7 +33,7 @@ const LIMITS: [Limit; 2] = [
 ];
 
 /// Raises the soft limits to the hard ones. Children inherit them.
-pub(crate) fn raise() {
+pub fn raise() {
     for Limit { resource, .. } in LIMITS {
         let maximum = getrlimit(resource).maximum;
         let _ = setrlimit(resource, Rlimit { current: maximum, maximum });
@@ -50,7 +50,7 @@ pub fn reserve_descriptors() {
     let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest as i32);
 }
 
-pub(crate) fn warnings() -> Vec<String> {
+pub fn warnings() -> Vec<String> {
     let warning = |Limit { resource, counts, ulimit_flag, systemd_key, advised }| {
         let now = getrlimit(resource).current.filter(|&now| now < advised)?;
         Some(format!(
@@ -62,7 +62,7 @@ pub(crate) fn warnings() -> Vec<String> {
 }
 
 /// Adds the name of the limit behind an error, if there is one.
-pub(crate) fn explain(error: io::Error) -> anyhow::Error {
+pub fn explain(error: io::Error) -> anyhow::Error {
     let limit = |resource| getrlimit(resource).current.map_or("unlimited".into(), |most| most.to_string());
     let cause = match Errno::from_io_error(&error) {
         Some(Errno::MFILE) => {

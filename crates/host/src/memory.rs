@@ -24,7 +24,7 @@ use ebb_storage::DISK_USAGE_FILE;
 use crate::files::{create_private_dir, remove_dir};
 
 #[derive(Clone, Debug)]
-pub(crate) struct Memory {
+pub struct Memory {
     root: PathBuf,
 }
 

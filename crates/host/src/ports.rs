@@ -30,7 +30,7 @@ impl Default for PortRange {
 }
 
 impl PortRange {
-    pub(crate) fn contains(self, port: u16) -> bool {
+    pub fn contains(self, port: u16) -> bool {
         (self.first..=self.last).contains(&port)
     }
 }

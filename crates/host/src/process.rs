@@ -25,7 +25,7 @@ const DYING: Duration = Duration::from_secs(60);
 
 /// Those that start others come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Role {
+pub enum Role {
     Orchestrator,
     Agent,
     Endpoint,
@@ -90,14 +90,14 @@ impl Role {
 
 /// A handle on one process, which stays true when its pid is reused.
 #[derive(Debug)]
-pub(crate) struct Process {
+pub struct Process {
     pid: u32,
     handle: OwnedFd,
 }
 
 /// How a process ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Exit {
+pub enum Exit {
     Code(i32),
     Signal(i32),
     /// Only a process's parent is told.
@@ -185,18 +185,18 @@ impl Process {
 
 /// A running process of Ebb's.
 #[derive(Debug)]
-pub(crate) struct Found {
+pub struct Found {
     pub role: Role,
     pub path: PathBuf,
     pub process: Process,
 }
 
 /// This user's other Ebb processes whose role and path are `wanted`.
-pub(crate) fn find(wanted: impl Fn(Role, &Path) -> bool) -> Result<Vec<Found>> {
+pub fn find(wanted: impl Fn(Role, &Path) -> bool) -> Result<Vec<Found>> {
     find_run_by(rustix::process::geteuid().as_raw(), wanted)
 }
 
-pub(crate) fn find_run_by(user: u32, wanted: impl Fn(Role, &Path) -> bool) -> Result<Vec<Found>> {
+pub fn find_run_by(user: u32, wanted: impl Fn(Role, &Path) -> bool) -> Result<Vec<Found>> {
     let mut found = Vec::new();
     for entry in fs::read_dir("/proc").context("cannot list /proc")?.flatten() {
         let Some(pid) = entry.file_name().to_str().and_then(|name| name.parse().ok()) else { continue };
@@ -220,7 +220,7 @@ pub(crate) fn find_run_by(user: u32, wanted: impl Fn(Role, &Path) -> bool) -> Re
 }
 
 /// Kills the processes that `look` finds until it finds none, since one may have been starting another.
-pub(crate) fn kill_all(look: impl Fn() -> Result<Vec<Found>>) -> Result<usize> {
+pub fn kill_all(look: impl Fn() -> Result<Vec<Found>>) -> Result<usize> {
     let (mut killed, mut clean_looks) = (0, 0);
     while clean_looks < 2 {
         let found = look()?;
@@ -238,7 +238,7 @@ pub(crate) fn kill_all(look: impl Fn() -> Result<Vec<Found>>) -> Result<usize> {
     Ok(killed)
 }
 
-pub(crate) fn await_ends(killed: &[Found]) -> Result<()> {
+pub fn await_ends(killed: &[Found]) -> Result<()> {
     for Found { role, process, .. } in killed {
         let (role, pid) = (role.name(), process.pid);
         ensure!(process.ends_within(DYING), "the {role} with pid {pid} won't die; is its disk hung?");

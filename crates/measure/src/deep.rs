@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use ebb_api::{ClusterSpec, Command, Config, Stage};
+use ebb_chaos::Fault;
 use ebb_check::{Pace, Report, Workload};
-use ebb_host::chaos::Fault;
 use futures::FutureExt;
 use procfs::process::Process;
 use tokio::time::sleep;

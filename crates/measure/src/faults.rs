@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use ebb_api::{ClusterSpec, Status};
-use ebb_host::chaos::{Fault, Targets};
+use ebb_chaos::{Fault, Targets};
 use tokio::time::sleep;
 
 use crate::figure::median;

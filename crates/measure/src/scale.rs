@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use ebb_api::{ClusterSpec, PodRow, Status};
+use ebb_chaos::Fault;
 use ebb_check::{Counts, Workload};
-use ebb_host::chaos::Fault;
 use futures::future::try_join_all;
 use jiff::Timestamp;
 

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use ebb_api::{Command, DrainRate, ErrorKind, PodRow, Record, Scale, ShardRow, Status, VolumeRow};
-use ebb_host::chaos::Fault;
+use ebb_chaos::Fault;
 use jiff::Timestamp;
 use tokio::sync::watch;
 use tokio::time::sleep;

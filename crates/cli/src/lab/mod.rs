@@ -11,9 +11,9 @@ use ebb_api::{
     Client, ClusterSpec, Command, Home, Manifest, MemberStatus, Outcome, PodSelection, Scale, ShardRow,
     Status,
 };
+use ebb_chaos::{Fault, Targets};
 use ebb_check::Workload;
-use ebb_host::chaos::{self, Fault, Targets};
-use ebb_host::{Guard, Installation, UpOptions};
+use ebb_install::{Guard, Installation, UpOptions};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 
@@ -113,7 +113,7 @@ impl Lab {
         let names = targets.iter().map(ToString::to_string).collect();
         let fault = fault(Targets { names, ..Targets::default() });
         let installation = self.installation.clone();
-        spawn_blocking(move || chaos::inject(&installation, &fault)).await?.map(drop)
+        spawn_blocking(move || ebb_chaos::inject(&installation, &fault)).await?.map(drop)
     }
 }
 

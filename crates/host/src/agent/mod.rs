@@ -13,15 +13,13 @@ mod trash;
 mod volume;
 
 use std::cell::RefCell;
-use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use ebb_agent::{RESUME_AFTER, is_pod_name};
-use ebb_api::{Client, ControllerList, ErrorKind, Filter, Home, Join, Place, Reply};
-use serde::{Deserialize, Serialize};
+use ebb_api::{Client, ErrorKind, Filter, Home, Join, Place, Reply};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
@@ -29,48 +27,19 @@ use tracing::{info, warn};
 use self::host::Host;
 use self::reporter::Reporter;
 use self::trash::Trash;
-use crate::host_dir::HostDir;
+use crate::host_dir::{HostDir, TAKE_OVER};
 use crate::memory::Memory;
-use crate::ports::{PortRange, Ports};
+use crate::ports::Ports;
 use crate::process::Role;
-use crate::{Installation, files, gateway, limits, off_thread};
+use crate::{Settings, files, gateway, limits, off_thread};
 
 const RECONNECT: Duration = Duration::from_millis(100);
 /// A machine with no volumes stops asking for a name after this long. By then a dead holder counts as silent.
 const CONTEST_PATIENCE: Duration = Duration::from_secs(8);
-/// While the host's folder has this file, which `ebb agent --take-over` makes, the next join asks for the name.
-pub(crate) const TAKE_OVER: &str = "take-over";
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 /// A new spec changes every label of its cluster. Synced all at once, they would take the disk from the members, and
 /// the agent's threads from pods that are to start.
 const LABELS_AT_ONCE: usize = 2;
-
-/// The file that `ebb internal agent` is given. It lies in the host's folder.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub(crate) struct Settings {
-    pub format: u32,
-    pub name: String,
-    pub zone: String,
-    pub ip: IpAddr,
-    pub ports: PortRange,
-    /// `None` for the orchestrator of this same home.
-    pub url: Option<String>,
-    pub token_file: PathBuf,
-}
-
-impl Settings {
-    /// For the agent or its gateway. `file` is where these settings are.
-    pub fn client(&self, file: &Path) -> Result<Client> {
-        let folder = |up| file.ancestors().nth(up).context("the agent's file is not inside a home");
-        Ok(match &self.url {
-            Some(url) => {
-                Client::for_url_with(url, &self.token_file, Some(ControllerList::in_folder(folder(1)?)))?
-            }
-            None => Client::for_home(&Home::new(folder(3)?)?)?,
-        })
-    }
-}
 
 /// What all of an agent's tasks share.
 struct Agent {
@@ -96,7 +65,6 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
         .with_context(|| format!("the agent of host {} is already running", settings.name))?;
     limits::warnings().iter().for_each(|warning| warn!("{warning}"));
 
-    let installation = Installation::current(&home)?;
     let client = settings.client(settings_file)?;
     let origins = place::origins(&dir, &volume::labels(&dir))?;
     // A copy of a whole home has an orchestrator of its own, which can't know of the original.
@@ -109,7 +77,7 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
     let agent = Arc::new(Agent {
         place: Place { ip: settings.ip, volume_root: dir.volumes(), fingerprint: place::fingerprint(&dir)? },
         ports: Ports { ip: settings.ip, range: settings.ports, memory: Memory::of_this_user() },
-        executable: installation.executable().into(),
+        executable: std::env::current_exe().context("cannot find this program's own file")?,
         labelling: Semaphore::new(LABELS_AT_ONCE),
         reporter: Reporter::default(),
         trash: Trash::start(&dir)?,
@@ -121,11 +89,10 @@ pub(crate) async fn run(settings_file: &Path) -> Result<()> {
     let host = RefCell::new(Host::resume(agent.clone())?);
 
     if agent.settings.url.is_none() {
-        let (root, folder) =
-            (installation.home().root().into(), gateway::endpoint_folder(installation.home()));
-        tokio::spawn(installation.clone().keep_gateway_running(Role::Endpoint, root, folder));
+        let (root, folder) = (home.root().into(), gateway::endpoint_folder(&home));
+        tokio::spawn(gateway::keep_running(agent.executable.clone(), Role::Endpoint, root, folder));
     }
-    tokio::spawn(keep_gateway(agent.clone(), installation));
+    tokio::spawn(keep_gateway(agent.clone()));
     tokio::spawn(disk::watch(agent.clone()));
     tokio::spawn(tidy(agent.dir.clone()));
     let resume_pods = async {
@@ -226,12 +193,12 @@ async fn follow(agent: &Agent, host: &RefCell<Host>) -> ebb_api::Error {
 }
 
 /// A host has a gateway from its first member on, and for good, since clients keep its addresses.
-async fn keep_gateway(agent: Arc<Agent>, installation: Installation) {
+async fn keep_gateway(agent: Arc<Agent>) {
     let folder = gateway::folder_beside(&agent.dir.settings());
     if !folder.exists() {
         agent.has_member.notified().await;
     }
-    installation.keep_gateway_running(Role::Gateway, agent.dir.settings(), folder).await;
+    gateway::keep_running(agent.executable.clone(), Role::Gateway, agent.dir.settings(), folder).await;
 }
 
 async fn tidy(dir: HostDir) {

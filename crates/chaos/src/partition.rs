@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use anyhow::{Result, ensure};
+use ebb_host::files;
+use ebb_host::host_dir::children;
+use ebb_install::Installation;
 use ebb_net::OPERATOR;
 use ebb_net::cuts::{Cut, Cuts};
 use ebb_protocol::{ClusterId, MemberId};
 
 use super::target::{Member, Selection};
-use crate::host_dir::children;
-use crate::{Installation, files};
 
 /// Adds to the cuts already in force. Members created later are on neither side.
 pub(super) fn cut(side: &Selection, other: Option<&Selection>, one_way: bool) -> Result<String> {

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use ebb_api::{Client, Credentials, Error};
+use ebb_host::{Setup, files};
 
-use super::{Installation, Setup};
-use crate::files;
+use super::Installation;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ConnectOptions {
@@ -30,7 +30,7 @@ impl Installation {
             bail!(Error::refused(message));
         }
         let client = Client::for_url(&options.url, &options.token_file)?;
-        crate::block_on(async { Ok(client.ping().await?) })?;
+        ebb_host::block_on(async { Ok(client.ping().await?) })?;
 
         let (url, credentials) = (client.url()?, Credentials::read(&options.token_file)?);
         files::create_private_dir(root)?;

@@ -7,12 +7,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use ebb_api::{Client, ControllerList, Credentials, validate_name};
+use ebb_host::host_dir::{HostDir, TAKE_OVER};
+use ebb_host::process::Role;
+use ebb_host::{FORMAT, PortRange, Settings, files};
 
 use super::Installation;
-use crate::agent::{Settings, TAKE_OVER};
-use crate::host_dir::HostDir;
-use crate::process::Role;
-use crate::{FORMAT, PortRange, files};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct JoinOptions {

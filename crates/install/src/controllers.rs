@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use ebb_api::{CHOSEN_PORTS, Client, ControllerPlace, ControllerRow, Credentials, Error, ErrorKind, Home};
+use ebb_host::memory::Memory;
+use ebb_host::process::{Found, Process, Role};
+use ebb_host::{Setup, files};
 use tokio::time::{sleep, timeout};
 
 use super::up::{Awaited, PATIENCE, POLL, take};
-use super::{Installation, Setup, UpOptions, UpReport};
-use crate::files;
-use crate::memory::Memory;
-use crate::process::{Found, Process, Role};
+use super::{Installation, UpOptions, UpReport};
 
 /// Long enough for an election among controllers that have just started.
 const LEADER_SEARCH: Duration = Duration::from_secs(3);

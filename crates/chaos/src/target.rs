@@ -4,12 +4,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use ebb_api::{Error, OPERATOR_POD};
+use ebb_host::Settings;
+use ebb_host::files;
+use ebb_host::host_dir::{HostDir, PodDir};
+use ebb_host::process::{Found, Role};
+use ebb_install::Installation;
 use ebb_protocol::launch::MemberLaunch;
-
-use crate::agent::Settings;
-use crate::host_dir::{HostDir, PodDir};
-use crate::process::{Found, Role};
-use crate::{Installation, files};
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[group(required = true, multiple = true)]

@@ -3,59 +3,23 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use ebb_api::{Client, Credentials, Filter, Home, OPERATOR_POD, Objects, Watch, validate_name};
-use serde::{Deserialize, Serialize};
+use ebb_api::{Client, Credentials, Filter, OPERATOR_POD, Objects, Watch};
+use ebb_host::host_dir::{HELD_DOWN, HostDir};
+use ebb_host::memory::Memory;
+use ebb_host::process::{Found, Process, Role};
+use ebb_host::{FORMAT, Layout, PortRange, Settings, Setup, files, gateway, limits};
+use serde::Serialize;
 use tokio::time::sleep;
 
 use super::Installation;
 use super::controllers::{enlist, free_address, parse_count};
 use super::join::{parse_ip, route_to};
-use crate::agent::Settings;
-use crate::host_dir::{HELD_DOWN, HostDir};
-use crate::memory::Memory;
-use crate::process::{Found, Process, Role};
-use crate::{FORMAT, PortRange, files, gateway, limits};
 
 pub(super) const PATIENCE: Duration = Duration::from_secs(60);
 pub(super) const POLL: Duration = Duration::from_millis(4);
-const MOST_HOSTS_IN_A_ZONE: u32 = 1000;
-
-/// How many hosts each zone has on this machine, such as `a=3,b=3,c=3`, or `none`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Layout(pub BTreeMap<String, u32>);
-
-impl Default for Layout {
-    fn default() -> Self {
-        Layout(["a", "b", "c", "d", "e"].map(|zone| (zone.to_owned(), 3)).into())
-    }
-}
-
-impl FromStr for Layout {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let mut zones = BTreeMap::new();
-        for part in text.split(',').filter(|_| text != "none") {
-            let parsed =
-                part.trim().split_once('=').and_then(|(zone, count)| Some((zone, count.parse().ok()?)));
-            let Some((zone, count @ 0..=MOST_HOSTS_IN_A_ZONE)) = parsed else {
-                return Err(format!(
-                    "write ZONE=COUNT, such as a=3,b=3,c=3, with counts up to {MOST_HOSTS_IN_A_ZONE}"
-                ));
-            };
-            validate_name("zone", zone).map_err(|error| error.message)?;
-            validate_name("host", &format!("{zone}-{count}")).map_err(|error| error.message)?;
-            if zones.insert(zone.to_owned(), count).is_some() {
-                return Err(format!("zone {zone} is named twice"));
-            }
-        }
-        Ok(Layout(zones))
-    }
-}
 
 /// Each is remembered, so a later `ebb up` needs none of them.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -98,72 +62,27 @@ pub struct UpReport {
     pub warnings: Vec<String>,
 }
 
-/// What `ebb up` has been told so far.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Setup {
-    format: u32,
-    hosts: Layout,
-    pub(super) listen: Option<SocketAddr>,
-    pub ip: IpAddr,
-    pub ports: PortRange,
-    /// On this machine.
-    #[serde(default = "one")]
-    pub(super) controllers: usize,
-    /// Its installation began on another machine, so it never creates a token, and has no hosts.
-    #[serde(default)]
-    has_joined: bool,
-}
-
-fn one() -> usize {
-    1
-}
-
-impl Setup {
-    fn file(home: &Home) -> PathBuf {
-        home.root().join("setup.json")
+/// The home's setup once `options` are added to it.
+fn extend_setup(old: Option<&Setup>, options: &UpOptions) -> Result<Setup> {
+    let mut hosts = old.map(|old| &old.hosts).or(options.hosts.as_ref()).cloned().unwrap_or_default();
+    for (zone, &count) in options.hosts.iter().flat_map(|added| &added.0) {
+        hosts.0.entry(zone.clone()).and_modify(|had| *had = count.max(*had)).or_insert(count);
     }
-
-    pub fn read(home: &Home) -> Result<Option<Setup>> {
-        let file = Setup::file(home);
-        let setup: Option<Setup> = file.exists().then(|| files::read_json(&file)).transpose()?;
-        setup.iter().try_for_each(|setup| crate::check_format(setup.format, &file))?;
-        Ok(setup)
+    let old_ip = old.map(|old| old.ip).filter(|ip| !ip.is_loopback() || options.listen.is_none());
+    let ip = options.advertise.or(old_ip).or(options.listen.map(|listen| listen.ip()));
+    if ip.is_some_and(|ip| ip.is_unspecified()) {
+        let message = "with --listen on every address, say with --advertise which one others should use";
+        bail!(ebb_api::Error::invalid(message));
     }
-
-    fn with(old: Option<&Setup>, options: &UpOptions) -> Result<Setup> {
-        let mut hosts = old.map(|old| &old.hosts).or(options.hosts.as_ref()).cloned().unwrap_or_default();
-        for (zone, &count) in options.hosts.iter().flat_map(|added| &added.0) {
-            hosts.0.entry(zone.clone()).and_modify(|had| *had = count.max(*had)).or_insert(count);
-        }
-        let old_ip = old.map(|old| old.ip).filter(|ip| !ip.is_loopback() || options.listen.is_none());
-        let ip = options.advertise.or(old_ip).or(options.listen.map(|listen| listen.ip()));
-        if ip.is_some_and(|ip| ip.is_unspecified()) {
-            let message = "with --listen on every address, say with --advertise which one others should use";
-            bail!(ebb_api::Error::invalid(message));
-        }
-        Ok(Setup {
-            format: FORMAT,
-            hosts,
-            listen: options.listen.or(old.and_then(|old| old.listen)),
-            ip: ip.unwrap_or(Ipv4Addr::LOCALHOST.into()),
-            ports: options.ports.or(old.map(|old| old.ports)).unwrap_or_default(),
-            controllers: options.controllers.max(old.map(|old| old.controllers)).unwrap_or(1),
-            has_joined: old.map_or(options.join.is_some(), |old| old.has_joined),
-        })
-    }
-
-    fn agents(&self, home: &Home) -> Vec<Settings> {
-        let agent = |zone: &String, number| Settings {
-            format: FORMAT,
-            name: format!("{zone}-{number}"),
-            zone: zone.clone(),
-            ip: self.ip,
-            ports: self.ports,
-            url: None,
-            token_file: home.token_file(),
-        };
-        self.hosts.0.iter().flat_map(|(zone, &count)| (1..=count).map(move |n| agent(zone, n))).collect()
-    }
+    Ok(Setup {
+        format: FORMAT,
+        hosts,
+        listen: options.listen.or(old.and_then(|old| old.listen)),
+        ip: ip.unwrap_or(Ipv4Addr::LOCALHOST.into()),
+        ports: options.ports.or(old.map(|old| old.ports)).unwrap_or_default(),
+        controllers: options.controllers.max(old.map(|old| old.controllers)).unwrap_or(1),
+        has_joined: old.map_or(options.join.is_some(), |old| old.has_joined),
+    })
 }
 
 /// A process that `up` waits for.
@@ -216,7 +135,7 @@ impl Installation {
         let running = self.processes()?;
         let setup = self.record_setup(options, !running.is_empty())?;
         if let (Some(client), Some(token_file), Some(listen)) = (joining, &options.token_file, setup.listen) {
-            crate::block_on(enlist(&self.home, &client, &Credentials::read(token_file)?, listen, &setup))?;
+            ebb_host::block_on(enlist(&self.home, &client, &Credentials::read(token_file)?, listen, &setup))?;
         }
         if setup.has_joined && !self.home.token_file().exists() {
             bail!(ebb_api::Error::refused(
@@ -224,14 +143,14 @@ impl Installation {
             ));
         }
         Memory::of_this_user().sweep();
-        crate::block_on(self.start_missing(&setup, options, running)).map_err(|error| {
+        ebb_host::block_on(self.start_missing(&setup, options, running)).map_err(|error| {
             limits::warnings().into_iter().fold(error, |error, warning| error.context(warning))
         })
     }
 
     /// A further controller has no hosts, and listens where the others can reach it: on their port, if that is free.
     fn with_join_defaults(&self, options: &UpOptions, client: &Client) -> Result<UpOptions> {
-        crate::block_on(async { Ok(client.ping().await?) })?;
+        ebb_host::block_on(async { Ok(client.ping().await?) })?;
         let url = client.url()?;
         let other = url.trim_start_matches("https://");
         let listen = match options.listen.or(Setup::read(&self.home)?.and_then(|setup| setup.listen)) {
@@ -247,7 +166,7 @@ impl Installation {
 
     fn record_setup(&self, options: &UpOptions, is_running: bool) -> Result<Setup> {
         let old = Setup::read(&self.home)?;
-        let setup = Setup::with(old.as_ref(), options)?;
+        let setup = extend_setup(old.as_ref(), options)?;
         let place = |setup: &Setup| (setup.listen, setup.ip, setup.ports);
         let moves = old.as_ref().is_some_and(|old| place(old) != place(&setup));
         let address = |setup: &Setup| (setup.listen, setup.ip);
@@ -277,8 +196,14 @@ impl Installation {
         mut running: Vec<Found>,
     ) -> Result<UpReport> {
         let mut report = UpReport { warnings: limits::warnings(), ..Default::default() };
-        let start_endpoint =
-            || self.start_gateway(Role::Endpoint, self.home.root(), &gateway::endpoint_folder(&self.home));
+        let start_endpoint = || {
+            gateway::start(
+                &self.executable,
+                Role::Endpoint,
+                self.home.root(),
+                &gateway::endpoint_folder(&self.home),
+            )
+        };
         // It serves from what it remembers, even if too few controllers are up to elect a leader.
         if !self.home.controller_list().read().is_empty() && self.home.token_file().exists() {
             start_endpoint()?;
@@ -375,9 +300,9 @@ mod tests {
 
     #[test]
     fn later_runs_add_hosts_and_never_drop_one() {
-        let first = Setup::with(None, &hosts("a=2,b=1")).unwrap();
-        assert_eq!(Setup::with(Some(&first), &UpOptions::default()).unwrap(), first);
-        let second = Setup::with(Some(&first), &hosts("a=1,c=1")).unwrap();
+        let first = extend_setup(None, &hosts("a=2,b=1")).unwrap();
+        assert_eq!(extend_setup(Some(&first), &UpOptions::default()).unwrap(), first);
+        let second = extend_setup(Some(&first), &hosts("a=1,c=1")).unwrap();
         assert_eq!(second.hosts, "a=2,b=1,c=1".parse().unwrap());
     }
 
@@ -391,6 +316,6 @@ mod tests {
     #[test]
     fn listening_everywhere_needs_an_address_to_advertise() {
         let options = UpOptions { listen: Some("0.0.0.0:7400".parse().unwrap()), ..Default::default() };
-        assert!(Setup::with(None, &options).unwrap_err().to_string().contains("--advertise"));
+        assert!(extend_setup(None, &options).unwrap_err().to_string().contains("--advertise"));
     }
 }

@@ -11,6 +11,9 @@ use std::fs;
 
 use anyhow::{Context, Result};
 use ebb_api::{Config, Size};
+use ebb_host::host_dir::HELD_DOWN;
+use ebb_host::{files, process};
+use ebb_install::{Installation, UpOptions};
 use ebb_protocol::LogLevel;
 use rustix::process::Signal;
 
@@ -18,8 +21,6 @@ pub use self::disk::FileKind;
 pub use self::slow::Slowdown;
 pub use self::target::Targets;
 use self::target::{Member, Selection};
-use crate::host_dir::HELD_DOWN;
-use crate::{Installation, UpOptions, files, process};
 
 #[derive(Clone, Debug, clap::Subcommand)]
 pub enum Fault {
@@ -142,7 +143,7 @@ fn revive(selection: &Selection) -> Result<String> {
     let pods = selection.pods.iter().filter(|pod| lift(&pod.0)).count();
     let hosts = selection.hosts.iter().filter(|host| lift(&host.0)).count();
     // A host that joined from this machine is started again by whoever ran `ebb agent`.
-    if hosts > 0 && crate::installation::Setup::read(selection.installation.home())?.is_some() {
+    if hosts > 0 && ebb_host::Setup::read(selection.installation.home())?.is_some() {
         selection.installation.up(&UpOptions::default())?;
     }
     Ok(format!("{hosts} hosts and {pods} pods"))

@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use ebb_host::host_dir::{LABEL, children};
+use ebb_host::{files, process};
 use rand::seq::IndexedRandom;
 use rustix::process::Signal;
 
 use super::target::{Member, Selection};
-use crate::host_dir::{LABEL, children};
-use crate::{files, process};
 
 /// A bit is flipped in at most this much of the start of a file, since a log's end may be spare room.
 const REACH: usize = 16 << 20;

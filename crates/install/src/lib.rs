@@ -1,4 +1,7 @@
-//! A home's processes on this machine, as a whole.
+//! Starts and stops a home's processes on this machine: `ebb up`, `ebb down`, `ebb agent` and `ebb connect`.
+//!
+//! An [`Installation`] starts the controllers, the agents and the endpoint, and the agents start the rest. It keeps no
+//! list of them. It finds them by their command lines, so every command may be repeated after any crash.
 
 mod connect;
 mod controllers;
@@ -8,22 +11,19 @@ mod up;
 use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Stdio};
-use std::time::Duration;
+use std::process::{Child, ExitCode, Stdio};
 
 use anyhow::{Context, Result, bail};
 use ebb_api::Home;
+use ebb_host::host_dir::{HostDir, children};
+use ebb_host::memory::Memory;
+use ebb_host::process::{self, Found, Role};
+use ebb_host::{files, limits};
 use rustix::process::geteuid;
-use tokio::time::{Instant, sleep};
 
 pub use self::connect::ConnectOptions;
 pub use self::join::JoinOptions;
-pub(crate) use self::up::Setup;
-pub use self::up::{Layout, UpOptions, UpReport};
-use crate::host_dir::{HostDir, children};
-use crate::memory::Memory;
-use crate::process::{self, Found, Process, Role};
-use crate::{files, limits, off_thread};
+pub use self::up::{UpOptions, UpReport};
 
 /// What a guard is told, if it is to remove the home too.
 const REMOVE_HOME: &[u8] = b"remove";
@@ -48,16 +48,12 @@ impl Installation {
         &self.home
     }
 
-    pub(crate) fn executable(&self) -> &Path {
-        &self.executable
-    }
-
-    pub(crate) fn hosts(&self) -> impl Iterator<Item = HostDir> + use<> {
+    pub fn hosts(&self) -> impl Iterator<Item = HostDir> + use<> {
         children(&self.home.hosts_dir()).map(HostDir)
     }
 
     /// All of this home's processes but its guard.
-    pub(crate) fn processes(&self) -> Result<Vec<Found>> {
+    pub fn processes(&self) -> Result<Vec<Found>> {
         limits::raise();
         let hosts = self.home.hosts_dir();
         let is_of_this_home = |role, path: &Path| match role {
@@ -109,30 +105,6 @@ impl Installation {
         }
         Ok(Guard(child))
     }
-
-    /// The running endpoint or host's gateway, or a new one. `None` while someone else is starting it.
-    fn start_gateway(&self, role: Role, path: &Path, folder: &Path) -> Result<Option<Process>> {
-        files::create_private_dir(folder)?;
-        let Some(_turn) = files::try_lock(&folder.join("starting"))? else { return Ok(None) };
-        match process::find(|found, found_path| found == role && found_path == path)?.pop() {
-            Some(found) => Ok(Some(found.process)),
-            None => Process::spawn(role.daemon(&self.executable, path, &folder.join("log"))?).map(Some),
-        }
-    }
-
-    /// Every local agent does this for the endpoint too, which so comes back as long as any of them runs.
-    pub(crate) async fn keep_gateway_running(self, role: Role, path: PathBuf, folder: PathBuf) {
-        loop {
-            let (began, installation, path, folder) =
-                (Instant::now(), self.clone(), path.clone(), folder.clone());
-            match off_thread(move || installation.start_gateway(role, &path, &folder)).await {
-                Ok(Some(process)) => drop(process.ended().await),
-                Ok(None) => {}
-                Err(error) => tracing::warn!("cannot start the {}: {error:#}", role.name()),
-            }
-            sleep(Duration::from_millis(500).saturating_sub(began.elapsed())).await;
-        }
-    }
 }
 
 /// Processes are found by their paths, so a home must have one spelling, whether or not it exists yet.
@@ -153,8 +125,13 @@ impl Drop for Guard {
     }
 }
 
+/// `ebb internal guard HOME`.
+pub fn run_guard(home: &Path) -> ExitCode {
+    ebb_host::serve(async { stand_guard(home) })
+}
+
 /// The guard's standard input ends when its owner does.
-pub(crate) fn stand_guard(home: &Path) -> Result<()> {
+fn stand_guard(home: &Path) -> Result<()> {
     let installation = Installation::current(&Home::new(home)?)?;
     let mut orders = Vec::new();
     let _ = std::io::stdin().take(64).read_to_end(&mut orders);
