@@ -6,7 +6,7 @@ import subprocess
 import time
 from collections import Counter
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, Signals
@@ -14,7 +14,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, Signals
 from changes import FIRST_SPEC, SMALLEST, document
 from home import HOSTS, Home, is_stopped
 from record import CLUSTER, Event, now
-from short_stories import STORE, cast, members, orchestrator_down
+from short_stories import STORE, adopted_shrink, cast, orchestrator_down
 from stage import busy, create, until, watched
 
 SIX = {"members": 6, "coordinators": 3, "shards": 24}
@@ -129,11 +129,9 @@ def rollout(home: Home, seed: int) -> None:
 def lost_store_in_a_pause(home: Home, seed: int) -> None:
     """A shrink is paused, and the store is lost or goes back to before the pause. The pause must hold."""
     rng, changes, faults = cast(home, seed)
-    load = create(home, f"--hosts {HOSTS}", FIRST_SPEC | {"drainRate": "256KiB"}, seed)
-    load.fill(groups=600, size=20_000)
-    with ExitStack() as watch, busy(load):
-        home.run(f"scale {CLUSTER} --members {SMALLEST}")
-        until(changes.leavers, 5)
+    with adopted_shrink(
+        home, seed, changes, faults, "256KiB"
+    ) as delete_pods_once_adopted:
         with orchestrator_down(home, faults):
             shutil.copy(home.path / STORE, home.path / "old-store")
         home.run(f"pause {CLUSTER}")
@@ -143,14 +141,10 @@ def lost_store_in_a_pause(home: Home, seed: int) -> None:
             (home.path / STORE).unlink()
             if rng.random() < 0.5:
                 (home.path / "old-store").replace(home.path / STORE)
-        until(lambda: home.view("get clusters"), 30)
-        watch.enter_context(watched(home, load))
-        faults.delete_pods()
+        delete_pods_once_adopted()
         home.run(f"wait {CLUSTER} --timeout 10s", expect=(4,))
         home.record.add("paused", start=start)
         home.run(f"resume {CLUSTER}")
-        changes.settle()
-        home.record.add("adopted", wanted=SMALLEST, members=members(home))
 
 
 def changing_controllers(home: Home, seed: int) -> None:

@@ -318,21 +318,41 @@ def orchestrator_down(home: Home, faults: Faults) -> Iterator[None]:
     home.run("up")
 
 
-def lost_store(home: Home, seed: int) -> None:
-    """In mid-shrink. The ledger and the generation start again, so they are watched only from then on."""
-    _, changes, faults = cast(home, seed)
-    load = create(home, f"--hosts {HOSTS}", FIRST_SPEC | {"drainRate": "1MiB"}, seed)
+@contextmanager
+def adopted_shrink(
+    home: Home, seed: int, changes: Changes, faults: Faults, drain_rate: str
+) -> Iterator[Callable[[], None]]:
+    """A shrink under load, whose store the caller harms. It yields what awaits the adoption and then deletes every pod.
+
+    The ledger and the generation start again, so they are watched only from then on.
+    """
+    load = create(
+        home, f"--hosts {HOSTS}", FIRST_SPEC | {"drainRate": drain_rate}, seed
+    )
     load.fill(groups=600, size=20_000)
     with ExitStack() as watch, busy(load):
+
+        def delete_pods_once_adopted() -> None:
+            until(lambda: home.view("get clusters"), 30)
+            watch.enter_context(watched(home, load))
+            faults.delete_pods()
+
         home.run(f"scale {CLUSTER} --members {SMALLEST}")
         until(changes.leavers, 5)
-        with orchestrator_down(home, faults):
-            (home.path / STORE).rename(home.path / "lost-store")
-        until(lambda: home.view("get clusters"), 30)
-        watch.enter_context(watched(home, load))
-        faults.delete_pods()
+        yield delete_pods_once_adopted
         changes.settle()
         home.record.add("adopted", wanted=SMALLEST, members=members(home))
+
+
+def lost_store(home: Home, seed: int) -> None:
+    """The store is lost in mid-shrink."""
+    _, changes, faults = cast(home, seed)
+    with adopted_shrink(
+        home, seed, changes, faults, "1MiB"
+    ) as delete_pods_once_adopted:
+        with orchestrator_down(home, faults):
+            (home.path / STORE).rename(home.path / "lost-store")
+        delete_pods_once_adopted()
 
 
 def old_store(home: Home, seed: int) -> None:
