@@ -10,20 +10,21 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use ebb_gateway::forward::{ClientId, Forwarder, Reply, Shell, Submission, Tag};
 use ebb_gateway::wire::Forward;
-use ebb_member::core::{Command, Core, Identity, Outputs};
+use ebb_member::core::{Core, Identity, Outputs};
 use ebb_net::frame;
 use ebb_protocol::control::{Order, Report, ShardNews};
 use ebb_protocol::map::{ActiveEpoch, Epoch, MapUpdate, Peer, Proposal, Replica, ShardRecord};
-use ebb_protocol::operation::{Keys, Operation, Session};
+use ebb_protocol::operation::Session;
 use ebb_protocol::slots::slot_of;
-use ebb_protocol::store::{Damage, Store};
+use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, ClusterId, MemberId, ShardId};
 use ebb_replication::Output;
+use ebb_resp::Request;
 use ebb_storage::{DiskStore, Options};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -38,42 +39,8 @@ const LED_SLOTS: u16 = 1024;
 const PRIMARY: MemberId = MemberId(0);
 const BOOT: BootId = BootId(1);
 
-#[derive(Serialize, Deserialize)]
-struct Set(u16, Bytes, Bytes);
-
-impl Operation for Set {
-    type Reply = ();
-
-    fn slot(&self) -> u16 {
-        self.0
-    }
-
-    fn may_write(&self) -> bool {
-        true
-    }
-
-    fn run(&self, keys: &mut dyn Keys) -> Result<(), Damage> {
-        keys.set(self.1.clone(), Some(self.2.clone()));
-        Ok(())
-    }
-}
-
-impl Command for Set {
-    fn bytes(&self) -> usize {
-        self.1.len() + self.2.len()
-    }
-
-    fn may_add_data(&self) -> bool {
-        true
-    }
-
-    fn encode(&self, (): ()) -> Bytes {
-        Bytes::from_static(b"+OK\r\n")
-    }
-}
-
 struct Cluster {
-    members: Vec<Core<DiskStore, Set>>,
+    members: Vec<Core<DiskStore, Request>>,
     keeps_receipts: bool,
     idle_clients: Vec<ClientId>,
     answered: u64,
@@ -89,7 +56,7 @@ impl Cluster {
     }
 
     /// Returns whether anything happened.
-    fn step(&mut self, now: Duration, gateway: &mut Forwarder<Set>, records: &mut [ShardRecord]) -> bool {
+    fn step(&mut self, now: Duration, gateway: &mut Forwarder<Request>, records: &mut [ShardRecord]) -> bool {
         let (mut outputs, mut was_busy) = (Outputs::default(), false);
         for from in 0..3 {
             self.members[from].set_time(now);
@@ -133,7 +100,7 @@ impl Cluster {
     }
 }
 
-impl Shell<Set> for Cluster {
+impl Shell<Request> for Cluster {
     fn primary(&self, _: u16) -> Option<MemberId> {
         Some(PRIMARY)
     }
@@ -142,8 +109,8 @@ impl Shell<Set> for Cluster {
 
     fn hang_up(&mut self, _: MemberId) {}
 
-    fn send(&mut self, _: MemberId, forward: &Forward<&Set>) {
-        let mut forward: Forward<Set> = self.carry(forward);
+    fn send(&mut self, _: MemberId, forward: &Forward<&Request>) {
+        let mut forward: Forward<Request> = self.carry(forward);
         if !self.keeps_receipts {
             (forward.stamp.turn, forward.stamp.after) = (None, 0);
         }
@@ -158,12 +125,12 @@ impl Shell<Set> for Cluster {
 }
 
 /// Skewed about as Zipf's law is, with new and incompressible values.
-fn writes() -> Vec<Set> {
+fn writes() -> Vec<Request> {
     let mut random = SmallRng::seed_from_u64(1);
     let draw = || {
         let key = Bytes::from(format!("key:{:012}", KEYS.powf(random.random()) as u64));
-        let slot = Some(slot_of(&key)).filter(|slot| *slot < LED_SLOTS)?;
-        Some(Set(slot, key, Vec::from(random.random::<[u8; VALUE_BYTES]>()).into()))
+        let is_led = slot_of(&key) < LED_SLOTS;
+        is_led.then(|| Request::set(key, Vec::from(random.random::<[u8; VALUE_BYTES]>()).into()))
     };
     std::iter::repeat_with(draw).flatten().take(WRITES as usize).collect()
 }
@@ -194,7 +161,7 @@ fn run(folder: &Path, keeps_receipts: bool) {
         Core::new(identity, DiskStore::open(options).unwrap())
     };
     let members: Vec<_> = (0..3).map(open).collect();
-    let replica = |(id, core): (u32, &Core<DiskStore, Set>)| Replica {
+    let replica = |(id, core): (u32, &Core<DiskStore, Request>)| Replica {
         member: MemberId(id),
         boot: BOOT,
         disk: core.store().disk_id(),

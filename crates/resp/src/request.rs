@@ -1,10 +1,12 @@
 //! Work for a shard's primary: one command, a transaction, or a page of a scan.
 
+use bytes::Bytes;
 use ebb_protocol::operation::{Keys, Operation};
+use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::Damage;
 use serde::{Deserialize, Serialize};
 
-use crate::command::{Command, ReplyBudget};
+use crate::command::{Command, Condition, ReplyBudget};
 use crate::reply::{Protocol, Reply};
 use crate::scan::Page;
 
@@ -24,6 +26,13 @@ pub(crate) enum Work {
 }
 
 impl Request {
+    /// A plain `SET`, for a benchmark that has no connection to parse one from.
+    pub fn set(key: Bytes, value: Bytes) -> Self {
+        let (slot, bytes) = (slot_of(&key), key.len() + value.len());
+        let set = Command::Set { key, value, condition: Condition::Always, returns_old: false };
+        Self { slot, protocol: Protocol::Resp2, bytes, work: Work::One(set) }
+    }
+
     /// The version to [`encode`](crate::encode) its outcome in.
     pub fn protocol(&self) -> Protocol {
         self.protocol
