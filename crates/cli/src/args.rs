@@ -61,7 +61,7 @@ pub enum Role {
     Agent,
     Endpoint,
     Gateway,
-    Guard,
+    Reaper,
 }
 
 /// Commands that act on this machine's processes.

@@ -32,7 +32,7 @@ pub enum Role {
     Gateway,
     Operator,
     Member,
-    Guard,
+    Reaper,
 }
 
 impl Role {
@@ -43,7 +43,7 @@ impl Role {
         Role::Gateway,
         Role::Operator,
         Role::Member,
-        Role::Guard,
+        Role::Reaper,
     ];
 
     pub fn name(self) -> &'static str {
@@ -54,7 +54,7 @@ impl Role {
             Role::Gateway => "gateway",
             Role::Operator => "operator",
             Role::Member => "member",
-            Role::Guard => "guard",
+            Role::Reaper => "reaper",
         }
     }
 

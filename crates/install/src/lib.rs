@@ -25,7 +25,7 @@ pub use self::connect::ConnectOptions;
 pub use self::join::JoinOptions;
 pub use self::up::{UpOptions, UpReport};
 
-/// What a guard is told, if it is to remove the home too.
+/// What a reaper is told, if it is to remove the home too.
 const REMOVE_HOME: &[u8] = b"remove";
 
 #[derive(Clone, Debug)]
@@ -52,7 +52,7 @@ impl Installation {
         children(&self.home.hosts_dir()).map(HostDir)
     }
 
-    /// All of this home's processes but its guard.
+    /// All of this home's processes but its reaper.
     pub fn processes(&self) -> Result<Vec<Found>> {
         limits::raise();
         let hosts = self.home.hosts_dir();
@@ -60,7 +60,7 @@ impl Installation {
             Role::Orchestrator if path.parent() == Some(&self.home.controllers_dir()) => true,
             Role::Orchestrator | Role::Endpoint => path == self.home.root(),
             Role::Agent | Role::Gateway | Role::Operator | Role::Member => path.starts_with(&hosts),
-            Role::Guard => false,
+            Role::Reaper => false,
         };
         // Acting as another user, even root, would miss the processes and leave files that their owner can't write.
         let owner = match hosts.metadata() {
@@ -95,15 +95,15 @@ impl Installation {
         Ok(killed)
     }
 
-    /// Starts a process that stops this home, and with `remove_home` deletes it, once the guard is dropped
+    /// Starts a process that stops this home, and with `remove_home` deletes it, once the reaper is dropped
     /// or the caller ends in any way.
-    pub fn guard(&self, remove_home: bool) -> Result<Guard> {
-        let mut command = Role::Guard.daemon(&self.executable, self.home.root(), Path::new("/dev/null"))?;
+    pub fn reaper(&self, remove_home: bool) -> Result<Reaper> {
+        let mut command = Role::Reaper.daemon(&self.executable, self.home.root(), Path::new("/dev/null"))?;
         let mut child = command.stdin(Stdio::piped()).spawn().map_err(limits::explain)?;
         if remove_home && let Some(pipe) = &mut child.stdin {
-            pipe.write_all(REMOVE_HOME).context("cannot reach the guard")?;
+            pipe.write_all(REMOVE_HOME).context("cannot reach the reaper")?;
         }
-        Ok(Guard(child))
+        Ok(Reaper(child))
     }
 }
 
@@ -116,22 +116,22 @@ fn resolve(path: &Path) -> PathBuf {
 }
 
 /// Dropping it waits until the home has been stopped.
-#[must_use = "dropping a guard stops the home"]
-pub struct Guard(Child);
+#[must_use = "dropping a reaper stops the home"]
+pub struct Reaper(Child);
 
-impl Drop for Guard {
+impl Drop for Reaper {
     fn drop(&mut self) {
         let _ = self.0.wait();
     }
 }
 
-/// `ebb internal guard HOME`.
-pub fn run_guard(home: &Path) -> ExitCode {
-    ebb_host::serve(async { stand_guard(home) })
+/// `ebb internal reaper HOME`.
+pub fn run_reaper(home: &Path) -> ExitCode {
+    ebb_host::serve(async { reap(home) })
 }
 
-/// The guard's standard input ends when its owner does.
-fn stand_guard(home: &Path) -> Result<()> {
+/// The reaper's standard input ends when its owner does.
+fn reap(home: &Path) -> Result<()> {
     let installation = Installation::current(&Home::new(home)?)?;
     let mut orders = Vec::new();
     let _ = std::io::stdin().take(64).read_to_end(&mut orders);

@@ -13,7 +13,7 @@ use ebb_api::{
 };
 use ebb_chaos::{Fault, Targets};
 use ebb_check::Workload;
-use ebb_install::{Guard, Installation, UpOptions};
+use ebb_install::{Installation, Reaper, UpOptions};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 
@@ -31,7 +31,7 @@ pub struct Lab {
     pub home: Home,
     pub executable: PathBuf,
     installation: Installation,
-    _guard: Guard,
+    _reaper: Reaper,
 }
 
 impl Lab {
@@ -42,7 +42,7 @@ impl Lab {
             folder.with_context(|| format!("cannot make a home in {}; try --dir", parent.display()))?;
         let home = Home::new(folder.keep())?;
         let installation = Installation::new(&home, executable)?;
-        let guard = installation.guard(!keep_files)?;
+        let reaper = installation.reaper(!keep_files)?;
         let hosts = Some(HOSTS.parse().expect("the layout is valid"));
         // `up` can't run on a runtime's thread. Nor is it awaited: an interruption must not clean up under it.
         let up = || installation.up(&UpOptions { hosts, ..UpOptions::default() });
@@ -52,7 +52,7 @@ impl Lab {
             home,
             executable: executable.into(),
             installation,
-            _guard: guard,
+            _reaper: reaper,
         })
     }
 
