@@ -4,6 +4,14 @@
 //!    answered by nothing at all.
 //! 2. The acceptor's welcome adds its boot id and nonce, and signs both messages.
 //! 3. The dialler signs both in turn, which shows that the hello wasn't a replay.
+//!
+//! | Message | Fields, little-endian, with their bytes |
+//! | --- | --- |
+//! | Hello | [`MAGIC`] 1, version 1, channel 1, cluster 8, wanted member 4, own member 4, boot 8, nonce 16, tag 32 |
+//! | Welcome | boot 8, nonce 16, tag 32 |
+//! | Confirmation | tag 32 |
+//!
+//! A tag covers the step's number and everything said so far. What follows is neither encrypted nor signed.
 
 use bytes::{Buf, BufMut};
 use ebb_protocol::{BootId, ClusterId, MemberId};

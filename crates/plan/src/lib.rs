@@ -7,6 +7,11 @@
 //! - The operator does what [`missing_pods`] and [`next_step`] say.
 //!
 //! Both go through the same choice of leavers, joiners and coordinators, so a dry run shows what will happen.
+//!
+//! A step follows from the present state alone, so any number of crashes leads to the same end. A request is
+//! accepted whole or refused whole (`admission`). `membership` then picks who leaves and joins, `coordinators` who
+//! votes, `removal` each leaver's next stage, and `rollout` who restarts. `step` puts those in order, and
+//! `judgement` says what is still missing.
 
 mod admission;
 mod blockers;

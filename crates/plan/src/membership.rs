@@ -1,4 +1,8 @@
 //! Who leaves, who comes back and who joins, so that each zone reaches its count.
+//!
+//! Members on retiring or forgotten hosts always leave, as do those that a person replaced. If a zone still has too
+//! many, the least fit go first. If it has too few, leavers that are not yet retired come back before new members
+//! are made, since they still have their data.
 
 use std::cell::OnceCell;
 use std::cmp::Reverse;

@@ -1,6 +1,7 @@
 //! What a member decides, free of I/O. The process and the simulator both run it.
 //!
-//! A [`Core`] is a replication [`Node`] and the rules around it:
+//! A [`Core`] is a replication [`Node`] and the rules around it. The node keeps answers right. The rules add that a
+//! gateway's request runs once and in its order, and that neither clients nor copies can swamp the member. They say:
 //!
 //! - when a gateway's request may start (`admission.rs`), and how it runs once (`forwarded.rs`);
 //! - what the member tells the coordinators' leader, and how it obeys;

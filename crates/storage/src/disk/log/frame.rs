@@ -1,4 +1,16 @@
 //! Frames: what one sync adds to a segment. A frame counts whole or not at all.
+//!
+//! A segment is a row of frames, followed by zeros or by leftovers from the file's earlier use. A frame's header is
+//! little-endian, and its checksums are XXH3:
+//!
+//! | Bytes | Field |
+//! | --- | --- |
+//! | 4 | `EB 42 4C`, then the version |
+//! | 4 | Length of the records |
+//! | 8 | Boot id of the writer |
+//! | 8 | Count of syncs in the life of the disk |
+//! | 8 | Checksum of the records |
+//! | 8 | Checksum of the fields above, seeded with the [`Salt`] and the frame's offset |
 
 use std::io::Read;
 
