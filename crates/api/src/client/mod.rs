@@ -338,6 +338,6 @@ fn url_of(link: &Link) -> Result<String> {
 }
 
 fn who_am_i() -> String {
-    let user = std::env::var("USER").or_else(|_| whoami::fallible::username());
-    format!("{}@{}", user.as_deref().unwrap_or("unknown"), whoami::fallible::hostname().unwrap_or_default())
+    let user = std::env::var("USER").or_else(|_| whoami::username());
+    format!("{}@{}", user.as_deref().unwrap_or("unknown"), whoami::hostname().unwrap_or_default())
 }
