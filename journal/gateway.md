@@ -171,6 +171,21 @@ Pinned to two cores of a machine with a load average of 270, the counting test f
 after their 4.5 s. That is the true answer to such a stall, and the alternative is redis-py's own resend. At a load average of 60 to 100 it passed on the same cores,
 where a sleeping process was never more than 0.14 s late. The failed run had no such witness, so starvation is the likely cause and not a proven one.
 
+## Writes of unknown fate that were the load generator's
+
+On 90 machines, 31 of 15.6 million writes ended with an unknown fate though no machine died. The load generator closed a connection that had been silent for 1 s if
+its slot had moved. That suited members, which might be frozen. A gateway is still working on such a request, and no stock client does it.
+We first added the cause of each unknown fate to the report and kept the rule. With 15 members, 10,000 writes/s, a frozen member and then a shrink with every pod deleted,
+it gave 80 unknown fates, all of them its own timeouts, at a longest stall of 1.26 s. It now waits 40 s. It also counted `UNCERTAIN not run` as unknown, which is a refusal.
+
+## How long a client can be kept waiting
+
+A client with no name got redis-py's 4.5 s, so `redis-cli` printed an error in any longer stall. But the clients that time out after more than that and then resend all
+give their names, and those that time out sooner gain nothing from 4.5 s. So a client with no name now gets 30 s. A shard with too few zones still refuses it after 3.5 s, since that seldom passes.
+
+redis-py stays at 4.5 s. Its timeout starts anew with each read from the socket, so RESP3 pushes could keep it waiting for ever. We didn't build that. Its asyncio client gives the same
+name, and we could not count on it to time its reads in the same way. A write that is sent twice is worse than `UNCERTAIN`.
+
 ## A fault that the simulator could not see
 
 The first shrink over real sockets never ended. A copy sent memtable rows without their rank, and the receiver worked it out from the key, which is wrong for a

@@ -13,7 +13,9 @@ mod oracle;
 mod routes;
 mod wire;
 
-pub use bench::report::{Counts, Distribution, Interval, Latency, Phase, Progress, ReadBack, Report, Stage};
+pub use bench::report::{
+    Counts, Distribution, Interval, Latency, Phase, Progress, ReadBack, Report, Stage, UncertainByCause,
+};
 pub use bench::workload::{Mix, Pace, Workload};
 pub use bench::{Bench, probe};
 pub use client::{CallError, Client};

@@ -45,6 +45,7 @@ impl Value {
                 Some(Setback::Moved(SocketAddr::new(ip.parse().ok()?, port.parse().ok()?)))
             }
             "TRYAGAIN" | "CLUSTERDOWN" | "OOM" => Some(Setback::Refused),
+            "UNCERTAIN" if message.starts_with("UNCERTAIN not run") => Some(Setback::Refused),
             "UNCERTAIN" => Some(Setback::Uncertain),
             _ => None,
         }

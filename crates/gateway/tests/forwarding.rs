@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use ebb_gateway::forward::{ClientId, Forwarder, PATIENCE, Reply, Shell, Submission, Tag};
+use ebb_gateway::forward::{ClientId, Forwarder, PATIENCE, Patience, Reply, Shell, Submission, Tag};
 use ebb_gateway::wire::{Answer, Forward, Verdict};
-use ebb_protocol::operation::{Keys, Operation, Session};
+use ebb_protocol::operation::{Keys, Operation, Session, TOO_FEW_ZONES};
 use ebb_protocol::store::Damage;
 use ebb_protocol::{MemberId, Time};
 use serde::Serialize;
@@ -177,7 +177,7 @@ fn only_a_request_that_stands_alone_and_never_ran_gets_a_refusal_on_which_client
 #[test]
 fn a_frozen_member_delays_no_reply_past_the_clients_patience() {
     let mut gateway = Gateway::new();
-    gateway.core.set_patience(3, 2 * PATIENCE);
+    gateway.core.set_patience(3, Patience::of(2 * PATIENCE));
     [Op::Set(7, 1), Op::Get(7), Op::Get(8)]
         .into_iter()
         .zip(1..)
@@ -186,6 +186,25 @@ fn a_frozen_member_delays_no_reply_past_the_clients_patience() {
     assert!(matches!(&gateway.replies()[..], [Reply::Uncertain, Reply::ClusterDown(_)]));
     gateway.wait(PATIENCE, |_| {});
     assert!(matches!(&gateway.replies()[..], [Reply::ClusterDown(_)]));
+}
+
+#[test]
+fn a_client_may_wait_long_for_a_primary_and_still_hear_soon_of_lost_zones() {
+    let mut gateway = Gateway::new();
+    gateway.core.set_patience(1, Patience { usual: 4 * PATIENCE, without_zones: PATIENCE });
+    gateway.submit(1, [Op::Set(7, 1)], &[]);
+    gateway.refuse_for(2 * PATIENCE);
+    assert_eq!(gateway.replies(), []);
+    gateway.wait(PATIENCE / 4, |gateway| drop(gateway.answer(Verdict::Done(OK))));
+    assert_eq!(gateway.replies(), [Reply::Done(OK)]);
+
+    gateway.submit(1, [Op::Set(7, 2)], &[]);
+    gateway.wait(PATIENCE, |gateway| {
+        while !gateway.outside.sent.is_empty() {
+            gateway.answer(Verdict::Unavailable(TOO_FEW_ZONES.into()));
+        }
+    });
+    assert_eq!(gateway.replies(), [Reply::ClusterDown(TOO_FEW_ZONES.into())]);
 }
 
 #[test]

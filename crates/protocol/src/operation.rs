@@ -10,6 +10,8 @@ use crate::store::{Damage, KeyPage};
 
 /// How long a member keeps a gateway's request while its shard has no primary. The gateway then sends it again.
 pub const HOLD: Duration = Duration::from_millis(500);
+/// The one reason for a refusal that seldom passes by itself.
+pub const TOO_FEW_ZONES: &str = "writes need replicas in 3 zones, and fewer are available";
 
 /// One shard's keys as its primary sees them: pending writes and the operation's own are included.
 pub trait Keys {

@@ -7,7 +7,7 @@ use ebb_protocol::copy::{CopyFailure, CopyReport, FilesWanted};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
 use ebb_protocol::map::{Activation, Epoch, Proposal, ShardRecord};
-use ebb_protocol::operation::{Operation, Outcome};
+use ebb_protocol::operation::{Operation, Outcome, TOO_FEW_ZONES};
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 
@@ -21,7 +21,6 @@ use crate::requests::{Request, Waiters, take_from};
 use crate::sending::{self, Verdict};
 use crate::timing;
 
-const TOO_FEW_ZONES: &str = "writes need replicas in 3 zones, and fewer are available";
 const NO_PRIMARY: &str = "the shard has no primary that can serve; `ebb status` says what it waits for";
 
 enum Role {

@@ -16,9 +16,17 @@ const MAX_VIOLATIONS_KEPT: usize = 20;
 pub(super) enum Sample {
     Answered { due: Time, slot: u16, write: bool, keys: u8 },
     Failed { due: Time, write: bool },
-    Uncertain,
+    Uncertain(Cause),
     Retried,
     Wrong(String),
+}
+
+/// Why a request's fate is unknown.
+#[derive(Clone, Copy)]
+pub(super) enum Cause {
+    Reply,
+    Closed,
+    Timeout,
 }
 
 #[derive(Default)]
@@ -128,7 +136,15 @@ impl Meter {
                             report.longest_write_stall_ms.max(milliseconds(waited));
                     }
                 }
-                (Sample::Uncertain, Some(_)) => report.counts.uncertain += 1,
+                (Sample::Uncertain(cause), Some(_)) => {
+                    report.counts.uncertain += 1;
+                    let by_cause = &mut report.counts.uncertain_by_cause;
+                    *match cause {
+                        Cause::Reply => &mut by_cause.reply,
+                        Cause::Closed => &mut by_cause.closed,
+                        Cause::Timeout => &mut by_cause.timeout,
+                    } += 1;
+                }
                 (Sample::Retried, Some(_)) => report.counts.retries += 1,
             }
         }

@@ -16,21 +16,22 @@ use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, 
 use super::checker::Checker;
 use super::link::{Link, SUSPICIOUS_SILENCE};
 use super::map_watch::MapWatch;
+use super::meter::Cause;
 use super::request::Request;
 use crate::Value;
 use crate::routes::Routes;
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(20);
-/// A silent connection is closed after this long, or much sooner if its oldest request's slot has a new owner.
-const MAX_SILENCE: Duration = Duration::from_secs(15);
-const MAX_SILENCE_OF_A_FORMER_OWNER: Duration = Duration::from_secs(1);
+/// A gateway answers within 30 s, wherever a request's slot has gone meanwhile.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(40);
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
 const ALARM: Token = Token(usize::MAX);
 const LINK_BITS: u32 = 16;
 
 pub(super) enum Ending {
     Reply(Value),
     /// Sent, and then the connection closed.
-    Lost,
+    Lost(Cause),
     /// Not sent, because no member is known for the slot or because its time ran out.
     Unsent,
 }
@@ -137,7 +138,7 @@ impl Pool {
                     .send(waiting, requests_on_a_link.min(link.in_flight.len() + each), checker, now)
                     .is_err()
             {
-                self.close(member, place, now);
+                self.close(member, place, Cause::Closed, now);
             }
         }
     }
@@ -175,7 +176,7 @@ impl Pool {
                 broken.push((member, place));
             }
         }
-        broken.into_iter().for_each(|(member, place)| self.close(member, place, now));
+        broken.into_iter().for_each(|(member, place)| self.close(member, place, Cause::Closed, now));
     }
 
     /// Gives up on silent connections, and on waiting requests that were due before `expired`.
@@ -188,12 +189,8 @@ impl Pool {
             }
             for place in 0..self.members[member].links.len() {
                 let Some(link) = &self.members[member].links[place] else { continue };
-                let owns = link
-                    .in_flight
-                    .front()
-                    .is_some_and(|oldest| self.routes.owner(oldest.slot) == Some(member));
-                if link.silence(now) > if owns { MAX_SILENCE } else { MAX_SILENCE_OF_A_FORMER_OWNER } {
-                    self.close(member, place, now);
+                if link.silence(now) > if link.is_logged_in() { REPLY_TIMEOUT } else { LOGIN_TIMEOUT } {
+                    self.close(member, place, Cause::Timeout, now);
                 } else if link.silence(now) > SUSPICIOUS_SILENCE {
                     self.map.refresh();
                 }
@@ -233,16 +230,16 @@ impl Pool {
             Err(error) if Errno::from_io_error(&error) == Some(Errno::MFILE) => {
                 return Err(io::Error::other("too many open files: raise `ulimit -n`, or use fewer clients"));
             }
-            Err(_) => self.close(number, place, now),
+            Err(_) => self.close(number, place, Cause::Closed, now),
         }
         Ok(true)
     }
 
-    fn close(&mut self, member: usize, place: usize, now: Time) {
+    fn close(&mut self, member: usize, place: usize, cause: Cause, now: Time) {
         let member = &mut self.members[member];
         member.connect_after = now + RECONNECT_PAUSE;
         let lost = member.links[place].take().into_iter().flat_map(|link| link.in_flight);
-        self.ended.extend(lost.map(|request| (request, Ending::Lost)));
+        self.ended.extend(lost.map(|request| (request, Ending::Lost(cause))));
         self.map.refresh();
     }
 }

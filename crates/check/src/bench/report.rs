@@ -40,12 +40,25 @@ pub struct Counts {
     pub reads: u64,
     /// Acknowledged.
     pub writes: u64,
-    /// Writes that got `UNCERTAIN`, or lost their connection.
+    /// Writes of unknown fate, for any of the three causes.
     pub uncertain: u64,
+    #[serde(default)]
+    pub uncertain_by_cause: UncertainByCause,
     /// Requests that were refused until their time ran out.
     pub failed: u64,
     pub retries: u64,
     pub wrong: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct UncertainByCause {
+    /// The reply was `UNCERTAIN`.
+    pub reply: u64,
+    /// The server closed the connection, or it broke.
+    pub closed: u64,
+    /// The load generator gave up on a silent connection.
+    pub timeout: u64,
 }
 
 /// Timed from the intended send, retries included, to within 1%. A request counts in the interval in which it

@@ -11,7 +11,7 @@ use ebb_protocol::Time;
 use super::Shared;
 use super::checker::Checker;
 use super::keyspace::Key;
-use super::meter::Sample;
+use super::meter::{Cause, Sample};
 use super::pool::{Ending, Limits, Pool};
 use super::request::{Action, Chooser, Request, Share};
 use super::workload::Pace;
@@ -198,11 +198,11 @@ impl Worker {
     }
 
     fn handle(&mut self, request: Request, ending: Ending, now: Time) {
-        let setback = match ending {
+        let (setback, cause) = match ending {
             Ending::Unsent => return self.retry(request, false, now),
-            Ending::Lost => Setback::Uncertain,
+            Ending::Lost(cause) => (Setback::Uncertain, cause),
             Ending::Reply(reply) => match reply.setback() {
-                Some(setback) => setback,
+                Some(setback) => (setback, Cause::Reply),
                 None if self.checker.answer(&request, &reply) => return self.succeed(request),
                 None => return self.fail(request),
             },
@@ -214,7 +214,7 @@ impl Worker {
             Setback::Refused => self.shared.map.refresh(),
             // A preload follows up with a new write of a new value. The uncertain one stays open in the oracle.
             Setback::Uncertain if request.is_write() && !self.sweeping => {
-                return self.finish(Sample::Uncertain);
+                return self.finish(Sample::Uncertain(cause));
             }
             Setback::Uncertain => {}
         }

@@ -1,6 +1,6 @@
 //! What the load generator saw.
 
-use ebb_check::{Interval, Latency, Progress, Report};
+use ebb_check::{Interval, Latency, Progress, Report, UncertainByCause};
 
 use super::units::{count, seconds};
 use super::{Facts, indent, table};
@@ -27,6 +27,13 @@ pub fn report(report: &Report) -> String {
             counts.retries, counts.failed, counts.uncertain
         ),
     );
+    if counts.uncertain > 0 {
+        let UncertainByCause { reply, closed, timeout } = counts.uncertain_by_cause;
+        facts.add(
+            "Unknown fates",
+            format!("{reply} answered UNCERTAIN, {closed} lost their connection, {timeout} timed out"),
+        );
+    }
     facts.add("Longest stall", seconds(report.longest_write_stall_ms / 1e3));
     facts.add("Wrong answers", counts.wrong.to_string());
     facts.add(

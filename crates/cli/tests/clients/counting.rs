@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
+use std::time::Duration;
 
 use ebb_check::{Connection, Value};
 use redis::cluster::ClusterClient;
@@ -62,6 +63,34 @@ fn default_clients_count_exactly_through_a_shrink_a_crash_and_the_deletion_of_ev
         let each = if name == "redis-benchmark" { BENCHMARK_REQUESTS } else { 7 };
         assert_eq!(sum(&mut connection, &format!("{name}:*")), each * done.into_inner(), "{name}");
     }
+}
+
+/// redis-py is left out, since it times out after 5 s.
+#[test]
+fn clients_with_no_timeout_see_only_a_delay_when_every_member_stalls_for_seven_seconds() {
+    let (ebb, url) = crate::small_cluster();
+    let mut clients = [
+        ("ioredis", ioredis(&url, "default")),
+        ("node-redis", node_redis(&url)),
+        ("redis-rs", redis_rs(&url)),
+        ("redis-rs-blocking", blocking_redis_rs(&url)),
+        ("redis-cli", redis_cli(&url)),
+        ("redis-benchmark", redis_benchmark(&url)),
+    ];
+    let count = |(name, round): &mut (&str, Round), when: &str| {
+        assert_eq!(round(&format!("count {name}:{when}")), REPLIES, "{name}");
+    };
+    clients.iter_mut().for_each(|client| count(client, "before"));
+    let members = Vec::from_iter(ebb.member_pods().iter().map(|pod| text(&pod["name"]).to_owned()));
+    ebb.ok(&format!("chaos freeze {}", members.join(" ")));
+    thread::scope(|scope| {
+        for client in &mut clients {
+            scope.spawn(|| count(client, "during"));
+        }
+        thread::sleep(Duration::from_secs(7));
+        ebb.ok("chaos heal");
+    });
+    assert_eq!(sum(&mut log_in_as_proxy(&url), "redis-benchmark:*"), 2 * BENCHMARK_REQUESTS);
 }
 
 fn disturb(ebb: &Ebb, await_progress: impl Fn()) {

@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ebb_protocol::guard::Guard;
-use ebb_protocol::operation::{HOLD, Operation, Session};
+use ebb_protocol::operation::{HOLD, Operation, Session, TOO_FEW_ZONES};
 use ebb_protocol::{MemberId, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
@@ -46,6 +46,20 @@ const SWEEP: Duration = Duration::from_millis(100);
 /// How long bulky receipts may stay, in case later writes replace them anyway.
 const RELEASE_DELAY: Duration = Duration::from_secs(1);
 const NO_ANSWER: &str = "the shard's primary can't be reached; `ebb status` says what the cluster waits for";
+
+/// How long a client's requests may wait.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Patience {
+    pub usual: Duration,
+    /// For a write that is not in doubt, on a shard that has too few zones.
+    pub without_zones: Duration,
+}
+
+impl Patience {
+    pub const fn of(usual: Duration) -> Self {
+        Self { usual, without_zones: usual }
+    }
+}
 
 /// The caller's name for a connection, which it may use again after [`Forwarder::close`].
 pub type ClientId = u64;
@@ -125,9 +139,14 @@ impl<O: Operation> Request<O> {
         if let Stage::Numbered(number) = self.stage { Some(number) } else { None }
     }
 
-    fn deadline(&self, clients: &FxHashMap<ClientId, Client>) -> Time {
-        let client = self.work.as_ref().and_then(|work| clients.get(&work.client));
-        client.map_or(self.arrived + PATIENCE, |client| self.arrived.max(client.served_at) + client.patience)
+    fn deadline(&self, clients: &FxHashMap<ClientId, Client>, stream: Option<&Stream>) -> Time {
+        let Some(client) = self.work.as_ref().and_then(|work| clients.get(&work.client)) else {
+            return self.arrived + PATIENCE;
+        };
+        let lacks_zones = stream.is_some_and(|stream| stream.trouble.as_deref() == Some(TOO_FEW_ZONES));
+        let is_refused = lacks_zones && self.number().is_some() && self.copies_in_doubt == 0;
+        let Patience { usual, without_zones } = client.patience;
+        self.arrived.max(client.served_at) + if is_refused { without_zones } else { usual }
     }
 
     fn is_in_doubt(&self) -> bool {
@@ -136,7 +155,7 @@ impl<O: Operation> Request<O> {
 }
 
 struct Client {
-    patience: Duration,
+    patience: Patience,
     /// When its oldest open request last got a true reply. A client that gets replies doesn't time out.
     served_at: Time,
     /// From the oldest open request on. Later ones may be finished.
@@ -193,8 +212,10 @@ impl<O: Operation + Serialize> Forwarder<O> {
     }
 
     /// For a client that is known to wait longer than [`PATIENCE`] without sending a request again.
-    pub fn set_patience(&mut self, client: ClientId, patience: Duration) {
-        self.clients.entry(client).or_insert_with(Client::new).patience = patience.max(LAST_CALL + HOLD);
+    pub fn set_patience(&mut self, client: ClientId, patience: Patience) {
+        let [usual, without_zones] =
+            [patience.usual, patience.without_zones].map(|it| it.max(LAST_CALL + HOLD));
+        self.clients.entry(client).or_insert_with(Client::new).patience = Patience { usual, without_zones };
     }
 
     /// Takes all the requests that were read from a connection in one go, and leaves `burst` empty. `more_follows`
@@ -425,7 +446,9 @@ impl<O: Operation + Serialize> Forwarder<O> {
         let stamp = match request.stage {
             Stage::Queued => unreachable!("a request is admitted before it is sent"),
             Stage::Read { follows } => stream.stamp_read(slot, session, follows),
-            Stage::Numbered(_) if !is_repeat && self.now + LAST_CALL > request.deadline(&self.clients) => {
+            Stage::Numbered(_)
+                if !is_repeat && self.now + LAST_CALL > request.deadline(&self.clients, Some(stream)) =>
+            {
                 return self.give_up(id);
             }
             Stage::Numbered(number) => {
@@ -480,8 +503,9 @@ impl<O: Operation + Serialize> Forwarder<O> {
     /// Ends the requests that are past their deadlines, and has bulky receipts dropped.
     fn sweep(&mut self) {
         let now = self.now;
-        let overdue =
-            self.requests.iter().filter(|(_, request)| request.deadline(&self.clients) <= now + SWEEP);
+        let deadline =
+            |request: &Request<O>| request.deadline(&self.clients, self.streams.get(&request.slot));
+        let overdue = self.requests.iter().filter(|(_, request)| deadline(request) <= now + SWEEP);
         let mut overdue: Vec<_> = overdue.map(|(id, _)| *id).collect();
         overdue.sort_unstable();
         overdue.into_iter().for_each(|id| self.give_up(id));
@@ -555,7 +579,7 @@ impl<O> Request<O> {
 impl Client {
     fn new() -> Self {
         Self {
-            patience: PATIENCE,
+            patience: Patience::of(PATIENCE),
             served_at: Time::ZERO,
             requests: VecDeque::new(),
             lone: None,

@@ -14,7 +14,7 @@ use super::budget::Charge;
 use super::replies::{BACKLOG_BYTES, Replies};
 use super::service::Service;
 use super::{Role, ServiceId};
-use crate::forward::{ClientId, PATIENCE, Submission};
+use crate::forward::{ClientId, PATIENCE, Patience, Submission};
 
 /// How many requests a client may start before the others have their turn.
 const STEPS_PER_TURN: usize = 256;
@@ -23,6 +23,9 @@ const KEPT_BYTES: usize = 2 << 10;
 
 /// For clients that never give up on a request by themselves.
 const LONG_PATIENCE: Duration = Duration::from_secs(30);
+/// For `redis-cli` and others that give no name. Every stock client whose timeout is over [`PATIENCE`] and that resends
+/// gives one. A person may be waiting, so a refusal that will last comes as soon as ever.
+const NAMELESS_PATIENCE: Patience = Patience { usual: LONG_PATIENCE, without_zones: PATIENCE };
 /// By the name that a library gives with `CLIENT SETINFO`. One that times out sends its request again as a new one,
 /// so it must be answered sooner.
 const PATIENCES: [(&str, Duration); 5] = [
@@ -65,7 +68,7 @@ pub struct Client {
     /// It sent a request on keys without waiting for its login's reply. `redis-benchmark` does that, and it counts a
     /// `MOVED` as a finished request.
     ignores_redirects: bool,
-    patience: Duration,
+    patience: Patience,
 }
 
 impl Client {
@@ -93,7 +96,7 @@ impl Client {
             taken: 0,
             has_been_answered: false,
             ignores_redirects: false,
-            patience: PATIENCE,
+            patience: Patience::of(PATIENCE),
         }
     }
 
@@ -238,12 +241,13 @@ impl Client {
         !self.ignores_redirects && !self.session.library().starts_with(b"redis-rs")
     }
 
-    fn patience(&self) -> Duration {
+    fn patience(&self) -> Patience {
         let library = self.session.library();
         let known = PATIENCES.iter().find(|(name, _)| library.starts_with(name.as_bytes()));
         match self.session.is_proxied() || self.ignores_redirects {
-            true => LONG_PATIENCE,
-            false => known.map_or(PATIENCE, |(_, patience)| *patience),
+            true => Patience::of(LONG_PATIENCE),
+            false if library.is_empty() => NAMELESS_PATIENCE,
+            false => Patience::of(known.map_or(PATIENCE, |(_, patience)| *patience)),
         }
     }
 }
