@@ -20,13 +20,22 @@ pub struct Status {
     pub database_up: bool,
     pub members: Vec<Member>,
     pub coordinator_health: Coordinators,
+    pub shards: Shards,
     pub drain: Drain,
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Shards {
+    pub total: u32,
+    pub fully_replicated: u32,
 }
 
 #[derive(Clone, Deserialize)]
 pub struct Member {
     pub name: String,
     pub host: String,
+    pub up: bool,
     pub bytes: u64,
 }
 

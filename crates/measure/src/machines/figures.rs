@@ -135,6 +135,14 @@ pub fn of_growth(growth: &Resize, shrink: &Resize) -> [Figure; 3] {
     ]
 }
 
+pub fn of_repair(repair: &Resize) -> [Figure; 3] {
+    [
+        Figure::new("repair time", repair.seconds, "s"),
+        Figure::new("data to repair", repair.least_bytes as f64 / 1e9, "GB"),
+        Figure::new("into each member that is left", mb_into_each(repair), "MB/s"),
+    ]
+}
+
 /// Like a shrink, the copy as a whole lasts until its slowest receiver ends.
 pub fn of_plain_copy(rates: &[f64], shrink: &Resize) -> [Figure; 3] {
     let least = rates.iter().copied().fold(f64::MAX, f64::min) / 1e6;

@@ -54,7 +54,7 @@ pub struct Options {
     /// Writes a second. A fifth as many reads are added
     #[arg(long, default_value_t = 150_000, value_name = "N")]
     rate: u64,
-    /// Connections to each member, over all workers
+    /// Connections to each member, over all workers. 0 dials only as many as the rate needs, one at a time
     #[arg(long, default_value_t = 300, value_name = "N")]
     connections: u32,
     /// How long latency is measured before the shrink
@@ -69,6 +69,9 @@ pub struct Options {
     /// Then grow back to the first size
     #[arg(long)]
     grow: bool,
+    /// Then wait for you to take machines away, and time the repair of their copies
+    #[arg(long, conflicts_with = "plain_copy")]
+    repair: bool,
     /// Then copy this much into each survivor's host from the leavers', with no Ebb. Each needs a worker
     #[arg(long, value_name = "SIZE")]
     plain_copy: Option<Size>,
@@ -88,7 +91,7 @@ impl Options {
         let load = Workload {
             mix: MIX.parse()?,
             pace: Pace::Open { rate: (self.rate * 6 / 5 / u64::from(self.clients)).max(1) },
-            connections: Some(self.connections.div_ceil(self.clients) as usize),
+            connections: (self.connections > 0).then(|| self.connections.div_ceil(self.clients) as usize),
             threads: Some(2),
             ..Workload::default()
         };
@@ -117,6 +120,7 @@ pub async fn run(executable: &Path, options: &Options) -> Result<Vec<Figure>> {
     let shrink = Resize::shrink(&ebb, &mut workers, options).await?;
     ebb.run(&format!("retire --undo {}", shrink.retired_host)).await?;
     let growth = if options.grow { Some(Resize::grow(&ebb, &mut workers, options).await?) } else { None };
+    let repair = if options.repair { Some(Resize::repair(&ebb, &mut workers, options).await?) } else { None };
 
     note("Reading everything back");
     let results = workers.ask_clients(|_| Request::Finish).await?.into_iter().map(|reply| match reply {
@@ -126,7 +130,7 @@ pub async fn run(executable: &Path, options: &Options) -> Result<Vec<Figure>> {
     let results = results.collect::<Result<Vec<_>>>()?;
     let windows = figures::windows(&results);
     if let Some(file) = &options.record {
-        let record = json!({"shrink": shrink, "growth": growth, "windows": windows, "events": ebb.json("events").await?});
+        let record = json!({"shrink": shrink, "growth": growth, "repair": repair, "windows": windows, "events": ebb.json("events").await?});
         std::fs::write(file, record.to_string())
             .with_context(|| format!("cannot write {}", file.display()))?;
     }
@@ -139,6 +143,7 @@ pub async fn run(executable: &Path, options: &Options) -> Result<Vec<Figure>> {
     figures.extend(figures::of_shrink(&shrink));
     figures.extend(figures::of_clients(&results, &windows));
     figures.extend(growth.iter().flat_map(|growth| figures::of_growth(growth, &shrink)));
+    figures.extend(repair.iter().flat_map(figures::of_repair));
     if let Some(Size(bytes)) = options.plain_copy {
         note("Timing a plain copy");
         let rates = plain_copy::rates(&mut workers, &shrink.sources, &shrink.receivers, bytes).await?;

@@ -1,4 +1,4 @@
-//! One change of size under load, and what `status` showed on the way.
+//! One change of size or one repair under load, and what `status` showed on the way.
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
@@ -69,6 +69,31 @@ impl Resize {
         resize.least_bytes = joiners.iter().map(|member| member.bytes).sum();
         (resize.sources, resize.receivers) = (hosts(&others), hosts(&joiners));
         Ok(resize)
+    }
+
+    /// From the last `status` that showed every member up, until every shard has three full copies again.
+    pub async fn repair(ebb: &Ebb, workers: &mut Workers, options: &Options) -> Result<Resize> {
+        note("Take the machines away now");
+        let (before, mut started) = (ebb.status().await?, Instant::now());
+        while ebb.status().await?.members.iter().all(|member| member.up) {
+            started = Instant::now();
+            sleep(SAMPLE_GAP).await;
+        }
+        workers.tell_clients(Request::Phase("repair".into())).await?;
+        let after = loop {
+            ensure!(started.elapsed() < options.timeout.0, "not repaired");
+            sleep(SAMPLE_GAP).await;
+            let status = ebb.status().await?;
+            if status.database_up && status.shards.fully_replicated == status.shards.total {
+                break status;
+            }
+        };
+        let seconds = started.elapsed().as_secs_f64();
+        workers.tell_clients(Request::Phase("after".into())).await?;
+        let is_up = |member: &&Member| after.members.iter().any(|it| it.name == member.name && it.up);
+        let (left, lost): (Vec<_>, Vec<_>) = before.members.iter().partition(is_up);
+        let least_bytes = lost.iter().map(|member| member.bytes).sum();
+        Ok(Resize { seconds, least_bytes, receivers: hosts(&left), ..Resize::default() })
     }
 
     async fn follow(
