@@ -9,7 +9,7 @@ use ebb_protocol::admin::{Change, Policy};
 use ebb_protocol::{COPIES, MemberId, Time};
 use rand::Rng;
 
-use crate::world::{SENDING_COST, World};
+use crate::world::{SENDING_COST, World, ZONES};
 
 const MB: f64 = 1e6;
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
@@ -17,8 +17,6 @@ const PAUSE: Duration = Duration::from_millis(1600);
 const CALM: Duration = Duration::from_secs(10);
 /// The slowest and the quickest machine, in parts of the median, as a plain copy between cloud machines found them.
 const SPEEDS: std::ops::Range<f64> = 0.58..1.42;
-/// What one connection carries, in parts of the median machine's speed.
-pub(crate) const STREAM_SPEEDS: std::ops::Range<f64> = 0.25..0.75;
 
 #[derive(Clone, Copy, Debug, Parser)]
 pub struct Job {
@@ -33,10 +31,10 @@ pub struct Job {
     /// On each member of the larger cluster
     #[arg(long, default_value_t = 200.0)]
     pub gigabytes: f64,
-    #[arg(long, default_value_t = 512)]
+    #[arg(long, default_value_t = 2048)]
     pub shards: u32,
     /// What the median machine can receive, in MB/s
-    #[arg(long, default_value_t = 300.0)]
+    #[arg(long, default_value_t = 240.0)]
     pub speed: f64,
     /// Seconds between two pauses of a member. 0 is never
     #[arg(long, default_value_t = 60)]
@@ -50,6 +48,12 @@ pub struct Job {
     /// Hold one receiver to this many MB/s
     #[arg(long)]
     pub slow_receiver: Option<f64>,
+    /// Destroy one receiver's machine a third of the way
+    #[arg(long)]
+    pub destroy_receiver: bool,
+    /// Destroy a zone's machines and time the repair, with no change of size
+    #[arg(long)]
+    pub lose_zone: bool,
     /// The spec's `drainRate`, in MB/s
     #[arg(long)]
     pub drain_rate: Option<f64>,
@@ -75,9 +79,16 @@ pub struct Outcome {
     pub took: Duration,
     /// If every receiver, or every machine, were busy from beginning to end.
     pub shortest: Duration,
+    /// At the total rate of a plain copy between the same machines.
+    pub plain_copy: Duration,
     pub last_percent: Duration,
+    /// From the first byte on, in bytes a second.
+    pub into_each: f64,
+    pub peers: f64,
+    /// The share of the bytes that receivers sent.
+    pub from_receivers: f64,
     pub moved_bytes: u64,
-    /// What the leavers held, or what the newcomers came to hold.
+    /// What the receivers have gained.
     pub least_bytes: u64,
     /// From a tenth of the way: when the drain would end at its present rate.
     pub foreseen: Duration,
@@ -89,14 +100,40 @@ pub struct Outcome {
     pub imbalance: f64,
 }
 
+impl Outcome {
+    pub fn mean(all: &[Outcome]) -> Outcome {
+        let time = |of: fn(&Outcome) -> Duration| all.iter().map(of).sum::<Duration>() / all.len() as u32;
+        let number = |of: fn(&Outcome) -> f64| all.iter().map(of).sum::<f64>() / all.len() as f64;
+        Outcome {
+            took: time(|it| it.took),
+            shortest: time(|it| it.shortest),
+            plain_copy: time(|it| it.plain_copy),
+            last_percent: time(|it| it.last_percent),
+            from_receivers: number(|it| it.from_receivers),
+            peers: number(|it| it.peers),
+            into_each: number(|it| it.into_each),
+            moved_bytes: number(|it| it.moved_bytes as f64) as u64,
+            least_bytes: number(|it| it.least_bytes as f64) as u64,
+            foreseen: time(|it| it.foreseen),
+            short_of_copies: time(|it| it.short_of_copies),
+            p99_before: time(|it| it.p99_before),
+            p99_during: time(|it| it.p99_during),
+            imbalance: number(|it| it.imbalance),
+        }
+    }
+}
+
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let took = self.took.as_secs_f64();
         write!(
             f,
-            "{took:.1} s ({:.2} of the shortest), {:.0} GB ({:.3} of the least), last 1% {:.1}% of the time, \
-             p99 {:.1?} to {:.1?}, {:.0} shard-seconds short, fullest {:.2}, foreseen {:.2}",
+            "{took:.1} s ({:.2} of the shortest, {:.2} of a plain copy), {:.0} MB/s into each ({:.0}% from receivers), {:.0} GB ({:.3} of the least), last 1% {:.1}% of the time, \
+             p99 {:.1?} to {:.1?}, {:.0} shard-seconds short, fullest {:.2}, {:.1} peers, foreseen {:.2}",
             took / self.shortest.as_secs_f64(),
+            self.took.div_duration_f64(self.plain_copy),
+            self.into_each / MB,
+            100.0 * self.from_receivers,
             self.moved_bytes as f64 / 1e9,
             self.moved_bytes as f64 / self.least_bytes as f64,
             100.0 * self.last_percent.as_secs_f64() / took,
@@ -104,6 +141,7 @@ impl fmt::Display for Outcome {
             self.p99_during,
             self.short_of_copies.as_secs_f64(),
             self.imbalance,
+            self.peers,
             self.foreseen.div_duration_f64(self.took),
         )
     }
@@ -116,25 +154,39 @@ impl Job {
         let p99_before = world.take_p99();
         let (began, moved_before) = (world.now, world.moved_bytes);
         let (sources, receivers) = self.request(&mut world);
-        let held_by_sources = world.bytes_on(&sources);
+        let held_before = world.bytes_on(&receivers);
         let mut outcome = Outcome { p99_before, ..Outcome::default() };
-        let share = f64::from(self.from.abs_diff(self.to)) / f64::from(self.from.max(self.to));
+        let share = match self.lose_zone {
+            true => 1.0 / f64::from(ZONES),
+            false => f64::from(self.from.abs_diff(self.to)) / f64::from(self.from.max(self.to)),
+        };
         let half = moved_before + (self.total_bytes() * share / 2.0) as u64;
         let progress = self.watch(&mut world, half, &mut outcome);
 
         outcome.took = world.now - began;
         outcome.moved_bytes = world.moved_bytes - moved_before;
-        outcome.least_bytes = if self.to < self.from { held_by_sources } else { world.bytes_on(&receivers) };
+        outcome.least_bytes = world.bytes_on(&receivers) - held_before;
+        let first_byte = progress.iter().rfind(|(_, moved)| *moved < moved_before + MB as u64);
+        let seconds = (world.now - first_byte.map_or(began, |(at, _)| *at)).as_secs_f64();
+        outcome.into_each = outcome.least_bytes as f64 / seconds / receivers.len() as f64;
+        let sent = receivers.iter().map(|id| world.machine(*id).sent_bytes).sum::<u64>();
+        outcome.from_receivers = sent as f64 / outcome.moved_bytes as f64;
+        outcome.peers = world.peers();
+        let plain_rate = world.plain_copy(&sources, &receivers);
+        outcome.plain_copy = Duration::from_secs_f64(outcome.least_bytes as f64 / plain_rate);
         let nearly_all = world.moved_bytes - outcome.moved_bytes / 100;
         outcome.last_percent =
             world.now - progress.iter().find(|(_, moved)| *moved >= nearly_all).expect("it ended").0;
         outcome.p99_during = world.take_p99();
         let speed =
             |members: &BTreeSet<MemberId>| members.iter().map(|id| world.machine(*id).speed).sum::<f64>();
-        let rate = speed(&receivers).min((speed(&receivers) + speed(&sources)) / (1.0 + SENDING_COST));
+        let rate = speed(&receivers).min(speed(&(&receivers | &sources)) / (1.0 + SENDING_COST));
         outcome.shortest = Duration::from_secs_f64(outcome.least_bytes as f64 / rate);
-        let fullest = (1..=self.to).map(|id| world.bytes_on(&[MemberId(id)].into())).max().unwrap_or(0);
-        outcome.imbalance = fullest as f64 * f64::from(self.to) / self.total_bytes();
+        let staying = (1..=if self.lose_zone { self.from } else { self.to }).map(MemberId);
+        let held =
+            staying.map(|id| world.bytes_on(&[id].into())).filter(|bytes| *bytes > 0).collect::<Vec<_>>();
+        outcome.imbalance =
+            held.iter().max().map_or(0.0, |most| *most as f64) * held.len() as f64 / self.total_bytes();
         outcome
     }
 
@@ -164,7 +216,13 @@ impl Job {
     fn request(&self, world: &mut World) -> (BTreeSet<MemberId>, BTreeSet<MemberId>) {
         let ids = |range: std::ops::RangeInclusive<u32>| range.map(MemberId).collect::<BTreeSet<_>>();
         let drain_rate = self.drain_rate.map(|rate| (rate * MB) as u64);
-        let (sources, receivers) = if self.to < self.from {
+        let (sources, receivers) = if self.lose_zone {
+            let (lost, others): (BTreeSet<_>, _) =
+                ids(1..=self.from).iter().partition(|id| id.0 % ZONES == 0);
+            lost.into_iter().for_each(|id| world.destroy(id));
+            world.run_for(PAUSE);
+            (BTreeSet::clone(&others), others)
+        } else if self.to < self.from {
             let (leavers, if_version) = (ids(self.to + 1..=self.from), world.observe().exclusion_version);
             world.change(Change::SetPolicy(Policy { drain_rate, ..Policy::default() }));
             world.change(Change::Exclude { if_version, members: leavers.clone() });
@@ -191,6 +249,7 @@ impl Job {
     fn watch(&self, world: &mut World, half: u64, outcome: &mut Outcome) -> Vec<(Time, u64)> {
         let (began, gap) = (world.now, Duration::from_secs(self.pause_every));
         let (mut progress, mut is_deleted) = (Vec::new(), self.no_deletion);
+        let mut victim = self.destroy_receiver.then_some(MemberId(self.to - 1));
         let mut next_pause = began + gap.mul_f64(world.random.random());
         let longest = Duration::from_secs_f64(
             60.0 + self.gigabytes * 1e3 / self.drain_rate.unwrap_or(10.0).min(10.0) * 2.0,
@@ -213,6 +272,9 @@ impl Job {
                 let left = seen.bytes_left as f64 / seen.copy_bytes_per_second.max(1) as f64;
                 outcome.foreseen = world.now - began + Duration::from_secs_f64(left);
             }
+            if let Some(id) = victim.take_if(|_| world.moved_bytes >= half / 3 * 2) {
+                world.destroy(id);
+            }
             if !is_deleted && world.moved_bytes >= half {
                 is_deleted = true;
                 world.delete_every_pod();
@@ -220,8 +282,13 @@ impl Job {
             if self.verbose && progress.len() % (self.gigabytes as usize / 4).max(4) == 0 {
                 let seen = world.observe();
                 let (left, rate) = (seen.bytes_left as f64 / 1e9, seen.copy_bytes_per_second as f64 / MB);
-                let (seconds, streams) = ((world.now - began).as_secs_f64(), world.streams());
-                println!("{seconds:7.1} s: {left:7.1} GB left, {rate:6.0} MB/s in {streams} streams");
+                let (seconds, (streams, receivers, pace)) =
+                    ((world.now - began).as_secs_f64(), world.streams());
+                println!(
+                    "{seconds:7.1} s: {left:7.1} GB left, {rate:6.0} MB/s in {streams} streams to {receivers}, at {pace:.0}%; load {:.2} and {:.2}",
+                    world.load(1..=self.from.min(self.to)),
+                    world.load(self.from.min(self.to) + 1..=self.from.max(self.to))
+                );
             }
         }
     }

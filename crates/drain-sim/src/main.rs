@@ -1,5 +1,5 @@
 use clap::Parser;
-use ebb_drain_sim::Job;
+use ebb_drain_sim::{Job, Outcome};
 
 #[derive(Parser)]
 #[command(about)]
@@ -18,9 +18,14 @@ fn main() {
     }
     std::thread::scope(|scope| {
         let start = |seed| scope.spawn(move || (seed, Job { seed, ..job }.run()));
+        let mut outcomes = Vec::new();
         for run in (job.seed..job.seed + runs).map(start).collect::<Vec<_>>() {
             let (seed, outcome) = run.join().expect("the run has said why it failed");
             println!("seed {seed}: {outcome}");
+            outcomes.push(outcome);
+        }
+        if runs > 1 {
+            println!("mean: {}", Outcome::mean(&outcomes));
         }
     });
 }

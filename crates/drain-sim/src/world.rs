@@ -18,22 +18,35 @@ use ebb_protocol::waits::Load;
 use ebb_protocol::{BootId, DiskId, MemberId, ShardId, Time, slots};
 use ebb_replication::{CopyRequest, CopyStream, Message, Output, Verdict};
 use ebb_storage::{MemoryCopy, MemoryDisk, MemoryStore};
+use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 
 use crate::bandwidth::{Demand, share};
-use crate::job::{Job, STREAM_SPEEDS};
+use crate::job::Job;
 
-/// What a byte that is sent, or read again, takes of a machine, in parts of one that is received.
+/// What a byte that is sent takes of a machine, in parts of one that is received.
 pub const SENDING_COST: f64 = 0.7;
-const LATENCY: Duration = Duration::from_micros(400);
+/// The same for one that is read back from the disk and hashed.
+const CHECKING_COST: f64 = 0.15;
+/// What the streams between two machines carry together, in bytes a second. The slow pairs are the more common.
+const PAIR_SPEEDS: std::ops::Range<f64> = 50e6..230e6;
+/// A machine's speed wanders by about this share, and forgets where it was in this time.
+const DRIFT: (f64, Duration) = (0.12, Duration::from_secs(5));
+const LATENCY: Duration = Duration::from_millis(1);
+/// For a copy's connection and the source's flush, and for its last sync.
+const COPY_OPENS: Duration = Duration::from_millis(80);
+const COPY_CLOSES: Duration = Duration::from_millis(40);
+/// A receiver counts what has arrived only once it is synced.
+const COPY_SYNCS: Duration = Duration::from_millis(500);
+const PLAIN_COPY_STREAMS: usize = 8;
 const SYNC: Duration = Duration::from_millis(3);
-const COMMIT: Duration = Duration::from_millis(8);
+const COMMIT: Duration = Duration::from_millis(20);
 /// Bandwidth is shared out this often.
 const STEP: Duration = Duration::from_millis(50);
 const RESTART_SECONDS: std::ops::Range<f64> = 0.5..2.5;
 const ELECTION: Duration = Duration::from_millis(1200);
-const ZONES: u32 = 5;
+pub const ZONES: u32 = 5;
 const DISK_BYTES: u64 = 4 << 40;
 
 /// Overwrites the one key of a slot.
@@ -99,6 +112,8 @@ pub struct Machine {
     pub speed: f64,
     pub most_sent: f64,
     pub most_received: f64,
+    pub sent_bytes: u64,
+    drift: f64,
     /// The part of its speed that copies use.
     load: f64,
     disk: (MemoryDisk, Option<ebb_storage::Mark>),
@@ -114,6 +129,7 @@ struct Process {
     flush_at: Option<Time>,
     waiting: BTreeSet<CopyStream>,
     cap: Option<u64>,
+    pace_percent: u8,
     /// What an earlier process left of each copy, which this one has yet to read again.
     unchecked_bytes: BTreeMap<ShardId, f64>,
     copy_bytes_since_heartbeat: f64,
@@ -126,6 +142,8 @@ struct Stream {
     /// Bytes a second, for all streams from its source to its receiver.
     most: f64,
     missing_bytes: u64,
+    unsynced_bytes: u64,
+    synced_at: Time,
 }
 
 impl Stream {
@@ -208,7 +226,17 @@ impl World {
         for &(id, speed) in members {
             let disk = (MemoryDisk::empty(DiskId(self.random.random())), None);
             let (most_sent, most_received) = (f64::INFINITY, f64::INFINITY);
-            self.machines.push(Machine { speed, most_sent, most_received, load: 0.0, disk, process: None });
+            let (sent_bytes, drift, load, process) = Default::default();
+            self.machines.push(Machine {
+                speed,
+                most_sent,
+                most_received,
+                sent_bytes,
+                drift,
+                load,
+                disk,
+                process,
+            });
             self.start(id);
         }
         self.run_for(HEARTBEAT_INTERVAL);
@@ -234,17 +262,33 @@ impl World {
         self.machine_mut(id).process.iter_mut().for_each(|process| process.paused_until = until);
     }
 
+    /// For good, and without closing its connections.
+    pub fn destroy(&mut self, id: MemberId) {
+        self.machine_mut(id).process = None;
+        self.end_streams(|stream| stream.to == id);
+    }
+
+    /// What had arrived is kept, as the kernel keeps what a process has written.
+    fn end_streams(&mut self, ends: impl Fn(&Stream) -> bool) {
+        for stream in self.streams.extract_if(.., |stream| ends(stream)).collect::<Vec<_>>() {
+            if let Some(process) = &mut self.machine_mut(stream.to).process {
+                process.core.store_mut().receive(stream.request.shard, &stream.copy, stream.unsynced_bytes);
+            }
+        }
+    }
+
     /// The coordinators go too, so the leader's knowledge is lost.
     pub fn delete_every_pod(&mut self) {
+        self.end_streams(|_| true);
         for id in self.ids() {
             let machine = self.machine_mut(id);
-            let (disk, mark) = machine.process.take().expect("all run").core.store().clone().crash(0);
+            let Some(process) = machine.process.take() else { continue };
+            let (disk, mark) = process.core.store().clone().crash(0);
             machine.disk = (disk, Some(mark));
             let delay = Duration::from_secs_f64(self.random.random_range(RESTART_SECONDS));
             self.after(delay, Event::Start(id));
         }
         (self.director, self.term) = (None, self.term + 1);
-        self.streams.clear();
         self.sessions.clear();
         self.after(ELECTION, Event::Election);
     }
@@ -283,13 +327,20 @@ impl World {
         epochs.filter(|active| active.epoch.full_copies() < ebb_protocol::COPIES).count()
     }
 
-    pub fn streams(&self) -> usize {
-        self.streams.len()
+    /// How many streams there are, how many members receive them, and the mean pace of those.
+    pub fn streams(&self) -> (usize, usize, f64) {
+        let receivers: BTreeSet<_> = self.streams.iter().map(|stream| stream.to).collect();
+        let paces = receivers.iter().flat_map(|id| &self.machine(*id).process).map(|it| it.pace_percent);
+        (
+            self.streams.len(),
+            receivers.len(),
+            paces.map(f64::from).sum::<f64>() / receivers.len().max(1) as f64,
+        )
     }
 
     pub fn bytes_on(&self, members: &BTreeSet<MemberId>) -> u64 {
         let held = |&id: &MemberId| -> u64 {
-            let store = self.machine(id).process.as_ref().expect("all run").core.store();
+            let Some(store) = self.machine(id).process.as_ref().map(|it| it.core.store()) else { return 0 };
             self.map
                 .records()
                 .filter(|record| record.names(id))
@@ -297,6 +348,19 @@ impl World {
                 .sum()
         };
         members.iter().map(held).sum()
+    }
+
+    /// With how many others the mean member shares a shard.
+    pub fn peers(&self) -> f64 {
+        let homes = self.map.records().flat_map(|record| &record.active).map(|active| &active.epoch.replicas);
+        let pairs = homes.flat_map(|all| all.iter().flat_map(|a| all.iter().map(|b| (a.member, b.member))));
+        let pairs = BTreeSet::from_iter(pairs);
+        pairs.len() as f64 / pairs.iter().filter(|(a, b)| a == b).count() as f64 - 1.0
+    }
+
+    /// The mean share of these machines' speed that copies use.
+    pub fn load(&self, members: std::ops::RangeInclusive<u32>) -> f64 {
+        members.clone().map(|id| self.machine(MemberId(id)).load).sum::<f64>() / members.count() as f64
     }
 
     /// Of the writes since the last call.
@@ -429,6 +493,7 @@ impl World {
             flush_at: None,
             waiting: BTreeSet::new(),
             cap: None,
+            pace_percent: 0,
             copy_bytes_since_heartbeat: 0.0,
         });
         let delay = HEARTBEAT_INTERVAL.mul_f64(self.random.random_range(0.0..0.5));
@@ -465,6 +530,9 @@ impl World {
             Load { bytes: std::mem::take(&mut process.copy_bytes_since_heartbeat) as u64, ..Load::default() };
         let disk = DiskSpace { id: id.0, size: DISK_BYTES, free: DISK_BYTES, ..DiskSpace::default() };
         let heartbeat = process.core.heartbeat(Measured { disk, load });
+        if let Report::Heartbeat(heartbeat) = &heartbeat {
+            process.pace_percent = heartbeat.pace_percent;
+        }
         self.report(id, heartbeat);
         let own = self.streams.iter().filter(|stream| stream.request.is_paced).flat_map(Stream::ends);
         let own: BTreeSet<_> = own.filter(|(member, _)| *member == id).map(|(_, end)| end).collect();
@@ -524,7 +592,7 @@ impl World {
                 Output::Send(to, message) => self.send(to, LATENCY, Input::Peer(id, boot, message)),
                 Output::Report(report) => self.report(id, report),
                 Output::StartCopy(request) => {
-                    self.send(request.from, 4 * LATENCY, Input::Wanted(id, request, Duration::ZERO));
+                    self.send(request.from, COPY_OPENS, Input::Wanted(id, request, Duration::ZERO));
                 }
                 Output::CancelCopy(CopyStream::Incoming(attempt)) => {
                     self.streams.retain(|stream| (stream.to, stream.request.id) != (id, attempt));
@@ -536,33 +604,62 @@ impl World {
 
     fn offer(&mut self, id: MemberId, to: MemberId, request: CopyRequest, waited: Duration) {
         let CopyRequest { shard, min_index, .. } = request;
-        let core = &mut self.process(id).core;
-        match core.consider_sending(to, request.wanted(0), waited) {
+        match self.process(id).core.consider_sending(to, request.wanted(0), waited) {
             Verdict::Wait => self.send(id, STEP, Input::Wanted(to, request, waited + STEP)),
             Verdict::Refuse(why) => {
                 self.send(to, LATENCY, Input::Finished(request, Err(CopyFailure::at_source(why))))
             }
+            Verdict::Send if self.machine(to).process.is_none() => {}
             Verdict::Send => {
+                let core = &mut self.process(id).core;
                 let copy = core.store_mut().export(shard, min_index).expect("the core has checked");
-                let mut pair =
-                    Random::seed_from_u64(self.job.seed << 40 | u64::from(id.0) << 20 | u64::from(to.0));
-                let most = self.job.speed * 1e6 * pair.random_range(STREAM_SPEEDS);
+                let (most, synced_at) = (self.pair_speed(id, to), self.now);
                 let missing_bytes = self.process(to).core.store_mut().receive(shard, &copy, 0);
-                self.streams.push(Stream { to, request, copy, most, missing_bytes });
+                self.streams.push(Stream {
+                    to,
+                    request,
+                    copy,
+                    most,
+                    missing_bytes,
+                    unsynced_bytes: 0,
+                    synced_at,
+                });
             }
         }
+    }
+
+    fn pair_speed(&self, from: MemberId, to: MemberId) -> f64 {
+        let mut pair = Random::seed_from_u64(self.job.seed << 40 | u64::from(from.0) << 20 | u64::from(to.0));
+        pair.random_range(PAIR_SPEEDS.start.ln()..PAIR_SPEEDS.end.ln()).exp()
+    }
+
+    /// The bytes a second that all receivers get together, if each reads from a few of the sources with nothing in its way.
+    pub fn plain_copy(&mut self, sources: &BTreeSet<MemberId>, receivers: &BTreeSet<MemberId>) -> f64 {
+        let mut demands = Vec::new();
+        for &to in receivers {
+            for &from in sources.iter().choose_multiple(&mut self.random, PLAIN_COPY_STREAMS) {
+                let uses = vec![(to.0 as usize - 1, 1.0), (from.0 as usize - 1, SENDING_COST)];
+                demands.push(Demand { most: self.pair_speed(from, to), uses });
+            }
+        }
+        share(self.machines.iter().map(|machine| machine.speed).collect(), &demands).iter().sum()
     }
 
     /// Each machine has three resources: all of its bandwidth, what may come in, and what may go out.
     fn move_bytes(&mut self) {
         let (now, seconds) = (self.now, STEP.as_secs_f64());
+        let pull = STEP.div_duration_f64(DRIFT.1);
+        for machine in &mut self.machines {
+            machine.drift +=
+                DRIFT.0 * (6.0 * pull).sqrt() * self.random.random_range(-1.0..1.0) - machine.drift * pull;
+        }
         let resource = |id: MemberId, kind: usize| 3 * (id.0 as usize - 1) + kind;
         let capacities = self.machines.iter().flat_map(|machine| {
             let Some(process) = machine.process.as_ref().filter(|it| it.paused_until <= now) else {
                 return [0.0; 3];
             };
             let pace = process.cap.map_or(f64::INFINITY, |rate| rate as f64);
-            [machine.speed, machine.most_received.min(pace), machine.most_sent]
+            [machine.speed * machine.drift.exp(), machine.most_received.min(pace), machine.most_sent]
         });
         let mut pairs = std::collections::HashMap::new();
         self.streams
@@ -582,7 +679,8 @@ impl World {
                 let unchecked = process.unchecked_bytes.get(&request.shard).copied().unwrap_or(0.0);
                 let uses = [(to, 0, 1.0), (to, 1, 1.0), (from, 0, SENDING_COST), (from, 2, 1.0)];
                 let uses = uses.map(|(id, kind, cost)| (resource(id, kind), cost)).into();
-                let check = Demand { most: unchecked / seconds, uses: vec![(resource(to, 0), SENDING_COST)] };
+                let check =
+                    Demand { most: unchecked / seconds, uses: vec![(resource(to, 0), CHECKING_COST)] };
                 [Demand { most: most.min(*missing_bytes as f64 / seconds), uses }, check]
             });
         let rates = share(capacities.collect(), &demands.collect::<Vec<_>>());
@@ -591,21 +689,28 @@ impl World {
         for (mut stream, rates) in std::mem::take(&mut self.streams).into_iter().zip(rates.chunks(2)) {
             let (to, CopyRequest { shard, from, .. }) = (stream.to, stream.request);
             let (shipped, checked) = ((rates[0] * seconds).ceil() as u64, (rates[1] * seconds).ceil());
-            for (id, used) in [(to, rates[0] + rates[1] * SENDING_COST), (from, rates[0] * SENDING_COST)] {
-                self.machine_mut(id).load += used / self.machine(id).speed;
-                self.process(id).copy_bytes_since_heartbeat += shipped as f64;
+            for (id, used) in [(to, rates[0] + rates[1] * CHECKING_COST), (from, rates[0] * SENDING_COST)] {
+                let machine = self.machine_mut(id);
+                machine.load += used / (machine.speed * machine.drift.exp());
+                machine.process.iter_mut().for_each(|it| it.copy_bytes_since_heartbeat += shipped as f64);
             }
             let process = self.process(to);
             let unchecked = process.unchecked_bytes.entry(shard).or_default();
             *unchecked = (*unchecked - checked).max(0.0);
             let is_checked = *unchecked == 0.0;
             // Checking counts as work, as it does on a real disk.
-            let missing_bytes =
-                process.core.store_mut().receive(shard, &stream.copy, shipped.max((checked > 0.0).into()));
-            self.moved_bytes +=
-                std::mem::replace(&mut stream.missing_bytes, missing_bytes).saturating_sub(missing_bytes);
-            if missing_bytes == 0 && is_checked {
-                self.send(to, SYNC, Input::Finished(stream.request, Ok(stream.copy)));
+            let arrived = shipped.max((checked > 0.0).into()).min(stream.missing_bytes);
+            stream.missing_bytes -= arrived;
+            stream.unsynced_bytes += arrived;
+            if stream.missing_bytes == 0 || now >= stream.synced_at + COPY_SYNCS {
+                let work = std::mem::take(&mut stream.unsynced_bytes).max((checked > 0.0).into());
+                process.core.store_mut().receive(shard, &stream.copy, work);
+                stream.synced_at = now;
+            }
+            self.moved_bytes += arrived;
+            self.machine_mut(from).sent_bytes += arrived;
+            if stream.missing_bytes == 0 && is_checked {
+                self.send(to, COPY_CLOSES, Input::Finished(stream.request, Ok(stream.copy)));
             } else {
                 self.streams.push(stream);
             }
