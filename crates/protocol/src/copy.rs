@@ -92,7 +92,7 @@ pub const STREAMS_OUT: usize = 8;
 pub struct PaceOrder {
     /// The spec's cap on what each member receives.
     pub bytes_per_second: Option<u64>,
-    /// While anything in the cluster is being copied, the tail of its latency from before that.
+    /// While anything in the cluster is being copied, the tail of its latency from before that. Zero with no clients.
     pub calm: Option<Duration>,
 }
 

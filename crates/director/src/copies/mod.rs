@@ -12,6 +12,7 @@ mod traffic;
 mod transfers;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use ebb_protocol::control::Answered;
 use ebb_protocol::copy::PaceOrder;
@@ -30,12 +31,15 @@ use crate::command::ShardStep;
 use crate::facts::View;
 use crate::situation::Situation;
 
+const LOG_INTERVAL: Duration = Duration::from_secs(2);
+
 pub(crate) struct Copies {
     queue: CopyQueue,
     transfers: Transfers,
     speeds: Speeds,
     traffic: Traffic,
     reassigned_at: Time,
+    logged_at: Time,
     lateness: Lateness,
 }
 
@@ -55,6 +59,7 @@ impl Copies {
             lateness,
             traffic: Traffic::new(now, calm_micros),
             reassigned_at: now,
+            logged_at: now,
         }
     }
 
@@ -157,6 +162,25 @@ impl Copies {
         targets.iter().filter_map(order).collect()
     }
 
+    fn log_progress(&mut self, view: View) {
+        if view.now < self.logged_at + LOG_INTERVAL || self.queue.running.is_empty() || view.map.policy.paused
+        {
+            return;
+        }
+        self.logged_at = view.now;
+        let receivers = self.receivers();
+        let paces = receivers.iter().filter_map(|member| self.traffic.pace_of(*member));
+        tracing::info!(
+            copies = self.queue.running().count(),
+            waiting = self.queue.by_shard.len(),
+            receivers = receivers.len(),
+            pace_percent = (100.0 * paces.sum::<f64>()) as usize / receivers.len(),
+            mb_per_second = self.traffic.copy_bytes_per_second as u64 / 1_000_000,
+            calm_micros = self.traffic.calm_micros(),
+            "copying"
+        );
+    }
+
     /// Measures the copies, and looks for those that get no further or aren't worth their bytes.
     pub fn review(&mut self, view: View, actions: &mut Vec<Action>) -> Review {
         let running = self.queue.running().map(|(shard, order)| (view.situation(shard), order));
@@ -180,6 +204,7 @@ impl Copies {
         self.speeds.sample(view.now, progress, has_arrived);
         let barred_have_changed = self.transfers.review(view.now, running);
         self.traffic.review(view, self.queue.has_work(), actions);
+        self.log_progress(view);
         self.look_again();
         Review { futile, barred_have_changed }
     }

@@ -96,7 +96,7 @@ impl Traffic {
             self.calm_from = view.now + CALM_AFTER;
         }
         self.end_window_if_due(view.now);
-        let calm = (view.now < self.calm_from).then(|| self.calm.latency()).filter(|calm| !calm.is_zero());
+        let calm = (view.now < self.calm_from).then(|| self.calm.latency());
         let order = PaceOrder { bytes_per_second: view.map.policy.drain_rate, calm };
         self.told.retain(|member, _| view.roster.get(*member).is_some());
         self.paces.retain(|member, _| view.roster.get(*member).is_some());

@@ -7,6 +7,11 @@ use ebb_protocol::COPIES;
 use super::{Item, Layout, SLACK_PERCENT};
 use crate::scramble;
 
+/// A run comes from the same three sources, and one pair of machines carries far less than a machine can take. So a
+/// run that is larger than this is cut, into so many pieces at most, at the price of more peers.
+const RUN_BYTES: f64 = (1 << 30) as f64;
+const MOST_CUTS: f64 = 6.0;
+
 impl Layout<'_> {
     /// Works through runs of shards that have the same replicas, and gives a run the same new sites
     /// for as long as they are under their quotas.
@@ -18,7 +23,11 @@ impl Layout<'_> {
         let order = self.vacant_items();
         let copysets: Vec<_> = self.items.iter().map(Item::copyset).collect();
         for mut group in order.chunk_by(|a, b| copysets[*a] == copysets[*b]) {
-            let length = if self.items[group[0]].needs_repair { 1.0 } else { usual_run };
+            let first = &self.items[group[0]];
+            let length = match first.needs_repair {
+                true => 1.0,
+                false => (RUN_BYTES / first.weight() as f64).clamp(usual_run / MOST_CUTS, usual_run),
+            };
             let runs = (group.len() as f64 / length).round() as usize;
             for runs_left in (1..=runs.clamp(1, group.len())).rev() {
                 let run;

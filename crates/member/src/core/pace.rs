@@ -73,12 +73,13 @@ impl Pace {
         }
         self.window_start = (now, answered);
         let requests = has_enough.then(|| Duration::from_micros(window.tail_micros() as u64));
-        let latency = requests.max(sync);
         let Some(calm_elsewhere) = self.order.calm else {
             requests.into_iter().for_each(|latency| self.calm.note(latency));
-            self.share = if latency.is_some() { FIRST } else { 1.0 };
+            self.share = if requests.is_some() { FIRST } else { 1.0 };
             return;
         };
+        // Syncs stand for the clients of other primaries, if the cluster has any.
+        let latency = requests.max(sync.filter(|_| !calm_elsewhere.is_zero()));
         // A member that has restarted has no figure of its own.
         let tolerated = self.calm.latency().max(calm_elsewhere).mul_f64(TOLERATED_FACTOR).max(HARMLESS);
         self.share = match latency {
