@@ -24,7 +24,7 @@ pub fn run(home: &Path) -> ExitCode {
     if let Err(error) = result {
         let is_full =
             error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::StorageFull);
-        let advice = if is_full { "; its disk is full; free some space and run `ebb up`" } else { "" };
+        let advice = if is_full { "; the disk is full; free some space and run `ebb up`" } else { "" };
         tracing::error!("{error:#}{advice}");
     }
     ExitCode::FAILURE

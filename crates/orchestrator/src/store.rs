@@ -29,7 +29,7 @@ impl Store {
     pub fn explain(path: &Path, error: anyhow::Error) -> anyhow::Error {
         // redb's errors don't give the system's as their source.
         let advice = match format!("{error:#}").contains("No space left") {
-            true => "its disk is full; free some space and run `ebb up`",
+            true => "the disk is full; free some space and run `ebb up`",
             false => "if it is damaged, move it aside and run `ebb up`, which adopts the volumes again",
         };
         error.context(format!("cannot open {}; {advice}", path.display()))
