@@ -1,7 +1,7 @@
 # Deep members, and running out of room
 
 At 333 GB a member, nothing but disk use may grow with the number of keys. `ebb measure deep` and `churn` test that on real members,
-in memory cgroups of 512 MiB. docs/storage.md has the current figures. Except under "The runs with the disk to themselves", every run here shared
+in memory cgroups of 512 MiB. docs/internals/storage.md has the current figures. Except under "The runs with the disk to themselves", every run here shared
 the machine and its disk with builds and other clusters, at load averages of 10 to 1,000, with spells of several thousand.
 
 ## One store was not enough

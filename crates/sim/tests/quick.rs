@@ -1,4 +1,4 @@
-//! The fixed set that runs with every other test. `docs/internals/simulator.md` has the commands for longer runs.
+//! The fixed set that runs with every other test. `docs/internals/testing.md` has the commands for longer runs.
 
 use ebb_api::Stage;
 use ebb_protocol::MemberId;
