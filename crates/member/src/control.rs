@@ -59,6 +59,7 @@ fn obey(member: &Member, order: Order) {
     if let Order::Map(update) = &order {
         update.peers.iter().for_each(|peer| member.peers.notice(peer));
         member.map_feed.note_update(update);
+        member.node.borrow_mut().store_mut().expect_splits_of(update.sharding);
     }
     if let Order::VolumeSize(bytes) = order {
         member.space.set_volume_size(bytes);

@@ -89,6 +89,12 @@ impl Sharding {
         first_rank(*slots.start())..first_rank(slots.end() + 1)
     }
 
+    /// The rank at which the shard would split next, if it can.
+    pub fn next_boundary(self, shard: ShardId) -> Option<u64> {
+        let count = usize::from(shard.0) + self.parts(self.depth(shard)?) + 1;
+        (count <= self.most()).then(|| self.with_count(count).ranks(shard).end)
+    }
+
     /// The shards in slot order, from the one that has `slot`.
     pub fn shards_from(self, slot: u16) -> impl Iterator<Item = (ShardId, RangeInclusive<u16>)> {
         let at = move |slot: u16| {

@@ -15,7 +15,7 @@ const PRICED_GARBAGE: (f64, f64) = (0.40, 0.55);
 const FULL_PRICE: f64 = 8.0;
 
 /// The bytes in tables, as estimated.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct Space {
     pub live: u64,
     pub garbage: u64,
@@ -55,13 +55,6 @@ impl Tree {
             let hidden = (memtable.rows().len() as u64 * row_bytes).saturating_sub(memtable.bytes);
             memtable.deletions > 0 || hidden as f64 > DELETED_RATIO * largest.bytes as f64
         })
-    }
-}
-
-impl std::iter::Sum for Space {
-    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
-        let add = |a: Self, b: Self| Self { live: a.live + b.live, garbage: a.garbage + b.garbage };
-        parts.fold(Self::default(), add)
     }
 }
 

@@ -62,6 +62,14 @@ pub struct FlushPlan {
     pub started: Stamp,
 }
 
+pub struct MergePlan {
+    /// No older run exists, so deletions needn't be kept.
+    pub is_oldest: bool,
+    pub is_urgent: bool,
+    /// No table is to have rows on both sides of this rank.
+    pub boundary: Option<u64>,
+}
+
 pub struct FlushInput {
     pub memtables: Vec<Arc<Memtable>>,
     pub older_runs: Vec<Run>,
@@ -167,15 +175,16 @@ impl Jobs {
         });
     }
 
-    /// `is_oldest` says that no older run exists, so that deletions needn't be kept.
-    pub fn merge(&mut self, lane: Lane, subject: Subject, runs: Vec<Run>, is_oldest: bool, is_urgent: bool) {
+    pub fn merge(&mut self, lane: Lane, subject: Subject, runs: Vec<Run>, plan: MergePlan) {
+        let MergePlan { is_oldest, is_urgent, boundary } = plan;
         let merged_bytes = self.merged_bytes.clone();
         self.start(lane, "ebb-merge", move |writer| {
             if !is_urgent {
                 give_way();
             }
             let sources = runs.iter().map(|run| counted(run.all_rows(), &merged_bytes));
-            let merged = writer.write(subject.own(newest_rows(sources.collect())), is_oldest);
+            let merged =
+                Writer { boundary, ..writer }.write(subject.own(newest_rows(sources.collect())), is_oldest);
             let output = merged.map(|tables| {
                 let mut run = Run::new(tables, Shadow::default())?;
                 if !is_oldest {
@@ -213,12 +222,13 @@ impl Jobs {
         });
     }
 
-    fn start(&mut self, lane: Lane, name: &str, job: impl FnOnce(&Writer) -> Report + Send + 'static) {
+    fn start(&mut self, lane: Lane, name: &str, job: impl FnOnce(Writer) -> Report + Send + 'static) {
         self.running[lane as usize] += 1;
-        let writer = Writer { table_cache: self.table_cache.clone(), closing: self.closing.clone() };
+        let writer =
+            Writer { table_cache: self.table_cache.clone(), closing: self.closing.clone(), boundary: None };
         let reporter = self.reporter.clone();
         self.threads.push(spawn(name, move || {
-            reporter.report(Some(lane), job(&writer));
+            reporter.report(Some(lane), job(writer));
         }));
     }
 }
@@ -249,6 +259,7 @@ impl Drop for Jobs {
 struct Writer {
     table_cache: Arc<TableCache>,
     closing: Arc<AtomicBool>,
+    boundary: Option<u64>,
 }
 
 impl Writer {
@@ -257,7 +268,7 @@ impl Writer {
         rows: impl Iterator<Item = Result<Row, BadTable>>,
         drop_deletions: bool,
     ) -> Result<Vec<Arc<Table>>, Fault> {
-        let mut writer = TableWriter::new(&self.table_cache);
+        let mut writer = TableWriter::new(&self.table_cache).divided_at(self.boundary);
         for row in rows {
             let row = row.map_err(Fault::Input)?;
             if self.closing.load(Ordering::Relaxed) {

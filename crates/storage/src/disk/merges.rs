@@ -1,124 +1,185 @@
-//! Chooses which runs to merge, and in which order.
+//! Chooses which runs to merge or trim, and in which order, and takes in the results.
 
 use std::ops::Range;
 
 use ebb_protocol::ShardId;
+use ebb_protocol::sharding::Sharding;
 
 use super::DiskStore;
-use super::garbage::Space;
 use super::housekeeping::Activity;
-use super::jobs::{Lane, Subject};
-use super::replica::Replica;
-use super::tree::{Run, Tree};
+use super::jobs::{Lane, MergePlan, Subject};
+use super::table::Fault;
+use super::tree::Run;
 
+const LANES: [Lane; 2] = [Lane::SmallMerge, Lane::LargeMerge];
 /// A tree with this many runs is half way to holding writes back.
 const URGENT_RUNS: usize = 20;
 /// A shard that is short of room is merged at this little garbage.
 const COMPACT_GARBAGE_RATIO: f64 = 0.05;
+/// A run of this part of a full table, or more, gets a table on each side of its shard's next split.
+const LEAST_DIVIDED_PART: u64 = 32;
 
-impl DiskStore {
-    pub(super) fn sound_trees(&self) -> impl Iterator<Item = (ShardId, &Tree)> {
-        self.replicas.iter().filter(|(_, replica)| !replica.treeless).map(|(&shard, it)| (shard, &it.tree))
-    }
-
-    pub(super) fn space(&self) -> Space {
-        self.sound_trees().map(|(_, tree)| tree.space()).sum()
-    }
-
-    pub(super) fn most_runs(&self) -> u64 {
-        self.sound_trees().map(|(_, tree)| tree.runs.len() as u64).max().unwrap_or(0)
-    }
-
-    /// Trees with the most runs go first. While writes pay for garbage, those with the most of that do.
-    pub(super) fn start_merges(&mut self) {
-        if !self.jobs.has_room(Lane::SmallMerge) && !self.jobs.has_room(Lane::LargeMerge) {
-            return;
-        }
-        self.start_trims(|replica| replica.holds_files);
-        let space = self.space();
-        let priced_ratio = (space.price(self.limits.window_bytes) > 0.0).then(|| space.garbage_ratio());
-        let need = |tree: &Tree| match priced_ratio {
-            Some(_) if tree.runs.len() < URGENT_RUNS => (0, (tree.space().garbage_ratio() * 1e3) as u64),
-            _ => (tree.runs.len(), 0),
-        };
-        let mergeable = self.sound_trees().filter(|(_, tree)| tree.runs.len() > 1);
-        let mut queue: Vec<_> = mergeable.map(|(shard, tree)| (need(tree), shard)).collect();
-        queue.sort_by_key(|&(need, _)| std::cmp::Reverse(need));
-        for (_, shard) in queue {
-            if let Some((lane, runs)) = self.choose_merge(shard, &space, priced_ratio) {
-                self.start_merge(shard, lane, runs);
-            }
-        }
-        self.start_trims(|_| true);
-    }
-
-    /// The largest runs go first. A replica that is being copied can't wait, and any other lets merges go before it.
-    fn start_trims(&mut self, is_wanted: fn(&Replica) -> bool) {
-        for (&shard, replica) in self.replicas.iter_mut().filter(|(_, it)| !it.treeless && is_wanted(it)) {
-            for run in replica.tree.runs.iter_mut().rev().filter(|run| run.clip.is_some() && !run.merging) {
-                if !self.jobs.has_room(Lane::SmallMerge) && !self.jobs.has_room(Lane::LargeMerge) {
-                    return;
-                }
-                let shared = run.tables_to_trim().into_iter().filter(|(_, is_shared)| *is_shared);
-                let bytes = shared.map(|(table, _)| table.meta.bytes).sum();
-                let lane = lane_for(bytes, self.limits.table_bytes);
-                if self.jobs.has_room(lane) && self.table_cache.volume.has_room_for(bytes.min(run.bytes)) {
-                    run.merging = true;
-                    let (ranks, incarnation) = (self.sharding.ranks(shard), replica.incarnation);
-                    self.jobs.trim(
-                        lane,
-                        Subject { shard, ranks, incarnation },
-                        run.clone(),
-                        replica.holds_files,
-                    );
-                }
-            }
-        }
-    }
-
-    /// A small member under overwrites would otherwise write all its data again after every other flush, to free
-    /// less than its log takes.
-    fn lets_garbage_gather(&self, space: &Space) -> bool {
-        self.housekeeping.activity == Activity::Writing && space.garbage < self.limits.window_bytes * 3 / 4
-    }
-
-    /// No tree waits for more garbage than `priced_ratio`, the member's. So writes never pay with nothing to merge.
-    fn choose_merge(
-        &self,
-        shard: ShardId,
-        space: &Space,
-        priced_ratio: Option<f64>,
-    ) -> Option<(Lane, Range<usize>)> {
-        let tree = &self.replicas[&shard].tree;
-        let jitter = self.jitter(shard, tree.runs.last().map_or(0, Run::id));
-        let garbage_ratio = match self.housekeeping.kept_compact.contains(&shard) {
-            true => COMPACT_GARBAGE_RATIO,
-            false if tree.has_shrunk() => 0.0,
-            false if self.lets_garbage_gather(space) => f64::INFINITY,
-            false => (0.4 + jitter as f64 * 0.003).min(priced_ratio.unwrap_or(f64::MAX)),
-        };
-        let fan_in = 6 + jitter as usize % 3;
-        tree.runs_to_merge(garbage_ratio, fan_in).into_iter().flatten().find_map(|runs| {
-            let bytes = tree.runs[runs.clone()].iter().map(|run| run.bytes).sum();
-            let lane = lane_for(bytes, self.limits.table_bytes);
-            // A merge of all runs writes only what is live, so deleting keys gets a full disk going again.
-            let output = if runs.len() == tree.runs.len() { tree.space().live } else { bytes };
-            (self.jobs.has_room(lane) && self.table_cache.volume.has_room_for(output)).then_some((lane, runs))
-        })
-    }
-
-    fn start_merge(&mut self, shard: ShardId, lane: Lane, chosen: Range<usize>) {
-        let replica = self.replicas.get_mut(&shard).expect("the shard was just found");
-        let is_oldest = chosen.end == replica.tree.runs.len();
-        let is_urgent = replica.tree.runs.len() >= URGENT_RUNS
-            || self.housekeeping.debt.bytes >= self.limits.window_bytes / 2;
-        let runs = &mut replica.tree.runs[chosen];
-        runs.iter_mut().for_each(|run| run.merging = true);
-        let subject = Subject { shard, ranks: self.sharding.ranks(shard), incarnation: replica.incarnation };
-        self.jobs.merge(lane, subject, runs.to_vec(), is_oldest, is_urgent);
-    }
+/// The last goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    Trim,
+    /// In thousandths of the live data, while writes pay for it.
+    Garbage(u64),
+    Runs(usize),
+    /// A copy waits for it.
+    TrimForCopy,
 }
 
-fn lane_for(bytes: u64, table_bytes: u64) -> Lane {
-    if bytes <= table_bytes / 2 { Lane::SmallMerge } else { Lane::LargeMerge }
+/// What the state of the whole store means for each tree.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct MergePolicy {
+    /// A small member under overwrites would otherwise write all its data again after every other flush, to free
+    /// less than its log takes.
+    lets_garbage_gather: bool,
+    /// The member's garbage, while writes pay for it. No tree waits for more, so they never pay with nothing to merge.
+    priced_percent: Option<u64>,
+}
+
+struct Choice {
+    need: Need,
+    runs: Range<usize>,
+    input_bytes: u64,
+    output_bytes: u64,
+}
+
+impl DiskStore {
+    /// Tells where shards would split next. A store records the sharding only from the first split on.
+    pub fn expect_splits_of(&mut self, sharding: Sharding) {
+        self.housekeeping.map_sharding = sharding;
+    }
+
+    pub(super) fn merge_policy(&self) -> MergePolicy {
+        let (space, window) = (self.summaries.space, self.limits.window_bytes);
+        MergePolicy {
+            lets_garbage_gather: self.housekeeping.activity == Activity::Writing
+                && space.garbage < window * 3 / 4,
+            priced_percent: (space.price(window) > 0.0).then(|| (space.garbage_ratio() * 100.0) as u64),
+        }
+    }
+
+    pub(super) fn merge_needs(&self, shard: ShardId) -> [Option<Need>; 2] {
+        let choices = self.choices(shard);
+        LANES.map(|lane| choices.iter().find(|choice| self.lane_for(choice) == lane).map(|it| it.need))
+    }
+
+    pub(super) fn start_merges(&mut self) {
+        for (index, lane) in LANES.into_iter().enumerate() {
+            if !self.jobs.has_room(lane) || self.summaries.merges[index].is_empty() {
+                continue;
+            }
+            let room = self.table_cache.volume.room();
+            let fits = |choice: &Choice| self.lane_for(choice) == lane && choice.output_bytes <= room;
+            let mut queue = self.summaries.merges[index].iter().rev();
+            let chosen = queue.find_map(|&(_, it)| Some((it, self.choices(it).into_iter().find(fits)?)));
+            if let Some((shard, choice)) = chosen {
+                self.start_merge(shard, lane, choice);
+                self.summarize();
+            }
+        }
+    }
+
+    fn lane_for(&self, choice: &Choice) -> Lane {
+        LANES[usize::from(choice.input_bytes > self.limits.table_bytes / 2)]
+    }
+
+    /// All that is worth doing to a tree, the most needed first.
+    fn choices(&self, shard: ShardId) -> Vec<Choice> {
+        let replica = &self.replicas[&shard];
+        let (tree, mut choices) = (&replica.tree, Vec::new());
+        if replica.treeless {
+            return choices;
+        }
+        for (place, run) in tree.runs.iter().enumerate().rev() {
+            if run.clip.is_some() && !run.merging {
+                let shared = run.tables_to_trim().into_iter().filter(|(_, is_shared)| *is_shared);
+                let input_bytes = shared.map(|(table, _)| table.meta.bytes).sum();
+                let need = if replica.holds_files { Need::TrimForCopy } else { Need::Trim };
+                let output_bytes = run.bytes.min(input_bytes);
+                choices.push(Choice { need, runs: place..place + 1, input_bytes, output_bytes });
+            }
+        }
+        if tree.runs.len() > 1 {
+            let (policy, space) = (self.housekeeping.merge_policy, tree.space());
+            let jitter = self.jitter(shard, tree.runs.last().map_or(0, Run::id));
+            let priced_ratio = policy.priced_percent.map(|percent| percent as f64 / 100.0);
+            let garbage_ratio = match self.housekeeping.kept_compact.contains(&shard) {
+                true => COMPACT_GARBAGE_RATIO,
+                false if tree.has_shrunk() => 0.0,
+                false if policy.lets_garbage_gather => f64::INFINITY,
+                false => (0.4 + jitter as f64 * 0.003).min(priced_ratio.unwrap_or(f64::MAX)),
+            };
+            let need = match priced_ratio {
+                Some(_) if tree.runs.len() < URGENT_RUNS => {
+                    Need::Garbage((space.garbage_ratio() * 1e3) as u64)
+                }
+                _ => Need::Runs(tree.runs.len()),
+            };
+            for runs in tree.runs_to_merge(garbage_ratio, 6 + jitter as usize % 3).into_iter().flatten() {
+                let input_bytes = tree.runs[runs.clone()].iter().map(|run| run.bytes).sum();
+                // A merge of all runs writes only what is live, so deleting keys gets a full disk going again.
+                let output_bytes = if runs.len() == tree.runs.len() { space.live } else { input_bytes };
+                choices.push(Choice { need, runs, input_bytes, output_bytes });
+            }
+        }
+        choices.sort_by_key(|choice| std::cmp::Reverse(choice.need));
+        choices
+    }
+
+    fn start_merge(&mut self, shard: ShardId, lane: Lane, choice: Choice) {
+        let replica = self.replicas.change(shard);
+        let subject = Subject { shard, ranks: self.sharding.ranks(shard), incarnation: replica.incarnation };
+        let all_runs = replica.tree.runs.len();
+        let runs = &mut replica.tree.runs[choice.runs.clone()];
+        runs.iter_mut().for_each(|run| run.merging = true);
+        if matches!(choice.need, Need::Trim | Need::TrimForCopy) {
+            return self.jobs.trim(lane, subject, runs[0].clone(), choice.need == Need::TrimForCopy);
+        }
+        let is_large = choice.output_bytes >= self.limits.table_bytes / LEAST_DIVIDED_PART;
+        let plan = MergePlan {
+            is_oldest: choice.runs.end == all_runs,
+            is_urgent: all_runs >= URGENT_RUNS
+                || self.housekeeping.debt.bytes >= self.limits.window_bytes / 2,
+            boundary: self.housekeeping.map_sharding.next_boundary(shard).filter(|_| is_large),
+        };
+        self.jobs.merge(lane, subject, runs.to_vec(), plan);
+    }
+
+    pub(super) fn finish_merge(
+        &mut self,
+        subject: Subject,
+        inputs: &[u64],
+        merged: Result<Option<Run>, Fault>,
+    ) {
+        let Some(replica) = self.unchanged(&subject) else { return };
+        let runs = &mut replica.tree.runs;
+        let first =
+            runs.iter().position(|run| run.id() == inputs[0]).expect("runs stay while they are merged");
+        let inputs = first..first + inputs.len();
+        let is_trim = inputs.len() == 1 && runs[first].clip.is_some();
+        match merged {
+            // It replaces two tables at most, and spares a copy the rows of other shards.
+            Ok(run) if is_trim => {
+                let held = runs[first].held;
+                runs.splice(inputs, run.map(|run| run.with_hold(held)));
+                self.log_manifest(subject.shard);
+            }
+            // It began before a copy did, which must find the same files if it is resumed.
+            Ok(_) if runs[inputs.clone()].iter().any(|run| run.held) => {
+                runs[inputs].iter_mut().for_each(|run| run.merging = false);
+            }
+            Ok(run) => {
+                runs.splice(inputs, run);
+                self.log_manifest(subject.shard);
+            }
+            Err(fault) => {
+                runs[inputs].iter_mut().for_each(|run| run.merging = false);
+                self.take_fault(fault);
+            }
+        }
+    }
 }

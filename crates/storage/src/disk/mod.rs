@@ -9,6 +9,7 @@ mod block;
 mod copy;
 mod direct;
 mod entry;
+mod flushes;
 mod garbage;
 mod governor;
 mod housekeeping;
@@ -21,10 +22,12 @@ mod options;
 mod parts;
 mod recovery;
 mod replica;
+mod replicas;
 mod residency;
 mod shadow;
 mod split;
 mod store;
+mod summary;
 mod table;
 mod trash;
 mod tree;
@@ -41,6 +44,7 @@ use ebb_protocol::store::{Damage, Store, SyncId};
 use ebb_protocol::{DiskId, ShardId};
 
 pub use self::copy::Export;
+use self::flushes::Flushes;
 use self::housekeeping::Housekeeping;
 pub use self::import::{Admission, DiskCopy, Import, Unlimited};
 use self::jobs::Jobs;
@@ -51,6 +55,8 @@ pub use self::options::{Limits, Options};
 use self::parts::PartialCopies;
 use self::recovery::Recovered;
 use self::replica::{Replica, Stamp};
+use self::replicas::Replicas;
+use self::summary::Summaries;
 use self::table::{BadTable, Table, TableCache};
 pub use self::volume::DISK_FAILURE_EXIT_CODE;
 use self::volume::{Kind, Volume, in_context};
@@ -69,7 +75,10 @@ pub struct DiskStore {
     table_cache: Arc<TableCache>,
     limits: Limits,
     sharding: Sharding,
-    replicas: BTreeMap<ShardId, Replica>,
+    replicas: Replicas,
+    /// As of the last look at the replicas.
+    summaries: Summaries,
+    flushes: Flushes,
     partial_copies: PartialCopies,
     mark: Mark,
     temperature: Arc<Temperature>,
@@ -136,7 +145,9 @@ impl DiskStore {
             table_cache,
             limits,
             sharding: found.sharding,
-            replicas: found.replicas,
+            replicas: Replicas::new(found.replicas),
+            summaries: Summaries::default(),
+            flushes: Flushes::default(),
             mark,
             temperature: Arc::default(),
 
@@ -180,7 +191,7 @@ impl DiskStore {
     /// Takes a full replica as it is at its commit point, which must have reached `min_index`.
     pub fn export(&mut self, shard: ShardId, min_index: u64) -> io::Result<Export> {
         let position = rules::export_position(self.state(shard), min_index)?;
-        let replica = self.replicas.entry(shard).or_default();
+        let replica = self.replicas.change(shard);
         replica.hold_offered_runs();
         let tree = &replica.tree;
         let (bytes, memtables, runs) = (tree.bytes(), tree.memtables.clone(), tree.runs.clone());
@@ -192,7 +203,7 @@ impl DiskStore {
     }
 
     fn replica(&mut self, shard: ShardId) -> &mut Replica {
-        self.replicas.entry(shard).or_default()
+        self.replicas.change(shard)
     }
 
     fn now(&self) -> Stamp {
@@ -201,7 +212,7 @@ impl DiskStore {
 
     /// Logs a replica's state and tables as they are now.
     fn log_manifest(&mut self, shard: ShardId) {
-        let replica = self.replicas.entry(shard).or_default();
+        let replica = self.replicas.change(shard);
         self.clock += self.log.push(&Record::Manifest(shard, replica.manifest()));
         let tables: Vec<_> = replica.tables().cloned().collect();
         let numbers = |tables: &[Arc<Table>]| BTreeSet::from_iter(tables.iter().map(|it| it.meta.number));

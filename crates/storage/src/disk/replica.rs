@@ -45,6 +45,8 @@ pub struct Replica {
     pub incarnation: u64,
     /// The tables in the last manifest that was logged.
     pub logged_tables: Vec<Arc<Table>>,
+    /// Whether it is on the list of those that have changed.
+    pub is_changed: bool,
 }
 
 impl Replica {

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::table::{BadTable, TableKey};
-use super::tree::Run;
+use super::tree::{Run, newest_value};
 use crate::memtable::{Memtable, Row};
 
-/// About how many of a memtable's keys are looked up in the runs.
-const SAMPLES: u64 = 64;
+/// About how many keys are looked up while as much is written as a tree holds, which finds its garbage to within 5%.
+const SAMPLES_PER_TREE: u64 = 1024;
+/// The fewest and the most for one memtable.
+const SAMPLES: (u64, u64) = (4, 64);
 /// What a table adds to each key and value.
 pub const ROW_OVERHEAD_BYTES: u64 = 16;
 
@@ -22,26 +24,14 @@ pub struct Shadow {
 
 impl Shadow {
     pub fn cast_by(memtables: &[Arc<Memtable>], runs: &[Run]) -> Result<Self, BadTable> {
-        let mut unfound = Vec::new();
+        let mut shadow = Self::default();
         for (age, memtable) in memtables.iter().enumerate() {
             let is_in_older =
                 |row: &Row| memtables[age + 1..].iter().any(|it| it.get(row.rank, &row.key).is_some());
-            unfound.extend(sample(memtable).filter(|(row, _)| !is_in_older(row)));
-        }
-        unfound.sort_by_key(|(row, _)| row.rank);
-        let mut shadow = Self::default();
-        for run in runs {
-            let table_of = |(row, _): &(&Row, u64)| &run.tables_from(row.rank)[0];
-            for same_table in
-                std::mem::take(&mut unfound).chunk_by(|a, b| Arc::ptr_eq(table_of(a), table_of(b)))
-            {
-                let probe = table_of(&same_table[0]).prober()?;
-                for &(row, weight) in same_table {
-                    match probe(&TableKey::new(row.rank, &row.key))? {
-                        Some(Some(value)) => shadow.add(weight, row, value.len()),
-                        Some(None) => {}
-                        None => unfound.push((row, weight)),
-                    }
+            for (row, weight) in sample(memtable, runs).filter(|(row, _)| !is_in_older(row)) {
+                let tables = runs.iter().map(|run| &run.tables_from(row.rank)[0]);
+                if let Some(value) = newest_value(tables, &TableKey::new(row.rank, &row.key))? {
+                    shadow.add(weight, row, value.len());
                 }
             }
         }
@@ -67,9 +57,14 @@ impl Shadow {
 }
 
 /// Rows, each with how many it stands for. A large row stands for fewer, since one miss would matter more.
-fn sample(memtable: &Memtable) -> impl Iterator<Item = (&Row, u64)> {
-    let most = (memtable.rows().len() as u64).div_ceil(SAMPLES);
-    let weight = move |row: &Row| (memtable.bytes / SAMPLES / row.bytes().max(1)).clamp(1, most);
+fn sample<'a>(memtable: &'a Memtable, runs: &[Run]) -> impl Iterator<Item = (&'a Row, u64)> {
+    let rows = memtable.rows().len() as u64;
+    let share =
+        |part, size: fn(&Run) -> u64| SAMPLES_PER_TREE * part / runs.iter().map(size).sum::<u64>().max(1);
+    let samples = share(rows, |run| run.values).max(share(memtable.bytes, |run| run.bytes));
+    let samples = samples.clamp(SAMPLES.0, SAMPLES.1);
+    let most = rows.div_ceil(samples);
+    let weight = move |row: &Row| (memtable.bytes / samples / row.bytes().max(1)).clamp(1, most);
     // Ranks end in a hash, so the sample follows no pattern in the writes.
     memtable.rows().iter().map(move |row| (row, weight(row))).filter(|(row, weight)| row.rank % weight == 0)
 }

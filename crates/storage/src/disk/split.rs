@@ -5,6 +5,8 @@
 //! writing that part of those tables again. Until then the other side's rows are never seen, since no key of theirs
 //! is asked for, a scan stops at the shard's end, and flushes and merges drop them.
 //!
+//! Trims are small, because a merge whose output is large starts a new table where the shard would split next.
+//!
 //! All that a split logs goes in one frame, so a crash keeps the whole of it or none.
 
 use std::ops::Range;
@@ -133,7 +135,7 @@ impl DiskStore {
             incarnation: rand::random(),
             ..Replica::default()
         };
-        self.replicas.insert(child, replica);
+        self.replicas.replace(child, replica);
         self.log_manifest(child);
     }
 }

@@ -39,11 +39,12 @@ impl DiskStore {
         shard: ShardId,
         read: impl FnOnce(&Tree, &Temperature) -> Result<T, BadTable>,
     ) -> Result<T, Damage> {
-        let replica = self.replicas.entry(shard).or_default();
-        if replica.state.log_only {
+        let replica = self.replicas.get(&shard);
+        if replica.is_some_and(|replica| replica.state.log_only) {
             return Err(rules::no_tree(shard));
         }
-        read(&replica.tree, &self.temperature).map_err(|bad| self.found_damage(shard, bad))
+        read(replica.map_or(&Tree::default(), |replica| &replica.tree), &self.temperature)
+            .map_err(|bad| self.found_damage(shard, bad))
     }
 }
 
@@ -83,7 +84,7 @@ impl Store for DiskStore {
     fn append(&mut self, shard: ShardId, entries: &[Entry]) {
         let now = self.now();
         self.housekeeping.activity = Activity::Writing;
-        let replica = self.replicas.entry(shard).or_default();
+        let replica = self.replicas.change(shard);
         for entry in entries {
             rules::append(&mut replica.state, entry.position);
             let stored = replica.backlog.arena.keep(entry);
@@ -192,7 +193,8 @@ impl Store for DiskStore {
     fn discard(&mut self, shard: ShardId) {
         let replica = self.replica(shard);
         let logged_tables = std::mem::take(&mut replica.logged_tables);
-        *replica = Replica { logged_tables, incarnation: rand::random(), ..Replica::default() };
+        self.replicas
+            .replace(shard, Replica { logged_tables, incarnation: rand::random(), ..Replica::default() });
         self.log_manifest(shard);
         self.housekeeping.due = true;
     }

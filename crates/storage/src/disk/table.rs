@@ -35,6 +35,7 @@ pub struct TableMeta {
     pub checksum: u128,
     /// Of the file's last [`TAIL_BYTES`]. `lsm-tree` allocates by a count in them before it checks them.
     pub tail_checksum: u64,
+    /// No row is below it.
     pub first_rank: u64,
     /// These two leave receipts out.
     pub rows: u64,
@@ -62,7 +63,6 @@ pub enum Fault {
 pub struct TableCache {
     pub volume: Arc<Volume>,
     blocks: Arc<lsm_tree::Cache>,
-    no_blocks: Arc<lsm_tree::Cache>,
     open: OpenTables,
     /// The files of open tables, which `lsm-tree` would otherwise open with the kernel's read-ahead on.
     files: Arc<DescriptorTable>,
@@ -72,11 +72,9 @@ pub struct TableCache {
 impl TableCache {
     pub fn new(volume: Arc<Volume>, cache_bytes: u64, table_bytes: u64) -> Self {
         let blocks = Arc::new(lsm_tree::Cache::with_capacity_bytes(cache_bytes));
-        let no_blocks = Arc::new(lsm_tree::Cache::with_capacity_bytes(0));
         Self {
             volume,
             blocks,
-            no_blocks,
             open: open_tables::new(),
             files: Arc::new(DescriptorTable::new(open_tables::most())),
             table_bytes,
@@ -143,16 +141,7 @@ impl Table {
     }
 
     pub fn get(&self, key: &TableKey) -> Lookup {
-        self.get_from(&self.open()?, key)
-    }
-
-    /// Looks keys up as `get` does, without taking room in the cache from those that clients read.
-    pub fn prober(&self) -> Result<impl Fn(&TableKey) -> Lookup, BadTable> {
-        let table = self.open_with(self.table_cache.no_blocks.clone())?;
-        Ok(move |key: &TableKey| self.get_from(&table, key))
-    }
-
-    fn get_from(&self, table: &lsm_tree::Table, key: &TableKey) -> Lookup {
+        let table = self.open()?;
         let found = table.get(&key.bytes, SeqNo::MAX, key.hash).map_err(|error| self.bad(to_io(error)))?;
         Ok(found.map(|item| to_row(item).value))
     }
@@ -180,12 +169,10 @@ impl Table {
     }
 
     pub fn open(&self) -> Result<lsm_tree::Table, BadTable> {
-        self.table_cache
-            .open
-            .get_or_insert_with(&self.meta.number, || self.open_with(self.table_cache.blocks.clone()))
+        self.table_cache.open.get_or_insert_with(&self.meta.number, || self.open_file())
     }
 
-    fn open_with(&self, blocks: Arc<lsm_tree::Cache>) -> Result<lsm_tree::Table, BadTable> {
+    fn open_file(&self) -> Result<lsm_tree::Table, BadTable> {
         let file = File::open(self.path()).map_err(|error| self.bad(error))?;
         // Beside cached blocks, a lookup looks sequential to the kernel, which then reads megabytes for it.
         let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
@@ -194,7 +181,7 @@ impl Table {
             return Err(self.bad(io::Error::other("its end fails its checksum")));
         }
         let checksum = Checksum::from_raw(self.meta.checksum);
-        let files = Some(self.table_cache.files.clone());
+        let (blocks, files) = (self.table_cache.blocks.clone(), Some(self.table_cache.files.clone()));
         let table =
             lsm_tree::Table::recover(self.path(), checksum, 0, self.meta.number, blocks, files, false, false)
                 .map_err(|error| self.bad(to_io(error)))?;
@@ -294,6 +281,8 @@ pub struct TableWriter {
     table_cache: Arc<TableCache>,
     finished: Vec<Arc<Table>>,
     current: Option<Unfinished>,
+    boundary: Option<u64>,
+    has_filled_a_table: bool,
 }
 
 struct Unfinished {
@@ -307,7 +296,18 @@ struct Unfinished {
 
 impl TableWriter {
     pub fn new(table_cache: &Arc<TableCache>) -> Self {
-        Self { table_cache: table_cache.clone(), finished: Vec::new(), current: None }
+        Self {
+            table_cache: table_cache.clone(),
+            finished: Vec::new(),
+            current: None,
+            boundary: None,
+            has_filled_a_table: false,
+        }
+    }
+
+    /// Starts a new table at this rank.
+    pub fn divided_at(self, boundary: Option<u64>) -> Self {
+        Self { boundary, ..self }
     }
 
     pub fn push(&mut self, row: Row) -> io::Result<()> {
@@ -315,12 +315,19 @@ impl TableWriter {
             open.table.meta.bytes >= self.table_cache.table_bytes || open.index_bytes >= MAX_INDEX_BYTES
         };
         if self.current.as_ref().is_some_and(|open| is_full(open) && open.last_rank != row.rank) {
+            self.has_filled_a_table = true;
+            self.finish_table()?;
+        }
+        let crossed = self.boundary.take_if(|boundary| row.rank >= *boundary);
+        if crossed.is_some() {
             self.finish_table()?;
         }
         let open = match &mut self.current {
             Some(open) => open,
-            none => none.insert(Unfinished::start(&self.table_cache, &row, !self.finished.is_empty())?),
+            none => none.insert(Unfinished::start(&self.table_cache, &row, self.has_filled_a_table)?),
         };
+        // The table before it is taken to reach this far.
+        open.table.meta.first_rank = crossed.unwrap_or(open.table.meta.first_rank);
         open.index_bytes += index_bytes(&row);
         let meta = &mut open.table.meta;
         let kind = if row.value.is_some() { ValueType::Value } else { ValueType::Tombstone };

@@ -133,8 +133,9 @@ impl Volume {
         free_bytes(&self.folder)
     }
 
-    pub fn has_room_for(&self, bytes: u64) -> bool {
-        self.free_bytes() >= bytes.saturating_add(RESERVE_BYTES)
+    /// What a merge may write.
+    pub fn room(&self) -> u64 {
+        self.free_bytes().saturating_sub(RESERVE_BYTES)
     }
 
     pub fn remove(&self, path: PathBuf) {

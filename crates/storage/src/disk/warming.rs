@@ -102,12 +102,14 @@ impl DiskStore {
     /// Opening a table takes several reads from the disk, and a key's way leads through a dozen tables. So a
     /// deep store opens them ahead of its first reads, and has those warmed.
     pub(super) fn start_cold_if_deep(&self, cache_bytes: u64) {
-        if self.space().live < DEEP_CACHES * cache_bytes {
+        let trees =
+            || self.replicas.values().filter(|replica| !replica.treeless).map(|replica| &replica.tree);
+        if trees().map(|tree| tree.space().live).sum::<u64>() < DEEP_CACHES * cache_bytes {
             return;
         }
         self.temperature.cold_share.store(ALL, Relaxed);
         self.temperature.is_cold.store(true, Relaxed);
-        let tables = self.sound_trees().flat_map(|(_, tree)| tree.tables()).take(open_tables::most());
+        let tables = trees().flat_map(|tree| tree.tables()).take(open_tables::most());
         let tables: Vec<_> = tables.map(Arc::downgrade).collect();
         for share in tables.chunks(tables.len().div_ceil(OPENERS).max(1)).map(<[_]>::to_vec) {
             spawn("ebb-open", move || share.iter().filter_map(Weak::upgrade).for_each(|it| drop(it.open())));

@@ -146,6 +146,29 @@ fn a_split_writes_no_table_and_counts_no_byte_twice() {
 }
 
 #[test]
+fn merged_tables_end_where_the_shard_will_split_and_need_no_trim() {
+    let home = Home::in_memory();
+    let limits = Limits { table_bytes: 1 << 20, tick: std::time::Duration::from_millis(10), ..TINY };
+    let mut running = home.open(limits);
+    running.store.expect_splits_of(sharding(1));
+    running.store.hold_log(FIRST, false);
+    // Overwrites, and a shard that is kept compact, leave one merged run.
+    running.store.keep_compact([FIRST].into());
+    (0..2).for_each(|_| write(&mut running, 1..=2000));
+    running.until(|store| store.usage(FIRST).backlog_bytes == 0 && store.usage(FIRST).bytes < 250_000);
+    running.eventually(|| home.files("table").len() <= 2);
+
+    let tables = home.files("table");
+    running.store.split(sharding(2));
+    for shard in [FIRST, SECOND] {
+        assert!(is_trimmed(&mut running, shard));
+        assert_has(&mut running, shard, 2000);
+    }
+    running.sync();
+    assert_eq!((tables.len(), home.files("table")), (2, tables));
+}
+
+#[test]
 fn a_half_is_copied_without_its_sibling_and_shared_files_go_with_their_last_user() {
     let (home, target_home) = (Home::in_memory(), Home::in_memory());
     let limits = Limits { table_bytes: 1 << 20, ..TINY };

@@ -1,0 +1,154 @@
+//! Chooses which replicas to flush, and takes in the results.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ebb_protocol::ShardId;
+
+use super::DiskStore;
+use super::housekeeping::Activity;
+use super::jobs::{FlushInput, FlushPlan, Flushed, Lane, Subject};
+use super::log::record::Record;
+use super::table::Fault;
+
+/// How much of the window the log fills before a sweep of flushes, and during one. The first may come much
+/// sooner, so that members which start together don't go on sweeping together.
+const SWEEP_PERCENT: (u64, u64) = (50, 75);
+const FIRST_SWEEP_PERCENT: (u64, u64) = (12, 75);
+const SWEEP_LENGTH_PERCENT: u64 = 20;
+/// A shard that is short of room is flushed this often, since only a flush finds garbage.
+const COMPACT_FLUSH_GAP: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Flushes {
+    /// By the clock. Replicas with older entries are yet to be flushed in this sweep.
+    sweep_began: u64,
+    /// The sweep's next flush is due at this clock, and each later one a step further.
+    next_in_sweep: u64,
+    sweep_step: u64,
+    /// Shards that are to be flushed only to find their garbage.
+    pub for_garbage: BTreeSet<ShardId>,
+    next_for_compact_shards: Option<Instant>,
+}
+
+impl DiskStore {
+    pub(super) fn schedule_compact_flushes(&mut self) {
+        let (flushes, compact, now) = (&mut self.flushes, &self.housekeeping.kept_compact, Instant::now());
+        if compact.is_empty() {
+            return;
+        }
+        if flushes.next_for_compact_shards.take_if(|time| *time <= now).is_some() {
+            flushes.for_garbage.extend(compact);
+        }
+        self.log.set_alarm(*flushes.next_for_compact_shards.get_or_insert(now + COMPACT_FLUSH_GAP) - now);
+    }
+
+    pub(super) fn start_flushes(&mut self) {
+        self.start_sweep_if_due();
+        while self.jobs.has_room(Lane::Flush) {
+            let asked = self.summaries.must_flush.first().map(|&(_, shard)| shard);
+            let chosen = (asked.or_else(|| self.next_for_memory()))
+                .or_else(|| self.next_in_sweep())
+                .or_else(|| self.next_for_garbage());
+            let Some(shard) = chosen else { return };
+            self.start_flush(shard);
+            self.summarize();
+        }
+    }
+
+    fn next_for_memory(&self) -> Option<ShardId> {
+        let (&(memory, shard), window) = (self.summaries.flushable.last()?, self.limits.window_bytes);
+        let is_quiet = self.housekeeping.activity == Activity::Quiet;
+        (is_quiet || self.summaries.memory >= window || memory >= window / 3).then_some(shard)
+    }
+
+    /// Flushes all shards, one soon after another, once the log is long. If each had a period of its own, the
+    /// log would always be that long, and a restart would read twice as much.
+    fn start_sweep_if_due(&mut self) {
+        let (began, window) = (self.flushes.sweep_began, self.limits.window_bytes);
+        let Some(oldest) = self.summaries.oldest().filter(|oldest| oldest.clock >= began) else { return };
+        let (least, most) = if began == 0 { FIRST_SWEEP_PERCENT } else { SWEEP_PERCENT };
+        let hundredths = least * 100 + (most - least) * self.jitter(ShardId(0), began);
+        if self.clock - oldest.clock >= window * hundredths / 10_000 {
+            (self.flushes.sweep_began, self.flushes.next_in_sweep) = (self.clock, self.clock);
+            self.flushes.sweep_step =
+                window * SWEEP_LENGTH_PERCENT / 100 / self.summaries.by_oldest.len() as u64;
+        }
+    }
+
+    fn next_in_sweep(&mut self) -> Option<ShardId> {
+        let flushes = &mut self.flushes;
+        let left =
+            self.summaries.by_oldest.iter().take_while(|(oldest, _)| oldest.clock < flushes.sweep_began);
+        let next = left.map(|&(_, shard)| shard).find(|shard| !self.replicas[shard].flushing);
+        next.filter(|_| self.clock >= flushes.next_in_sweep)
+            .inspect(|_| flushes.next_in_sweep += flushes.sweep_step)
+    }
+
+    fn next_for_garbage(&mut self) -> Option<ShardId> {
+        let mut asked = self
+            .flushes
+            .for_garbage
+            .extract_if(.., |shard| self.replicas.get(shard).is_none_or(|replica| !replica.flushing));
+        asked.find(|shard| self.replicas.get(shard).is_some_and(|replica| replica.unflushed_cost > 0))
+    }
+
+    fn start_flush(&mut self, shard: ShardId) {
+        let started = self.now();
+        self.flushes.for_garbage.remove(&shard);
+        let replica = self.replicas.change(shard);
+        let committed = replica.state.committed;
+        for entry in replica.backlog.recent(committed, u64::MAX) {
+            self.log.push(&Record::Repeat(shard, &entry.0));
+        }
+        let spilled_up_to = if replica.keeps_flushed_entries() { committed } else { 0 };
+        let spilled = replica.backlog.recent(0, spilled_up_to).cloned().collect();
+        let memtables = replica.tree.memtables.clone();
+        replica.tree.memtables.insert(0, Arc::default());
+        replica.flushing = true;
+
+        let (applied, cost) = (replica.tree.applied, replica.unflushed_cost);
+        let plan = FlushPlan { memtables: memtables.len(), cost, applied, committed, started };
+        let subject = Subject { shard, ranks: self.sharding.ranks(shard), incarnation: replica.incarnation };
+        let older_runs = if replica.treeless { Vec::new() } else { replica.tree.runs.clone() };
+        self.jobs.flush(subject, plan, FlushInput { memtables, older_runs, spilled });
+    }
+
+    pub(super) fn finish_flush(
+        &mut self,
+        subject: Subject,
+        plan: FlushPlan,
+        flushed: Result<Flushed, Fault>,
+    ) {
+        let held_log_bytes = self.limits.held_log_bytes;
+        let Some(replica) = self.unchanged(&subject) else { return };
+        replica.flushing = false;
+        let Flushed { run, spills } = match flushed {
+            Ok(flushed) => flushed,
+            Err(fault) => {
+                // Or each attempt on a full disk would leave one more.
+                replica.tree.memtables.retain(|memtable| !memtable.rows().is_empty());
+                return self.take_fault(fault);
+            }
+        };
+        let tree = &mut replica.tree;
+        tree.memtables.truncate(tree.memtables.len() - plan.memtables);
+        tree.runs.splice(..0, run);
+        tree.flushed = plan.applied;
+        replica.unflushed_cost -= plan.cost;
+        replica.backlog.add_spills(spills);
+        replica.trim(held_log_bytes);
+        // If the log came to be held during the flush, its entries are still here, and the next one spills them.
+        match replica.backlog.first_recent() {
+            None => replica.oldest = None,
+            Some(first) if first > plan.committed => replica.oldest = replica.oldest.max(Some(plan.started)),
+            Some(_) => {}
+        }
+        let is_repair = std::mem::take(&mut replica.must_flush);
+        self.log_manifest(subject.shard);
+        if is_repair {
+            self.replica(subject.shard).repair = self.log.pending();
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Totals and queues over all replicas. They are updated for those that change, so that deciding what to flush or
+//! merge costs the same with ten thousand replicas as with ten.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ebb_protocol::ShardId;
+
+use super::garbage::Space;
+use super::merges::Need;
+use super::replica::{Replica, Stamp};
+
+/// What housekeeping knows of one replica.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Summary {
+    memory: u64,
+    space: Space,
+    runs: Option<usize>,
+    oldest: Option<Stamp>,
+    has_tables: bool,
+    must_flush: bool,
+    can_free_memory: bool,
+    is_catching_up: bool,
+    merges: [Option<Need>; 2],
+}
+
+impl Summary {
+    /// `merges` says how much it needs each of the two lanes.
+    pub fn of(replica: &Replica, merges: [Option<Need>; 2]) -> Self {
+        let tree = (!replica.treeless).then_some(&replica.tree);
+        let has_committed = replica.backlog.first_recent().is_some_and(|it| it <= replica.state.committed);
+        Self {
+            memory: replica.memory(),
+            space: tree.map(|tree| tree.space()).unwrap_or_default(),
+            runs: tree.map(|tree| tree.runs.len()),
+            oldest: replica.oldest,
+            has_tables: !replica.logged_tables.is_empty(),
+            must_flush: !replica.flushing && replica.must_flush,
+            can_free_memory: !replica.flushing && (replica.unflushed_cost > 0 || has_committed),
+            is_catching_up: replica.is_catching_up(),
+            merges,
+        }
+    }
+}
+
+/// Shards in the order of a key.
+pub type Queue<Key> = BTreeSet<(Key, ShardId)>;
+
+#[derive(Default)]
+pub struct Summaries {
+    each: BTreeMap<ShardId, Summary>,
+    pub memory: u64,
+    /// Of sound trees.
+    pub space: Space,
+    pub replicas_with_tables: usize,
+    by_runs: Queue<usize>,
+    /// Those with recent entries.
+    pub by_oldest: Queue<Stamp>,
+    /// Those that aren't being flushed, and would gain by it, by their memory.
+    pub flushable: Queue<u64>,
+    pub must_flush: Queue<()>,
+    pub catching_up: Queue<()>,
+    pub merges: [Queue<Need>; 2],
+}
+
+impl Summaries {
+    pub fn update(&mut self, shard: ShardId, new: Summary) {
+        let old = self.each.insert(shard, new).unwrap_or_default();
+        self.memory = self.memory - old.memory + new.memory;
+        self.space.live = self.space.live - old.space.live + new.space.live;
+        self.space.garbage = self.space.garbage - old.space.garbage + new.space.garbage;
+        self.replicas_with_tables += usize::from(new.has_tables);
+        self.replicas_with_tables -= usize::from(old.has_tables);
+        let both = [old, new];
+        requeue(&mut self.by_runs, shard, both.map(|it| it.runs));
+        requeue(&mut self.by_oldest, shard, both.map(|it| it.oldest));
+        requeue(&mut self.flushable, shard, both.map(|it| it.can_free_memory.then_some(it.memory)));
+        requeue(&mut self.must_flush, shard, both.map(|it| it.must_flush.then_some(())));
+        requeue(&mut self.catching_up, shard, both.map(|it| it.is_catching_up.then_some(())));
+        for (lane, queue) in self.merges.iter_mut().enumerate() {
+            requeue(queue, shard, both.map(|it| it.merges[lane]));
+        }
+    }
+
+    pub fn most_runs(&self) -> u64 {
+        self.by_runs.last().map_or(0, |(runs, _)| *runs as u64)
+    }
+
+    pub fn oldest(&self) -> Option<Stamp> {
+        self.by_oldest.first().map(|(stamp, _)| *stamp)
+    }
+}
+
+fn requeue<Key: Ord>(queue: &mut Queue<Key>, shard: ShardId, [old, new]: [Option<Key>; 2]) {
+    if old != new {
+        old.map(|key| queue.remove(&(key, shard)));
+        queue.extend(new.map(|key| (key, shard)));
+    }
+}
