@@ -85,7 +85,10 @@ async fn receive(member: Rc<Member>, request: CopyRequest) {
         copy
     });
     member.feed().copy_finished(request, copy);
-    member.copies.finished.notify_one();
+    // A heartbeat goes through every shard, which is too much for each of thousands of small copies.
+    if !member.copies.tasks.borrow().keys().any(|stream| matches!(stream, CopyStream::Incoming(_))) {
+        member.copies.finished.notify_one();
+    }
 }
 
 async fn fetch(

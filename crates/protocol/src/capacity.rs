@@ -180,6 +180,8 @@ pub enum Shortage {
 pub struct Account {
     volume_size: Option<u64>,
     held: BTreeMap<ShardId, u64>,
+    /// Of `held`, so that a copy costs the same however many shards there are.
+    held_usage: Usage,
     reserved: BTreeMap<u64, (ShardId, u64)>,
 }
 
@@ -190,16 +192,18 @@ impl Account {
 
     pub fn set_held(&mut self, sizes: impl IntoIterator<Item = (ShardId, u64)>) {
         self.held = sizes.into_iter().collect();
+        self.held_usage =
+            self.held.values().map(|&data| Usage { data, reserved: 0, largest_shard: data }).sum();
     }
 
     pub fn usage(&self) -> Usage {
-        let held = self.held.values().map(|&data| Usage { data, reserved: 0, largest_shard: data });
-        held.chain(self.reserved.values().map(|&(_, reserved)| Usage {
-            data: 0,
-            reserved,
-            largest_shard: reserved,
-        }))
-        .sum()
+        std::iter::once(self.held_usage)
+            .chain(self.reserved.values().map(|&(_, reserved)| Usage {
+                data: 0,
+                reserved,
+                largest_shard: reserved,
+            }))
+            .sum()
     }
 
     /// `publish` shows this member's usage to the others on its disk, and then measures the disk. In that order, two
@@ -239,7 +243,11 @@ impl Account {
 
     /// The copy's bytes are data from now on.
     pub fn installed(&mut self, copy: u64) {
-        self.held.extend(self.reserved.remove(&copy));
+        let Some((shard, bytes)) = self.reserved.remove(&copy) else { return };
+        let usage = &mut self.held_usage;
+        usage.data =
+            usage.data.saturating_sub(self.held.insert(shard, bytes).unwrap_or(0)).saturating_add(bytes);
+        usage.largest_shard = usage.largest_shard.max(bytes);
     }
 
     pub fn release(&mut self, copy: u64) {

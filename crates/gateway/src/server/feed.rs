@@ -29,6 +29,7 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const ASKED_AT_ONCE: usize = 8;
 /// Views come whole, so a large cluster's come less often.
 const VIEW_GAP_PER_MEMBER: Duration = Duration::from_micros(100);
+const VIEW_GAP_PER_SHARD: Duration = Duration::from_micros(10);
 
 pub async fn run(contacts: Arc<Contacts>) {
     let follower = Follower { contacts: &contacts, known: Mutex::default() };
@@ -76,15 +77,18 @@ impl Follower<'_> {
             let poll = timeout(LONGEST_POLL + SOURCE_GRACE, source.line.ask(&Question::Map));
             let news: News = poll.await.ok()?.ok()?;
             let was_cut_off = std::mem::replace(&mut source.is_cut_off, news.is_cut_off);
-            let members = news.view.as_ref().map(|view| view.members.len() as u32);
-            if members.is_some() || was_cut_off != source.is_cut_off {
+            let gap = news.view.as_ref().map(|view| {
+                VIEW_GAP_PER_MEMBER * view.members.len() as u32
+                    + VIEW_GAP_PER_SHARD * view.primaries.len() as u32
+            });
+            if gap.is_some() || was_cut_off != source.is_cut_off {
                 self.pass_on(news);
             }
             if was_cut_off != source.is_cut_off {
                 return Some(());
             }
-            if let Some(members) = members {
-                sleep(FIRST_PAUSE + VIEW_GAP_PER_MEMBER * members).await;
+            if let Some(gap) = gap {
+                sleep(FIRST_PAUSE + gap).await;
             }
         }
     }
