@@ -2,6 +2,9 @@
 //!
 //! The source offers its tables, and the receiver answers with how much it has of each. Then come the source's
 //! memtables as rows, and the missing ends of the tables as they are, oldest first, since those change least.
+//!
+//! The offer or a refusal, the receiver's answer and each lot of rows are checksummed blocks, and an empty lot ends the
+//! rows. The receiver answers each table with one byte: 1 if it is sound, and 2 if it fails its checksum.
 
 use std::fs::File;
 use std::io::{self, Write};
