@@ -110,10 +110,10 @@ fn an_open_loop_follows_moved_shards_and_new_addresses_with_few_map_fetches() {
     let bench = Bench::connect(&cluster.url(), workload).unwrap();
     bench.start("before");
     answer_more(&bench, 1_000);
-    bench.mark("moved");
+    bench.begin_phase("moved");
     cluster.move_every_shard();
     answer_more(&bench, 2_000);
-    bench.mark("new addresses");
+    bench.begin_phase("new addresses");
     cluster.move_to_new_addresses();
     answer_more(&bench, 2_000);
 

@@ -56,7 +56,7 @@ pub async fn churn(run: &Run) -> Result<Vec<Figure>> {
     for phase in 1..=CHURN_PHASES {
         let hold = sleep(run.seconds(1800, 10) / CHURN_PHASES).map(Ok);
         let ((), peaks) = cluster.watched(hold).await?;
-        cluster.load.mark(&(phase + 1).to_string());
+        cluster.load.begin_phase(&(phase + 1).to_string());
         // A key that has been written again is live nine times in ten.
         let writes = cluster.load.progress().counts.writes;
         let live = keys as f64 * ROW_BYTES * (0.9 + 0.1 * (-(writes as f64) / keys as f64).exp());
@@ -158,7 +158,7 @@ impl Deep {
         loads.iter().for_each(|load| load.start("just after the restart"));
         for next_phase in ["later", "in the drain"] {
             sleep(run.seconds(20, 1)).await;
-            loads.iter().for_each(|load| load.mark(next_phase));
+            loads.iter().for_each(|load| load.begin_phase(next_phase));
         }
         let leaver = &status.members[0];
         lab.request(Command::Replace { cluster: NAME.into(), members: vec![leaver.name.clone()] }).await?;

@@ -19,12 +19,12 @@ pub async fn everyday(run: &Run) -> Result<Vec<Figure>> {
     load.start("commands");
     figures.extend(command_times(&lab, members, "").await?);
 
-    load.mark("config");
+    load.begin_phase("config");
     let mut spec = lab.client.clusters().await?.remove(0).spec;
     spec.config.cache_size = Size(32 << 20);
     let (_, roll) = timed(lab.create(NAME, spec)).await?;
 
-    load.mark("growth");
+    load.begin_phase("growth");
     let larger = members * 5 / 3;
     let growth = async {
         lab.request(scale(NAME, larger)).await?;

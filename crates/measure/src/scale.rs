@@ -190,7 +190,7 @@ pub async fn neighbours(run: &Run) -> Result<Vec<Figure>> {
             loads.push(load);
         }
         tokio::time::sleep(run.seconds(5, 1)).await;
-        loads.iter().for_each(|load| load.mark("shrink"));
+        loads.iter().for_each(|load| load.begin_phase("shrink"));
         let shrink = async |name: &&str| {
             lab.request(scale(name, job.to())).await?;
             lab.converge(name, |_| ()).await

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ebb_gateway::server::{Access, Gateway, Limits, Members, Role, Service};
-use ebb_net::{Channel, Lobby, MAGIC, Place};
+use ebb_net::{Channel, MAGIC, Place, Unauthenticated};
 use ebb_protocol::launch::MemberLaunch;
 use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpStream};
@@ -30,10 +30,13 @@ struct Port {
 }
 
 pub async fn listen(member: Rc<Member>, listener: TcpListener) {
-    let (port, lobby) = (Rc::new(Port { member, clients: OnceCell::new() }), Lobby::default());
+    let (port, unauthenticated) =
+        (Rc::new(Port { member, clients: OnceCell::new() }), Unauthenticated::default());
     loop {
         match listener.accept().await {
-            Ok((stream, peer)) => drop(spawn_local(port.clone().greet(stream, peer, lobby.enter(peer.ip())))),
+            Ok((stream, peer)) => {
+                drop(spawn_local(port.clone().greet(stream, peer, unauthenticated.enter(peer.ip()))))
+            }
             Err(error) => {
                 warn!("cannot accept a connection: {error}; check the limit on open files (ulimit -n)");
                 sleep(Duration::from_millis(100)).await;

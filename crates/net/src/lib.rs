@@ -10,17 +10,17 @@ pub mod frame;
 mod handshake;
 mod keepalive;
 pub mod leader;
-mod lobby;
 mod occupants;
 pub mod search;
+mod unauthenticated;
 
 pub use cuts::Gate;
 pub use endpoint::{Endpoint, GATEWAY, OPERATOR};
 pub use frame::{FrameError, FrameReader, FrameWriter};
 pub use handshake::{Channel, Handshake, MAGIC};
 pub use keepalive::keep_alive;
-pub use lobby::{Lobby, Place};
 pub use occupants::{Occupants, open_file_limit};
+pub use unauthenticated::{Place, Unauthenticated};
 
 #[derive(Debug, thiserror::Error)]
 pub enum NetError {

@@ -14,7 +14,7 @@ use crate::occupants::{Occupants, open_file_limit};
 const MOST_STRANGERS: usize = 4096;
 
 #[derive(Clone)]
-pub struct Lobby(Arc<Mutex<State>>);
+pub struct Unauthenticated(Arc<Mutex<State>>);
 
 struct State {
     capacity: usize,
@@ -25,19 +25,19 @@ struct State {
 
 /// One connection's place. Dropping it frees the place.
 pub struct Place {
-    lobby: Lobby,
+    unauthenticated: Unauthenticated,
     number: u64,
     displaced: Arc<Notify>,
 }
 
-impl Default for Lobby {
+impl Default for Unauthenticated {
     /// Takes a quarter of the process's descriptors at most.
     fn default() -> Self {
         Self::with_capacity((open_file_limit() / 4).min(MOST_STRANGERS))
     }
 }
 
-impl Lobby {
+impl Unauthenticated {
     pub fn with_capacity(capacity: usize) -> Self {
         let state = State { capacity, arrivals: 0, strangers: Occupants::default(), signals: HashMap::new() };
         Self(Arc::new(Mutex::new(state)))
@@ -58,7 +58,7 @@ impl Lobby {
         let (number, displaced) = (state.arrivals, Arc::new(Notify::new()));
         state.strangers.insert(number, source);
         state.signals.insert(number, displaced.clone());
-        Place { lobby: self.clone(), number, displaced }
+        Place { unauthenticated: self.clone(), number, displaced }
     }
 }
 
@@ -81,7 +81,7 @@ impl Place {
 
     /// The connection has shown who it is, and is no longer displaced.
     pub fn leave(&self) {
-        self.lobby.state().remove(self.number);
+        self.unauthenticated.state().remove(self.number);
     }
 }
 
@@ -97,11 +97,11 @@ mod tests {
 
     #[tokio::test]
     async fn a_crowd_displaces_only_its_own_strangers() {
-        let lobby = Lobby::with_capacity(3);
+        let unauthenticated = Unauthenticated::with_capacity(3);
         let (lone, crowd) = (IpAddr::from([10, 0, 0, 1]), IpAddr::from([10, 0, 0, 2]));
-        let (first, known) = (lobby.enter(lone), lobby.enter(crowd));
+        let (first, known) = (unauthenticated.enter(lone), unauthenticated.enter(crowd));
         known.leave();
-        let rest = [(); 4].map(|()| lobby.enter(crowd));
+        let rest = [(); 4].map(|()| unauthenticated.enter(crowd));
 
         let mut stays = Vec::new();
         for place in [&first, &known].into_iter().chain(&rest) {

@@ -104,7 +104,7 @@ impl Bench {
     }
 
     /// Starts a new phase, which gets figures of its own in the report.
-    pub fn mark(&self, phase: &str) {
+    pub fn begin_phase(&self, phase: &str) {
         self.shared.meter().begin_phase(phase, self.shared.now());
     }
 

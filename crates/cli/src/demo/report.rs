@@ -186,7 +186,7 @@ impl Latency {
             |name| load.phases.iter().filter(move |phase| phase.name == name).map(|phase| phase.interval);
         let windows: Vec<_> = named("shrink").collect();
         Latency {
-            before: named("before").next().expect("the story marks this phase"),
+            before: named("before").next().expect("the story begins this phase"),
             worst_write_p99_ms: windows.iter().map(|window| window.writes.p99_ms).fold(0.0, f64::max),
             worst_read_p99_ms: windows.iter().map(|window| window.reads.p99_ms).fold(0.0, f64::max),
             windows,

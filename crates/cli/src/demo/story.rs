@@ -86,7 +86,7 @@ pub async fn tell(lab: &Lab, options: &Options) -> Result<Report> {
     load.start("warm-up");
     let story = Story { lab, options, load, started: Instant::now() };
     sleep(options.warm_up.0).await;
-    story.load.mark("before");
+    story.load.begin_phase("before");
     sleep(options.before.0).await;
     let before = State::of(lab).await?;
 
@@ -95,7 +95,7 @@ pub async fn tell(lab: &Lab, options: &Options) -> Result<Report> {
     let shrink_seconds = story.now() - requested_at;
     let folders = before.volumes.iter().filter(|volume| volume.path.exists());
     let folders: Vec<_> = folders.map(|volume| &volume.name).collect();
-    story.load.mark("after");
+    story.load.begin_phase("after");
     note(&format!("Converged on {} members after {}", options.to(), seconds(shrink_seconds)));
     sleep(AFTER).await;
     let after = State::of(lab).await?;
@@ -170,16 +170,16 @@ impl Story<'_> {
         };
         tokio::select! {
             biased;
-            never = self.mark_windows() => match never {},
+            never = self.count_windows() => match never {},
             both = async { tokio::try_join!(follow, disturb) } => {
                 both.map(|(samples, (deletion, zone_lost_at))| (samples, deletion, zone_lost_at))
             }
         }
     }
 
-    async fn mark_windows(&self) -> std::convert::Infallible {
+    async fn count_windows(&self) -> std::convert::Infallible {
         loop {
-            self.load.mark("shrink");
+            self.load.begin_phase("shrink");
             sleep(WINDOW).await;
         }
     }

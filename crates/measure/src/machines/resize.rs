@@ -109,7 +109,7 @@ impl Resize {
         let converge = self.converge(ebb, commands, delete_pods.then_some(&deleting), options.timeout.0);
         let status = tokio::select! {
             status = converge => status?,
-            Err(error) = mark_windows(workers, phase, &deleting) => return Err(error),
+            Err(error) = count_windows(workers, phase, &deleting) => return Err(error),
         };
         workers.tell_clients(Request::Phase("after".into())).await?;
         note(&format!("Converged after {:.1} s", self.seconds));
@@ -161,7 +161,7 @@ impl Resize {
 }
 
 /// Starts a window on every client at once, so that their latencies can be merged. The deletion starts its own.
-async fn mark_windows(workers: &mut Workers, phase: &str, deleting: &Notify) -> Result<Infallible> {
+async fn count_windows(workers: &mut Workers, phase: &str, deleting: &Notify) -> Result<Infallible> {
     let mut name = phase;
     loop {
         workers.tell_clients(Request::Phase(name.into())).await?;

@@ -115,7 +115,7 @@ impl Run<'_> {
                 None
             }
             Request::Phase(name) => {
-                benches()?[1].mark(&name);
+                benches()?[1].begin_phase(&name);
                 None
             }
             Request::Finish => {

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use axum::{Extension, Router, middleware::map_response};
 use ebb_api::CHOSEN_PORTS;
-use ebb_net::{Lobby, Place, open_file_limit};
+use ebb_net::{Place, Unauthenticated, open_file_limit};
 use hyper::server::conn::http1;
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
@@ -90,7 +90,7 @@ impl Caller {
 
 /// Serves `secure` over TLS. Browsers don't know our CA, so this machine alone may also have `plain`, without TLS.
 pub async fn serve(listener: TcpListener, tls: TlsAcceptor, secure: Router, plain: Router) {
-    let (lobby, unsent) = (Lobby::default(), Unsent::new(MOST_UNSENT_BYTES));
+    let (unauthenticated, unsent) = (Unauthenticated::default(), Unsent::new(MOST_UNSENT_BYTES));
     let seats = Arc::new(Semaphore::new((open_file_limit() / 2).min(Semaphore::MAX_PERMITS)));
     loop {
         let (stream, peer) = match listener.accept().await {
@@ -105,8 +105,11 @@ pub async fn serve(listener: TcpListener, tls: TlsAcceptor, secure: Router, plai
         };
         let _ = stream.set_nodelay(true);
         let (tls, secure, plain, unsent) = (tls.clone(), secure.clone(), plain.clone(), unsent.clone());
-        let caller =
-            Arc::new(Caller { place: lobby.enter(peer.ip()), seats: seats.clone(), seat: OnceLock::new() });
+        let caller = Arc::new(Caller {
+            place: unauthenticated.enter(peer.ip()),
+            seats: seats.clone(),
+            seat: OnceLock::new(),
+        });
         tokio::spawn(async move {
             let serve = async {
                 if is_plain_and_local(&stream).await {
