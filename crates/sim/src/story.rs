@@ -176,7 +176,7 @@ impl World {
 
     pub fn take_recovery(&mut self) {
         if self.story.act == Act::Recovery {
-            self.checks.history.start_over();
+            self.checks.start_history_over();
             self.story.deadline = self.env.now + PATIENCE;
             self.enter(Act::Calm);
         }

@@ -27,18 +27,21 @@ pub struct History {
     pub acknowledged: u64,
     /// Each key's count on the best copies that `ebb recover` had to go on from.
     pub left: BTreeMap<Bytes, u64>,
+    /// The history that a recovery ended. It judges the answers that were on their way then.
+    before: Option<Box<History>>,
 }
 
 type Place = (PipelineId, usize, GatewayId);
 
+#[derive(Clone)]
 struct Open {
     key: Bytes,
-    /// The latest count that had been shown when it was sent. `None` if its answer is from before a loss of data.
-    floor: Option<u64>,
-    /// A member has answered it, though its client may not know yet.
-    is_answered: bool,
-    /// It was sent before a recovery, so its receipt may show an older value than was left then.
-    predates_recovery: bool,
+    /// The latest count that had been shown when it was sent.
+    floor: u64,
+    /// What members have answered, though its client may not know yet.
+    answers: Vec<Seen>,
+    /// Its write was in a log before a recovery, so its receipt may show an older value than was left then.
+    ran_before_recovery: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -57,24 +60,32 @@ impl History {
         last.map_or((0, 0), |(&count, &writer)| (count, writer))
     }
 
-    /// Forgets every answer so far.
-    pub fn start_over(&mut self) {
-        let mut open = std::mem::take(&mut self.open);
-        for open in open.values_mut() {
-            (open.floor, open.predates_recovery) = ((!open.is_answered).then_some(0), true);
-        }
-        let left = std::mem::take(&mut self.left);
-        *self = History { open, left, acknowledged: self.acknowledged, ..History::default() };
+    /// No answer so far binds a later one.
+    pub fn start_over(&mut self, has_run: impl Fn(Ticket) -> bool) {
+        let before = std::mem::take(self);
+        let carry_over = |(&ticket, open): (&Ticket, &Open)| {
+            let (key, answers) = (open.key.clone(), Vec::new());
+            (ticket, Open { key, floor: 0, answers, ran_before_recovery: has_run(ticket) })
+        };
+        self.open = before.open.iter().map(carry_over).collect();
+        self.places = before.open.keys().map(|ticket| (*ticket, before.places[ticket])).collect();
+        (self.left, self.acknowledged) = (before.left.clone(), before.acknowledged);
+        self.before = Some(Box::new(before));
     }
 
     pub fn sent(&mut self, access: &Access, place: Place) {
-        let (key, floor) = (access.key.clone(), Some(self.latest(&access.key).0));
+        let (key, floor) = (access.key.clone(), self.latest(&access.key).0);
         self.places.insert(access.ticket, place);
-        self.open.insert(access.ticket, Open { key, floor, is_answered: false, predates_recovery: false });
+        self.open.insert(access.ticket, Open { key, floor, answers: Vec::new(), ran_before_recovery: false });
     }
 
-    pub fn note_answer(&mut self, ticket: Ticket) {
-        self.open.entry(ticket).and_modify(|open| open.is_answered = true);
+    pub fn note_answer(&mut self, seen: Seen) {
+        self.open.entry(seen.ticket).and_modify(|open| open.answers.push(seen));
+    }
+
+    fn has_given(&self, seen: Seen) -> bool {
+        self.open.get(&seen.ticket).is_some_and(|open| open.answers.contains(&seen))
+            || self.before.as_ref().is_some_and(|before| before.has_given(seen))
     }
 
     pub fn unanswered(&self) -> Vec<Ticket> {
@@ -86,11 +97,17 @@ impl History {
     }
 
     pub fn answered(&mut self, ticket: Ticket, reply: &Reply) {
-        let Some(Open { key, floor, predates_recovery, .. }) = self.open.remove(&ticket) else {
+        let Some(Open { key, floor, ran_before_recovery, .. }) = self.open.remove(&ticket) else {
             fail(Promise::Invariant, format!("request {ticket} was answered twice"))
         };
-        let Some(floor) = floor else { return };
         let seen = if let Reply::Done(reply) = reply { Seen::decode(reply) } else { None };
+        if let Some(before) = self.before.as_mut().filter(|before| before.open.contains_key(&ticket)) {
+            match seen {
+                Some(seen) if before.has_given(seen) => return before.answered(ticket, reply),
+                Some(_) => {}
+                None => before.answered(ticket, reply),
+            }
+        }
         if let Some(seen) = seen {
             require!(
                 Linearizable,
@@ -98,7 +115,7 @@ impl History {
                 "request {ticket} got the reply to {}",
                 seen.ticket
             );
-            let best = self.left.get(&key).copied().filter(|_| !predates_recovery);
+            let best = self.left.get(&key).copied().filter(|_| !(ran_before_recovery && seen.wrote));
             self.judge(&key, floor, best.unwrap_or(0), seen);
         }
         if *reply != Reply::Uncertain && !seen.is_some_and(|seen| seen.wrote) {
@@ -167,5 +184,34 @@ impl History {
             "refused request {writer} took effect"
         );
         self.check_order(key, Run { ticket: writer, found: count - 1, wrote: true, is_answered: false });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clients::{Kind, Version};
+
+    const KEY: Bytes = Bytes::from_static(b"key");
+
+    /// The count has reached 5 when a read is sent, and a recovery leaves a copy with 3.
+    fn accepts_read(count: u64, is_answered_before: bool) -> bool {
+        let mut history = History::default();
+        history.show(&KEY, 5, 5);
+        history.sent(&Access { ticket: 9, key: KEY, kind: Kind::Read, value_bytes: 0 }, Default::default());
+        let seen = Seen { ticket: 9, found: Version { count, writer: count, has_twin: true }, wrote: false };
+        if is_answered_before {
+            history.note_answer(seen);
+        }
+        history.start_over(|_| false);
+        history.left.insert(KEY, 3);
+        let reply = Reply::Done(postcard::to_stdvec(&seen).unwrap().into());
+        crate::verdict::catch(|| history.answered(9, &reply)).is_ok()
+    }
+
+    #[test]
+    fn a_request_that_is_open_across_a_recovery_is_judged_as_of_when_it_was_answered() {
+        assert_eq!([4, 5].map(|count| accepts_read(count, true)), [false, true]);
+        assert_eq!([2, 3].map(|count| accepts_read(count, false)), [false, true]);
     }
 }

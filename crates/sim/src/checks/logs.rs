@@ -158,6 +158,10 @@ impl Logs {
         }
     }
 
+    pub fn has_run(&self, write: Ticket) -> bool {
+        self.unanswered.contains_key(&write) || self.answered.contains(&write)
+    }
+
     /// Only the first answer is judged, whether a member gives it or a gateway.
     pub fn answered(&mut self, ticket: Ticket, is_acknowledged: bool) {
         let entries = self.unanswered.remove(&ticket).unwrap_or_default();

@@ -81,7 +81,11 @@ impl Checks {
 
     pub fn waive(&mut self) {
         self.are_waived = true;
-        self.history.start_over();
+        self.start_history_over();
+    }
+
+    pub fn start_history_over(&mut self) {
+        self.history.start_over(|write| self.logs.has_run(write));
     }
 
     pub fn follow_lineage(&mut self, lineage: u64) {

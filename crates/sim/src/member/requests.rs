@@ -50,9 +50,9 @@ impl World {
         let owed = self.running(id).0.owed.remove(&(link, answer.id.request, answer.id.copy));
         require!(Invariant, owed.is_some(), "member {id} answers {:?} twice", answer.id);
         if let Verdict::Done(reply) = &answer.verdict
-            && let Some(Seen { wrote, ticket, .. }) = Seen::decode(reply)
+            && let Some(seen @ Seen { wrote, ticket, .. }) = Seen::decode(reply)
         {
-            self.checks.history.note_answer(ticket);
+            self.checks.history.note_answer(seen);
             if wrote {
                 self.checks.logs.answered(ticket, !self.checks.are_waived);
                 self.notice(Moment::WriteAcknowledged, id);
