@@ -88,6 +88,29 @@ fn a_copy_runs_no_member_whoever_is_away_until_a_person_says_that_the_original_i
 }
 
 #[test]
+fn a_copy_that_takes_over_from_a_live_original_gets_a_vote_of_its_own() {
+    let (control, original, first) = cluster();
+    let copy = copy_of(&original);
+    drop(first);
+    // On one machine the copy would see the original's processes, unless its labels name no other folder.
+    let [from, to] = [&original, &copy].map(|ebb| ebb.home().to_str().unwrap());
+    let volume = fs::read_dir(copy.home().join("hosts/far/volumes")).unwrap().map(|it| it.unwrap().path());
+    let volume = volume.into_iter().find(|folder| folder.join("coordinator").exists()).unwrap();
+    let label = volume.join("label.json");
+    fs::write(&label, fs::read_to_string(&label).unwrap().replace(from, to)).unwrap();
+    let _heir = agent(&copy, &control, "--zone c --advertise 127.0.0.2 --take-over");
+    let log = copy.home().join("hosts/far/pods/db-3/log");
+    eventually("the copy to take a new node id", || {
+        fs::read_to_string(&log).ok()?.contains("came from another machine").then_some(())
+    });
+    assert_eq!(pods_on(&original), 1);
+
+    original.ok("down");
+    control.wait("db");
+    assert!(!volume.join("taken-over").exists());
+}
+
+#[test]
 fn a_machine_that_returns_at_another_address_keeps_its_name() {
     let (control, machine, _first) = cluster();
     machine.ok("down");

@@ -115,16 +115,22 @@ impl<M: Machine> Quorum<M> {
         now: Time,
         member: MemberId,
         seed: u64,
-        found: Recovered,
+        mut found: Recovered,
         compact_after_bytes: usize,
     ) -> Result<Self, LogError> {
+        let owner = found.state.as_ref().map_or(member, |state| member_of(state.promises.node));
+        if owner != member {
+            return Err(LogError::Foreign(owner));
+        }
         let mut random = StdRng::seed_from_u64(seed);
         let fresh = Promises { node: node_id(member, random.random()), ..Promises::default() };
+        if let Some(state) = found.state.as_mut().filter(|_| found.is_copy) {
+            tracing::warn!("this log came from another machine, so this node waits for a vote of its own");
+            (state.promises.node, state.promises.vote) = (fresh.node, fresh.vote);
+            (found.integrity, found.unproved) = (Integrity::Whole, None);
+        }
         let must_replace_log = found.state.is_some() && found.unproved.is_none();
         let state = found.state.unwrap_or(Record { promises: fresh, ..Record::default() });
-        if member_of(state.promises.node) != member {
-            return Err(LogError::Foreign(member_of(state.promises.node)));
-        }
         let mut node = Node::new(state, found.unproved.map_or(0, |bytes| bytes.end), compact_after_bytes)?;
         node.last_checksum = found.last_checksum;
         node.integrity =

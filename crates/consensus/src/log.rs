@@ -116,6 +116,9 @@ pub struct Recovered {
     /// and syncs them before the coordinator starts. If this is `None`, the host leaves the file alone, and
     /// the node's first write replaces it.
     pub unproved: Option<Range<usize>>,
+    /// Set by the host if the disk came from another machine, where the node that wrote the log may still be voting.
+    /// The log then serves a new node, which has no vote until a leader swaps it in. The first write records that.
+    pub is_copy: bool,
 }
 
 impl Recovered {
@@ -150,7 +153,7 @@ impl Recovered {
         };
         let unproved = proved_bytes.filter(|_| !is_torn && !is_damaged).map(|proved| proved..intact_bytes);
         let last_checksum = mark.filter(|_| meets_mark || state.is_none()).unwrap_or(last_checksum);
-        Ok(Self { state, last_checksum, integrity, is_damaged, intact_bytes, unproved })
+        Ok(Self { state, last_checksum, integrity, is_damaged, intact_bytes, unproved, is_copy: false })
     }
 }
 

@@ -40,6 +40,7 @@ struct Group {
     now: Time,
     nodes: BTreeMap<MemberId, Quorum<Sum>>,
     outcomes: Vec<u64>,
+    logs: BTreeMap<MemberId, Vec<u8>>,
 }
 
 impl Group {
@@ -48,7 +49,7 @@ impl Group {
         let start =
             |id| Quorum::new(Time::ZERO, MemberId(id), id.into(), Recovered::read(&[], &[]).unwrap(), 100);
         let nodes = (1..=4).map(|id| (MemberId(id), start(id).unwrap())).collect();
-        let mut group = Self { now: Time::ZERO, nodes, outcomes: Vec::new() };
+        let mut group = Self { now: Time::ZERO, nodes, outcomes: Vec::new(), logs: BTreeMap::new() };
         group.node(1).found(Time::ZERO, Sum { total: 40, target: None });
         group.run();
         group
@@ -77,7 +78,12 @@ impl Group {
                 for output in node.poll(self.now, |_, total| self.outcomes.push(total)) {
                     let (to, input) = match output {
                         Output::Send { to, message } => (to, Input::Peer { from, message }),
-                        Output::Write(write) => (from, Input::Written(write.id)),
+                        Output::Write(write) => {
+                            let log = self.logs.entry(from).or_default();
+                            log.truncate(if write.replaces_log { 0 } else { log.len() });
+                            log.extend(write.bytes);
+                            (from, Input::Written(write.id))
+                        }
                     };
                     if let Some(node) = self.nodes.get_mut(&to) {
                         node.handle(self.now, input);
@@ -113,4 +119,36 @@ fn a_leader_without_a_majority_confirms_no_round() {
     let (round, now) = (group.node(1).confirm(), group.now);
     group.node(1).poll(now, |_, _| {});
     assert!(group.node(1).serving_term().is_some() && group.node(1).confirmed() < round);
+}
+
+/// Node 3's disk is copied and started while the original is cut off. Then node 1 can reach only the original, and node 2
+/// only the copy. Returns the totals of nodes 1 and 2, once each has tried to add to its own.
+fn split_between_a_voter_and_its_copy(is_told: bool) -> [u64; 2] {
+    let mut group = Group::new();
+    group.ask_for([1, 2, 3]);
+    let found = Recovered { is_copy: is_told, ..Recovered::read(&group.logs[&MemberId(3)], &[]).unwrap() };
+    let copy = Quorum::new(group.now, MemberId(3), 33, found, 100).unwrap();
+    let original = std::mem::replace(group.node(3), copy);
+    group.run();
+    assert!(group.node(1).is_settled() && !group.node(3).is_rejoining());
+
+    let nodes = BTreeMap::from([group.nodes.remove_entry(&MemberId(1)).unwrap(), (MemberId(3), original)]);
+    let other_side = Group { now: group.now, nodes, outcomes: Vec::new(), logs: BTreeMap::new() };
+    [(other_side, 1, 100), (group, 2, 1000)].map(|(mut side, id, more)| {
+        side.run();
+        let leader = side.nodes.values_mut().find(|node| node.serving_term().is_some());
+        leader.into_iter().for_each(|leader| leader.propose((more, None)));
+        side.run();
+        side.node(id).machine().total
+    })
+}
+
+#[test]
+fn a_voter_and_a_copy_of_it_never_both_vote() {
+    assert_eq!(split_between_a_voter_and_its_copy(true), [41, 1041]);
+}
+
+#[test]
+fn a_copy_that_passes_for_its_original_splits_the_history() {
+    assert_eq!(split_between_a_voter_and_its_copy(false), [141, 1041]);
 }

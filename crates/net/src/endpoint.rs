@@ -1,6 +1,6 @@
 //! The one place where a process dials and accepts its peers.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,15 +26,24 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Endpoint {
     identity: Arc<Identity>,
     cuts: Option<Arc<CutsFile>>,
+    /// Where a member listens.
+    own_ip: Option<IpAddr>,
 }
 
 impl Endpoint {
     pub fn new(cluster: ClusterId, member: MemberId, boot: BootId, peer_key: &str) -> Self {
-        Self { identity: Arc::new(Identity::new(cluster, member, boot, peer_key)), cuts: None }
+        Self { identity: Arc::new(Identity::new(cluster, member, boot, peer_key)), cuts: None, own_ip: None }
     }
 
     pub fn for_member(launch: &MemberLaunch, boot: BootId) -> Self {
-        Self::new(launch.cluster, launch.member, boot, &launch.peer_key).with_cuts_beside(&launch.directory)
+        let endpoint = Self::new(launch.cluster, launch.member, boot, &launch.peer_key);
+        endpoint.with_cuts_beside(&launch.directory).only_from(launch.address.ip())
+    }
+
+    /// Dials only while this machine has this address. A copy of a running machine has the same boot ids and marks, so
+    /// peers can't tell it from the original. It has no connection and can't be dialled, so this shuts it out.
+    pub fn only_from(self, ip: IpAddr) -> Self {
+        Self { own_ip: Some(ip), ..self }
     }
 
     pub fn with_cuts_beside(self, directory: &Path) -> Self {
@@ -55,10 +64,21 @@ impl Endpoint {
         in_time(async {
             self.gate(member).opened().await;
             let mut stream = TcpStream::connect(address).await?;
+            self.check_own_address()?;
             stream.set_nodelay(true)?;
             Ok((self.identity.introduce(&mut stream, member, channel).await?, stream))
         })
         .await
+    }
+
+    /// After connecting, since the machine could be copied between a check and a connection.
+    fn check_own_address(&self) -> Result<(), NetError> {
+        match self.own_ip.map(|ip| UdpSocket::bind((ip, 0))) {
+            Some(Err(error)) if error.kind() == std::io::ErrorKind::AddrNotAvailable => {
+                Err(NetError::Refused("this machine doesn't have the member's address, so it may be a copy"))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Takes a connection whose first byte, still unread, is [`MAGIC`](crate::MAGIC). Reads nothing

@@ -101,3 +101,13 @@ async fn a_cut_holds_one_direction_of_a_connection_until_it_heals() {
     near_writer.flush().await.unwrap();
     assert_eq!(far_reader.next::<String>().await.unwrap(), "held");
 }
+
+#[tokio::test]
+async fn a_member_on_a_machine_without_its_address_reaches_no_peer() {
+    let listening_at = |ip: [u8; 4]| endpoint(7, DIALLER, "key").only_from(ip.into());
+    let (dialled, accepted) = connect(&listening_at([127, 0, 0, 2]), ACCEPTOR).await;
+    assert!(dialled.is_ok() && accepted.is_ok());
+    // Reserved for documentation, so no machine has it. Nothing is sent there.
+    let (dialled, accepted) = connect(&listening_at([192, 0, 2, 1]), ACCEPTOR).await;
+    assert!(matches!(dialled, Err(NetError::Refused(_))) && accepted.is_err());
+}

@@ -10,6 +10,10 @@ use crate::{ClusterId, MemberId};
 
 pub const LAUNCH_FORMAT: u32 = 1;
 
+/// While a volume has this file, its member may still be running on another machine, from the disk that this one was
+/// copied from. The host makes the file, and the member removes it.
+pub const TAKEN_OVER: &str = "taken-over";
+
 /// A member that can't run with its configuration exits with this code.
 pub const BAD_CONFIG_EXIT_CODE: i32 = 78;
 

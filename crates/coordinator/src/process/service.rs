@@ -15,7 +15,7 @@ use ebb_net::{Channel, Handshake, NetError};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::AdminRequest;
 use ebb_protocol::control::Report;
-use ebb_protocol::launch::CONTROL_NICENESS;
+use ebb_protocol::launch::{CONTROL_NICENESS, TAKEN_OVER};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
@@ -92,7 +92,9 @@ fn spawn_vital(name: &str, work: impl FnOnce() -> io::Result<()> + Send + 'stati
 fn run(shared: &Arc<Shared>, arrivals: &mut mpsc::UnboundedReceiver<Arrival>) -> io::Result<()> {
     // Refused unless the limit on niceness allows it. Linux applies it to this thread and those that it starts.
     let _ = rustix::process::setpriority_process(None, CONTROL_NICENESS);
-    let (disk, found) = Disk::open(log_path(&shared.launch), shared.launch.marks.join("coordinator"))?;
+    let (disk, mut found) = Disk::open(log_path(&shared.launch), shared.launch.marks.join("coordinator"))?;
+    let mut taken_over = Some(shared.launch.volume.join(TAKEN_OVER)).filter(|file| file.exists());
+    found.is_copy = taken_over.is_some();
     let core =
         Coordinator::new(Duration::ZERO, shared.launch.member, rand::random(), found, Settings::default())
             .map_err(io::Error::other)?;
@@ -103,7 +105,11 @@ fn run(shared: &Arc<Shared>, arrivals: &mut mpsc::UnboundedReceiver<Arrival>) ->
     let (writes, unwritten) = std::sync::mpsc::channel();
     let (events, written) = (Events(events.clone()), Events(events));
     let writer = spawn_vital("coordinator-log", move || {
-        disk.serve(&unwritten, |id| written.send(Event::Input(Input::Written(id))))
+        disk.serve(&unwritten, |id| {
+            // If the file stays or comes back, that costs only one more swap of voters.
+            let _ = taken_over.take().map(std::fs::remove_file);
+            written.send(Event::Input(Input::Written(id)))
+        })
     });
     let service = Service {
         shared: shared.clone(),

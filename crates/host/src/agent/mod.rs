@@ -143,15 +143,13 @@ async fn stay_joined(agent: &Arc<Agent>, host: &RefCell<Host>) -> Result<()> {
 
 /// Also returns whether the host has any volume.
 async fn join(agent: &Arc<Agent>, host: &RefCell<Host>) -> ebb_api::Result<(Reply, bool)> {
-    let dir = agent.dir.clone();
+    let (dir, place) = (agent.dir.clone(), agent.place.clone());
     let look = move || {
-        let volumes = volume::labels(&dir);
-        Ok((
-            place::origins(&dir, &volumes)?,
-            dir.0.join(TAKE_OVER).exists(),
-            volumes,
-            volume::destroyed(&dir),
-        ))
+        let (volumes, was_told) = (volume::labels(&dir), dir.0.join(TAKE_OVER).exists());
+        if was_told {
+            volume::note_take_over(&dir, &place, &volumes)?;
+        }
+        Ok((place::origins(&dir, &volumes)?, was_told, volumes, volume::destroyed(&dir)))
     };
     let (origins, was_told, volumes, destroyed) =
         off_thread(look).await.map_err(|error| ebb_api::Error::failed(error.to_string()))?;

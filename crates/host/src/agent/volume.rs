@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ebb_agent::{Deletion, Step};
-use ebb_api::{Reply, Request, Volume, VolumeLabel};
+use ebb_api::{Place, Reply, Request, Volume, VolumeLabel};
 use ebb_protocol::ClusterId;
-use ebb_protocol::launch::MemberLaunch;
+use ebb_protocol::launch::{MemberLaunch, TAKEN_OVER};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -118,6 +118,17 @@ pub(super) fn prepare_root(host: &HostDir) -> Result<()> {
 fn sync(folder: &Path) -> Result<()> {
     let synced = File::open(folder).and_then(|folder| folder.sync_all());
     synced.with_context(|| format!("cannot sync {}", folder.display()))
+}
+
+/// Tells each member whose volume was labelled on another machine, before it can start on this one.
+pub(super) fn note_take_over(host: &HostDir, place: &Place, labels: &[VolumeLabel]) -> Result<()> {
+    for label in
+        labels.iter().filter(|label| !label.host.as_ref().is_some_and(|it| it.place().is_same(place)))
+    {
+        let file = host.volumes().join(label.volume.folder_name()).join(TAKEN_OVER);
+        ebb_files::replace(&file, &[]).with_context(|| format!("cannot write {}", file.display()))?;
+    }
+    Ok(())
 }
 
 /// Every volume on the host's disk that says whose it is.
