@@ -1,7 +1,7 @@
 //! Messages from other nodes, and the checks that come before Raft sees them.
 
 use ebb_protocol::{MemberId, Time};
-use protobuf::Message as _;
+use prost::Message as _;
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
@@ -22,7 +22,7 @@ impl<M: Machine> Quorum<M> {
         }
         let is_idle = matches!(message.body, Body::IdleRaft(_));
         match (message.body, &mut self.rejoin, &mut self.leadership) {
-            (Body::Raft(bytes) | Body::IdleRaft(bytes), ..) => match Message::parse_from_bytes(&bytes) {
+            (Body::Raft(bytes) | Body::IdleRaft(bytes), ..) => match Message::decode(bytes) {
                 Ok(message) if member_of(message.from) == from => self.receive_raft(now, message, is_idle),
                 _ => tracing::warn!(%from, "dropped a malformed message from a node"),
             },
@@ -69,7 +69,7 @@ impl<M: Machine> Quorum<M> {
         // A leader that has stepped down still talks, but only to ask for votes.
         let acts_as_leader = message.term >= self.node.term()
             && matches!(
-                message.msg_type,
+                message.msg_type(),
                 MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgSnapshot
             );
         self.node.raft.step(message);
@@ -84,7 +84,7 @@ impl<M: Machine> Quorum<M> {
     fn admit(&mut self, now: Time, message: &mut Message) -> bool {
         let offered = LogPosition { term: message.log_term, index: message.index };
         let reaches_floor = self.rejoin.as_ref().is_none_or(|rejoin| rejoin.floor() <= Some(offered));
-        match message.msg_type {
+        match message.msg_type() {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote if !reaches_floor => return false,
             MessageType::MsgRequestPreVote if self.node.leader().is_none() => {
                 self.consider(now, message, offered)

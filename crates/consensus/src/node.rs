@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 
 use ebb_protocol::MemberId;
-use protobuf::Message as _;
+use prost::Message as _;
 use raft::eraftpb::{ConfChangeV2, Message, MessageType};
 use raft::{ReadState, StateRole};
 
@@ -199,7 +199,7 @@ impl<M: Machine> Node<M> {
                 "each entry is applied once, in order"
             );
             if entry.changes_membership {
-                let change = ConfChangeV2::parse_from_bytes(&entry.data).expect("the library encoded it");
+                let change = ConfChangeV2::decode(&entry.data[..]).expect("the library encoded it");
                 let state = self.raft.apply_change(&change);
                 self.raft.store_mut().set_membership((&state).into());
                 membership_changed = true;
@@ -255,11 +255,11 @@ impl<M: Machine> Node<M> {
     }
 
     fn send(&mut self, message: Message, is_after_sync: bool) {
-        if message.msg_type == MessageType::MsgSnapshot {
+        if message.msg_type() == MessageType::MsgSnapshot {
             self.raft.snapshot_sent(message.to);
         }
         let is_term_durable = self.durable_term == self.term();
-        let must_wait = match message.msg_type {
+        let must_wait = match message.msg_type() {
             // Voters sync alongside the candidate, which sends nothing as leader until its term is durable.
             MessageType::MsgRequestVote => false,
             // It promises no entry, and a slow disk shouldn't look like a lost follower.
@@ -273,13 +273,15 @@ impl<M: Machine> Node<M> {
     }
 
     fn transmit(&mut self, message: &Message) {
-        let promises_something =
-            matches!(message.msg_type, MessageType::MsgRequestVoteResponse | MessageType::MsgAppendResponse);
+        let promises_something = matches!(
+            message.msg_type(),
+            MessageType::MsgRequestVoteResponse | MessageType::MsgAppendResponse
+        );
         assert!(
             !promises_something || message.term <= self.durable_term,
             "a promise waits for its term to be durable"
         );
-        let bytes = message.write_to_bytes().expect("the library's messages always encode");
+        let bytes = message.encode_to_vec();
         let body = if self.is_idle && self.leads() { Body::IdleRaft } else { Body::Raft };
         self.tell(member_of(message.to), body(bytes.into()));
     }

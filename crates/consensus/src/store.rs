@@ -1,6 +1,6 @@
 //! The log's recent entries and the state that they led to, in memory, as Raft reads them.
 
-use protobuf::Message as _;
+use prost::Message as _;
 use raft::eraftpb::{ConfChangeV2, Entry, EntryType, HardState, Snapshot};
 use raft::storage::MemStorage;
 use raft::{GetEntriesContext, Raft, RaftState, StorageError};
@@ -30,7 +30,7 @@ impl<M: Machine> Store<M> {
         let machine = if state.is_empty() { Some(M::default()) } else { M::decode(&state) };
         let (term, vote) = (record.promises.term, record.promises.vote);
         Ok(Self {
-            initial: HardState { term, vote, commit: record.commit, ..HardState::default() },
+            initial: HardState { term, vote, commit: record.commit },
             base: at,
             entries: record.entries,
             applied: at,
@@ -75,10 +75,10 @@ impl<M: Machine> Store<M> {
     /// The nodes that entries not yet applied make voters. Each had a log when it was proposed.
     pub fn proposed_voters(&self) -> Vec<NodeId> {
         let entries = self.unapplied().iter().filter(|entry| entry.changes_membership);
-        let changes = entries.filter_map(|entry| ConfChangeV2::parse_from_bytes(&entry.data).ok());
+        let changes = entries.filter_map(|entry| ConfChangeV2::decode(&entry.data[..]).ok());
         let added = changes
             .flat_map(|it| it.changes)
-            .filter(|it| it.change_type == raft::prelude::ConfChangeType::AddNode);
+            .filter(|it| it.change_type() == raft::prelude::ConfChangeType::AddNode);
         added.map(|change| change.node_id).collect()
     }
 
@@ -131,7 +131,7 @@ fn rehearse_changes(first: &Membership, entries: &[StoredEntry]) -> Option<()> {
     let quiet = slog::Logger::root(slog::Discard, slog::o!());
     let mut spare = Raft::new(&raft::Config::new(NodeId::MAX), storage, &quiet).ok()?;
     for entry in entries.iter().filter(|entry| entry.changes_membership) {
-        spare.apply_conf_change(&ConfChangeV2::parse_from_bytes(&entry.data).ok()?).ok()?;
+        spare.apply_conf_change(&ConfChangeV2::decode(&entry.data[..]).ok()?).ok()?;
     }
     Some(())
 }
@@ -140,7 +140,7 @@ impl From<Entry> for StoredEntry {
     fn from(entry: Entry) -> Self {
         Self {
             at: LogPosition { term: entry.term, index: entry.index },
-            changes_membership: entry.entry_type == EntryType::EntryConfChangeV2,
+            changes_membership: entry.entry_type() == EntryType::EntryConfChangeV2,
             data: entry.data,
         }
     }
@@ -151,7 +151,7 @@ impl From<&StoredEntry> for Entry {
         let entry_type =
             if stored.changes_membership { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
         let LogPosition { term, index } = stored.at;
-        Self { entry_type, term, index, data: stored.data.clone(), ..Self::default() }
+        Self { entry_type: entry_type.into(), term, index, data: stored.data.clone(), ..Self::default() }
     }
 }
 
@@ -213,16 +213,12 @@ mod tests {
     fn a_history_of_members_that_no_leader_could_have_made_is_refused() {
         let open = |removed: &[NodeId]| {
             let entries = removed.iter().map(|&node_id| {
-                let removal = ConfChangeSingle {
-                    change_type: ConfChangeType::RemoveNode,
-                    node_id,
-                    ..Default::default()
-                };
-                let change = ConfChangeV2 { changes: vec![removal].into(), ..Default::default() };
+                let removal = ConfChangeSingle { change_type: ConfChangeType::RemoveNode.into(), node_id };
+                let change = ConfChangeV2 { changes: vec![removal], ..Default::default() };
                 StoredEntry {
                     at: LogPosition::default(),
                     changes_membership: true,
-                    data: change.write_to_bytes().unwrap().into(),
+                    data: change.encode_to_vec().into(),
                 }
             });
             let membership = Membership { voters: [1, 2].into(), ..Membership::default() };

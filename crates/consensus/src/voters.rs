@@ -101,10 +101,9 @@ impl MembershipChange {
     }
 
     pub fn for_raft(&self, membership: &Membership) -> ConfChangeV2 {
-        let single = |change_type, node: &NodeId| ConfChangeSingle {
-            change_type,
+        let single = |kind: ConfChangeType, node: &NodeId| ConfChangeSingle {
+            change_type: kind.into(),
             node_id: *node,
-            ..Default::default()
         };
         let (transition, changes) = match self {
             Self::AddLearner(node) => {
@@ -124,6 +123,19 @@ impl MembershipChange {
                 (ConfChangeTransition::Explicit, joining.chain(leaving).collect())
             }
         };
-        ConfChangeV2 { transition, changes: changes.into(), ..ConfChangeV2::default() }
+        ConfChangeV2 { transition: transition.into(), changes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+
+    use super::*;
+
+    #[test]
+    fn a_change_has_the_bytes_that_stored_logs_hold() {
+        let change = MembershipChange::EnterJoint([300].into()).for_raft(&Membership::sole(1));
+        assert_eq!(change.encode_to_vec(), [8, 2, 18, 3, 16, 0xAC, 2, 18, 4, 8, 2, 16, 1]);
     }
 }
