@@ -5,10 +5,10 @@ use prost::Message as _;
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
-use crate::log::{LogPosition, Promises, Record};
+use crate::log::{Integrity, LogPosition, Promises, Record};
 use crate::membership::member_of;
 use crate::message::{Body, PeerMessage, Question};
-use crate::{Machine, Quorum};
+use crate::{Machine, Quorum, summary};
 
 impl<M: Machine> Quorum<M> {
     pub(crate) fn receive(&mut self, now: Time, from: MemberId, message: PeerMessage) {
@@ -19,6 +19,11 @@ impl<M: Machine> Quorum<M> {
             let promises =
                 Promises { node: self.draw_node_id(), lineage: message.lineage, ..Promises::default() };
             self.start_over(now, Record { promises, ..Record::default() });
+        }
+        match &message.body {
+            Body::LogSummary { summary, .. } => self.compare_with_commit(summary.applied),
+            Body::Checkpoint(checkpoint) => self.compare_with_commit(checkpoint.at),
+            _ => {}
         }
         let is_idle = matches!(message.body, Body::IdleRaft(_));
         match (message.body, &mut self.rejoin, &mut self.leadership) {
@@ -36,6 +41,17 @@ impl<M: Machine> Quorum<M> {
             _ => {}
         }
         self.enter_least_term();
+    }
+
+    /// The finding goes in the log, because catching up erases the evidence.
+    fn compare_with_commit(&mut self, committed: LogPosition) {
+        let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| rejoin.floor().is_none()) else { return };
+        if self.node.integrity != Integrity::Lost && summary(&self.node).misses_own_commit(committed.index) {
+            tracing::warn!("this node's log is an old copy; catching up from the others");
+            rejoin.note_lost_writes();
+            self.node.integrity = Integrity::Lost;
+            self.node.write(Vec::new());
+        }
     }
 
     pub(crate) fn enter_least_term(&mut self) {

@@ -42,6 +42,10 @@ impl Membership {
             && (!self.voters.is_empty() || self.nodes().next().is_none())
     }
 
+    pub fn is_sole(&self, voter: NodeId) -> bool {
+        self.all_voters().eq([&voter])
+    }
+
     pub fn is_joint(&self) -> bool {
         !self.outgoing.is_empty()
     }

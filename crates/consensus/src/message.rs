@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use ebb_protocol::MemberId;
+use ebb_protocol::guard::Guard;
 use serde::{Deserialize, Serialize};
 
 use crate::log::{Checkpoint, Integrity, LogPosition};
@@ -68,5 +69,11 @@ pub(crate) struct LogSummary {
 impl LogSummary {
     pub fn is_empty(&self) -> bool {
         self.last.index == 0
+    }
+
+    /// Whether this log is provably old. A sole voter syncs every entry before it commits, and notes that it has
+    /// company before any can commit without it.
+    pub fn misses_own_commit(&self, committed: u64) -> bool {
+        self.membership.is_sole(self.node) && self.last.index < committed && Guard::OldSeedIsDetected.holds()
     }
 }

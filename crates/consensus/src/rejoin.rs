@@ -17,7 +17,8 @@
 //! A disk that shows a sole voter may date from the cluster's first moments. It names no one to ask, so
 //! every member must answer, and the floor is the latest entry that any of them knows to be committed. There is
 //! none if its own log or any member's host names another voter, and that voter's log is gone, or if
-//! any member holds something that only a larger quorum could have brought about.
+//! any member holds something that only a larger quorum could have brought about. If anyone has a commit that such
+//! a disk lacks, the disk is known to be old, and counts as one that has lost something.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -94,6 +95,10 @@ impl Rejoin {
         self.ask_at
     }
 
+    pub fn note_lost_writes(&mut self) {
+        self.integrity = Integrity::Lost;
+    }
+
     pub fn called_by(&mut self, member: MemberId) {
         self.callers.insert(member);
     }
@@ -124,7 +129,7 @@ impl Rejoin {
     }
 
     fn is_sole_voter(&self) -> bool {
-        self.membership.all_voters().eq([&self.node])
+        self.membership.is_sole(self.node)
     }
 
     /// Whose summaries it needs.
@@ -248,7 +253,8 @@ impl Rejoin {
         let integrity_of = |voter: &NodeId| match self.replies.get(&member_of(*voter)) {
             _ if *voter == self.node => Some(self.integrity),
             Some(summary) if summary.node == *voter && !summary.is_empty() && counts(summary) => {
-                Some(summary.integrity)
+                let is_old = summary.misses_own_commit(self.membership_as_of);
+                Some(if is_old { Integrity::Lost } else { summary.integrity })
             }
             _ => None,
         };

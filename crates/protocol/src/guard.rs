@@ -36,6 +36,7 @@ pub enum Guard {
     DamagedMajorityWaits,
     OldVoterIsDiscounted,
     LostVotersStopSeed,
+    OldSeedIsDetected,
     ConfirmedLead,
     SaveInItsTerm,
     LoneReplicaWaits,
@@ -62,7 +63,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 56] = [
+    pub const ALL: [Guard; 57] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::BootIds,
@@ -96,6 +97,7 @@ impl Guard {
         Guard::DamagedMajorityWaits,
         Guard::OldVoterIsDiscounted,
         Guard::LostVotersStopSeed,
+        Guard::OldSeedIsDetected,
         Guard::ConfirmedLead,
         Guard::SaveInItsTerm,
         Guard::LoneReplicaWaits,

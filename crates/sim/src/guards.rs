@@ -83,6 +83,7 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::RewriteCoordinatorLog => vec![Fault::Scheme(Scheme::FailedVoterSyncs)],
         Guard::DamagedMajorityWaits => vec![Fault::Scheme(Scheme::DamagedVoters)],
         Guard::OldVoterIsDiscounted => vec![Fault::Scheme(Scheme::OldVoterBesideLostLogs)],
+        Guard::OldSeedIsDetected => vec![Fault::Scheme(Scheme::OldVoterBesideOldSeed)],
         Guard::LostVotersStopSeed => vec![Fault::Scheme(Scheme::SeedBesideLostVoters)],
         Guard::ConfirmedLead | Guard::SaveInItsTerm | Guard::LoneReplicaWaits => {
             unreachable!("controllers run alone")

@@ -20,3 +20,8 @@ fn an_old_log_makes_no_majority_with_wiped_or_damaged_ones() {
 fn the_seeds_old_log_leads_no_one_when_the_later_voters_have_lost_theirs() {
     waits_and_recovers(Guard::LostVotersStopSeed);
 }
+
+#[test]
+fn the_seeds_old_log_makes_no_majority_with_another_old_one() {
+    waits_and_recovers(Guard::OldSeedIsDetected);
+}

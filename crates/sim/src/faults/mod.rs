@@ -122,6 +122,7 @@ impl Fault {
         (Fault::Scheme(Scheme::LateMap), 1),
         (Fault::Scheme(Scheme::ForgetfulVoter), 1),
         (Fault::Scheme(Scheme::OldVoterBesideLostLogs), 1),
+        (Fault::Scheme(Scheme::OldVoterBesideOldSeed), 1),
         (Fault::Scheme(Scheme::SeedBesideLostVoters), 1),
         (Fault::Scheme(Scheme::BadRollout), 1),
         (Fault::Scheme(Scheme::Amnesia), 1),

@@ -26,6 +26,8 @@ pub enum Scheme {
     ForgetfulVoter,
     /// The same, but the rest of that majority return at once, with their logs wiped or damaged.
     OldVoterBesideLostLogs,
+    /// The same, but if the seed is among that rest, it returns on a log from its time as sole voter.
+    OldVoterBesideOldSeed,
     /// Every pod is deleted early in a deep shrink.
     BadRollout,
     /// A shard moves to new members. Then every coordinator's log is lost, but for one from before the move.
@@ -68,6 +70,7 @@ impl World {
         let (mut cast, leader) = match scheme {
             Scheme::ForgetfulVoter
             | Scheme::OldVoterBesideLostLogs
+            | Scheme::OldVoterBesideOldSeed
             | Scheme::FailedVoterSyncs
             | Scheme::DamagedVoters => {
                 let leader = self.find_leader(Site::Orchestrator, 0).map(|((leader, _), _)| leader);
@@ -111,7 +114,7 @@ impl World {
                 self.replace(cast[2]);
                 self.env.up_to(millis(1500))
             }
-            Scheme::ForgetfulVoter | Scheme::OldVoterBesideLostLogs => {
+            Scheme::ForgetfulVoter | Scheme::OldVoterBesideLostLogs | Scheme::OldVoterBesideOldSeed => {
                 let minority = cast.split_off(cast.len() / 2 + 1);
                 self.isolate(&minority, millis(2000));
                 millis(1999)
@@ -150,6 +153,10 @@ impl World {
                 others.iter().for_each(|member| self.crash_member(*member, away));
             }
             Scheme::OldVoterBesideLostLogs if self.may_lose_disks(false) => self.outvote_with_old_log(&cast),
+            Scheme::OldVoterBesideOldSeed if self.may_lose_disks(false) => {
+                self.outvote_with_old_log(&cast);
+                self.put_back_seed_log_among(others);
+            }
             Scheme::OldAndEmptyWitnesses if self.quorum_survives(&cast[1..]) && self.may_lose_disks(true) => {
                 self.swap_disk(DiskFault::Old, last, soon);
                 self.swap_disk(DiskFault::Empty, cast[1], soon);

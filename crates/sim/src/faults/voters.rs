@@ -65,6 +65,15 @@ impl World {
         (member.disk.quorum_log, member.marks) = (backup.quorum_log.clone(), Marks::default());
     }
 
+    /// They have just been stopped.
+    pub(super) fn put_back_seed_log_among(&mut self, voters: &[MemberId]) {
+        let logs = self.nemesis.losses.seed_logs.as_ref().filter(|logs| voters.contains(&logs.seed));
+        let Some(SeedLogs { seed, first, last }) = logs else { return };
+        let log = if self.env.chance(0.5) { first } else { last }.clone();
+        let member = self.members.get_mut(seed).expect("it exists");
+        (member.disk.quorum_log, member.marks) = (log.into(), Marks::default());
+    }
+
     /// Wipes it, or leaves it readable only as far as its backup went.
     fn lose_quorum_log(&mut self, voter: MemberId) {
         self.shorten_quorum_logs(&[voter]);
