@@ -159,13 +159,16 @@ impl Space {
         }
     }
 
-    fn note_held(&mut self, member: MemberId, shards: BTreeSet<ShardId>) {
+    /// `copied` is the size of a shard that has just come by a copy.
+    fn note_held(&mut self, member: MemberId, shards: BTreeSet<ShardId>, copied: u64) {
         let sizes = Vec::from_iter(shards.iter().map(|&shard| (shard, self.size_of(member, shard))));
         let volume = self.volumes.get_mut(&member).expect("it was just listed");
-        let (disk, has_grown) = (volume.disk, !shards.is_subset(&volume.shards));
+        let (disk, before) = (volume.disk, volume.account.usage());
         volume.account.set_held(sizes);
         volume.shards = shards;
-        if has_grown {
+        // A disk that is put back to before a split has the same shards, but larger.
+        let after = volume.account.usage();
+        if after.data > before.data + copied || after.largest_shard > before.largest_shard.max(copied) {
             let Usage { data, reserved, largest_shard } = self.measure(disk).usage;
             let least = LOG_RESERVE_BYTES + largest_shard + (data + reserved) * 4 / 3;
             self.disks[disk].size = self.disks[disk].size.max(least);
@@ -219,7 +222,7 @@ impl World {
             if let Some(store) = member.process.as_ref().map(|process| process.node.store()) {
                 volume.sharding = store.sharding();
                 let held = store.shards().into_iter().filter(|shard| store.usage(*shard).bytes > 0);
-                self.space.note_held(id, held.collect());
+                self.space.note_held(id, held.collect(), 0);
             }
         }
     }
@@ -271,7 +274,7 @@ impl World {
         volume.account.release(request.id);
         volume.shards.insert(request.shard);
         let (disk, shards) = (volume.disk, volume.shards.clone());
-        self.space.note_held(member, shards);
+        self.space.note_held(member, shards, self.space.size_of(member, request.shard));
         self.space.check(disk);
     }
 }
