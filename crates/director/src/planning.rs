@@ -11,7 +11,7 @@ use crate::command::Step;
 use crate::copies::Copies;
 use crate::facts::View;
 use crate::health::grace;
-use crate::placement::{Goals, Item, Site, Slot, Tie, place};
+use crate::placement::{Goals, Item, Rebalance, Site, Slot, Tie, base_weight, place};
 use crate::proposer::Proposer;
 use crate::room::Rooms;
 use crate::scramble;
@@ -80,7 +80,12 @@ impl Planning {
         let basis = candidates.fingerprint(u64::from(held) + u64::from(view.map.policy.paused));
         let stale = basis != view.map.plan_basis || self.has_stranded_home(planner, &candidates);
         if stale || self.is_time_to_retry(planner) {
-            self.plan(planner, &candidates, basis, !held, proposer);
+            let rebalance = match (held, stale) {
+                (true, _) => Rebalance::Never,
+                (false, true) => Rebalance::IfUneven,
+                (false, false) => Rebalance::IfFarFromEven,
+            };
+            self.plan(planner, &candidates, basis, rebalance, proposer);
         }
         self.is_stale = false;
     }
@@ -116,7 +121,7 @@ impl Planning {
         planner: Planner,
         candidates: &Candidates,
         basis: u64,
-        rebalance: bool,
+        rebalance: Rebalance,
         proposer: &mut Proposer,
     ) {
         let view = planner.view;
@@ -222,7 +227,7 @@ impl Planner<'_> {
         candidates
     }
 
-    fn run_placement(&self, candidates: &Candidates, rebalance: bool) -> Vec<Vec<usize>> {
+    fn run_placement(&self, candidates: &Candidates, rebalance: Rebalance) -> Vec<Vec<usize>> {
         let items =
             self.view.map.records().map(|record| self.item(self.view.situation(record.id), candidates));
         let goals = Goals { scatter_width: self.view.settings.scatter_width, rebalance };
@@ -262,6 +267,7 @@ impl Planner<'_> {
             situation.sources().filter_map(|member| candidates.zones.get(&map.members[&member].spec.zone));
         Item {
             bytes: situation.known.bytes,
+            base_weight: base_weight(map.sharding(), record.id),
             slots,
             needs_repair,
             live_zones: live.copied().collect(),
@@ -284,7 +290,9 @@ impl Planner<'_> {
         }
         let bytes_after = candidates.members.iter().map(|member| (*member, 0)).collect();
         let mut preview = Preview { bytes_after, ..Preview::default() };
-        for (record, sites) in self.view.map.records().zip(self.run_placement(&candidates, true)) {
+        for (record, sites) in
+            self.view.map.records().zip(self.run_placement(&candidates, Rebalance::IfUneven))
+        {
             let situation = self.view.situation(record.id);
             let bytes = situation.known.bytes;
             preview.unplaced_bytes += (COPIES - sites.len()) as u64 * bytes;

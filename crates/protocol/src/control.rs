@@ -14,7 +14,7 @@ use crate::capacity::DiskSpace;
 use crate::copy::{CopyReport, PaceOrder};
 use crate::log::Position;
 use crate::map::{Activation, MapUpdate};
-use crate::sharding::Sharding;
+use crate::sharding::{Depth, Sharding};
 use crate::waits::{Sidelined, Waits};
 use crate::{BootId, DiskId, EpochNumber, MemberConfig, MemberId, ShardId};
 
@@ -126,6 +126,8 @@ impl Answered {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaSize {
     pub shard: ShardId,
+    /// A size from before a split is that of both halves.
+    pub depth: Depth,
     /// The tree, in files and memory.
     pub bytes: u64,
     /// Log kept beyond the tree's needs: a stand-in's, or one held for an absent replica.

@@ -182,7 +182,8 @@ impl Planning {
             let incumbents: Vec<usize> =
                 shard.home.iter().filter_map(|member| candidates.index.get(member).copied()).collect();
             let slots = incumbents.iter().map(|&site| Slot { site, tie: Tie::Planned }).collect();
-            Item { bytes: known.bytes, slots, incumbents, ..Item::default() }
+            let base_weight = crate::placement::base_weight(view.map.sharding(), shard.record.id);
+            Item { bytes: known.bytes, base_weight, slots, incumbents, ..Item::default() }
         });
         let mut layout = Reassignment::new(&candidates.sites, items.collect());
         let (mut settled, mut has_changed) = (BTreeSet::new(), false);

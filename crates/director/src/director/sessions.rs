@@ -223,7 +223,8 @@ impl Director {
         if copied > 0 {
             self.proposer.note_copied(member, session.start.boot, heartbeat.copied_bytes);
         }
-        for size in heartbeat.sizes.iter().filter(|size| usize::from(size.shard.0) < map.shards.len()) {
+        for size in heartbeat.sizes.iter().filter(|size| map.sharding().depth(size.shard) == Some(size.depth))
+        {
             if self.facts.known(size.shard).watchers.contains(&member) {
                 self.facts.known_mut(size.shard).holders.entry(member).or_default().backlog_bytes =
                     size.backlog_bytes;

@@ -3,13 +3,16 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
+use std::ops::RangeInclusive;
 
 use ebb_protocol::COPIES;
 
-use super::{Item, Layout, Load, SLACK_PERCENT, Tie};
+use super::{Item, Layout, Load, Rebalance, SLACK_PERCENT, Tie};
 
 /// A site's load, in percent of its quota, outside which data is copied just to even things out.
-const TOLERATED_PERCENT: std::ops::RangeInclusive<i64> = 60..=115;
+const TOLERATED_PERCENT: RangeInclusive<i64> = 60..=115;
+/// The same while the members stay as they are. The gap between the two is for changes of size.
+const TOLERATED_AT_REST_PERCENT: RangeInclusive<i64> = 50..=130;
 
 /// An item's tie, whether it needs repair, its copyset and its index.
 type Offer = (Tie, bool, [usize; COPIES], usize);
@@ -23,12 +26,25 @@ struct Round {
 }
 
 impl Layout<'_> {
+    pub(super) fn level_planned(&mut self) {
+        self.level(Tie::Planned, |load| (load.of_quota - 100).abs() > 2 * SLACK_PERCENT);
+    }
+
+    pub(super) fn level_held(&mut self, rebalance: Rebalance) {
+        let tolerated = match rebalance {
+            Rebalance::Never => return,
+            Rebalance::IfUneven => TOLERATED_PERCENT,
+            Rebalance::IfFarFromEven => TOLERATED_AT_REST_PERCENT,
+        };
+        self.level(Tie::Held, |load| !tolerated.contains(&load.of_quota) || load.of_zone > *tolerated.end());
+    }
+
     /// Moves replicas that are tied no harder than `movable`.
-    pub(super) fn level(&mut self, movable: Tie) {
+    fn level(&mut self, movable: Tie, is_uneven: impl Fn(Load) -> bool) {
         let mut uneven = Vec::new();
         let lightest = self.items.iter().map(Item::weight).min().unwrap_or(0);
         loop {
-            uneven.extend(self.uneven_sites(movable));
+            uneven.extend(self.uneven_sites(&is_uneven));
             uneven.sort_by_key(|site| (-self.excess[*site].abs(), *site));
             uneven.dedup();
             let round = &mut Round { movable, lightest, closed: BTreeSet::new() };
@@ -46,11 +62,7 @@ impl Layout<'_> {
         }
     }
 
-    fn uneven_sites(&self, movable: Tie) -> Vec<usize> {
-        let is_uneven = |Load { of_quota, of_zone }| match movable {
-            Tie::Planned => (of_quota - 100).abs() > 2 * SLACK_PERCENT,
-            _ => !TOLERATED_PERCENT.contains(&of_quota) || of_zone > *TOLERATED_PERCENT.end(),
-        };
+    fn uneven_sites(&self, is_uneven: impl Fn(Load) -> bool) -> Vec<usize> {
         let loads = self.loads().enumerate();
         let must_shed = |site: usize| self.excess[site] > 0 && self.is_tight(site);
         let uneven = loads.filter_map(|(site, load)| (is_uneven(load) || must_shed(site)).then_some(site));

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use super::{Item, Layout, Tie};
+use super::{Layout, Tie};
 
 /// Each try copies the layout, and the emptiest sites are the likeliest to work.
 const SITES_TRIED: usize = 4;
@@ -10,9 +10,9 @@ const SITES_TRIED: usize = 4;
 impl Layout<'_> {
     /// Stops at the first shard for which no way can be made: the cluster is then simply too full.
     pub(super) fn make_way_for_large_items(&mut self) {
-        let mean = self.items.iter().map(Item::weight).sum::<i64>() / self.items.len().max(1) as i64;
+        let mean = self.items.iter().map(|item| item.bytes).sum::<u64>() / self.items.len().max(1) as u64;
         let mut large = Vec::from_iter(0..self.items.len());
-        large.retain(|&item| self.items[item].vacancies() > 0 && self.items[item].weight() > 2 * mean);
+        large.retain(|&item| self.items[item].vacancies() > 0 && self.items[item].bytes > 2 * mean);
         large.sort_by_key(|&item| (!self.items[item].needs_repair, Reverse(self.items[item].bytes)));
         for item in large {
             while self.items[item].vacancies() > 0 {

@@ -15,13 +15,15 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_protocol::COPIES;
 use ebb_protocol::capacity::{DiskSpace, Limit, Purpose};
+use ebb_protocol::sharding::Sharding;
+use ebb_protocol::{COPIES, ShardId};
 
 pub(crate) use reassign::Reassignment;
 
-/// Added to each shard's size, so that empty shards are spread by count.
-const BASE_WEIGHT: u64 = 64 << 10;
+/// Shared out among the shards, on top of their sizes. So a cluster with little data is spread by its slots, whatever
+/// sizes it reports.
+const EMPTY_CLUSTER_WEIGHT: u64 = 64 << 20;
 
 /// How far past its quota a site may be filled, to keep a run of shards together.
 const SLACK_PERCENT: i64 = 3;
@@ -43,6 +45,7 @@ pub(crate) struct Site {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Item {
     pub bytes: u64,
+    pub base_weight: u64,
     /// The replicas that may stay, in distinct zones.
     pub slots: Vec<Slot>,
     /// Whether it is short of live copies.
@@ -74,21 +77,33 @@ pub(crate) enum Tie {
 pub(crate) struct Goals {
     /// With how many others a site should share shards.
     pub scatter_width: usize,
-    /// Whether replicas that are in place may move to even out bytes.
-    pub rebalance: bool,
+    pub rebalance: Rebalance,
+}
+
+/// When replicas that are in place move to even out bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rebalance {
+    Never,
+    /// The members or the shards have changed.
+    IfUneven,
+    /// Only sizes have, which rise and fall with every merge. A layout that was even enough must stay so.
+    IfFarFromEven,
+}
+
+/// What the shard weighs when empty. Its halves weigh the same together, so a split changes no site's load.
+pub(crate) fn base_weight(sharding: Sharding, shard: ShardId) -> u64 {
+    (EMPTY_CLUSTER_WEIGHT / sharding.first() as u64) >> sharding.depth(shard).expect("the shard exists")
 }
 
 /// Each shard's sites, the primary first. A shard has fewer than [`COPIES`] if no site has room.
 pub(crate) fn place(sites: &[Site], items: Vec<Item>, goals: Goals) -> Vec<Vec<usize>> {
     let mut layout = Layout::new(sites, items);
     layout.fill_vacancies(goals.scatter_width);
-    if goals.rebalance {
+    if goals.rebalance != Rebalance::Never {
         layout.make_way_for_large_items();
     }
-    layout.level(Tie::Planned);
-    if goals.rebalance {
-        layout.level(Tie::Held);
-    }
+    layout.level_planned();
+    layout.level_held(goals.rebalance);
     primaries::choose(sites, &layout.items)
 }
 
@@ -121,7 +136,7 @@ fn percent(excess: i64, quota: i64) -> i64 {
 
 impl Item {
     fn weight(&self) -> i64 {
-        (self.bytes + BASE_WEIGHT) as i64
+        (self.bytes + self.base_weight) as i64
     }
 
     fn lacks_a_zone(&self) -> bool {

@@ -5,7 +5,7 @@ use ebb_protocol::capacity::{LOG_RESERVE_BYTES, Usage};
 use super::*;
 
 const MIB: u64 = 1 << 20;
-const GOALS: Goals = Goals { scatter_width: 4, rebalance: true };
+const GOALS: Goals = Goals { scatter_width: 4, rebalance: Rebalance::IfUneven };
 
 /// On an empty disk with this capacity.
 fn site(zone: usize, disk: u32, mebibytes: u64) -> Site {

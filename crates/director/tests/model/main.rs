@@ -5,6 +5,7 @@ mod copies;
 mod failover;
 mod moves;
 mod random;
+mod rebalancing;
 mod recovery;
 mod removal;
 mod scale;

@@ -133,9 +133,12 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         let mut sizes = Vec::new();
         for shard in store.shards() {
             let usage = store.usage(shard);
-            let size = ReplicaSize { shard, bytes: usage.bytes, backlog_bytes: usage.backlog_bytes };
+            let depth = store.sharding().depth(shard).unwrap_or(0);
+            let size = ReplicaSize { shard, depth, bytes: usage.bytes, backlog_bytes: usage.backlog_bytes };
             let is_news = |old: &ReplicaSize| {
-                differs(old.bytes, size.bytes) || differs(old.backlog_bytes, size.backlog_bytes)
+                old.depth != depth
+                    || differs(old.bytes, size.bytes)
+                    || differs(old.backlog_bytes, size.backlog_bytes)
             };
             if self.reported_sizes.get(&shard).is_none_or(is_news) {
                 self.reported_sizes.insert(shard, size);

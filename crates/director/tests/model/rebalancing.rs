@@ -1,0 +1,121 @@
+//! What must move no data: splits, and sizes that are late or that wander.
+
+use ebb_protocol::admin::{Change, Hindrance};
+use ebb_protocol::capacity::{DiskSpace, LOG_RESERVE_BYTES, Usage};
+use ebb_protocol::control::{Heartbeat, ReplicaSize, Report};
+use ebb_protocol::{MemberId, ShardId};
+
+use crate::support::{Cluster, GIB, MIB, millis, seconds};
+
+impl Cluster {
+    fn primary_of(&self, shard: ShardId) -> MemberId {
+        self.epochs().nth(shard.0.into()).unwrap().primary
+    }
+
+    fn size_now(&self, shard: ShardId, bytes: u64) -> ReplicaSize {
+        ReplicaSize { shard, depth: self.map.sharding().depth(shard).unwrap(), bytes, backlog_bytes: 0 }
+    }
+
+    fn report_size(&mut self, size: ReplicaSize) {
+        let primary = self.primary_of(size.shard);
+        let free = self.members[&primary].disk_free_bytes;
+        let disk = DiskSpace { id: primary.0, size: free, free, ..DiskSpace::default() };
+        self.report(
+            primary,
+            Report::Heartbeat(Heartbeat { sizes: vec![size], disk, ..Heartbeat::default() }),
+        );
+    }
+
+    fn resize(&mut self, shard: ShardId, bytes: u64) {
+        self.sizes[usize::from(shard.0)] = bytes;
+        self.report_size(self.size_now(shard, bytes));
+    }
+
+    /// Splits an eighth of the shards, as the operator does. Returns their sizes from before.
+    fn split_some(&mut self) -> Vec<ReplicaSize> {
+        let (mut sharding, mut whole) = (self.map.sharding(), Vec::new());
+        for _ in 0..sharding.count().next_power_of_two().max(sharding.count() + 1) / 16 {
+            let (parent, child) = (sharding.next_to_split().unwrap(), ShardId(sharding.count() as u16));
+            let bytes = self.sizes[usize::from(parent.0)];
+            whole.push(self.size_now(parent, bytes));
+            self.sizes[usize::from(parent.0)] = bytes / 2;
+            self.sizes.push(bytes / 2);
+            for member in self.members.values_mut() {
+                member.data.extend(member.data.get(&parent).map(|data| (child, *data)));
+            }
+            sharding = sharding.with_count(sharding.count() + 1);
+        }
+        self.change(Change::SplitShards { count: sharding.count() as u32 });
+        whole
+    }
+}
+
+#[test]
+fn splits_move_no_data_though_only_some_shards_have_reported_their_first_rows() {
+    let mut cluster = Cluster::new(&[2; 5], 16, 0);
+    (0..8).for_each(|shard| cluster.resize(ShardId(shard), 128 << 10));
+    while cluster.sizes.len() < 128 {
+        cluster.split_some();
+        cluster.settle();
+    }
+    assert_eq!(cluster.totals.copied_bytes, 0);
+}
+
+#[test]
+fn splits_move_no_data_though_sizes_from_before_them_arrive_late() {
+    let mut cluster = Cluster::new(&[6; 5], 256, 256 * MIB);
+    while cluster.sizes.len() < 512 {
+        let whole = cluster.split_some();
+        whole.iter().for_each(|size| cluster.report_size(*size));
+        cluster.settle();
+    }
+    assert_eq!(cluster.totals.copied_bytes, 0);
+}
+
+#[test]
+fn garbage_that_comes_and_goes_moves_no_data_and_lasting_growth_does() {
+    let mut cluster = Cluster::new(&[3; 5], 128, GIB);
+    let swell = |cluster: &mut Cluster, member: MemberId, percent: u64| {
+        for shard in Vec::from_iter(cluster.members[&member].data.keys().copied()) {
+            cluster.resize(shard, GIB * percent / 100);
+        }
+        cluster.run_for(seconds(35));
+    };
+    for member in cluster.ids().into_iter().take(3) {
+        swell(&mut cluster, member, 130);
+        swell(&mut cluster, member, 100);
+    }
+    assert_eq!(cluster.totals.copied_bytes, 0);
+    swell(&mut cluster, MemberId(1), 200);
+    cluster.settle();
+    assert!(cluster.skew().0 < 1.3 && cluster.totals.copied_bytes > 0);
+}
+
+#[test]
+fn a_stand_in_needs_no_room_to_merge_the_shard_whose_log_it_takes() {
+    let mut cluster = Cluster::new(&[2, 1, 1], 1, 100 * MIB);
+    let holds_it = |member: &MemberId| cluster.members[member].is_full(ShardId(0));
+    let (replicas, others): (Vec<_>, Vec<_>) = cluster.in_zone('a').into_iter().partition(holds_it);
+    cluster.kill(replicas[0]);
+    cluster.run_for(seconds(1));
+    assert!(cluster.is_writable());
+
+    // Another cluster's small shards have taken it to 95%. Zone b's disk is full, so nothing could stand in for it.
+    let is_refused_with = |cluster: &mut Cluster, member: MemberId| {
+        let usage = Usage { data: 950 * MIB, reserved: 0, largest_shard: MIB };
+        let disk = DiskSpace { id: member.0, size: 2 * GIB, free: LOG_RESERVE_BYTES + 51 * MIB, usage };
+        let full = DiskSpace { id: 99, size: GIB, free: LOG_RESERVE_BYTES + 200 * MIB, usage };
+        let full = DiskSpace { usage: Usage { largest_shard: 200 * MIB, ..usage }, ..full };
+        for _ in 0..30 {
+            for (member, disk) in [(member, disk), (cluster.in_zone('b')[0], full)] {
+                cluster.member(member).process.as_mut().unwrap().heartbeat_at += millis(500);
+                cluster.report(member, Report::Heartbeat(Heartbeat { disk, ..Heartbeat::default() }));
+            }
+            cluster.run_for(millis(10));
+        }
+        cluster.observe().blocked.iter().any(|blockage| blockage.kind == Hindrance::Full)
+    };
+    assert!(!is_refused_with(&mut cluster, others[0]));
+    let replica = cluster.in_zone('c')[0];
+    assert!(is_refused_with(&mut cluster, replica));
+}
