@@ -10,7 +10,7 @@ mod target;
 use std::fs;
 
 use anyhow::{Context, Result};
-use ebb_api::{Config, Size};
+use ebb_api::{Config, Size, words};
 use ebb_host::host_dir::HELD_DOWN;
 use ebb_host::{files, process};
 use ebb_install::{Installation, UpOptions};
@@ -109,7 +109,7 @@ pub fn inject(installation: &Installation, fault: &Fault) -> Result<String> {
 }
 
 fn processes(count: usize) -> String {
-    format!("{count} {}", if count == 1 { "process" } else { "processes" })
+    words::count(count, "process")
 }
 
 fn signal(selection: &Selection, signal: Signal) -> Result<usize> {
@@ -135,7 +135,10 @@ fn hold_down(selection: &Selection) -> Result<String> {
             .with_context(|| format!("cannot write in {}", folder.display()))?;
     }
     let killed = kill(selection)? + process::kill_all(|| selection.processes())?;
-    Ok(format!("killed {}; they stay down until `ebb chaos revive` or `ebb chaos heal`", processes(killed)))
+    Ok(format!(
+        "killed {}; the targets stay down until `ebb chaos revive` or `ebb chaos heal`",
+        processes(killed)
+    ))
 }
 
 fn revive(selection: &Selection) -> Result<String> {
@@ -146,7 +149,7 @@ fn revive(selection: &Selection) -> Result<String> {
     if hosts > 0 && ebb_host::Setup::read(selection.installation.home())?.is_some() {
         selection.installation.up(&UpOptions::default())?;
     }
-    Ok(format!("{hosts} hosts and {pods} pods"))
+    Ok(format!("{} and {}", words::count(hosts, "host"), words::count(pods, "pod")))
 }
 
 fn heal(everything: &Selection) -> Result<String> {
@@ -154,7 +157,8 @@ fn heal(everything: &Selection) -> Result<String> {
     let frozen = everything.processes()?.iter().filter(|found| found.process.is_frozen()).count();
     signal(everything, Signal::CONT)?;
     Ok(format!(
-        "ended {cuts} partitions or slowdowns, thawed {}, and revived {}",
+        "ended {}, thawed {}, and revived {}",
+        words::count(cuts, "network or disk fault"),
         processes(frozen),
         revive(everything)?
     ))

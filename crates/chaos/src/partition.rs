@@ -33,6 +33,7 @@ pub(super) fn cut(side: &Selection, other: Option<&Selection>, one_way: bool) ->
         edit(side.installation, cluster, |cuts| cuts.cuts.extend_from_slice(&added))?;
     }
     ensure!(parted > 0, "a partition needs members or the operator on both sides");
+    let parted = ebb_api::words::count(parted, "pod");
     Ok(format!("cut off {parted}; it takes effect within a second, and lasts until `ebb chaos heal`"))
 }
 

@@ -37,5 +37,6 @@ pub(super) fn slow_down(selection: &Selection, slowdown: &Slowdown) -> Result<St
             cuts.drags.insert(launch.member, drag);
         })?;
     }
-    Ok(format!("slowed {}; it takes effect within a second, and lasts until `ebb chaos heal`", members.len()))
+    let slowed = ebb_api::words::count(members.len(), "member");
+    Ok(format!("slowed {slowed}; it takes effect within a second, and lasts until `ebb chaos heal`"))
 }
