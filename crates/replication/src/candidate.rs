@@ -22,7 +22,10 @@ pub(crate) struct Candidate {
     pub testimonies: BTreeMap<MemberId, Testimony>,
     /// Old and new replicas, and former holders.
     holders: BTreeSet<MemberId>,
-    fetching: Option<(MemberId, Time)>,
+    /// Whose log was last asked for. Its answer is taken however late, or a slow link would never deliver one.
+    source: Option<MemberId>,
+    /// Since when that answer has been awaited, until it is given up for lost.
+    fetching: Option<Time>,
     started: Time,
     asked: Time,
 }
@@ -37,6 +40,7 @@ impl Candidate {
             old: record.active.clone(),
             testimonies: BTreeMap::new(),
             holders: replicas.chain(record.former.iter().copied()).collect(),
+            source: None,
             fetching: None,
             started: local.now,
             asked: local.now,
@@ -56,12 +60,11 @@ impl Candidate {
         if self.proposal.epoch.replica(from).is_some_and(|replica| replica.boot != boot) {
             return;
         }
-        let was_fetching = self.fetching.is_some_and(|(source, _)| source == from);
         match answer {
             Answer::Sealed(testimony) => {
                 self.testimonies.insert(from, testimony);
             }
-            Answer::Fetched { previous, entries } if was_fetching => {
+            Answer::Fetched { previous, entries } if self.source == Some(from) => {
                 local.adopt(self.term.shard, previous, &entries);
                 self.fetching = None;
             }
@@ -80,7 +83,7 @@ impl Candidate {
         }
         let Some(required) = self.required_position() else { return false };
         if let Some((source, after)) = self.better_log(local) {
-            self.fetching = Some((source, local.now));
+            (self.source, self.fetching) = (Some(source), Some(local.now));
             local.ask(source, self.term, Ask::Fetch { after });
             return false;
         }
@@ -89,7 +92,8 @@ impl Candidate {
     }
 
     pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>) {
-        if let Some((source, _)) = self.fetching.take_if(|(_, since)| local.since(*since) > timing::RESEND) {
+        let is_lost = self.fetching.take_if(|since| local.since(*since) > timing::RESEND).is_some();
+        if let Some(source) = self.source.filter(|_| is_lost) {
             self.testimonies.remove(&source);
         }
         if local.since(self.asked) > timing::RESEND {

@@ -332,3 +332,15 @@ fn a_scan_that_is_open_at_a_split_is_not_answered_on_the_word_of_one_half() {
     let replies = tickets.map(|ticket| cluster.reply(ticket));
     assert!(matches!(replies, [Some(Done(1)), Some(TryAgain(_)), Some(Done(2))]), "{replies:?}");
 }
+
+#[test]
+fn a_new_primary_gets_the_best_log_over_a_link_that_is_slower_than_its_resends() {
+    let mut cluster = Cluster::new();
+    cluster.cut_off.insert(2);
+    cluster.send(1, Bulk(500_000));
+    cluster.cut_off.clear();
+    cluster.bytes_per_second = Some(1_000_000);
+    cluster.propose(&[2, 1, 3]);
+    cluster.wait_seconds(5);
+    assert!(cluster.activate());
+}

@@ -1,6 +1,6 @@
 //! One shard on a few members, with the test playing network, disks and coordinators.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use bytes::Bytes;
@@ -11,7 +11,7 @@ use ebb_protocol::operation::{Keys, Operation, Outcome};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::{Damage, ReplicaState, Store};
 use ebb_protocol::{BootId, DiskId, MemberId, ShardId, Time};
-use ebb_replication::{Node, Output, TICK, Ticket};
+use ebb_replication::{Message, Node, Output, TICK, Ticket};
 use ebb_storage::{MemoryDisk, MemoryStore};
 
 pub const SHARD: ShardId = ShardId(0);
@@ -69,6 +69,9 @@ pub struct Cluster {
     pub cut_off: BTreeSet<u32>,
     pub without_maps: BTreeSet<u32>,
     pub hung_disks: BTreeSet<u32>,
+    /// Of a link that all members share. With none, messages arrive at once.
+    pub bytes_per_second: Option<u32>,
+    in_transit: VecDeque<(Time, u32, (MemberId, BootId), Message)>,
     pub news: Vec<ShardNews>,
     pub copies_made: usize,
 }
@@ -252,6 +255,10 @@ impl Cluster {
                 node.set_time(self.now);
                 node.tick();
             }
+            let now = self.now;
+            while let Some((_, to, (from, boot), message)) = self.in_transit.pop_front_if(|it| it.0 <= now) {
+                self.node(to).receive(from, boot, message);
+            }
             self.run();
         }
     }
@@ -271,6 +278,11 @@ impl Cluster {
             match output {
                 Output::Reply(ticket, outcome) => assert!(self.replies.insert(ticket, outcome).is_none()),
                 _ if self.cut_off.contains(&member) => {}
+                Output::Send(to, message) if let Some(rate) = self.bytes_per_second => {
+                    let sent = self.in_transit.back().map_or(self.now, |earlier| earlier.0);
+                    let takes = Time::from_secs(postcard::to_stdvec(&message).unwrap().len() as u64) / rate;
+                    self.in_transit.push_back((sent + takes, to.0, (MemberId(member), boot), message));
+                }
                 Output::Send(to, message) if !self.cut_off.contains(&to.0) => {
                     self.node(to.0).receive(MemberId(member), boot, message);
                 }
