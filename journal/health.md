@@ -115,6 +115,37 @@ A first version of the scenario only copied the seeds' conditions, and the old c
 
 **Stall reports were believed one by one,** so the first few of an overload were acted on before the budget was spent: 74 of 256 shards in the model. Those that arrive together are now judged together.
 
+## A sidelined survivor held a shrink for 35 s
+
+On 90 machines ([machines-benchmark.md](machines-benchmark.md)) a receiver was sidelined for answers of 505 ms, 50 s into a shrink whose data had
+nearly all moved. It came back at 84 s. The leader's log doesn't show each step, but the rules account for all of it:
+
+| Cause | Change |
+| --- | --- |
+| Its network was full of Ebb's own copies. Load was taken to explain a wait as long as its bytes take at 512 MiB/s, and these machines manage 130 to 250 | From 64 MiB/s of reads and writes, a member's answers are no evidence. Nor are its syncs, if clients' writes make up that much |
+| Any wait over 37 ms (four times the route's quickest link, and 20) started its time again, in a cluster whose p99 was 300 ms | Only a wait at least a quarter as long as the one that put it out counts |
+| One short wait at the end made it count as slow now and then, which takes 20 s of calm in place of 5 | One long spell makes it steady for good. It then needs 1 s, plus twice its wait |
+| A sidelined member was sent two shards at most, a limit meant for trials. The plan changed twice a second meanwhile | The limit is for trials only |
+| Its shards were not whole, so no proof could be made | It is recalled |
+
+**Recall, or vouch from outside the epoch?** A learner could log the nonce and vouch, and no client would wait for it. But the map would have to accept a
+retirement on the word of a member that is in no epoch, which is a new stored command and a new safety rule. Leavers that are a shard's third full replica would
+have to give way to stand-ins first, and the cluster would still not count as converged. Recalling the member for 5 s needs no new rule: the proof is the
+same, with its guard (`FreshProof`). Clients pay its slowness for those 5 s. A member whose waits are over 1 s isn't recalled, and is emptied as before.
+
+The first version looked only at excluded leavers, and failed 3 of 12 runs of the scenario. A leaver that is retired needs a second proof if its pod is slow to stop.
+
+**Letting every member back after 1 s** was tried first. Two members on lossy links then took turns, and weren't both out within 20 s.
+
+**Removing the halved grace in a drain** was tried too. A survivor that takes copies at 10 MiB/s then held the model's drain for 18 s, against under 12.
+
+**The member that was out for 105 s** of the bulk load had been emptied after 18 s, held down for 30 s and tried for 43. A saturated member's grace
+now starts again, so load alone empties nobody, and the trial of a member that was steadily slow takes 2 s after its copies.
+
+**Two shards got no new epoch for over two minutes** of that load, under three primaries in turn. A new primary asks for 1 MiB of a better log at a time, gave
+the answer up after 200 ms, and ignored it if it came later. So on a link that takes longer it never got any. A late answer is now taken. That this was the
+cause on the machines is a guess from their log; the story that shows the fault is in `replication`.
+
 ## Left as it is
 
 - A member that is short of processor time is excused for about half a second of delay. Sidelining it would lighten its load, so it would come back at once.

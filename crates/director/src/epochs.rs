@@ -169,14 +169,16 @@ impl Situation<'_> {
         Some(if self.can_spare(member) { Claim::LastResort } else { claim })
     }
 
-    /// Whether the member is sidelined, and the shard has two full copies without it.
+    /// Whether the member is kept out, and the shard has two full copies without it.
     fn can_spare(&self, member: MemberId) -> bool {
-        if !self.is_sidelined(member) {
+        if !self.health.is_kept_out(member) {
             return false;
         }
         let sound = || self.sources().filter(|source| !self.has_stalled(*source));
         match sound().any(|source| source == member) {
-            true => sound().count() >= COPIES && sound().find(|it| self.is_sidelined(*it)) == Some(member),
+            true => {
+                sound().count() >= COPIES && sound().find(|it| self.health.is_kept_out(*it)) == Some(member)
+            }
             false => sound().count() >= COPIES - 1 || !self.has_files(member),
         }
     }

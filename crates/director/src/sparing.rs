@@ -22,7 +22,7 @@ impl Sparing<'_> {
 }
 
 impl Surroundings for Sparing<'_> {
-    /// A leaver's proof needs three full replicas in the epoch, so a drain waits for a sidelined member too.
+    /// A drain waits for a member that is too slow to take its copies, or to be recalled.
     fn grace(&self, member: MemberId) -> Duration {
         let view = self.planner.view;
         let has_leavers = view.roster.members.values().any(|other| other.standing == Standing::Excluded);
@@ -65,5 +65,20 @@ impl Surroundings for Sparing<'_> {
 
     fn is_receiving(&self, member: MemberId) -> bool {
         self.planner.copies.receivers().contains(&member)
+    }
+
+    fn leavers_wait_for(&self, member: MemberId) -> bool {
+        let view = self.planner.view;
+        // One that is retired needs another proof if the first is too old by the time its pod has stopped.
+        let leavers = view.map.members.values().filter(|it| it.standing != Standing::Active);
+        let mut short = leavers.flat_map(|it| &it.held).filter(|shard| !view.map.is_whole(**shard));
+        let mut is_awaited = false;
+        let lacks_only_the_sidelined = short.all(|shard| {
+            let it = view.situation(*shard);
+            is_awaited |= it.home.contains(&member) && !it.is_full_replica(member);
+            !it.home.iter().any(|member| it.is_leaving(*member))
+                && it.owed().all(|member| it.is_sidelined(member) && it.known.filled.contains(&member))
+        });
+        lacks_only_the_sidelined && is_awaited
     }
 }

@@ -106,5 +106,5 @@ pub struct Sidelined {
     pub slowness: Slowness,
     pub is_emptied: bool,
     /// How often its replicas have been moved away.
-    pub offences: u32,
+    pub times_emptied: u32,
 }

@@ -65,6 +65,9 @@ struct Kind {
     /// Make one replica slow for good, and nothing else go wrong
     #[arg(long)]
     limp: bool,
+    /// Shrink a cluster in which a member that stays is sidelined
+    #[arg(long)]
+    slow_survivor: bool,
     /// Load one shard heavily, on slow disks and a lossy network
     #[arg(long)]
     rough: bool,
@@ -110,6 +113,7 @@ fn run_seed(seed: u64, kind: Kind) -> Result<Summary, Broken> {
     match kind.stress {
         Some(guard) => ebb_sim::guards::stress(guard, seed),
         None if kind.limp => ebb_sim::limp(seed),
+        None if kind.slow_survivor => ebb_sim::slow_survivor(seed),
         None if kind.rough => ebb_sim::rough(seed),
         None if kind.controllers => ebb_sim::controllers::run(&[], seed).map(Summary::from),
         None => ebb_sim::run(seed),

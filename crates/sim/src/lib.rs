@@ -14,6 +14,7 @@ pub mod guards;
 mod member;
 mod operator;
 mod orchestrator;
+mod recall;
 mod recovery;
 mod rough;
 mod scenario;
@@ -23,6 +24,7 @@ pub mod trace;
 mod verdict;
 mod world;
 
+pub use recall::slow_survivor;
 pub use rough::rough;
 pub use story::Summary;
 pub use verdict::{Broken, Promise};

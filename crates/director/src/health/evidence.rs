@@ -8,8 +8,8 @@ use ebb_protocol::waits::{Load, SlowPart, Slowness, Waits};
 use ebb_protocol::{MemberId, Time};
 
 use super::{
-    BUDGET_ONE_IN, LONG_WAIT, MEMORY, PEAK_MEMORY, SCORE_MARGIN, SOUND_BYTES_PER_SECOND, WAIT_MARGIN,
-    WAIT_STANDS_FOR, faded, median, stands_out,
+    BUDGET_ONE_IN, LONG_WAIT, MEMORY, PEAK_MEMORY, SATURATING_BYTES_PER_SECOND, SCORE_MARGIN,
+    SOUND_BYTES_PER_SECOND, WAIT_MARGIN, WAIT_STANDS_FOR, faded, median, stands_out,
 };
 use crate::roster::Roster;
 
@@ -29,8 +29,8 @@ pub(super) struct Finding {
     pub score: Duration,
     /// Its score is past the margin too.
     pub is_lasting: bool,
-    /// For how long its waits have stood out with no break.
-    pub streak: Duration,
+    /// Its present spell of slowness makes up most of the margin, so it is no passing stall.
+    pub is_steady: bool,
 }
 
 #[derive(Default)]
@@ -44,10 +44,33 @@ struct Record {
     peak: Duration,
     /// The wait that its own load explains.
     load: Duration,
+    /// All that it reads and writes.
+    traffic: Rate,
+    /// The part of that which is clients' writes.
+    logged: Rate,
     score: Duration,
-    streak: Duration,
+    /// What it has scored since it was last quick.
+    spell: Duration,
     /// Like the score, but of every slow link that it is an end of, whichever end is to blame.
     link_trouble: Duration,
+}
+
+/// Bytes a second, over about the last second.
+#[derive(Clone, Copy, Default)]
+struct Rate(f64);
+
+impl Rate {
+    fn add(&mut self, bytes: u64) {
+        self.0 += bytes as f64;
+    }
+
+    fn fade(&mut self, elapsed: Duration) {
+        self.0 *= (-elapsed.as_secs_f64()).exp();
+    }
+
+    fn saturates(self) -> bool {
+        self.0 >= SATURATING_BYTES_PER_SECOND
+    }
 }
 
 /// What is known of one disk or link.
@@ -92,6 +115,9 @@ impl Evidence {
         let record = self.members.entry(member).or_default();
         let gap = record.reported_at.replace(now).map_or(HEARTBEAT_INTERVAL, |at| now.saturating_sub(at));
         record.syncing_for = waits.syncing_for;
+        record.traffic.add(waits.load.bytes);
+        // What is logged is also written to a table. A primary counts it once for each of its two followers.
+        waits.followers.values().for_each(|samples| record.logged.add(samples.bytes));
         // The queues that a burst of work leaves take a while to clear.
         record.load = explained_by(waits.load, gap).max(faded(record.load, gap, WAIT_STANDS_FOR));
         // A sync counts while it runs, or the slowest disks would seem to have no waits.
@@ -101,7 +127,7 @@ impl Evidence {
         if let Some(wait) = waits.disk.typical(WAIT_STANDS_FOR).max(running) {
             record.disk.get_or_insert_default().push(now, wait, mean);
         }
-        for (follower, samples) in waits.followers {
+        for (&follower, samples) in &waits.followers {
             let (Some(wait), Some(mean)) = (samples.typical(WAIT_STANDS_FOR), samples.mean()) else {
                 continue;
             };
@@ -112,6 +138,9 @@ impl Evidence {
                     *quickest = mean.min(*quickest);
                 }
             }
+        }
+        for (follower, samples) in waits.followers {
+            self.members.entry(follower).and_modify(|it| it.logged.add(samples.bytes.saturating_mul(2)));
         }
     }
 
@@ -129,6 +158,15 @@ impl Evidence {
 
     pub fn load(&self, member: MemberId) -> Duration {
         self.members.get(&member).map_or(Duration::ZERO, |record| record.load)
+    }
+
+    pub fn is_saturated(&self, member: MemberId) -> bool {
+        self.members.get(&member).is_some_and(|record| record.traffic.saturates())
+    }
+
+    /// For the log.
+    pub fn mib_per_second(&self, member: MemberId) -> u64 {
+        self.members.get(&member).map_or(0, |record| record.traffic.0 as u64 >> 20)
     }
 
     /// The median member's recent peak. Starved members are late in turn, so at any one moment most look quick.
@@ -155,6 +193,8 @@ impl Evidence {
         let left = faded(MEMORY, elapsed, MEMORY).div_duration_f64(MEMORY);
         for record in self.members.values_mut() {
             record.links.retain(|follower, link| link.is_remembered(now) && roster.is_up(*follower));
+            record.traffic.fade(elapsed);
+            record.logged.fade(elapsed);
             record.score = record.score.mul_f64(left);
             record.link_trouble = record.link_trouble.mul_f64(left);
         }
@@ -165,11 +205,12 @@ impl Evidence {
         slow.retain(|_, slowness| slowness.takes > patience.saturating_sub(STALL));
         for (member, record) in &mut self.members {
             let Some(slowness) = slow.get(member) else {
-                record.streak = Duration::ZERO;
+                record.spell = Duration::ZERO;
                 continue;
             };
-            record.streak += elapsed;
-            record.score += elapsed.mul_f64(slowness.takes.div_duration_f64(LONG_WAIT).clamp(1.0, 1.5));
+            let scored = elapsed.mul_f64(slowness.takes.div_duration_f64(LONG_WAIT).clamp(1.0, 1.5));
+            record.score += scored;
+            record.spell += scored;
         }
         self.slow = self.compare_scores(slow, roster, &is_sidelined);
     }
@@ -179,19 +220,20 @@ impl Evidence {
         self.members.entry(member).and_modify(|record| record.score = record.score.min(SCORE_MARGIN / 2));
     }
 
+    /// Copies excuse a disk only as far as their bytes explain, since they go on at full speed beside slow syncs.
     fn slow_disks(&self, now: Time) -> Vec<(MemberId, Slowness)> {
         let latest = self.members.values().filter_map(|record| Some(record.disk?.mean));
         let others_take = median(latest.collect()).unwrap_or_default();
         let slow = |(&member, record): (&MemberId, &Record)| {
             let takes = record.disk_wait(now);
-            stands_out(takes, others_take.max(record.load), WAIT_MARGIN)
+            (stands_out(takes, others_take.max(record.load), WAIT_MARGIN) && !record.logged.saturates())
                 .then_some((member, Slowness { part: SlowPart::Disk, takes, others_take }))
         };
         self.members.iter().filter_map(slow).collect()
     }
 
     /// A slow link is laid at the end that has clearly more of them, so one bad link is neither end's fault. A
-    /// sidelined member may have only one, and gets no benefit of the doubt.
+    /// sidelined member may have only one, and gets no benefit of the doubt. A saturated end is never blamed.
     fn slow_networks(
         &mut self,
         now: Time,
@@ -209,8 +251,10 @@ impl Evidence {
             ends.sort_by_key(trouble);
             let suspect = match 2 * trouble(&ends[1]) > 3 * trouble(&ends[0]) {
                 true => Some(ends[1]),
+                false if ends.iter().any(|end| self.is_saturated(*end)) => None,
                 false => ends.into_iter().rev().find(|end| is_sidelined(*end)),
             };
+            let suspect = suspect.filter(|suspect| !self.is_saturated(*suspect));
             slow.extend(suspect.and_then(|suspect| Some((suspect, *of_each_end.get(&suspect)?))));
         }
         slow
@@ -272,10 +316,11 @@ impl Evidence {
             let zone = zones.get(&roster.members[&member].zone).map_or(&[][..], Vec::as_slice);
             let usual = of_others(&all, |others| others - others.div_ceil(BUDGET_ONE_IN))
                 .max(of_others(zone, |others| (others - 1) / 2));
-            let Record { score, streak, .. } = self.members[&member];
+            let Record { score, spell, .. } = self.members[&member];
+            let is_steady = 4 * spell >= 3 * SCORE_MARGIN;
             let is_lasting = stands_out(score, usual, SCORE_MARGIN);
             stands_out(score, usual, Duration::ZERO)
-                .then_some((member, Finding { slowness, score, is_lasting, streak }))
+                .then_some((member, Finding { slowness, score, is_lasting, is_steady }))
         };
         slow.into_iter().filter_map(finding).collect()
     }

@@ -11,7 +11,8 @@
 //!   nobody's fault ([`fits_budget`]). And no shard gives up a slow replica unless two other full copies are live.
 //!
 //! There are two remedies (`remedies`). A *sidelined* member is left out of the epochs but follows their logs, which
-//! is quick and free to undo. It is *emptied* only once it has been slow for about as long as that takes.
+//! is quick and free to undo. It is *emptied* only once it has been slow for about as long as that takes. A drain
+//! waits for neither: when only sidelined members keep its shards from being whole, they are *recalled* for the proofs.
 //!
 //! The state here is private, and none of it is committed. The leader feeds in heartbeats and stall reports, calls
 //! [`Health::review`] on a timer, and asks about one member at a time.
@@ -47,6 +48,8 @@ const LONG_WAIT: Duration = Duration::from_millis(100);
 const MEMORY: Duration = Duration::from_secs(20);
 /// A member's own reads and writes explain a wait as long as they would take at this rate.
 const SOUND_BYTES_PER_SECOND: f64 = (512 << 20) as f64;
+/// A member that reads and writes this much may be at its machine's limit, where queues of any length build up.
+const SATURATING_BYTES_PER_SECOND: f64 = (64 << 20) as f64;
 
 /// Silence and stalls are put up with for this many times the median member's recent peak wait.
 const PATIENCE_FACTOR: u32 = 20;
@@ -60,15 +63,17 @@ const PEAK_MEMORY: Duration = Duration::from_secs(3);
 const BUDGET_ONE_IN: usize = 5;
 const BUDGET_ZONES: usize = 2;
 
-/// A member that was steadily slow is back once it has been quick for this long. One that was slow now and then needs
-/// [`MEMORY`]. A trial takes twice as long, since it has few shards to go by.
-const QUICK_FOR: Duration = Duration::from_secs(5);
+/// A member that was steadily slow is back once it has been quick for this long. One that was slow only now and then,
+/// or has just relapsed, needs [`MEMORY`].
+const QUICK_FOR: Duration = Duration::from_secs(1);
+/// Long enough for an epoch change, a proof, and the operator to finish.
+const RECALL: Duration = Duration::from_secs(5);
 /// What moving a member's data is reckoned to take, with many receivers at work.
 const MOVE_BYTES_PER_SECOND: u64 = 1 << 30;
 const LONGEST_MOVE: Duration = Duration::from_secs(300);
 /// An emptied member waits this long for a trial, and twice as long each further time, up to the second figure.
 const HOLD_DOWN: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(3600));
-/// A sidelined member is given this many shards at most, so that a failed trial wastes little.
+/// A member on trial is given this many shards at most, so that a failed trial wastes little.
 const SHARDS_ON_TRIAL: usize = 2;
 
 #[derive(Default)]
@@ -90,9 +95,14 @@ impl Health {
         self.stalls.review(now, roster, &self.evidence)
     }
 
-    /// Left out of every epoch that can spare it.
+    /// It is slow, so others lead its shards and send its copies.
     pub fn is_sidelined(&self, member: MemberId) -> bool {
         self.cases.is_sidelined(member)
+    }
+
+    /// Sidelined, and not needed for a proof just now.
+    pub fn is_kept_out(&self, member: MemberId) -> bool {
+        self.cases.is_kept_out(member)
     }
 
     /// Whether its replicas are to be rebuilt elsewhere. `grace` says how long a hung disk is waited for.
@@ -103,7 +113,7 @@ impl Health {
 
     /// Whether a member that is receiving, or has just received, so many shards may be sent another.
     pub fn allows_copy(&self, member: MemberId, received: impl FnOnce() -> usize) -> bool {
-        !self.is_sidelined(member) || received() < SHARDS_ON_TRIAL
+        !self.cases.was_emptied(member) || received() < SHARDS_ON_TRIAL
     }
 }
 

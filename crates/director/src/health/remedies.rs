@@ -2,23 +2,29 @@
 //!
 //! ```text
 //! slow ──► sidelined ── slow for as long as a move takes ──► emptied ── hold-down ──► on trial
-//!              │                                                ▲                      │  │
-//!              └── quick ──► back                               └──── still slow ──────┘  └── quick ──► back
+//!            ▲  │  │                                            ▲                      │  │
+//!            │  ▼  └── quick ──► back                           └──── still slow ──────┘  └── quick ──► back
+//!          recalled
 //! ```
 //!
 //! A sidelined member keeps its homes and takes their logs as a learner, so it is timed under real load while no
 //! client waits for it. An emptied one has nothing to be timed on, and its trial gives it a few shards for that.
+//!
+//! A proof needs three full replicas in the epoch. So once a drain waits for nothing else, a sidelined member is
+//! recalled: it rejoins its epochs as a follower for a few seconds, and is proved like any other replica.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::admin::{Blockage, Hindrance, Standing};
+use ebb_protocol::control::STALL;
 use ebb_protocol::waits::{Sidelined, Slowness};
 use ebb_protocol::{MemberId, Time};
 
 use super::evidence::Evidence;
 use super::{
-    HOLD_DOWN, Health, LONGEST_MOVE, MEMORY, MOVE_BYTES_PER_SECOND, QUICK_FOR, SCORE_MARGIN, fits_budget,
+    HOLD_DOWN, Health, LONGEST_MOVE, MEMORY, MOVE_BYTES_PER_SECOND, PEAK_MEMORY, QUICK_FOR, RECALL,
+    SCORE_MARGIN, STANDS_OUT_BY, fits_budget,
 };
 use crate::blockages::blockage;
 use crate::map::named;
@@ -39,6 +45,8 @@ pub(crate) trait Surroundings {
     /// Whether nothing moves, and moves are allowed.
     fn is_at_rest(&self) -> bool;
     fn is_receiving(&self, member: MemberId) -> bool;
+    /// Whether the leavers' shards lack only sidelined members that have caught up, this one among them.
+    fn leavers_wait_for(&self, member: MemberId) -> bool;
 }
 
 /// Waiting is cheaper than copying until it has taken as long, so a member that holds more gets longer than `least`.
@@ -49,14 +57,15 @@ pub(crate) fn grace(least: Duration, bytes: u64) -> Duration {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
     Sidelined {
-        slow_since: Time,
+        next_recall: Time,
+    },
+    Recalled {
+        until: Time,
     },
     Emptied {
         until: Time,
     },
-    OnTrial {
-        since: Time,
-    },
+    OnTrial,
     /// It serves, as the others can't do without it. That is looked at again at this time.
     Needed {
         until: Time,
@@ -67,17 +76,24 @@ enum Phase {
 struct Case {
     phase: Phase,
     slowness: Slowness,
-    /// Whether its latest spell of slowness was a long one, and not a stall that may come again at any time.
-    is_steady: bool,
+    /// The wait for which it was sidelined.
+    first_wait: Duration,
+    /// A lull says little about a member that has only stalled now and then, or that was let back in a short while ago.
+    was_steady: bool,
+    has_relapsed: bool,
+    /// From when its grace is counted.
+    slow_since: Time,
     /// When it was last slow, or couldn't show that it is quick.
     unproven_at: Time,
+    logged_at: Time,
 }
 
 #[derive(Default)]
 pub(super) struct Cases {
     open: BTreeMap<MemberId, Case>,
     /// How often each member has been emptied.
-    offences: BTreeMap<MemberId, u32>,
+    times_emptied: BTreeMap<MemberId, u32>,
+    returned_at: BTreeMap<MemberId, Time>,
 }
 
 /// A member's next phase, or `None` to let it back in.
@@ -87,17 +103,47 @@ pub(crate) struct Change {
 }
 
 impl Case {
+    fn new(now: Time, phase: Phase, slowness: Slowness, has_relapsed: bool) -> Self {
+        let first_wait = slowness.takes;
+        Self {
+            phase,
+            slowness,
+            first_wait,
+            was_steady: false,
+            has_relapsed,
+            slow_since: now,
+            unproven_at: now,
+            logged_at: now,
+        }
+    }
+
     fn is_sidelined(&self) -> bool {
         !matches!(self.phase, Phase::Needed { .. })
     }
 
     fn was_emptied(&self) -> bool {
-        matches!(self.phase, Phase::Emptied { .. } | Phase::OnTrial { .. })
+        matches!(self.phase, Phase::Emptied { .. } | Phase::OnTrial)
     }
 
-    fn has_been_quick(&self, now: Time) -> bool {
-        let needed = if self.is_steady { QUICK_FOR } else { MEMORY };
-        now >= self.unproven_at + needed * if matches!(self.phase, Phase::OnTrial { .. }) { 2 } else { 1 }
+    fn is_erratic(&self) -> bool {
+        self.has_relapsed || !self.was_steady
+    }
+
+    /// A long wait is reported only once it is over. A trial has few shards to go by, and takes twice as long.
+    fn must_be_quick_for(&self) -> Duration {
+        let needed = if self.is_erratic() { MEMORY } else { QUICK_FOR + 2 * self.slowness.takes };
+        needed.min(MEMORY) * if self.phase == Phase::OnTrial { 2 } else { 1 }
+    }
+
+    fn explain(&self, member: MemberId, evidence: &Evidence) -> String {
+        let (load, quick_for) = (evidence.mib_per_second(member), self.must_be_quick_for());
+        let relapse = if self.is_erratic() { ", since it is slow now and then" } else { "" };
+        format!("{}, at a load of {load} MiB/s. It must be quick for {quick_for:.1?}{relapse}", self.slowness)
+    }
+
+    /// On a busy network some wait of every member stands out, and that must not keep this one out.
+    fn is_still_slow(&self, slowness: Slowness) -> bool {
+        self.is_erratic() || slowness.takes * STANDS_OUT_BY >= self.first_wait
     }
 }
 
@@ -106,31 +152,48 @@ impl Cases {
         self.open.get(&member).is_some_and(Case::is_sidelined)
     }
 
+    pub fn is_kept_out(&self, member: MemberId) -> bool {
+        let is_out = |case: &Case| case.is_sidelined() && !matches!(case.phase, Phase::Recalled { .. });
+        self.open.get(&member).is_some_and(is_out)
+    }
+
+    pub fn was_emptied(&self, member: MemberId) -> bool {
+        self.open.get(&member).is_some_and(Case::was_emptied)
+    }
+
     pub fn is_emptied(&self, member: MemberId) -> bool {
         self.open.get(&member).is_some_and(|case| matches!(case.phase, Phase::Emptied { .. }))
     }
 
     pub fn review(&mut self, now: Time, roster: &Roster, evidence: &Evidence) {
         self.open.retain(|member, _| roster.get(*member).is_some());
-        self.offences.retain(|member, _| roster.get(*member).is_some());
+        self.times_emptied.retain(|member, _| roster.get(*member).is_some());
+        self.returned_at.retain(|_, at| now < *at + HOLD_DOWN.0);
         for (&member, case) in &mut self.open {
-            let finding = evidence.finding(member);
-            if let Some(finding) = finding {
-                (case.slowness, case.is_steady) = (finding.slowness, finding.streak >= SCORE_MARGIN / 2);
+            let slowness =
+                evidence.finding(member).map(|it| it.slowness).filter(|it| case.is_still_slow(*it));
+            if slowness.is_some() || !roster.is_up(member) {
+                (case.slowness, case.unproven_at) = (slowness.unwrap_or(case.slowness), now);
             }
-            if finding.is_some() || !roster.is_up(member) {
-                case.unproven_at = now;
+            case.was_steady |= evidence.finding(member).is_some_and(|it| it.is_steady);
+            // Load alone never moves data.
+            if evidence.is_saturated(member) {
+                case.slow_since = now;
+            }
+            if slowness.is_some() && case.is_sidelined() && now >= case.logged_at + PEAK_MEMORY {
+                case.logged_at = now;
+                tracing::info!(%member, "a sidelined member is still slow: {}", case.explain(member, evidence));
             }
         }
     }
 
-    fn offences(&self, member: MemberId) -> u32 {
-        self.offences.get(&member).copied().unwrap_or(0)
+    fn times_emptied(&self, member: MemberId) -> u32 {
+        self.times_emptied.get(&member).copied().unwrap_or(0)
     }
 }
 
-fn hold_down(earlier_offences: u32) -> Duration {
-    HOLD_DOWN.0.saturating_mul(2u32.saturating_pow(earlier_offences)).min(HOLD_DOWN.1)
+fn hold_down(times_emptied_before: u32) -> Duration {
+    HOLD_DOWN.0.saturating_mul(2u32.saturating_pow(times_emptied_before)).min(HOLD_DOWN.1)
 }
 
 impl Health {
@@ -154,27 +217,41 @@ impl Health {
         member: MemberId,
         case: Case,
     ) -> Option<Change> {
-        let is_slow = self.evidence.finding(member).is_some();
+        let is_slow = case.unproven_at == now && roster.is_up(member);
+        let go_on = |phase| Some(Change { member, case: Some(Case { phase, ..case }) });
         let enter = |phase| Some(Change { member, case: Some(Case { phase, unproven_at: now, ..case }) });
         match case.phase {
             Phase::Emptied { until } => {
                 let can_be_tried = roster.is(member, |member| member.is_up() && !member.is_leaving());
-                enter(Phase::OnTrial { since: now })
+                let case = Case { phase: Phase::OnTrial, slow_since: now, unproven_at: now, ..case };
+                Some(Change { member, case: Some(case) })
                     .filter(|_| now >= until && can_be_tried && around.is_at_rest())
             }
             // They must not wait for copies to a member that may still be slow.
-            Phase::OnTrial { .. } if around.has_pressing_moves() => enter(Phase::Emptied { until: now }),
-            Phase::Sidelined { slow_since: since } | Phase::OnTrial { since }
-                if is_slow && now >= since + around.grace(member) =>
+            Phase::OnTrial if around.has_pressing_moves() => enter(Phase::Emptied { until: now }),
+            Phase::Sidelined { .. } | Phase::OnTrial
+                if is_slow && now >= case.slow_since + around.grace(member) =>
             {
                 // Stand-ins keep their whole logs, so a member whose data has nowhere to go can't stay out for good.
                 enter(match around.has_room_without(&self.sidelined_with(member)) {
-                    true => Phase::Emptied { until: now + hold_down(self.cases.offences(member)) },
+                    true => Phase::Emptied { until: now + hold_down(self.cases.times_emptied(member)) },
                     false => needed(now),
                 })
             }
-            Phase::OnTrial { .. } if around.is_receiving(member) => enter(case.phase),
-            _ => case.has_been_quick(now).then_some(Change { member, case: None }),
+            Phase::OnTrial if around.is_receiving(member) => enter(case.phase),
+            _ if now >= case.unproven_at + case.must_be_quick_for() => Some(Change { member, case: None }),
+            // One that is slower than this would stall its shards, and the proof would not end in time.
+            Phase::Sidelined { next_recall }
+                if now >= next_recall
+                    && !(is_slow && case.slowness.takes >= STALL)
+                    && around.leavers_wait_for(member) =>
+            {
+                go_on(Phase::Recalled { until: now + RECALL })
+            }
+            Phase::Recalled { until } if now >= until => {
+                go_on(Phase::Sidelined { next_recall: now + MEMORY })
+            }
+            _ => None,
         }
     }
 
@@ -199,13 +276,14 @@ impl Health {
             && around.has_zones_without(&without)
             && (!was_needed || around.has_room_without(&without));
         let phase = match can_be_spared {
-            true => Phase::Sidelined { slow_since: now.saturating_sub(SCORE_MARGIN) },
+            true => Phase::Sidelined { next_recall: now },
             false => needed(now),
         };
-        Some(Change {
-            member,
-            case: Some(Case { phase, slowness: finding.slowness, is_steady: false, unproven_at: now }),
-        })
+        // One that stays in service loses nothing by a long wait, and its case is not closed at every lull.
+        let has_relapsed = !can_be_spared || self.cases.returned_at.contains_key(&member);
+        let case = Case::new(now, phase, finding.slowness, has_relapsed);
+        let (slow_since, was_steady) = (now.saturating_sub(SCORE_MARGIN), finding.is_steady);
+        Some(Change { member, case: Some(Case { slow_since, was_steady, ..case }) })
     }
 
     /// Returns whether the member's phase is a new one.
@@ -213,6 +291,7 @@ impl Health {
         let Some(case) = case else {
             tracing::warn!(%member, "a slow member is quick again");
             self.evidence.reduce_score(member);
+            self.cases.returned_at.insert(member, now);
             return self.cases.open.remove(&member).is_some();
         };
         let before = self.cases.open.insert(member, case).map(|before| before.phase);
@@ -222,13 +301,21 @@ impl Health {
         }
         let slowness = case.slowness;
         match case.phase {
-            Phase::Sidelined { .. } => tracing::warn!(%member, "a slow member is sidelined: {slowness}"),
+            Phase::Sidelined { .. } if matches!(before, Some(Phase::Recalled { .. })) => {
+                tracing::info!(%member, "a sidelined member's recall is over")
+            }
+            Phase::Sidelined { .. } => {
+                tracing::warn!(%member, "a slow member is sidelined: {}", case.explain(member, &self.evidence))
+            }
+            Phase::Recalled { .. } => {
+                tracing::info!(%member, "a sidelined member is recalled for leavers' proofs")
+            }
             Phase::Emptied { until } if until > now => {
                 tracing::warn!(%member, "a sidelined member's replicas move away: {slowness}");
-                *self.cases.offences.entry(member).or_default() += 1;
+                *self.cases.times_emptied.entry(member).or_default() += 1;
             }
             Phase::Emptied { .. } => tracing::info!(%member, "an emptied member's trial is put off"),
-            Phase::OnTrial { .. } => tracing::info!(%member, "an emptied member is tried again"),
+            Phase::OnTrial => tracing::info!(%member, "an emptied member is tried again"),
             Phase::Needed { .. } => tracing::warn!(%member, "a slow member can't be spared: {slowness}"),
         }
         true
@@ -238,7 +325,11 @@ impl Health {
     pub fn record(&self, member: MemberId) -> Option<Sidelined> {
         let case = self.cases.open.get(&member).filter(|case| case.is_sidelined())?;
         let is_emptied = case.was_emptied();
-        Some(Sidelined { slowness: case.slowness, is_emptied, offences: self.cases.offences(member) })
+        Some(Sidelined {
+            slowness: case.slowness,
+            is_emptied,
+            times_emptied: self.cases.times_emptied(member),
+        })
     }
 
     /// A new leader takes the member's word for what the last one decided. Its grace begins anew.
@@ -252,13 +343,13 @@ impl Health {
         match (self.cases.open.get_mut(&member), told) {
             // A restart may have cured it.
             (Some(Case { phase: Phase::Emptied { until }, .. }), _) if restarted => *until = now,
-            (None, Some(Sidelined { slowness, is_emptied, offences })) => {
+            (None, Some(Sidelined { slowness, is_emptied, times_emptied })) => {
                 let phase = match is_emptied {
-                    true => Phase::Emptied { until: now + hold_down(offences.saturating_sub(1)) },
-                    false => Phase::Sidelined { slow_since: now },
+                    true => Phase::Emptied { until: now + hold_down(times_emptied.saturating_sub(1)) },
+                    false => Phase::Sidelined { next_recall: now },
                 };
-                self.cases.open.insert(member, Case { phase, slowness, is_steady: false, unproven_at: now });
-                self.cases.offences.insert(member, offences);
+                self.cases.open.insert(member, Case::new(now, phase, slowness, false));
+                self.cases.times_emptied.insert(member, times_emptied);
             }
             _ => {}
         }
@@ -269,8 +360,9 @@ impl Health {
             roster.get(member).filter(|it| it.is_up() && it.standing != Standing::Retired)?;
             let (kind, state) = match case.phase {
                 Phase::Sidelined { .. } => (Hindrance::Sidelined, "is sidelined, and no write waits for it"),
+                Phase::Recalled { .. } => (Hindrance::Sidelined, "is sidelined, and recalled for a proof"),
                 Phase::Emptied { .. } => (Hindrance::Sidelined, "is sidelined, and others take its replicas"),
-                Phase::OnTrial { .. } => (Hindrance::Sidelined, "is sidelined, and on trial"),
+                Phase::OnTrial => (Hindrance::Sidelined, "is sidelined, and on trial"),
                 Phase::Needed { .. } => (Hindrance::SlowMember, "slows writes down, and can't be spared"),
             };
             let text = format!("{} {state}: {}", named(member), case.slowness);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ebb_protocol::admin::{Change, Hindrance, MemberSpec};
+use ebb_protocol::admin::{AdminReply, Change, Hindrance, MemberSpec};
 use ebb_protocol::{MemberId, ShardId};
 
 use crate::support::{Cluster, GIB, MIB, Timing, millis, seconds};
@@ -98,6 +98,64 @@ fn a_trouble_that_passes_costs_no_copy() {
     cluster.settle();
     assert!(serves(&cluster, SLOW));
     assert_eq!(cluster.totals.copied_bytes, 0);
+}
+
+#[test]
+fn a_cured_member_is_back_within_three_seconds_though_the_network_is_never_quite_calm() {
+    let mut cluster = loaded(&[3; 5], 10 * MIB);
+    timing(&mut cluster).links.insert(SLOW, millis(500));
+    cluster.run_for(seconds(5));
+    assert!(!serves(&cluster, SLOW));
+    timing(&mut cluster).links.clear();
+    timing(&mut cluster).stalls.insert(SLOW, 0.03);
+    assert!(cluster.run_until(|cluster| serves(cluster, SLOW)) <= seconds(3));
+
+    let mut cluster = loaded(&[3; 5], 10 * MIB);
+    slow_disks(&mut cluster, [SLOW]);
+    cluster.run_for(seconds(5));
+    timing(&mut cluster).disks.clear();
+    assert!(cluster.run_until(|cluster| serves(cluster, SLOW)) <= seconds(2));
+}
+
+#[test]
+fn a_sidelined_survivor_takes_its_copies_and_is_recalled_for_the_proof_and_no_longer() {
+    let [(sound, _), (mut cluster, leavers)] = [false, true].map(|is_slow| {
+        let mut cluster = loaded(&[3; 5], GIB);
+        cluster.bandwidth = 400 * MIB;
+        if is_slow {
+            timing(&mut cluster).disks.insert(SLOW, millis(900));
+            cluster.run_until(|cluster| !serves(cluster, SLOW));
+        }
+        let leavers = cluster.pick(&[1; 5]);
+        cluster.exclude(&leavers);
+        cluster.run_until(|cluster| cluster.is_whole() && cluster.bytes_on(&leavers) == 0);
+        (cluster, leavers)
+    });
+    cluster.assert_blocked_by("recalled for a proof");
+    assert!(cluster.epochs().all(|epoch| epoch.primary != SLOW));
+    assert!(matches!(cluster.try_change(Change::ProveAndRetire(leavers)), AdminReply::Proved(_)));
+    assert!(cluster.totals.copied_bytes <= sound.totals.copied_bytes * 102 / 100);
+    assert!(cluster.run_until(|cluster| !serves(cluster, SLOW)) <= seconds(6));
+}
+
+#[test]
+fn a_member_whose_network_is_full_of_copies_is_not_blamed_for_its_answers() {
+    let mut cluster = loaded(&[3; 5], 200 * MIB);
+    timing(&mut cluster).queueing_behind_copies = millis(500);
+    let newcomer = cluster.grow(&[1])[0];
+    watch(&mut cluster, seconds(12), |cluster| cluster.process(newcomer).sidelined.is_none());
+    assert!(serves(&cluster, newcomer) && !cluster.observe().balanced, "the copies must outlast the watch");
+}
+
+#[test]
+fn a_slow_machine_in_a_bulk_load_is_not_blamed_however_long_its_queues() {
+    for is_its_disk in [false, true] {
+        let mut cluster = loaded(&[3; 5], MIB);
+        let Timing { disks, links, bulk_load, .. } = timing(&mut cluster);
+        *bulk_load = true;
+        if is_its_disk { disks } else { links }.insert(SLOW, seconds(2));
+        watch(&mut cluster, seconds(30), |cluster| cluster.epoch_changes() == 0);
+    }
 }
 
 #[test]

@@ -172,6 +172,17 @@ impl Cluster {
         if let Some(member) = members().find(|&it| it != me && has_data(it) && !self.connects(record, it)) {
             return ShardNews::Stuck(Obstacle::Unconnected(member));
         }
+        // The log is held for a learner that has been following it.
+        for learner in record.copies.iter().map(|copy| copy.to) {
+            if self.members[&learner].is_full(shard)
+                && self.reaches(me, learner)
+                && self.connects(record, learner)
+                && members().all(|it| it != learner)
+                && !record.former.contains(&learner)
+            {
+                self.member(learner).data.insert(shard, Data { full: true, last: start });
+            }
+        }
         for member in members() {
             let new = Data { full: record.active.is_none() || member == me, last: start };
             self.member(member).data.entry(shard).or_insert(new).last = start;

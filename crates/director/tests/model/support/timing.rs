@@ -22,6 +22,8 @@ pub struct Timing {
     pub links: BTreeMap<MemberId, Duration>,
     /// Whether one round trip in each heartbeat is spared that.
     pub jitter: bool,
+    /// Added to round trips with a member while it receives a copy, as where copies fill its network.
+    pub queueing_behind_copies: Duration,
     /// Added to a member's syncs while it receives a copy.
     pub receiving: Duration,
     /// The chance that each of the member's links stalls for 200 ms during a heartbeat.
@@ -53,15 +55,19 @@ impl Cluster {
         let earlier = self.timing.as_mut().and_then(|timing| timing.copied_at_heartbeat.insert(me, copied));
         let copied = copied.saturating_sub(earlier.unwrap_or(copied));
         let (mut waits, Some(timing)) = (Waits::default(), &self.timing) else { return Waits::default() };
+        let receives =
+            |member| self.members[&member].process.as_ref().is_some_and(|it| !it.incoming.is_empty());
         let sync = |member| {
-            let receives = self.members[&member].process.as_ref().is_some_and(|it| !it.incoming.is_empty());
             millis(1)
                 + timing.disks.get(&member).copied().unwrap_or_default()
-                + timing.receiving * receives.into()
+                + timing.receiving * receives(member).into()
                 + timing.throttles.get(&member).copied().unwrap_or_default()
                 + timing.flooded.get(&member).copied().unwrap_or_default()
         };
-        let link = |member| timing.links.get(&member).copied().unwrap_or_default();
+        let link = |member| {
+            timing.links.get(&member).copied().unwrap_or_default()
+                + timing.queueing_behind_copies * receives(member).into()
+        };
         waits.syncing_for = timing.hung.get(&me).map_or(Duration::ZERO, |since| self.now - *since);
         waits.load = Load {
             throttle: timing.throttles.get(&me).copied().unwrap_or_default(),
