@@ -198,6 +198,18 @@ fn three_on_one_machine_survive_each_ones_death_and_kubectl_reaches_the_leader_t
 }
 
 #[test]
+fn a_question_that_is_open_while_one_controller_becomes_three_is_answered() {
+    let ebb = Ebb::with_three_members(4);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    // Unlike a home's client, this one has no file in which to read of the other controllers.
+    let client = Client::for_url(text(&ebb.json("up")["url"]), &ebb.home().join("token")).unwrap();
+    let status = runtime.block_on(client.status("db")).unwrap();
+    let question = runtime.spawn(async move { client.next_status(&status, Duration::from_secs(5)).await });
+    ebb.ok("up --controllers 3");
+    assert_eq!(runtime.block_on(question).unwrap().unwrap().name, "db");
+}
+
+#[test]
 fn a_leader_that_has_lost_the_others_answers_nothing() {
     let ebb = Ebb::new();
     ebb.ok("up --hosts a=1,b=1,c=1 --controllers 3");

@@ -11,6 +11,7 @@ use crate::copies::Copies;
 use crate::copies::Transfers;
 use crate::facts::View;
 use crate::map::{Member, named};
+use crate::ping::Confirmed;
 use crate::planning::Planning;
 use crate::room::Rooms;
 use crate::situation::Situation;
@@ -36,7 +37,20 @@ pub(crate) fn list_members(members: &[MemberId]) -> String {
     list(&Vec::from_iter(BTreeSet::from_iter(members)), |member| named(**member))
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Condition {
+    pub is_writable: bool,
+    /// Full and live.
+    pub copies: usize,
+}
+
 impl Situation<'_> {
+    /// As far as the leader knows. `silent` members count as down.
+    pub fn condition(&self, silent: &BTreeSet<MemberId>) -> Condition {
+        let copies = self.sources().filter(|member| !silent.contains(member)).count();
+        Condition { is_writable: self.is_in_order(silent), copies }
+    }
+
     /// What its copies still have to ship, including those that have no destination yet.
     fn bytes_left(&self, transfers: &Transfers) -> u64 {
         let left = |&member: &MemberId| {
@@ -78,8 +92,9 @@ pub(crate) struct Observer<'a> {
 }
 
 impl Observer<'_> {
-    /// `silent` members count as down.
-    pub fn observe(&self, silent: &BTreeSet<MemberId>) -> Observation {
+    /// After a round of pings, it claims no more than that has confirmed.
+    pub fn observe(&self, confirmed: Option<&Confirmed>) -> Observation {
+        let silent = &confirmed.map(|it| it.silent.clone()).unwrap_or_default();
         let mut short_shards = BTreeMap::new();
         let mut shards = ShardCounts { total: self.view.map.shards.len(), ..ShardCounts::default() };
         let (mut bytes_left, mut moving) = (0, self.planning.is_outdated());
@@ -87,8 +102,9 @@ impl Observer<'_> {
         let full = blocked.iter().filter(|blockage| blockage.kind == Hindrance::Full);
         let full: BTreeSet<ShardId> = full.flat_map(|blockage| &blockage.shards).copied().collect();
         for situation in self.view.map.records().map(|record| self.view.situation(record.id)) {
-            let writable = situation.is_in_order(silent);
-            let copies = situation.sources().filter(|member| !silent.contains(member)).count();
+            let believed = situation.condition(silent);
+            let Condition { is_writable: writable, copies } =
+                confirmed.map_or(believed, |it| it.limit(situation.record.id, believed));
             if !writable || copies < COPIES {
                 let misses = |member: &MemberId| silent.contains(member) || !self.view.roster.is_up(*member);
                 short_shards

@@ -1,19 +1,28 @@
-//! An observation that rests on no old heartbeat: every member is asked, and one that is silent counts as down.
+//! An observation that rests only on what the members say after it was asked for.
 //!
-//! A session is ordered, so by the time of a member's answer the leader also knows of every stall that it has seen.
+//! The leader's own picture comes from the map, old heartbeats and the lack of complaints, so it can be too hopeful. In
+//! a round of pings each member says which shards it has in full and which it is serving. A member counts as up, a
+//! copy as live and a shard as writable only if the picture and an answer agree. Shards change hands while the answers
+//! travel, so members are asked again about any shard whose answers fall short of the picture, until the deadline.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_protocol::control::Order;
-use ebb_protocol::{MemberId, Time};
+use ebb_protocol::control::{Order, Pong};
+use ebb_protocol::guard::Guard;
+use ebb_protocol::map::Epoch;
+use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
 
 use crate::facts::View;
+use crate::observe::Condition;
 use crate::roster::QUIET;
+use crate::situation::Situation;
 use crate::{Action, RequestId, SessionId};
 
 /// The orchestrator waits only a little longer than this for the answer.
 const LONGEST_WAIT: Duration = Duration::from_millis(1100);
+/// About as long as a shard takes to change hands. Each later pause is twice as long.
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(crate) struct PingRounds {
@@ -21,59 +30,161 @@ pub(crate) struct PingRounds {
     rounds: BTreeMap<u64, Round>,
 }
 
+/// What a round has shown.
+#[derive(Default)]
+pub(crate) struct Confirmed {
+    /// They have a session, and haven't answered on it.
+    pub silent: BTreeSet<MemberId>,
+    /// The best that each shard has been shown to be in.
+    shards: Vec<Condition>,
+}
+
 struct Round {
     request: RequestId,
     deadline: Time,
     /// How much longer than usual members may be silent, in a cluster that is slow all over.
     extension: Duration,
-    unanswered: BTreeMap<MemberId, SessionId>,
+    /// Set while it waits for those that it has asked again.
+    next_look: Option<Time>,
+    pause: Duration,
+    awaited: BTreeMap<MemberId, SessionId>,
+    answers: BTreeMap<MemberId, (SessionId, Pong)>,
+    confirmed: Confirmed,
+}
+
+impl Confirmed {
+    /// As much of `believed` as has been shown.
+    pub fn limit(&self, shard: ShardId, believed: Condition) -> Condition {
+        if !Guard::MembersConfirmStatus.holds() {
+            return believed;
+        }
+        let shown = self.shards.get(usize::from(shard.0)).copied().unwrap_or_default();
+        Condition {
+            is_writable: believed.is_writable && shown.is_writable,
+            copies: believed.copies.min(shown.copies),
+        }
+    }
 }
 
 impl PingRounds {
     pub fn deadline(&self) -> Option<Time> {
-        self.rounds.values().map(|round| round.deadline).min()
+        self.rounds.values().flat_map(|round| round.next_look.into_iter().chain([round.deadline])).min()
     }
 
-    pub fn on_pong(&mut self, member: MemberId, round: u64) {
-        for (_, round) in self.rounds.range_mut(..=round) {
-            round.unanswered.remove(&member);
+    pub fn on_pong(&mut self, member: MemberId, session: SessionId, pong: Pong) {
+        for (_, round) in self.rounds.range_mut(..=pong.round) {
+            round.awaited.remove(&member);
+            round.answers.insert(member, (session, pong.clone()));
         }
     }
 
     pub fn begin(&mut self, view: View, request: RequestId, actions: &mut Vec<Action>) {
         self.last_round += 1;
-        let round = self.last_round;
-        let sessions = view.roster.members.iter().filter_map(|(id, it)| Some((*id, it.session.as_ref()?.id)));
-        let unanswered: BTreeMap<MemberId, SessionId> = sessions.collect();
-        let ask = |&session| Action::Send { session, order: Order::Ping { round } };
-        actions.extend(unanswered.values().map(ask));
         let extension = view.health.patience().min(LONGEST_WAIT).saturating_sub(QUIET);
-        let deadline = view.now + QUIET + extension;
-        self.rounds.insert(round, Round { request, deadline, extension, unanswered });
+        let mut round = Round {
+            request,
+            deadline: view.now + QUIET + extension,
+            extension,
+            next_look: None,
+            pause: FIRST_PAUSE,
+            awaited: BTreeMap::new(),
+            answers: BTreeMap::new(),
+            confirmed: Confirmed::default(),
+        };
+        round.ask(view, self.last_round, view.roster.members.keys().copied(), actions);
+        self.rounds.insert(self.last_round, round);
     }
 
-    /// The requests that can be answered now, each with the members that count as down.
-    pub fn take_finished(&mut self, view: View) -> Vec<(RequestId, BTreeSet<MemberId>)> {
-        let mut finished = Vec::new();
-        for (number, round) in std::mem::take(&mut self.rounds) {
-            let lately = view.now.saturating_sub(round.extension);
-            let is_heard = |member| view.roster.is(member, |member| member.is_heard(lately));
-            if view.now < round.deadline && round.silent(view).any(is_heard) {
-                self.rounds.insert(number, round);
-                continue;
-            }
-            finished.push((round.request, round.silent(view).collect()));
-        }
-        finished
+    /// The requests that can be answered now.
+    pub fn take_finished(&mut self, view: View, actions: &mut Vec<Action>) -> Vec<(RequestId, Confirmed)> {
+        let finished = self.rounds.extract_if(.., |number, round| round.advance(view, *number, actions));
+        finished.map(|(_, round)| (round.request, round.confirmed)).collect()
     }
 }
 
 impl Round {
-    /// A member whose session has ended is down anyway, and one that has opened another has spoken.
-    fn silent(&self, view: View) -> impl Iterator<Item = MemberId> {
-        let is_open = move |(member, session): &(&MemberId, &SessionId)| {
-            view.roster.is(**member, |it| it.session.as_ref().is_some_and(|open| open.id == **session))
-        };
-        self.unanswered.iter().filter(is_open).map(|(member, _)| *member)
+    fn ask(
+        &mut self,
+        view: View,
+        round: u64,
+        members: impl IntoIterator<Item = MemberId>,
+        actions: &mut Vec<Action>,
+    ) {
+        for member in members {
+            let Some(session) = session_of(view, member) else { continue };
+            self.awaited.insert(member, session);
+            actions.push(Action::Send { session, order: Order::Ping { round } });
+        }
     }
+
+    /// Returns whether the round is over.
+    fn advance(&mut self, view: View, number: u64, actions: &mut Vec<Action>) -> bool {
+        let lately = view.now.saturating_sub(self.extension);
+        let is_heard = |member: MemberId| view.roster.is(member, |member| member.is_heard(lately));
+        let is_due = |(&member, &session): (&MemberId, &SessionId)| {
+            session_of(view, member) == Some(session) && is_heard(member)
+        };
+        self.next_look.take_if(|at| view.now >= *at);
+        let has_time = view.now < self.deadline;
+        if has_time && (self.next_look.is_some() || self.awaited.iter().any(is_due)) {
+            return false;
+        }
+        let mut doubted = self.look(view);
+        doubted.retain(|member| has_time && is_heard(*member));
+        if doubted.is_empty() {
+            return true;
+        }
+        self.ask(view, number, doubted, actions);
+        self.next_look = Some(view.now + self.pause);
+        self.pause *= 2;
+        false
+    }
+
+    /// Adds what the answers show, and returns the members whose word could improve them.
+    fn look(&mut self, view: View) -> BTreeSet<MemberId> {
+        self.answers.retain(|member, (session, _)| session_of(view, *member) == Some(*session));
+        let is_silent = |it: &MemberId| session_of(view, *it).is_some() && !self.answers.contains_key(it);
+        self.confirmed.silent = view.roster.members.keys().copied().filter(is_silent).collect();
+        self.confirmed.shards.resize(view.map.shards.len(), Condition::default());
+        let mut doubted = self.confirmed.silent.clone();
+        for record in view.map.records() {
+            let situation = view.situation(record.id);
+            let (shown, believed) = (self.shown(situation), situation.condition(&self.confirmed.silent));
+            let best = &mut self.confirmed.shards[usize::from(record.id.0)];
+            (best.is_writable, best.copies) =
+                (best.is_writable || shown.is_writable, best.copies.max(shown.copies));
+            if self.confirmed.limit(record.id, believed) != believed {
+                doubted.extend(epochs(situation).flat_map(|epoch| &epoch.replicas).map(|it| it.member));
+            }
+        }
+        doubted
+    }
+
+    fn shown(&self, situation: Situation) -> Condition {
+        let shard = situation.record.id;
+        let answer = |member| self.answers.get(&member).map(|(_, pong)| pong);
+        let serves = |member, epoch: EpochNumber| {
+            answer(member).is_some_and(|pong| pong.serving.get(&shard) == Some(&epoch))
+        };
+        let is_served = |epoch: &Epoch| {
+            let mut replicas = epoch.replicas.iter();
+            epoch.takes_writes()
+                && serves(epoch.primary, epoch.number)
+                && replicas.all(|it| situation.roster.has_stayed(it) && answer(it.member).is_some())
+        };
+        let is_full = |member: &MemberId| answer(*member).is_some_and(|pong| pong.full.contains(&shard));
+        Condition {
+            is_writable: epochs(situation).any(is_served),
+            copies: situation.sources().filter(is_full).count(),
+        }
+    }
+}
+
+/// In a planned change, the proposed epoch serves before it is activated.
+fn epochs(situation: Situation<'_>) -> impl Iterator<Item = &Epoch> {
+    situation.active().into_iter().chain(situation.record.proposed.as_ref().map(|next| &next.epoch))
+}
+
+fn session_of(view: View, member: MemberId) -> Option<SessionId> {
+    Some(view.roster.get(member)?.session.as_ref()?.id)
 }

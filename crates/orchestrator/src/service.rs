@@ -261,7 +261,8 @@ impl Service {
     }
 
     pub async fn status(&self, name: &str) -> Result<Status> {
-        self.status_by(Evidence::Ping, name).await
+        let observed = self.observer.observe_by(Evidence::Ping, name).await;
+        self.status_from(observed.as_deref(), Evidence::Ping, None, name)
     }
 
     /// For a person. It waits out a slow round of pings only if nothing else keeps the cluster from being converged.
@@ -273,8 +274,8 @@ impl Service {
             let observed = timeout_at(deadline, self.observer.observe(name)).await.ok().flatten();
             sleep_until(deadline).await;
             match self.observer.last_seen_if_overloaded(name).filter(|_| observed.is_none()) {
-                Some((old, age)) => self.status_from(Some(&old), Some(age), name),
-                None => self.status_from(observed.as_deref(), None, name),
+                Some((old, age)) => self.status_from(Some(&old), Evidence::Heartbeats, Some(age), name),
+                None => self.status_from(observed.as_deref(), Evidence::Heartbeats, None, name),
             }
         };
         let status = tokio::select! {
@@ -285,19 +286,10 @@ impl Service {
         if status.converged { pinged.await } else { Ok(status) }
     }
 
-    /// For callers that ask again and again. It troubles the members only to confirm that all is well.
-    pub async fn glance(&self, name: &str) -> Result<Status> {
-        let status = self.status_by(Evidence::Heartbeats, name).await?;
-        if status.converged { self.status(name).await } else { Ok(status) }
-    }
-
-    async fn status_by(&self, evidence: Evidence, name: &str) -> Result<Status> {
-        self.status_from(self.observer.observe_by(evidence, name).await.as_deref(), None, name)
-    }
-
     fn status_from(
         &self,
         observed: Option<&Observation>,
+        evidence: Evidence,
         age: Option<Duration>,
         name: &str,
     ) -> Result<Status> {
@@ -314,12 +306,14 @@ impl Service {
             operator_away: self.operator.away_for(),
             suspects_old_disk: self.observer.suspects_old_disk(snapshot.cluster.id),
             leaderless: &self.observer.leaderless(snapshot.cluster.id),
+            is_unconfirmed: evidence == Evidence::Heartbeats,
             age,
         };
         let status = ebb_plan::status_with(&snapshot, observed, hindsight, jiff::Timestamp::now());
         Ok(Status { version, ..status })
     }
 
+    /// For `wait`, which asks again and again. It troubles the members only to confirm that all is well.
     pub async fn next_status(&self, name: &str, mut after: u64, patience: Duration) -> Result<Status> {
         let progress = self.feed.until(|view| {
             let concerns = |change: &Change| {
@@ -333,12 +327,14 @@ impl Service {
             found.then_some(())
         });
         let _ = timeout(patience.min(LONG_POLL), progress).await;
-        self.glance(name).await
+        let observed = self.observer.observe(name).await;
+        let status = self.status_from(observed.as_deref(), Evidence::Heartbeats, None, name)?;
+        if status.converged { self.status(name).await } else { Ok(status) }
     }
 
     pub async fn fleet(&self) -> Vec<Status> {
         let names: Vec<_> = self.feed.read().objects.clusters.keys().cloned().collect();
-        join_all(names.iter().map(|name| self.glance(name))).await.into_iter().flatten().collect()
+        join_all(names.iter().map(|name| self.prompt_status(name))).await.into_iter().flatten().collect()
     }
 
     pub async fn shards(&self, name: &str) -> Result<Vec<ShardRow>> {

@@ -70,10 +70,12 @@ pub fn judge(world: &World, plan: &Membership, hindsight: Hindsight) -> Judgemen
         Some(shards) if is_unreliable || shards.by_copies[0] + shards.by_copies[1] > 0 => Safety::AtRisk,
         Some(shards) if shards.fully_replicated < shards.total => Safety::Degraded,
         Some(shards) if shards.writable < shards.total => Safety::Full,
+        Some(_) if hindsight.is_unconfirmed => Safety::Unknown,
         Some(_) => Safety::Safe,
     };
+    let is_certain = !is_unreliable && !hindsight.is_unconfirmed;
     let survives_zone_losses =
-        world.observation.filter(|_| !is_unreliable).map_or(0, |seen| survivable_zone_losses(world, seen));
+        world.observation.filter(|_| is_certain).map_or(0, |seen| survivable_zone_losses(world, seen));
     Judgement { state, safety, waits, survives_zone_losses, rollback, is_creating }
 }
 

@@ -30,6 +30,8 @@ pub struct Hindsight<'a> {
     pub suspects_old_disk: bool,
     /// Set if the observation is an old one, shown because the coordinators are slow to answer.
     pub age: Option<Duration>,
+    /// The observation rests on heartbeats, not on what the members said when asked.
+    pub is_unconfirmed: bool,
     /// A host that counts as ready, but has not shown its labels since the start. The store may be an old copy.
     pub awaited_host: Option<&'a str>,
 }

@@ -29,7 +29,7 @@ pub enum AdminRequest {
     Recover {
         dry_run: bool,
     },
-    /// Like `Observe`, but a member counts as up only if it answers the leader after this request arrived.
+    /// Like `Observe`, but members, copies and writable shards count only on what members say after it has arrived.
     Ping,
 }
 

@@ -4,7 +4,7 @@
 //! [`Report::Register`], and repeats every report about a shard until the map shows its effect, so
 //! the leader keeps nothing that it can't be told again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -37,12 +37,20 @@ pub enum Report {
     /// Every copy that it is to receive. Sent as often as heartbeats while there are any, and once after.
     Copies(Vec<CopyReport>),
     /// Answers [`Order::Ping`].
-    Pong {
-        round: u64,
-    },
+    Pong(Pong),
     /// Where the gateway of the member's host listens, or `None` if it has fallen silent. Sent at each change, and
     /// again in each session.
     Gateway(Option<SocketAddr>),
+}
+
+/// What a member can say for its shards at the instant of a ping.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pong {
+    pub round: u64,
+    /// Those of which it has all the files.
+    pub full: BTreeSet<ShardId>,
+    /// Those that it serves as their primary, with no replica about to be reported as stalled.
+    pub serving: BTreeMap<ShardId, EpochNumber>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -176,7 +184,7 @@ pub enum Order {
         shards: Vec<(ShardId, EpochNumber)>,
     },
     Pace(PaceOrder),
-    /// Asks for all standing reports again, and then for [`Report::Pong`].
+    /// Asks for a [`Report::Pong`].
     Ping {
         round: u64,
     },

@@ -60,10 +60,11 @@ pub enum Guard {
     CopiesAtOneDepth,
     HoldingsFollowSplits,
     SplitsAreRecovered,
+    MembersConfirmStatus,
 }
 
 impl Guard {
-    pub const ALL: [Guard; 57] = [
+    pub const ALL: [Guard; 58] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::BootIds,
@@ -121,6 +122,7 @@ impl Guard {
         Guard::CopiesAtOneDepth,
         Guard::HoldingsFollowSplits,
         Guard::SplitsAreRecovered,
+        Guard::MembersConfirmStatus,
     ];
 }
 

@@ -325,6 +325,16 @@ impl Leader {
             && others_are_idle
     }
 
+    /// Whether a wait has gone on for so long that it may be reported even if its cause has just ended.
+    pub fn is_about_to_stall(&self, now: Time) -> bool {
+        let soon = now + timing::SILENCE / 2;
+        self.has_hung(soon) || self.voices().any(|other| other.is_stalled(soon))
+    }
+
+    fn has_hung(&self, now: Time) -> bool {
+        self.unsynced_since.is_some_and(|since| now.saturating_sub(since) > timing::HUNG_DISK)
+    }
+
     /// What the coordinators need to hear, as long as it is true.
     pub fn news<S: Store, R>(&self, local: &Local<S, R>, news: &mut Vec<ShardNews>) {
         if self.stage != Stage::Active && self.is_prepared() {
@@ -334,7 +344,7 @@ impl Leader {
                 full: full.chain([local.me]).collect(),
             });
         }
-        if self.unsynced_since.is_some_and(|since| local.since(since) > timing::HUNG_DISK) {
+        if self.has_hung(local.now) {
             news.push(ShardNews::Stalled(local.me));
         }
         for other in &self.others {

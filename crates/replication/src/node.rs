@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use ebb_protocol::control::{HEARTBEAT_INTERVAL, Holding, Order, Report};
+use ebb_protocol::control::{HEARTBEAT_INTERVAL, Holding, Order, Pong, Report};
 use ebb_protocol::copy::{CopyFailure, FilesWanted};
 use ebb_protocol::map::MapUpdate;
 use ebb_protocol::operation::{Operation, Outcome};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::Store;
 use ebb_protocol::waits::{Sidelined, Waits};
-use ebb_protocol::{BootId, MemberId, ShardId, Time};
+use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 
 use crate::copying::CopyRequest;
 use crate::local::{Local, Output, Term, Ticket};
@@ -36,8 +36,6 @@ pub struct Node<S, O: Operation> {
     ticked: Time,
     /// `None` if the leader was last told that there are none.
     copies_reported_at: Option<Time>,
-    /// The leader's latest round of pings, until it is answered.
-    ping: Option<u64>,
     sidelined: Option<Sidelined>,
 }
 
@@ -90,7 +88,6 @@ impl<S: Store, O: Operation> Node<S, O> {
             requests: 0,
             ticked: now,
             copies_reported_at: None,
-            ping: None,
             sidelined: None,
         }
     }
@@ -109,7 +106,11 @@ impl<S: Store, O: Operation> Node<S, O> {
     }
 
     pub fn is_serving(&self, shard: ShardId) -> bool {
-        self.shards.all.get(&shard).is_some_and(|shard| shard.is_serving())
+        self.served_epoch(shard).is_some()
+    }
+
+    pub fn served_epoch(&self, shard: ShardId) -> Option<EpochNumber> {
+        Some(self.shards.all.get(&shard)?.serving_leader()?.term.epoch)
     }
 
     /// Whether a request for the shard could run here, now or after a wait.
@@ -186,14 +187,22 @@ impl<S: Store, O: Operation> Node<S, O> {
                     self.shards.touch(shard).prove(&mut self.local, epoch, nonce);
                 }
             }
-            Order::Ping { round } => {
-                self.shards.touch_each(|shard| !shard.is_idle(), Shard::forget_reports);
-                self.ping = Some(round);
-            }
+            Order::Ping { round } => self.local.outputs.push(Output::Report(Report::Pong(self.pong(round)))),
             Order::Sidelined(sidelined) => {
                 (self.sidelined, self.local.is_sidelined) = (sidelined, sidelined.is_some())
             }
             _ => {}
+        }
+    }
+
+    fn pong(&self, round: u64) -> Pong {
+        let full = self.local.store.shards().into_iter().filter(|shard| self.local.is_full(*shard));
+        let leaders = self.shards.all.values().filter_map(|shard| shard.serving_leader());
+        let sound = leaders.filter(|leader| !leader.is_about_to_stall(self.local.now));
+        Pong {
+            round,
+            full: full.collect(),
+            serving: sound.map(|it| (it.term.shard, it.term.epoch)).collect(),
         }
     }
 
@@ -285,8 +294,6 @@ impl<S: Store, O: Operation> Node<S, O> {
                 self.shards.touch(durable.term.shard).synced(durable);
             }
             if self.shards.touched.is_empty() {
-                let answer = self.ping.take().map(|round| Output::Report(Report::Pong { round }));
-                self.local.outputs.extend(answer);
                 return self.local.outputs.drain(..);
             }
             for id in self.shards.touched.drain(..) {

@@ -86,7 +86,14 @@ impl<O: Operation> Shard<O> {
     }
 
     pub fn is_serving(&self) -> bool {
-        matches!(&self.role, Role::Leader(leader) if leader.serving_since.is_some())
+        self.serving_leader().is_some()
+    }
+
+    pub fn serving_leader(&self) -> Option<&Leader> {
+        match &self.role {
+            Role::Leader(leader) if leader.serving_since.is_some() => Some(leader),
+            _ => None,
+        }
     }
 
     pub fn will_lead(&self, me: MemberId) -> bool {

@@ -222,10 +222,6 @@ impl Environment {
         *last = (self.now + length).max(*last);
     }
 
-    pub fn is_congested(&self, stream: Stream) -> bool {
-        self.last_arrivals.get(&stream).is_some_and(|last| *last > self.now + Duration::from_secs(1))
-    }
-
     fn carry(&mut self, parcel: Parcel) {
         if let Some(cut) = self.cut_between(parcel.from, parcel.to) {
             self.held.extend((cut.holds || parcel.stream.is_some()).then_some(parcel));

@@ -54,6 +54,7 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::CopiesAtOneDepth => vec![Fault::Split(SplitFault::InDrain)],
         Guard::HoldingsFollowSplits => vec![Fault::Split(SplitFault::InDrain), Fault::Crash(Reach::Member)],
         Guard::SplitsAreRecovered => vec![Fault::Scheme(Scheme::Amnesia), Fault::Split(SplitFault::Sudden)],
+        Guard::MembersConfirmStatus => vec![Fault::LateOrders(Reach::Shard), Fault::Crash(Reach::Member)],
         Guard::CommittedTrees => vec![Fault::Partition(Reach::Member)],
         Guard::CommittedReplies => vec![Fault::HangDisk, Fault::PowerLoss(Reach::Everything)],
         Guard::ActivationBeforeServing

@@ -29,13 +29,22 @@ pub struct Caller {
     pub operator: u64,
     pub host: HostId,
     task: usize,
-    call: u64,
+    pub call: u64,
 }
 
 impl Caller {
     /// For a request whose answer is not needed.
     pub const NOBODY: Caller =
         Caller { operator: 0, host: HostId { zone: Zone(0), number: 1 }, task: 0, call: 0 };
+
+    /// The orchestrator, asking for a status. Its answer goes to the checks.
+    pub fn orchestrator(call: u64) -> Caller {
+        Caller { call, ..Caller::NOBODY }
+    }
+
+    pub fn is_orchestrator(self) -> bool {
+        self.operator == 0 && self.call != 0
+    }
 
     pub fn answer(self, from: MemberId, reply: Result<AdminReply, String>, env: &mut Environment) {
         let event = Event::Operator(self.operator, OperatorInput::Answer(self, Answer::Database(reply)));

@@ -30,7 +30,15 @@ pub(super) struct Answer {
     pub body: Result<Vec<u8>>,
     /// As in [`CONTROLLERS_HEADER`].
     pub controllers: Vec<SocketAddr>,
-    was_sent: bool,
+    reached: Reached,
+}
+
+/// How far a call got.
+#[derive(Clone, Copy, PartialEq)]
+enum Reached {
+    Unsent,
+    Sent,
+    Answered,
 }
 
 impl Answer {
@@ -39,7 +47,7 @@ impl Answer {
     }
 
     fn had_no_effect(&self) -> bool {
-        !self.was_sent || self.is(ErrorKind::NotLeader)
+        self.reached == Reached::Unsent || self.is(ErrorKind::NotLeader)
     }
 
     pub fn shows_no_leader(&self) -> bool {
@@ -69,7 +77,7 @@ impl Transport {
             let answer = tokio::select! {
                 biased;
                 answer = exchange(&leader.link, &known, path, body, limit) => answer,
-                () = finder.until_replaced(&leader) => unanswered(Error::lost_lead(), true),
+                () = finder.until_replaced(&leader) => unanswered(Error::lost_lead(), Reached::Sent),
             };
             finder.note(&leader.link, &answer);
             if answer.shows_no_leader() {
@@ -80,7 +88,8 @@ impl Transport {
             if !may_repeat && answer.shows_no_leader() && finder.has_choice() {
                 return Err(Error::lost_lead());
             }
-            if !may_repeat || !(finder.has_choice() || answer.is(ErrorKind::NotLeader)) {
+            // A lone controller that says it has stopped leading is becoming one of several.
+            if !may_repeat || !(finder.has_choice() || answer.reached == Reached::Answered) {
                 return decode(&answer.body?);
             }
             if Instant::now() >= *deadline.get_or_insert(Instant::now() + ELECTION_PATIENCE) {
@@ -119,7 +128,8 @@ pub(super) async fn exchange(
     let request = link.request(Method::POST, path).header(CONTROLLERS_HEADER, ControllerList::format(known));
     let response = match request.json(body).timeout(limit).send().await {
         Ok(response) => response,
-        Err(error) => return unanswered(link.explain(&error), !error.is_connect()),
+        Err(error) if error.is_connect() => return unanswered(link.explain(&error), Reached::Unsent),
+        Err(error) => return unanswered(link.explain(&error), Reached::Sent),
     };
     let listed = response.headers().get(CONTROLLERS_HEADER).and_then(|value| value.to_str().ok());
     let (controllers, is_success) =
@@ -127,13 +137,13 @@ pub(super) async fn exchange(
     let body = match response.bytes().await {
         Ok(bytes) if is_success => Ok(bytes.into()),
         Ok(bytes) => Err(decode(&bytes).unwrap_or_else(|garbled| garbled)),
-        Err(error) => Err(link.explain(&error)),
+        Err(error) => return Answer { controllers, ..unanswered(link.explain(&error), Reached::Sent) },
     };
-    Answer { body, controllers, was_sent: true }
+    Answer { body, controllers, reached: Reached::Answered }
 }
 
-fn unanswered(error: Error, was_sent: bool) -> Answer {
-    Answer { body: Err(error), controllers: Vec::new(), was_sent }
+fn unanswered(error: Error, reached: Reached) -> Answer {
+    Answer { body: Err(error), controllers: Vec::new(), reached }
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {

@@ -163,6 +163,7 @@ fn data(status: &Status) -> Vec<String> {
         format!("shards by live copies: {}", parts.join(", "))
     };
     let margin = match status.survives_zone_losses {
+        _ if status.safety == Safety::Unknown => "the members have not confirmed that".into(),
         0 => "cannot afford to lose a zone".into(),
         zones => format!("survives the loss of {}", count(zones, "zone")),
     };

@@ -34,7 +34,7 @@ use crate::copies::Copies;
 use crate::facts::Facts;
 use crate::knowledge::{FINDING_LASTS, Fault, Knowledge};
 use crate::observe::Observer;
-use crate::ping::PingRounds;
+use crate::ping::{Confirmed, PingRounds};
 use crate::planning::{Planner, Planning};
 use crate::proof::Proofs;
 use crate::proposer::{Proposer, Sequel};
@@ -135,8 +135,8 @@ impl Director {
             self.start_copies(map);
         }
         self.proofs.advance(self.facts.view(map), &mut self.proposer, &mut self.actions);
-        for (id, silent) in self.pings.take_finished(self.facts.view(map)) {
-            self.actions.push(Action::Reply { id, reply: self.observe(map, &silent) });
+        for (id, confirmed) in self.pings.take_finished(self.facts.view(map), &mut self.actions) {
+            self.actions.push(Action::Reply { id, reply: self.observe(map, Some(&confirmed)) });
         }
         self.actions.extend(self.proposer.next_command(sweeping).map(Action::Propose));
         std::mem::take(&mut self.actions)
@@ -227,15 +227,15 @@ impl Director {
         Planner { view: self.facts.view(map), rooms: &self.rooms, copies: &self.copies }
     }
 
-    fn observe(&self, map: &ClusterMap, silent: &BTreeSet<MemberId>) -> AdminReply {
+    fn observe(&self, map: &ClusterMap, confirmed: Option<&Confirmed>) -> AdminReply {
         let Self { planning, copies, rooms, .. } = self;
         let observer = Observer { view: self.facts.view(map), planning, copies, rooms };
-        AdminReply::Observation(Box::new(observer.observe(silent)))
+        AdminReply::Observation(Box::new(observer.observe(confirmed)))
     }
 
     fn on_request(&mut self, map: &ClusterMap, id: RequestId, request: AdminRequest) {
         let reply = match request {
-            AdminRequest::Observe => self.observe(map, &BTreeSet::new()),
+            AdminRequest::Observe => self.observe(map, None),
             AdminRequest::Ping => return self.pings.begin(self.facts.view(map), id, &mut self.actions),
             AdminRequest::Shards => {
                 let views = map.records().zip(&self.facts.shards);

@@ -46,7 +46,7 @@ impl Director {
             Report::Heartbeat(heartbeat) => self.on_heartbeat(map, member, heartbeat),
             Report::Gateway(address) => self.publisher.note_gateway(member, address),
             Report::Copies(reports) => self.copies.note_reports(member, reports),
-            Report::Pong { round } => self.pings.on_pong(member, round),
+            Report::Pong(pong) => self.pings.on_pong(member, session, pong),
             Report::Shard { shard, epoch, news } if self.facts.roster.is_up(member) && self.exists(shard) => {
                 self.on_news(map, member, shard, epoch, news);
                 self.dirty.insert(shard);

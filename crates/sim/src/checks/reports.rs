@@ -1,74 +1,183 @@
 //! Checks what `status` says against the truth, twice a second and in every kind of trouble.
 //!
-//! News takes time to travel, so a claim may be untrue for a moment. It may not stay untrue while no process
-//! stops or starts, each of which would be new news.
+//! The orchestrator asks the coordinators for a round of pings, as it does for a person. Whatever the answer says in
+//! favour of a member or a shard must have been true at some instant between the question and the answer. No fault
+//! excuses that. The few claims that rest on the agents' heartbeats may lag, but only for a fixed time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_api::{Safety, Snapshot, State, Status};
+use ebb_coordinator::quorum::{Membership, NodeId, member_of};
 use ebb_plan::Hindsight;
-use ebb_protocol::map::ShardRecord;
+use ebb_protocol::admin::{AdminRequest, Observation};
+use ebb_protocol::map::{Epoch, ShardRecord};
+use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::Store;
-use ebb_protocol::{BootId, COPIES, MemberId, Time};
+use ebb_protocol::{BootId, COPIES, MemberConfig, MemberId, ShardId, Time};
 
-use crate::environment::{HostId, Site, Zone};
-use crate::member::Process;
+use crate::environment::{HostId, Site, Zone, millis};
+use crate::member::Input;
+use crate::operator::Caller;
 use crate::verdict::require;
-use crate::world::World;
+use crate::world::{Event, World};
 
-/// Longer than it takes to miss a member, or an agent, under the worst conditions that are simulated.
-const LONGEST_UNTRUTH: Duration = Duration::from_secs(8);
+/// Longer than it takes to miss an agent, under the worst conditions that are simulated.
+const LONGEST_LAG: Duration = Duration::from_secs(8);
+/// As long as the orchestrator waits for an answer.
+const PATIENCE: Duration = millis(1300);
 
 #[derive(Default)]
 pub struct Reports {
+    question: Option<Question>,
     untrue_since: BTreeMap<&'static str, Time>,
-    awake: Vec<(MemberId, BootId)>,
+}
+
+/// An open question, and all that has been true at some instant since it was asked.
+struct Question {
+    caller: Caller,
+    asked_at: Time,
+    /// At the question. What was true of a shard stays true of the parts that it is then split into.
+    sharding: Sharding,
+    memberships: Vec<Membership>,
+    awake: BTreeMap<(MemberId, BootId), MemberConfig>,
+    /// The active and proposed epochs that their primaries have served.
+    served: BTreeMap<(ShardId, u64), Epoch>,
+    replicas: BTreeSet<(ShardId, MemberId)>,
+    full: BTreeSet<(ShardId, MemberId)>,
+}
+
+impl Question {
+    fn takes_writes(&self, lineage: [ShardId; 2]) -> bool {
+        self.served.iter().filter(|((shard, _), _)| lineage.contains(shard)).any(|(_, epoch)| {
+            epoch.replicas.iter().filter(|it| self.awake.contains_key(&(it.member, it.boot))).count()
+                >= COPIES
+        })
+    }
+
+    fn configs(&self, member: MemberId) -> impl Iterator<Item = MemberConfig> {
+        self.awake.iter().filter(move |((id, _), _)| *id == member).map(|(_, config)| *config)
+    }
+
+    fn was_awake(&self, member: MemberId) -> bool {
+        self.configs(member).next().is_some()
+    }
 }
 
 impl World {
+    /// Gives up on a question that has had its time, and asks the next.
     pub fn check_status(&mut self) {
-        let (now, untrue) = (self.env.now, self.untrue_claims());
-        let awake = Vec::from_iter(self.members.values().filter_map(|member| Some(member.awake()?.id)));
-        let is_steady = std::mem::replace(&mut self.checks.reports.awake, awake) == self.checks.reports.awake;
+        let now = self.env.now;
+        if self.checks.reports.question.as_ref().is_some_and(|open| now < open.asked_at + PATIENCE) {
+            return;
+        }
+        let caller = Caller::orchestrator(self.env.new_id());
+        let leader = self.find_leader(Site::Orchestrator, 0);
+        if self.checks.reports.question.take().is_some() || leader.is_none() {
+            self.check_lagging_claims(None);
+        }
+        let Some(((leader, _), _)) = leader else { return };
+        let ((memberships, awake, served, replicas, full), sharding) =
+            (Default::default(), self.checks.sharding);
+        self.checks.reports.question =
+            Some(Question { caller, asked_at: now, sharding, memberships, awake, served, replicas, full });
+        Vec::from_iter(self.members.keys().copied()).into_iter().for_each(|id| self.note_truth(id));
+        let event = Event::Member(leader, None, Input::Admin(caller, AdminRequest::Ping));
+        self.env.send_in_order(Site::Orchestrator, Site::Member(leader), (caller.call, true), event);
+    }
+
+    /// After each step of a member.
+    pub fn note_truth(&mut self, id: MemberId) {
+        let Some(process) = self.members.get(&id).and_then(|member| member.awake()) else { return };
+        let Some(mut question) = self.checks.reports.question.take() else { return };
+        question.awake.insert(process.id, process.config);
+        if question.memberships.last() != Some(&self.checks.membership) {
+            question.memberships.push(self.checks.membership.clone());
+        }
+        let store = process.node.store();
+        for ShardRecord { id: shard, active, proposed, .. } in &self.checks.records {
+            let own = self.checks.replica_with(*shard, store.sharding());
+            let active = active.iter().map(|it| &it.epoch);
+            let replicas = active.clone().flat_map(|epoch| &epoch.replicas);
+            question.replicas.extend(replicas.map(|replica| (*shard, replica.member)));
+            let is_served = |epoch: &&Epoch| process.node.served_epoch(own) == Some(epoch.number);
+            for epoch in active.chain(proposed.iter().map(|it| &it.epoch)).filter(is_served) {
+                question.served.entry((*shard, epoch.number)).or_insert_with(|| epoch.clone());
+            }
+            if !question.full.contains(&(*shard, id)) {
+                let state = store.state(own);
+                question.full.extend((!state.log_only && state.log.last().index > 0).then_some((*shard, id)));
+            }
+        }
+        self.checks.reports.question = Some(question);
+    }
+
+    pub fn check_answer(&mut self, leader: MemberId, caller: Caller, seen: &Observation) {
+        self.check_coordinator(leader);
+        self.note_truth(leader);
+        if let Some(truth) = self.checks.reports.question.take_if(|open| open.caller == caller) {
+            self.check_fresh_claims(&truth, seen);
+            self.check_lagging_claims(Some(seen));
+        }
+    }
+
+    fn check_fresh_claims(&self, truth: &Question, seen: &Observation) {
+        let Some(snapshot) = self.orchestrator.snapshot() else { return };
+        let status = self.status_from(&snapshot, Some(seen));
+        let shards = || self.checks.records.iter().map(|record| record.id);
+        let writable = shards().filter(|shard| truth.takes_writes(self.lineage(truth, *shard))).count();
+        let with_copies =
+            |copies| shards().filter(|it| self.zones_with_copies(truth, *it).len() >= copies).count();
+        let is_sound = writable == shards().count() && with_copies(COPIES) == writable;
+        let counts_hold = (1..=COPIES).all(|copies| {
+            status.shards.by_copies[copies..].iter().sum::<u32>() as usize <= with_copies(copies)
+        });
+        let losses = status.survives_zone_losses;
+        let claims = [
+            ("it has converged", !status.converged || (is_sound && self.runs_the_spec(truth, &snapshot))),
+            ("the data is safe", status.safety != Safety::Safe || is_sound),
+            ("more shards take writes than do", status.shards.writable as usize <= writable),
+            ("there are more copies than there are", counts_hold),
+            ("a member is up", seen.members.iter().all(|it| !it.up || truth.was_awake(it.spec.id))),
+            ("zones can be lost", losses == 0 || self.survives(truth, losses)),
+        ];
+        for (claim, holds) in claims {
+            let asked_at = truth.asked_at;
+            require!(TrueReports, holds, "status, asked at {asked_at:?}, wrongly says that {claim}");
+        }
+    }
+
+    fn check_lagging_claims(&mut self, seen: Option<&Observation>) {
+        let (now, untrue) = (self.env.now, self.untrue_lagging_claims(seen));
         let since = &mut self.checks.reports.untrue_since;
-        since.retain(|claim, _| is_steady && untrue.contains(claim));
+        since.retain(|claim, _| untrue.contains(claim));
         for claim in untrue {
             let lasted = now - *since.entry(claim).or_insert(now);
             require!(
                 TrueReports,
-                lasted < LONGEST_UNTRUTH,
+                lasted < LONGEST_LAG,
                 "for {lasted:?}, status has wrongly said that {claim}"
             );
         }
     }
 
-    fn untrue_claims(&self) -> Vec<&'static str> {
+    fn untrue_lagging_claims(&self, seen: Option<&Observation>) -> Vec<&'static str> {
         let Some(snapshot) = self.orchestrator.snapshot() else { return Vec::new() };
-        let status = self.ask_for_status(&snapshot);
-        let records = &self.checks.records;
-        let writable = records.iter().filter(|record| self.takes_writes(record)).count();
-        let is_sound = writable == records.len()
-            && records.iter().all(|record| self.zones_with_copies(record).len() >= COPIES);
+        let status = self.status_from(&snapshot, seen);
         let suggests_recovery = status.waiting_on.iter().any(|wait| wait.contains("ebb recover"))
             || status.blockers.iter().flat_map(|blocker| &blocker.help).any(|help| help.contains("recover"));
+        let is_away = |host: HostId| snapshot.hosts.get(&host.to_string()).is_none_or(|host| !host.ready);
+        let has_no_stray =
+            self.members.iter().all(|(id, member)| snapshot.volumes.contains_key(id) || is_away(member.host));
         let claims = [
-            ("it has converged", status.converged, is_sound && self.runs_the_spec(&snapshot)),
-            ("the data is safe", status.safety == Safety::Safe, is_sound),
-            ("more shards take writes than do", true, status.shards.writable as usize <= writable),
-            (
-                "zones can be lost",
-                status.survives_zone_losses > 0,
-                self.survives(status.survives_zone_losses),
-            ),
+            ("no other folder is left", status.converged, has_no_stray),
             ("the database is down", status.state == State::Down, !self.is_led()),
             ("it needs `ebb recover`", suggests_recovery, self.has_lost_a_disk()),
         ];
         claims.into_iter().filter(|(_, is_made, is_true)| *is_made && !is_true).map(|claim| claim.0).collect()
     }
 
-    /// The operator's newest observation stands in for the orchestrator's own.
-    fn ask_for_status(&self, snapshot: &Snapshot) -> Status {
+    fn status_from(&self, snapshot: &Snapshot, seen: Option<&Observation>) -> Status {
         let says_so = |id: &MemberId| {
             let member = &self.members[id];
             let knows_no_leader =
@@ -78,20 +187,13 @@ impl World {
         };
         let leaderless = Vec::from_iter(self.members.keys().copied().filter(says_so));
         let hindsight = Hindsight { leaderless: &leaderless, ..Hindsight::default() };
-        let seen = self.story.fresh_observation(self.env.now);
         ebb_plan::status_with(snapshot, seen, hindsight, self.orchestrator.now(&self.env).wall)
     }
 
-    fn runs_the_spec(&self, snapshot: &Snapshot) -> bool {
+    fn runs_the_spec(&self, truth: &Question, snapshot: &Snapshot) -> bool {
         let spec = &snapshot.cluster.spec;
-        let config = |id| Some(self.members.get(id)?.awake()?.config);
-        let is_away = |host: HostId| snapshot.hosts.get(&host.to_string()).is_none_or(|host| !host.ready);
         snapshot.volumes.len() == spec.members as usize
-            && self
-                .members
-                .iter()
-                .all(|(id, member)| snapshot.volumes.contains_key(id) || is_away(member.host))
-            && snapshot.volumes.keys().all(|id| config(id) == Some(spec.config.into()))
+            && snapshot.volumes.keys().all(|id| truth.configs(*id).any(|config| config == spec.config.into()))
             && self.checks.voters.len() == spec.coordinators as usize
     }
 
@@ -104,41 +206,29 @@ impl World {
         self.nemesis.losses.last_at.is_some() || self.nemesis.losses.may_be_stuck || self.checks.are_waived
     }
 
-    fn takes_writes(&self, record: &ShardRecord) -> bool {
-        let Some(active) = &record.active else { return false };
-        let awake = |member| self.members.get(&member).and_then(|member| member.awake());
-        // The leader can't know of this. A real member would miss the pulses too, and open another session.
-        let is_deaf = |primary: &Process| primary.has_orders_held(&self.env);
-        // In a planned change, the next primary serves before its epoch is activated.
-        let primaries = record.proposed.iter().map(|next| next.epoch.primary).chain([active.epoch.primary]);
-        let replicas = active.epoch.replicas.iter();
-        replicas.filter(|it| awake(it.member).is_some_and(|process| process.id.1 == it.boot)).count()
-            >= COPIES
-            && primaries
-                .filter_map(awake)
-                .any(|primary| primary.node.is_serving(record.id) || is_deaf(primary))
+    fn lineage(&self, truth: &Question, shard: ShardId) -> [ShardId; 2] {
+        [shard, self.checks.replica_with(shard, truth.sharding)]
     }
 
-    /// Of the replicas whose processes run, with all of the shard's files.
-    fn zones_with_copies(&self, record: &ShardRecord) -> BTreeSet<Zone> {
-        let is_full = |member: &MemberId| {
-            let process = self.members.get(member).and_then(|member| member.awake());
-            process.is_some_and(|process| !process.node.store().state(record.id).log_only)
-        };
-        self.zones_of(self.replicas_of(record.id).into_iter().filter(is_full))
+    /// Of the replicas whose processes ran, with all of the shard's files.
+    fn zones_with_copies(&self, truth: &Question, shard: ShardId) -> BTreeSet<Zone> {
+        let lineage = self.lineage(truth, shard);
+        let copies = truth.replicas.intersection(&truth.full).filter(|(of, _)| lineage.contains(of));
+        self.zones_of(copies.map(|(_, member)| *member))
     }
 
     /// Tries every choice of that many zones.
-    fn survives(&self, losses: u32) -> bool {
-        let voters = &self.checks.voters;
+    fn survives(&self, truth: &Question, losses: u32) -> bool {
+        let copies =
+            Vec::from_iter(self.checks.records.iter().map(|it| self.zones_with_copies(truth, it.id)));
         let survives_without = |lost: u32| {
-            let is_left = |zone: Zone| lost & (1 << zone.0) == 0;
-            let votes = |id: &&MemberId| {
-                self.members.get(id).is_some_and(|voter| voter.awake().is_some() && is_left(voter.host.zone))
+            let is_left = |zone: &Zone| lost & (1 << zone.0) == 0;
+            let votes = |id: &MemberId| truth.was_awake(*id) && is_left(&self.env.hosts[id].zone);
+            let keeps_a_majority = |half: &BTreeSet<NodeId>| {
+                half.is_empty() || 2 * half.iter().copied().map(member_of).filter(votes).count() > half.len()
             };
-            let has_a_copy = |record| self.zones_with_copies(record).into_iter().any(is_left);
-            2 * voters.iter().filter(votes).count() > voters.len()
-                && self.checks.records.iter().all(has_a_copy)
+            truth.memberships.iter().any(|it| keeps_a_majority(&it.voters) && keeps_a_majority(&it.outgoing))
+                && copies.iter().all(|zones| zones.iter().any(is_left))
         };
         (0..1u32 << self.scenario.zones).filter(|lost| lost.count_ones() == losses).all(survives_without)
     }

@@ -40,10 +40,6 @@ impl Process {
         self.link = None;
     }
 
-    pub fn has_orders_held(&self, env: &Environment) -> bool {
-        self.link.is_some_and(|link| env.is_congested((link.session, false)))
-    }
-
     fn hear_leader(&mut self, now: Time) {
         let link = self.link.as_mut().expect("it has a session");
         self.seeker.backoff.leader_spoke(now - std::mem::replace(&mut link.heard, now));

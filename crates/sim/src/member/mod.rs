@@ -229,6 +229,7 @@ impl World {
         process.node.set_time(process.clock.read(now));
         let ends_batch = matches!(input, Input::EndOfBatch);
         self.take_in(id, input);
+        self.note_truth(id);
 
         let (process, env) = self.running(id);
         if ends_batch || (!process.is_batching && env.chance(0.9)) {

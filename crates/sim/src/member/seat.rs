@@ -237,6 +237,9 @@ impl World {
             Output::Reply { id: request, reply } => {
                 let Some(caller) = seat.requests.remove(&request) else { return };
                 match &reply {
+                    AdminReply::Observation(seen) if caller.is_orchestrator() => {
+                        return self.check_answer(id, caller, seen);
+                    }
                     AdminReply::Observation(seen) => self.take_observation(seen),
                     AdminReply::AtRisk(_) => self.take_recovery(),
                     _ => {}

@@ -13,7 +13,7 @@ pub async fn add(app: &App, mut items: Vec<&mut Rendered>) {
     items.retain(|item| item.object["kind"] == Kind::Cluster.name());
     let mut judging = Vec::new();
     for item in &items {
-        judging.push(app.service.glance(item.name()));
+        judging.push(app.service.status(item.name()));
     }
     let statuses = join_all(judging).await;
     for (item, status) in items.into_iter().zip(statuses) {
