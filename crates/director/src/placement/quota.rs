@@ -21,11 +21,27 @@ impl Layout<'_> {
             (*count, *bytes) = (*count + 1, *bytes + self.bytes[site]);
         }
         let mean = total / takers.iter().map(|(count, _)| count).sum::<u64>().max(1);
-        let holder = |(site, &Site { zone, volume_size, takes, .. }): (usize, _)| {
+        let part_of_disk = |site: usize| {
             let (count, bytes) = takers[self.disk_of[site]];
-            let part = self.disks[self.disk_of[site]]
-                .map_or(u64::MAX, |disk| disk.capacity_for(bytes) / count.max(1));
-            let weight = if takes { weight(volume_size, part, mean) } else { 0 };
+            Some(self.disks[self.disk_of[site]]?.capacity_for(bytes) / count.max(1))
+        };
+        let weigh = |site: usize, part| weight(sites[site].volume_size, part, mean);
+        let (mut known, mut known_weight, mut known_load) = (0.0, 0.0, 0.0);
+        for site in (0..sites.len()).filter(|site| sites[*site].takes) {
+            let Some(part) = part_of_disk(site) else { continue };
+            known += 1.0;
+            known_weight += weigh(site, part) as f64;
+            known_load += load[site] as f64;
+        }
+        // A disk that hasn't been reported is no reason to move data. Its site keeps its share, or gets an average one.
+        let presumed = |site: usize| match (load[site] as f64, known_load) {
+            _ if known == 0.0 => u64::MAX,
+            (0.0, _) | (_, 0.0) => (known_weight / known) as u64,
+            (load, _) => (known_weight * load / known_load) as u64,
+        };
+        let holder = |(site, &Site { zone, takes, .. }): (usize, _)| {
+            let weight =
+                if takes { weigh(site, part_of_disk(site).unwrap_or_else(|| presumed(site))) } else { 0 };
             Holder { zone, disk: 0, weight, limit: u64::MAX }
         };
         let holders = Vec::from_iter((0..sites.len()).zip(sites).map(holder));

@@ -41,6 +41,18 @@ fn unequal_disks_fill_evenly_and_large_empty_ones_share_requests_evenly() {
 }
 
 #[test]
+fn no_data_moves_to_or_from_a_member_that_has_yet_to_report_its_disk() {
+    let sites = Vec::from_iter((0..6).map(|index| site(index / 2, index as u32, 1000 << (index % 2 * 2))));
+    let homes = place(&sites, vec![item(10, &[]); 300], GOALS);
+    let items = Vec::from_iter(homes.iter().map(|home| item(10, home)));
+    for silent in 0..sites.len() {
+        let mut others = sites.clone();
+        others[silent].disk = None;
+        assert_eq!(placed(&others, items.clone()), placed(&sites, items.clone()));
+    }
+}
+
+#[test]
 fn members_on_one_file_system_share_its_room() {
     let sites = [site(0, 0, 1010), site(1, 0, 1010), site(2, 0, 1010)];
     assert_eq!(placed(&sites, vec![item(10, &[]); 50]).1, 150 - 85);
