@@ -47,16 +47,39 @@ fn two_zones_are_wiped_while_everything_restarts() {
 }
 
 #[test]
-fn two_zones_are_wiped_while_every_machine_reboots() {
+fn two_zones_with_coordinators_are_wiped_while_every_machine_reboots() {
     let trial = Trial::start(TEN_MEMBERS);
-    let wiped = trial.members(|member| member["zone"] == "a" || member["zone"] == "b");
+    for fault in ["kill all", "drop-marks a b c d e", "wipe a b"] {
+        trial.chaos(fault);
+    }
+    trial.ebb.ok("up");
+    eventually("status to say why it waits", || {
+        trial
+            .ebb
+            .ok("status db")
+            .contains("loses nothing unless one of those disks is an old copy")
+            .then_some(())
+    });
+    trial.ebb.ok("recover db --accept-data-loss db");
+    trial.finish(10);
+}
+
+#[test]
+fn two_zones_without_coordinators_are_wiped_while_every_machine_reboots() {
+    let trial = Trial::start(&format!("{TEN_MEMBERS}, coordinators: 3"));
+    let has_no_coordinator = |zone: &&str| {
+        trial.members(|member| member["zone"] == *zone && member["coordinator"] == true).is_empty()
+    };
+    let zones = Vec::from_iter(["a", "b", "c", "d", "e"].into_iter().filter(has_no_coordinator));
+    assert_eq!(zones.len(), 2);
+    let wiped = trial.members(|member| zones.iter().any(|zone| member["zone"] == *zone));
     let is_wiped = |replica: &&serde_json::Value| wiped.iter().any(|member| replica["member"] == **member);
     let shards = trial.ebb.list("shards db");
     let doubtful =
         shards.iter().filter(|shard| items(&shard["replicas"]).iter().filter(is_wiped).count() == 2);
     let doubtful = Vec::from_iter(doubtful.map(|shard| &shard["id"]));
     assert!(!doubtful.is_empty());
-    for fault in ["kill all", "drop-marks a b c d e", "wipe a b"] {
+    for fault in ["kill all", "drop-marks a b c d e", &format!("wipe {}", zones.join(" "))] {
         trial.chaos(fault);
     }
     trial.ebb.ok("up");

@@ -13,13 +13,12 @@ fn measure(cluster: &mut Cluster, name: &str, part: impl FnOnce(&mut Cluster)) -
     totals
 }
 
-/// Orders for each shard, over a mass restart, a shrink by 40% and the loss of a zone.
-fn orders_per_shard(members: usize, shard_bytes: u64) -> u64 {
+/// Orders for each shard, over a mass restart, a shrink by 40% and the loss of a zone, and then in the shrink alone.
+fn orders_per_shard(members: usize, shard_bytes: u64) -> [u64; 2] {
     let (zones, shards) =
         ([30, 25, 20, 15, 10].map(|percent| members * percent / 100), default_shard_count(members));
     let mut cluster = Cluster::new(&zones, shards, shard_bytes);
     let leavers = cluster.pick(&zones.map(|count| count * 2 / 5));
-    let copies = cluster.bytes_on(&leavers) / shard_bytes;
     let idle = measure(&mut cluster, "idle", |cluster| cluster.run_for(seconds(5)));
     assert_eq!((idle.commands, idle.orders), (0, 0));
     measure(&mut cluster, "observe", |cluster| drop(cluster.observe()));
@@ -38,21 +37,19 @@ fn orders_per_shard(members: usize, shard_bytes: u64) -> u64 {
         cluster.in_zone('b').into_iter().for_each(|member| cluster.kill(member));
         cluster.run_until(Cluster::is_writable);
     });
-    // Rounding makes 35% of a small cluster leave, and 39% of a large one.
-    (restart.orders + shrink.orders * u64::from(shards) / copies + zone_loss.orders) / u64::from(shards)
+    [restart.orders + shrink.orders + zone_loss.orders, shrink.orders]
+        .map(|orders| orders / u64::from(shards))
 }
 
 #[test]
 fn messages_grow_no_faster_than_the_cluster() {
-    let sizes = std::env::var("SIZES").unwrap_or("40,160".into());
-    // Large copies end one by one, and take a tenth more orders each at 160 members than at 40.
-    for (shard_bytes, growth) in [(8 * MIB, 0), (64 * MIB, 1)] {
+    // Only at multiples of 100 does the same share of the members leave.
+    let sizes = std::env::var("SIZES").unwrap_or("100,400".into());
+    for shard_bytes in [8 * MIB, 64 * MIB] {
         let orders =
             Vec::from_iter(sizes.split(',').map(|size| orders_per_shard(size.parse().unwrap(), shard_bytes)));
-        assert!(
-            orders.iter().all(|larger| *larger <= orders[0] + growth),
-            "{orders:?}, with shards of {shard_bytes} bytes"
-        );
+        let is_flat = orders.iter().all(|larger| larger[0] <= orders[0][0] && larger[1] <= orders[0][1]);
+        assert!(is_flat, "{orders:?}, with shards of {shard_bytes} bytes");
     }
 }
 
