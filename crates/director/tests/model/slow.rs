@@ -426,7 +426,6 @@ fn epochs_that_two_hung_disks_hold_up_do_not_pass_for_congestion() {
     cluster.run_for(seconds(11));
     let (hung, now) = ([cluster.in_zone('a')[0], cluster.in_zone('e')[1]], cluster.now);
     timing(&mut cluster).hung = hung.iter().map(|member| (*member, now)).collect();
-    timing(&mut cluster).hung_disks_hold_epochs = true;
     let leavers = cluster.pick(&[1, 1, 1, 1, 0]);
     cluster.exclude(&leavers);
     let took = cluster.run_until(|cluster| hung.iter().all(|member| !serves(cluster, *member)));

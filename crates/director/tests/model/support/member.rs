@@ -127,7 +127,7 @@ impl Cluster {
         if epoch.primary != me || !self.answers(me, epoch.replica(me)?) {
             return None;
         }
-        let timing = self.timing.as_ref().filter(|it| it.hung_disks_hold_epochs && record.proposed.is_some());
+        let timing = self.timing.as_ref().filter(|_| record.proposed.is_some());
         if timing.is_some_and(|it| epoch.replicas.iter().any(|replica| it.hung.contains_key(&replica.member)))
         {
             return None;

@@ -14,10 +14,9 @@ use super::{Cluster, millis};
 pub struct Timing {
     /// Added to the millisecond that a sync takes.
     pub disks: BTreeMap<MemberId, Duration>,
-    /// Since when the sync of each of these members has been running.
+    /// Since when the sync of each of these members has been running. An epoch that names one of them doesn't form, and
+    /// its primary can't say why.
     pub hung: BTreeMap<MemberId, Time>,
-    /// An epoch that names one of those doesn't form, and its primary can't say why.
-    pub hung_disks_hold_epochs: bool,
     /// Added to every round trip with the member.
     pub links: BTreeMap<MemberId, Duration>,
     /// Whether one round trip in each heartbeat is spared that.
