@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::path::Path;
 
-use ebb_coordinator::quorum::{Coordinator, Input, Output, Recovered, Settings};
+use ebb_coordinator::quorum::{Coordinator, Input, Output, RaftInput, RaftOutput, Recovered, Settings};
 use ebb_fuzz::SEPARATOR;
 use ebb_fuzz::storage::{Home, SHARD, TINY, at, put};
 use ebb_protocol::admin::MemberSpec;
@@ -37,7 +37,9 @@ fn main() {
 
         let (export, (mut sending, mut receiving)) =
             (running.store.export(SHARD, 0).unwrap(), ebb_fuzz::storage::socket_pair());
-        let sender = std::thread::spawn(move || export.send(&mut sending, &mut ebb_storage::Unlimited).map(|()| sending));
+        let sender = std::thread::spawn(move || {
+            export.send(&mut sending, &mut ebb_storage::Unlimited).map(|()| sending)
+        });
         receiving.write_all(&ebb_fuzz::storage::all_is_wanted()).unwrap();
         let sending = sender.join().unwrap().unwrap();
         sending.shutdown(std::net::Shutdown::Write).unwrap();
@@ -77,9 +79,9 @@ fn coordinator_log() -> Vec<u8> {
     let mut log = Vec::new();
     for now in (0..100).map(|step| Time::from_millis(10 * step)) {
         for output in core.poll(now) {
-            let Output::Write(write) = output else { continue };
+            let Output::Raft(RaftOutput::Write(write)) = output else { continue };
             log = if write.replaces_log { write.bytes } else { [log, write.bytes].concat() };
-            core.handle(now, Input::Written(write.id));
+            core.handle(now, Input::Raft(RaftInput::Written(write.id)));
         }
     }
     log

@@ -1,6 +1,8 @@
 //! Reading a log that was cut, damaged or put back.
 
-use ebb_coordinator::quorum::{Coordinator, Input, Integrity, Output, Recovered, Settings};
+use ebb_coordinator::quorum::{
+    Coordinator, Input, Integrity, Output, RaftInput, RaftOutput, Recovered, Settings,
+};
 use ebb_net::admin::DirectCall;
 use ebb_protocol::admin::MemberSpec;
 use ebb_protocol::{MemberId, Time};
@@ -29,11 +31,11 @@ fn states(settings: &Settings) -> Vec<(Vec<u8>, Vec<u8>)> {
         let mut now = Time::ZERO;
         while core.serving_term().is_none() {
             for output in core.poll(now) {
-                let Output::Write(write) = output else { continue };
+                let Output::Raft(RaftOutput::Write(write)) = output else { continue };
                 log = if write.replaces_log { write.bytes } else { [log, write.bytes].concat() };
                 mark = write.mark.unwrap();
                 states.push((log.clone(), mark.clone()));
-                core.handle(now, Input::Written(write.id));
+                core.handle(now, Input::Raft(RaftInput::Written(write.id)));
             }
             now += Time::from_millis(10);
         }
@@ -99,7 +101,7 @@ fn a_flipped_bit_is_never_read_and_never_taken_for_a_torn_tail() {
 /// The log that a start on these files writes first, in place of the one that it found.
 fn replaced(log: &[u8], mark: &[u8]) -> Vec<u8> {
     match start(log, mark, 9).poll(Time::ZERO).remove(0) {
-        Output::Write(write) if write.replaces_log => write.bytes,
+        Output::Raft(RaftOutput::Write(write)) if write.replaces_log => write.bytes,
         other => panic!("{other:?}"),
     }
 }
@@ -128,7 +130,9 @@ fn a_new_log_is_not_short_of_the_mark_that_a_wiped_one_left() {
         Time::ZERO,
         Input::Direct { id: 0, call: DirectCall::Bootstrap { seed, fence: 1 }, has_session: false },
     );
-    let Output::Write(first) = core.poll(Time::ZERO).remove(0) else { panic!("it writes first") };
+    let Output::Raft(RaftOutput::Write(first)) = core.poll(Time::ZERO).remove(0) else {
+        panic!("it writes first")
+    };
     assert_eq!(Recovered::read(&first.bytes, &old_mark).unwrap().integrity, Integrity::Whole);
 }
 

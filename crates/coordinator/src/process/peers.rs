@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use super::directory::DirectoryFile;
 use super::service::{Event, Events};
 use super::{Shared, Task};
-use crate::quorum::{Input, PeerMessage};
+use crate::quorum::{Input, PeerMessage, RaftInput};
 
 /// Raft sends again what is dropped beyond this.
 const QUEUED_MESSAGES: usize = 1024;
@@ -115,7 +115,7 @@ impl Peers {
         let events = self.events.clone();
         let task = Task::spawn(async move {
             let _ = receive(from, FrameReader::new(stream), &events).await;
-            events.send(Event::Input(Input::PeerLost(from)));
+            events.send(Event::Input(Input::Raft(RaftInput::PeerLost(from))));
         });
         self.inbound.insert(from, task);
     }
@@ -128,7 +128,7 @@ async fn receive(
 ) -> Result<(), NetError> {
     events.send(Event::Announced(from, reader.next().await?));
     loop {
-        events.send(Event::Input(Input::Peer { from, message: reader.next().await? }));
+        events.send(Event::Input(Input::Raft(RaftInput::Peer { from, message: reader.next().await? })));
     }
 }
 

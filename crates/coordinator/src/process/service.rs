@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep_until};
 use super::callers::{CallerId, Callers};
 use super::peers::Peers;
 use super::{Shared, log_path, stop_process};
-use crate::quorum::{Coordinator, Input, Output, Settings, Write};
+use crate::quorum::{Coordinator, Input, Output, RaftInput, RaftOutput, Settings, Write};
 
 /// Bounds how long a stream of input can put off a poll, and with it the leader's heartbeats.
 const LONGEST_GATHERING: Duration = Duration::from_millis(5);
@@ -108,7 +108,7 @@ fn run(shared: &Arc<Shared>, arrivals: &mut mpsc::UnboundedReceiver<Arrival>) ->
         disk.serve(&unwritten, |id| {
             // If the file stays or comes back, that costs only one more swap of voters.
             let _ = taken_over.take().map(std::fs::remove_file);
-            written.send(Event::Input(Input::Written(id)))
+            written.send(Event::Input(Input::Raft(RaftInput::Written(id))))
         })
     });
     let service = Service {
@@ -223,7 +223,7 @@ impl Service {
                 Input::Direct { id: self.last_call, call, has_session: self.shared.belief.borrow().linked }
             }
         };
-        if let Input::Peer { from, .. } = &input {
+        if let Input::Raft(RaftInput::Peer { from, .. }) = &input {
             self.peers.heard_from(*from);
         }
         self.core.handle(self.started.elapsed(), input);
@@ -233,15 +233,21 @@ impl Service {
         if self.core.wants_directory() {
             let directory = self.peers.directory();
             let members = directory.members.keys().chain(&directory.coordinators).copied().collect();
-            let coordinators = directory.coordinators.iter().copied().collect();
-            let holds_shards = self.shared.holds_shards.load(Ordering::Relaxed);
-            self.core
-                .handle(self.started.elapsed(), Input::Directory { members, coordinators, holds_shards });
+            let voters = directory.coordinators.iter().copied().collect();
+            let has_grown = self.shared.holds_shards.load(Ordering::Relaxed);
+            self.core.handle(
+                self.started.elapsed(),
+                Input::Raft(RaftInput::Directory { members, voters, has_grown }),
+            );
         }
         for output in self.core.poll(self.started.elapsed()) {
             match output {
-                Output::Send { to, message } => self.peers.send(to, message, self.core.map()),
-                Output::Write(write) => self.writes.send(write).expect("the writer outlives the service"),
+                Output::Raft(RaftOutput::Send { to, message }) => {
+                    self.peers.send(to, message, self.core.map())
+                }
+                Output::Raft(RaftOutput::Write(write)) => {
+                    self.writes.send(write).expect("the writer outlives the service")
+                }
                 Output::Order { session, order } => self.callers.send(session, &order),
                 Output::Reply { id, reply } => self.callers.reply(id, &reply),
                 // A caller that has hung up needs no answer.

@@ -18,8 +18,8 @@ use std::time::Duration;
 
 use ebb_consensus::Quorum;
 pub use ebb_consensus::{
-    Integrity, LogError, LogPosition, Membership, NodeId, PeerMessage, Recovered, Write, WriteId, member_of,
-    members_of,
+    Input as RaftInput, Integrity, LogError, LogPosition, Membership, NodeId, Output as RaftOutput,
+    PeerMessage, Recovered, Write, WriteId, member_of, members_of,
 };
 use ebb_director::{ClusterMap, Director, Event, RequestId, SessionId};
 pub use ebb_net::admin::{DirectCall, DirectReply};
@@ -50,19 +50,9 @@ impl Default for Settings {
 
 #[derive(Debug)]
 pub enum Input {
-    Peer {
-        from: MemberId,
-        message: PeerMessage,
-    },
-    /// Its connection closed. Only a hint, which speeds up an election.
-    PeerLost(MemberId),
-    /// Everyone in the host's directory. Needed before each poll at which [`Coordinator::wants_directory`].
-    Directory {
-        members: BTreeSet<MemberId>,
-        coordinators: BTreeSet<MemberId>,
-        /// This member does. Shards are created only once the seed has been joined by other voters.
-        holds_shards: bool,
-    },
+    /// The directory's `has_grown` is whether this member holds a shard: shards are created only once the seed has
+    /// been joined by other voters.
+    Raft(RaftInput),
     /// A connection has arrived, whose first message may be on its way.
     Connected,
     Direct {
@@ -71,8 +61,6 @@ pub enum Input {
         /// This member has a session with a leader.
         has_session: bool,
     },
-    /// This write and all before it are durable, and its mark is in place.
-    Written(WriteId),
     Report {
         session: SessionId,
         member: MemberId,
@@ -87,11 +75,7 @@ pub enum Input {
 
 #[derive(Debug)]
 pub enum Output {
-    Send {
-        to: MemberId,
-        message: PeerMessage,
-    },
-    Write(Write),
+    Raft(RaftOutput),
     Order {
         session: SessionId,
         order: Order,
@@ -148,15 +132,9 @@ impl Coordinator {
     }
 
     pub fn handle(&mut self, now: Time, input: Input) {
-        use ebb_consensus::Input as Raft;
         let quorum = &mut self.quorum;
         match (input, &mut self.leadership) {
-            (Input::Peer { from, message }, _) => quorum.handle(now, Raft::Peer { from, message }),
-            (Input::PeerLost(member), _) => quorum.handle(now, Raft::PeerLost(member)),
-            (Input::Directory { members, coordinators, holds_shards }, _) => {
-                quorum.handle(now, Raft::Directory { members, voters: coordinators, has_grown: holds_shards })
-            }
-            (Input::Written(id), _) => quorum.handle(now, Raft::Written(id)),
+            (Input::Raft(input), _) => quorum.handle(now, input),
             (Input::Connected, _) => self.last_connection = now,
             (Input::Direct { id, call, has_session }, _) => self.take_call(now, id, call, has_session),
             (Input::Report { session, member, report }, Some(leadership)) => {
@@ -209,10 +187,7 @@ impl Coordinator {
             let director = director.as_mut().expect("only a director proposes");
             director.handle(now, map, Event::Applied(outcome));
         });
-        self.outputs.extend(outputs.into_iter().map(|output| match output {
-            ebb_consensus::Output::Send { to, message } => Output::Send { to, message },
-            ebb_consensus::Output::Write(write) => Output::Write(write),
-        }));
+        self.outputs.extend(outputs.into_iter().map(Output::Raft));
     }
 
     fn notice_lost_lead(&mut self) {

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use ebb_coordinator::quorum::{Coordinator, Input, LogPosition, Output, Recovered, Settings, Write};
+use ebb_coordinator::quorum::{
+    Coordinator, Input, LogPosition, Output, RaftInput, RaftOutput, Recovered, Settings, Write,
+};
 use ebb_director::ClusterMap;
 use ebb_net::admin::DirectCall;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, MemberSpec, Policy};
@@ -131,11 +133,11 @@ impl World {
             let core = machine.core.insert(Coordinator::new(now, member, seed, found, settings).unwrap());
             core.handle(
                 now,
-                Input::Directory {
+                Input::Raft(RaftInput::Directory {
                     members: ids(1..=MEMBERS),
-                    coordinators: ids([1]),
-                    holds_shards: machine.holds_shards,
-                },
+                    voters: ids([1]),
+                    has_grown: machine.holds_shards,
+                }),
             );
         }
     }
@@ -158,7 +160,7 @@ impl World {
         }
         self.in_flight.retain(|_, (to, input)| *to != member || !matches!(input, Input::Admin { .. }));
         for other in ids(1..=MEMBERS) {
-            self.deliver(millis(1), other, Input::PeerLost(member));
+            self.deliver(millis(1), other, Input::Raft(RaftInput::PeerLost(member)));
         }
     }
 
@@ -315,7 +317,7 @@ impl World {
             let (_, write) = machine.unwritten.pop_front().unwrap();
             machine.store(&write);
             machine.mark = write.mark.unwrap_or_default();
-            self.core(member).handle(now, Input::Written(write.id));
+            self.core(member).handle(now, Input::Raft(RaftInput::Written(write.id)));
         }
         self.poll(member);
     }
@@ -324,16 +326,20 @@ impl World {
         let now = self.now;
         for output in self.core(member).poll(now) {
             match output {
-                Output::Send { to, message } if !self.cuts.contains(&(member, to)) => {
+                Output::Raft(RaftOutput::Send { to, message }) if !self.cuts.contains(&(member, to)) => {
                     self.messages_sent += 1;
                     let copies = 1 + self.has_mishap() as u32 - self.has_mishap() as u32;
                     for _ in 0..copies {
                         let longest = if self.has_mishap() { 3_000_000 } else { 1_000 };
                         let delay = Duration::from_micros(self.random.random_range(100..longest));
-                        self.deliver(delay, to, Input::Peer { from: member, message: message.clone() });
+                        self.deliver(
+                            delay,
+                            to,
+                            Input::Raft(RaftInput::Peer { from: member, message: message.clone() }),
+                        );
                     }
                 }
-                Output::Write(write) => {
+                Output::Raft(RaftOutput::Write(write)) => {
                     let longest = if self.has_mishap() { 200 } else { 4 };
                     let done_at = now + millis(self.random.random_range(1..longest));
                     self.machine(member).unwritten.push_back((done_at, write));

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ebb_coordinator::quorum::{self, Coordinator, DirectCall, Output, Recovered, Settings, Write};
+use ebb_coordinator::quorum::{
+    self, Coordinator, DirectCall, Output, RaftInput, RaftOutput, Recovered, Settings, Write,
+};
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change};
 use ebb_protocol::control::{Order, Report};
 use ebb_protocol::store::Store;
@@ -113,7 +115,7 @@ impl World {
     pub(super) fn tell_coordinators_of_loss(&mut self, lost: MemberId) {
         for (&id, member) in &self.members {
             if member.process.as_ref().is_some_and(|process| process.seat.is_some()) {
-                self.env.send(lost, id, || Input::Quorum(quorum::Input::PeerLost(lost)));
+                self.env.send(lost, id, || Input::Quorum(quorum::Input::Raft(RaftInput::PeerLost(lost))));
             }
         }
     }
@@ -171,7 +173,7 @@ impl World {
         let (seat, now, _) = self.seated(id).expect("a seat stays while it writes");
         let writes: Vec<Write> = seat.unwritten.drain(..std::mem::take(&mut seat.writing)).collect();
         let last = writes.last().expect("a sync covers a write");
-        seat.handle(now, quorum::Input::Written(last.id));
+        seat.handle(now, quorum::Input::Raft(RaftInput::Written(last.id)));
         let is_sole_voter = seat.core.survivor().is_some_and(|log| log.voters == [id].into());
         let member = self.members.get_mut(&id).expect("it runs");
         writes.iter().for_each(|write| member.disk.quorum_log.write(write));
@@ -184,10 +186,10 @@ impl World {
     pub(super) fn poll_seat(&mut self, id: MemberId) {
         if self.seated(id).is_some_and(|(seat, ..)| seat.needs_poll && seat.core.wants_directory()) {
             let member = &self.members[&id];
-            let (members, coordinators) = (member.directory.clone(), member.named_coordinators.clone());
-            let holds_shards = !self.running(id).0.node.store().shards().is_empty();
+            let (members, voters) = (member.directory.clone(), member.named_coordinators.clone());
+            let has_grown = !self.running(id).0.node.store().shards().is_empty();
             let (seat, now, _) = self.take_seat(id);
-            seat.handle(now, quorum::Input::Directory { members, coordinators, holds_shards });
+            seat.handle(now, quorum::Input::Raft(RaftInput::Directory { members, voters, has_grown }));
         }
         let Some((seat, now, _)) = self.seated(id).filter(|(seat, ..)| seat.needs_poll) else { return };
         seat.needs_poll = false;
@@ -219,13 +221,13 @@ impl World {
     fn carry_out_for_seat(&mut self, id: MemberId, output: Output) {
         let (seat, _, env) = self.seated(id).expect("it was polled");
         match output {
-            Output::Send { to, message } => {
+            Output::Raft(RaftOutput::Send { to, message }) => {
                 trace!("to coordinator {to}: {message:?}");
                 env.send(id, to, || {
-                    Input::Quorum(quorum::Input::Peer { from: id, message: message.clone() })
+                    Input::Quorum(quorum::Input::Raft(RaftInput::Peer { from: id, message: message.clone() }))
                 });
             }
-            Output::Write(write) => seat.unwritten.push(write),
+            Output::Raft(RaftOutput::Write(write)) => seat.unwritten.push(write),
             Output::Order { session, order } => seat.send(id, session, Some(order), env),
             Output::Close { session, reason } => {
                 debug!(
