@@ -41,7 +41,7 @@ impl Copies {
         self.valves.set_cap(bytes_per_second);
     }
 
-    /// Due at each heartbeat.
+    /// Due at each heartbeat, and when a copy is in.
     pub fn take_turns(&self, pace: &mut Pace) {
         self.valves.hold(|streams| pace.take_turn(streams.into_iter()));
     }
@@ -85,6 +85,7 @@ async fn receive(member: Rc<Member>, request: CopyRequest) {
         copy
     });
     member.feed().copy_finished(request, copy);
+    member.copies.take_turns(member.node.borrow_mut().pace());
     // A heartbeat goes through every shard, which is too much for each of thousands of small copies.
     if !member.copies.tasks.borrow().keys().any(|stream| matches!(stream, CopyStream::Incoming(_))) {
         member.copies.finished.notify_one();

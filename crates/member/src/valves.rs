@@ -11,6 +11,8 @@ use ebb_storage::Admission;
 /// Under a cap, a copy moves in pieces that take about this long, so that it is seen to move and a fault loses little.
 const PIECES_A_SECOND: u64 = 10;
 const LARGEST_PIECE_BYTES: u64 = 4 << 20;
+/// A stream takes turns once it has moved this much. A smaller one would spend nearly all its time waiting for a turn.
+const FREE_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
 pub struct Valves {
@@ -22,8 +24,8 @@ pub struct Valves {
 struct State {
     bucket: Bucket,
     last_id: u64,
-    /// Each with its stream, if that is paced.
-    open: BTreeMap<u64, Option<CopyStream>>,
+    /// Each with its stream, if that is paced, and the bytes that it has moved.
+    open: BTreeMap<u64, (Option<CopyStream>, u64)>,
     held: BTreeSet<CopyStream>,
 }
 
@@ -83,7 +85,7 @@ impl Valves {
         let mut state = self.state();
         state.last_id += 1;
         let id = state.last_id;
-        state.open.insert(id, is_paced.then_some(stream));
+        state.open.insert(id, (is_paced.then_some(stream), 0));
         let valve = || Valve { valves: self.clone(), id };
         (valve(), KeepOpen(valve()))
     }
@@ -91,7 +93,8 @@ impl Valves {
     /// `choose` is given the paced streams, and returns those that are to wait until the next call.
     pub fn hold(&self, choose: impl FnOnce(Vec<CopyStream>) -> BTreeSet<CopyStream>) {
         let mut state = self.state();
-        let held = choose(state.open.values().flatten().copied().collect());
+        let large = state.open.values().filter(|(_, moved)| *moved >= FREE_BYTES);
+        let held = choose(large.filter_map(|(stream, _)| *stream).collect());
         if !std::mem::replace(&mut state.held, held).is_empty() {
             self.changed.notify_all();
         }
@@ -102,12 +105,13 @@ impl Admission for Valve {
     /// The time that the last bytes took to arrive counts toward the cap.
     fn admit(&mut self, most: usize) -> io::Result<usize> {
         let mut state = self.valves.state();
-        let is_capped = matches!(state.open.get(&self.id), Some(Some(CopyStream::Incoming(_))));
+        let is_capped = matches!(state.open.get(&self.id), Some((Some(CopyStream::Incoming(_)), _)));
         let bytes = if is_capped { most.min(state.bucket.piece_bytes() as usize) } else { most };
         state.bucket.taken += if is_capped { bytes as u64 } else { 0 };
         let due = if is_capped { state.bucket.taken } else { 0 };
+        state.open.entry(self.id).and_modify(|(_, moved)| *moved += bytes as u64);
         loop {
-            let stream = state.open.get(&self.id).ok_or_else(|| io::Error::other("cancelled"))?;
+            let (stream, _) = state.open.get(&self.id).ok_or_else(|| io::Error::other("cancelled"))?;
             let is_held = stream.is_some_and(|stream| state.held.contains(&stream));
             state.bucket.update(Instant::now());
             let wait = if is_held { Some(Duration::MAX) } else { state.bucket.wait_for(due) };
@@ -147,6 +151,7 @@ mod tests {
         for (stop, is_cancelled) in stops.into_iter().flat_map(|stop| [(stop, false), (stop, true)]) {
             let valves = Arc::<Valves>::default();
             let (mut valve, open) = valves.open(CopyStream::Incoming(1), true);
+            valve.admit(FREE_BYTES as usize).unwrap();
             stop(&valves);
             let copy = std::thread::spawn(move || (0..10_000).all(|_| valve.admit(1).is_ok()));
             std::thread::sleep(Duration::from_millis(20));

@@ -1,11 +1,16 @@
-//! Threads that wait for the disk so that the event loop doesn't. They run only while the store's reads are cold.
+//! Threads that wait for the disk so that the event loop doesn't.
+//!
+//! They take every read while many are cold. In a deep store they also take as many others as cost little to hand
+//! over, since one read that waits for the disk holds up all of the member's requests.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ebb_protocol::Time;
 use ebb_protocol::operation::{Keys, Operation};
 use ebb_protocol::store::{Damage, KeyPage};
 use ebb_resp::Request;
@@ -16,6 +21,9 @@ use crate::member::Core;
 
 const THREADS: usize = 16;
 const LINGER: Duration = Duration::from_secs(10);
+/// Handing a read over once in this time takes about a twentieth of the event loop.
+const CHEAP_GAP: Duration = Duration::from_micros(250);
+const CHEAP_BURST: u32 = 64;
 /// A request reads any more on the event loop.
 const KEYS_OF_A_REQUEST: usize = 256;
 
@@ -24,7 +32,11 @@ pub type Warmed = oneshot::Receiver<()>;
 type Job = (Warming, Arc<oneshot::Sender<()>>);
 
 #[derive(Default)]
-pub struct Warmers(Arc<Pool>);
+pub struct Warmers {
+    pool: Arc<Pool>,
+    /// When the warmings so far will have been paid for, at the cheap rate.
+    paid_at: Cell<Time>,
+}
 
 #[derive(Default)]
 struct Pool {
@@ -42,17 +54,22 @@ struct Queue {
 impl Warmers {
     /// `None` if the request may as well run at once.
     pub fn warm(&self, node: &Core, request: &Request) -> Option<Warmed> {
-        if !node.store().reads_are_cold() {
+        let (now, store) = (node.now(), node.store());
+        let is_cheap = self.paid_at.get() < now + CHEAP_GAP * CHEAP_BURST;
+        if !(store.reads_are_cold() || is_cheap && store.is_deep()) {
             return None;
         }
         let shard = node.routing().shard_of(request.slot()).filter(|&shard| node.may_serve(shard))?;
         let mut warmings = Vec::new();
         let mut note_read = |key: &[u8]| {
             if warmings.len() < KEYS_OF_A_REQUEST {
-                warmings.extend(node.store().warming(shard, key));
+                warmings.extend(store.warming(shard, key));
             }
         };
         request.run(&mut Rehearsal(&mut note_read)).ok()?;
+        if is_cheap {
+            self.paid_at.update(|paid_at| paid_at.max(now) + CHEAP_GAP * warmings.len() as u32);
+        }
         (!warmings.is_empty()).then(|| self.start(warmings))
     }
 
@@ -60,11 +77,11 @@ impl Warmers {
         let (done, warmed) = oneshot::channel();
         let done = Arc::new(done);
         for warming in warmings {
-            let mut queue = self.0.queue();
+            let mut queue = self.pool.queue();
             queue.warmings.push_back((warming, done.clone()));
             let (waiting, idle) = (queue.warmings.len(), queue.idle_threads);
             if waiting > idle && queue.threads < THREADS {
-                let pool = self.0.clone();
+                let pool = self.pool.clone();
                 let started = thread::Builder::new().name("ebb-warm".into()).spawn(move || pool.work());
                 queue.threads += usize::from(started.is_ok());
             }
@@ -74,7 +91,7 @@ impl Warmers {
             }
             drop(queue);
             if waiting <= idle {
-                self.0.has_work.notify_one();
+                self.pool.has_work.notify_one();
             }
         }
         warmed

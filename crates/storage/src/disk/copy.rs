@@ -9,6 +9,7 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::net::TcpStream;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -18,6 +19,7 @@ use ebb_protocol::slots::rank_of;
 use serde::{Deserialize, Serialize};
 
 use super::block::{self, invalid, read_array};
+use super::direct::open_for_small_reads;
 use super::import::Admission;
 use super::jobs::{Report, Reporter};
 use super::residency::Residency;
@@ -30,7 +32,8 @@ use crate::rules::take_bytes;
 const CHUNK_BYTES: usize = 256 << 10;
 /// Between machines. Clients' packets queue behind these in the network.
 pub(super) const BYTES_IN_FLIGHT: usize = 512 << 10;
-const PIECE_BYTES: u64 = 1 << 20;
+const PIECE_BYTES: u64 = 512 << 10;
+const READ_AHEAD_BYTES: u64 = 512 << 10;
 /// Pages are dropped in steps of this, and this far behind, since sockets hold on to those that were sent last.
 const UNCACHE_BYTES: u64 = 8 << 20;
 /// The receiver's answer to each table.
@@ -93,7 +96,7 @@ impl Export {
         send_rows(&std::mem::take(&mut self.memtables), stream)?;
         let tables = self.runs.iter().rev().flat_map(|run| &run.tables);
         for (table, held) in tables.zip(held).filter(|(table, held)| *held < table.meta.bytes) {
-            let file = File::open(table.path()).map_err(|error| self.damaged(table.bad(error)))?;
+            let file = open_for_small_reads(&table.path()).map_err(|error| self.damaged(table.bad(error)))?;
             if let Err(error) = send_file(&file, held..table.meta.bytes, stream, admission) {
                 // The table is at fault only if it also fails when read here.
                 let is_local =
@@ -150,9 +153,15 @@ fn send_file(
 ) -> io::Result<()> {
     let mut residency = (range.end > PIECE_BYTES).then(|| Residency::of(file, range.end));
     let mut restore_up_to = |offset| residency.iter_mut().for_each(|it| it.restore_up_to(offset));
-    let mut offset = range.start;
+    let (mut offset, mut asked_up_to) = (range.start, range.start);
     while offset < range.end {
         let piece = admission.admit((range.end - offset).min(PIECE_BYTES) as usize)?;
+        // The disk reads the next part while this one is sent.
+        let ahead = NonZeroU64::new((offset + piece as u64 + READ_AHEAD_BYTES).saturating_sub(asked_up_to));
+        if let Some(bytes) = ahead {
+            let _ = rustix::fs::fadvise(file, asked_up_to, ahead, rustix::fs::Advice::WillNeed);
+            asked_up_to += bytes.get();
+        }
         if rustix::io::retry_on_intr(|| rustix::fs::sendfile(stream, file, Some(&mut offset), piece))? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }

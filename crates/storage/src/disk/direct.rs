@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::path::Path;
 
 use aligned_vec::{AVec, ConstAlign};
 use rustix::fs::OFlags;
@@ -23,6 +24,12 @@ fn zeroed(bytes: usize) -> Blocks {
 /// A file system that has no such path, as tmpfs on older kernels, goes on using the cache.
 pub fn bypass_cache(file: &File) {
     let _ = rustix::fs::fcntl_setfl(file, OFlags::DIRECT);
+}
+
+/// The kernel then reads only what is asked for. Its own read-ahead may be megabytes for each file, even for a lookup
+/// beside cached blocks, and a sync waits behind all of that.
+pub fn open_for_small_reads(path: &Path) -> io::Result<File> {
+    File::open(path).inspect(|file| _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::Random))
 }
 
 /// Passes all of a file to `take`, or as much as comes before an error.

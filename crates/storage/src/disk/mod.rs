@@ -109,7 +109,8 @@ impl DiskStore {
         let start = std::time::Instant::now();
         let mut store = Self::recover(&options, limits).map_err(in_context(&options.dir))?;
         store.check_tables().map_err(in_context(&options.dir))?;
-        store.start_cold_if_deep(options.cache_bytes);
+        store.summarize();
+        store.start_cold_if_deep();
         let mut budget = 2 * limits.window_bytes;
         for shard in store.shards() {
             store.catch_up(shard, budget as usize);

@@ -1,20 +1,23 @@
 //! Immutable files of sorted rows, in `lsm-tree`'s table format. Each is opened when it is first read.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, BufReader};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
+use itertools::Itertools;
+use lsm_tree::table::block::decoder::ParsedItem;
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
-use lsm_tree::{Checksum, DescriptorTable, InternalValue, SeqNo, Slice, ValueType};
+use lsm_tree::table::{Block, DataBlock};
+use lsm_tree::{Checksum, CompressionType, DescriptorTable, InternalValue, SeqNo, Slice, ValueType};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
-use super::direct;
+use super::direct::{self, open_for_small_reads};
 use super::governor::GOVERNOR;
 use super::open_tables::{self, OpenTables};
 use super::volume::{Kind, Volume, WRITE_BEHIND_BYTES, stop, write_behind};
@@ -23,6 +26,7 @@ use crate::memtable::Row;
 const RANK_BYTES: usize = 8;
 const TAIL_BYTES: u64 = 1024;
 const BLOCK_BYTES: usize = 4096;
+const SCAN_BYTES: u64 = 256 << 10;
 /// A table's index and filter stay in memory until it is finished, so it ends once they are about this large.
 const MAX_INDEX_BYTES: usize = 6 << 20;
 
@@ -79,6 +83,10 @@ impl TableCache {
             files: Arc::new(DescriptorTable::new(open_tables::most())),
             table_bytes,
         }
+    }
+
+    pub fn cache_bytes(&self) -> u64 {
+        self.blocks.capacity()
     }
 }
 
@@ -150,9 +158,17 @@ impl Table {
         self.rows(self.open().map(|table| table.range(Slice::new(&rank.to_be_bytes())..)))
     }
 
-    /// Reads the file from end to end, past the cache.
+    /// Reads the file from end to end, past the block cache.
     pub fn all_rows(&self) -> impl Iterator<Item = Result<Row, BadTable>> {
-        self.rows(self.open().and_then(|table| table.scan().map_err(|error| self.bad(to_io(error)))))
+        self.rows(self.open().and_then(|table| {
+            let file = open_for_small_reads(&self.path()).map_err(|error| self.bad(error))?;
+            let mut reader = BufReader::with_capacity(self.meta.bytes.min(SCAN_BYTES) as usize, file);
+            let next_block = move |_| {
+                let block = DataBlock::new(Block::from_reader(&mut reader, CompressionType::None)?);
+                Ok(Vec::from_iter(block.iter().map(|item| item.materialize(block.as_slice()))))
+            };
+            Ok((0..table.metadata.data_block_count).map(next_block).flatten_ok())
+        }))
     }
 
     fn rows(
@@ -173,9 +189,7 @@ impl Table {
     }
 
     fn open_file(&self) -> Result<lsm_tree::Table, BadTable> {
-        let file = File::open(self.path()).map_err(|error| self.bad(error))?;
-        // Beside cached blocks, a lookup looks sequential to the kernel, which then reads megabytes for it.
-        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+        let file = open_for_small_reads(&self.path()).map_err(|error| self.bad(error))?;
         if tail_checksum(&file, self.meta.bytes).map_err(|error| self.bad(error))? != self.meta.tail_checksum
         {
             return Err(self.bad(io::Error::other("its end fails its checksum")));
@@ -206,7 +220,7 @@ impl Table {
     }
 
     fn compare(&self, prepare: fn(&File)) -> Result<(), BadTable> {
-        let file = File::open(self.path()).inspect(prepare);
+        let file = open_for_small_reads(&self.path()).inspect(prepare);
         match file.and_then(|file| checksum(file, || GOVERNOR.wait_for_turn())) {
             Ok(found) if found == self.meta.checksum => Ok(()),
             Ok(_) => Err(self.bad(io::Error::other("it fails its checksum"))),

@@ -26,7 +26,7 @@ const COLD_FROM: u32 = ALL / 16;
 const WARM_FROM: u32 = ALL / 64;
 /// Warm reads are so quick that looking at the clock for each would show.
 const READS_PER_TIMED_READ: u32 = 4;
-/// A store with this many times its cache is unlikely to find its files in memory when it starts.
+/// A store with this many times its cache is unlikely to find its files in memory.
 const DEEP_CACHES: u64 = 8;
 const OPENERS: usize = 4;
 
@@ -101,15 +101,14 @@ fn sleeps_of_this_thread() -> libc::c_long {
 impl DiskStore {
     /// Opening a table takes several reads from the disk, and a key's way leads through a dozen tables. So a
     /// deep store opens them ahead of its first reads, and has those warmed.
-    pub(super) fn start_cold_if_deep(&self, cache_bytes: u64) {
-        let trees =
-            || self.replicas.values().filter(|replica| !replica.treeless).map(|replica| &replica.tree);
-        if trees().map(|tree| tree.space().live).sum::<u64>() < DEEP_CACHES * cache_bytes {
+    pub(super) fn start_cold_if_deep(&self) {
+        if !self.is_deep() {
             return;
         }
         self.temperature.cold_share.store(ALL, Relaxed);
         self.temperature.is_cold.store(true, Relaxed);
-        let tables = trees().flat_map(|tree| tree.tables()).take(open_tables::most());
+        let sound = self.replicas.values().filter(|replica| !replica.treeless);
+        let tables = sound.flat_map(|replica| replica.tree.tables()).take(open_tables::most());
         let tables: Vec<_> = tables.map(Arc::downgrade).collect();
         for share in tables.chunks(tables.len().div_ceil(OPENERS).max(1)).map(<[_]>::to_vec) {
             spawn("ebb-open", move || share.iter().filter_map(Weak::upgrade).for_each(|it| drop(it.open())));
@@ -119,6 +118,11 @@ impl DiskStore {
     /// Whether so many reads wait for the disk that warming them is worth its cost.
     pub fn reads_are_cold(&self) -> bool {
         self.temperature.is_cold.load(Relaxed)
+    }
+
+    /// Whether it is so large that any read may wait for the disk, however few have lately.
+    pub fn is_deep(&self) -> bool {
+        self.summaries.space.live >= DEEP_CACHES * self.table_cache.cache_bytes()
     }
 
     /// `None` if a read of the key would need no table.
