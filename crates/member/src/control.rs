@@ -73,9 +73,10 @@ fn obey(member: &Member, order: Order) {
 fn heartbeat(member: &Member, meter: &mut LoadMeter) -> Report {
     let mut core = member.node.borrow_mut();
     core.set_time(member.now());
+    member.space.set_log_share(core.sync_cycle().take_share(member.now()));
     let store = core.store();
     let disk =
         member.space.measure(store.shards().into_iter().map(|shard| (shard, store.usage(shard).bytes)));
     let load = meter.take(store.throttle());
-    core.heartbeat(Measured { disk, load })
+    core.heartbeat(Measured { disk, load, waiting_logs: member.space.waiting_logs() })
 }

@@ -100,9 +100,7 @@ impl Member {
             {
                 timer.as_mut().reset(self.started + due);
             }
-            let answered = node.meter().answered();
-            let finished_sync =
-                batching.note_batch((self.started + now).into_std(), node.store_mut(), || answered);
+            let finished_sync = batching.note_batch((self.started + now).into_std(), &mut node);
             finished_sync.into_iter().for_each(|took| self.meter.note_sync(took));
             drop(node);
             self.gateways.note_flush();

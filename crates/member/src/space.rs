@@ -46,6 +46,16 @@ impl Space {
         self.meter.publish(self.owner, account.usage())
     }
 
+    /// Shown to the others on the disk with the next measurement.
+    pub fn set_log_share(&self, share: f64) {
+        self.meter.set_log_share(share);
+    }
+
+    /// As of the last measurement.
+    pub fn waiting_logs(&self) -> f64 {
+        self.meter.waiting_logs()
+    }
+
     pub fn reserve(
         self: &Arc<Self>,
         shard: ShardId,

@@ -78,9 +78,9 @@ fn serve(launch: MemberLaunch) -> anyhow::Result<std::convert::Infallible> {
     let store =
         open_store(&launch, boot, wake.clone(), batching.clone()).context("cannot open the volume's data")?;
     info!(member = %launch.member, %boot, address = %launch.address, "started");
-    let napping = batching.clone();
+    let lingering = batching.clone();
     let mut runtime = Builder::new_current_thread();
-    runtime.enable_all().on_thread_park(move || napping.linger());
+    runtime.enable_all().on_thread_park(move || lingering.linger());
     runtime.build_local(LocalOptions::default())?.block_on(async {
         let listener = inherited_listener().context("standard input is not a listening socket")?;
         let (control, events) = ControlPlane::start(&launch, boot);

@@ -1,4 +1,4 @@
-//! Tells the members and agents of one machine how much of each file system they all take up.
+//! Tells the members and agents of one machine how much of each file system they all take up, and how many logs wait for it.
 //!
 //! Each member keeps a record of its usage in one file in the machine's memory. Nobody locks the file, and a record
 //! lapses by itself, so a frozen or killed process holds nothing up. Its files then count as another program's.
@@ -8,6 +8,8 @@ use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
@@ -16,14 +18,18 @@ use ebb_protocol::{ClusterId, MemberId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The file's name in a host's folder in memory.
-pub const DISK_USAGE_FILE: &str = "disk-usage";
+pub const DISK_USAGE_FILE: &str = "disk-users";
 
 const FORMAT: u32 = 1;
 /// The file begins with a random number that tells this machine's devices from another's.
 const HEADER_BYTES: usize = 8;
-const RECORD_BYTES: usize = 56;
+const RECORD_BYTES: usize = 64;
 /// Members publish at every heartbeat. This outlasts a pause and a restart.
 const RECORD_LASTS: Duration = Duration::from_secs(10);
+/// A member that has stopped no longer waits for the disk.
+const LOG_SHARE_LASTS_MILLIS: u64 = 1000;
+/// Shares are counted in these parts.
+const WHOLE_SHARE: f64 = 1000.0;
 /// Unless it has room reserved, a member reads the whole file only once in this time for each member there. Otherwise the
 /// machine's cost would grow with the square of its members.
 const MILLIS_PER_MEMBER: u64 = 2;
@@ -37,16 +43,18 @@ struct Record {
     owner: Owner,
     device: u64,
     usage: Usage,
+    /// For how much of the time its log waits.
+    log_share: u64,
     millis: u64,
 }
 
 impl Record {
     fn encode(self) -> Vec<u8> {
-        let Record { owner: (cluster, member), device, usage, millis } = self;
+        let Record { owner: (cluster, member), device, usage, log_share, millis } = self;
         let mut bytes = Vec::with_capacity(RECORD_BYTES);
         bytes.put_u32_le(FORMAT);
         bytes.put_u32_le(member.0);
-        for field in [cluster.0, device, usage.data, usage.reserved, usage.largest_shard, millis] {
+        for field in [cluster.0, device, usage.data, usage.reserved, usage.largest_shard, log_share, millis] {
             bytes.put_u64_le(field);
         }
         bytes
@@ -54,10 +62,16 @@ impl Record {
 
     fn decode(mut bytes: &[u8]) -> Option<Record> {
         let (format, member) = (bytes.get_u32_le(), MemberId(bytes.get_u32_le()));
-        let [cluster, device, data, reserved, largest_shard, millis] =
+        let [cluster, device, data, reserved, largest_shard, log_share, millis] =
             std::array::from_fn(|_| bytes.get_u64_le());
         let usage = Usage { data, reserved, largest_shard };
-        (format == FORMAT).then_some(Record { owner: (ClusterId(cluster), member), device, usage, millis })
+        (format == FORMAT).then_some(Record {
+            owner: (ClusterId(cluster), member),
+            device,
+            usage,
+            log_share,
+            millis,
+        })
     }
 }
 
@@ -66,6 +80,9 @@ pub struct SpaceMeter {
     folder: PathBuf,
     records: PathBuf,
     last_reading: Mutex<Option<Reading>>,
+    log_share: AtomicU64,
+    /// Of all on the disk, when the whole file was last read.
+    log_shares: AtomicU64,
 }
 
 /// What a member found when it last read the whole file.
@@ -80,7 +97,24 @@ struct Reading {
 impl SpaceMeter {
     /// `memory` is the host's folder in memory.
     pub fn new(folder: &Path, memory: &Path) -> Self {
-        Self { folder: folder.into(), records: memory.join(DISK_USAGE_FILE), last_reading: Mutex::default() }
+        let (last_reading, log_share, log_shares) = Default::default();
+        Self {
+            folder: folder.into(),
+            records: memory.join(DISK_USAGE_FILE),
+            last_reading,
+            log_share,
+            log_shares,
+        }
+    }
+
+    /// For what share of the time this member's log waits for the disk. It is published with its usage.
+    pub fn set_log_share(&self, share: f64) {
+        self.log_share.store((share * WHOLE_SHARE) as u64, Relaxed);
+    }
+
+    /// The sum of all the shares on the disk.
+    pub fn waiting_logs(&self) -> f64 {
+        self.log_shares.load(Relaxed) as f64 / WHOLE_SHARE
     }
 
     /// The disk, and what each running member takes up on it.
@@ -88,6 +122,9 @@ impl SpaceMeter {
         let device = self.folder.metadata()?.dev();
         let (machine, records) = read(&self.open()?)?;
         let here = records.into_iter().flatten().filter(|record| record.device == device);
+        let now = now_millis();
+        let running = here.clone().filter(|record| record.millis.abs_diff(now) < LOG_SHARE_LASTS_MILLIS);
+        self.log_shares.store(running.map(|record| record.log_share.min(WHOLE_SHARE as u64)).sum(), Relaxed);
         let members = Vec::from_iter(here.map(|record| (record.owner, record.usage)));
         let id = xxh3_64_with_seed(&device.to_le_bytes(), machine) as u32;
         Ok((self.space(id, members.iter().map(|(_, usage)| *usage).sum())?, members))
@@ -116,8 +153,8 @@ impl SpaceMeter {
         let (file, mut bytes) = (self.open().ok()?, [0; RECORD_BYTES]);
         file.read_exact_at(&mut bytes, offset_of(last.place)).ok()?;
         let own = Record::decode(&bytes).filter(|it| it.owner == owner && usage.reserved == 0)?;
-        file.write_all_at(&Record { usage, millis: now_millis(), ..own }.encode(), offset_of(last.place))
-            .ok()?;
+        let record = Record { usage, log_share: self.log_share.load(Relaxed), millis: now_millis(), ..own };
+        file.write_all_at(&record.encode(), offset_of(last.place)).ok()?;
         self.space(last.id, [last.others, usage].into_iter().sum()).ok()
     }
 
@@ -127,7 +164,8 @@ impl SpaceMeter {
         let (_, records) = read(&file)?;
         let own = records.iter().position(|record| record.is_some_and(|it| it.owner == owner));
         let place = own.or_else(|| records.iter().position(Option::is_none)).unwrap_or(records.len());
-        let record = Record { owner, device: self.folder.metadata()?.dev(), usage, millis: now_millis() };
+        let (device, log_share) = (self.folder.metadata()?.dev(), self.log_share.load(Relaxed));
+        let record = Record { owner, device, usage, log_share, millis: now_millis() };
         file.write_all_at(&record.encode(), offset_of(place))?;
         let needed = records.iter().rposition(Option::is_some).unwrap_or(0).max(place) + SPARE_PLACES;
         if records.len() > needed + SPARE_PLACES {
@@ -189,6 +227,24 @@ mod tests {
 
         let (elsewhere, members) = SpaceMeter::new(Path::new("/proc"), home.path()).measure().unwrap();
         assert!(elsewhere.id != last.id && members.is_empty());
+    }
+
+    #[test]
+    fn only_running_members_add_to_the_waiting_logs() {
+        let home = tempfile::tempdir().unwrap();
+        let meter = SpaceMeter::new(home.path(), home.path());
+        let (owner, usage) = (|member| (ClusterId(1), MemberId(member)), Usage::default());
+        let (device, now) = (home.path().metadata().unwrap().dev(), now_millis());
+        meter.measure().unwrap();
+        // One that is running, one that has stopped, and one on another disk.
+        let others = [(device, now + 900), (device, now - 2000), (device + 1, now)];
+        for (place, (device, millis)) in others.into_iter().enumerate() {
+            let record = Record { owner: owner(place as u32), device, usage, log_share: 500, millis };
+            meter.open().unwrap().write_all_at(&record.encode(), offset_of(place)).unwrap();
+        }
+        meter.set_log_share(0.25);
+        meter.publish(owner(9), usage);
+        assert_eq!(meter.waiting_logs(), 0.75);
     }
 
     #[test]

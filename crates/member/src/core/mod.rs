@@ -6,6 +6,7 @@
 //! - when a gateway's request may start (`admission.rs`), and how it runs once (`forwarded.rs`);
 //! - what the member tells the coordinators' leader, and how it obeys;
 //! - how much copying it takes on (`pace.rs`);
+//! - when its log syncs (`sync_cycle.rs`);
 //! - when the node gets its next tick (`ticker.rs`).
 //!
 //! Its caller sets the time, feeds it, and calls [`Core::flush`] after each batch and at [`Core::flush_due`].
@@ -15,6 +16,7 @@ mod forwarded;
 mod meter;
 mod pace;
 mod room;
+mod sync_cycle;
 mod ticker;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +37,7 @@ pub use self::admission::LinkId;
 pub use self::forwarded::{Command, Forwarded};
 pub use self::meter::RequestMeter;
 pub use self::pace::Pace;
+pub use self::sync_cycle::SyncCycle;
 use self::ticker::Ticker;
 
 /// A size is reported again once it has changed by one part in this many.
@@ -75,6 +78,8 @@ pub struct Identity {
 pub struct Measured {
     pub disk: DiskSpace,
     pub load: Load,
+    /// The sum of [`SyncCycle::take_share`] over the members on its disk.
+    pub waiting_logs: f64,
 }
 
 /// What a flush asks of the process.
@@ -93,6 +98,7 @@ pub struct Core<S, C: Command> {
     /// What this session has been told.
     reported_sizes: BTreeMap<ShardId, ReplicaSize>,
     pace: Pace,
+    sync_cycle: SyncCycle,
 }
 
 impl<S: MemberStore, C: Command> Core<S, C> {
@@ -104,6 +110,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             ticker: Ticker::default(),
             reported_sizes: BTreeMap::new(),
             pace: Pace::default(),
+            sync_cycle: SyncCycle::default(),
         }
     }
 
@@ -117,10 +124,12 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         Report::Register(Registration { member, boot, disk, address, config, holdings, sharding, sidelined })
     }
 
-    pub fn heartbeat(&mut self, Measured { disk, load }: Measured) -> Report {
+    pub fn heartbeat(&mut self, Measured { disk, load, waiting_logs }: Measured) -> Report {
         let now = self.node.now();
         let mut waits = self.node.take_waits(now);
-        waits.load = Load { bytes: waits.load.bytes + load.bytes, ..load };
+        let throttle = load.throttle + self.sync_cycle.length();
+        waits.load = Load { bytes: waits.load.bytes + load.bytes, throttle, ..load };
+        self.sync_cycle.note_waiting_logs(waiting_logs);
         let (sizes, answered) = (self.changed_sizes(), self.admission.meter.answered());
         self.pace.observe(now, answered, waits.disk.mean());
         let (copied_bytes, pace_percent) = (self.node.store().copied_bytes(), self.pace.percent());
@@ -172,6 +181,10 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         &mut self.pace
     }
 
+    pub fn sync_cycle(&mut self) -> &mut SyncCycle {
+        &mut self.sync_cycle
+    }
+
     /// Takes a gateway's request. One that `is_cold` doesn't start until [`Core::warmed`].
     pub fn take(&mut self, link: LinkId, forward: Forward<C>, is_cold: bool) {
         self.admission.take(&mut self.node, link, forward, is_cold);
@@ -220,6 +233,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             }
         }
         outputs.answers.append(&mut self.admission.answers);
+        self.sync_cycle.end_batch(now, self.node.store().pending_sync() > self.node.store().synced());
         self.ticker.end_batch(now, || self.node.is_idle());
     }
 

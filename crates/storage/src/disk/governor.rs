@@ -1,8 +1,8 @@
 //! Shares a disk between the log's syncs, which every client write waits for, and bulk writes.
 //!
 //! A disk serves its queue in order, so a sync takes as long as all that is ahead of it, whichever
-//! process wrote it. Each process therefore spaces its bulk writes, and its syncs too, by how much slower
-//! than their best its own syncs have become. All that share a disk see the same delay and make the same
+//! process wrote it. Each process therefore spaces its bulk writes by how much slower than their best its own
+//! syncs have become. All that share a disk see the same delay and make the same
 //! choice, so they share it evenly without talking to each other.
 
 use std::cell::Cell;
@@ -11,13 +11,6 @@ use std::time::{Duration, Instant};
 
 /// A log that hasn't synced for this long has no client to protect.
 const LOG_IDLE_AFTER: Duration = Duration::from_millis(100);
-/// Each sync costs the disk three requests and two blocks beyond its data. Past this much delay, fewer
-/// and larger syncs are quicker than many, so they are spaced by a multiple of the excess.
-const HARMLESS_DELAY: Duration = Duration::from_micros(1100);
-const CYCLE_PER_DELAY: u32 = 16;
-/// Only lasting crowding spaces the syncs, not a few slow ones behind a flush.
-const LONGEST_COUNTED_DELAY: Duration = Duration::from_millis(3);
-const LONGEST_CYCLE: Duration = Duration::from_millis(7);
 
 /// What a thread's bulk writes are for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,8 +49,6 @@ struct State {
     /// A moving average of the log's syncs, and the quickest of them.
     sync_time: Duration,
     quickest_sync: Duration,
-    /// A slow average of the delay.
-    crowding: Duration,
     last_sync: Option<Instant>,
     /// When the latest piece was let through, for each purpose.
     turns: [Option<Instant>; 3],
@@ -78,7 +69,6 @@ impl Governor {
         Self(Mutex::new(State {
             sync_time,
             quickest_sync,
-            crowding: Duration::ZERO,
             last_sync: None,
             turns: [None; 3],
             is_behind: false,
@@ -94,15 +84,11 @@ impl Governor {
         self.state().is_behind = is_behind;
     }
 
-    /// Returns the least time from this sync's start to the next one's.
-    pub fn note_sync(&self, began: Instant, ended: Instant) -> Duration {
+    pub fn note_sync(&self, began: Instant, ended: Instant) {
         let mut state = self.state();
         state.sync_time = (state.sync_time * 3 + (ended - began)) / 4;
         state.quickest_sync = state.quickest_sync.min(ended - began);
         state.last_sync = Some(ended);
-        let delay = (ended - began - state.quickest_sync).min(LONGEST_COUNTED_DELAY);
-        state.crowding = (state.crowding * 31 + delay) / 32;
-        (state.crowding.saturating_sub(HARMLESS_DELAY) * CYCLE_PER_DELAY).min(LONGEST_CYCLE)
     }
 
     /// Sleeps until the calling thread may send its next piece to the disk.
@@ -129,13 +115,13 @@ impl Governor {
 mod tests {
     use super::*;
 
-    /// A governor whose syncs took 200 µs at best and take `micros` now, and its cycle.
-    fn after_syncs_of(micros: u64, now: Instant) -> (Governor, Duration) {
+    /// A governor whose syncs took 200 µs at best and take `micros` now.
+    fn after_syncs_of(micros: u64, now: Instant) -> Governor {
         let governor = Governor::new();
         let sync = |micros| governor.note_sync(now - Duration::from_micros(micros), now);
         sync(200);
-        let cycle = (0..40).fold(Duration::ZERO, |_, _| sync(micros));
-        (governor, cycle)
+        (0..40).for_each(|_| sync(micros));
+        governor
     }
 
     fn second_wait(governor: &Governor, purpose: Purpose, now: Instant) -> Duration {
@@ -146,16 +132,14 @@ mod tests {
     #[test]
     fn a_quick_disk_holds_nothing_back() {
         let now = Instant::now();
-        let (governor, cycle) = after_syncs_of(250, now);
-        assert_eq!(cycle, Duration::ZERO);
+        let governor = after_syncs_of(250, now);
         assert!(second_wait(&governor, Purpose::Merge, now) < Duration::from_micros(1));
     }
 
     #[test]
     fn on_a_crowded_disk_merges_yield_most_until_writes_wait_for_them() {
         let now = Instant::now();
-        let (governor, cycle) = after_syncs_of(8_000, now);
-        assert_eq!(cycle, LONGEST_CYCLE);
+        let governor = after_syncs_of(8_000, now);
         let copy = second_wait(&governor, Purpose::Copy, now);
         assert!(Duration::ZERO < copy && copy < second_wait(&governor, Purpose::Merge, now));
         governor.note_behind(true);

@@ -69,7 +69,7 @@ pub struct DiskStore {
     /// Added to each sync, to act a slow disk.
     pub sync_drag: std::time::Duration,
     /// The least time between the starts of two syncs.
-    pub least_sync_cycle: std::time::Duration,
+    pub sync_cycle: std::time::Duration,
     log: Log,
     jobs: Jobs,
     table_cache: Arc<TableCache>,
@@ -139,7 +139,7 @@ impl DiskStore {
         housekeeping.last_scrubbed = rand::random();
         Ok(Self {
             sync_drag: Default::default(),
-            least_sync_cycle: Default::default(),
+            sync_cycle: Default::default(),
             log: start_log(segments, &found, mark.disk, options)?,
             jobs: Jobs::new(table_cache.clone(), options.wake.clone()),
             partial_copies: PartialCopies::find(table_cache.volume.clone())?,
@@ -237,7 +237,7 @@ impl DiskStore {
         // The segment before this one stands in if this one's checkpoint is damaged.
         let oldest_segment = self.oldest_pinned_segment.min(self.log.segment - 1);
         let delay = self.housekeeping.delay.saturating_add(self.sync_drag);
-        self.log.submit(Orders { oldest_segment, delay, least_cycle: self.least_sync_cycle });
+        self.log.submit(Orders { oldest_segment, delay, cycle: self.sync_cycle });
     }
 
     fn catch_up(&mut self, shard: ShardId, max_bytes: usize) {

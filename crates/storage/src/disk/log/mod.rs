@@ -21,14 +21,11 @@ use super::governor::GOVERNOR;
 use super::volume::{is_full, spawn, stop};
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
-/// Only a log with this many records to a sync spaces its syncs. A quieter one would save few by waiting.
-const BUSY_RECORDS: usize = 12;
 
 struct Batch {
     sync: SyncId,
     segment: u64,
     records: Vec<u8>,
-    record_count: usize,
     orders: Orders,
 }
 
@@ -40,7 +37,7 @@ pub struct Orders {
     /// Back-pressure: how long to wait before the sync.
     pub delay: Duration,
     /// The least time from this sync's start to the next one's.
-    pub least_cycle: Duration,
+    pub cycle: Duration,
 }
 
 #[derive(Default)]
@@ -64,7 +61,6 @@ pub struct Log {
     shared: Arc<Shared>,
     thread: Option<JoinHandle<()>>,
     records: Vec<u8>,
-    record_count: usize,
     submitted: SyncId,
     pub segment: u64,
     segment_bytes: Option<u64>,
@@ -87,7 +83,6 @@ impl Log {
             shared,
             thread,
             records: Vec::new(),
-            record_count: 0,
             submitted: 0,
             segment,
             segment_bytes: Some(segment_bytes),
@@ -97,7 +92,6 @@ impl Log {
     /// Returns the record's size.
     pub fn push(&mut self, record: &Record) -> u64 {
         let before = self.records.len();
-        self.record_count += 1;
         record.encode(&mut self.records);
         (self.records.len() - before) as u64
     }
@@ -135,13 +129,11 @@ impl Log {
         self.segment_bytes = Some(self.segment_bytes.map_or(0, |earlier| earlier + bytes));
         let next_records = Vec::with_capacity(self.records.len().min(64 << 10));
         let records = std::mem::replace(&mut self.records, next_records);
-        let record_count = std::mem::take(&mut self.record_count);
-        let batch = Batch { sync: self.submitted, segment: self.segment, records, record_count, orders };
+        let batch = Batch { sync: self.submitted, segment: self.segment, records, orders };
         let mut queue = self.shared.queue.lock().unwrap();
         match queue.batches.back_mut() {
             Some(waiting) if waiting.segment == batch.segment => {
                 waiting.records.extend_from_slice(&batch.records);
-                waiting.record_count += record_count;
                 (waiting.sync, waiting.orders) = (batch.sync, orders);
             }
             _ => {
@@ -196,12 +188,11 @@ impl Syncer {
                 return;
             }
             let file = self.segments.sync().unwrap_or_else(|error| stop("the log can't be synced", error));
-            let cycle = GOVERNOR.note_sync(began, Instant::now());
+            GOVERNOR.note_sync(began, Instant::now());
             if std::mem::replace(&mut self.segment, batch.segment) != batch.segment {
                 self.shared.queue.lock().unwrap().current_file = Some(file.clone());
             }
-            let cycle = if batch.record_count >= BUSY_RECORDS { cycle } else { Duration::ZERO };
-            let next_sync = began + cycle.max(batch.orders.least_cycle);
+            let next_sync = began + batch.orders.cycle;
             self.shared.queue.lock().unwrap().next_sync = Some(next_sync);
             self.shared.synced.store(batch.sync, Ordering::Release);
             (self.wake)();
