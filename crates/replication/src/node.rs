@@ -1,6 +1,6 @@
 //! One member's part in all of its shards.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, Holding, Order, Pong, Report};
 use ebb_protocol::copy::{CopyFailure, FilesWanted};
@@ -42,6 +42,8 @@ pub struct Node<S, O: Operation> {
 struct Shards<O: Operation> {
     all: BTreeMap<ShardId, Box<Shard<O>>>,
     touched: Vec<ShardId>,
+    /// Those that weren't idle, or watched the routing, at their last flush. Ticks and maps pass the others by.
+    active: BTreeSet<ShardId>,
 }
 
 impl<O: Operation> Shards<O> {
@@ -68,9 +70,14 @@ impl<O: Operation> Shards<O> {
         }
     }
 
-    fn touch_each(&mut self, is_wanted: impl Fn(&Shard<O>) -> bool, mut visit: impl FnMut(&mut Shard<O>)) {
-        let wanted: Vec<ShardId> =
-            self.all.iter().filter(|(_, shard)| is_wanted(shard)).map(|(&id, _)| id).collect();
+    /// All that may be other than idle, some of them twice.
+    fn active(&self) -> impl Iterator<Item = (ShardId, &Shard<O>)> {
+        self.active.iter().chain(&self.touched).map(|id| (*id, &*self.all[id]))
+    }
+
+    fn touch_active(&mut self, is_wanted: impl Fn(&Shard<O>) -> bool, mut visit: impl FnMut(&mut Shard<O>)) {
+        let wanted =
+            BTreeSet::from_iter(self.active().filter(|(_, shard)| is_wanted(shard)).map(|(id, _)| id));
         wanted.into_iter().for_each(|id| visit(self.touch(id)));
     }
 }
@@ -79,7 +86,7 @@ impl<S: Store, O: Operation> Node<S, O> {
     pub fn new(me: MemberId, boot: BootId, mut store: S, now: Time) -> Self {
         // Until the map says otherwise, any of them may be half way to a receiver.
         store.shards().into_iter().for_each(|shard| store.hold_files(shard, true));
-        let shards = Shards { all: BTreeMap::new(), touched: Vec::new() };
+        let shards = Shards { all: BTreeMap::new(), touched: Vec::new(), active: BTreeSet::new() };
         Self {
             local: Local::new(me, boot, store, now),
             shards,
@@ -158,7 +165,7 @@ impl<S: Store, O: Operation> Node<S, O> {
 
     /// What to register with a new session, on which all standing reports are made again.
     pub fn open_session(&mut self) -> Vec<Holding> {
-        self.shards.touch_each(|shard| !shard.is_idle(), Shard::forget_reports);
+        self.shards.touch_active(|shard| !shard.is_idle(), Shard::forget_reports);
         let holding = |shard| Holding {
             shard,
             last: self.local.log(shard).last(),
@@ -229,9 +236,11 @@ impl<S: Store, O: Operation> Node<S, O> {
             }
         }
         if was_leaving && !is_leaving(local) {
-            self.shards.touch_each(|_| true, |shard| shard.drop_if_unneeded(local));
+            for shard in Vec::from_iter(self.shards.all.keys().copied()) {
+                self.shards.touch(shard).drop_if_unneeded(local);
+            }
         }
-        self.shards.touch_each(Shard::watches_routing, |shard| shard.routing_changed(local));
+        self.shards.touch_active(Shard::watches_routing, |shard| shard.routing_changed(local));
         std::mem::take(&mut self.unrouted).into_iter().for_each(|request| self.route(request));
         if has_split {
             self.fence.take_early().for_each(|(from, boot, seal)| self.receive(from, boot, seal));
@@ -267,7 +276,7 @@ impl<S: Store, O: Operation> Node<S, O> {
     pub fn is_idle(&self) -> bool {
         self.unrouted.is_empty()
             && self.copies_reported_at.is_none()
-            && self.shards.all.values().all(|shard| shard.is_idle())
+            && self.shards.active().all(|(_, shard)| shard.is_idle())
     }
 
     /// Resends, reports and times out. Due every [`timing::TICK`].
@@ -275,7 +284,7 @@ impl<S: Store, O: Operation> Node<S, O> {
         let local = &mut self.local;
         let gap = local.since(std::mem::replace(&mut self.ticked, local.now));
         let lost = gap.saturating_sub(LONGEST_TICK);
-        self.shards.touch_each(|shard| !shard.is_idle(), |shard| shard.tick(local, lost));
+        self.shards.touch_active(|shard| !shard.is_idle(), |shard| shard.tick(local, lost));
         if self.unrouted.front().is_some_and(|request| local.since(request.arrived) > timing::HOLD) {
             self.unrouted
                 .drain(..)
@@ -300,6 +309,11 @@ impl<S: Store, O: Operation> Node<S, O> {
                 let shard = self.shards.all.get_mut(&id).expect("touched shards exist");
                 shard.is_touched = false;
                 shard.flush(&mut self.local);
+                if shard.is_idle() && !shard.watches_routing() {
+                    self.shards.active.remove(&id);
+                } else {
+                    self.shards.active.insert(id);
+                }
             }
         }
     }
