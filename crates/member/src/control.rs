@@ -78,5 +78,6 @@ fn heartbeat(member: &Member, meter: &mut LoadMeter) -> Report {
     let disk =
         member.space.measure(store.shards().into_iter().map(|shard| (shard, store.usage(shard).bytes)));
     let load = meter.take(store.throttle());
-    core.heartbeat(Measured { disk, load, waiting_logs: member.space.waiting_logs() })
+    core.sync_cycle().note_waiting_logs(member.space.waiting_logs());
+    core.heartbeat(Measured { disk, load })
 }

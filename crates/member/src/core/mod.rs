@@ -78,8 +78,6 @@ pub struct Identity {
 pub struct Measured {
     pub disk: DiskSpace,
     pub load: Load,
-    /// The sum of [`SyncCycle::take_share`] over the members on its disk.
-    pub waiting_logs: f64,
 }
 
 /// What a flush asks of the process.
@@ -124,12 +122,11 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         Report::Register(Registration { member, boot, disk, address, config, holdings, sharding, sidelined })
     }
 
-    pub fn heartbeat(&mut self, Measured { disk, load, waiting_logs }: Measured) -> Report {
+    pub fn heartbeat(&mut self, Measured { disk, load }: Measured) -> Report {
         let now = self.node.now();
         let mut waits = self.node.take_waits(now);
         let throttle = load.throttle + self.sync_cycle.length();
         waits.load = Load { bytes: waits.load.bytes + load.bytes, throttle, ..load };
-        self.sync_cycle.note_waiting_logs(waiting_logs);
         let (sizes, answered) = (self.changed_sizes(), self.admission.meter.answered());
         self.pace.observe(now, answered, waits.disk.mean());
         let (copied_bytes, pace_percent) = (self.node.store().copied_bytes(), self.pace.percent());

@@ -46,7 +46,8 @@ impl SyncCycle {
         std::mem::take(&mut self.waited).div_duration_f64(counted.max(SHORTEST_TURN))
     }
 
-    pub(super) fn note_waiting_logs(&mut self, logs: f64) {
+    /// Takes the sum of the shares on its disk.
+    pub fn note_waiting_logs(&mut self, logs: f64) {
         self.length = CYCLE_PER_LOG.mul_f64((logs - FEW_LOGS).max(0.0)).min(LONGEST_CYCLE);
     }
 

@@ -11,7 +11,7 @@ use ebb_protocol::{BootId, MemberId, Time};
 use tracing::{debug, trace};
 
 use super::{Input, Process, Seat};
-use crate::environment::{Environment, Site};
+use crate::environment::{Environment, Site, millis};
 use crate::world::{Event, World};
 
 #[derive(Clone, Copy)]
@@ -48,6 +48,11 @@ impl Process {
 
     fn send_heartbeat(&mut self, env: &mut Environment) {
         let disk = DiskSpace { id: self.id.0.0, size: 1 << 40, free: 1 << 40, ..DiskSpace::default() };
+        // A slow disk is one that many members share, all as busy as this one.
+        let logs = if env.conditions.sync >= millis(10) { 450.0 } else { 1.0 };
+        let now = self.node.now();
+        let share = self.node.sync_cycle().take_share(now);
+        self.node.sync_cycle().note_waiting_logs(share * logs);
         let heartbeat = self.node.heartbeat(Measured { disk, load: Load::default() });
         self.report(heartbeat, env);
     }

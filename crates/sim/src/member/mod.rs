@@ -96,6 +96,8 @@ pub struct Process {
     progress: Vec<Progress>,
     wake_at: Option<Time>,
     is_syncing: bool,
+    /// No sync starts before this.
+    next_sync: Time,
     is_batching: bool,
 }
 
@@ -176,6 +178,7 @@ impl World {
             progress: Vec::new(),
             wake_at: None,
             is_syncing: false,
+            next_sync: Time::ZERO,
             is_batching: false,
         }));
         env.remind((id, boot), millis(100), Input::Heartbeat);
@@ -327,7 +330,10 @@ impl World {
         let (process, env) = self.running(id);
         if let Some(sync_time) = sync_time {
             process.is_syncing = true;
-            env.remind(process.id, sync_time, Input::Synced(process.node.store().pending_sync()));
+            let begins = process.next_sync.max(env.now);
+            process.next_sync = begins + process.node.sync_cycle().length();
+            let synced = Input::Synced(process.node.store().pending_sync());
+            env.remind(process.id, begins - env.now + sync_time, synced);
         }
         if let Some(due) = process.node.flush_due().filter(|due| process.wake_at != Some(*due)) {
             process.wake_at = Some(due);
