@@ -1,4 +1,8 @@
 //! Immutable files of sorted rows, in `lsm-tree`'s table format. Each is opened when it is first read.
+//!
+//! A table has uncompressed blocks with a checksum each, a two-level index and Bloom filters. A key is stored after
+//! its 8-byte big-endian rank (slot, then hash), which is the order of `SCAN`. A *spill file* is a table of encoded
+//! entries, ranked by index.
 
 use std::fs::File;
 use std::io::{self, BufReader};
