@@ -18,8 +18,8 @@ mod peers;
 mod port;
 pub mod space;
 mod start;
+mod throttle;
 mod turns;
-mod valves;
 mod warmers;
 
 pub use start::run;

@@ -15,7 +15,7 @@ const LARGEST_PIECE_BYTES: u64 = 4 << 20;
 const FREE_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
-pub struct Valves {
+pub struct Throttles {
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -39,13 +39,13 @@ struct Bucket {
 }
 
 /// One stream's way through.
-pub struct Valve {
-    valves: Arc<Valves>,
+pub struct Throttle {
+    throttles: Arc<Throttles>,
     id: u64,
 }
 
-/// Dropping it makes the valve fail, even in the middle of a wait.
-pub struct KeepOpen(Valve);
+/// Dropping it makes the throttle fail, even in the middle of a wait.
+pub struct KeepOpen(Throttle);
 
 impl Bucket {
     /// Idle time earns nothing for later.
@@ -67,7 +67,7 @@ impl Bucket {
     }
 }
 
-impl Valves {
+impl Throttles {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -81,13 +81,13 @@ impl Valves {
         self.changed.notify_all();
     }
 
-    pub fn open(self: &Arc<Self>, stream: CopyStream, is_paced: bool) -> (Valve, KeepOpen) {
+    pub fn open(self: &Arc<Self>, stream: CopyStream, is_paced: bool) -> (Throttle, KeepOpen) {
         let mut state = self.state();
         state.last_id += 1;
         let id = state.last_id;
         state.open.insert(id, (is_paced.then_some(stream), 0));
-        let valve = || Valve { valves: self.clone(), id };
-        (valve(), KeepOpen(valve()))
+        let throttle = || Throttle { throttles: self.clone(), id };
+        (throttle(), KeepOpen(throttle()))
     }
 
     /// `choose` is given the paced streams, and returns those that are to wait until the next call.
@@ -101,10 +101,10 @@ impl Valves {
     }
 }
 
-impl Admission for Valve {
+impl Admission for Throttle {
     /// The time that the last bytes took to arrive counts toward the cap.
     fn admit(&mut self, most: usize) -> io::Result<usize> {
-        let mut state = self.valves.state();
+        let mut state = self.throttles.state();
         let is_capped = matches!(state.open.get(&self.id), Some((Some(CopyStream::Incoming(_)), _)));
         let bytes = if is_capped { most.min(state.bucket.piece_bytes() as usize) } else { most };
         state.bucket.taken += if is_capped { bytes as u64 } else { 0 };
@@ -116,15 +116,16 @@ impl Admission for Valve {
             state.bucket.update(Instant::now());
             let wait = if is_held { Some(Duration::MAX) } else { state.bucket.wait_for(due) };
             let Some(wait) = wait else { return Ok(bytes) };
-            state = self.valves.changed.wait_timeout(state, wait).unwrap_or_else(PoisonError::into_inner).0;
+            state =
+                self.throttles.changed.wait_timeout(state, wait).unwrap_or_else(PoisonError::into_inner).0;
         }
     }
 }
 
 impl Drop for KeepOpen {
     fn drop(&mut self) {
-        self.0.valves.state().open.remove(&self.0.id);
-        self.0.valves.changed.notify_all();
+        self.0.throttles.state().open.remove(&self.0.id);
+        self.0.throttles.changed.notify_all();
     }
 }
 
@@ -146,21 +147,21 @@ mod tests {
 
     #[test]
     fn a_copy_that_would_wait_for_hours_wakes_when_it_is_let_go_or_cancelled() {
-        let stops: [fn(&Valves); 2] =
+        let stops: [fn(&Throttles); 2] =
             [|it| it.set_cap(Some(1)), |it| it.hold(|all| all.into_iter().collect())];
         for (stop, is_cancelled) in stops.into_iter().flat_map(|stop| [(stop, false), (stop, true)]) {
-            let valves = Arc::<Valves>::default();
-            let (mut valve, open) = valves.open(CopyStream::Incoming(1), true);
-            valve.admit(FREE_BYTES as usize).unwrap();
-            stop(&valves);
-            let copy = std::thread::spawn(move || (0..10_000).all(|_| valve.admit(1).is_ok()));
+            let throttles = Arc::<Throttles>::default();
+            let (mut throttle, open) = throttles.open(CopyStream::Incoming(1), true);
+            throttle.admit(FREE_BYTES as usize).unwrap();
+            stop(&throttles);
+            let copy = std::thread::spawn(move || (0..10_000).all(|_| throttle.admit(1).is_ok()));
             std::thread::sleep(Duration::from_millis(20));
             assert!(!copy.is_finished());
             if is_cancelled {
                 drop(open);
             } else {
-                valves.set_cap(None);
-                valves.hold(|_| BTreeSet::new());
+                throttles.set_cap(None);
+                throttles.hold(|_| BTreeSet::new());
             }
             assert_eq!(copy.join().unwrap(), !is_cancelled);
         }
