@@ -20,9 +20,9 @@ use tokio::task::{JoinHandle, spawn_local};
 use tracing::{debug, info};
 
 use crate::core::Pace;
+use crate::limiter::{Limiter, Limiters};
 use crate::member::Member;
 use crate::space::{Reservation, Space};
-use crate::throttle::{Throttle, Throttles};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(2);
@@ -31,19 +31,19 @@ const NICENESS: i32 = 5;
 #[derive(Default)]
 pub struct Copies {
     tasks: RefCell<BTreeMap<CopyStream, JoinHandle<()>>>,
-    throttles: Arc<Throttles>,
+    limiters: Arc<Limiters>,
     /// Lets the coordinators hear of the bytes before they hear that the drain is over.
     pub finished: tokio::sync::Notify,
 }
 
 impl Copies {
     pub fn set_cap(&self, bytes_per_second: Option<u64>) {
-        self.throttles.set_cap(bytes_per_second);
+        self.limiters.set_cap(bytes_per_second);
     }
 
     /// Due at each heartbeat, and when a copy is in.
     pub fn take_turns(&self, pace: &mut Pace) {
-        self.throttles.hold(|streams| pace.take_turn(streams.into_iter()));
+        self.limiters.hold(|streams| pace.take_turn(streams.into_iter()));
     }
 
     pub fn start(&self, member: &Rc<Member>, request: CopyRequest) {
@@ -101,13 +101,13 @@ async fn fetch(
     let address = address.ok_or_else(|| CopyFailure::at_source("its address is unknown"))?;
     let dialled = member.endpoint.dial(from, address, Channel::Copy).await;
     let (_, mut stream) = dialled.map_err(CopyFailure::at_source)?;
-    let (gate, throttles) = (member.endpoint.gate(from), &member.copies.throttles);
-    let wanted = request.wanted(throttles.piece_bytes());
+    let (gate, limiters) = (member.endpoint.gate(from), &member.copies.limiters);
+    let wanted = request.wanted(limiters.piece_bytes());
     FrameWriter::new(&mut stream, gate.clone()).send(&wanted).await.map_err(CopyFailure::at_source)?;
 
-    let (throttle, _open) = throttles.open(CopyStream::Incoming(request.id), is_paced);
+    let (limiter, _open) = limiters.open(CopyStream::Incoming(request.id), is_paced);
     let (purpose, space, gate) = (request.purpose, member.space.clone(), gate.reversed());
-    let mut limits = Limits { shard, purpose, space, reservation: None, throttle, gate };
+    let mut limits = Limits { shard, purpose, space, reservation: None, limiter, gate };
     let import = member.feed().store_mut().import(shard);
     let work =
         move |stream: &mut _| import.receive(stream, &mut limits).map(|copy| (copy, limits.reservation));
@@ -120,7 +120,7 @@ struct Limits {
     purpose: Purpose,
     space: Arc<Space>,
     reservation: Option<Reservation>,
-    throttle: Throttle,
+    limiter: Limiter,
     gate: Gate,
 }
 
@@ -132,7 +132,7 @@ impl Admission for Limits {
     }
 
     fn admit(&mut self, most: usize) -> io::Result<usize> {
-        if self.gate.is_open() { self.throttle.admit(most) } else { Err(io::Error::other("the link is cut")) }
+        if self.gate.is_open() { self.limiter.admit(most) } else { Err(io::Error::other("the link is cut")) }
     }
 }
 
@@ -164,9 +164,9 @@ async fn send(member: &Member, to: MemberId, wanted: FilesWanted, mut stream: Tc
         }
     }
     let export = member.feed().store_mut().export(wanted.shard, wanted.min_index)?;
-    let (mut throttle, _open) =
-        member.copies.throttles.open(CopyStream::Outgoing(wanted.shard, to), wanted.is_paced);
-    on_own_thread(stream, move |stream| export.send(stream, &mut throttle)).await?
+    let (mut limiter, _open) =
+        member.copies.limiters.open(CopyStream::Outgoing(wanted.shard, to), wanted.is_paced);
+    on_own_thread(stream, move |stream| export.send(stream, &mut limiter)).await?
 }
 
 /// Dropping the future ends the work's reads and writes.

@@ -10,6 +10,7 @@ mod copies;
 pub mod core;
 mod gateways;
 mod huge_pages;
+mod limiter;
 mod load;
 mod map_feed;
 mod member;
@@ -18,7 +19,6 @@ mod peers;
 mod port;
 pub mod space;
 mod start;
-mod throttle;
 mod turns;
 mod warmers;
 

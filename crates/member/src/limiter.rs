@@ -15,7 +15,7 @@ const LARGEST_PIECE_BYTES: u64 = 4 << 20;
 const FREE_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
-pub struct Throttles {
+pub struct Limiters {
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -39,13 +39,13 @@ struct Bucket {
 }
 
 /// One stream's way through.
-pub struct Throttle {
-    throttles: Arc<Throttles>,
+pub struct Limiter {
+    limiters: Arc<Limiters>,
     id: u64,
 }
 
-/// Dropping it makes the throttle fail, even in the middle of a wait.
-pub struct KeepOpen(Throttle);
+/// Dropping it makes the limiter fail, even in the middle of a wait.
+pub struct KeepOpen(Limiter);
 
 impl Bucket {
     /// Idle time earns nothing for later.
@@ -67,7 +67,7 @@ impl Bucket {
     }
 }
 
-impl Throttles {
+impl Limiters {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -81,13 +81,13 @@ impl Throttles {
         self.changed.notify_all();
     }
 
-    pub fn open(self: &Arc<Self>, stream: CopyStream, is_paced: bool) -> (Throttle, KeepOpen) {
+    pub fn open(self: &Arc<Self>, stream: CopyStream, is_paced: bool) -> (Limiter, KeepOpen) {
         let mut state = self.state();
         state.last_id += 1;
         let id = state.last_id;
         state.open.insert(id, (is_paced.then_some(stream), 0));
-        let throttle = || Throttle { throttles: self.clone(), id };
-        (throttle(), KeepOpen(throttle()))
+        let limiter = || Limiter { limiters: self.clone(), id };
+        (limiter(), KeepOpen(limiter()))
     }
 
     /// `choose` is given the paced streams, and returns those that are to wait until the next call.
@@ -101,10 +101,10 @@ impl Throttles {
     }
 }
 
-impl Admission for Throttle {
+impl Admission for Limiter {
     /// The time that the last bytes took to arrive counts toward the cap.
     fn admit(&mut self, most: usize) -> io::Result<usize> {
-        let mut state = self.throttles.state();
+        let mut state = self.limiters.state();
         let is_capped = matches!(state.open.get(&self.id), Some((Some(CopyStream::Incoming(_)), _)));
         let bytes = if is_capped { most.min(state.bucket.piece_bytes() as usize) } else { most };
         state.bucket.taken += if is_capped { bytes as u64 } else { 0 };
@@ -116,16 +116,15 @@ impl Admission for Throttle {
             state.bucket.update(Instant::now());
             let wait = if is_held { Some(Duration::MAX) } else { state.bucket.wait_for(due) };
             let Some(wait) = wait else { return Ok(bytes) };
-            state =
-                self.throttles.changed.wait_timeout(state, wait).unwrap_or_else(PoisonError::into_inner).0;
+            state = self.limiters.changed.wait_timeout(state, wait).unwrap_or_else(PoisonError::into_inner).0;
         }
     }
 }
 
 impl Drop for KeepOpen {
     fn drop(&mut self) {
-        self.0.throttles.state().open.remove(&self.0.id);
-        self.0.throttles.changed.notify_all();
+        self.0.limiters.state().open.remove(&self.0.id);
+        self.0.limiters.changed.notify_all();
     }
 }
 
@@ -147,21 +146,21 @@ mod tests {
 
     #[test]
     fn a_copy_that_would_wait_for_hours_wakes_when_it_is_let_go_or_cancelled() {
-        let stops: [fn(&Throttles); 2] =
+        let stops: [fn(&Limiters); 2] =
             [|it| it.set_cap(Some(1)), |it| it.hold(|all| all.into_iter().collect())];
         for (stop, is_cancelled) in stops.into_iter().flat_map(|stop| [(stop, false), (stop, true)]) {
-            let throttles = Arc::<Throttles>::default();
-            let (mut throttle, open) = throttles.open(CopyStream::Incoming(1), true);
-            throttle.admit(FREE_BYTES as usize).unwrap();
-            stop(&throttles);
-            let copy = std::thread::spawn(move || (0..10_000).all(|_| throttle.admit(1).is_ok()));
+            let limiters = Arc::<Limiters>::default();
+            let (mut limiter, open) = limiters.open(CopyStream::Incoming(1), true);
+            limiter.admit(FREE_BYTES as usize).unwrap();
+            stop(&limiters);
+            let copy = std::thread::spawn(move || (0..10_000).all(|_| limiter.admit(1).is_ok()));
             std::thread::sleep(Duration::from_millis(20));
             assert!(!copy.is_finished());
             if is_cancelled {
                 drop(open);
             } else {
-                throttles.set_cap(None);
-                throttles.hold(|_| BTreeSet::new());
+                limiters.set_cap(None);
+                limiters.hold(|_| BTreeSet::new());
             }
             assert_eq!(copy.join().unwrap(), !is_cancelled);
         }
