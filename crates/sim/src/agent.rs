@@ -195,8 +195,8 @@ impl World {
                 }
                 Action::Resume(name) => self.start_soon(id, name),
                 Action::Stop(pod) => self.stop_pod(id, &pod),
-                Action::Label(label) => self.keep_folder(id, *label),
-                Action::Release(_) => {}
+                Action::Label(label) if label.volume.cluster == CLUSTER => self.keep_folder(id, *label),
+                Action::Label(_) | Action::Release(_) => {}
                 Action::Publish(cluster, directory) => {
                     let directories = &mut self.host(id).directories;
                     let before = directories.remove(&cluster);

@@ -63,29 +63,38 @@ impl Orchestrator {
 
 impl World {
     pub fn call_orchestrator(&mut self, request: Request) -> ebb_api::Result<Reply> {
+        let command = if let Request::User { command, .. } = &request { Some(command.clone()) } else { None };
+        let is_join = matches!(request, Request::Join(_));
+        let reply = self.handle_request(request)?;
+        command.inspect(|command| self.note_command(command));
+        if is_join {
+            self.check_that_the_request_stands();
+        }
+        Ok(reply)
+    }
+
+    /// For any cluster.
+    pub fn handle_request(&mut self, request: Request) -> ebb_api::Result<Reply> {
         let now = self.orchestrator.now(&self.env);
         let is_users = matches!(request, Request::User { .. });
         let observed = self
             .story
             .fresh_observation(self.env.now)
             .filter(|_| is_users || matches!(request, Request::MayDelete { .. } | Request::Destroy { .. }));
-        let observed: Observations =
+        let mut observed: Observations =
             observed.map(|seen| (CLUSTER.into(), seen.clone())).into_iter().collect();
+        if is_users {
+            observed.extend(self.space.observe_neighbours());
+        }
         let Some(core) = &mut self.orchestrator.core else {
             return Err(Error::new(ErrorKind::Unreachable, "the orchestrator is down"));
         };
-        let command = if let Request::User { command, .. } = &request { Some(command.clone()) } else { None };
-        let is_join = matches!(request, Request::Join(_));
         let before = is_users.then(|| core.objects().clone());
         let (reply, entries) = core.handle(request, &observed, now).inspect_err(|error| {
             let is_unchanged = before.is_none_or(|before| before == *core.objects());
             require!(ZoneSpread, is_unchanged, "a request was refused, but half applied: {error}");
         })?;
         self.commit(entries);
-        command.inspect(|command| self.note_command(command));
-        if is_join {
-            self.check_that_the_request_stands();
-        }
         Ok(reply)
     }
 
@@ -117,7 +126,7 @@ impl World {
             Change::Tombstone(_, Some(volume)) => {
                 self.check_destruction(volume, Settings::default().ticket_lifetime)
             }
-            Change::Volume(_, Some(volume)) => {
+            Change::Volume(_, Some(volume)) if volume.cluster == CLUSTER => {
                 let host = self.hosts.keys().find(|host| host.to_string() == volume.host);
                 self.env.hosts.extend(host.map(|host| (volume.member, *host)));
             }
@@ -127,7 +136,7 @@ impl World {
                 }
                 self.notice(Moment::StageRecorded, record.member_id);
             }
-            Change::Cluster(_, Some(cluster)) => {
+            Change::Cluster(_, Some(cluster)) if cluster.name() == CLUSTER => {
                 let zones = &mut self.checks.coordinator_zones;
                 *zones = cluster.spec.required_coordinator_zones().min(*zones);
             }

@@ -1,11 +1,12 @@
 //! Hosts' disks: finite, unequal, and shared with other clusters. No copy may bring one to where writes are refused.
 //!
 //! A simulated shard has a few keys, so each is given a nominal size, which stands in for its own in every report.
-//! The other clusters are only their members' [`Account`]s. They drain onto the disks by the shipped rule for
-//! reservations, at moments that this cluster's plans know nothing of.
+//! `neighbours` has the other clusters, which are resized at moments that this cluster's plans know nothing of.
 //!
 //! Data that comes by any other way than a copy (a first write, or an old disk put back) brings its own room with it.
 //! So a disk that fills was filled by Ebb.
+
+mod neighbours;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,17 +22,16 @@ use ebb_replication::CopyRequest;
 use rand::{Rng, SeedableRng};
 use tracing::info;
 
+use self::neighbours::{Neighbour, Tally};
 use crate::environment::{HostId, Random, Zone};
 use crate::scenario::{HOSTS_PER_ZONE, Plot, Scenario};
 use crate::verdict::require;
 use crate::world::World;
 
 const MIB: u64 = 1 << 20;
-const OTHER_CLUSTERS: usize = 2;
+const NEIGHBOURS: [&str; 2] = ["east", "west"];
 /// A cluster on small disks that isn't created by then gets larger ones.
 const CREATION_PATIENCE: std::time::Duration = std::time::Duration::from_secs(60);
-/// The most shards that another cluster brings to one disk.
-const OTHERS_SHARDS: usize = 4;
 
 pub struct Space {
     random: Random,
@@ -39,6 +39,8 @@ pub struct Space {
     disks: Vec<Disk>,
     disk_of: BTreeMap<HostId, usize>,
     volumes: BTreeMap<MemberId, Volume>,
+    neighbours: [Neighbour; NEIGHBOURS.len()],
+    tally: Tally,
     /// So small that changes are refused and copies wait, until the faults stop.
     is_small: bool,
     was_stormy: bool,
@@ -46,16 +48,8 @@ pub struct Space {
 
 struct Disk {
     size: u64,
-    others: [Tenant; OTHER_CLUSTERS],
     /// What members and agents report until the next pulse.
     measured: DiskSpace,
-}
-
-#[derive(Default)]
-struct Tenant {
-    account: Account,
-    shards: Vec<(ShardId, u64)>,
-    receiving: Option<(ShardId, u64)>,
 }
 
 struct Volume {
@@ -80,12 +74,14 @@ impl Space {
             for number in 1..=HOSTS_PER_ZONE {
                 if disks.is_empty() || random.random_bool(0.8) {
                     let size = LOG_RESERVE_BYTES + random.random_range(capacities.clone());
-                    disks.push(Disk { size, others: Default::default(), measured: DiskSpace::default() });
+                    disks.push(Disk { size, measured: DiskSpace::default() });
                 }
                 disk_of.insert(HostId { zone, number }, disks.len() - 1);
             }
         }
         let mut space = Space {
+            neighbours: NEIGHBOURS.map(|name| Neighbour::new(name, &mut random)),
+            tally: Tally::default(),
             random,
             shard_sizes,
             disks,
@@ -108,7 +104,8 @@ impl Space {
 
     fn measure(&self, disk: usize) -> DiskSpace {
         let own = self.volumes.values().filter(|volume| volume.disk == disk).map(|volume| &volume.account);
-        let others = self.disks[disk].others.iter().map(|tenant| &tenant.account);
+        let others = self.neighbours.iter().flat_map(|it| it.members.values());
+        let others = others.filter(|tenant| tenant.disk == disk).map(|tenant| &tenant.account);
         let (usage, size): (Usage, _) = (own.chain(others).map(Account::usage).sum(), self.disks[disk].size);
         DiskSpace { id: disk as u32, size, free: size.saturating_sub(usage.data), usage }
     }
@@ -136,29 +133,6 @@ impl Space {
         require!(Invariant, !is_full, "copies have filled a disk, so writes are refused: {space:?}");
     }
 
-    fn let_others_drain(&mut self, disk: usize, is_stormy: bool) {
-        for index in 0..OTHER_CLUSTERS {
-            let mut tenant = std::mem::take(&mut self.disks[disk].others[index]);
-            if tenant.receiving.is_some() && self.random.random_bool(0.5) {
-                tenant.shards.extend(tenant.receiving.take());
-                tenant.account.release(0);
-                tenant.account.set_held(tenant.shards.iter().copied());
-            } else if tenant.receiving.is_none()
-                && is_stormy
-                && tenant.shards.len() < OTHERS_SHARDS
-                && self.random.random_bool(0.1)
-            {
-                let shard = (ShardId(tenant.shards.len() as u16), self.random.random_range(MIB..6 * MIB));
-                // Their own leaders check first, as this one's does, on figures from the last pulse.
-                let may_fit = shard.1 <= self.disks[disk].measured.room_for_copy(shard.1, Purpose::Move);
-                let fits =
-                    may_fit && self.reserve(disk, &mut tenant.account, 0, shard, Purpose::Move).is_ok();
-                tenant.receiving = fits.then_some(shard);
-            }
-            self.disks[disk].others[index] = tenant;
-        }
-    }
-
     /// `copied` is the size of a shard that has just come by a copy.
     fn note_held(&mut self, member: MemberId, shards: BTreeSet<ShardId>, copied: u64) {
         let sizes = Vec::from_iter(shards.iter().map(|&shard| (shard, self.size_of(member, shard))));
@@ -169,10 +143,14 @@ impl Space {
         // A disk that is put back to before a split has the same shards, but larger.
         let after = volume.account.usage();
         if after.data > before.data + copied || after.largest_shard > before.largest_shard.max(copied) {
-            let Usage { data, reserved, largest_shard } = self.measure(disk).usage;
-            let least = LOG_RESERVE_BYTES + largest_shard + (data + reserved) * 4 / 3;
-            self.disks[disk].size = self.disks[disk].size.max(least);
+            self.make_room_for_writes(disk);
         }
+    }
+
+    fn make_room_for_writes(&mut self, disk: usize) {
+        let Usage { data, reserved, largest_shard } = self.measure(disk).usage;
+        let least = LOG_RESERVE_BYTES + largest_shard + (data + reserved) * 4 / 3;
+        self.disks[disk].size = self.disks[disk].size.max(least);
     }
 
     /// Puts nominal sizes and the member's disk into its report.
@@ -201,7 +179,15 @@ impl World {
         let held = here.filter_map(|(&id, volume)| {
             Some((self.members.get(&id)?.label.volume.cluster_id, id, volume.account.usage().data))
         });
-        Some(DiskReport { space: self.space.disks[disk].measured, held: held.collect(), fault: None })
+        let others = self.space.neighbours.iter().flat_map(|neighbour| {
+            let here = neighbour.members.iter().filter(|(_, tenant)| tenant.disk == disk);
+            here.filter_map(|(&id, tenant)| Some((neighbour.id?, id, tenant.account.usage().data)))
+        });
+        Some(DiskReport {
+            space: self.space.disks[disk].measured,
+            held: held.chain(others).collect(),
+            fault: None,
+        })
     }
 
     /// Brings the accounts in line with what members hold and are receiving.
@@ -230,6 +216,7 @@ impl World {
     /// Due at each pulse.
     pub fn tend_disks(&mut self) {
         self.update_accounts();
+        (0..NEIGHBOURS.len()).for_each(|index| self.tend_neighbour(index));
         let (is_stormy, space) = (self.story.is_stormy(), &mut self.space);
         let has_calmed = std::mem::replace(&mut space.was_stormy, is_stormy) && !is_stormy;
         // Disks may be too small even for the first copies, and then no storm ever begins.
@@ -239,7 +226,6 @@ impl World {
             space.disks.iter_mut().for_each(|disk| disk.size *= 10);
         }
         for disk in 0..space.disks.len() {
-            space.let_others_drain(disk, is_stormy);
             space.check(disk);
             space.disks[disk].measured = space.measure(disk);
         }
