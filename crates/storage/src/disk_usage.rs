@@ -135,16 +135,26 @@ impl SpaceMeter {
         if let Some(disk) = self.publish_by_last_reading(owner, usage) {
             return disk;
         }
-        // Two new members can take the same place in the file. The loser then takes another.
-        let shared = (0..3).find_map(|_| {
-            let place = self.write(owner, usage).ok()?;
-            let (disk, members) = self.measure().ok()?;
+        self.publish_and_read(owner, usage).or_else(|_| self.space(owner.1.0, usage)).unwrap_or_default()
+    }
+
+    /// Two new members can take the same place in the file, and the loser then takes another. One that keeps losing
+    /// is still on the same disk as the others, and is seen by them from its next heartbeat.
+    fn publish_and_read(&self, owner: Owner, usage: Usage) -> io::Result<DiskSpace> {
+        let mut tries = 0;
+        loop {
+            tries += 1;
+            let place = self.write(owner, usage)?;
+            let (disk, members) = self.measure()?;
+            if tries < 3 && !members.contains(&(owner, usage)) {
+                continue;
+            }
             let others = members.iter().filter(|(it, _)| *it != owner).map(|(_, usage)| *usage).sum();
             let good_until = now_millis() + members.len() as u64 * MILLIS_PER_MEMBER;
-            *self.last_reading.lock().ok()? = Some(Reading { place, id: disk.id, others, good_until });
-            members.contains(&(owner, usage)).then_some(disk)
-        });
-        shared.or_else(|| self.space(owner.1.0, usage).ok()).unwrap_or_default()
+            *self.last_reading.lock().expect("a panic ends the process") =
+                Some(Reading { place, id: disk.id, others, good_until });
+            return Ok(DiskSpace { usage: [others, usage].into_iter().sum(), ..disk });
+        }
     }
 
     /// The others' usage may then be a little old, though never the free space. That won't do for a reservation.
@@ -259,6 +269,24 @@ mod tests {
         assert_eq!(own.publish(owner(0), usage(2)).usage.data, 2);
         assert_eq!(other.measure().unwrap().0.usage.data, 102);
         assert_eq!(own.publish(owner(0), Usage { reserved: 1, ..usage(3) }).usage.data, 103);
+    }
+
+    #[test]
+    fn members_that_start_together_agree_on_which_disk_they_share() {
+        for _ in 0..20 {
+            let (home, start) = (tempfile::tempdir().unwrap(), std::sync::Barrier::new(32));
+            let meter = || SpaceMeter::new(home.path(), home.path());
+            let id = meter().measure().unwrap().0.id;
+            std::thread::scope(|scope| {
+                for member in (0..32).map(MemberId) {
+                    let (meter, start) = (meter(), &start);
+                    scope.spawn(move || {
+                        start.wait();
+                        assert_eq!(meter.publish((ClusterId(1), member), Usage::default()).id, id);
+                    });
+                }
+            });
+        }
     }
 
     #[test]
