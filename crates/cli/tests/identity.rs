@@ -103,7 +103,7 @@ fn a_copy_that_takes_over_from_a_live_original_gets_a_vote_of_its_own() {
     eventually("the copy to take a new node id", || {
         fs::read_to_string(&log).ok()?.contains("came from another machine").then_some(())
     });
-    assert_eq!(pods_on(&original), 1);
+    await_warning(&control, "db-3 still runs on the machine at 127.0.0.1");
 
     original.ok("down");
     control.wait("db");

@@ -175,6 +175,17 @@ fn warnings(world: &World, converged: bool) -> Vec<String> {
             "no agent reports from {hosts}, so a member that stops there stays down; try `ebb up`"
         ));
     }
+    for member in world.members().filter(|member| member.is_up()) {
+        let (ip, host) = (member.view.and_then(|view| Some(view.address?.ip())), member.host);
+        if let Some((ip, host)) = ip.zip(host).filter(|(ip, host)| *ip != host.ip) {
+            warnings.push(format!(
+                "{} still runs on the machine at {ip}, though host {} is now at {}; stop it there",
+                world.name(member.id),
+                host.metadata.name,
+                host.ip
+            ));
+        }
+    }
     for gone in &world.snapshot.tombstones {
         if world.snapshot.hosts.get(&gone.host).is_some_and(|host| !host.ready) {
             warnings.push(format!(
