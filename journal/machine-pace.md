@@ -85,7 +85,8 @@ the cause from that figure, and had no run without it when this was written. Wit
 
 - **Latency on those machines is worse than under the old budget.** We haven't found why. A member times a request only once it has read it, so queues
   in front of it are unseen. And the least pace, a stream and a half at full speed, may be too much there.
-- **Orders for each copy** of 64 MiB rise from 10.1 at 40 members to 11.1 at 160, in the director's model. We haven't found why.
+- **Orders for each copy** of 64 MiB rise from 10.1 at 40 members to 11.1 at 160, in the director's model. The larger cluster makes 1.03 changes of
+  epoch for each copy against 0.94, and fewer of its records share an order. Where the same share of members leaves, it is flat: 13.6, 13.6, 13.6 and 13.4 for each shard at 100, 200, 400 and 800.
 - **The tail is set by the grain.** A copy is one stream, and the last ones run alone at one connection's speed. It reaches 5% only with four times the shards.
 - **The time left** is bytes over the present rate, so it leaves out that tail and any deletion to come. From a tenth of the way it foresaw 0.71 to 0.76 of the true time with 512 shards, and
   0.87 to 0.94 with 2,048. Adding the time of one copy at the usual speed should mend most of it.

@@ -20,11 +20,26 @@ Only the first was built into Ebb. The second was judged by its design, not by a
 
 We chose `raft` for the first three rows. The cost is its age. `protobuf` 2.28 has an advisory for deeply
 nested input (RUSTSEC-2024-0437); the library needs that crate even with its `prost` codec, and 0.7 is its last
-release, so the advisory stays in the lock file. We'd switch libraries if this one stopped building.
+release, so the advisory stayed in the lock file at first. We'd switch libraries if this one stopped building.
 
 We wrote an encoding of our own for the library's messages, to keep peers' bytes from that parser, and then its test passed with the fix taken out. In 2.28,
 `skip_group` doesn't recurse: a group inside a group is an error, and a megabyte of them is refused at once. The advisory's range takes in a version that lacks
 its fault, so we dropped those 70 lines. The parser also reads only what an authenticated peer sent.
+
+An advisory that every scanner reports still costs each user an explanation, so we then removed the crate.
+
+| Option | Against |
+| --- | --- |
+| The `prost` codec | `raft` still needs `protobuf` 2 for one trait, and the build would need a `protoc` on the path |
+| Vendor `raft` | Over 10,000 lines to own, for a change to a handful |
+| `openraft` | The table above |
+| **Patch in two small crates** | About 420 lines, nearly all declarations, which must follow `raft` if it is ever released again |
+
+`patches/raft-proto` declares the messages with `prost`, under the same tags, and `patches/protobuf` is the one trait. Changes of membership are stored in
+that encoding, so a test pins their bytes, and homes from both releases open. The bundled `protoc` went too.
+
+Other dependencies are current, except four. `rand` 0.10 touches 85 files and gains us nothing. `postcard` is the disk format. `mimalloc` has an option that
+we set by its number, and needs the memory benchmark again. `reqwest` 0.13 brings the platform's certificate verifier, where we trust only our own root. None of those was tried.
 
 ## What we had to add
 

@@ -153,6 +153,7 @@ fail at b2d4366 too. The cause was found later: [health.md](health.md#what-went-
 | `RewriteMemberLog`, `RewriteCoordinatorLog` | A start relies on bytes whose sync may have failed | Convergence |
 | `SoleWitnessWaits` | One witness with no mark is trusted once the other replicas have answered | Saved |
 | `DamagedMajorityWaits` | Coordinators that know their logs to be short elect a leader | Coordinators agree |
+| `OldSeedIsDetected` | A sole voter's log that lacks a commit counts toward a majority | Coordinators agree |
 | `SettledDirectory`, `EveryKnownMember` | A partial list of members confirms a sole voter | Coordinators agree |
 | `NoBootstrapBesideLeader`, `NoForceBesideLeader` | A member that has a leader starts a second quorum | Coordinators agree |
 | `CensusAtRestart` | `ebb recover` looks only at the members that an old log names | Best copy left |
@@ -177,6 +178,6 @@ fail at b2d4366 too. The cause was found later: [health.md](health.md#what-went-
 | 102,600 from 11,001,000, at `32c8278` | 2 | 2 | 2 | 0 |
 
 Five of the first six were [one fault](sole-witness.md), now fixed. Seeds 10049889, 11044714 and 11061830 each run both `OldVoterBesideLostLogs` and
-`SeedWithRebuiltDirectory`, and each of those puts an old log back on a coordinator. The first has two old logs at once, which is beyond the promises. The other
-two look the same, and weren't traced. The disks are seeds 10020400, 11028157 and 11052027. The reports are 10019393, 10027491, 10061136, 10080410,
+`SeedWithRebuiltDirectory`, and each of those puts an old log back on a coordinator. They were [one fault in the product](sole-witness.md#the-seeds-old-log-beside-another),
+now fixed. The disks are seeds 10020400, 11028157 and 11052027. The reports are 10019393, 10027491, 10061136, 10080410,
 10098801, 11005202 and 11060485. None of those ten has been traced.

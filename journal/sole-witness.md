@@ -71,6 +71,31 @@ Then 6 of the next 102,600 seeds disagreed. In five, the data had moved to membe
 seed's own log ended in the change that made the others voters, which is proposed only once they have logs. Voters that its log proposes now count as named,
 and those five pass. The sixth, 10049889, puts old logs back on two of three coordinators, which is beyond the promises; the schemes that did so are unchanged.
 
+## The seed's old log beside another
+
+We were wrong about that seed. It and two from the next 102,600 (11044714 and 11061830) were one story, in runs that lose disks without waiting for
+repairs. One voter came back on a backup, which the rule allows for. Then the seed came back on its first log, and was counted as one more unmarked log. With
+the voters that had missed the commit, those made enough. Two old logs are beyond the fault model only if nothing reveals them, and this one reveals itself:
+a sole voter syncs each entry before it commits, and records that it has company before anything can commit without it.
+
+So a log that shows a sole voter, and ends before anyone's applied entry, now counts as damaged. Others apply that to its summary. The seed also writes the
+finding to its log, because a checkpoint from a peer would otherwise make it look like any voter that lags. We didn't narrow the simulator.
+
+| | Without `OldSeedIsDetected` | With it |
+| --- | --- | --- |
+| The three seeds, on their old random stream | All disagree | All hold |
+| 100 seeds of the scheme `OldVoterBesideOldSeed` | 53 fail | None disagrees. One fills a disk before any fault, as it does under another scheme |
+
+The price is that the seed's first log and a power cut, with three voters, now wait for a person.
+
+## Could one sign do?
+
+A sole voter with no mark stops for a member's shard, for a wiped voter that its own log or some host names, and for any damaged log. We looked for one
+that covers the rest. With each switched off in turn, 200 seeds of `SeedBesideLostVoters` all agreed, so the signs mostly come together. But they read different
+disks, and each of the long runs above had five seeds that the signs of its day missed. The coordinators' stories now have a test in which shards, a host's list, or the seed's
+own proposal is the only trace, and one that splits the history with none. The single rule that covers all is never to go on, as controllers do. A
+power cut in a new cluster's first moments would then need a person, against promise 5. So they stay.
+
 ## What is left
 
 - The seed's first log passes for current if no trace of anything later is left: no shard on any member, no other voter's log, and no host's list. That

@@ -19,7 +19,7 @@ the audit's checks.
 | `an_old_disk_elects_no_one_who_lacks_what_it_forgot` | `coordinator` |
 | `an_old_disk_beside_wiped_ones_waits_for_a_person_and_says_why` | `coordinator` |
 | `two_zones_are_wiped` | `faults` |
-| `two_zones_are_wiped_while_every_machine_reboots` | `long_faults` |
+| `two_zones_with_coordinators_are_wiped_while_every_machine_reboots`, and the same without coordinators | `long_faults` |
 | `a_flipped_bit_in_a_table_is_never_served_or_copied` | `long_faults` |
 
 ## 2. Destroyed only on proof

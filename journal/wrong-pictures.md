@@ -75,9 +75,26 @@ fingerprint is therefore the network cards' addresses, with the inode and birth 
 A lease that members must renew would make a takeover automatic, but then the database would stop when the orchestrator
 does. So a takeover needs evidence or a person's word.
 
-The members themselves don't check where a peer is. A copy of a running machine's memory that can't reach the
-orchestrator, or a wrong `--take-over`, can therefore still give one member two processes. Closing that needs the
-coordinators to admit a member only from one place.
+That left two ways to give one member two processes, both where the orchestrator can't help.
+
+**A wrong `--take-over`.** Shards were safe: the leader keeps one session for a member, and an epoch names one boot. Raft was not. The leader vouched for the
+copy as for any rebooted voter, and the original kept its vote. With each on one side of a partition, both sides of three voters committed, which
+`a_copy_that_passes_for_its_original_splits_the_history` shows.
+
+| Option | Against |
+| --- | --- |
+| Drop messages from any boot but the one in the map | A restarted voter must vote before it can register |
+| Have each rejoin fence the earlier process | Every message and the log would carry a vector of incarnations |
+| A new node id after every reboot | A power cut would lose the quorum |
+| **A new node id for a log that was taken over** | Taking over most coordinators at once needs `ebb recover` |
+
+The swap of a wiped voter already moves a vote from one id to another, so at most one of the two holds it at a time. The log is kept, for a recovery.
+With both running for 15 s, the original kept its session and its vote, and the copy got neither. `status` said only "converged", so it now compares each member's
+address with its host's.
+
+**A copy of a machine's memory.** It has the same boot ids and marks, so no peer can tell. But it has no connection, and can't be dialled. A member now checks
+after each connect that its machine still has the address that it listens on. Binding the source address would say the same, at the cost of a port for
+each connection. A copy with the same address, or a kernel that allows binding to any, defeats this.
 
 ## The simulator
 

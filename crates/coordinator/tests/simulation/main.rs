@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use ebb_net::admin::DirectCall;
 use ebb_protocol::MemberId;
 use ebb_protocol::guard::Guard;
-use world::{MEMBERS, World, ids, millis};
+use world::{MEMBERS, Machine, World, ids, millis};
 
 fn five() -> BTreeSet<MemberId> {
     ids(1..=5)
@@ -277,14 +277,14 @@ fn the_seed_back_on_its_very_first_disk_starts_no_second_quorum() {
 }
 
 /// No host has heard of another voter, as if the orchestrator's store were old too.
-fn put_back_the_seed_beside_wiped_voters(holds_shards: bool) -> World {
+fn put_back_the_seed_beside_wiped_voters(leave_trace: impl FnOnce(&mut Machine)) -> World {
     let (mut world, seed) = (World::seeded(1), MemberId(1));
     let first_log = world.machine(seed).log.clone();
     world.settle_on(&five());
     five().into_iter().for_each(|member| world.wipe(member));
     world.machine(seed).log = first_log;
     world.kill(MemberId(9));
-    world.machine(MemberId(9)).holds_shards = holds_shards;
+    leave_trace(world.machine(MemberId(9)));
     world.start_all();
     world.run_for(millis(10_000));
     world
@@ -292,14 +292,20 @@ fn put_back_the_seed_beside_wiped_voters(holds_shards: bool) -> World {
 
 #[test]
 fn a_member_with_shards_stops_the_seed_when_nothing_else_shows_its_log_to_be_old() {
-    let mut world = put_back_the_seed_beside_wiped_voters(true);
+    let mut world = put_back_the_seed_beside_wiped_voters(|machine| machine.holds_shards = true);
+    assert!(world.leader().is_none() && world.core(MemberId(1)).survivor().unwrap().suspects_old_disk);
+}
+
+#[test]
+fn a_host_that_names_another_voter_stops_the_seed_when_nothing_else_shows_its_log_to_be_old() {
+    let mut world = put_back_the_seed_beside_wiped_voters(|machine| machine.named_voters = five());
     assert!(world.leader().is_none() && world.core(MemberId(1)).survivor().unwrap().suspects_old_disk);
 }
 
 #[test]
 #[should_panic(expected = "two histories")]
 fn with_no_trace_of_a_later_quorum_the_seeds_old_log_passes() {
-    put_back_the_seed_beside_wiped_voters(false);
+    put_back_the_seed_beside_wiped_voters(|_| {});
 }
 
 #[test]

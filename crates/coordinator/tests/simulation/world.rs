@@ -33,6 +33,8 @@ pub struct Machine {
     pub log: Vec<u8>,
     pub mark: Vec<u8>,
     pub holds_shards: bool,
+    /// Besides the seed.
+    pub named_voters: BTreeSet<MemberId>,
     pub frozen_until: Time,
     pub disk_hangs_until: Time,
     unwritten: VecDeque<(Time, Write)>,
@@ -135,7 +137,7 @@ impl World {
                 now,
                 Input::Raft(RaftInput::Directory {
                     members: ids(1..=MEMBERS),
-                    voters: ids([1]),
+                    voters: &machine.named_voters | &ids([1]),
                     has_grown: machine.holds_shards,
                 }),
             );
