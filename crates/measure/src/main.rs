@@ -10,6 +10,7 @@ mod machines;
 mod memory_cap;
 mod operations;
 mod questions;
+mod rollout;
 mod scale;
 mod shrinks;
 mod traffic;
@@ -64,6 +65,9 @@ struct Options {
     /// How many GB the larger members of deep hold. It needs 4.2 times as much disk
     #[arg(long, value_name = "GB", default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..=700))]
     depth: u16,
+    /// How many clusters fleet and rollout make [default: 40]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(6..))]
+    clusters: Option<u8>,
 }
 
 #[derive(Subcommand)]
@@ -113,6 +117,8 @@ enum Benchmark {
     ControlPlane,
     /// 40 clusters of 90 members, all shrinking at once
     Fleet,
+    /// The same fleet shrinking four at a time, through a deletion of every pod and a halt at a broken cluster
+    Rollout,
     /// One cluster shrinking alone, then three at once on the same hosts. Needs 17 GB of disk
     Neighbours,
     /// Members of 1 GB and of 10 GB: memory, restart, proof, drain and latency. Needs 42 GB of disk
@@ -136,6 +142,7 @@ struct Run {
     parent: PathBuf,
     cgroup: Option<PathBuf>,
     depth_gb: u16,
+    clusters: Option<u8>,
     out: Option<PathBuf>,
     disk_mb_per_second: OnceCell<f64>,
 }
@@ -147,6 +154,13 @@ impl Run {
 
     fn sized<T>(&self, full: T, quick: T) -> T {
         if self.quick { quick } else { full }
+    }
+
+    /// Their numbers have one width, so that they sort in order.
+    fn cluster_names(&self, quick: u8) -> Vec<String> {
+        (1..=self.clusters.unwrap_or(self.sized(40, quick)))
+            .map(|number| format!("fleet{number:03}"))
+            .collect()
     }
 
     fn seconds(&self, full: u64, quick: u64) -> Duration {
@@ -173,6 +187,7 @@ impl Run {
             Benchmark::Thousand => shrinks::thousand(self, name).await,
             Benchmark::ControlPlane => scale::control_plane(self).await,
             Benchmark::Fleet => scale::fleet(self).await,
+            Benchmark::Rollout => rollout::rollout(self).await,
             Benchmark::Neighbours => scale::neighbours(self).await,
             Benchmark::Deep => deep::depths(self).await,
             Benchmark::Churn => deep::churn(self).await,
@@ -186,7 +201,8 @@ fn main() -> ExitCode {
 }
 
 async fn run(options: Options) -> Result<()> {
-    let Options { elsewhere, ebb, output: format, mut names, all, quick, out, dir, cgroup, depth } = options;
+    let Options { elsewhere, ebb, output: format, mut names, all, quick, out, dir, cgroup, depth, clusters } =
+        options;
     if let Some(Elsewhere::Worker(options)) = &elsewhere {
         machines::worker::run(options);
     }
@@ -203,8 +219,16 @@ async fn run(options: Options) -> Result<()> {
         std::fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
     }
     let parent = dir.unwrap_or_else(std::env::temp_dir);
-    let run =
-        Run { executable, quick, parent, cgroup, depth_gb: depth, out, disk_mb_per_second: OnceCell::new() };
+    let run = Run {
+        executable,
+        quick,
+        parent,
+        cgroup,
+        depth_gb: depth,
+        clusters,
+        out,
+        disk_mb_per_second: OnceCell::new(),
+    };
     let mut outcomes = Vec::new();
     for benchmark in names {
         let name = benchmark.to_possible_value().expect("none is skipped").get_name().to_owned();

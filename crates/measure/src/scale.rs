@@ -14,7 +14,8 @@ use crate::operations::command_times;
 use crate::shrinks::options;
 use crate::usage::{self, Usage};
 use crate::{Figure, Run};
-use ebb::demo::{NAME, left_on_proof};
+use ebb::demo::{NAME, Options, left_on_proof};
+use ebb::lab::load::Load;
 use ebb::lab::{Lab, PATIENCE, scale, timed};
 use ebb::output::{Progress, note};
 
@@ -76,7 +77,7 @@ async fn repeated_restarts(run: &Run) -> Result<[Figure; 3]> {
 
 /// Deletes every pod, and finds what it takes until every shard has acknowledged a write. Also returns the
 /// megabytes sent.
-async fn restart(lab: &Lab, names: &[String], prefix: &str) -> Result<(Vec<Figure>, f64)> {
+pub async fn restart(lab: &Lab, names: &[String], prefix: &str) -> Result<(Vec<Figure>, f64)> {
     let shards = try_join_all(names.iter().map(|name| lab.client.shards(name))).await?;
     note("Deleting every pod");
     let (sent, deleted) = (usage::loopback_bytes()?, Timestamp::now());
@@ -105,14 +106,19 @@ async fn restart(lab: &Lab, names: &[String], prefix: &str) -> Result<(Vec<Figur
 
 /// Of the orchestrator, the operator, the agents and the coordinators together, while nothing happens.
 #[derive(Clone, Copy, Default)]
-struct ControlCost {
+pub struct ControlCost {
     cpu_percent: f64,
     private_mib: f64,
     kb_per_second: f64,
 }
 
 /// What each kind of process uses while nothing happens.
-async fn idle(run: &Run, lab: &Lab, clusters: &[Status], prefix: &str) -> Result<(Vec<Figure>, ControlCost)> {
+pub async fn idle(
+    run: &Run,
+    lab: &Lab,
+    clusters: &[Status],
+    prefix: &str,
+) -> Result<(Vec<Figure>, ControlCost)> {
     let pods = lab.client.pods().await?;
     let pids = |wanted: &dyn Fn(&PodRow) -> bool| {
         pods.iter().filter(|pod| wanted(pod)).filter_map(|pod| pod.pid).collect()
@@ -217,17 +223,43 @@ pub async fn fleet(run: &Run) -> Result<Vec<Figure>> {
         "--members 90 --to 54 --data 16MB --rate 50 --drain-rate 16KiB",
         "--members 10 --to 6 --data 4MB --rate 50 --drain-rate 96KiB",
     ));
-    let names: Vec<_> = (1..=run.sized(40, 3)).map(|number| format!("fleet{number}")).collect();
-    let lab = &run.lab()?;
+    let (lab, names) = (&run.lab()?, &run.cluster_names(3));
+    let (created, creation) = create_fleet(lab, names, &job).await?;
+    let mut figures = vec![creation];
+    figures.extend(idle(run, lab, &created, "").await?.0);
+    let loads = load_fleet(lab, names, &job).await?;
+
+    note("Shrinking every cluster, with one of them frozen at first");
+    let started = Instant::now();
+    let slowest_start = request_shrinks(lab, &created, job.to()).await?;
+    await_fleet(lab, is_halfway).await?;
+
+    figures.extend(restart(lab, names, "").await?.0);
+    await_fleet(lab, |fleet| fleet.iter().all(|status| status.converged)).await?;
+    let shrink = started.elapsed().as_secs_f64();
+
+    figures.extend(check_fleet(lab, &loads, &job).await?);
+    figures.extend([
+        Figure::new("request until marked, slowest, with one cluster stuck", slowest_start, "s").at_most(2.0),
+        Figure::new("all shrunk, with the drains capped", shrink, "s"),
+    ]);
+    Ok(figures)
+}
+
+/// Returns the clusters in the order of `names`, and the time that it took.
+pub async fn create_fleet(lab: &Lab, names: &[String], job: &Options) -> Result<(Vec<Status>, Figure)> {
     let creation = async {
         try_join_all(names.iter().map(|name| lab.apply(name, job.spec()))).await?;
         await_fleet(lab, |fleet| fleet.iter().all(|status| status.converged)).await
     };
     let (created, creation) = timed(creation).await?;
-    let mut figures =
-        vec![Figure::new(format!("creation of {} clusters of {}", names.len(), job.members), creation, "s")];
-    figures.extend(idle(run, lab, &created, "").await?.0);
+    Ok((
+        created,
+        Figure::new(format!("creation of {} clusters of {}", names.len(), job.members), creation, "s"),
+    ))
+}
 
+pub async fn load_fleet(lab: &Lab, names: &[String], job: &Options) -> Result<Vec<Load>> {
     note("Writing data, and starting the load");
     let loads = try_join_all(
         names.iter().map(|name| lab.load(name, Workload { threads: Some(1), ..job.workload() })),
@@ -237,19 +269,16 @@ pub async fn fleet(run: &Run) -> Result<Vec<Figure>> {
         try_join_all(batch.iter().map(|load| load.preload(None))).await?;
     }
     loads.iter().for_each(|load| load.start("load"));
+    Ok(loads)
+}
 
-    note("Shrinking every cluster, with one of them frozen at first");
-    let started = Instant::now();
-    let slowest_start = request_shrinks(lab, &created, job.to()).await?;
-    await_fleet(lab, is_halfway).await?;
-
-    figures.extend(restart(lab, &names, "").await?.0);
-    let shrunk = await_fleet(lab, |fleet| fleet.iter().all(|status| status.converged)).await?;
-    let shrink = started.elapsed().as_secs_f64();
-
+/// Fails unless every cluster has shrunk, each leaver went on a proof, and every answer was right.
+pub async fn check_fleet(lab: &Lab, loads: &[Load], job: &Options) -> Result<[Figure; 4]> {
     note("Reading back every acknowledged write");
     let reports = try_join_all(loads.iter().map(|load| load.passed())).await?;
-    for name in &names {
+    let fleet = await_fleet(lab, |fleet| fleet.iter().all(|status| status.converged)).await?;
+    for Status { name, members, .. } in &fleet {
+        ensure!(members.len() == job.to() as usize, "{name} has {} members", members.len());
         let ledger = lab.client.ledger(name).await?;
         let whole = ledger.len() == 5 * (job.members - job.to()) as usize;
         ensure!(
@@ -257,19 +286,14 @@ pub async fn fleet(run: &Run) -> Result<Vec<Figure>> {
             "{name}'s ledger is out of order"
         );
     }
-    let at_size = shrunk.iter().filter(|status| status.members.len() == job.to() as usize).count();
     let total =
         |pick: fn(&Counts) -> u64| reports.iter().map(|report| pick(&report.counts)).sum::<u64>() as f64;
-    figures.extend([
-        Figure::new(format!("clusters converged on {}", job.to()), at_size as f64, "")
-            .at_least(names.len() as f64),
+    Ok([
+        Figure::new(format!("clusters converged on {}", job.to()), fleet.len() as f64, ""),
         Figure::new("requests checked", total(|counts| counts.reads + counts.writes), ""),
         Figure::new("requests failed", total(|counts| counts.failed), ""),
         Figure::new("writes of unknown fate", total(|counts| counts.uncertain), ""),
-        Figure::new("request until marked, slowest, with one cluster stuck", slowest_start, "s").at_most(2.0),
-        Figure::new("all shrunk, with the drains capped", shrink, "s"),
-    ]);
-    Ok(figures)
+    ])
 }
 
 /// Returns the longest time that any cluster but the frozen one took to mark its leavers.
@@ -297,7 +321,7 @@ fn is_halfway(fleet: &[Status]) -> bool {
     moved > 0 && moved >= fleet.iter().map(|status| status.drain.bytes_left).sum()
 }
 
-async fn await_fleet(lab: &Lab, done: impl Fn(&[Status]) -> bool) -> Result<Vec<Status>> {
+pub async fn await_fleet(lab: &Lab, done: impl Fn(&[Status]) -> bool) -> Result<Vec<Status>> {
     let (started, mut progress) = (Instant::now(), Progress::new());
     loop {
         let fleet = lab.client.fleet().await?;
