@@ -97,7 +97,9 @@ impl Objects {
             }
             Change::Pod(name, pod) => set(&mut self.pods, name, pod),
             Change::Tombstone(uid, volume) => set(&mut self.tombstones, uid, volume),
-            Change::Record(cluster, _, record) => self.ledgers.entry(cluster).or_default().push(record),
+            Change::Record(cluster, index, record) => {
+                self.ledgers.entry(cluster).or_insert_with(|| Ledger::starting_at(index)).push(record)
+            }
             Change::Address(name, address) => self.set_address(&name, address),
             Change::Lease(lease) => self.lease = lease,
             Change::Rollout(name, rollout) => set(&mut self.rollouts, name, rollout.map(|rollout| *rollout)),
@@ -165,6 +167,7 @@ impl Objects {
         members_in(&self.pods, cluster)
     }
 
+    /// The records that have not been archived.
     pub fn ledger(&self, cluster: ClusterId) -> &[Record] {
         self.ledgers.get(&cluster).map_or(&[], Ledger::records)
     }
@@ -173,15 +176,24 @@ impl Objects {
         Some(self.ledgers.get(&cluster)?.newest(member)?.1)
     }
 
+    /// Once they have been archived.
+    pub fn drop_records_before(&mut self, cluster: ClusterId, index: usize) {
+        let Some(ledger) = self.ledgers.get_mut(&cluster) else { return };
+        ledger.drop_before(index);
+        if ledger.records().is_empty() {
+            self.ledgers.remove(&cluster);
+        }
+    }
+
     /// The ledger as people see it, with the folders that outlive their `destroyed` record.
-    pub fn audit_trail(&self, cluster: ClusterId) -> Vec<Record> {
+    pub fn audit_trail(&self, cluster: ClusterId, archived: Vec<Record>) -> Vec<Record> {
         let gone = self.tombstones.values().filter(|gone| gone.cluster_id == cluster);
         let hosts: BTreeMap<_, _> = gone.map(|gone| (gone.member, &gone.host)).collect();
-        let with_folder = |record: &Record| {
+        let with_folder = |record: Record| {
             let host = hosts.get(&record.member_id).filter(|_| record.stage == Stage::Destroyed);
-            Record { folder_remains_on: host.map(|host| host.to_string()), ..record.clone() }
+            Record { folder_remains_on: host.map(|host| host.to_string()), ..record }
         };
-        self.ledger(cluster).iter().map(with_folder).collect()
+        archived.into_iter().chain(self.ledger(cluster).iter().cloned()).map(with_folder).collect()
     }
 
     /// Where to look for the cluster's members and coordinators.

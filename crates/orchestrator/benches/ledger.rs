@@ -18,24 +18,52 @@ fn main() {
                 member: member_name("db", member_id),
                 member_id,
                 stage: Stage::Destroyed,
-                at: now.wall,
+                at: now.wall
+                    + Duration::from_nanos(
+                        index as u64 * 1_000_000_000 + rand::random_range(0..1_000_000_000),
+                    ),
                 by: "someone@somewhere".into(),
                 reason: "a fresh proof found its 34 shards on 3 full replicas elsewhere".into(),
                 lease: 1,
-                proof: None,
+                proof: (index % 5 >= 3).then(|| ProofSummary {
+                    nonce: format!("{:016x}", rand::random::<u64>()),
+                    shards: 34,
+                    witnesses: 54,
+                    ticket_age_ms: None,
+                }),
                 folder_remains_on: None,
             };
             Change::Record(id, index, record)
         };
         let changes = (0..records).map(record).chain([Change::Cluster("db".into(), Some(cluster.into()))]);
         let entries = Vec::from_iter(changes.map(|change| Entry::Change(change.into())));
-        let rows: Rows = edits_of(&entries).into_iter().filter_map(|(key, row)| Some((key, row?))).collect();
-        println!("{records} records, {} kB", rows.values().map(|row| row.len()).sum::<usize>() / 1000);
-        let restore = || Core::restore(entries_of(&rows).expect("they decode"), Settings::default(), 1, now);
-        let core = time("a start, or a change of leader", restore);
+        let mut rows = Rows::new();
+        let restore =
+            |rows: &Rows| Core::restore(entries_of(rows).expect("they decode"), Settings::default(), 1, now);
+        save(&mut rows, &entries);
+        println!("{records} records, {} kB before they are archived", kilobytes(&rows));
+        let mut core = time("a start", || restore(&rows));
+        time("archiving them all", || while save(&mut rows, &core.tick(now)) {});
+        println!("  {} kB after", kilobytes(&rows));
+        let core = time("a start, or a change of leader", || restore(&rows));
         time("a snapshot for one decision", || core.objects().snapshot("db"));
         time("the first copy for a watch", || core.objects().as_changes().count());
     }
+}
+
+/// Returns whether there was anything to save.
+fn save(rows: &mut Rows, entries: &[Entry]) -> bool {
+    for (key, row) in edits_of(entries) {
+        match row {
+            Some(row) => rows.insert(key, row),
+            None => rows.remove(&key),
+        };
+    }
+    !entries.is_empty()
+}
+
+fn kilobytes(rows: &Rows) -> usize {
+    rows.values().map(|row| row.len()).sum::<usize>() / 1000
 }
 
 fn time<T>(what: &str, work: impl FnOnce() -> T) -> T {

@@ -2,13 +2,14 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
-    sync::{RwLock, RwLockReadGuard},
+    sync::{Arc, RwLock, RwLockReadGuard},
 };
 
-use ebb_api::{Change, Cluster, Cursor, Delta, Event, Filter, Objects};
+use ebb_api::{Change, Cluster, Cursor, Delta, Event, Filter, Objects, Record, Result};
+use ebb_protocol::ClusterId;
 use tokio::sync::watch;
 
-use crate::Entry;
+use crate::{Entry, Page};
 
 /// A watch that falls further behind starts again from a full copy.
 const CHANGES_KEPT: usize = 30_000;
@@ -23,6 +24,8 @@ pub struct Feed {
 pub struct View {
     pub objects: Objects,
     pub events: VecDeque<Event>,
+    /// Of all ledgers, each one's in order.
+    pages: Vec<Arc<Page>>,
     boot: u64,
     recent: VecDeque<Logged>,
     cluster_versions: usize,
@@ -39,12 +42,22 @@ pub struct Logged {
 }
 
 impl Feed {
-    pub fn new(objects: Objects, mut events: Vec<Event>, boot: u64) -> Self {
+    /// `history` is the stored events and pages, in key order.
+    pub fn new(objects: Objects, history: Vec<Entry>, boot: u64) -> Self {
+        let (mut events, mut pages) = (Vec::new(), Vec::new());
+        for entry in history {
+            match entry {
+                Entry::Event(event) => events.push(event),
+                Entry::Page(page) => pages.push(page.into()),
+                _ => {}
+            }
+        }
         events.sort_by_key(|event| event.sequence);
         let complete_after = objects.version;
         let view = View {
             objects,
             events: events.into(),
+            pages,
             boot,
             recent: VecDeque::new(),
             cluster_versions: 0,
@@ -62,6 +75,24 @@ impl Feed {
         entries.into_iter().for_each(|entry| view.take(entry));
         drop(view);
         self.published.send_replace(());
+    }
+
+    /// Every record ever written. Pages are unpacked while the view is free for others.
+    pub fn ledger(&self, cluster: ClusterId) -> Result<Vec<Record>> {
+        let (mut archived, mut unpacked) = (Vec::new(), 0);
+        loop {
+            let view = self.read();
+            let pages =
+                Vec::from_iter(view.pages[unpacked..].iter().filter(|it| it.cluster == cluster).cloned());
+            if pages.is_empty() {
+                return Ok(view.objects.audit_trail(cluster, archived));
+            }
+            unpacked = view.pages.len();
+            drop(view);
+            for page in pages {
+                archived.extend(page.unpack()?);
+            }
+        }
     }
 
     /// Looks again after each publication, until `look` finds something.
@@ -107,7 +138,11 @@ impl View {
                 self.objects.version = version;
                 self.trim();
             }
-            Entry::Grave(_) => {}
+            Entry::Page(page) => {
+                self.objects.drop_records_before(page.cluster, page.end);
+                self.pages.push(page.into());
+            }
+            Entry::Grave(_) | Entry::Archived(..) => {}
         }
     }
 

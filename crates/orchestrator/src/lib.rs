@@ -25,7 +25,7 @@ mod store_file;
 mod writer;
 
 pub use crate::core::{
-    Core, Entry, Grave, Now, Observations, Settings, clusters_in_turn, clusters_to_observe, select,
+    Core, Entry, Grave, Now, Observations, Page, Settings, clusters_in_turn, clusters_to_observe, select,
 };
 pub use process::{run, start};
 pub use recovery::QuorumRestart;

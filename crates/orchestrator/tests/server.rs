@@ -183,3 +183,33 @@ async fn a_damaged_store_stops_the_start_and_is_left_as_it_is() {
     assert!(error.to_string().contains("move it aside"), "{error}");
     assert_eq!(std::fs::read_to_string(home.store_file()).unwrap(), garbage);
 }
+
+#[tokio::test]
+async fn the_ledger_gives_every_record_in_order_while_and_after_they_are_archived() {
+    let Running { client, folder: _folder, .. } = Running::with_pods().await;
+    let record = |operation: u64| {
+        let stage = if operation.is_multiple_of(2) { Stage::Marked } else { Stage::Cancelled };
+        Write::Record {
+            member: MemberId(1),
+            stage,
+            operation,
+            by: "ana".into(),
+            reason: String::new(),
+            proof: None,
+        }
+    };
+    let objects = client.objects().await.unwrap();
+    let (lease, cluster) = (objects.lease.number, &objects.clusters["db"]);
+    let (cluster_id, if_version) = (cluster.id, Some(cluster.metadata.resource_version));
+    let writes = (0..3000).map(record).collect();
+    let written = client.operate(Batch { lease, cluster: "db".into(), cluster_id, if_version, writes }).await;
+    // Two ticks pack them, and each makes a version.
+    let last_version = written.unwrap() + 2;
+    loop {
+        let is_archived = client.objects().await.unwrap().version >= last_version;
+        assert!(client.ledger("db").await.unwrap().iter().map(|record| record.operation).eq(0..3000));
+        if is_archived {
+            return;
+        }
+    }
+}

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
+    ops::RangeBounds,
 };
 
 use ebb_protocol::{MemberId, admin::Proof};
@@ -73,35 +74,64 @@ pub struct Record {
     pub folder_remains_on: Option<String>,
 }
 
-/// A cluster's records. Decisions read only a member's newest, so the length of the history costs them nothing.
+/// A cluster's recent records. The orchestrator archives older ones, which no decision reads.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Ledger {
+    /// How many records came before these.
+    first_index: usize,
     records: Vec<Record>,
-    /// Where each member's records are.
+    /// The indexes of each member's records.
     places: BTreeMap<MemberId, Vec<usize>>,
 }
 
 impl Ledger {
+    pub fn starting_at(first_index: usize) -> Ledger {
+        Ledger { first_index, ..Ledger::default() }
+    }
+
     /// Oldest first.
     pub fn records(&self) -> &[Record] {
         &self.records
     }
 
+    pub fn first_index(&self) -> usize {
+        self.first_index
+    }
+
+    pub fn next_index(&self) -> usize {
+        self.first_index + self.records.len()
+    }
+
     /// With its index.
     pub fn newest(&self, member: MemberId) -> Option<(usize, &Record)> {
-        self.places.get(&member)?.last().map(|&index| (index, &self.records[index]))
+        self.places.get(&member)?.last().map(|&index| (index, &self.records[index - self.first_index]))
     }
 
     pub fn push(&mut self, record: Record) {
-        self.places.entry(record.member_id).or_default().push(self.records.len());
+        let index = self.next_index();
+        self.places.entry(record.member_id).or_default().push(index);
         self.records.push(record);
     }
 
     /// For a transaction that is undone.
-    pub fn truncate(&mut self, length: usize) {
-        for Record { member_id, .. } in self.records.drain(length..) {
+    pub fn drop_from(&mut self, index: usize) {
+        self.drop_records(index - self.first_index.., Vec::pop);
+    }
+
+    pub fn drop_before(&mut self, index: usize) {
+        let count = index.saturating_sub(self.first_index);
+        self.drop_records(..count, |places| Some(places.remove(0)));
+        self.first_index += count;
+    }
+
+    fn drop_records(
+        &mut self,
+        range: impl RangeBounds<usize>,
+        drop_place: fn(&mut Vec<usize>) -> Option<usize>,
+    ) {
+        for Record { member_id, .. } in self.records.drain(range) {
             let places = self.places.get_mut(&member_id).expect("every record has a place");
-            places.pop();
+            drop_place(places);
             if places.is_empty() {
                 self.places.remove(&member_id);
             }

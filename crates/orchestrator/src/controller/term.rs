@@ -35,12 +35,10 @@ impl Term {
         save: Save,
     ) -> Result<(Arc<Term>, impl Future<Output = anyhow::Error> + use<>)> {
         let (saved, settings, clock) = (entries_of(rows)?, controller.settings.clone(), Clock::start());
-        let events = saved
-            .iter()
-            .filter_map(|entry| if let Entry::Event(event) = entry { Some(event.clone()) } else { None });
-        let (events, operator_timeout) = (events.collect(), settings.operator_timeout);
+        let history = saved.iter().filter(|entry| matches!(entry, Entry::Event(_) | Entry::Page(_)));
+        let (history, operator_timeout) = (history.cloned().collect(), settings.operator_timeout);
         let core = Core::restore(saved, settings, rand::random(), clock.now()).after_failover(is_failover);
-        let feed = Arc::new(Feed::new(core.objects().clone(), events, rand::random_range(1..u64::MAX)));
+        let feed = Arc::new(Feed::new(core.objects().clone(), history, rand::random_range(1..u64::MAX)));
         let (writer, failure) = Writer::spawn(core, save, feed.clone(), clock);
         let service = Arc::new(Service::new(feed, writer));
         let term = Arc::new(Term { number, service: service.clone(), has_ended: watch::Sender::new(false) });

@@ -128,6 +128,7 @@ impl Transaction<'_> {
         self.core.graves.contains_key(&volume.cluster_id)
             || successor.is_some_and(|cluster| cluster.predecessors.contains(&volume.cluster_id))
             || newest.is_some_and(|record| record.stage == Stage::Destroyed)
+            || self.core.long_gone.get(&volume.cluster_id).is_some_and(|gone| gone.contains(&volume.member))
     }
 
     /// The store may hold a cluster that a person destroyed before creating the one in this label.

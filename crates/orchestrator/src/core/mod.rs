@@ -8,6 +8,7 @@
 
 mod adoption;
 mod agents;
+mod archive;
 mod commands;
 mod destroy;
 mod disks;
@@ -20,12 +21,16 @@ mod saved;
 mod specs;
 mod transaction;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 pub(crate) use agents::not_joined;
+pub use archive::Page;
 pub use commands::clusters_to_observe;
 use ebb_api::{Objects, Reply, Request, Result, Uid};
-use ebb_protocol::{ClusterId, Time, admin::Observation};
+use ebb_protocol::{ClusterId, MemberId, Time, admin::Observation};
 pub use fleet::select;
 use jiff::Timestamp;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -66,6 +71,8 @@ impl Default for Settings {
 pub struct Core {
     objects: Objects,
     graves: BTreeMap<ClusterId, Grave>,
+    /// The members whose `destroyed` records have been archived.
+    long_gone: BTreeMap<ClusterId, BTreeSet<MemberId>>,
     last_event: u64,
     settings: Settings,
     random: StdRng,
@@ -104,6 +111,7 @@ impl Core {
             contested: BTreeMap::new(),
             objects: Objects::default(),
             graves: BTreeMap::new(),
+            long_gone: BTreeMap::new(),
             last_event: 0,
             settings,
             random,
@@ -151,7 +159,7 @@ impl Core {
         Ok((reply.unwrap_or(Reply::Version(self.objects.version)), entries))
     }
 
-    /// Notices silent hosts. Call it about twice a second.
+    /// Notices silent hosts, and archives old records. Call it about twice a second.
     pub fn tick(&mut self, now: Now) -> Vec<Entry> {
         if now.monotonic.saturating_sub(self.last_tick) > self.settings.host_timeout / 2 {
             self.listening_since = now.monotonic;
@@ -160,6 +168,7 @@ impl Core {
         let mut transaction = Transaction::begin(self, now);
         transaction.notice_silent_hosts();
         transaction.end_contests();
+        transaction.archive_ledgers();
         transaction.finish(true)
     }
 
@@ -169,7 +178,11 @@ impl Core {
             Entry::Version(version) => self.objects.version = *version,
             Entry::Event(event) => self.last_event = self.last_event.max(event.sequence),
             Entry::Grave(grave) => drop(self.graves.insert(grave.id, grave.clone())),
-            Entry::Change(_) => {}
+            Entry::Page(page) => {
+                self.long_gone.entry(page.cluster).or_default().extend(&page.destroyed);
+                self.objects.drop_records_before(page.cluster, page.end);
+            }
+            Entry::Change(_) | Entry::Archived(..) => {}
         }
     }
 }

@@ -4,11 +4,16 @@ use ebb_api::{Change, Event};
 use ebb_protocol::{ClusterId, MemberId};
 use serde::{Deserialize, Serialize};
 
+use super::Page;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Entry {
     Change(Box<Change>),
     Event(Event),
     Grave(Grave),
+    Page(Page),
+    /// Removes the record with this index, which a page now holds.
+    Archived(ClusterId, usize),
     /// Ends a transaction.
     Version(u64),
 }
@@ -31,6 +36,8 @@ impl Entry {
             Entry::Version(_) => "version".into(),
             Entry::Event(event) => format!("event/{}", event.sequence % Self::EVENTS_KEPT),
             Entry::Grave(grave) => format!("grave/{}", grave.id),
+            Entry::Page(Page { cluster, end, .. }) => format!("archive/{cluster}/{end:012}"),
+            Entry::Archived(cluster, index) => record_key(*cluster, *index),
             Entry::Change(change) => match &**change {
                 Change::Host(name, _) => format!("host/{name}"),
                 Change::Cluster(name, _) => format!("cluster/{name}"),
@@ -39,7 +46,7 @@ impl Entry {
                 Change::Address(name, _) => format!("address/{name}"),
                 Change::Pod(name, _) => format!("pod/{name}"),
                 Change::Tombstone(uid, _) => format!("tombstone/{uid}"),
-                Change::Record(cluster, index, _) => format!("ledger/{cluster}/{index:012}"),
+                Change::Record(cluster, index, _) => record_key(*cluster, *index),
                 Change::Rollout(name, _) => format!("rollout/{name}"),
                 Change::Lease(_) => "lease".into(),
             },
@@ -48,6 +55,10 @@ impl Entry {
 
     /// Nothing need be kept under its key.
     pub fn is_removal(&self) -> bool {
-        matches!(self, Entry::Change(change) if change.is_removal())
+        matches!(self, Entry::Change(change) if change.is_removal()) || matches!(self, Entry::Archived(..))
     }
+}
+
+fn record_key(cluster: ClusterId, index: usize) -> String {
+    format!("ledger/{cluster}/{index:012}")
 }

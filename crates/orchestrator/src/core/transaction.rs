@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ebb_api::{
-    Change, Cluster, Event, Host, Metadata, Objects, Pod, Record, Result, Rollout, Uid, Volume,
+    Change, Cluster, Event, Host, Ledger, Metadata, Objects, Pod, Record, Result, Rollout, Uid, Volume,
     split_member_name,
 };
 use ebb_protocol::ClusterId;
@@ -79,7 +79,7 @@ impl<'a> Transaction<'a> {
             match change {
                 Change::Record(cluster, 0, _) => drop(objects.ledgers.remove(&cluster)),
                 Change::Record(cluster, index, _) => {
-                    objects.ledgers.entry(cluster).or_default().truncate(index)
+                    objects.ledgers.entry(cluster).or_default().drop_from(index)
                 }
                 change => objects.apply(change),
             }
@@ -151,7 +151,8 @@ impl<'a> Transaction<'a> {
     }
 
     pub fn append(&mut self, cluster: ClusterId, record: Record) {
-        self.change(Change::Record(cluster, self.objects().ledger(cluster).len(), record));
+        let index = self.objects().ledgers.get(&cluster).map_or(0, Ledger::next_index);
+        self.change(Change::Record(cluster, index, record));
     }
 
     pub fn note_failure(&mut self, member: &str) {

@@ -53,8 +53,8 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
         Query::Rollouts => json(view().objects.rollout_rows()),
         Query::Select(clusters) => json(crate::select(&view().objects, &clusters)?),
         Query::Ledger { cluster } => {
-            let objects = &view().objects;
-            json(objects.audit_trail(lookup::cluster(objects, &cluster)?.id))
+            let id = lookup::cluster(&view().objects, &cluster)?.id;
+            json(service.feed.ledger(id)?)
         }
         Query::Changes { filter, after, wait } => json(service.changes(&filter, after, wait).await?),
         Query::Status { cluster } => json(service.prompt_status(&cluster).await?),

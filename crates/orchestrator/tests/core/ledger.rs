@@ -23,6 +23,20 @@ impl Story {
         story
     }
 
+    /// Marks member 9 and cancels that, for this many records.
+    pub fn fill_ledger(&mut self, records: usize) {
+        let write = |stage| {
+            let (by, reason) = ("ana".into(), String::new());
+            Write::Record { member: MemberId(9), stage, operation: 3, by, reason, proof: None }
+        };
+        self.write([Stage::Marked, Stage::Cancelled].into_iter().cycle().take(records).map(write)).unwrap();
+        self.pass(1, &[]);
+    }
+
+    pub fn stored_records(&self) -> usize {
+        self.disk.keys().filter(|key| key.starts_with("ledger/")).count()
+    }
+
     pub fn ticket(&mut self, member: MemberId) -> Ticket {
         match self.send(Request::TakeTicket {
             lease: self.lease,
@@ -60,6 +74,27 @@ fn a_fresh_proof_destroys_the_volume_and_records_it_in_one_step() {
     assert_eq!(serde_json::json!(last)["at"], "2030-01-01T00:00:01.000Z");
     assert!(!objects.volumes.contains_key("db-10") && !objects.pods.contains_key("db-10"));
     assert_eq!(objects.tombstones.len(), 1);
+}
+
+#[test]
+fn records_are_archived_only_up_to_an_open_removal_and_the_rest_keep_their_places() {
+    let mut story = Story::with_verified_leaver();
+    story.fill_ledger(1020);
+    assert_eq!(story.stored_records(), 1024);
+
+    let ticket = story.ticket(LEAVER);
+    story.destroy(ticket, proof(2)).unwrap();
+    story.pass(1, &[]);
+    assert_eq!(story.stored_records(), 1);
+    let before = story.objects().ledgers.clone();
+    story.restart();
+    assert_eq!(story.objects().ledgers, before);
+    assert_eq!(before[&story.cluster().id].next_index(), 1025);
+
+    story.rejoin();
+    story.command(Command::DeleteCluster { cluster: "db".into(), destroy_data: Some("db".into()) }).unwrap();
+    story.pass(1, &[]);
+    assert!(story.stored_records() == 0 && story.objects().ledgers.is_empty());
 }
 
 #[test]
@@ -222,7 +257,7 @@ fn a_folder_may_go_only_while_its_proof_is_fresh_and_a_new_proof_adds_no_record(
             assert!(!may_delete(&mut story) && story.objects().tombstones[&volume].needs_proof);
             story.report_pid(3, Some(103));
         }
-        let trail = story.objects().audit_trail(story.cluster().id);
+        let trail = story.objects().audit_trail(story.cluster().id, Vec::new());
         assert_eq!((trail.len(), trail[4].folder_remains_on.as_deref()), (5, Some("e-1")));
     }
 }

@@ -106,6 +106,21 @@ fn a_destroyed_volume_that_comes_back_is_not_a_member_again() {
 }
 
 #[test]
+fn nor_is_one_whose_records_have_been_archived() {
+    let mut story = Story::with_verified_leaver();
+    let disks = story.objects().clone();
+    let ticket = story.ticket(LEAVER);
+    story.destroy(ticket, proof(2)).unwrap();
+    let removed = story.objects().tombstones.keys().copied().collect();
+    story.send(Request::Report(Report { host: "e-1".into(), removed, ..Default::default() })).unwrap();
+    story.fill_ledger(300);
+    story.restart();
+    assert_eq!(story.objects().newest_record(story.cluster().id, LEAVER), None);
+    rejoin(&mut story, &disks);
+    assert_eq!((story.objects().volumes.len(), story.objects().tombstones.len()), (9, 1));
+}
+
+#[test]
 fn a_new_cluster_leaves_the_volumes_of_an_unknown_namesake_alone() {
     let disks = Story::with_cluster().objects().clone();
     let mut story = Story::with_hosts();
