@@ -6,10 +6,11 @@ use ebb_protocol::Time;
 
 use crate::{Failure, Progress};
 
-/// The database sends no events, so a running operation is observed this often. Each member adds a little, which
-/// bounds the share of the leader's time that this takes.
+/// The database sends no events, so a running operation is observed this often. Members and shards add a little,
+/// which bounds the share of the leader's time that this takes.
 const BUSY: Duration = Duration::from_millis(10);
 const BUSY_PER_MEMBER: Duration = Duration::from_micros(100);
+const BUSY_PER_100_SHARDS: Duration = Duration::from_millis(1);
 /// An operation that shows no progress is observed less and less often, down to this.
 const STALLED: Duration = Duration::from_millis(250);
 /// A converged cluster is observed this often, to notice dead members and drift.
@@ -50,13 +51,14 @@ impl Pacer {
         let progress = match outcome {
             Ok(progress) => progress,
             Err(failure) if failure.is_fenced() => return Next::Stop(failure),
-            Err(_) => Progress::Waiting { bytes_left: 0 },
+            Err(_) => Progress::Waiting { bytes_left: 0, shards: 0 },
         };
         if self.last.as_ref() != Some(&progress) {
             *self = Pacer { last: Some(progress.clone()), progressed_at: now, burst: 0 };
         }
         self.burst = self.burst.saturating_add(1);
-        let busy = BUSY + BUSY_PER_MEMBER * members as u32;
+        let shards = if let Progress::Waiting { shards, .. } = progress { shards as u32 } else { 0 };
+        let busy = BUSY + BUSY_PER_MEMBER * members as u32 + BUSY_PER_100_SHARDS * (shards / 100);
         match progress {
             Progress::Acted if self.burst < LONGEST_BURST => Next::Now,
             Progress::Converged => Next::NewsOr(IDLE),

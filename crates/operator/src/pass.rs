@@ -46,6 +46,7 @@ pub enum Progress {
     /// It waits for the cluster, which has this much still to copy.
     Waiting {
         bytes_left: u64,
+        shards: usize,
     },
     Converged,
 }
@@ -102,7 +103,8 @@ pub async fn reconcile(
     }
 
     let step = ebb_plan::next_step(&snapshot, observation, lease, orchestrator.now());
-    let waiting = Progress::Waiting { bytes_left: observation.map_or(0, |seen| seen.bytes_left) };
+    let (bytes_left, shards) = observation.map_or((0, 0), |seen| (seen.bytes_left, seen.shards.total));
+    let waiting = Progress::Waiting { bytes_left, shards };
     let mut pass = Pass { orchestrator, database, snapshot: &snapshot, lease };
     match step {
         Step::Write(writes) => pass.write(writes).await?,

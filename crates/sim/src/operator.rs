@@ -172,7 +172,7 @@ impl Operator {
                 Ok(Progress::Acted)
             }),
             0 => Box::pin(async move { keep_pods(&mut port).await }),
-            _ if port.lease() == 0 => Box::pin(async { Ok(Progress::Waiting { bytes_left: 0 }) }),
+            _ if port.lease() == 0 => Box::pin(async { Ok(Progress::Waiting { bytes_left: 0, shards: 0 }) }),
             _ => Box::pin(async move { reconcile(&mut port.clone(), &mut port).await }),
         }
     }
