@@ -46,6 +46,27 @@ fn replace_a_follower(ebb: &Ebb, seconds: u64) -> (String, u64) {
 }
 
 #[test]
+fn a_copy_stands_still_in_a_pause_and_goes_on_where_it_was() {
+    let (ebb, load) = one_shard(16);
+    let (leaver, least) = replace_a_follower(&ebb, 6);
+    eventually("half the copy", || (drain(&ebb, "bytesMoved") >= least / 2).then_some(()));
+    ebb.ok("pause db");
+    std::thread::sleep(Duration::from_secs(1));
+    let moved = drain(&ebb, "bytesMoved");
+    ebb.ok("delete pods --all");
+    std::thread::sleep(Duration::from_secs(4));
+    eventually("the database", || (ebb.status("db")["databaseUp"] == true).then_some(()));
+    assert!(drain(&ebb, "bytesMoved") <= moved && replicas(&ebb).contains(&leaver));
+    assert!(ebb.ok("status db").contains("paused"));
+
+    ebb.ok("resume db");
+    ebb.wait("db");
+    let moved = drain(&ebb, "bytesMoved");
+    assert!(moved < least * 5 / 4 && !replicas(&ebb).contains(&leaver), "{moved} bytes for {least}");
+    support::check(load);
+}
+
+#[test]
 fn a_copy_goes_on_through_a_pause_or_restart_of_each_member_and_of_all_of_them() {
     let (ebb, load) = one_shard(16);
     let before = replicas(&ebb);

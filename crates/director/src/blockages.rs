@@ -111,8 +111,12 @@ impl Observer<'_> {
             return None;
         }
         let is_leaving = |member: &MemberId| self.view.roster.is(*member, Presence::is_leaving);
-        let stranded = || self.view.map.shards.iter().filter(|shard| shard.home.iter().any(is_leaving));
-        let shards: Vec<ShardId> = stranded().map(|shard| shard.record.id).collect();
+        let stranded = |situation: Situation<'_>| {
+            let held = situation.full_replicas().filter(|_| situation.is_paused());
+            situation.home.iter().copied().chain(held).filter(is_leaving).collect::<Vec<_>>()
+        };
+        let all = self.view.map.records().map(|record| (record.id, stranded(self.view.situation(record.id))));
+        let (shards, members): (Vec<ShardId>, Vec<_>) = all.filter(|(_, it)| !it.is_empty()).unzip();
         let awaited: Vec<MemberId> = self.view.awaited().collect();
         if !awaited.is_empty() {
             let text = format!("moves wait for {} to start", list_members(&awaited));
@@ -130,8 +134,7 @@ impl Observer<'_> {
                 "the drain waits for space, as no live member in a free zone has room",
             ),
         };
-        let members = stranded().flat_map(|shard| shard.home.iter().copied().filter(is_leaving)).collect();
-        Some(Blockage { shards, members, ..cause })
+        Some(Blockage { shards, members: members.into_iter().flatten().collect(), ..cause })
     }
 
     fn blocked_copies(&self) -> impl Iterator<Item = Blockage> {

@@ -130,6 +130,7 @@ impl Observer<'_> {
             copied_bytes: self.view.map.copied_bytes,
             bytes_left,
             copy_bytes_per_second: self.copies.traffic().copy_bytes_per_second as u64,
+            in_flight: self.copies.in_flight(),
             balanced: !moving,
             requests_per_second: self.copies.traffic().requests_per_second as u64,
             mean_request_micros: self.copies.traffic().mean_request_micros as u64,

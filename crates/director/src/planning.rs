@@ -241,14 +241,12 @@ impl Planner<'_> {
             |test: &dyn Fn(MemberId) -> bool| home.iter().copied().filter(|it| test(*it)).collect::<Vec<_>>();
         let works = |member| !self.copies.transfers().is_barred(member);
         let under_way = |member| record.names(member) || record.former.contains(&member);
-        let goes_on =
-            |member| !map.policy.paused || !situation.is_fully_replicated() || situation.has_files(member);
         let returning = record.former.iter().copied().filter(|it| situation.is_returning(*it) && works(*it));
 
         let claims = [
             (Tie::Held, at_home(&|member| situation.is_full_replica(member))),
             (Tie::Pinned, returning.filter(|_| situation.live_copies() < COPIES).collect()),
-            (Tie::Pinned, at_home(&|member| under_way(member) && works(member) && goes_on(member))),
+            (Tie::Pinned, at_home(&|member| under_way(member) && works(member))),
             (Tie::Held, situation.full_replicas().collect()),
         ];
         let mut slots: Vec<Slot> = Vec::new();

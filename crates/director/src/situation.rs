@@ -127,6 +127,11 @@ impl<'a> Situation<'a> {
         self.home.iter().copied().filter(move |member| !situation.is_full_replica(*member))
     }
 
+    /// Whether `ebb pause` holds its copies. They keep their orders, so that they keep their files.
+    pub fn is_paused(&self) -> bool {
+        self.map.policy.paused && self.record.is_settled()
+    }
+
     /// Whether nothing is left to do until something changes.
     pub fn is_at_rest(&self) -> bool {
         self.record.is_settled()

@@ -15,8 +15,8 @@ const MB: f64 = 1e6;
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const PAUSE: Duration = Duration::from_millis(1600);
 const CALM: Duration = Duration::from_secs(10);
-/// The slowest and the quickest machine, in parts of the median, as a plain copy between cloud machines found them.
-const SPEEDS: std::ops::Range<f64> = 0.58..1.42;
+/// The slowest and the quickest machine, in parts of the median, as a drain on cloud machines found them.
+const SPEEDS: std::ops::Range<f64> = 0.35..1.65;
 
 #[derive(Clone, Copy, Debug, Parser)]
 pub struct Job {
@@ -90,8 +90,8 @@ pub struct Outcome {
     pub moved_bytes: u64,
     /// What the receivers have gained.
     pub least_bytes: u64,
-    /// From a tenth of the way: when the drain would end at its present rate.
-    pub foreseen: Duration,
+    /// The least and the most time left that was foreseen, in parts of the truth, from a tenth of the way to nine tenths.
+    pub foreseen: (f64, f64),
     /// Summed over the shards.
     pub short_of_copies: Duration,
     pub p99_before: Duration,
@@ -114,7 +114,7 @@ impl Outcome {
             into_each: number(|it| it.into_each),
             moved_bytes: number(|it| it.moved_bytes as f64) as u64,
             least_bytes: number(|it| it.least_bytes as f64) as u64,
-            foreseen: time(|it| it.foreseen),
+            foreseen: (number(|it| it.foreseen.0), number(|it| it.foreseen.1)),
             short_of_copies: time(|it| it.short_of_copies),
             p99_before: time(|it| it.p99_before),
             p99_during: time(|it| it.p99_during),
@@ -129,7 +129,7 @@ impl fmt::Display for Outcome {
         write!(
             f,
             "{took:.1} s ({:.2} of the shortest, {:.2} of a plain copy), {:.0} MB/s into each ({:.0}% from receivers), {:.0} GB ({:.3} of the least), last 1% {:.1}% of the time, \
-             p99 {:.1?} to {:.1?}, {:.0} shard-seconds short, fullest {:.2}, {:.1} peers, foreseen {:.2}",
+             p99 {:.1?} to {:.1?}, {:.0} shard-seconds short, fullest {:.2}, {:.1} peers, foreseen {:.2} to {:.2}",
             took / self.shortest.as_secs_f64(),
             self.took.div_duration_f64(self.plain_copy),
             self.into_each / MB,
@@ -142,7 +142,8 @@ impl fmt::Display for Outcome {
             self.short_of_copies.as_secs_f64(),
             self.imbalance,
             self.peers,
-            self.foreseen.div_duration_f64(self.took),
+            self.foreseen.0,
+            self.foreseen.1,
         )
     }
 }
@@ -250,6 +251,7 @@ impl Job {
         let (began, gap) = (world.now, Duration::from_secs(self.pause_every));
         let (mut progress, mut is_deleted) = (Vec::new(), self.no_deletion);
         let mut victim = self.destroy_receiver.then_some(MemberId(self.to - 1));
+        let mut forecasts: Vec<(Time, f64)> = Vec::new();
         let mut next_pause = began + gap.mul_f64(world.random.random());
         let longest = Duration::from_secs_f64(
             60.0 + self.gigabytes * 1e3 / self.drain_rate.unwrap_or(10.0).min(10.0) * 2.0,
@@ -259,6 +261,9 @@ impl Job {
             progress.push((world.now, world.moved_bytes));
             outcome.short_of_copies += LOOK_INTERVAL * world.shards_short_of_copies() as u32;
             if world.is_at_rest() {
+                let errors = forecasts.iter().map(|(at, seconds)| seconds / (world.now - *at).as_secs_f64());
+                outcome.foreseen =
+                    errors.fold((f64::MAX, 0.0), |(least, most), it| (it.min(least), it.max(most)));
                 return progress;
             }
             assert!(world.now < began + longest, "the drain doesn't end: {:?}", world.observe().blocked);
@@ -267,10 +272,12 @@ impl Job {
                 let member = MemberId(world.random.random_range(1..=self.from.max(self.to)));
                 world.pause(member, PAUSE);
             }
-            if outcome.foreseen.is_zero() && world.moved_bytes >= half / 5 {
+            if (half / 5..half / 5 * 9).contains(&world.moved_bytes) && progress.len() % 4 == 0 {
                 let seen = world.observe();
-                let left = seen.bytes_left as f64 / seen.copy_bytes_per_second.max(1) as f64;
-                outcome.foreseen = world.now - began + Duration::from_secs_f64(left);
+                let rate = (world.moved_bytes as f64 / (world.now - began).as_secs_f64()) as u64;
+                let seconds =
+                    seen.in_flight.map(|it| seen.bytes_left as f64 / rate as f64 + it.tail_seconds(rate));
+                forecasts.extend(seconds.map(|seconds| (world.now, seconds)));
             }
             if let Some(id) = victim.take_if(|_| world.moved_bytes >= half / 3 * 2) {
                 world.destroy(id);

@@ -2,17 +2,21 @@
 //!
 //! A new leader has measured no rate and knows no sizes, so the operator notes a [`Milestone`] every few seconds.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ebb_api::{ClusterSpec, Drain, Milestone, Operation};
+use ebb_api::{Drain, Milestone, Operation};
 use ebb_protocol::admin::{Hindrance, Observation, Standing};
+use ebb_protocol::copy::STREAMS_IN;
 
 use crate::membership::Membership;
 use crate::status::Hindsight;
 use crate::world::{Member, World};
 
-/// What one member is taken to copy in a second, until something has been measured.
-const ASSUMED_COPY_RATE: u64 = 50 << 20;
+/// What one receiver is taken to copy in a second, until a drain of the cluster has been measured.
+const ASSUMED_COPY_RATE: u64 = 170 << 20;
+/// A machine takes no more than this many receivers would, however many share it.
+const RECEIVERS_ON_A_MACHINE: u64 = 4;
 const MILESTONE_INTERVAL: Duration = Duration::from_secs(5);
 /// The leader's measure of the rate means little this soon after its election, or after a request.
 const WARM_UP: Duration = Duration::from_millis(1500);
@@ -25,8 +29,50 @@ const GROWTH_WINDOW: Duration = Duration::from_secs(60);
 /// Here a drain takes three times as long as without writes, and beyond it soon hundreds of times.
 const HOPELESS_HEADWIND: f64 = 2.0;
 
-pub fn assumed_rate(spec: &ClusterSpec, receivers: usize) -> u64 {
-    spec.drain_rate.bytes_per_second().unwrap_or(u64::MAX).min(ASSUMED_COPY_RATE) * receivers.max(1) as u64
+/// How many members receive, and for how many they count where they share machines. Newcomers take all there is to move.
+fn receivers(world: &World, plan: &Membership) -> (u64, u64) {
+    let staying = || world.members().filter(|member| plan.keeps(member));
+    let is_growing = !plan.joiners.is_empty() || staying().any(|member| world.is_newcomer(member));
+    let present = staying().filter(|member| !is_growing || world.is_newcomer(member));
+    let mut machines = BTreeMap::new();
+    for host in present.map(|member| member.host).chain(plan.joiners.iter().map(|joiner| Some(joiner.host))) {
+        *machines.entry(host.map(|host| host.ip)).or_insert(0) += 1;
+    }
+    let counted = machines.values().map(|members| RECEIVERS_ON_A_MACHINE.min(*members));
+    (machines.values().sum::<u64>().max(1), counted.sum::<u64>().max(1))
+}
+
+fn cap(world: &World) -> u64 {
+    world.cluster.spec.drain_rate.bytes_per_second().unwrap_or(u64::MAX)
+}
+
+pub fn assumed_rate(world: &World, plan: &Membership) -> u64 {
+    let (members, counted) = receivers(world, plan);
+    (world.state.copy_rate.unwrap_or(ASSUMED_COPY_RATE) * counted).min(cap(world).saturating_mul(members))
+}
+
+/// A drain's last copies run alone, which takes about as long as one copy does among the others.
+pub fn assumed_tail_seconds(world: &World) -> f64 {
+    let shards = world.observation.map_or(0, |seen| seen.shards.total).max(1);
+    let stream = world.state.copy_rate.unwrap_or(ASSUMED_COPY_RATE) / STREAMS_IN as u64;
+    world.data_bytes().unwrap_or(0) as f64 / shards as f64 / stream.min(cap(world)).max(1) as f64
+}
+
+/// What the milestone says about later drains. It says nothing if receivers were capped, or had no copies waiting.
+pub fn rate_of_a_receiver(world: &World, milestone: Milestone) -> Option<u64> {
+    let is_busy =
+        milestone.bytes_left > 2 * world.observation?.in_flight?.bytes_left && cap(world) == u64::MAX;
+    let rate = milestone.bytes_per_second / receivers(world, &Membership::plan(world)).1;
+    (is_busy && rate > 0).then_some(rate)
+}
+
+fn tail_seconds(world: &World, seen: &Observation, rate: u64) -> f64 {
+    let noted = world.running_operation().and_then(|operation| operation.milestone);
+    match (seen.in_flight, noted) {
+        (Some(in_flight), _) => in_flight.tail_seconds(rate),
+        (None, Some(noted)) => noted.tail_millis as f64 / 1e3,
+        (None, None) => assumed_tail_seconds(world),
+    }
 }
 
 /// The milestone that is due, if any. A drain that stands still writes none.
@@ -51,13 +97,17 @@ pub fn next_milestone(world: &World) -> Option<Milestone> {
     let grown = if last.bytes_stored == 0 { 0.0 } else { bytes_stored as f64 - last.bytes_stored as f64 };
     let window = world.since(operation.started_at).saturating_sub(MILESTONE_INTERVAL).min(GROWTH_WINDOW);
     let surprise = grown - last.growth_per_second as f64 * stretch.as_secs_f64();
+    let bytes_per_second = if undisturbed { measured } else { last.bytes_per_second };
     Some(Milestone {
+        tail_millis: (1e3
+            * tail_seconds(world, seen, if undisturbed { measured } else { seen.copy_bytes_per_second }))
+            as u64,
         bytes_stored,
         growth_per_second: last.growth_per_second + (surprise / window.max(stretch).as_secs_f64()) as i64,
         at: world.now,
         bytes_copied: seen.copied_bytes,
         bytes_left: seen.bytes_left,
-        bytes_per_second: if undisturbed { measured } else { last.bytes_per_second },
+        bytes_per_second,
     })
 }
 
@@ -78,7 +128,8 @@ pub fn drain(world: &World, plan: &Membership, hindsight: Hindsight) -> Drain {
             (plan.joiners.is_empty() && seen.policy.awaited.is_empty()).then_some(0.0)
         }
         Some(_) if is_held(world) || plan.obstacle.is_some() || is_outgrown(world) => None,
-        Some(seen) => rate(world, plan, seen).map(|rate| seconds_for(world, bytes_left, rate)),
+        Some(seen) => rate(world, plan, seen)
+            .map(|rate| seconds_for(world, bytes_left, rate) + tail_seconds(world, seen, rate)),
     };
     let since_it_began = |operation: &Operation| copied.saturating_sub(operation.bytes_moved_before);
     Drain {
@@ -144,11 +195,7 @@ fn is_held(world: &World) -> bool {
 fn rate(world: &World, plan: &Membership, seen: &Observation) -> Option<u64> {
     let operation = world.running_operation();
     let staying = || world.members().filter(|member| plan.keeps(member));
-    let receivers = match plan.joiners.len() + staying().filter(|member| world.is_newcomer(member)).count() {
-        0 => staying().count(),
-        newcomers => newcomers,
-    };
-    let (assumed, present) = (assumed_rate(&world.cluster.spec, receivers), seen.copy_bytes_per_second);
+    let (assumed, present) = (assumed_rate(world, plan), seen.copy_bytes_per_second);
     let noted = operation.and_then(|it| it.milestone).map(|it| it.bytes_per_second).filter(|&rate| rate > 0);
     let just_asked =
         world.has_new_request() || operation.is_some_and(|it| world.since(it.started_at) < WARM_UP);
@@ -163,8 +210,7 @@ fn rate(world: &World, plan: &Membership, seen: &Observation) -> Option<u64> {
             (copied as f64 / world.since(operation.started_at).as_secs_f64()) as u64
         })),
     };
-    let cap = world.cluster.spec.drain_rate.bytes_per_second().unwrap_or(u64::MAX);
-    Some(rate.min(cap.saturating_mul(staying().count().max(1) as u64)).max(1))
+    Some(rate.min(cap(world).saturating_mul(staying().count().max(1) as u64)).max(1))
 }
 
 fn leader_age(seen: &Observation) -> Duration {

@@ -54,8 +54,9 @@ pub fn preview(before: &World, after: &Snapshot) -> (Preview, Claims) {
     let share =
         world.data_bytes().unwrap_or(0) * COPIES as u64 / u64::from(after.cluster.spec.members.max(1));
     preview.bytes_to_move = held.max(share * preview.joining.len() as u64);
+    let tail = if preview.bytes_to_move > 0 { drain::assumed_tail_seconds(&world) } else { 0.0 };
     preview.eta_seconds =
-        world.observation.map(|_| preview.bytes_to_move as f64 / copy_rate(&world, &preview) as f64);
+        world.observation.map(|_| preview.bytes_to_move as f64 / copy_rate(&world, &plan) as f64 + tail);
     (preview, forecast.claims())
 }
 
@@ -146,10 +147,9 @@ fn zone_previews(world: &World, forecast: &Forecast, hosts: &[HostPreview]) -> V
 }
 
 /// The rate of a running drain, or else a guess from the members that take part.
-fn copy_rate(world: &World, preview: &Preview) -> u64 {
+fn copy_rate(world: &World, plan: &Membership) -> u64 {
     let spec = &world.cluster.spec;
-    let receivers = if preview.joining.is_empty() { spec.members as usize } else { preview.joining.len() };
-    let assumed = drain::assumed_rate(spec, receivers);
+    let assumed = drain::assumed_rate(world, plan);
     // The rate is a moving average. In a pause, or with no operation, it is only what an earlier drain left of it.
     let is_draining = world.running_operation().is_some() && !world.cluster.requests.paused;
     let goes_on = |seen: &&Observation| {

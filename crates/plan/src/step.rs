@@ -265,6 +265,7 @@ fn keep_books(world: &World, draft: &mut Draft) {
     draft.state.presumed = false;
     if let Some((operation, milestone)) = draft.state.operation.as_mut().zip(drain::next_milestone(world)) {
         operation.milestone = Some(milestone);
+        draft.state.copy_rate = drain::rate_of_a_receiver(world, milestone).or(draft.state.copy_rate);
     }
     draft.state.configs = world.members().map(|member| (member.id, member.assigned)).collect();
     draft.state.displaced.retain(|&member| world.snapshot.stage(member).is_some());

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::capacity::DiskSpace;
+use crate::copy::InFlight;
 use crate::map::ShardRecord;
 use crate::{MemberConfig, MemberId, ShardId};
 
@@ -144,6 +145,8 @@ pub struct Observation {
     /// Still to be copied for drains, repairs and rebalancing.
     pub bytes_left: u64,
     pub copy_bytes_per_second: u64,
+    /// `None` until this leader has measured copies.
+    pub in_flight: Option<InFlight>,
     /// No move is under way or planned.
     pub balanced: bool,
     /// Recent client load, as the members measure it.

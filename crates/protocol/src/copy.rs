@@ -83,15 +83,34 @@ pub struct CopyReport {
     pub failure: Option<(CopyFailure, u32)>,
 }
 
+/// The copies that have begun.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InFlight {
+    pub bytes_left: u64,
+    /// Until the last of them ends, each at its own speed.
+    pub longest: Duration,
+}
+
+impl InFlight {
+    /// What they add to a drain's time at this rate. It ends with copies like them, and with nothing to fill the gaps.
+    pub fn tail_seconds(self, bytes_per_second: u64) -> f64 {
+        (self.longest.as_secs_f64() - self.bytes_left as f64 / bytes_per_second.max(1) as f64).max(0.0)
+    }
+}
+
 /// The copies that a member receives, and sends, at once at its full pace.
 pub const STREAMS_IN: usize = 4;
 pub const STREAMS_OUT: usize = 8;
+/// The share of them that it takes on whatever its latency.
+pub const LEAST_PACE: f64 = 0.375;
 
 /// What every member needs to know to set its own pace.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PaceOrder {
     /// The spec's cap on what each member receives.
     pub bytes_per_second: Option<u64>,
+    /// While `ebb pause` holds the cluster, copies that only move a replica stand still.
+    pub is_paused: bool,
     /// While anything in the cluster is being copied, the tail of its latency from before that. Zero with no clients.
     pub calm: Option<Duration>,
 }

@@ -8,6 +8,8 @@
 //! it calls again, and that *pass* ships only the files that are new. Later passes stand in for the log, so like the
 //! log they aren't held to the copy's pace. Nor is a first pass that the writes are outrunning.
 //!
+//! While `ebb pause` holds a copy, it makes no attempt and keeps its files. It then goes on as after a restart.
+//!
 //! A receiver never gives up. It reports how long it has been idle and why, and the leader chooses another source or
 //! receiver.
 
@@ -112,6 +114,7 @@ pub(crate) struct Copying {
     shard: ShardId,
     /// The source that the map's order names. `None` if there is no order.
     source: Option<MemberId>,
+    is_paused: bool,
     call: Option<CopyCall>,
     step: Step,
     history: History,
@@ -120,7 +123,7 @@ pub(crate) struct Copying {
 impl Copying {
     pub fn new(shard: ShardId) -> Self {
         let step = Step::Waiting { until: Time::ZERO };
-        Self { shard, source: None, call: None, step, history: History::default() }
+        Self { shard, source: None, is_paused: false, call: None, step, history: History::default() }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -132,8 +135,15 @@ impl Copying {
     }
 
     /// Takes in the map's order for this member, or the lack of one.
-    pub fn follow_order<S: Store, R>(&mut self, local: &mut Local<S, R>, source: Option<MemberId>) {
-        if std::mem::replace(&mut self.source, source) != source {
+    pub fn follow_order<S: Store, R>(
+        &mut self,
+        local: &mut Local<S, R>,
+        source: Option<MemberId>,
+        is_paused: bool,
+    ) {
+        if (self.source, self.is_paused) != (source, is_paused) {
+            self.call.take_if(|_| self.is_paused || is_paused);
+            (self.source, self.is_paused) = (source, is_paused);
             self.stop_attempt(local);
             self.history = History::starting(local.now);
         }
@@ -183,7 +193,7 @@ impl Copying {
                 self.step = Step::Waiting { until: local.now };
                 return true;
             }
-            (&Step::Waiting { until }, Some(from)) if local.now >= until => {
+            (&Step::Waiting { until }, Some(from)) if local.now >= until && !self.is_paused => {
                 let Some(call) = self.open_call(local) else { return false };
                 local.copies_started += 1;
                 let (id, is_paced) =

@@ -64,6 +64,8 @@ pub(crate) struct Local<S, Reply> {
     pub outputs: Vec<Output<Reply>>,
     pub copies_started: u64,
     pub is_sidelined: bool,
+    /// Whether `ebb pause` holds the cluster.
+    pub is_paused: bool,
     pub value_bytes_read: usize,
     pub waits: Waits,
     syncing: VecDeque<(SyncId, Durable)>,
@@ -82,6 +84,7 @@ impl<S: Store, Reply> Local<S, Reply> {
             outputs: Vec::new(),
             copies_started: 0,
             is_sidelined: false,
+            is_paused: false,
             value_bytes_read: 0,
             waits: Waits::default(),
             syncing: VecDeque::new(),

@@ -185,7 +185,7 @@ impl<S: Store, O: Operation> Node<S, O> {
         self.local.take_waits(now)
     }
 
-    /// [`Order::Pace`] and [`Order::Room`] are the caller's business, and are ignored here.
+    /// [`Order::Room`], and all of [`Order::Pace`] but a pause, are the caller's business, and are ignored here.
     pub fn order(&mut self, order: Order) {
         match order {
             Order::Map(update) => self.learn(update),
@@ -195,6 +195,11 @@ impl<S: Store, O: Operation> Node<S, O> {
                 }
             }
             Order::Ping { round } => self.local.outputs.push(Output::Report(Report::Pong(self.pong(round)))),
+            Order::Pace(pace) if pace.is_paused != self.local.is_paused => {
+                self.local.is_paused = pace.is_paused;
+                self.shards
+                    .touch_active(Shard::watches_routing, |shard| shard.pause_changed(&mut self.local));
+            }
             Order::Sidelined(sidelined) => {
                 (self.sidelined, self.local.is_sidelined) = (sidelined, sidelined.is_some())
             }

@@ -6,7 +6,7 @@ use ebb_protocol::control::ShardNews;
 use ebb_protocol::copy::{CopyFailure, CopyReport, FilesWanted};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
-use ebb_protocol::map::{Activation, Epoch, Proposal, ShardRecord};
+use ebb_protocol::map::{Activation, CopyOrder, Epoch, Proposal, ShardRecord};
 use ebb_protocol::operation::{Operation, Outcome, TOO_FEW_ZONES};
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
@@ -69,7 +69,7 @@ impl<O: Operation> Shard<O> {
     pub fn fork<S: Store>(&mut self, local: &mut Local<S, O::Reply>, children: &[ShardId]) -> Vec<Self> {
         let record = ShardRecord { copies: Vec::new(), ..self.record.clone() };
         sending::follow_orders(local, &self.record, &record);
-        self.copying.follow_order(local, None);
+        self.copying.follow_order(local, None, false);
         (self.record, self.role, self.copy_caller) = (record, Role::Bystander, None);
         self.waiters.give_up_scans(local);
         let fork = |&id| {
@@ -130,9 +130,7 @@ impl<O: Operation> Shard<O> {
     }
 
     pub fn learn<S: Store>(&mut self, local: &mut Local<S, O::Reply>, record: ShardRecord) {
-        local.store.hold_log(self.id, !record.is_settled() || !record.copies.is_empty());
-        let source = record.copies.iter().find(|order| order.to == local.me).map(|order| order.from);
-        self.copying.follow_order(local, source);
+        Self::follow_copy_orders(&mut self.copying, local, &record);
         sending::follow_orders(local, &self.record, &record);
         if let Some(active) = &record.active {
             self.promise(local, active.epoch.number);
@@ -148,6 +146,23 @@ impl<O: Operation> Shard<O> {
         }
         self.record = record;
         self.drop_if_unneeded(local);
+        self.routing_changed(local);
+    }
+
+    fn follow_copy_orders<S: Store>(
+        copying: &mut Copying,
+        local: &mut Local<S, O::Reply>,
+        record: &ShardRecord,
+    ) {
+        let at_work = copies_at_work(local, record);
+        local.store.hold_log(record.id, !record.is_settled() || !at_work.is_empty());
+        let source = record.copies.iter().find(|order| order.to == local.me).map(|order| order.from);
+        copying.follow_order(local, source, source.is_some() && at_work.is_empty());
+    }
+
+    /// `ebb pause` has begun or ended.
+    pub fn pause_changed<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
+        Self::follow_copy_orders(&mut self.copying, local, &self.record);
         self.routing_changed(local);
     }
 
@@ -214,7 +229,7 @@ impl<O: Operation> Shard<O> {
         if let Role::Leader(leader) = &mut self.role
             && leader.serving_since.is_some()
         {
-            leader.follow_copy_orders(local, &self.record.copies);
+            leader.follow_copy_orders(local, copies_at_work(local, &self.record));
         }
     }
 
@@ -452,4 +467,9 @@ impl<O: Operation> Shard<O> {
         }
         news
     }
+}
+
+/// A pause holds the copies of a shard that has three full replicas. No log is kept for them, since a pause may be long.
+fn copies_at_work<'a, S, R>(local: &Local<S, R>, record: &'a ShardRecord) -> &'a [CopyOrder] {
+    if local.is_paused && record.is_settled() { &[] } else { &record.copies }
 }

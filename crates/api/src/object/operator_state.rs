@@ -35,6 +35,9 @@ pub struct OperatorState {
     /// Slow members that the coordinators keep out of the epochs, as last announced in an event.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub sidelined: BTreeSet<MemberId>,
+    /// The bytes a second that a receiver took in the last drain that kept all of them busy, with no cap.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub copy_rate: Option<u64>,
 }
 
 impl Default for OperatorState {
@@ -52,6 +55,7 @@ impl Default for OperatorState {
             restart: None,
             displaced: BTreeSet::new(),
             sidelined: BTreeSet::new(),
+            copy_rate: None,
         }
     }
 }
@@ -110,6 +114,8 @@ pub struct Milestone {
     pub bytes_stored: u64,
     /// How fast that has grown, over about a minute.
     pub growth_per_second: i64,
+    /// How much longer than at that rate the copies in flight were to take.
+    pub tail_millis: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

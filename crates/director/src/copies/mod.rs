@@ -14,9 +14,10 @@ mod transfers;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use ebb_protocol::admin::Policy;
 use ebb_protocol::control::Answered;
-use ebb_protocol::copy::PaceOrder;
 use ebb_protocol::copy::{CopyReport, CopyStage};
+use ebb_protocol::copy::{InFlight, PaceOrder};
 use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{MemberId, ShardId, Time};
 
@@ -75,6 +76,10 @@ impl Copies {
         self.queue.running.values().flatten().map(|copy| copy.to).collect()
     }
 
+    pub fn in_flight(&self) -> Option<InFlight> {
+        self.speeds.in_flight()
+    }
+
     pub fn is_queued(&self, shard: ShardId) -> bool {
         self.queue.by_shard.contains_key(&shard)
     }
@@ -99,13 +104,13 @@ impl Copies {
         &mut self,
         member: MemberId,
         has_restarted: bool,
-        cap: Option<u64>,
+        policy: &Policy,
     ) -> Option<PaceOrder> {
         self.transfers.note_reports(member, Vec::new());
         if has_restarted {
             self.transfers.note_restart(member);
         }
-        self.traffic.note_session(member, has_restarted, cap)
+        self.traffic.note_session(member, has_restarted, policy)
     }
 
     pub fn note_reports(&mut self, member: MemberId, reports: Vec<CopyReport>) {
@@ -184,6 +189,7 @@ impl Copies {
     /// Measures the copies, and looks for those that get no further or aren't worth their bytes.
     pub fn review(&mut self, view: View, actions: &mut Vec<Action>) -> Review {
         let running = self.queue.running().map(|(shard, order)| (view.situation(shard), order));
+        let running = running.filter(|(situation, _)| !situation.is_paused());
         let transfers = &self.transfers;
         let shipping = running
             .clone()
@@ -197,7 +203,10 @@ impl Copies {
             let is_in = |order: &CopyOrder| order.to == to && transfers.bytes_left(situation, *order) == 0;
             situation.is_full_replica(to) || situation.record.copies.iter().any(is_in)
         };
-        if view.unfinished.is_empty() || self.speeds.cap != view.map.policy.drain_rate {
+        if view.unfinished.is_empty()
+            || view.map.policy.paused
+            || self.speeds.cap != view.map.policy.drain_rate
+        {
             self.speeds = Speeds::under(view.map.policy.drain_rate);
         }
         let progress = shipping.map(|(it, order)| (it.record.id, order, transfers.bytes_left(it, order)));

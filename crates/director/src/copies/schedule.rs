@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
-use ebb_protocol::copy::{CopyStage, STREAMS_IN, STREAMS_OUT};
+use ebb_protocol::copy::{CopyStage, LEAST_PACE, STREAMS_IN, STREAMS_OUT};
 use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
@@ -18,37 +18,53 @@ use crate::situation::Situation;
 
 /// At its full pace, while there are clients. More would only queue in front of the logs.
 const STREAMS_INTO_A_MACHINE: usize = 32;
+/// At its least pace, however many members share it. One disk serves about so many without a queue.
+const FEWEST_STREAMS_INTO_A_MACHINE: f64 = 6.0;
 /// For each member of a shared machine, or under a cap that they can reach: one ships while the other starts or ends.
 const STREAMS_FOR_EACH: usize = 2;
 /// A smaller copy spends its time on round trips rather than on bytes, so it counts as part of a stream.
-const FULL_COPY_BYTES: f64 = (16 << 20) as f64;
-const MOST_SMALL_COPIES: usize = 8;
+const FULL_COPY_BYTES: f64 = (2 << 20) as f64;
+const MOST_SMALL_COPIES: usize = 32;
 const LIGHTEST_COPY: f64 = 1.0 / 64.0;
 /// A member that stays has clients, so it sends only when that is this many times as quick.
 const COST_OF_STAYING: f64 = 1.5;
+/// Streams between the same two machines share what one would get, so each counts as this many more at its source.
+const COST_OF_SAME_PAIR: f64 = 3.0;
 /// A receiver chooses among this many of its next shards.
-const CHOICES: usize = 8;
+const CHOICES: usize = 32;
 
 /// What the running copies take up.
 #[derive(Default)]
 pub(super) struct Usage {
-    receivers: BTreeMap<MemberId, Inflow>,
+    receivers: BTreeMap<MemberId, Flow>,
     hosts: BTreeMap<usize, u64>,
     /// Streams into each. Members with one address are taken to be on one machine.
     machines: BTreeMap<Option<IpAddr>, f64>,
-    sources: BTreeMap<MemberId, Vec<MemberId>>,
+    sources: BTreeMap<MemberId, Flow>,
+    /// Copies from the first to the second.
+    pairs: BTreeMap<(MemberId, MemberId), usize>,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Inflow {
+struct Flow {
     copies: usize,
     streams: f64,
     bytes: u64,
 }
 
+impl Flow {
+    fn has_room(self, most_streams: usize) -> bool {
+        self.streams < most_streams as f64 && self.copies < MOST_SMALL_COPIES
+    }
+}
+
 impl Usage {
-    fn inflow(&self, member: MemberId) -> Inflow {
+    fn inflow(&self, member: MemberId) -> Flow {
         self.receivers.get(&member).copied().unwrap_or_default()
+    }
+
+    fn outflow(&self, member: MemberId) -> Flow {
+        self.sources.get(&member).copied().unwrap_or_default()
     }
 }
 
@@ -118,7 +134,7 @@ impl Copies {
         to: MemberId,
         queue: impl Iterator<Item = &'a Waiting>,
     ) -> Option<(ShardId, MemberId)> {
-        let has_room = |from| usage.sources.get(&from).is_none_or(|receivers| receivers.len() < STREAMS_OUT);
+        let has_room = |from| usage.outflow(from).has_room(STREAMS_OUT);
         let mut offers = queue.filter_map(|next| {
             let (cost, from) = self.best_source(view.situation(next.shard), usage, to, has_room)?;
             Some((next, cost, from))
@@ -141,11 +157,10 @@ impl Copies {
     ) -> Option<(f64, MemberId)> {
         let primary = situation.active()?.primary;
         let cost = |from: MemberId| {
-            let receivers = usage.sources.get(&from).map_or(&[][..], Vec::as_slice);
-            // Two streams between the same machines often share one's worth of bandwidth.
-            let alongside = receivers.iter().filter(|receiver| **receiver == to).count();
-            let streams = 1 + receivers.len() + alongside + usage.inflow(from).copies;
-            let cost = streams as f64 / self.speeds.room_to_send(from);
+            let alongside = usage.pairs.get(&(from, to)).copied().unwrap_or(0);
+            let streams = 1 + usage.outflow(from).copies + usage.inflow(from).copies;
+            let cost =
+                (streams as f64 + alongside as f64 * COST_OF_SAME_PAIR) / self.speeds.room_to_send(from);
             if situation.is_leaving(from) { cost } else { cost * COST_OF_STAYING }
         };
         let costs = situation.sources().filter(|from| may_send(*from)).map(|from| (cost(from), from));
@@ -167,13 +182,13 @@ impl Copies {
     fn count(view: View, usage: &mut Usage, shard: ShardId, CopyOrder { to, from }: CopyOrder) {
         let bytes = view.known(shard).bytes;
         let streams = (bytes as f64 / FULL_COPY_BYTES).clamp(LIGHTEST_COPY, 1.0);
-        let Inflow { copies, streams: earlier_streams, bytes: earlier_bytes } = usage.inflow(to);
-        let inflow =
-            Inflow { copies: copies + 1, streams: earlier_streams + streams, bytes: earlier_bytes + bytes };
-        usage.receivers.insert(to, inflow);
+        for flow in [usage.receivers.entry(to).or_default(), usage.sources.entry(from).or_default()] {
+            *flow =
+                Flow { copies: flow.copies + 1, streams: flow.streams + streams, bytes: flow.bytes + bytes };
+        }
         *usage.hosts.entry(view.roster.members[&to].host).or_default() += bytes;
         *usage.machines.entry(Self::machine_of(view, to)).or_default() += streams;
-        usage.sources.entry(from).or_default().push(to);
+        *usage.pairs.entry((from, to)).or_default() += 1;
     }
 
     fn host_bytes(view: View, usage: &Usage, member: MemberId) -> u64 {
@@ -193,9 +208,14 @@ impl Copies {
             let (members, sum) = paces.entry(Self::machine_of(view, id)).or_default();
             (*members, *sum) = (*members + 1, *sum + self.traffic.pace_of(id).unwrap_or(0.0));
         }
-        let most = if self.traffic.may_have_clients(view.now) { STREAMS_INTO_A_MACHINE } else { usize::MAX };
         let slots = |(members, sum): (usize, f64)| {
-            sum / members as f64 * (members * STREAMS_FOR_EACH).clamp(STREAMS_IN, most) as f64
+            let (pace, most) = (sum / members as f64, (members * STREAMS_FOR_EACH).max(STREAMS_IN));
+            if !self.traffic.may_have_clients(view.now) {
+                return pace * most as f64;
+            }
+            let most = most.min(STREAMS_INTO_A_MACHINE) as f64;
+            let fewest = (most * LEAST_PACE).min(FEWEST_STREAMS_INTO_A_MACHINE);
+            fewest + (most - fewest) * ((pace - LEAST_PACE) / (1.0 - LEAST_PACE)).max(0.0)
         };
         paces.into_iter().map(|(machine, pace)| (machine, slots(pace))).collect()
     }
@@ -222,8 +242,7 @@ impl Copies {
             view.roster.members[&to].shards.iter().filter(|it| view.known(**it).filled.contains(&to)).count()
         };
         has_slot
-            && own.streams < STREAMS_IN as f64
-            && own.copies < MOST_SMALL_COPIES
+            && own.has_room(STREAMS_IN)
             && view.roster.is_up(to)
             && view.health.allows_copy(to, || own.copies + filled())
     }

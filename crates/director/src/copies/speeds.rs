@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ebb_protocol::copy::InFlight;
 use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{MemberId, ShardId, Time};
 
@@ -10,6 +11,9 @@ use ebb_protocol::{MemberId, ShardId, Time};
 const MEMORY: Duration = Duration::from_secs(4);
 /// A source is at its limit if its copies get less than this share of what their receivers' copies get on average.
 const LIMITED_BELOW: f64 = 0.7;
+
+/// A copy that is slower than the usual one by more than this is only held up, or is about to be moved.
+const SLOWEST_BELIEVED: f64 = 2.0;
 
 /// How many copies a source is taken to send at the usual speed, until it is found at its limit.
 const USUAL_ROOM: f64 = 6.0;
@@ -135,6 +139,16 @@ impl Speeds {
     /// At its best, since the copies that are left at the end are the slow ones.
     pub fn of_usual_copy(&self) -> Option<f64> {
         self.usual.rate().map(|_| self.usual.best)
+    }
+
+    pub fn in_flight(&self) -> Option<InFlight> {
+        let usual = self.usual.rate()?;
+        let seconds = |it: &Stream| {
+            it.bytes_left as f64 / it.meter.rate().unwrap_or(usual).max(usual / SLOWEST_BELIEVED)
+        };
+        let longest =
+            Duration::try_from_secs_f64(self.streams.values().map(seconds).fold(0.0, f64::max)).ok()?;
+        Some(InFlight { bytes_left: self.streams.values().map(|it| it.bytes_left).sum(), longest })
     }
 
     /// How many copies the member can send at the usual speed.

@@ -1,8 +1,9 @@
 //! The cluster's totals of requests and copied bytes, and what members need of them to set their own pace.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ebb_protocol::admin::Policy;
 use ebb_protocol::control::{Answered, HEARTBEAT_INTERVAL, Order};
 use ebb_protocol::copy::{Calm, PaceOrder};
 use ebb_protocol::{MemberId, Time};
@@ -17,6 +18,10 @@ const CALM_AFTER: Duration = Duration::from_secs(2);
 /// A shorter silence may be a new leader's first window, or a restart that clients are waiting out.
 const CLIENTS_GONE_AFTER: Duration = Duration::from_secs(2);
 
+/// Machines that stay take on the leavers' clients, which raises their latency however slow the copies are. What counts
+/// as calm grows with that, up to this factor.
+const MOST_CROWDING: f64 = 1.5;
+
 pub(crate) struct Traffic {
     /// What members have reported in this window.
     answered: Answered,
@@ -24,6 +29,8 @@ pub(crate) struct Traffic {
     window_start: Time,
     calm: Calm,
     calm_from: Time,
+    /// The most since it was last calm, so that it lasts while leavers are removed.
+    crowding: f64,
     clients_until: Time,
     /// By member, for its present session.
     told: BTreeMap<MemberId, PaceOrder>,
@@ -42,6 +49,7 @@ impl Traffic {
             window_start: now,
             calm: Calm::new(Duration::from_micros(calm_micros)),
             calm_from: now,
+            crowding: 1.0,
             clients_until: if calm_micros > 0 { now + CLIENTS_GONE_AFTER } else { now },
             told: BTreeMap::new(),
             paces: BTreeMap::new(),
@@ -68,12 +76,13 @@ impl Traffic {
         &mut self,
         member: MemberId,
         has_restarted: bool,
-        cap: Option<u64>,
+        policy: &Policy,
     ) -> Option<PaceOrder> {
-        let order = PaceOrder { bytes_per_second: cap, calm: None };
+        let order = PaceOrder { bytes_per_second: policy.drain_rate, is_paused: policy.paused, calm: None };
+        let is_limit = order != PaceOrder::default();
         self.told.remove(&member);
-        self.told.extend((has_restarted || cap.is_some()).then_some((member, order)));
-        cap.map(|_| order)
+        self.told.extend((has_restarted || is_limit).then_some((member, order)));
+        is_limit.then_some(order)
     }
 
     pub(super) fn note(
@@ -93,11 +102,17 @@ impl Traffic {
     /// Due before any copy is ordered too, so that its receiver knows of a cap.
     pub(super) fn review(&mut self, view: View, has_work: bool, actions: &mut Vec<Action>) {
         if has_work || view.unfinished.iter().any(|shard| !view.map.shard(*shard).record.copies.is_empty()) {
+            let so_far = if view.now < self.calm_from { self.crowding } else { 1.0 };
+            self.crowding = so_far.max(crowding(view));
             self.calm_from = view.now + CALM_AFTER;
         }
         self.end_window_if_due(view.now);
-        let calm = (view.now < self.calm_from).then(|| self.calm.latency());
-        let order = PaceOrder { bytes_per_second: view.map.policy.drain_rate, calm };
+        let calm = (view.now < self.calm_from).then(|| self.calm.latency().mul_f64(self.crowding));
+        let order = PaceOrder {
+            bytes_per_second: view.map.policy.drain_rate,
+            is_paused: view.map.policy.paused,
+            calm,
+        };
         self.told.retain(|member, _| view.roster.get(*member).is_some());
         self.paces.retain(|member, _| view.roster.get(*member).is_some());
         for (member, presence) in &view.roster.members {
@@ -125,6 +140,15 @@ impl Traffic {
             }
         }
     }
+}
+
+/// The machines that are in use over those that stay.
+fn crowding(view: View) -> f64 {
+    let machines = |with_leavers: bool| {
+        let members = view.roster.members.values().filter(|member| with_leavers || !member.is_leaving());
+        BTreeSet::from_iter(members.flat_map(|it| it.live_session()).map(|it| it.start.address.ip())).len()
+    };
+    (machines(true) as f64 / machines(false).max(1) as f64).clamp(1.0, MOST_CROWDING)
 }
 
 fn smooth(average: &mut f64, value: f64) {

@@ -143,8 +143,8 @@ impl Director {
             }
         }
         self.sessions.insert(id, member);
-        // Before it hears of any copy: one that it resumes would run with no cap until the next sweep.
-        let pace = self.copies.note_session(member, restarted, map.policy.drain_rate);
+        // Before it hears of any copy: one that it resumes would run with no cap, or in a pause, until the next sweep.
+        let pace = self.copies.note_session(member, restarted, &map.policy);
         self.actions.extend(pace.map(|pace| Action::Send { session: id, order: Order::Pace(pace) }));
         self.facts.roster.note_registration(self.facts.now, restarted);
         self.facts.health.note_registration(self.facts.now, member, sidelined, restarted);

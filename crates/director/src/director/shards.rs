@@ -67,6 +67,10 @@ impl Director {
             }
             (step, _) => step,
         };
+        if step.is_none() && self.facts.view(map).situation(shard).is_paused() {
+            // Its learners no longer follow the log.
+            self.facts.known_mut(shard).filled.clear();
+        }
         if let Some(step) = step.or_else(|| self.copies.step(self.facts.view(map), shard)) {
             self.propose_for_shard(shard, step);
         } else if at_rest {

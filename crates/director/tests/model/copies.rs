@@ -44,6 +44,23 @@ fn a_pause_or_restart_of_any_replica_costs_a_copy_nothing_and_keeps_its_receiver
 }
 
 #[test]
+fn a_long_pause_of_the_drain_costs_a_copy_nothing() {
+    let (mut cluster, order) = in_mid_copy();
+    cluster.set_policy(Policy { paused: true, ..Policy::default() });
+    cluster.run_for(millis(300));
+    let moved = cluster.totals.copied_bytes;
+    cluster.run_for(seconds(100));
+    cluster.change_leader();
+    cluster.run_for(seconds(100));
+    cluster.assert_blocked_by("paused");
+    assert_eq!(cluster.map.records().next().unwrap().copies, [order]);
+    assert!(cluster.totals.copied_bytes < moved + 64 * MIB);
+    cluster.set_policy(Policy::default());
+    cluster.settle();
+    assert_eq!(cluster.totals.copied_bytes, cluster.sizes[0]);
+}
+
+#[test]
 fn a_source_that_stays_away_is_replaced_and_is_not_called_drained_until_its_data_is_elsewhere() {
     let (mut cluster, order) = in_mid_copy();
     let is_drained = |cluster: &mut Cluster| {

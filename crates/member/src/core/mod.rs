@@ -162,7 +162,10 @@ impl<S: MemberStore, C: Command> Core<S, C> {
 
     pub fn obey(&mut self, order: Order) {
         match order {
-            Order::Pace(order) => self.pace.obey(order),
+            Order::Pace(pace) => {
+                self.pace.obey(pace);
+                self.node.order(order);
+            }
             Order::Room(shards) => self.note_room(shards),
             Order::VolumeSize(bytes) => self.admission.rooms.volume_size = Some(bytes),
             order => self.node.order(order),

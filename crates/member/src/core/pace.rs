@@ -10,10 +10,9 @@ use std::time::Duration;
 
 use ebb_protocol::Time;
 use ebb_protocol::control::{Answered, HEARTBEAT_INTERVAL};
-use ebb_protocol::copy::{Calm, PaceOrder, STREAMS_IN, STREAMS_OUT};
+use ebb_protocol::copy::{Calm, LEAST_PACE, PaceOrder, STREAMS_IN, STREAMS_OUT};
 use ebb_replication::CopyStream;
 
-const LEAST: f64 = 0.375;
 const FIRST: f64 = 0.5;
 const STEP_UP: f64 = 0.05;
 /// The most that one window takes away.
@@ -88,7 +87,7 @@ impl Pace {
             }
             _ => self.share + STEP_UP * (now - since).div_duration_f64(HEARTBEAT_INTERVAL),
         }
-        .clamp(LEAST, 1.0);
+        .clamp(LEAST_PACE, 1.0);
     }
 
     /// Which of the paced streams are to wait until the next heartbeat.
@@ -128,7 +127,11 @@ mod tests {
         fn calm_at(millis: u64) -> Self {
             let mut machine = Self { pace: Pace::default(), now: Time::ZERO, answered: Answered::default() };
             machine.run(|_| millis);
-            machine.pace.obey(PaceOrder { bytes_per_second: None, calm: Some(Duration::ZERO) });
+            machine.pace.obey(PaceOrder {
+                bytes_per_second: None,
+                is_paused: false,
+                calm: Some(Duration::ZERO),
+            });
             machine
         }
 
@@ -172,14 +175,22 @@ mod tests {
     #[test]
     fn a_member_that_has_restarted_goes_by_the_clusters_calm_latency() {
         let mut machine = Machine { pace: Pace::default(), now: Time::ZERO, answered: Answered::default() };
-        machine.pace.obey(PaceOrder { bytes_per_second: None, calm: Some(Duration::from_millis(40)) });
+        machine.pace.obey(PaceOrder {
+            bytes_per_second: None,
+            is_paused: false,
+            calm: Some(Duration::from_millis(40)),
+        });
         assert!(machine.run(|_| 50).iter().all(|share| *share > 0.99));
     }
 
     #[test]
     fn a_fixed_rate_is_not_reduced() {
         let mut machine = Machine::calm_at(20);
-        machine.pace.obey(PaceOrder { bytes_per_second: Some(1 << 20), calm: Some(Duration::ZERO) });
+        machine.pace.obey(PaceOrder {
+            bytes_per_second: Some(1 << 20),
+            is_paused: false,
+            calm: Some(Duration::ZERO),
+        });
         assert!(machine.run(|_| 500).iter().all(|share| *share > 0.99));
     }
 }

@@ -54,6 +54,7 @@ pub struct Process {
     pub received_at: BTreeMap<ShardId, Time>,
     pub copied_bytes: u64,
     pub pace: Option<u64>,
+    pub is_paused: bool,
     pub sidelined: Option<ebb_protocol::waits::Sidelined>,
     pub answered: ebb_protocol::control::Answered,
 }
@@ -139,6 +140,7 @@ impl Cluster {
             _ if !stalled.is_empty() => stalled,
             Some(proposal) => vec![self.prepare(&record, proposal)],
             None if record.copies.is_empty() => return None,
+            None if self.process(me).is_paused && record.is_settled() => Vec::new(),
             None => self.drive_copies(&record, epoch),
         };
         Some((epoch.number, news))
@@ -270,6 +272,9 @@ impl Cluster {
         };
         let (share, before) = (bytes / process.incoming.len().max(1) as u64, process.copied_bytes);
         for (shard, (from, received)) in &mut process.incoming {
+            if process.is_paused && process.records[shard].0.is_settled() {
+                continue;
+            }
             let share = limits.get(from).map_or(share, |limit| share.min(*limit));
             let taken = share.min(sizes[usize::from(shard.0)] - *received);
             *received += taken;

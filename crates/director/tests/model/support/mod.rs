@@ -233,7 +233,10 @@ impl Cluster {
             Order::Room(_) | Order::VolumeSize(_) => {}
             Order::Sidelined(sidelined) => self.process_mut(id).sidelined = sidelined,
             Order::Ping { .. } => unreachable!("no story asks for a round of pings"),
-            Order::Pace(order) => self.process_mut(id).pace = order.bytes_per_second,
+            Order::Pace(order) => {
+                let process = self.process_mut(id);
+                (process.pace, process.is_paused) = (order.bytes_per_second, order.is_paused);
+            }
             Order::Prove { nonce, shards } => {
                 for (shard, epoch) in shards {
                     let active = &self.process(id).records[&shard].0.active.as_ref().unwrap().epoch;
