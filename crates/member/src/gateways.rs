@@ -2,15 +2,14 @@
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
+use std::os::fd::OwnedFd;
 use std::rc::Rc;
+use std::time::Duration;
 
 use ebb_gateway::wire::{Answer, Forward};
-use ebb_net::{FrameReader, NetError, frame};
+use ebb_net::{FrameReader, LinkSocket, NetError, frame};
 use ebb_resp::Request;
 use rustc_hash::FxHashMap;
-use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
-use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tracing::debug;
@@ -56,17 +55,17 @@ impl Gateways {
     }
 }
 
-pub async fn serve(member: Rc<Member>, mut stream: TcpStream) {
+pub async fn serve(member: Rc<Member>, socket: OwnedFd) {
+    let Ok(socket) = LinkSocket::new(socket) else { return };
     let gateways = &member.gateways;
     gateways.last_link.update(|last| last + 1);
     let (id, link) = (gateways.last_link.get(), Rc::new(Link::default()));
     gateways.links.borrow_mut().insert(id, link.clone());
     member.feed().note_unsent(id, 0);
-    let (source, sink) = stream.split();
     let Err(error) = tokio::select! {
         biased;
-        ended = write_answers(&member, id, &link, sink) => ended,
-        ended = read_requests(&member, id, source) => ended,
+        ended = write_answers(&member, id, &link, &socket) => ended,
+        ended = read_requests(&member, id, &socket) => ended,
     };
     debug!("a gateway's link ended: {error}");
     gateways.links.borrow_mut().remove(&id);
@@ -76,10 +75,10 @@ pub async fn serve(member: Rc<Member>, mut stream: TcpStream) {
 async fn read_requests(
     member: &Rc<Member>,
     link: LinkId,
-    source: ReadHalf<'_>,
+    socket: &LinkSocket,
 ) -> Result<Infallible, NetError> {
     let gateways = &member.gateways;
-    let mut frames = FrameReader::new(source);
+    let mut frames = FrameReader::new(socket);
     loop {
         let mut next: Option<Forward<Request>> = Some(frames.next().await?);
         while !member.node.borrow().has_room_for(link) {
@@ -110,13 +109,13 @@ async fn write_answers(
     member: &Member,
     id: LinkId,
     link: &Link,
-    mut sink: WriteHalf<'_>,
+    socket: &LinkSocket,
 ) -> Result<Infallible, NetError> {
     let mut sending = Vec::new();
     loop {
         link.has_queued.notified().await;
         std::mem::swap(&mut sending, &mut link.queued.borrow_mut());
-        sink.write_all(&sending).await?;
+        socket.send(&sending, Duration::MAX).await?;
         member.gateways.sent_bytes.update(|bytes| bytes + sending.len() as u64);
         let was_held_up = !member.node.borrow().has_room_for(id);
         // Most often nothing waits for this, and the pump needn't run.

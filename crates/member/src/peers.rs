@@ -3,16 +3,14 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ebb_net::{Channel, FrameReader, Handshake, NetError, frame};
+use ebb_net::{Channel, FrameReader, Handshake, LinkSocket, NetError, frame};
 use ebb_protocol::map::Peer;
 use ebb_protocol::{BootId, MemberId};
 use ebb_replication::Message;
-use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
-use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tracing::debug;
@@ -20,7 +18,7 @@ use tracing::debug;
 use crate::member::Member;
 
 /// A connection that takes no bytes for this long is made anew, rather than left to TCP's back-off.
-const UNACKNOWLEDGED_MILLIS: u32 = 3_000;
+const UNACKNOWLEDGED: Duration = Duration::from_secs(3);
 const REDIAL_DELAY: Duration = Duration::from_millis(50);
 /// More than this is queued only for a peer that is cut off, and then it is dropped.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
@@ -84,8 +82,8 @@ impl Peers {
 }
 
 async fn dial(member: Rc<Member>, to: MemberId, address: SocketAddr, link: Rc<Link>) {
-    match member.endpoint.dial(to, address, Channel::Shard).await {
-        Ok((peer, stream)) => converse(&member, peer, stream, &link).await,
+    match member.endpoint.dial_link(to, address, Channel::Shard).await {
+        Ok((peer, socket)) => converse(&member, peer, socket, &link).await,
         Err(error) => {
             debug!("cannot reach member {to} at {address}: {error}");
             tokio::time::sleep(REDIAL_DELAY).await;
@@ -95,7 +93,7 @@ async fn dial(member: Rc<Member>, to: MemberId, address: SocketAddr, link: Rc<Li
 }
 
 /// Takes a connection that a peer made.
-pub async fn serve(member: Rc<Member>, peer: Handshake, stream: TcpStream) {
+pub async fn serve(member: Rc<Member>, peer: Handshake, socket: OwnedFd) {
     let link = Rc::new(Link::default());
     let id = peer.member;
     {
@@ -106,18 +104,18 @@ pub async fn serve(member: Rc<Member>, peer: Handshake, stream: TcpStream) {
             links.insert(id, link.clone());
         }
     }
-    converse(&member, peer, stream, &link).await;
+    converse(&member, peer, socket, &link).await;
     member.peers.remove(id, &link);
 }
 
-async fn converse(member: &Member, peer: Handshake, mut stream: TcpStream, link: &Link) {
+async fn converse(member: &Member, peer: Handshake, socket: OwnedFd, link: &Link) {
     link.boot.set(Some(peer.boot));
-    let _ = rustix::net::sockopt::set_tcp_user_timeout(&stream, UNACKNOWLEDGED_MILLIS);
-    let (source, sink) = stream.split();
+    let _ = rustix::net::sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED.as_millis() as u32);
+    let Ok(socket) = LinkSocket::new(socket) else { return };
     let Err(error) = tokio::select! {
         biased;
-        ended = write_messages(member, peer.member, sink, link) => ended,
-        ended = read_messages(member, &peer, source) => ended,
+        ended = write_messages(member, peer.member, &socket, link) => ended,
+        ended = read_messages(member, &peer, &socket) => ended,
         () = link.close.notified() => Err(NetError::Closed),
     };
     debug!("the connection with member {} ended: {error}", peer.member);
@@ -125,8 +123,8 @@ async fn converse(member: &Member, peer: Handshake, mut stream: TcpStream, link:
 
 type Ended = Result<std::convert::Infallible, NetError>;
 
-async fn read_messages(member: &Member, peer: &Handshake, source: ReadHalf<'_>) -> Ended {
-    let mut frames = FrameReader::new(source);
+async fn read_messages(member: &Member, peer: &Handshake, socket: &LinkSocket) -> Ended {
+    let mut frames = FrameReader::new(socket);
     loop {
         let first = frames.next().await?;
         let mut node = member.feed();
@@ -137,7 +135,7 @@ async fn read_messages(member: &Member, peer: &Handshake, source: ReadHalf<'_>) 
     }
 }
 
-async fn write_messages(member: &Member, to: MemberId, mut sink: WriteHalf<'_>, link: &Link) -> Ended {
+async fn write_messages(member: &Member, to: MemberId, socket: &LinkSocket, link: &Link) -> Ended {
     let gate = member.endpoint.gate(to);
     let mut sending = Vec::new();
     loop {
@@ -148,7 +146,7 @@ async fn write_messages(member: &Member, to: MemberId, mut sink: WriteHalf<'_>, 
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }
-        sink.write_all(&sending).await?;
+        socket.send(&sending, UNACKNOWLEDGED).await?;
         sending.clear();
         sending.shrink_to(KEPT_BUFFER_BYTES);
     }

@@ -5,14 +5,15 @@
 
 use std::cell::OnceCell;
 use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::time::Duration;
 
 use ebb_gateway::server::{Access, Gateway, Limits, Members, Role, Service};
-use ebb_net::{Channel, MAGIC, Place, Unauthenticated};
+use ebb_net::{Channel, Handshake, LocalListener, MAGIC, Place, Unauthenticated};
 use ebb_protocol::launch::MemberLaunch;
 use rustix::net::sockopt;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, UnixStream};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
@@ -30,6 +31,11 @@ struct Port {
 }
 
 pub async fn listen(member: Rc<Member>, listener: TcpListener) {
+    // Before the first welcome, after which a peer looks for it.
+    match LocalListener::bind(member.launch.address) {
+        Ok(local) => drop(spawn_local(listen_locally(member.clone(), local))),
+        Err(error) => warn!("peers on this machine will use TCP, as no Unix socket can be made: {error}"),
+    }
     let (port, unauthenticated) =
         (Rc::new(Port { member, clients: OnceCell::new() }), Unauthenticated::default());
     loop {
@@ -37,13 +43,48 @@ pub async fn listen(member: Rc<Member>, listener: TcpListener) {
             Ok((stream, peer)) => {
                 drop(spawn_local(port.clone().greet(stream, peer, unauthenticated.enter(peer.ip()))))
             }
-            Err(error) => {
-                warn!("cannot accept a connection: {error}; check the limit on open files (ulimit -n)");
-                sleep(Duration::from_millis(100)).await;
-            }
+            Err(error) => back_off(error).await,
         }
         // A displaced connection closes when its task next runs.
         yield_now().await;
+    }
+}
+
+async fn listen_locally(member: Rc<Member>, listener: LocalListener) {
+    let unauthenticated = Unauthenticated::default();
+    let greet = |member: Rc<Member>, stream: UnixStream, place: Place| async move {
+        match place.hold(member.endpoint.accept_local(stream)).await {
+            Some(Ok((peer, socket))) => {
+                drop(place);
+                serve_link(member, peer, socket).await;
+            }
+            Some(Err(error)) => debug!("refused a peer: {error}"),
+            None => {}
+        }
+    };
+    loop {
+        match listener.accept().await {
+            Ok(stream) => drop(spawn_local(greet(
+                member.clone(),
+                stream,
+                unauthenticated.enter(member.launch.address.ip()),
+            ))),
+            Err(error) => back_off(error).await,
+        }
+        yield_now().await;
+    }
+}
+
+async fn back_off(error: std::io::Error) {
+    warn!("cannot accept a connection: {error}; check the limit on open files (ulimit -n)");
+    sleep(Duration::from_millis(100)).await;
+}
+
+async fn serve_link(member: Rc<Member>, peer: Handshake, socket: OwnedFd) {
+    match peer.channel {
+        Channel::Shard => peers::serve(member, peer, socket).await,
+        Channel::Gateway => gateways::serve(member, socket).await,
+        channel => debug!("refused a peer: {channel:?} is served only over TCP"),
     }
 }
 
@@ -69,10 +110,13 @@ impl Port {
         };
         drop(place);
         match peer.channel {
-            Channel::Shard => peers::serve(member, peer, stream).await,
+            Channel::Shard | Channel::Gateway => {
+                if let Ok(stream) = stream.into_std() {
+                    serve_link(member, peer, stream.into()).await;
+                }
+            }
             Channel::Copy => copies::serve(member, peer, stream).await,
             Channel::Metrics => metrics::serve(&member, peer, stream).await,
-            Channel::Gateway => gateways::serve(member, stream).await,
             Channel::Map => drop(map_feed::serve(&member, peer, stream).await),
             _ => member.control.accept(peer, stream),
         }

@@ -1,17 +1,20 @@
 //! The one place where a process dials and accepts its peers.
 
 use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ebb_protocol::launch::MemberLaunch;
 use ebb_protocol::{BootId, ClusterId, MemberId};
-use tokio::net::TcpStream;
+use tokio::io::AsyncWriteExt;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpStream, UnixStream};
 
 use crate::cuts::CutsFile;
 use crate::handshake::Identity;
+use crate::link::connect_locally;
 use crate::{Channel, FrameReader, FrameWriter, Gate, Handshake, NetError};
 
 /// Stands for whoever holds the peer key but isn't a member.
@@ -63,12 +66,47 @@ impl Endpoint {
     ) -> Result<(Handshake, TcpStream), NetError> {
         in_time(async {
             self.gate(member).opened().await;
-            let mut stream = TcpStream::connect(address).await?;
-            self.check_own_address()?;
-            stream.set_nodelay(true)?;
+            let mut stream = self.connect(address).await?;
             Ok((self.identity.introduce(&mut stream, member, channel).await?, stream))
         })
         .await
+    }
+
+    /// The same for a [`LinkSocket`](crate::LinkSocket), which is a Unix socket if the member is on this machine.
+    pub async fn dial_link(
+        &self,
+        member: MemberId,
+        address: SocketAddr,
+        channel: Channel,
+    ) -> Result<(Handshake, OwnedFd), NetError> {
+        let dial_locally = || async {
+            let mut stream = connect_locally(address).await?;
+            self.check_own_address()?;
+            let peer = self.identity.introduce(&mut stream, member, channel).await?;
+            Ok::<_, NetError>((peer, stream.into_std()?.into()))
+        };
+        in_time(async {
+            self.gate(member).opened().await;
+            if let Ok(link) = dial_locally().await {
+                return Ok(link);
+            }
+            let mut stream = self.connect(address).await?;
+            let (peer, confirmation) = self.identity.greet(&mut stream, member, channel).await?;
+            // The port outlives its member, which may only now have started.
+            if let Ok(link) = dial_locally().await {
+                return Ok(link);
+            }
+            stream.write_all(&confirmation).await?;
+            Ok((peer, stream.into_std()?.into()))
+        })
+        .await
+    }
+
+    async fn connect(&self, address: SocketAddr) -> Result<TcpStream, NetError> {
+        let stream = TcpStream::connect(address).await?;
+        self.check_own_address()?;
+        stream.set_nodelay(true)?;
+        Ok(stream)
     }
 
     /// After connecting, since the machine could be copied between a check and a connection.
@@ -87,6 +125,12 @@ impl Endpoint {
         stream.set_nodelay(true)?;
         let peer = in_time(self.identity.receive(&mut stream, |peer| self.gate(peer))).await?;
         Ok((peer, stream))
+    }
+
+    /// The same for a connection from a [`LocalListener`](crate::LocalListener).
+    pub async fn accept_local(&self, mut stream: UnixStream) -> Result<(Handshake, OwnedFd), NetError> {
+        let peer = in_time(self.identity.receive(&mut stream, |peer| self.gate(peer))).await?;
+        Ok((peer, stream.into_std()?.into()))
     }
 
     /// The way from this process to a peer.

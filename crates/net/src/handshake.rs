@@ -16,8 +16,7 @@
 use bytes::{Buf, BufMut};
 use ebb_protocol::{BootId, ClusterId, MemberId};
 use ring::hmac;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::{Gate, NetError};
 
@@ -92,10 +91,22 @@ impl Identity {
 
     pub async fn introduce(
         &self,
-        stream: &mut TcpStream,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         member: MemberId,
         channel: Channel,
     ) -> Result<Handshake, NetError> {
+        let (peer, confirmation) = self.greet(stream, member, channel).await?;
+        stream.write_all(&confirmation).await?;
+        Ok(peer)
+    }
+
+    /// The first two steps. The acceptor makes no use of the connection until it gets the confirmation.
+    pub async fn greet(
+        &self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        member: MemberId,
+        channel: Channel,
+    ) -> Result<(Handshake, Vec<u8>), NetError> {
         let mut hello = vec![MAGIC, VERSION, channel as u8];
         hello.put_u64_le(self.cluster.0);
         hello.put_u32_le(member.0);
@@ -105,13 +116,12 @@ impl Identity {
 
         let welcome = self.read_signed(stream, Step::Welcome, &hello, WELCOME_BYTES).await?;
         let boot = BootId(welcome.as_slice().get_u64_le());
-        stream.write_all(&self.signed(Step::Confirm, &[hello, welcome].concat(), &[])).await?;
-        Ok(Handshake { member, boot, channel })
+        Ok((Handshake { member, boot, channel }, self.signed(Step::Confirm, &[hello, welcome].concat(), &[])))
     }
 
     pub async fn receive(
         &self,
-        stream: &mut TcpStream,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         gate_to: impl Fn(MemberId) -> Gate,
     ) -> Result<Handshake, NetError> {
         let hello = self.read_signed(stream, Step::Hello, &[], HELLO_BYTES).await?;
@@ -151,7 +161,7 @@ impl Identity {
 
     async fn read_signed(
         &self,
-        stream: &mut TcpStream,
+        stream: &mut (impl AsyncRead + Unpin),
         step: Step,
         earlier: &[u8],
         body_bytes: usize,

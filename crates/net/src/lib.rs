@@ -10,6 +10,7 @@ pub mod frame;
 mod handshake;
 mod keepalive;
 pub mod leader;
+mod link;
 mod occupants;
 pub mod search;
 mod unauthenticated;
@@ -19,6 +20,7 @@ pub use endpoint::{Endpoint, GATEWAY, OPERATOR};
 pub use frame::{FrameError, FrameReader, FrameWriter};
 pub use handshake::{Channel, Handshake, MAGIC};
 pub use keepalive::keep_alive;
+pub use link::{LinkSocket, LocalListener};
 pub use occupants::{Occupants, open_file_limit};
 pub use unauthenticated::{Place, Unauthenticated};
 

@@ -4,11 +4,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter, GATEWAY, NetError};
+use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter, GATEWAY, Handshake, NetError};
 use ebb_protocol::{BootId, MemberId};
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
-use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Semaphore, watch};
@@ -87,39 +86,32 @@ impl Contacts {
     }
 
     /// The map and the orchestrator may each be the first to know a member's new address, so both are tried.
-    async fn dial(
+    async fn dial<T, F: Future<Output = Result<(Handshake, T), NetError>>>(
         &self,
         member: MemberId,
         mapped: Option<SocketAddr>,
-        channel: Channel,
-    ) -> Option<TcpStream> {
+        dial: impl Fn(SocketAddr) -> F,
+    ) -> Option<T> {
         let listed = self.members.borrow().addresses.get(&member).copied();
         let mut addresses = Vec::from_iter(mapped.into_iter().chain(listed));
         addresses.dedup();
-        let dial = |address| Box::pin(self.endpoint.dial(member, address, channel));
-        let dials = (!addresses.is_empty()).then(|| addresses.into_iter().map(dial))?;
-        let ((_, stream), _) = futures::future::select_ok(dials).await.ok()?;
-        Some(stream)
+        let dials = Vec::from_iter(addresses.into_iter().map(|address| Box::pin(dial(address))));
+        let ((_, socket), _) =
+            futures::future::select_ok((!dials.is_empty()).then_some(dials)?).await.ok()?;
+        Some(socket)
     }
 
     /// For dials that clients cause.
-    async fn dial_in_turn(
-        &self,
-        member: MemberId,
-        mapped: Option<SocketAddr>,
-        channel: Channel,
-    ) -> Option<TcpStream> {
+    async fn in_turn<T>(&self, dial: impl Future<Output = T>) -> T {
         let _turn = self.dials.under_way.acquire().await;
-        self.dial(member, mapped, channel).await
-    }
-
-    fn line_on(&self, member: MemberId, stream: TcpStream) -> Line {
-        let (reader, writer) = self.endpoint.framed(member, stream);
-        Line { reader, writer }
+        dial.await
     }
 
     pub async fn open_line(&self, member: MemberId, mapped: Option<SocketAddr>) -> Option<Line> {
-        Some(self.line_on(member, self.dial(member, mapped, Channel::Map).await?))
+        let stream =
+            self.dial(member, mapped, |address| self.endpoint.dial(member, address, Channel::Map)).await?;
+        let (reader, writer) = self.endpoint.framed(member, stream);
+        Some(Line { reader, writer })
     }
 
     /// Ends in [`Event::Dialled`].
@@ -128,8 +120,8 @@ impl Contacts {
         self.runtime.spawn(async move {
             let link = async {
                 let permit = contacts.dials.links.clone().acquire_owned().await.ok()?;
-                let stream = contacts.dial_in_turn(member, mapped, Channel::Gateway).await?;
-                Some((stream.into_std().ok()?, permit))
+                let dial = |address| contacts.endpoint.dial_link(member, address, Channel::Gateway);
+                Some((contacts.in_turn(contacts.dial(member, mapped, dial)).await?, permit))
             };
             contacts.tell(Event::Dialled(member, link.await));
         });
@@ -149,7 +141,7 @@ impl Contacts {
     }
 
     async fn count_keys_of(&self, member: MemberId, mapped: Option<SocketAddr>) -> Option<()> {
-        let mut line = self.line_on(member, self.dial_in_turn(member, mapped, Channel::Map).await?);
+        let mut line = self.in_turn(self.open_line(member, mapped)).await?;
         self.tell(Event::Keys(member, line.ask(&Question::Keys).await.ok()?));
         Some(())
     }

@@ -203,7 +203,7 @@ impl EventLoop {
                 if is_readable && !std::mem::replace(&mut link.is_readable, true) {
                     sockets.due_links.push(key);
                 }
-                sockets.unsent_links.push(key);
+                sockets.unsent_links.extend(event.is_writable().then_some(key));
             }
             LISTENER if self.accepting.contains(&(key as ServiceId)) => {}
             LISTENER => self.accepting.push(key as ServiceId),
@@ -243,10 +243,9 @@ impl EventLoop {
             }
             Event::Dialled(member, None) => service.feed(now).link_closed(member),
             Event::Dialled(member, Some((socket, permit))) => {
-                let mut link = Link::new(TcpStream::from_std(socket), permit, id, member, now);
-                let (token, both) =
-                    (token(LINK, self.sockets.links.vacant_key()), Interest::READABLE | Interest::WRITABLE);
-                if self.poll.registry().register(&mut link.socket, token, both).is_err() {
+                let link = Link::new(socket, permit, id, member, now);
+                if link.register(self.poll.registry(), token(LINK, self.sockets.links.vacant_key())).is_err()
+                {
                     return service.feed(now).link_closed(member);
                 }
                 service.links.insert(member, self.sockets.links.insert(link));
@@ -404,7 +403,7 @@ impl EventLoop {
 
     fn write_link(&mut self, key: usize) {
         let Some(link) = self.sockets.links.get_mut(key) else { return };
-        if link.write().is_err() {
+        if link.write(self.poll.registry(), token(LINK, key)).is_err() {
             return self.close_link(key);
         }
         let charge = link.current_charge();

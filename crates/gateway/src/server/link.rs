@@ -1,12 +1,16 @@
 //! A connection to a member, which all of a cluster's clients share.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsRawFd, OwnedFd};
 
 use bytes::{Buf, BytesMut};
 use ebb_net::frame;
 use ebb_protocol::{MemberId, Time};
 use ebb_resp::Request;
-use mio::net::TcpStream;
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, SendFlags, recv, send};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::ServiceId;
@@ -17,13 +21,15 @@ use crate::wire::{Answer, Forward};
 const KEPT_BYTES: usize = 128 << 10;
 
 pub struct Link {
-    pub socket: TcpStream,
     pub service: ServiceId,
     pub member: MemberId,
     pub last_used: Time,
     pub charge: Charge,
     pub is_readable: bool,
     pub has_hung_up: bool,
+    socket: OwnedFd,
+    /// It is watched for room only then, since a Unix socket reports room each time that the member reads.
+    is_full: bool,
     input: BytesMut,
     output: Vec<u8>,
     written: usize,
@@ -32,7 +38,7 @@ pub struct Link {
 
 impl Link {
     pub fn new(
-        socket: TcpStream,
+        socket: OwnedFd,
         permit: OwnedSemaphorePermit,
         service: ServiceId,
         member: MemberId,
@@ -46,6 +52,7 @@ impl Link {
             charge: Charge::default(),
             is_readable: false,
             has_hung_up: false,
+            is_full: false,
             input: BytesMut::new(),
             output: Vec::new(),
             written: 0,
@@ -66,13 +73,22 @@ impl Link {
         was_empty
     }
 
-    pub fn write(&mut self) -> io::Result<()> {
+    pub fn register(&self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut SourceFd(&self.socket.as_raw_fd()), token, Interest::READABLE)
+    }
+
+    pub fn write(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         while self.written < self.output.len() {
-            match self.socket.write(&self.output[self.written..]) {
+            match send(&self.socket, &self.output[self.written..], SendFlags::NOSIGNAL) {
                 Ok(count) => self.written += count,
-                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                Err(error) => return Err(error),
+                Err(Errno::AGAIN) => break,
+                Err(error) => return Err(error.into()),
             }
+        }
+        let is_full = self.written < self.output.len();
+        if std::mem::replace(&mut self.is_full, is_full) != is_full {
+            let interest = if is_full { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE };
+            registry.reregister(&mut SourceFd(&self.socket.as_raw_fd()), token, interest)?;
         }
         if self.written > self.output.len() / 2 {
             self.output.drain(..std::mem::take(&mut self.written));
@@ -83,11 +99,11 @@ impl Link {
 
     /// Reads once.
     pub fn read(&mut self, scratch: &mut [u8], mut receive: impl FnMut(Answer)) -> io::Result<()> {
-        let count = match self.socket.read(scratch) {
-            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-            Ok(count) => count,
-            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
-            Err(error) => return Err(error),
+        let count = match recv(&self.socket, &mut *scratch, RecvFlags::empty()) {
+            Ok((0, _)) => return Err(ErrorKind::UnexpectedEof.into()),
+            Ok((count, _)) => count,
+            Err(Errno::AGAIN) => 0,
+            Err(error) => return Err(error.into()),
         };
         self.is_readable = count == scratch.len() || count > 0 && self.has_hung_up;
         self.input.extend_from_slice(&scratch[..count]);

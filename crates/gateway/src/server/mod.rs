@@ -22,6 +22,7 @@ pub mod view;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
 use std::sync::{Arc, mpsc};
 
 use ebb_protocol::metrics::GatewayMetrics;
@@ -87,7 +88,7 @@ enum Event {
     Close,
     Client(TcpStream, SocketAddr, OwnedSemaphorePermit),
     News(News),
-    Dialled(MemberId, Option<(TcpStream, OwnedSemaphorePermit)>),
+    Dialled(MemberId, Option<(OwnedFd, OwnedSemaphorePermit)>),
     Keys(MemberId, u64),
     /// Every member that was asked has sent its [`Event::Keys`], or is out of reach.
     Counted,

@@ -1,0 +1,116 @@
+//! The connections that carry every request: a gateway's to a member, and a member's to its peers.
+//!
+//! Within one machine they are Unix sockets, on which a small packet costs a fraction of what it does over TCP. A
+//! member listens at an abstract name made from its address, which only its own network namespace can reach.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use rustix::net::{RecvFlags, SendFlags, sockopt};
+use tokio::io::unix::AsyncFd;
+use tokio::io::{AsyncRead, Interest, ReadBuf};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::time::timeout;
+
+/// About what TCP's buffer grows to. A Unix socket's doesn't grow by itself.
+const SEND_BUFFER_BYTES: usize = 2 << 20;
+
+fn local_name(address: SocketAddr) -> String {
+    format!("\0ebb/{address}")
+}
+
+/// Anybody may take an abstract name, and then stand between the two ends. So both must be the same user.
+fn checked(stream: UnixStream) -> io::Result<UnixStream> {
+    if stream.peer_cred()?.uid() != rustix::process::geteuid().as_raw() {
+        return Err(io::Error::new(ErrorKind::PermissionDenied, "the other end is another user's"));
+    }
+    sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES)?;
+    Ok(stream)
+}
+
+pub(crate) async fn connect_locally(address: SocketAddr) -> io::Result<UnixStream> {
+    checked(UnixStream::connect(local_name(address)).await?)
+}
+
+pub struct LocalListener(UnixListener);
+
+impl LocalListener {
+    /// `address` is that of the member's port.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        UnixListener::bind(local_name(address)).map(Self)
+    }
+
+    pub async fn accept(&self) -> io::Result<UnixStream> {
+        loop {
+            if let Ok(stream) = checked(self.0.accept().await?.0) {
+                return Ok(stream);
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+/// A socket of either kind, after its handshake.
+///
+/// It is watched for room only while it is full. A Unix socket reports room each time that the other end reads, which
+/// would wake the sender for nothing.
+pub struct LinkSocket(AsyncFd<OwnedFd>);
+
+#[allow(unsafe_code)]
+fn watch(socket: OwnedFd, interest: Interest) -> io::Result<AsyncFd<OwnedFd>> {
+    // SAFETY: an owned descriptor stays open, and the same, until it is dropped.
+    Ok(unsafe { AsyncFd::register_with_interest(socket, interest) }?)
+}
+
+impl LinkSocket {
+    pub fn new(socket: OwnedFd) -> io::Result<Self> {
+        watch(socket, Interest::READABLE).map(Self)
+    }
+
+    /// Fails if the other end takes nothing for `patience`.
+    pub async fn send(&self, mut bytes: &[u8], patience: Duration) -> io::Result<()> {
+        while !bytes.is_empty() {
+            match rustix::net::send(&self.0, bytes, SendFlags::NOSIGNAL) {
+                Ok(count) => bytes = &bytes[count..],
+                Err(rustix::io::Errno::AGAIN) => {
+                    let watched = watch(self.0.get_ref().try_clone()?, Interest::WRITABLE)?;
+                    drop(timeout(patience, watched.writable()).await??);
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl AsyncRead for &LinkSocket {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        loop {
+            let mut readiness = ready!(self.0.poll_read_ready(context))?;
+            let room = buffer.remaining();
+            #[allow(unsafe_code)]
+            // SAFETY: `recv` only writes to the bytes, and says how many it wrote.
+            let received = unsafe {
+                rustix::net::recv(&self.0, buffer.unfilled_mut(), RecvFlags::empty())
+                    .map(|(_, count)| count)
+                    .inspect(|&count| buffer.assume_init(count))
+            };
+            match received {
+                Ok(count) => {
+                    // A short read emptied the socket, so the system call that would say so can be saved.
+                    if 0 < count && count < room {
+                        readiness.clear_ready();
+                    }
+                    buffer.advance(count);
+                    return Poll::Ready(Ok(()));
+                }
+                Err(rustix::io::Errno::AGAIN) => readiness.clear_ready(),
+                Err(error) => return Poll::Ready(Err(error.into())),
+            }
+        }
+    }
+}
