@@ -84,6 +84,24 @@ We didn't find out how the 63 ms divides between the epoch changes, dividing the
 
 A sweep of 32,400 ordinary seeds, about a third of them with splits, and 6,120 aimed at the four guards found nothing wrong with a split.
 
+## Trims, and a slow bulk load
+
+Loading 9 GB a member on 90 machines took 227 s, against 146 for `b02935d`, and we suspected splits, receipts and the gateway's hop. None of them slows a load. On 30 machines it took
+127 s with `b02935d` and 129 to 144 s in four later runs, the quickest of them with splits. On one machine both versions' members used 30 s of processor and wrote 6.5 to 6.7 GB for 1 GB of values.
+The slow run was slow from its first seconds, long before any split. Its machines were half idle, two members' disks took 2 to 3 s to sync, and a loader with a fixed window waits for the slowest member.
+
+The machines' counters showed a different cost. The shards split near the end of the load, and every member then read and wrote 150 MB/s for most of a minute, all through the shrink. A shard of 256 MiB has one table
+in each run, so trimming the tables that cross the boundary wrote everything again.
+
+| Option | Verdict |
+| --- | --- |
+| Put trims off while copies run | Not built. A half would be shipped with its sibling's rows |
+| Split earlier, while there is less to trim | Not built. It only moves the work, and doesn't help a cluster that grows |
+| **A merge of 8 MiB or more starts a new table where the shard would split next** | Chosen. It costs one more file in each large run, and no change of format |
+
+Splitting 24 shards of 46 MB on 5 members wrote 3,340 MB before and 675 MB after. What is left is the runs that no merge has made yet, whose size doesn't grow with the shard's. Trims that a copy
+waits for now also go before merges.
+
 ## What is left
 
 - A primary answers the writes that were open at a fork only when the new epoch is active, so it waits for one commit of the coordinators. If they lose their quorum just then, those shards wait for it.
