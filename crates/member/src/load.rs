@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::mem::replace;
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ebb_protocol::waits::Load;
 use tokio::runtime::Handle;
@@ -12,6 +12,7 @@ pub struct LoadMeter {
     /// The kernel's count of bytes covers every thread: the log, flushes, merges and copies.
     io: Option<File>,
     scheduling: Option<File>,
+    taken_at: Instant,
     bytes: u64,
     at_work: Duration,
     runnable: Duration,
@@ -22,7 +23,14 @@ impl LoadMeter {
     pub fn new() -> Self {
         let [io, scheduling] =
             ["/proc/self/io", "/proc/thread-self/schedstat"].map(|path| File::open(path).ok());
-        Self { io, scheduling, bytes: 0, at_work: Duration::ZERO, runnable: Duration::ZERO }
+        Self {
+            io,
+            scheduling,
+            taken_at: Instant::now(),
+            bytes: 0,
+            at_work: Duration::ZERO,
+            runnable: Duration::ZERO,
+        }
     }
 
     /// What the process has done since the last call.
@@ -32,6 +40,7 @@ impl LoadMeter {
         let at_work = Handle::current().metrics().worker_total_busy_duration(0);
         let runnable = sum_of_first_two(&self.scheduling).map_or(self.runnable, Duration::from_nanos);
         Load {
+            period: replace(&mut self.taken_at, Instant::now()).elapsed(),
             throttle,
             bytes: bytes.saturating_sub(replace(&mut self.bytes, bytes)),
             busy: at_work

@@ -26,6 +26,8 @@ pub struct Waits {
 /// What the member did meanwhile. A wait that this explains is no sign of a fault.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
+    /// The time since its last heartbeat, by its own clock.
+    pub period: Duration,
     /// How long its store holds each sync back on purpose.
     pub throttle: Duration,
     /// Read and written: its log, its tables, copies, and the values that clients asked for.

@@ -14,18 +14,18 @@ pub mod guards;
 mod member;
 mod operator;
 mod orchestrator;
-mod recall;
 mod recovery;
 mod rough;
 mod scenario;
+mod slow;
 mod story;
 pub mod sweep;
 pub mod trace;
 mod verdict;
 mod world;
 
-pub use recall::slow_survivor;
 pub use rough::rough;
+pub use slow::{slow_leader, slow_survivor};
 pub use story::Summary;
 pub use verdict::{Broken, Promise};
 

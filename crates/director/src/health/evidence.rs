@@ -1,6 +1,6 @@
 //! Turns the waits that members report into one score for each: how long, lately, its waits have stood out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, STALL};
@@ -8,8 +8,9 @@ use ebb_protocol::waits::{Load, SlowPart, Slowness, Waits};
 use ebb_protocol::{MemberId, Time};
 
 use super::{
-    BUDGET_ONE_IN, LONG_WAIT, MEMORY, PEAK_MEMORY, SATURATING_BYTES_PER_SECOND, SCORE_MARGIN,
-    SOUND_BYTES_PER_SECOND, WAIT_MARGIN, WAIT_STANDS_FOR, faded, median, stands_out,
+    BUDGET_ONE_IN, LINKS_STAND_OUT_BY, LONG_WAIT, MEMORY, PATIENCE_FACTOR, PEAK_MEMORY,
+    SATURATING_BYTES_PER_SECOND, SCORE_MARGIN, SOUND_BYTES_PER_SECOND, WAIT_MARGIN, WAIT_STANDS_FOR, faded,
+    median, stands_out,
 };
 use crate::roster::Roster;
 
@@ -40,8 +41,10 @@ struct Record {
     links: BTreeMap<MemberId, Reading>,
     syncing_for: Duration,
     reported_at: Option<Time>,
-    /// The longest that it has lately taken over its syncs, or been late with a heartbeat.
+    /// The longest that it has lately taken over its syncs, or been late to send a heartbeat.
     peak: Duration,
+    /// The latest that a heartbeat has lately arrived, which may be the leader's own fault.
+    peak_at_leader: Duration,
     /// The wait that its own load explains.
     load: Duration,
     /// All that it reads and writes.
@@ -91,16 +94,21 @@ impl Reading {
         now < self.waits[0].0 + MEMORY
     }
 
-    fn standing(&self, now: Time) -> Duration {
-        let recent = self.waits.iter().filter(|(at, _)| now < *at + WAIT_STANDS_FOR);
+    /// The longest of so many latest waits, as far as they still stand.
+    fn standing(&self, now: Time, reports: usize) -> Duration {
+        let recent = self.waits[..reports].iter().filter(|(at, _)| now < *at + WAIT_STANDS_FOR);
         recent.map(|(_, wait)| *wait).max().unwrap_or_default()
     }
 }
 
 impl Record {
-    fn disk_wait(&self, now: Time) -> Duration {
-        self.disk.map_or(Duration::ZERO, |disk| disk.standing(now))
+    fn disk_wait(&self, now: Time, reports: usize) -> Duration {
+        self.disk.map_or(Duration::ZERO, |disk| disk.standing(now, reports))
     }
+}
+
+fn lateness(since_last_heartbeat: Duration) -> Duration {
+    since_last_heartbeat.saturating_sub(WAIT_STANDS_FOR).min(MEMORY)
 }
 
 /// Work queues up in an event loop that is busy for more than half of the time.
@@ -123,7 +131,8 @@ impl Evidence {
         // A sync counts while it runs, or the slowest disks would seem to have no waits.
         let running = Some(record.syncing_for.min(MEMORY)).filter(|running| *running > HEARTBEAT_INTERVAL);
         let mean = waits.disk.mean().max(running).unwrap_or_default();
-        record.peak = faded(record.peak, gap, PEAK_MEMORY).max(mean).max(gap.saturating_sub(WAIT_STANDS_FOR));
+        record.peak = faded(record.peak, gap, PEAK_MEMORY).max(mean).max(lateness(waits.load.period));
+        record.peak_at_leader = faded(record.peak_at_leader, gap, PEAK_MEMORY).max(lateness(gap));
         if let Some(wait) = waits.disk.typical(WAIT_STANDS_FOR).max(running) {
             record.disk.get_or_insert_default().push(now, wait, mean);
         }
@@ -173,9 +182,9 @@ impl Evidence {
     pub fn usual_wait(&self, now: Time, roster: &Roster) -> Duration {
         let waits = roster.members.iter().filter_map(|(member, presence)| {
             // A silence that hasn't ended may never end, so it earns only so much patience.
-            let lateness = now.saturating_sub(presence.live_session()?.heard_at + WAIT_STANDS_FOR);
-            let lateness = lateness.min(HEARTBEAT_INTERVAL);
-            Some(self.members.get(member).map_or(lateness, |record| record.peak.max(lateness)))
+            let late =
+                lateness(now.saturating_sub(presence.live_session()?.heard_at)).min(HEARTBEAT_INTERVAL);
+            Some(self.members.get(member).map_or(late, |it| it.peak.max(it.peak_at_leader).max(late)))
         });
         median(waits.collect()).unwrap_or_default()
     }
@@ -184,7 +193,7 @@ impl Evidence {
         &mut self,
         now: Time,
         roster: &Roster,
-        patience: Duration,
+        is_overloaded: bool,
         is_sidelined: impl Fn(MemberId) -> bool,
     ) {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.reviewed_at, now));
@@ -202,7 +211,9 @@ impl Evidence {
         let mut slow = self.slow_networks(now, elapsed, roster, &is_sidelined);
         slow.extend(self.slow_disks(now));
         // In a cluster that is slow all over, whoever is worst off would be no sooner gone than another took its turn.
-        slow.retain(|_, slowness| slowness.takes > patience.saturating_sub(STALL));
+        // That is judged by the members' own clocks, or a leader's bad link would hide itself.
+        let usual = median(self.members.values().map(|record| record.peak).collect()).unwrap_or_default();
+        slow.retain(|_, slowness| !is_overloaded && slowness.takes + STALL > usual * PATIENCE_FACTOR);
         for (member, record) in &mut self.members {
             let Some(slowness) = slow.get(member) else {
                 record.spell = Duration::ZERO;
@@ -225,7 +236,7 @@ impl Evidence {
         let latest = self.members.values().filter_map(|record| Some(record.disk?.mean));
         let others_take = median(latest.collect()).unwrap_or_default();
         let slow = |(&member, record): (&MemberId, &Record)| {
-            let takes = record.disk_wait(now);
+            let takes = record.disk_wait(now, 1);
             (stands_out(takes, others_take.max(record.load), WAIT_MARGIN) && !record.logged.saturates())
                 .then_some((member, Slowness { part: SlowPart::Disk, takes, others_take }))
         };
@@ -245,6 +256,7 @@ impl Evidence {
         for end in slow_links.keys().flatten() {
             self.members.entry(*end).or_default().link_trouble += elapsed;
         }
+        let troubled = if slow_links.is_empty() { BTreeSet::new() } else { self.unusually_troubled() };
         let mut slow = BTreeMap::new();
         for (mut ends, of_each_end) in slow_links {
             let trouble = |end: &MemberId| self.members[end].link_trouble;
@@ -254,10 +266,32 @@ impl Evidence {
                 false if ends.iter().any(|end| self.is_saturated(*end)) => None,
                 false => ends.into_iter().rev().find(|end| is_sidelined(*end)),
             };
-            let suspect = suspect.filter(|suspect| !self.is_saturated(*suspect));
+            let suspect =
+                suspect.filter(|suspect| troubled.contains(suspect) && !self.is_saturated(*suspect));
             slow.extend(suspect.and_then(|suspect| Some((suspect, *of_each_end.get(&suspect)?))));
         }
         slow
+    }
+
+    /// Those whose links are each slow more often than the median member's. On a network that is bad all over, the
+    /// member with the most links would otherwise be blamed for every one of them.
+    fn unusually_troubled(&self) -> BTreeSet<MemberId> {
+        let mut links = BTreeMap::<MemberId, u32>::new();
+        for (primary, record) in &self.members {
+            for end in record.links.keys().flat_map(|follower| [primary, follower]) {
+                *links.entry(*end).or_default() += 1;
+            }
+        }
+        let each = |(member, links): (MemberId, u32)| {
+            Some((member, self.members.get(&member)?.link_trouble / links))
+        };
+        let troubles = Vec::from_iter(links.into_iter().filter_map(each));
+        let usual = median(troubles.iter().map(|(_, trouble)| *trouble).collect()).unwrap_or_default();
+        troubles
+            .into_iter()
+            .filter(|(_, trouble)| *trouble > usual.mul_f64(LINKS_STAND_OUT_BY))
+            .map(|(member, _)| member)
+            .collect()
     }
 
     /// Links whose waits neither a disk nor load explains, each with the ends for which distance doesn't either.
@@ -269,11 +303,11 @@ impl Evidence {
         let (mut routes, mut slow) = (None, BTreeMap::<_, BTreeMap<_, _>>::new());
         for (&primary, record) in &self.members {
             for (&follower, link) in &record.links {
-                let takes = link.standing(now);
+                let takes = link.standing(now, 2);
                 let Some(other) = self.members.get(&follower).filter(|_| takes > WAIT_MARGIN) else {
                     continue;
                 };
-                let explained = other.disk_wait(now).max(other.load).max(record.load);
+                let explained = other.disk_wait(now, 2).max(other.load).max(record.load);
                 for (end, partner) in [(primary, follower), (follower, primary)] {
                     let routes = routes.get_or_insert_with(|| Routes::new(&self.members, roster));
                     let own_best = || self.quickest.get(&(end, roster.members[&partner].zone)).copied();
@@ -318,7 +352,7 @@ impl Evidence {
                 .max(of_others(zone, |others| (others - 1) / 2));
             let Record { score, spell, .. } = self.members[&member];
             let is_steady = 4 * spell >= 3 * SCORE_MARGIN;
-            let is_lasting = stands_out(score, usual, SCORE_MARGIN);
+            let is_lasting = stands_out(score.max(spell), usual, SCORE_MARGIN);
             stands_out(score, usual, Duration::ZERO)
                 .then_some((member, Finding { slowness, score, is_lasting, is_steady }))
         };

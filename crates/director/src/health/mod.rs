@@ -38,6 +38,9 @@ use crate::roster::Roster;
 /// A wait or a score stands out when it is this many times the usual one, and more than that by a margin.
 const STANDS_OUT_BY: u32 = 4;
 const WAIT_MARGIN: Duration = Duration::from_millis(20);
+/// A member's links must be slow this many times as often as the median member's. Its partners share its trouble, so
+/// among four members the ratio is only three.
+const LINKS_STAND_OUT_BY: f64 = 2.5;
 /// A hiccup of 2 s stays within it.
 const SCORE_MARGIN: Duration = Duration::from_millis(2200);
 /// A reported wait stands for this long, so that evidence has no gaps between heartbeats.
@@ -90,7 +93,8 @@ impl Health {
 
     /// Scores the latest evidence. Returns the members whose disks have begun or ceased to hang.
     pub fn review(&mut self, now: Time, roster: &Roster) -> Vec<MemberId> {
-        self.evidence.review(now, roster, self.patience(), |member| self.cases.is_sidelined(member));
+        self.evidence
+            .review(now, roster, self.stalls.is_overloaded(now), |member| self.cases.is_sidelined(member));
         self.cases.review(now, roster, &self.evidence);
         self.stalls.review(now, roster, &self.evidence)
     }

@@ -29,6 +29,8 @@ pub(super) struct Stalls {
     unjudged: Vec<Stall>,
     patience: Duration,
     reviewed_at: Time,
+    /// When stalls last exceeded the budget.
+    overloaded_at: Option<Time>,
     hung: BTreeSet<MemberId>,
     /// When each member was last replaced for a stall.
     blamed_at: BTreeMap<MemberId, Time>,
@@ -60,6 +62,10 @@ impl Stalls {
         changed
     }
 
+    pub fn is_overloaded(&self, now: Time) -> bool {
+        self.overloaded_at.is_some_and(|at| now < at + PEAK_MEMORY)
+    }
+
     /// Stalls beyond the budget mean overload. Those of members that the leader doesn't hear are left out, as such
     /// members may really be gone.
     fn check_budget(&mut self, now: Time, roster: &Roster) -> bool {
@@ -68,10 +74,10 @@ impl Stalls {
         };
         let fits = fits_budget(&Vec::from_iter(self.reports.keys().copied().filter(counts)), roster, COPIES);
         if !fits {
-            if self.patience < LONGEST_PATIENCE / 2 {
+            if !self.is_overloaded(now) {
                 tracing::warn!("members are late all over the cluster, so failover is more patient");
             }
-            self.patience = LONGEST_PATIENCE;
+            (self.patience, self.overloaded_at) = (LONGEST_PATIENCE, Some(now));
         }
         fits
     }

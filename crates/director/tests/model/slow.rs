@@ -90,6 +90,24 @@ fn nobody_is_blamed_for_stalls_all_over_the_network_or_all_over_a_zone() {
 }
 
 #[test]
+fn a_network_that_stalls_all_over_moves_no_data_however_the_shards_lie() {
+    for shards in 60..72 {
+        let mut cluster = Cluster::new(&[3; 5], shards, MIB);
+        cluster.timing = Some(Timing::default());
+        timing(&mut cluster).stalls = cluster.ids().into_iter().map(|member| (member, 0.01)).collect();
+        watch(&mut cluster, seconds(120), |cluster| cluster.totals.copied_bytes == 0);
+    }
+}
+
+#[test]
+fn a_slow_link_is_found_among_four_members_who_all_share_it() {
+    let mut cluster = loaded(&[1; 4], MIB);
+    cluster.run_for(seconds(1));
+    timing(&mut cluster).links.insert(SLOW, millis(150));
+    assert!(cluster.run_until(|cluster| !serves(cluster, SLOW)) <= seconds(3));
+}
+
+#[test]
 fn a_trouble_that_passes_costs_no_copy() {
     let mut cluster = loaded(&[3; 5], 10 * MIB);
     slow_disks(&mut cluster, [SLOW]);

@@ -69,6 +69,7 @@ impl Cluster {
         };
         waits.syncing_for = timing.hung.get(&me).map_or(Duration::ZERO, |since| self.now - *since);
         waits.load = Load {
+            period: HEARTBEAT_INTERVAL,
             throttle: timing.throttles.get(&me).copied().unwrap_or_default(),
             bytes: copied,
             busy: HEARTBEAT_INTERVAL * timing.flooded.contains_key(&me).into(),

@@ -1,9 +1,9 @@
-//! A shrink of a cluster in which a member that stays is sidelined.
+//! One member is slow for good, in a place where that once went badly.
 
 use ebb_api::{Command, Scale, Stage};
 use ebb_protocol::admin::Hindrance;
 
-use crate::environment::{Zone, millis};
+use crate::environment::{Drag, Zone, millis};
 use crate::faults::Slowness;
 use crate::scenario::{CLUSTER, Plot, Scenario};
 use crate::verdict::{self, require};
@@ -33,6 +33,23 @@ pub fn slow_survivor(seed: u64) -> Result<Summary, Broken> {
                 "the shrink is possible"
             );
         }
+    };
+    verdict::catch(|| World::new(Scenario { plot, ..Scenario::limp(seed) }).run_with(before_step))
+}
+
+/// The bad link is that of the coordinators' leader, so it hears every member late, as if all were overloaded.
+pub fn slow_leader(seed: u64) -> Result<Summary, Broken> {
+    let plot = Plot::Limp { slowness: Slowness::Link, shrinks: false };
+    let mut has_begun = false;
+    let before_step = |world: &mut World| {
+        let Some(chosen) = world.nemesis.crippled.filter(|_| !std::mem::replace(&mut has_begun, true)) else {
+            return;
+        };
+        let leader =
+            world.story.fresh_observation(world.env.now).expect("it has just converged").quorum.leader;
+        let drag = world.env.drags.remove(&chosen).expect("it was made slow");
+        world.env.drags.insert(leader, Drag { by: millis(750), ..drag });
+        world.nemesis.crippled = Some(leader);
     };
     verdict::catch(|| World::new(Scenario { plot, ..Scenario::limp(seed) }).run_with(before_step))
 }
