@@ -99,6 +99,8 @@ pub struct Quorum<M: Machine> {
     node: Node<M>,
     election: Election,
     rejoin: Option<Rejoin>,
+    /// The write that recorded the end of a rejoin.
+    confirming_write: WriteId,
     leadership: Option<Leadership<M>>,
     /// Who waits for this node's summary, and their nonces.
     askers: BTreeMap<MemberId, u64>,
@@ -144,6 +146,7 @@ impl<M: Machine> Quorum<M> {
             .then(|| Rejoin::new(now, random.random(), summary(&node), &node.store().proposed_voters()));
         Ok(Self {
             election: Election::at_start(now, &node),
+            confirming_write: 0,
             leadership: None,
             askers: BTreeMap::new(),
             named_voters: BTreeSet::new(),
@@ -267,6 +270,7 @@ impl<M: Machine> Quorum<M> {
         self.rejoin = None;
         self.node.integrity = Integrity::Whole;
         self.node.write(Vec::new());
+        self.confirming_write = self.node.last_write();
         self.election = Election::at_start(now, &self.node);
     }
 
@@ -347,6 +351,11 @@ impl<M: Machine> Quorum<M> {
     /// It waits for others to confirm that its disk isn't old.
     pub fn is_rejoining(&self) -> bool {
         self.rejoin.is_some()
+    }
+
+    /// It isn't rejoining, and its disk says so too. Until then a restart could find its log short again.
+    pub fn is_confirmed(&self) -> bool {
+        self.rejoin.is_none() && self.node.is_durable(self.confirming_write)
     }
 
     pub fn wants_directory(&self) -> bool {

@@ -138,6 +138,14 @@ impl<M: Machine> Node<M> {
         self.pending.is_empty() && !self.raft.has_ready()
     }
 
+    pub fn last_write(&self) -> WriteId {
+        self.last_write
+    }
+
+    pub fn is_durable(&self, write: WriteId) -> bool {
+        self.pending.front().is_none_or(|pending| pending.id > write)
+    }
+
     pub fn raise_term(&mut self, term: u64) {
         if term > self.term() {
             self.raft.become_follower(term);

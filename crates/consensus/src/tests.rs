@@ -35,12 +35,15 @@ impl Machine for Sum {
     }
 }
 
-/// Nodes whose disks and network never fail.
+/// Nodes whose network never fails.
+#[derive(Default)]
 struct Group {
     now: Time,
     nodes: BTreeMap<MemberId, Quorum<Sum>>,
     outcomes: Vec<u64>,
     logs: BTreeMap<MemberId, Vec<u8>>,
+    /// Its disk finishes no write once its rejoin is over.
+    hung_once_confirmed: Option<MemberId>,
 }
 
 impl Group {
@@ -49,7 +52,7 @@ impl Group {
         let start =
             |id| Quorum::new(Time::ZERO, MemberId(id), id.into(), Recovered::read(&[], &[]).unwrap(), 100);
         let nodes = (1..=4).map(|id| (MemberId(id), start(id).unwrap())).collect();
-        let mut group = Self { now: Time::ZERO, nodes, outcomes: Vec::new(), logs: BTreeMap::new() };
+        let mut group = Self { nodes, ..Self::default() };
         group.node(1).found(Time::ZERO, Sum { total: 40, target: None });
         group.run();
         group
@@ -78,6 +81,11 @@ impl Group {
                 for output in node.poll(self.now, |_, total| self.outcomes.push(total)) {
                     let (to, input) = match output {
                         Output::Send { to, message } => (to, Input::Peer { from, message }),
+                        Output::Write(write)
+                            if write.mark.is_some() && self.hung_once_confirmed == Some(from) =>
+                        {
+                            continue;
+                        }
                         Output::Write(write) => {
                             let log = self.logs.entry(from).or_default();
                             log.truncate(if write.replaces_log { 0 } else { log.len() });
@@ -133,7 +141,7 @@ fn split_between_a_voter_and_its_copy(is_told: bool) -> [u64; 2] {
     assert!(group.node(1).is_settled() && !group.node(3).is_rejoining());
 
     let nodes = BTreeMap::from([group.nodes.remove_entry(&MemberId(1)).unwrap(), (MemberId(3), original)]);
-    let other_side = Group { now: group.now, nodes, outcomes: Vec::new(), logs: BTreeMap::new() };
+    let other_side = Group { now: group.now, nodes, ..Group::default() };
     [(other_side, 1, 100), (group, 2, 1000)].map(|(mut side, id, more)| {
         side.run();
         let leader = side.nodes.values_mut().find(|node| node.serving_term().is_some());
@@ -151,4 +159,18 @@ fn a_voter_and_a_copy_of_it_never_both_vote() {
 #[test]
 fn a_copy_that_passes_for_its_original_splits_the_history() {
     assert_eq!(split_between_a_voter_and_its_copy(false), [141, 1041]);
+}
+
+#[test]
+fn a_log_is_confirmed_only_once_the_disk_says_so() {
+    let mut group = Group::new();
+    group.ask_for([1, 2, 3]);
+    let found = Recovered::read(&group.logs[&MemberId(3)], &[]).unwrap();
+    group.nodes.insert(MemberId(3), Quorum::new(group.now, MemberId(3), 33, found, 100).unwrap());
+    group.hung_once_confirmed = Some(MemberId(3));
+    group.run();
+    assert!(!group.node(3).is_rejoining() && !group.node(3).is_confirmed());
+    let (now, last) = (group.now, group.node(3).node.last_write());
+    group.node(3).handle(now, Input::Written(last));
+    assert!(group.node(3).is_confirmed());
 }

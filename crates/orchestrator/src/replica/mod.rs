@@ -296,7 +296,7 @@ impl Replica {
 
     fn is_ready(&self) -> bool {
         let quorum = &self.quorum;
-        !quorum.is_rejoining()
+        quorum.is_confirmed()
             && quorum.membership().votes(quorum.node_id())
             && !quorum.membership().is_joint()
     }
