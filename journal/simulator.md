@@ -181,3 +181,12 @@ Five of the first six were [one fault](sole-witness.md), now fixed. Seeds 100498
 `SeedWithRebuiltDirectory`, and each of those puts an old log back on a coordinator. They were [one fault in the product](sole-witness.md#the-seeds-old-log-beside-another),
 now fixed. The disks are seeds 10020400, 11028157 and 11052027. The reports are 10019393, 10027491, 10061136, 10080410,
 10098801, 11005202 and 11060485. None of those ten has been traced.
+
+## After the seed's old log was detected
+
+At `3fa01f1`, 100,800 fresh seeds, 7,200 rough ones and 7,200 of controllers broke no safety promise. Besides reports that were too hopeful, two failed.
+
+| Seed | What happened | Fix |
+|---|---|---|
+| 20016598 | A lost store adopted a folder that its agent was about to discard, and the simulator started a pod with no folder | The simulator's mistake. Its folder and pod now wait for the deletion, as the real agent's do |
+| 22003615, of controllers | One that had caught up from a short log was listed as ready while a slow disk still showed the loss. After a power cut the three waited for a person | It is ready only once that write is durable |

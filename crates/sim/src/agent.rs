@@ -52,6 +52,8 @@ struct Deleting {
     volume: Volume,
     deletion: Deletion,
     is_spared: bool,
+    /// The folder is wanted again. As in the real agent, it and its pod wait for the deletion to end.
+    next_label: Option<VolumeLabel>,
     due: Time,
     moved_at: Time,
 }
@@ -196,7 +198,10 @@ impl World {
                 Action::Resume(name) => self.start_soon(id, name),
                 Action::Stop(pod) => self.stop_pod(id, &pod),
                 Action::Label(label) if label.volume.cluster == CLUSTER => self.keep_folder(id, *label),
-                Action::Label(_) | Action::Release(_) => {}
+                Action::Label(_) => {}
+                Action::Release(uid) => {
+                    self.agent(id).deletions.entry(uid).and_modify(|it| it.next_label = None);
+                }
                 Action::Publish(cluster, directory) => {
                     let directories = &mut self.host(id).directories;
                     let before = directories.remove(&cluster);
@@ -205,10 +210,10 @@ impl World {
                     self.show_directories(id);
                 }
                 Action::Delete(volume) => {
-                    let (deletion, due, moved_at) = Default::default();
+                    let (deletion, next_label, due, moved_at) = Default::default();
                     let deletions = &mut self.agent(id).deletions;
                     let uid = volume.metadata.uid;
-                    let fresh = Deleting { volume, deletion, is_spared: false, due, moved_at };
+                    let fresh = Deleting { volume, deletion, is_spared: false, next_label, due, moved_at };
                     deletions.entry(uid).or_insert(fresh).is_spared = false;
                 }
                 Action::Spare(volume) => {
@@ -246,6 +251,10 @@ impl World {
     }
 
     fn keep_folder(&mut self, id: HostId, label: VolumeLabel) {
+        if let Some(deleting) = self.agent(id).deletions.get_mut(&label.volume.metadata.uid) {
+            deleting.next_label = Some(label);
+            return;
+        }
         let Volume { member, metadata, .. } = &label.volume;
         let first = *self.checks.volumes.entry(*member).or_insert(metadata.uid);
         require!(Invariant, first == metadata.uid, "member id {member} is used twice");
@@ -284,7 +293,7 @@ impl World {
                 }
             }
             Step::MoveAside | Step::MoveBack => {}
-            Step::Wait(_) if is_spared => return drop(self.agent(id).deletions.remove(&uid)),
+            Step::Wait(_) if is_spared => return self.end_deletion(id, uid),
             Step::Wait(length) => pause = length,
             Step::Discard => {
                 self.check_deletion(&volume, moved_at);
@@ -292,7 +301,7 @@ impl World {
                 self.stop_member(member, End::Killed);
                 self.members.remove(&member);
                 self.note_effect(|| format!("the folder of member {member} is removed"));
-                self.agent(id).deletions.remove(&uid);
+                self.end_deletion(id, uid);
                 self.agent(id).removed.push(uid);
             }
         }
@@ -304,7 +313,17 @@ impl World {
         self.env.after(pause, Event::Agent(id));
     }
 
+    fn end_deletion(&mut self, id: HostId, uid: Uid) {
+        if let Some(label) = self.agent(id).deletions.remove(&uid).and_then(|it| it.next_label) {
+            self.keep_folder(id, label);
+        }
+    }
+
     pub fn start_pod(&mut self, id: HostId, name: &str, uid: Uid) {
+        let mut deletions = self.hosts[&id].agent.iter().flat_map(|agent| agent.deletions.values());
+        if deletions.any(|it| it.volume.metadata.name == name) {
+            return self.env.after(millis(20), Event::StartPod(id, name.into(), uid));
+        }
         let host = self.hosts.get_mut(&id).expect("hosts stay");
         let is_due =
             |pod: &&mut Pod| pod.metadata.uid == uid && pod.status.pid.is_none() && host.agent.is_some();
