@@ -29,7 +29,12 @@ impl Director {
         if let Some(active) = active.filter(|_| epochs.0 != before.0) {
             (known.timeouts, known.forced) = (0, false);
             known.filled.clear();
-            known.clear_faults(|_, fault| fault == Fault::Unfit);
+            known.clear_faults(|member, fault| match fault {
+                Fault::Unfit => true,
+                // It has just synced the epoch's first entry.
+                Fault::Stalled { .. } => active.epoch.replica(member).is_some(),
+                Fault::Unconnected => false,
+            });
             for replica in
                 active.epoch.replicas.iter().filter(|replica| self.facts.roster.has_stayed(replica))
             {

@@ -141,3 +141,14 @@ fn when_most_members_fall_silent_the_leader_doubts_itself_for_a_few_seconds_only
     assert_eq!(cluster.epoch_changes(), 0);
     assert!(cluster.run_until(Cluster::is_writable) <= millis(2500));
 }
+
+#[test]
+fn a_zones_only_member_that_stalled_once_is_left_out_and_taken_back_once() {
+    let mut cluster = Cluster::new(&[1; 3], 1, MIB);
+    let primary = cluster.epochs().next().unwrap().primary;
+    let late = cluster.ids().into_iter().find(|member| *member != primary).unwrap();
+    complain(&mut cluster, millis(200), |_, member| member == late);
+    cluster.run_for(seconds(4));
+    assert!(cluster.is_whole());
+    assert_eq!(cluster.epoch_changes(), 2);
+}
