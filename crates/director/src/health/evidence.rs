@@ -173,6 +173,11 @@ impl Evidence {
         self.members.get(&member).is_some_and(|record| record.traffic.saturates())
     }
 
+    /// Saturated by clients' writes alone.
+    pub fn is_bulk_loaded(&self, member: MemberId) -> bool {
+        self.members.get(&member).is_some_and(|record| record.logged.saturates())
+    }
+
     /// For the log.
     pub fn mib_per_second(&self, member: MemberId) -> u64 {
         self.members.get(&member).map_or(0, |record| record.traffic.0 as u64 >> 20)
@@ -237,7 +242,7 @@ impl Evidence {
         let others_take = median(latest.collect()).unwrap_or_default();
         let slow = |(&member, record): (&MemberId, &Record)| {
             let takes = record.disk_wait(now, 1);
-            (stands_out(takes, others_take.max(record.load), WAIT_MARGIN) && !record.logged.saturates())
+            (stands_out(takes, others_take.max(record.load), WAIT_MARGIN) && !self.is_bulk_loaded(member))
                 .then_some((member, Slowness { part: SlowPart::Disk, takes, others_take }))
         };
         self.members.iter().filter_map(slow).collect()

@@ -83,7 +83,9 @@ impl Stalls {
     }
 
     fn patience_with(&self, members: impl IntoIterator<Item = MemberId>, evidence: &Evidence) -> Duration {
-        let earned = members.into_iter().map(|member| evidence.load(member) * PATIENCE_FACTOR);
+        // One shard's messages can queue for seconds behind those of the others.
+        let queueing = |member| HUNG_DISK * evidence.is_bulk_loaded(member).into();
+        let earned = members.into_iter().map(|it| (evidence.load(it) * PATIENCE_FACTOR).max(queueing(it)));
         earned.fold(self.patience, Duration::max).min(LONGEST_PATIENCE)
     }
 }

@@ -152,3 +152,17 @@ fn a_zones_only_member_that_stalled_once_is_left_out_and_taken_back_once() {
     assert!(cluster.is_whole());
     assert_eq!(cluster.epoch_changes(), 2);
 }
+
+#[test]
+fn a_shard_may_queue_for_some_seconds_at_a_member_that_a_bulk_load_saturates() {
+    let mut cluster = Cluster::new(&[3; 5], 10, MIB);
+    cluster.timing = Some(Timing { bulk_load: true, ..Timing::default() });
+    cluster.run_for(seconds(3));
+    let late =
+        cluster.epochs().flat_map(|it| it.replicas.iter().filter(|replica| replica.member != it.primary));
+    let late = late.map(|replica| replica.member).next().unwrap();
+    complain(&mut cluster, seconds(3), |_, member| member == late);
+    assert_eq!(cluster.epoch_changes(), 0);
+    complain(&mut cluster, seconds(2), |_, member| member == late);
+    assert!(cluster.epoch_changes() > 0);
+}
