@@ -14,6 +14,7 @@ use ebb_protocol::{BootId, Time};
 use ebb_replication::Output;
 use ebb_storage::DiskStore;
 use tokio::sync::Notify;
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 use tracing::debug;
 
@@ -25,6 +26,7 @@ use crate::map_feed::MapFeed;
 use crate::metrics::DiskMeter;
 use crate::peers::Peers;
 use crate::space::Space;
+use crate::turns::TURN;
 
 pub type Core = crate::core::Core<DiskStore, ebb_resp::Request>;
 
@@ -91,21 +93,27 @@ impl Member {
                 () = self.wake.notified() => {}
             };
             let now = self.now();
-            let mut node = self.node.borrow_mut();
-            node.set_time(now);
-            node.flush(&mut outputs);
-            self.map_feed.follow(node.routing());
-            if std::mem::replace(&mut due, node.flush_due()) != due
-                && let Some(due) = due
+            let has_time = || self.now() < now + TURN;
             {
-                timer.as_mut().reset(self.started + due);
+                let mut node = self.node.borrow_mut();
+                node.set_time(now);
+                node.flush_while(&mut outputs, has_time);
+                self.map_feed.follow(node.routing());
+                if std::mem::replace(&mut due, node.flush_due()) != due
+                    && let Some(due) = due
+                {
+                    timer.as_mut().reset(self.started + due);
+                }
+                let finished_sync = batching.note_batch((self.started + now).into_std(), &mut node);
+                finished_sync.into_iter().for_each(|took| self.meter.note_sync(took));
             }
-            let finished_sync = batching.note_batch((self.started + now).into_std(), &mut node);
-            finished_sync.into_iter().for_each(|took| self.meter.note_sync(took));
-            drop(node);
             self.gateways.note_flush();
             outputs.answers.drain(..).for_each(|(link, answer)| self.gateways.answer(link, &answer));
             outputs.others.drain(..).for_each(|output| self.carry_out(output));
+            if !has_time() {
+                // A sync has probably ended meanwhile, and the next round would follow ahead of heartbeats.
+                yield_now().await;
+            }
         }
     }
 

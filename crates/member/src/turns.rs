@@ -9,8 +9,8 @@ use std::time::Duration;
 use ebb_protocol::Time;
 use tokio::sync::Mutex;
 
-/// How long requests may run between two rounds of the pump.
-const TURN: Duration = Duration::from_millis(25);
+/// How long requests may run between two rounds of the pump, and in one.
+pub const TURN: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub struct Turns {

@@ -140,7 +140,11 @@ impl<C: Command> Admission<C> {
     }
 
     /// Returns whether it started any.
-    pub fn start_waiting<S: MemberStore>(&mut self, node: &mut Node<S, Forwarded<C>>) -> bool {
+    pub fn start_waiting<S: MemberStore>(
+        &mut self,
+        node: &mut Node<S, Forwarded<C>>,
+        has_time: impl Fn() -> bool,
+    ) -> bool {
         let (starts_before, mut served) = (self.starts_left, Vec::new());
         for _ in 0..self.turns.len() {
             let turn @ (link, _) = self.turns.pop_front().expect("counted");
@@ -150,8 +154,8 @@ impl<C: Command> Admission<C> {
             {
                 let request = self.lines.get_mut(&turn).and_then(VecDeque::pop_front).expect("it is first");
                 self.links.get_mut(&link).expect("a line has a link").waiting_bytes -= request.bytes();
-                self.starts_left -= 1;
                 self.start(node, link, request);
+                self.starts_left = if has_time() { self.starts_left - 1 } else { 0 };
             }
             if self.lines[&turn].is_empty() {
                 self.lines.remove(&turn);

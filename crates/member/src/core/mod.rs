@@ -216,6 +216,12 @@ impl<S: MemberStore, C: Command> Core<S, C> {
 
     /// Ends a batch of calls. Also due whenever the store asks to be woken.
     pub fn flush(&mut self, outputs: &mut Outputs) {
+        self.flush_while(outputs, || true);
+    }
+
+    /// The same on a real disk, where a request that has waited may still have to read it. Once the time is up, the
+    /// rest start in a later batch.
+    pub fn flush_while(&mut self, outputs: &mut Outputs, has_time: impl Fn() -> bool) {
         let now = self.node.now();
         if self.ticker.take_due(now).is_some() {
             self.node.tick();
@@ -228,7 +234,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
                 let Output::Reply(ticket, outcome) = output else { unreachable!("only replies are taken") };
                 self.admission.answer(&self.node, ticket, outcome);
             }
-            if !self.admission.start_waiting(&mut self.node) {
+            if !self.admission.start_waiting(&mut self.node, &has_time) {
                 break;
             }
         }
