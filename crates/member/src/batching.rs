@@ -1,7 +1,7 @@
 //! Pauses the event loop for the turns of its [`SyncCycle`], and times the log's syncs.
 //!
-//! A loop that wakes for each packet spends most of its time on wake-ups and tiny sends. While syncs are spaced, a
-//! short pause before each wait lets work pile up and costs clients little.
+//! A loop that wakes for each packet spends most of its time on wake-ups and tiny sends. While its log syncs, a
+//! short pause before each wait lets work pile up. A lone write loses nothing, since it waits for that sync anyway.
 //!
 //! [`SyncCycle`]: crate::core::SyncCycle
 
@@ -50,7 +50,7 @@ impl Batching {
             state.awaited.get_or_insert((pending, now));
         }
         let turn = core.sync_cycle().turn(next_sync.unwrap_or(now).saturating_duration_since(now));
-        state.turn_ends = state.turn_ends.or(turn.map(|turn| now + turn));
+        state.turn_ends = turn.map(|turn| state.turn_ends.unwrap_or(now + turn));
         finished.map(|(_, began)| state.store_woke.unwrap_or(now).saturating_duration_since(began))
     }
 

@@ -11,10 +11,8 @@ const WINDOW: Duration = Duration::from_millis(50);
 /// A request meets half a turn on its way in and half on its way out, so this is also the share that it loses.
 const TURNS_PER_REQUEST: u32 = 8;
 const LONGEST_TURN: Duration = Duration::from_millis(1);
-/// A shorter pause would cost as much as the wake-up that it saves.
-const SHORTEST_TURN: Duration = Duration::from_micros(100);
-/// A turn with more would save little.
-const BURSTS_PER_TURN: u32 = 16;
+/// A timer's wake-up costs more than a packet's, so shorter turns only add delay.
+const SHORTEST_TURN: Duration = Duration::from_micros(750);
 
 #[derive(Default)]
 pub struct Pacer {
@@ -42,7 +40,7 @@ impl Pacer {
         if now >= self.began + WINDOW {
             let gap = (now - self.began).checked_div(self.bursts).unwrap_or(WINDOW);
             let wait = self.waited.checked_div(self.replies).unwrap_or_default();
-            let turn = (wait / TURNS_PER_REQUEST).min(gap * BURSTS_PER_TURN);
+            let turn = wait / TURNS_PER_REQUEST;
             let turn = if turn >= SHORTEST_TURN.max(gap) { turn } else { Duration::ZERO };
             *self = Self { began: now, turn, ..Self::default() };
         }
@@ -65,7 +63,7 @@ mod tests {
 
     #[test]
     fn only_many_clients_who_wait_anyway_are_delayed() {
-        assert_eq!(turn_after(500, 4000), 500);
+        assert_eq!([turn_after(500, 4000), turn_after(500, 6400)], [0, 800]);
         assert_eq!(turn_after(500, 4_000_000), 1000);
         assert_eq!([turn_after(60, 800), turn_after(5000, 400), turn_after(0, 0)], [0; 3]);
     }

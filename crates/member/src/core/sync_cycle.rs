@@ -16,6 +16,8 @@ const CYCLE_PER_LOG: Duration = Duration::from_micros(100);
 const LONGEST_CYCLE: Duration = Duration::from_millis(7);
 /// Within a cycle, the event loop comes round about this often, since what it would wake for has to wait anyway.
 const TURNS_PER_CYCLE: u32 = 3;
+/// With no cycle too, the loop pauses while its log syncs, so that messages for one peer share a packet.
+const USUAL_TURN: Duration = Duration::from_micros(500);
 /// The time that a turn needs, waking included, to get what has arrived into the next sync.
 const LEAD: Duration = Duration::from_micros(500);
 /// A shorter pause would cost as much as the wake-up that it saves.
@@ -53,10 +55,8 @@ impl SyncCycle {
 
     /// How long the event loop may let work gather, if at all. The last turn before a sync ends just ahead of it.
     pub fn turn(&self, until_sync: Duration) -> Option<Duration> {
-        let turn = self.length / TURNS_PER_CYCLE;
-        if self.waiting_since.is_none() || turn < SHORTEST_TURN {
-            return None;
-        }
+        self.waiting_since?;
+        let turn = USUAL_TURN.max(self.length / TURNS_PER_CYCLE);
         let left = until_sync.saturating_sub(LEAD);
         Some(if left < SHORTEST_TURN {
             turn
@@ -86,10 +86,18 @@ mod tests {
     #[test]
     fn only_many_logs_that_are_busy_on_one_disk_are_spaced() {
         assert_eq!(among(1, 100 * MILLISECOND).length(), Duration::ZERO);
-        assert_eq!(among(15, 100 * MILLISECOND).turn(Duration::ZERO), None);
+        assert_eq!(among(15, 100 * MILLISECOND).length(), Duration::ZERO);
         assert_eq!(among(450, 2 * MILLISECOND).length(), Duration::ZERO);
         assert_eq!(among(92, 50 * MILLISECOND).length(), 3 * MILLISECOND);
         assert_eq!(among(450, 100 * MILLISECOND).length(), LONGEST_CYCLE);
+    }
+
+    #[test]
+    fn the_loop_pauses_only_while_its_log_waits() {
+        let mut cycle = among(1, 100 * MILLISECOND);
+        assert_eq!(cycle.turn(Duration::ZERO), Some(USUAL_TURN));
+        cycle.end_batch(101 * MILLISECOND, false);
+        assert_eq!(cycle.turn(Duration::ZERO), None);
     }
 
     #[test]
