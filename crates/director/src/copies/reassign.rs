@@ -20,6 +20,8 @@ use crate::proposer::Proposer;
 
 /// No copy starts while a new plan is being committed, so changes are gathered.
 const INTERVAL: Duration = Duration::from_millis(500);
+/// A round goes through every shard.
+const LEAST_INTERVAL_PER_SHARD: Duration = Duration::from_micros(100);
 /// How many times as long a copy must take where it is, to be moved before it has begun, and after.
 const GAIN_IF_WAITING: f64 = 1.1;
 const GAIN_IF_BEGUN: f64 = 1.4;
@@ -29,6 +31,9 @@ const SPEED_UP_WHEN_ALONE: f64 = 1.25;
 const LEAST_GAIN_SECONDS: f64 = 0.5;
 /// Only so many of the latest receivers, and of the earliest, are looked at in one round.
 const EXTREMES: usize = 32;
+/// Each move weighs all of a receiver's copies. With thousands of them, a round ends after this many, or the leader
+/// would be silent for long enough to be replaced.
+const MOST_WEIGHED: usize = 50_000;
 
 struct Backlog {
     bytes: f64,
@@ -78,7 +83,8 @@ impl Lateness {
 impl Copies {
     /// If it is time, gives up on the sources of late copies, and returns what is needed to look for better receivers.
     pub fn review_late_copies(&mut self, view: View) -> Option<Backlogs> {
-        if view.now < self.reassigned_at + INTERVAL || view.map.policy.paused || !self.queue.has_work() {
+        let interval = INTERVAL.max(LEAST_INTERVAL_PER_SHARD * view.shards.len() as u32);
+        if view.now < self.reassigned_at + interval || view.map.policy.paused || !self.queue.has_work() {
             return None;
         }
         self.reassigned_at = view.now;
@@ -186,8 +192,8 @@ impl Planning {
             Item { bytes: known.bytes, base_weight, slots, incumbents, ..Item::default() }
         });
         let mut layout = Reassignment::new(&candidates.sites, items.collect());
-        let (mut settled, mut has_changed) = (BTreeSet::new(), false);
-        while settled.len() < EXTREMES {
+        let (mut settled, mut has_changed, mut weighed) = (BTreeSet::new(), false, 0);
+        while settled.len() < EXTREMES && weighed < MOST_WEIGHED {
             let mut members: Vec<MemberId> = backlogs.keys().copied().collect();
             members.sort_by(|first, second| backlogs[first].seconds().total_cmp(&backlogs[second].seconds()));
             let Some(&from) = members.iter().rfind(|member| !settled.contains(*member)) else { break };
@@ -203,6 +209,7 @@ impl Planning {
                 let mut copies: Vec<Pending> = late.copies.iter().filter(is_gain).copied().collect();
                 let (from_site, to_site) = (candidates.index[&from], candidates.index[&to]);
                 if !copies.is_empty() {
+                    weighed += copies.len();
                     let new_peers = layout.new_peers(from_site, to_site);
                     let cost = |it: &Pending| {
                         (it.has_begun, (it.bytes - it.bytes_left) as u64, new_peers(it.shard.0.into()))
