@@ -61,6 +61,7 @@ pub enum Role {
     Agent,
     Endpoint,
     Gateway,
+    Tunnel,
     Reaper,
 }
 
@@ -75,6 +76,11 @@ pub enum Install {
     Agent(ebb_install::JoinOptions),
     /// Send this home's commands to an orchestrator on another machine
     Connect(ebb_install::ConnectOptions),
+    /// Print a kubeconfig with which kubectl reaches this orchestrator
+    Kubeconfig,
+    /// What that kubeconfig has kubectl run, if there are several controllers
+    #[command(hide = true)]
+    KubectlToken,
     /// Inject a fault into this home's own processes and disks
     #[command(subcommand)]
     Chaos(ebb_chaos::Fault),
@@ -282,8 +288,6 @@ pub enum Read {
         #[arg(long)]
         all: bool,
     },
-    /// Print a kubeconfig with which kubectl reaches this orchestrator
-    Kubeconfig,
     /// Open the read-only web page
     Ui {
         /// Only print the link

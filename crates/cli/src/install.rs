@@ -33,6 +33,11 @@ pub fn run(home: &Home, action: Install, format: Format) -> Result<()> {
             let url = installation.connect(&options)?;
             format.print(&json!({ "url": url }), |_| format!("commands in this home now go to {url}\n"))
         }
+        Install::Kubeconfig => {
+            let kubeconfig = installation.kubeconfig()?;
+            format.print(&serde_saphyr::from_str::<serde_json::Value>(&kubeconfig)?, |_| kubeconfig.clone())
+        }
+        Install::KubectlToken => Format::Json.print(&installation.kubectl_token()?, |_| String::new()),
         Install::Chaos(fault) => {
             let done = ebb_chaos::inject(&installation, &fault)?;
             format.print(&json!({ "message": done }), |_| format!("{done}\n"))

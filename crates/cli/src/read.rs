@@ -89,10 +89,6 @@ pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
         Read::Get { kind: Kind::Clusters } => format.print(&client.clusters().await?[..], lists::clusters),
         Read::Endpoint { name, all: false } => print_url(&client.endpoint(&name).await?, format),
         Read::Endpoint { name, all: true } => print_all_urls(client.endpoint(&name).await?, format),
-        Read::Kubeconfig => {
-            let kubeconfig = client.kubeconfig().await?;
-            format.print(&serde_saphyr::from_str::<serde_json::Value>(&kubeconfig)?, |_| kubeconfig.clone())
-        }
         Read::Ui { no_open } => {
             let link = client.ui_link().await?;
             if !no_open && std::io::stdout().is_terminal() {

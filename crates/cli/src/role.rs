@@ -21,6 +21,7 @@ pub fn play(role: Role, path: &Path) -> ExitCode {
         Role::Agent => ebb_host::run_agent,
         Role::Endpoint => ebb_host::run_endpoint,
         Role::Gateway => ebb_host::run_gateway,
+        Role::Tunnel => ebb_install::run_tunnel,
         Role::Reaper => ebb_install::run_reaper,
     };
     start_logging(Level::INFO);

@@ -149,6 +149,55 @@ fn a_shrink_finishes_after_the_leaders_machine_is_destroyed_and_every_pod_is_del
 }
 
 #[test]
+fn kubectl_goes_on_with_the_same_kubeconfig_whichever_controllers_machine_is_destroyed() {
+    let mut site = Site::grow(SMALL);
+    fs::write(site.person.home().join("kubeconfig"), site.person.ok("kubeconfig")).unwrap();
+    let mut dead = Vec::new();
+    // In the end, no machine that the kubeconfig names is left.
+    for round in 0..3 {
+        let first = site.controllers.remove(0);
+        first.processes().into_iter().for_each(|pid| signal(pid, Signal::STOP));
+        dead.push(first);
+        kubectl(&site.person, &format!("label cluster db round{round}=done"));
+        let survivor = format!("https://{}", text(&leader(&site.person)["address"]));
+        site.controllers.push(join(&site.hosts, &survivor, &format!("127.0.0.2{round}")));
+        await_ready(&site.person, 3);
+    }
+    site.person.ok("down");
+    assert!(site.person.processes().is_empty());
+    assert!(kubectl(&site.person, "get clusters -l round0=done,round1=done,round2=done").contains("db"));
+}
+
+/// The operator's agent stops with the controller, as it would on one machine.
+#[test]
+fn a_shrink_finishes_when_the_operator_dies_with_the_leading_controllers_machine() {
+    let mut site = Site::grow("members: 10, shards: 20, drainRate: 1MiB");
+    let load = site.person.load("db", 8);
+    site.person.ok("scale db --members 6");
+    eventually("data to move", || {
+        (number(&site.person.status("db")["drain"]["bytesMoved"]) > 0).then_some(())
+    });
+    let operator = site.person.pod("ebb-operator");
+    let host = text(&operator["host"]).to_owned();
+    let agent = site.person.list("get hosts").into_iter().find(|row| row["name"] == host).unwrap();
+    let _dead = site.destroy_leader();
+    let destroyed = Instant::now();
+    [&operator, &agent].into_iter().for_each(|row| send(row, Signal::STOP));
+    site.person.ok("resume db");
+    eventually("the operator to run elsewhere", || {
+        let operator = site.person.pod("ebb-operator");
+        (operator["host"] != host && operator["pid"].is_number()).then_some(())
+    });
+    eprintln!("the operator ran again after {:.2?}", destroyed.elapsed());
+    eventually("the leavers to go", || {
+        (site.person.stages("db").values().filter(|stages| **stages == STAGES).count() == 4).then_some(())
+    });
+    [&operator, &agent].into_iter().for_each(|row| send(row, Signal::CONT));
+    site.person.wait("db");
+    check(load);
+}
+
+#[test]
 fn an_agent_that_restarts_while_its_only_url_is_dead_finds_the_others() {
     let mut site = Site::grow(SMALL);
     let settings = site.hosts.home().join("hosts/a/agent.json");

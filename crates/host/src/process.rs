@@ -32,17 +32,19 @@ pub enum Role {
     Gateway,
     Operator,
     Member,
+    Tunnel,
     Reaper,
 }
 
 impl Role {
-    const ALL: [Role; 7] = [
+    const ALL: [Role; 8] = [
         Role::Orchestrator,
         Role::Agent,
         Role::Endpoint,
         Role::Gateway,
         Role::Operator,
         Role::Member,
+        Role::Tunnel,
         Role::Reaper,
     ];
 
@@ -54,6 +56,7 @@ impl Role {
             Role::Gateway => "gateway",
             Role::Operator => "operator",
             Role::Member => "member",
+            Role::Tunnel => "tunnel",
             Role::Reaper => "reaper",
         }
     }

@@ -6,6 +6,7 @@
 mod connect;
 mod controllers;
 mod join;
+mod kubectl;
 mod up;
 
 use std::io::{ErrorKind, Read, Write};
@@ -23,6 +24,7 @@ use rustix::process::geteuid;
 
 pub use self::connect::ConnectOptions;
 pub use self::join::JoinOptions;
+pub use self::kubectl::run_tunnel;
 pub use self::up::{UpOptions, UpReport};
 
 /// What a reaper is told, if it is to remove the home too.
@@ -58,7 +60,7 @@ impl Installation {
         let hosts = self.home.hosts_dir();
         let is_of_this_home = |role, path: &Path| match role {
             Role::Orchestrator if path.parent() == Some(&self.home.controllers_dir()) => true,
-            Role::Orchestrator | Role::Endpoint => path == self.home.root(),
+            Role::Orchestrator | Role::Endpoint | Role::Tunnel => path == self.home.root(),
             Role::Agent | Role::Gateway | Role::Operator | Role::Member => path.starts_with(&hosts),
             Role::Reaper => false,
         };

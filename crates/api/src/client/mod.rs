@@ -15,6 +15,7 @@ use std::{
 pub use link::Link;
 use link::Location;
 use serde::de::DeserializeOwned;
+use tokio::net::TcpStream;
 use transport::{Repeat, Transport};
 pub use watch::{Touched, Watch};
 
@@ -95,39 +96,26 @@ impl Client {
         self.transport.finder.controllers()
     }
 
-    /// A kubeconfig with which `kubectl` reaches this orchestrator. It holds the token. A context has room for one
-    /// server, so each controller gets one, and the current one is a controller that is ready.
-    pub async fn kubeconfig(&self) -> Result<String> {
-        use base64::Engine;
-        let Credentials { token, ca_pem } = &*self.transport.credentials;
-        let ca = base64::prelude::BASE64_STANDARD.encode(ca_pem);
-        let mut servers = vec![("ebb".to_owned(), self.url()?)];
-        let mut rows = self.controllers().await.unwrap_or_default();
-        rows.sort_by_key(|row| (!row.ready, row.leader));
-        if rows.len() > 1 {
-            servers.extend(rows.into_iter().map(|row| (row.name, format!("https://{}", row.address))));
-            // A name that a person gave may stand for all of them.
-            if servers[0].1.trim_start_matches("https://").parse::<SocketAddr>().is_ok() {
-                servers[0].1 = servers[1].1.clone();
-            }
+    /// Joins a connection to the leader's port, until either end closes it or another controller leads.
+    pub async fn splice_to_leader(&self, caller: &mut TcpStream) -> Result<()> {
+        self.ping().await?;
+        let leader = self.transport.finder.leader().await?;
+        let splice = async {
+            let mut stream = TcpStream::connect(leader.link.location.host_and_port()?).await?;
+            caller.set_nodelay(true).and_then(|()| stream.set_nodelay(true))?;
+            tokio::io::copy_bidirectional(caller, &mut stream).await
+        };
+        tokio::select! {
+            // Either end sees its connection break, and says so itself.
+            _ = splice => Ok(()),
+            () = self.transport.finder.until_replaced(&leader) => Ok(()),
         }
-        let (mut clusters, mut contexts) = (String::new(), String::new());
-        for (name, url) in servers {
-            clusters += &format!(
-                "- name: {name}\n  cluster:\n    server: {url}\n    tls-server-name: {SERVER_NAME}\n    \
-                 certificate-authority-data: {ca}\n"
-            );
-            contexts +=
-                &format!("- name: {name}\n  context: {{cluster: {name}, user: ebb, namespace: default}}\n");
-        }
-        Ok(format!(
-            "apiVersion: v1\nkind: Config\ncurrent-context: ebb\nclusters:\n{clusters}\
-             users:\n- name: ebb\n  user:\n    token: \"{token}\"\ncontexts:\n{contexts}"
-        ))
     }
 
     pub async fn request(&self, request: Request) -> Result<Reply> {
-        self.transport.post(REQUEST_PATH, &request, TIMEOUT, Repeat::Never).await
+        let is_dry_run = matches!(request, Request::User { dry_run: true, .. });
+        let repeat = if is_dry_run { Repeat::Harmless } else { Repeat::Never };
+        self.transport.post(REQUEST_PATH, &request, TIMEOUT, repeat).await
     }
 
     async fn query<T: DeserializeOwned>(&self, query: Query) -> Result<T> {

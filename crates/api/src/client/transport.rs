@@ -23,7 +23,6 @@ pub(super) enum Repeat {
 #[derive(Clone)]
 pub(super) struct Transport {
     pub finder: Arc<Finder>,
-    pub credentials: Arc<Credentials>,
 }
 
 pub(super) struct Answer {
@@ -59,7 +58,7 @@ impl Transport {
     pub fn new(given: Vec<Location>, credentials: Credentials, file: Option<ControllerList>) -> Result<Self> {
         let given = given.into_iter().map(|location| Link::new(location, &credentials));
         let (given, credentials) = (given.collect::<Result<_>>()?, Arc::new(credentials));
-        Ok(Transport { finder: Arc::new(Finder::new(given, credentials.clone(), file)), credentials })
+        Ok(Transport { finder: Arc::new(Finder::new(given, credentials, file)) })
     }
 
     pub async fn post<T: DeserializeOwned>(
