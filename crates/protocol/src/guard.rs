@@ -61,10 +61,16 @@ pub enum Guard {
     HoldingsFollowSplits,
     SplitsAreRecovered,
     MembersConfirmStatus,
+    RolloutWaitsForAPlace,
+    RolloutWaitsOutTrouble,
+    RolloutHalts,
+    RolloutCountsTimeWatched,
+    RolloutSeesDataMove,
+    OldStoreHaltsRollout,
 }
 
 impl Guard {
-    pub const ALL: [Guard; 58] = [
+    pub const ALL: [Guard; 64] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::BootIds,
@@ -123,6 +129,12 @@ impl Guard {
         Guard::HoldingsFollowSplits,
         Guard::SplitsAreRecovered,
         Guard::MembersConfirmStatus,
+        Guard::RolloutWaitsForAPlace,
+        Guard::RolloutWaitsOutTrouble,
+        Guard::RolloutHalts,
+        Guard::RolloutCountsTimeWatched,
+        Guard::RolloutSeesDataMove,
+        Guard::OldStoreHaltsRollout,
     ];
 }
 

@@ -8,7 +8,7 @@ pub use crate::faults::ControlScheme;
 use crate::faults::{Fault, GatewayFault, Reach, Scheme, SplitFault, UserRequest};
 use crate::scenario::{Plot, Scenario};
 use crate::world::World;
-use crate::{Broken, Summary, verdict};
+use crate::{Broken, Summary, fleet, verdict};
 
 /// An ordinary seed, but with only those faults. The caller switches the guard off, or leaves it on.
 pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
@@ -16,6 +16,12 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
         Guard::ConfirmedLead => [ControllerFault::Pause, ControllerFault::Isolation],
         Guard::SaveInItsTerm => [ControllerFault::StalledCore, ControllerFault::Crash],
         Guard::LoneReplicaWaits => [ControllerFault::FoundersFirstDisk, ControllerFault::Isolation],
+        Guard::RolloutWaitsForAPlace
+        | Guard::RolloutWaitsOutTrouble
+        | Guard::RolloutHalts
+        | Guard::RolloutCountsTimeWatched
+        | Guard::RolloutSeesDataMove
+        | Guard::OldStoreHaltsRollout => return fleet::run(seed),
         _ => return storm(faults_for(guard), seed),
     };
     controllers::run(&faults, seed).map(Summary::from)
@@ -89,6 +95,12 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::ConfirmedLead | Guard::SaveInItsTerm | Guard::LoneReplicaWaits => {
             unreachable!("controllers run alone")
         }
+        Guard::RolloutWaitsForAPlace
+        | Guard::RolloutWaitsOutTrouble
+        | Guard::RolloutHalts
+        | Guard::RolloutCountsTimeWatched
+        | Guard::RolloutSeesDataMove
+        | Guard::OldStoreHaltsRollout => unreachable!("rollouts run on toy databases"),
         Guard::SoleWitnessWaits => vec![Fault::Scheme(Scheme::OldSoleWitness)],
         Guard::SettledDirectory => vec![Fault::Scheme(Scheme::SeedWithRebuiltDirectory)],
         Guard::EveryKnownMember => vec![Fault::Scheme(Scheme::SeedWithPartialDirectory)],

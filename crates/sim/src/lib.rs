@@ -10,6 +10,7 @@ mod clients;
 pub mod controllers;
 mod environment;
 mod faults;
+pub mod fleet;
 pub mod guards;
 mod member;
 mod operator;

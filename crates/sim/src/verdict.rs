@@ -14,8 +14,10 @@ pub enum Promise {
     Linearizable,
     ZoneSpread,
     Convergence,
-    /// Not one of the five: `status` went on saying what was not so.
+    /// Not one of the five: `status` said what was not so.
     TrueReports,
+    /// Nor this: a rollout started a change that it should have held, or halted at the wrong time.
+    Rollouts,
     /// Nor this: an assertion failed, or coordinators disagreed.
     Invariant,
 }

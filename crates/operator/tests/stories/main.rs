@@ -5,6 +5,7 @@ mod config;
 mod coordinators;
 mod crashes;
 mod guards;
-mod model;
 mod sizes;
 mod status;
+
+use ebb_sim::fleet as model;

@@ -14,7 +14,7 @@ use ebb_api::{
     Drain, Halt, Objects, Outcome, Result, Rollout, RolloutState, RolloutStep, StepChange, StepStage,
 };
 use ebb_plan::gate::{self, Verdict};
-use ebb_protocol::Time;
+use ebb_protocol::{Time, guard::Guard};
 
 use super::{Observations, Transaction, specs::Asker};
 use crate::lookup;
@@ -33,7 +33,8 @@ pub(super) struct Streak {
     noted_at: Time,
     well_for: Duration,
     troubled_for: Duration,
-    bytes_moved: u64,
+    /// `None` before the first look.
+    bytes_moved: Option<u64>,
 }
 
 struct Look {
@@ -60,12 +61,19 @@ pub fn clusters_in_turn(objects: &Objects) -> BTreeSet<String> {
     objects.rollouts.values().flat_map(in_turn).collect()
 }
 
+fn places_taken(rollout: &Rollout) -> usize {
+    let is_active = |step: &&RolloutStep| step.stage.is_active() && Guard::RolloutWaitsForAPlace.holds();
+    rollout.steps.iter().filter(is_active).count()
+}
+
 impl Transaction<'_> {
     pub(super) fn advance_rollouts(&mut self, observed: &Observations) -> Result<()> {
         self.check_ready_for_requests()?;
         for stored in Vec::from_iter(self.objects().rollouts.values().filter(|it| it.is_open()).cloned()) {
             let mut rollout = stored.clone();
-            if self.core.has_adopted && rollout.metadata.resource_version <= self.core.restored_version {
+            let is_old =
+                self.core.has_adopted && rollout.metadata.resource_version <= self.core.restored_version;
+            if is_old && Guard::OldStoreHaltsRollout.holds() {
                 let first = stored.open_steps().next().expect("it is open");
                 self.halt(
                     &mut rollout,
@@ -73,7 +81,7 @@ impl Transaction<'_> {
                     "the store was put back, and may have missed a cancel".into(),
                 );
             }
-            if self.follow_steps(&mut rollout, observed) {
+            if self.follow_steps(&mut rollout, observed) || !Guard::RolloutWaitsOutTrouble.holds() {
                 self.start_steps(&mut rollout, observed);
             }
             if rollout != stored {
@@ -119,8 +127,7 @@ impl Transaction<'_> {
 
     fn start_steps(&mut self, rollout: &mut Rollout, observed: &Observations) {
         while self.objects().summary_of(rollout).state == RolloutState::Running
-            && rollout.steps.iter().filter(|step| step.stage.is_active()).count()
-                < rollout.pace.at_once as usize
+            && places_taken(rollout) < rollout.pace.at_once as usize
             && let Some(index) = rollout.steps.iter().position(|step| step.stage == StepStage::Waiting)
         {
             let RolloutStep { cluster, change, before, .. } = rollout.steps[index].clone();
@@ -178,8 +185,12 @@ impl Transaction<'_> {
         };
         let fresh = || Streak { looked_at: now, noted_at: now, ..Streak::default() };
         let streak = self.core.streaks.entry(cluster.clone()).or_insert_with(fresh);
-        let gap = now.saturating_sub(std::mem::replace(&mut streak.looked_at, now)).min(LONGEST_GAP);
-        let is_moving = drain.bytes_moved > std::mem::replace(&mut streak.bytes_moved, drain.bytes_moved);
+        let gap = now.saturating_sub(std::mem::replace(&mut streak.looked_at, now));
+        let gap = if Guard::RolloutCountsTimeWatched.holds() { gap.min(LONGEST_GAP) } else { gap };
+        // What it had moved by the first look may have moved long ago.
+        let before = streak.bytes_moved.replace(drain.bytes_moved);
+        let is_moving =
+            before.map_or(!Guard::RolloutSeesDataMove.holds(), |before| drain.bytes_moved > before);
         let is_converged = verdict == Verdict::Converged;
         let trouble = match verdict {
             Verdict::Failed(why) => Some((why, Duration::ZERO)),
@@ -197,7 +208,9 @@ impl Transaction<'_> {
             well_for: streak.well_for,
             drain: is_due.then_some(drain),
         };
-        if let Some((why, _)) = trouble.filter(|(_, limit)| streak.troubled_for >= *limit) {
+        if let Some((why, _)) =
+            trouble.filter(|(_, limit)| streak.troubled_for >= *limit && Guard::RolloutHalts.holds())
+        {
             self.halt(rollout, &cluster, why);
         }
         look
@@ -211,9 +224,8 @@ impl Transaction<'_> {
     }
 
     fn save_rollout(&mut self, rollout: Rollout) {
-        let active = rollout.steps.iter().filter(|step| step.stage.is_active()).count();
         assert!(
-            active <= rollout.pace.at_once as usize,
+            places_taken(&rollout) <= rollout.pace.at_once as usize,
             "{} changes too many clusters at once",
             rollout.name()
         );

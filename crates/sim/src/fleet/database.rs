@@ -5,11 +5,28 @@ use std::collections::{BTreeMap, BTreeSet};
 use ebb_protocol::admin::*;
 use ebb_protocol::{COPIES, MemberConfig, MemberId};
 
-pub const REPLICA_BYTES: u64 = 1 << 20;
+const REPLICA_BYTES: u64 = 1 << 20;
 const REPAIR_AFTER_MILLIS: u64 = 5000;
+
+/// What a rollout's gate must notice.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Trouble {
+    Unreachable,
+    RefusesWrites,
+    LacksCopies,
+    Slow,
+    /// A member is down, and data has no room to move.
+    Blocked,
+}
+
+impl Trouble {
+    pub const ALL: [Trouble; 5] =
+        [Trouble::Unreachable, Trouble::RefusesWrites, Trouble::LacksCopies, Trouble::Blocked, Trouble::Slow];
+}
 
 #[derive(Default)]
 pub struct ToyDatabase {
+    pub(super) trouble: Option<Trouble>,
     pub seen: Observation,
     pub bootstrapped: BTreeSet<MemberId>,
     pub voter_changes: usize,
@@ -29,7 +46,27 @@ impl ToyDatabase {
     pub fn observe(&self) -> Option<Observation> {
         let voters = &self.seen.quorum.voters;
         let up = voters.iter().filter(|id| self.running.contains_key(id)).count();
-        (2 * up > voters.len()).then(|| self.seen.clone())
+        let mut seen = (2 * up > voters.len()).then(|| self.seen.clone())?;
+        match self.trouble {
+            Some(Trouble::Unreachable) => return None,
+            Some(Trouble::RefusesWrites) => seen.shards.writable -= 1,
+            Some(Trouble::LacksCopies) => {
+                seen.shards.fully_replicated = seen.shards.fully_replicated.saturating_sub(1)
+            }
+            Some(Trouble::Slow) => seen.mean_request_micros *= 50,
+            Some(Trouble::Blocked) => {
+                let last = seen.members.last_mut().expect("there are members");
+                (last.up, last.steady_millis) = (false, 10_000);
+                let (text, shards, members) = Default::default();
+                seen.blocked.push(Blockage { kind: Hindrance::NoRoom, text, shards, members });
+            }
+            None => {}
+        }
+        Some(seen)
+    }
+
+    pub(super) fn serve_clients(&mut self) {
+        (self.seen.requests_per_second, self.seen.mean_request_micros) = (1000, 1000);
     }
 
     pub fn answer(&mut self, request: AdminRequest) -> Option<AdminReply> {
@@ -146,7 +183,7 @@ impl ToyDatabase {
             view.up = view.config.is_some();
             view.primaries = usize::from(!resting.contains(&view.spec.id));
         }
-        if self.observe().is_some() {
+        if self.observe().is_some() && self.trouble != Some(Trouble::Blocked) {
             self.change_voters();
             let givers: Vec<_> = (0..self.seen.members.len()).filter(|&at| self.must_give(at)).collect();
             givers.into_iter().for_each(|at| self.hand_over(at));

@@ -9,7 +9,7 @@ use ebb_operator::{Database, Orchestrator};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::{AdminReply, AdminRequest};
 
-use super::{Model, NAME, clock, delete_all_pods};
+use super::model::{Model, clock, delete_all_pods};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Crash {
@@ -20,7 +20,8 @@ pub struct Crash {
     pub everything: bool,
 }
 
-pub struct Link<'a, 'b>(pub &'a RefCell<&'b mut Model>);
+/// For the cluster of this name.
+pub struct Link<'a, 'b>(pub &'a RefCell<&'b mut Model>, pub &'a str);
 
 impl Model {
     /// `None` if the operator is dead, or dies here.
@@ -52,7 +53,7 @@ impl Orchestrator for Link<'_, '_> {
     }
 
     fn snapshot(&mut self) -> Option<Arc<Snapshot>> {
-        self.0.borrow().core.objects().snapshot(NAME).map(Arc::new)
+        self.0.borrow().core.objects().snapshot(self.1).map(Arc::new)
     }
 
     async fn request(&mut self, request: Request) -> Result<Reply> {
@@ -77,14 +78,15 @@ impl Database for Link<'_, '_> {
     async fn request(&mut self, request: AdminRequest) -> Result<AdminReply, String> {
         let mut model = self.0.borrow_mut();
         let reply = match request {
-            AdminRequest::Observe => model.database.answer(request),
-            change => model.effect(|model| model.database.answer(change)).flatten(),
+            AdminRequest::Observe => model.database_of(self.1).answer(request),
+            change => model.effect(|model| model.database_of(self.1).answer(change)).flatten(),
         };
         reply.ok_or_else(|| "no answer".into())
     }
 
     async fn are_blank(&mut self, members: &BTreeSet<MemberId>) -> bool {
-        let model = self.0.borrow();
-        members.iter().all(|id| model.processes().contains_key(id) && !model.voters().contains(id))
+        let mut model = self.0.borrow_mut();
+        let (running, voters) = (model.processes_of(self.1), &model.database_of(self.1).seen.quorum.voters);
+        members.iter().all(|id| running.contains_key(id) && !voters.contains(id))
     }
 }

@@ -1,30 +1,29 @@
-//! The real operator, planner and orchestrator core, with toy agents and a toy database, on a clock of its own.
-
-mod database;
-mod links;
+//! The real operator, planner and orchestrator core, with toy agents and toy databases, on a clock of its own.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use database::ToyDatabase;
 use ebb_api::*;
 use ebb_orchestrator::{Core, Entry, Now, Observations, Settings};
 use ebb_protocol::admin::Standing;
 use ebb_protocol::launch::BAD_CONFIG_EXIT_CODE;
 use ebb_protocol::{MemberConfig, MemberId};
 use futures::executor::block_on;
-pub use links::Crash;
-use links::Link;
+
+use super::database::ToyDatabase;
+use super::links::{Crash, Link};
 
 pub const NAME: &str = "db";
 /// The toy hosts can't start a member with a larger cache.
 pub const HOST_MEMORY: u64 = 1 << 34;
-const TICK: Duration = Duration::from_millis(100);
+pub(super) const TICK: Duration = Duration::from_millis(100);
 
 pub struct Model {
     pub core: Core,
+    /// Of the cluster [`NAME`], which most methods are about.
     pub database: ToyDatabase,
+    other_databases: BTreeMap<String, ToyDatabase>,
     /// Members whose processes can't be heard.
     pub frozen: BTreeSet<MemberId>,
     /// Hosts whose agents and pods are off.
@@ -40,10 +39,12 @@ pub struct Model {
     pub effects: usize,
     pub crash: Option<Crash>,
     /// `None` once the operator has died.
-    lease: Option<u64>,
+    pub(super) lease: Option<u64>,
     hosts: BTreeMap<String, String>,
     folders: BTreeMap<Uid, VolumeLabel>,
-    elapsed: Duration,
+    pub(super) elapsed: Duration,
+    /// In the last step. It doesn't while hosts rejoin.
+    pub(super) has_looked_at_rollouts: bool,
 }
 
 pub fn spec(keys: &str) -> ClusterSpec {
@@ -82,7 +83,7 @@ pub fn delete_all_pods() -> Command {
     Command::DeletePods { pods: PodSelection::All, new_addresses: false }
 }
 
-fn clock(elapsed: Duration) -> Now {
+pub(super) fn clock(elapsed: Duration) -> Now {
     Now { wall: jiff::Timestamp::UNIX_EPOCH + elapsed, monotonic: elapsed }
 }
 
@@ -94,6 +95,8 @@ impl Model {
         let mut model = Model {
             core: Core::restore([], Settings::default(), 0, clock(Duration::ZERO)),
             database: ToyDatabase::default(),
+            other_databases: BTreeMap::new(),
+            has_looked_at_rollouts: false,
             frozen: BTreeSet::new(),
             dark: BTreeSet::new(),
             drifted: BTreeMap::new(),
@@ -132,9 +135,22 @@ impl Model {
         }
     }
 
-    fn handle(&mut self, request: Request) -> Result<Reply> {
-        let observed: Observations =
-            self.database.observe().map(|seen| (NAME.into(), seen)).into_iter().collect();
+    pub(super) fn database_of(&mut self, name: &str) -> &mut ToyDatabase {
+        if name == NAME { &mut self.database } else { self.other_databases.entry(name.into()).or_default() }
+    }
+
+    fn databases(&self) -> impl Iterator<Item = (&str, &ToyDatabase)> {
+        let others = self.other_databases.iter().map(|(name, database)| (name.as_str(), database));
+        others.chain([(NAME, &self.database)])
+    }
+
+    fn observations(&self) -> Observations {
+        self.databases().filter_map(|(name, database)| Some((name.into(), database.observe()?))).collect()
+    }
+
+    pub(super) fn handle(&mut self, request: Request) -> Result<Reply> {
+        let observed =
+            if let Request::Report(_) = request { Observations::new() } else { self.observations() };
         let (reply, entries) = self.core.handle(request, &observed, clock(self.elapsed))?;
         self.saved.extend(entries);
         Ok(reply)
@@ -172,9 +188,13 @@ impl Model {
         self.elapsed += TICK;
         self.saved.extend(self.core.tick(clock(self.elapsed)));
         self.run_agents();
-        self.database.tick(TICK.as_millis() as u64, self.processes());
-        // It is refused while hosts rejoin.
-        let _ = self.handle(Request::AdvanceRollouts);
+        let mut names = BTreeSet::from_iter(self.core.objects().clusters.keys().cloned());
+        names.insert(NAME.into());
+        for name in &names {
+            let processes = self.processes_of(name);
+            self.database_of(name).tick(TICK.as_millis() as u64, processes);
+        }
+        self.has_looked_at_rollouts = self.handle(Request::AdvanceRollouts).is_ok();
         if !self.operator_runs {
             return;
         }
@@ -185,10 +205,13 @@ impl Model {
             self.lease = Some(lease.number);
         }
         let model = RefCell::new(self);
-        let pods = block_on(ebb_operator::keep_pods(&mut Link(&model)));
-        let cluster = block_on(ebb_operator::reconcile(&mut Link(&model), &mut Link(&model)));
-        if [pods, cluster].iter().any(|outcome| outcome.as_ref().is_err_and(|failure| failure.is_fenced())) {
-            model.borrow_mut().lease = None;
+        for name in &names {
+            let link = || Link(&model, name);
+            let pods = block_on(ebb_operator::keep_pods(&mut link()));
+            let cluster = block_on(ebb_operator::reconcile(&mut link(), &mut link()));
+            if [pods, cluster].iter().any(|outcome| outcome.as_ref().is_err_and(|it| it.is_fenced())) {
+                model.borrow_mut().lease = None;
+            }
         }
     }
 
@@ -209,15 +232,15 @@ impl Model {
         for volume in objects.volumes.values() {
             let label = VolumeLabel::new(
                 volume,
-                &objects.clusters[NAME],
-                &objects.secrets[NAME],
+                &objects.clusters[&volume.cluster],
+                &objects.secrets[&volume.cluster],
                 objects.hosts.get(&volume.host),
             );
             self.folders.insert(volume.metadata.uid, label);
         }
         for (&uid, gone) in &objects.tombstones {
-            let retired =
-                self.database.member(gone.member).is_none_or(|view| view.standing == Standing::Retired);
+            let (_, database) = self.databases().find(|(name, _)| *name == gone.cluster).unwrap();
+            let retired = database.member(gone.member).is_none_or(|view| view.standing == Standing::Retired);
             assert!(retired, "{} was destroyed without being retired", gone.metadata.name);
             if let Some(report) = reports.get_mut(&gone.host) {
                 self.folders.remove(&uid);
@@ -237,13 +260,13 @@ impl Model {
         }
     }
 
-    fn processes(&self) -> BTreeMap<MemberId, MemberConfig> {
+    pub(super) fn processes_of(&self, name: &str) -> BTreeMap<MemberId, MemberConfig> {
         let heard = |(id, pod): &(MemberId, &Pod)| {
             pod.status.pid.is_some() && !self.frozen.contains(id) && !self.dark.contains(&pod.host)
         };
         let config =
             |pod: &Pod| self.drifted.get(&pod.metadata.uid).copied().unwrap_or(pod.config().unwrap().into());
-        self.core.objects().pods_of(NAME).filter(heard).map(|(id, pod)| (id, config(pod))).collect()
+        self.core.objects().pods_of(name).filter(heard).map(|(id, pod)| (id, config(pod))).collect()
     }
 
     pub fn run_for(&mut self, seconds: u64) {
@@ -258,7 +281,7 @@ impl Model {
             }
             self.step();
         }
-        panic!("gave up waiting for {what}: {:#?}", self.status().waiting_on);
+        panic!("gave up waiting for {what}: {:#?}", Vec::from_iter(self.statuses().map(|it| it.waiting_on)));
     }
 
     #[track_caller]
@@ -288,7 +311,7 @@ impl Model {
         assert!(removals.values().all(|record| !record.stage.is_open()));
         let active = self.database.seen.members.iter().filter(|view| view.standing == Standing::Active);
         assert!(pods.keys().eq(volumes.keys()) && active.map(|view| &view.spec.id).eq(volumes.keys()));
-        assert!(self.processes().into_values().all(|config| config == cluster.spec.config.into()));
+        assert!(self.processes_of(NAME).into_values().all(|config| config == cluster.spec.config.into()));
         let voter_zones: BTreeSet<_> = self.voters().iter().map(|id| &volumes[id].zone).collect();
         assert_eq!(self.voters().len() as u32, cluster.spec.coordinators);
         assert!(voter_zones.len() as u32 >= cluster.spec.required_coordinator_zones());
@@ -301,6 +324,13 @@ impl Model {
 
     pub fn status(&self) -> Status {
         ebb_plan::status(&self.snapshot(), self.database.observe().as_ref(), clock(self.elapsed).wall)
+    }
+
+    /// Of every cluster.
+    pub fn statuses(&self) -> impl Iterator<Item = Status> {
+        let (objects, observed, now) = (self.core.objects(), self.observations(), clock(self.elapsed).wall);
+        let names = objects.clusters.keys();
+        names.map(move |name| ebb_plan::status(&objects.snapshot(name).unwrap(), observed.get(name), now))
     }
 
     #[track_caller]

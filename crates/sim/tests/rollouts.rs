@@ -1,0 +1,8 @@
+use rayon::prelude::*;
+
+#[test]
+fn a_rollout_keeps_its_pace_through_crashes_and_halts_only_at_lasting_trouble() {
+    let broken = |seed| ebb_sim::fleet::run(seed).err().map(|broken| format!("seed {seed}: {broken}"));
+    let failures: Vec<String> = (0..60).into_par_iter().filter_map(broken).collect();
+    assert!(failures.is_empty(), "{failures:#?}");
+}
