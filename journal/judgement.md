@@ -21,7 +21,7 @@ words and colours. A new kind of trouble is one more wait.
 
 ## Checking it against the truth
 
-The simulator compares six claims with the real processes and disks twice a second, and fails a run in which one stays untrue for 8 s. An
+This was the first check, which [an exact one](status.md#the-check) has replaced. It compared six claims with the real processes and disks twice a second, and failed a run in which one stayed untrue for 8 s. An
 exact comparison is impossible, since news takes time. Bounding each observation's age was the alternative, but that would not catch a fresh
 observation that is simply wrong, which is what all the real faults were.
 

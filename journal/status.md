@@ -26,6 +26,46 @@ absent when no such request has been open for 3 s. After 30 s it deletes the pod
 checks and not the time, so a pause of the whole machine restarts nothing. The agent could have done this, but it can't tell a hung operator
 from an idle one, nor fence it.
 
+## Answers in place of the lack of complaints
+
+Seven simulated runs in a large sweep had `status` too hopeful for over 8 s. The check then used the operator's observation, which rests on heartbeats,
+as did the fleet table, the web page's list and `kubectl` whenever a cluster wasn't converged. In the four that we read to the end (10061136, 10080410, 10098801, 11060485), a dead or
+paused member still counted as up, because the leader stretches its timeouts up to eightfold once members have been late. The other three made the same
+claims under paused zones, hung disks and clock jumps. That patience is right for deciding on a failover, and wrong for a report. A ping had a hole too: it showed that a member was alive, but took
+the absence of a stall report for a shard that serves. A primary that had not yet heard of its epoch passed.
+
+| Option | Verdict |
+|---|---|
+| Shorter timeouts for reports alone | One more threshold, and still an argument from silence |
+| List the shards served in every heartbeat | It costs every idle member four times a second, for a question that is seldom asked |
+| Have each primary run a confirming round with its replicas | It would also find a broken link in an idle shard. But by our estimate a look at 40 clusters would send about 160,000 messages in place of 7,200 |
+| **Each member answers the ping with the shards that it has in full and those that it serves** | No new message. The leader counts what both its own picture and an answer show |
+
+Shards change hands while answers travel, so a drain would often show one shard too few as writable. The leader therefore asks again about such a shard,
+after 10, 20, 40 ms and so on, and keeps the best that each was shown to be in. A ping no longer makes members repeat their reports.
+
+### The check
+
+The old check gave a wrong claim 8 s, began again whenever any process stopped or started, and excused a primary whose orders were held. The simulator now asks as the orchestrator does, and
+requires each favourable claim to have been true at some instant between that question and its answer. With the members' word ignored (`MembersConfirmStatus`), 9 of 40 runs
+with held orders and crashes fail it. Three claims rest on the agents' heartbeats (the database is down, it needs recovery, no stray folder is
+left), and keep the 8 s, which nothing restarts any more.
+
+Its first 100,800 runs found one more wrong claim, 23 times. During a joint change of the coordinators, the zones that could be lost were worked out from the union of both halves and from
+the target, while Raft needs a majority of the old half too. The observation now carries the halves.
+
+That sweep also found a member (seed 20050073) that was proposed as a shard's first primary, was cut off, and came back with no data. No later record named it, so it was sent none, and it held
+that shard's requests for ever in place of redirecting them. A session's first map now ends any candidacy that it doesn't mention.
+
+### After `wait` returns
+
+`sim run --aftermath` asks every 20 ms from the instant that the last fault ends, and allows no failover once the answer is `converged`. It failed 12 of 5,500 runs, all in one way: the leader had
+just decided on a failover, the member came back and answered, and the decision was not yet committed. A round now waits for such a step. A primary also doesn't speak for a shard
+in which a wait is within half a second of being reported as a stall.
+
+What remains is a member that is sidelined up to half a second after its disk has recovered, since a long wait counts toward its score for that long. Holding `converged` back while any score is rising
+would make `wait` depend on noise, on machines of which one is always slow. The guarantees say so instead.
+
 ## An answer within a second
 
 In a shrink of 1,000 members, 3 of about 100 calls of `status` or `--dry-run` took over 1 s. The orchestrator waited 0.9 s for the leader, and

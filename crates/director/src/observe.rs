@@ -150,6 +150,8 @@ impl Observer<'_> {
             voters: self.view.map.voters.clone(),
             learners: self.view.map.learners.clone(),
             target: target.cloned(),
+            // The halves are Raft's to fill in.
+            ..Quorum::default()
         }
     }
 

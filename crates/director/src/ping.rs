@@ -129,7 +129,7 @@ impl Round {
         if has_time && (self.next_look.is_some() || self.awaited.iter().any(is_due)) {
             return false;
         }
-        let mut doubted = self.look(view);
+        let mut doubted = self.look(view, has_time);
         doubted.retain(|member| has_time && is_heard(*member));
         if doubted.is_empty() {
             return true;
@@ -141,7 +141,7 @@ impl Round {
     }
 
     /// Adds what the answers show, and returns the members whose word could improve them.
-    fn look(&mut self, view: View) -> BTreeSet<MemberId> {
+    fn look(&mut self, view: View, has_time: bool) -> BTreeSet<MemberId> {
         self.answers.retain(|member, (session, _)| session_of(view, *member) == Some(*session));
         let is_silent = |it: &MemberId| session_of(view, *it).is_some() && !self.answers.contains_key(it);
         self.confirmed.silent = view.roster.members.keys().copied().filter(is_silent).collect();
@@ -150,6 +150,8 @@ impl Round {
         for record in view.map.records() {
             let situation = view.situation(record.id);
             let (shown, believed) = (self.shown(situation), situation.condition(&self.confirmed.silent));
+            // A step that is being committed may be a failover, decided just before a member came back.
+            let shown = if situation.known.in_flight && has_time { Condition::default() } else { shown };
             let best = &mut self.confirmed.shards[usize::from(record.id.0)];
             (best.is_writable, best.copies) =
                 (best.is_writable || shown.is_writable, best.copies.max(shown.copies));

@@ -50,7 +50,9 @@ impl Installation {
                 "- name: {name}\n  cluster:\n    server: {url}\n    tls-server-name: {SERVER_NAME}\n    \
                  certificate-authority-data: {ca}\n"
             );
-            contexts += &format!("- name: {name}\n  context: {{cluster: {name}, user: {user}, namespace: default}}\n");
+            contexts += &format!(
+                "- name: {name}\n  context: {{cluster: {name}, user: {user}, namespace: default}}\n"
+            );
         }
         Ok(format!(
             "apiVersion: v1\nkind: Config\ncurrent-context: ebb\nclusters:\n{clusters}users:\n{users}contexts:\n{contexts}"
@@ -76,7 +78,8 @@ impl Installation {
         let _turn = files::lock(&self.home.root().join("tunnel.lock"))?;
         let file = address_file(&self.home);
         if !file.exists() {
-            let ip = Ipv4Addr::new(127, rand::random_range(128..255), rand::random(), rand::random_range(1..255));
+            let ip =
+                Ipv4Addr::new(127, rand::random_range(128..255), rand::random(), rand::random_range(1..255));
             files::save_json(&file, &TcpListener::bind((ip, 0))?.local_addr()?)?;
         }
         files::read_json(&file)

@@ -205,6 +205,10 @@ pub struct Quorum {
     pub leader: MemberId,
     /// Both halves during a joint change.
     pub voters: BTreeSet<MemberId>,
+    /// The old half, during a joint change. It needs a majority of its own.
+    pub outgoing: BTreeSet<MemberId>,
+    /// The new half, or else all voters.
+    pub incoming: BTreeSet<MemberId>,
     pub learners: BTreeSet<MemberId>,
     /// The set being moved to, while a change is under way.
     pub target: Option<BTreeSet<MemberId>>,

@@ -232,6 +232,17 @@ impl<S: Store, O: Operation> Node<S, O> {
         if has_split {
             self.shards.split(local, sharding);
         }
+        if update.complete {
+            let (me, listed) = (local.me, BTreeSet::from_iter(update.shards.iter().map(|record| record.id)));
+            let all = self
+                .shards
+                .all
+                .iter()
+                .filter(|(id, shard)| shard.expects_to_lead(me) && !listed.contains(id));
+            for id in Vec::from_iter(all.map(|(id, _)| *id)) {
+                self.shards.touch(id).forget_record(local);
+            }
+        }
         for record in update.shards {
             self.shards.touch(record.id).learn(local, record);
         }

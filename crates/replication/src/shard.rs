@@ -166,6 +166,17 @@ impl<O: Operation> Shard<O> {
         self.routing_changed(local);
     }
 
+    /// Whether it was last told that it is to lead.
+    pub fn expects_to_lead(&self, me: MemberId) -> bool {
+        self.will_lead(me) || matches!(self.role, Role::Candidate(_))
+    }
+
+    /// The map has moved on without it, and it has nothing of the shard that would keep it informed.
+    pub fn forget_record<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
+        self.role = Role::Bystander;
+        self.learn(local, ShardRecord { id: self.id, ..ShardRecord::default() });
+    }
+
     fn meet_proposal<S: Store>(
         &mut self,
         local: &mut Local<S, O::Reply>,

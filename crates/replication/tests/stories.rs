@@ -40,6 +40,15 @@ fn a_deposed_primary_never_answers_a_stale_read() {
 }
 
 #[test]
+fn a_would_be_primary_that_is_never_sent_the_next_record_redirects_its_clients() {
+    let mut cluster = Cluster::new();
+    cluster.cut_off.extend([1, 2, 3]);
+    cluster.propose(&[4, 5, 6]);
+    cluster.publish_without_record(4, 1);
+    assert_eq!(cluster.ask(4, Read), Some(Moved { slot: 0, to: address(1) }));
+}
+
+#[test]
 fn an_epoch_that_lacks_an_old_replica_serves_only_once_it_is_activated() {
     let mut cluster = Cluster::new();
     cluster.cut_off.insert(3);

@@ -71,6 +71,9 @@ struct Kind {
     /// Load one shard heavily, on slow disks and a lossy network
     #[arg(long)]
     rough: bool,
+    /// Wait for convergence as soon as the faults end, and allow no failover after that
+    #[arg(long)]
+    aftermath: bool,
     /// Roll a change out over several clusters with toy databases
     #[arg(long)]
     fleet: bool,
@@ -117,6 +120,7 @@ fn run_seed(seed: u64, kind: Kind) -> Result<Summary, Broken> {
         Some(guard) => ebb_sim::guards::stress(guard, seed),
         None if kind.limp => ebb_sim::limp(seed),
         None if kind.slow_survivor => ebb_sim::slow_survivor(seed),
+        None if kind.aftermath => ebb_sim::aftermath(seed),
         None if kind.fleet => ebb_sim::fleet::run(seed),
         None if kind.rough => ebb_sim::rough(seed),
         None if kind.controllers => ebb_sim::controllers::run(&[], seed).map(Summary::from),

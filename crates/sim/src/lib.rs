@@ -4,6 +4,7 @@
 //! A run creates a cluster under client load, then for a while injects faults and changes the spec. Then the
 //! faults stop, and the cluster must converge. `checks` watches the promises after every step.
 
+mod aftermath;
 mod agent;
 mod checks;
 mod clients;
@@ -25,6 +26,7 @@ pub mod trace;
 mod verdict;
 mod world;
 
+pub use aftermath::aftermath;
 pub use rough::rough;
 pub use slow::{slow_leader, slow_survivor};
 pub use story::Summary;

@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use ebb_consensus::{Quorum, Round};
+use ebb_consensus::{Quorum, Round, members_of};
 use ebb_director::{Action, Director, Event, RequestId};
 use ebb_protocol::Time;
-use ebb_protocol::admin::AdminRequest;
+use ebb_protocol::admin::{AdminReply, AdminRequest};
 
 use super::Output;
 use super::machine::Map;
@@ -41,7 +41,13 @@ impl Leadership {
                 Action::Propose(command) => quorum.propose(command),
                 Action::Send { session, order } => outputs.push(Output::Order { session, order }),
                 Action::Close { session, reason } => outputs.push(Output::Close { session, reason }),
-                Action::Reply { id, reply } => outputs.push(Output::Reply { id, reply }),
+                Action::Reply { id, mut reply } => {
+                    if let AdminReply::Observation(seen) = &mut reply {
+                        seen.quorum.incoming = members_of(&quorum.membership().voters);
+                        seen.quorum.outgoing = members_of(&quorum.membership().outgoing);
+                    }
+                    outputs.push(Output::Reply { id, reply });
+                }
             }
         }
     }

@@ -233,6 +233,26 @@ impl Cluster {
         self.run();
     }
 
+    /// The first map of a new session, for a member that the shard's record doesn't name and that has no data.
+    pub fn publish_without_record(&mut self, member: u32, primary: u32) {
+        let peer = Peer {
+            id: MemberId(primary),
+            address: Some(address(primary)),
+            boot: None,
+            up: true,
+            leaving: false,
+        };
+        let update = MapUpdate {
+            version: self.next(),
+            complete: true,
+            sharding: Sharding::even(1),
+            peers: vec![peer],
+            routes: vec![(SHARD, MemberId(primary))],
+            ..MapUpdate::default()
+        };
+        self.node(member).order(Order::Map(update));
+    }
+
     pub fn reconnect_all(&mut self) {
         self.cut_off.clear();
         self.without_maps.clear();

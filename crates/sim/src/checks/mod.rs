@@ -31,7 +31,7 @@ use crate::world::World;
 pub struct Checks {
     pub history: History,
     pub logs: Logs,
-    reports: reports::Reports,
+    pub reports: reports::Reports,
     /// As of the last entry that any coordinator has applied.
     pub records: Vec<ShardRecord>,
     pub sharding: Sharding,

@@ -31,6 +31,14 @@ const PATIENCE: Duration = millis(1300);
 pub struct Reports {
     question: Option<Question>,
     untrue_since: BTreeMap<&'static str, Time>,
+    converged_at: Option<Time>,
+}
+
+impl Reports {
+    /// When the latest question was asked whose answer was `converged`.
+    pub fn converged_at(&self) -> Option<Time> {
+        self.converged_at
+    }
 }
 
 /// An open question, and all that has been true at some instant since it was asked.
@@ -121,7 +129,7 @@ impl World {
         }
     }
 
-    fn check_fresh_claims(&self, truth: &Question, seen: &Observation) {
+    fn check_fresh_claims(&mut self, truth: &Question, seen: &Observation) {
         let Some(snapshot) = self.orchestrator.snapshot() else { return };
         let status = self.status_from(&snapshot, Some(seen));
         let shards = || self.checks.records.iter().map(|record| record.id);
@@ -144,6 +152,9 @@ impl World {
         for (claim, holds) in claims {
             let asked_at = truth.asked_at;
             require!(TrueReports, holds, "status, asked at {asked_at:?}, wrongly says that {claim}");
+        }
+        if status.converged {
+            self.checks.reports.converged_at = Some(truth.asked_at);
         }
     }
 
