@@ -125,9 +125,9 @@ struct Limits {
 }
 
 impl Admission for Limits {
-    fn reserve(&mut self, bytes: u64) -> io::Result<()> {
+    fn reserve(&mut self, bytes: u64, arrived: u64) -> io::Result<()> {
         self.reservation =
-            Some(self.space.reserve(self.shard, bytes, self.purpose).map_err(io::Error::other)?);
+            Some(self.space.reserve(self.shard, bytes, arrived, self.purpose).map_err(io::Error::other)?);
         Ok(())
     }
 

@@ -60,12 +60,13 @@ impl Space {
         self: &Arc<Self>,
         shard: ShardId,
         bytes: u64,
+        arrived: u64,
         purpose: Purpose,
     ) -> Result<Reservation, Shortage> {
         let reservation =
             Reservation { space: self.clone(), copy: self.next_copy.fetch_add(1, Ordering::Relaxed) };
         let publish = |usage| self.meter.publish(self.owner, usage);
-        let reserved = self.account().reserve(reservation.copy, (shard, bytes), purpose, publish);
+        let reserved = self.account().reserve(reservation.copy, (shard, bytes), arrived, purpose, publish);
         reserved.map(|()| reservation)
     }
 }

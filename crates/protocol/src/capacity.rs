@@ -209,11 +209,14 @@ impl Account {
     /// `publish` shows this member's usage to the others on its disk, and then measures the disk. In that order, two
     /// members that race can't both take the last of the room. After a refusal, the caller publishes again.
     ///
+    /// A copy that is resumed reserves its whole size again. What has `arrived` of it is on the disk, but isn't data yet.
+    ///
     /// Only the leader, which knows how full the shard's other holders are, holds a repair to `volumeSize`.
     pub fn reserve(
         &mut self,
         copy: u64,
         (shard, bytes): (ShardId, u64),
+        arrived: u64,
         purpose: Purpose,
         publish: impl FnOnce(Usage) -> DiskSpace,
     ) -> Result<(), Shortage> {
@@ -224,6 +227,7 @@ impl Account {
         let usage = self.usage();
         let mut disk = publish(usage);
         disk.usage.reserved = disk.usage.reserved.saturating_sub(bytes);
+        disk.free = disk.free.saturating_add(arrived);
         // The copy takes the place of whatever is held of the shard.
         let afterwards = usage.data.saturating_add(usage.reserved) - self.held.get(&shard).unwrap_or(&0);
         let shortage = if bytes == 0 {
@@ -331,7 +335,7 @@ mod tests {
         let mut account = Account::default();
         account.set_volume_size(1000);
         let reserve = |account: &mut Account, copy: u16| {
-            account.reserve(copy.into(), (ShardId(copy), 400), Purpose::Move, |usage| disk(1 << 30, usage))
+            account.reserve(copy.into(), (ShardId(copy), 400), 0, Purpose::Move, |usage| disk(1 << 30, usage))
         };
         assert_eq!(
             [1, 2, 3].map(|copy| reserve(&mut account, copy)),
@@ -349,7 +353,7 @@ mod tests {
         account.set_volume_size(1000);
         account.set_held([(ShardId(1), 700)]);
         assert_eq!(
-            account.reserve(1, (ShardId(1), 700), Purpose::Move, |usage| disk(1 << 30, usage)),
+            account.reserve(1, (ShardId(1), 700), 0, Purpose::Move, |usage| disk(1 << 30, usage)),
             Ok(())
         );
     }
@@ -359,10 +363,21 @@ mod tests {
         let reserve = |bytes, purpose| {
             let others = Usage { data: 700, reserved: 100, largest_shard: 200 };
             let publish = |own| disk(500, [own, others].into_iter().sum());
-            Account::default().reserve(1, (ShardId(1), bytes), purpose, publish)
+            Account::default().reserve(1, (ShardId(1), bytes), 0, purpose, publish)
         };
         assert_eq!([50, 51].map(|bytes| reserve(bytes, Purpose::Move)), [Ok(()), Err(Shortage::Disk)]);
         assert_eq!([150, 151].map(|bytes| reserve(bytes, Purpose::Repair)), [Ok(()), Err(Shortage::Disk)]);
+    }
+
+    #[test]
+    fn a_copy_that_is_resumed_needs_the_same_room_as_at_its_start() {
+        let reserve = |free: u64, arrived| {
+            let publish = |own| disk(free - arrived, own);
+            Account::default().reserve(1, (ShardId(1), 850), arrived, Purpose::Move, publish)
+        };
+        for arrived in [0, 800, 850] {
+            assert_eq!([reserve(1850, arrived), reserve(1849, arrived)], [Ok(()), Err(Shortage::Disk)]);
+        }
     }
 
     #[test]

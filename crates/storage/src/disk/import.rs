@@ -70,8 +70,8 @@ pub struct Import {
 
 /// What a copy may take. An error ends the attempt.
 pub trait Admission {
-    /// Called once by a receiver, with the bytes that are still to come.
-    fn reserve(&mut self, _bytes: u64) -> io::Result<()> {
+    /// Called once by a receiver, with the copy's size, and how much of that earlier attempts have brought.
+    fn reserve(&mut self, _bytes: u64, _arrived: u64) -> io::Result<()> {
         Ok(())
     }
 
@@ -104,8 +104,8 @@ impl Import {
             return Err(CopyFailure::at_receiver("cancelled"));
         }
         let held = self.take_stock(&mut parts, &tables);
-        let missing = tables.iter().zip(&held).map(|(table, held)| table.bytes - held);
-        admission.reserve(missing.fold(offer.row_bytes, u64::saturating_add)).map_err(here)?;
+        let bytes = tables.iter().map(|table| table.bytes).fold(offer.row_bytes, u64::saturating_add);
+        admission.reserve(bytes, self.partial.held_bytes.load(Relaxed)).map_err(here)?;
         stream.write_all(&block::encode(&held)).map_err(at_source)?;
 
         let is_unchecked = |table: &TableMeta| {
