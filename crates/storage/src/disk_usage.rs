@@ -119,7 +119,7 @@ impl SpaceMeter {
 
     /// The disk, and what each running member takes up on it.
     pub fn measure(&self) -> io::Result<(DiskSpace, Vec<(Owner, Usage)>)> {
-        let device = self.folder.metadata()?.dev();
+        let device = self.device()?;
         let (machine, records) = read(&self.open()?)?;
         let here = records.into_iter().flatten().filter(|record| record.device == device);
         let now = now_millis();
@@ -174,7 +174,7 @@ impl SpaceMeter {
         let (_, records) = read(&file)?;
         let own = records.iter().position(|record| record.is_some_and(|it| it.owner == owner));
         let place = own.or_else(|| records.iter().position(Option::is_none)).unwrap_or(records.len());
-        let (device, log_share) = (self.folder.metadata()?.dev(), self.log_share.load(Relaxed));
+        let (device, log_share) = (self.device()?, self.log_share.load(Relaxed));
         let record = Record { owner, device, usage, log_share, millis: now_millis() };
         file.write_all_at(&record.encode(), offset_of(place))?;
         let needed = records.iter().rposition(Option::is_some).unwrap_or(0).max(place) + SPARE_PLACES;
@@ -182,6 +182,12 @@ impl SpaceMeter {
             file.set_len(offset_of(needed))?;
         }
         Ok(place)
+    }
+
+    /// A new mount may get the device number of one that has just gone, whose records have yet to lapse.
+    fn device(&self) -> io::Result<u64> {
+        let number = self.folder.metadata()?.dev();
+        Ok(xxh3_64_with_seed(&number.to_le_bytes(), rustix::fs::statvfs(&self.folder)?.f_fsid))
     }
 
     fn open(&self) -> io::Result<File> {
@@ -244,7 +250,7 @@ mod tests {
         let home = tempfile::tempdir().unwrap();
         let meter = SpaceMeter::new(home.path(), home.path());
         let (owner, usage) = (|member| (ClusterId(1), MemberId(member)), Usage::default());
-        let (device, now) = (home.path().metadata().unwrap().dev(), now_millis());
+        let (device, now) = (SpaceMeter::new(home.path(), home.path()).device().unwrap(), now_millis());
         meter.measure().unwrap();
         // One that is running, one that has stopped, and one on another disk.
         let others = [(device, now + 900), (device, now - 2000), (device + 1, now)];
