@@ -3,6 +3,7 @@
  *
  *   PID.full    that process's writes to its volume fail with ENOSPC
  *   PID.sync    that process's syncs fail with EIO
+ *   PID.hang    that process's syncs don't return until the file is removed
  *   PID.slow    that process's reads from its volume take 20 ms each
  */
 #define _GNU_SOURCE
@@ -39,6 +40,11 @@ ssize_t pread64(int fd, void *bytes, size_t length, off64_t offset) {
     return REAL(pread64)(fd, bytes, length, offset);
 }
 
-int fsync(int fd) { return fails(fd, "sync", EIO) ? -1 : REAL(fsync)(fd); }
+static int sync_fails(int fd) {
+    while (fails(fd, "hang", 0)) usleep(20000);
+    return fails(fd, "sync", EIO);
+}
 
-int fdatasync(int fd) { return fails(fd, "sync", EIO) ? -1 : REAL(fdatasync)(fd); }
+int fsync(int fd) { return sync_fails(fd) ? -1 : REAL(fsync)(fd); }
+
+int fdatasync(int fd) { return sync_fails(fd) ? -1 : REAL(fdatasync)(fd); }

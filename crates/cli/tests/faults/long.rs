@@ -211,6 +211,27 @@ fn a_full_disk_stalls_no_shard_for_good() {
 }
 
 #[test]
+fn a_disk_that_hangs_is_named_and_gets_no_member_until_it_answers() {
+    let trial = Trial::start_interposed("members: 5");
+    let hosts_in_use = || Vec::from_iter(trial.ebb.list("get volumes").iter().map(|it| it["host"].clone()));
+    let is_idle = |host: &serde_json::Value| !hosts_in_use().contains(&host["name"]);
+    let host = trial.ebb.list("get hosts").into_iter().find(is_idle).unwrap();
+    let switch = trial.switch(&format!("{}.hang", host["pid"].as_u64().unwrap()));
+    fs::write(&switch, "").unwrap();
+    let warning = format!("the disk of host {} can't be written to", text(&host["name"]));
+    let is_named = |status: &serde_json::Value| status["warnings"].to_string().contains(&warning);
+    trial.await_status("the disk to be named", is_named);
+    assert!(trial.ebb.ok("status db").contains("it has not answered for 30s"));
+    trial.ebb.ok("scale db --members 10");
+    trial.ebb.wait("db");
+    assert!(!hosts_in_use().contains(&host["name"]));
+
+    fs::remove_file(switch).unwrap();
+    trial.await_status("the disk to work again", |status| !is_named(status));
+    trial.finish(10);
+}
+
+#[test]
 fn a_pipeline_of_reads_from_a_slow_disk_is_not_taken_for_a_death() {
     let trial = Trial::start_interposed("members: 5, shards: 10, config: {cacheSize: 1MiB}");
     let cold = cold_data(&trial.url, 192 << 20);
