@@ -4,7 +4,7 @@
 //! Shards never merge, so the number that it has only rises.
 
 use ebb_api::{ClusterSpec, Error, Result};
-use ebb_protocol::admin::{Change, Observation, default_shard_count};
+use ebb_protocol::admin::{Change, Hindrance, Observation, default_shard_count};
 use ebb_protocol::sharding::Sharding;
 
 use crate::waits::Wait;
@@ -72,17 +72,26 @@ fn wanted(world: &World, seen: &Observation) -> usize {
     let mean_bytes = world.data_bytes().unwrap_or(0) / total.max(1) as u64;
     let is_coarse =
         |&(bytes, each): &(u64, usize)| mean_bytes > bytes && total < each.saturating_mul(members);
-    // A split starts a shard's copies again, and size alone is no reason to hurry.
-    let doubles = seen.balanced && GRAINS.iter().any(is_coarse);
+    let doubles = GRAINS.iter().any(is_coarse);
     required(world).max(even_count(world, total + usize::from(doubles)))
 }
 
 /// Splitting is safe at any time. It waits for a sound cluster so as to add nothing to an outage.
+///
+/// It also starts a shard's copies again, so splits and moves take turns. Splits take seconds, and go first: no member
+/// joins or is marked while this holds. Moves that have begun go on to their end, unless they wait for room, which
+/// smaller shards may find.
+pub fn splits_are_due(world: &World, seen: &Observation) -> bool {
+    let lacks_room = seen.blocked.iter().any(|blockage| blockage.kind == Hindrance::NoRoom);
+    let is_copying = !seen.balanced && seen.bytes_left > 0 && !lacks_room;
+    let is_calm = world.is_whole() && !seen.is_registering() && !is_copying;
+    is_calm && !world.cluster.requests.paused && seen.shards.total < wanted(world, seen)
+}
+
 pub fn next_split(world: &World, seen: &Observation) -> Option<Change> {
-    let (total, wanted) = (seen.shards.total, wanted(world, seen));
-    let is_calm = world.is_whole() && seen.shards.changing == 0 && !seen.is_registering();
-    let count = wanted.min(total + total.div_ceil(SHARDS_PER_SPLIT)) as u32;
-    (total < wanted && is_calm && !world.cluster.requests.paused).then_some(Change::SplitShards { count })
+    let total = seen.shards.total;
+    let count = wanted(world, seen).min(total + total.div_ceil(SHARDS_PER_SPLIT)) as u32;
+    (splits_are_due(world, seen) && seen.shards.changing == 0).then_some(Change::SplitShards { count })
 }
 
 pub fn unmet(world: &World, seen: &Observation) -> Option<Wait> {

@@ -178,8 +178,10 @@ fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> S
     keep_books(world, &mut draft);
     announce_sidelined(world, seen, &mut draft);
     if !paused {
-        mark_leavers(world, &plan, &mut draft);
-        add_joiners(world, &plan, &mut draft);
+        if !crate::shards::splits_are_due(world, seen) {
+            mark_leavers(world, &plan, &mut draft);
+            add_joiners(world, &plan, &mut draft);
+        }
         let accounted_for = world.strays.iter().all(|stray| stray.standing == Standing::Retired);
         draft
             .writes

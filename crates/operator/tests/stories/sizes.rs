@@ -270,3 +270,36 @@ fn the_rounding_of_one_size_is_not_carried_to_the_next() {
         assert_eq!(model.snapshot().cluster.layout.zones, given);
     }
 }
+
+#[test]
+fn splits_and_moves_take_turns_so_that_no_copy_starts_again() {
+    let mut model = Model::cluster("members: 10, shards: 32");
+    model.ask(apply("members: 6, shards: 128"));
+    model.run_until_stage(Stage::Marked);
+    assert_eq!(model.status().shards.total, 128);
+    model.converge();
+
+    model.ask(apply("members: 12, shards: 512"));
+    model.run_until("a newcomer", |model| model.members().len() > 6);
+    assert_eq!(model.status().shards.total, 512);
+    model.converge();
+}
+
+#[test]
+fn drained_leavers_are_kept_while_the_survivors_would_be_refusing_writes() {
+    let mut model = Model::cluster("members: 10, shards: 64, volumeSize: 1GiB");
+    model.ask(scale(6));
+    model.run_until_stage(Stage::Excluded);
+    // Clients have written this meanwhile. It fills six volumes to 98%.
+    model.database.data_bytes = Some(2000 << 20);
+    model.run_until("every leaver to be drained", |model| model.reached(Stage::Drained).len() == 4);
+    model.run_for(10);
+    assert!(model.reached(Stage::Verified).is_empty() && model.members().len() == 10);
+    model.assert_waits_on("waits for space: the other members have too little room");
+    let help = Vec::from_iter(model.status().blockers.into_iter().filter_map(|blocker| blocker.help));
+    assert!(help.contains(&"ebb scale db --members 6 --volume-size 2GiB".into()), "{help:?}");
+
+    model.ask(apply("members: 6, shards: 64, volumeSize: 2GiB"));
+    model.converge();
+    assert_eq!(model.reached(Stage::Destroyed).len(), 4);
+}
