@@ -19,7 +19,7 @@ use crate::{Figure, Run};
 
 pub async fn rollout(run: &Run) -> Result<Vec<Figure>> {
     let job = options(run.sized(
-        "--members 90 --to 54 --data 16MB --rate 50 --drain-rate 64KiB",
+        "--members 90 --to 54 --data 16MB --rate 50 --drain-rate 256KiB",
         "--members 10 --to 6 --data 4MB --rate 50 --drain-rate 256KiB",
     ));
     let (lab, names) = (&run.lab()?, &run.cluster_names(6));

@@ -177,7 +177,11 @@ async fn follow(agent: &Agent, host: &RefCell<Host>) -> ebb_api::Error {
     let watching = async {
         loop {
             match watch.next().await {
-                Ok(touched) => host.borrow_mut().sync(watch.objects(), &touched, watch.cursor()),
+                Ok(touched) => {
+                    let volumes = watch.objects().volumes.values();
+                    agent.reporter.own_members(volumes.map(|it| (it.cluster_id, it.member)).collect());
+                    host.borrow_mut().sync(watch.objects(), &touched, watch.cursor());
+                }
                 Err(error) => return error,
             }
         }

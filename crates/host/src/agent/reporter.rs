@@ -1,10 +1,11 @@
 //! Tells the orchestrator what has changed, many changes to a call.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use ebb_api::{Client, Cursor, HEARTBEAT, Pod, PodReport, PodStatus, Report, Uid};
 use ebb_protocol::capacity::DiskReport;
+use ebb_storage::Owner;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -24,6 +25,8 @@ struct State {
     /// Each with the step of the watch that it came from.
     applied: (u64, Cursor),
     labelled: (u64, Cursor),
+    /// `None` until the orchestrator has said.
+    own_members: Option<BTreeSet<Owner>>,
 }
 
 impl Reporter {
@@ -45,8 +48,17 @@ impl Reporter {
         self.state().pods.remove(&pod);
     }
 
-    pub fn disk(&self, disk: DiskReport) {
-        self.state().disk = Some(disk);
+    pub fn own_members(&self, members: BTreeSet<Owner>) {
+        self.state().own_members = Some(members);
+    }
+
+    /// Hosts that share a file system would otherwise each report the members of all.
+    pub fn disk(&self, mut disk: DiskReport) {
+        let mut state = self.state();
+        if let Some(own) = &state.own_members {
+            disk.held.retain(|&(cluster, member, _)| own.contains(&(cluster, member)));
+        }
+        state.disk = Some(disk);
         self.changed.notify_one();
     }
 
