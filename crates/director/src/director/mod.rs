@@ -177,7 +177,7 @@ impl Director {
         self.review_health(map);
         let silence = self.facts.health.tolerated_silence(self.facts.settings.silence);
         for member in self.facts.roster.silent(self.facts.now, silence) {
-            self.end_session(member, "it has been silent for too long");
+            self.end_session(member, &format!("it has been silent for too long: {silence:.1?}"));
         }
         if self.proposer.has_room() {
             self.give_up_on_absent_members(map);

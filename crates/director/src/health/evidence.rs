@@ -8,9 +8,8 @@ use ebb_protocol::waits::{Load, SlowPart, Slowness, Waits};
 use ebb_protocol::{MemberId, Time};
 
 use super::{
-    BUDGET_ONE_IN, LINKS_STAND_OUT_BY, LONG_WAIT, MEMORY, PATIENCE_FACTOR, PEAK_MEMORY,
-    SATURATING_BYTES_PER_SECOND, SCORE_MARGIN, SOUND_BYTES_PER_SECOND, WAIT_MARGIN, WAIT_STANDS_FOR, faded,
-    median, stands_out,
+    BUDGET_ONE_IN, LINKS_STAND_OUT_BY, LONG_WAIT, MEMORY, PEAK_MEMORY, SATURATING_BYTES_PER_SECOND,
+    SCORE_MARGIN, SOUND_BYTES_PER_SECOND, WAIT_MARGIN, WAIT_STANDS_FOR, faded, median, stands_out,
 };
 use crate::roster::Roster;
 
@@ -184,7 +183,12 @@ impl Evidence {
     }
 
     /// The median member's recent peak. Starved members are late in turn, so at any one moment most look quick.
-    pub fn usual_wait(&self, now: Time, roster: &Roster) -> Duration {
+    pub fn usual_wait(&self) -> Duration {
+        median(self.members.values().map(|record| record.peak).collect()).unwrap_or_default()
+    }
+
+    /// The same, with heartbeats that were late on the way.
+    pub fn usual_wait_at_leader(&self, now: Time, roster: &Roster) -> Duration {
         let waits = roster.members.iter().filter_map(|(member, presence)| {
             // A silence that hasn't ended may never end, so it earns only so much patience.
             let late =
@@ -198,7 +202,7 @@ impl Evidence {
         &mut self,
         now: Time,
         roster: &Roster,
-        is_overloaded: bool,
+        patience: Duration,
         is_sidelined: impl Fn(MemberId) -> bool,
     ) {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.reviewed_at, now));
@@ -216,9 +220,7 @@ impl Evidence {
         let mut slow = self.slow_networks(now, elapsed, roster, &is_sidelined);
         slow.extend(self.slow_disks(now));
         // In a cluster that is slow all over, whoever is worst off would be no sooner gone than another took its turn.
-        // That is judged by the members' own clocks, or a leader's bad link would hide itself.
-        let usual = median(self.members.values().map(|record| record.peak).collect()).unwrap_or_default();
-        slow.retain(|_, slowness| !is_overloaded && slowness.takes + STALL > usual * PATIENCE_FACTOR);
+        slow.retain(|_, slowness| slowness.takes > patience.saturating_sub(STALL));
         for (member, record) in &mut self.members {
             let Some(slowness) = slow.get(member) else {
                 record.spell = Duration::ZERO;

@@ -94,7 +94,7 @@ impl Health {
     /// Scores the latest evidence. Returns the members whose disks have begun or ceased to hang.
     pub fn review(&mut self, now: Time, roster: &Roster) -> Vec<MemberId> {
         self.evidence
-            .review(now, roster, self.stalls.is_overloaded(now), |member| self.cases.is_sidelined(member));
+            .review(now, roster, self.stalls.patience_for_load(), |member| self.cases.is_sidelined(member));
         self.cases.review(now, roster, &self.evidence);
         self.stalls.review(now, roster, &self.evidence)
     }

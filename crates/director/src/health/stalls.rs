@@ -27,10 +27,11 @@ pub(super) struct Stalls {
     /// For a primary and the member that holds it up, when that was first and last reported.
     reports: BTreeMap<[MemberId; 2], (Time, Time)>,
     unjudged: Vec<Stall>,
+    /// What the members' own reports have earned.
+    patience_for_load: Duration,
+    /// That, or more if heartbeats arrive late, which may be the leader's own fault.
     patience: Duration,
     reviewed_at: Time,
-    /// When stalls last exceeded the budget.
-    overloaded_at: Option<Time>,
     hung: BTreeSet<MemberId>,
     /// When each member was last replaced for a stall.
     blamed_at: BTreeMap<MemberId, Time>,
@@ -40,8 +41,11 @@ impl Stalls {
     /// Returns the members whose disks have begun or ceased to hang.
     pub fn review(&mut self, now: Time, roster: &Roster, evidence: &Evidence) -> Vec<MemberId> {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.reviewed_at, now));
-        let earned = (evidence.usual_wait(now, roster) * PATIENCE_FACTOR).min(LONGEST_PATIENCE);
-        self.patience = earned.max(faded(self.patience, elapsed, PEAK_MEMORY));
+        let earned = |usual: Duration, before| {
+            (usual * PATIENCE_FACTOR).min(LONGEST_PATIENCE).max(faded(before, elapsed, PEAK_MEMORY))
+        };
+        self.patience_for_load = earned(evidence.usual_wait(), self.patience_for_load);
+        self.patience = earned(evidence.usual_wait_at_leader(now, roster), self.patience);
         self.blamed_at.retain(|_, at| now < *at + MEMORY);
         self.reports.retain(|_, (_, last)| now < *last + PEAK_MEMORY);
 
@@ -62,8 +66,8 @@ impl Stalls {
         changed
     }
 
-    pub fn is_overloaded(&self, now: Time) -> bool {
-        self.overloaded_at.is_some_and(|at| now < at + PEAK_MEMORY)
+    pub fn patience_for_load(&self) -> Duration {
+        self.patience_for_load
     }
 
     /// Stalls beyond the budget mean overload. Those of members that the leader doesn't hear are left out, as such
@@ -74,10 +78,10 @@ impl Stalls {
         };
         let fits = fits_budget(&Vec::from_iter(self.reports.keys().copied().filter(counts)), roster, COPIES);
         if !fits {
-            if !self.is_overloaded(now) {
+            if self.patience < LONGEST_PATIENCE / 2 {
                 tracing::warn!("members are late all over the cluster, so failover is more patient");
             }
-            (self.patience, self.overloaded_at) = (LONGEST_PATIENCE, Some(now));
+            (self.patience, self.patience_for_load) = (LONGEST_PATIENCE, LONGEST_PATIENCE);
         }
         fits
     }
