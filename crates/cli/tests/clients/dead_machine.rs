@@ -2,7 +2,7 @@
 
 use crate::counting::REPLIES;
 use crate::stock::{Round, User, ioredis, node_redis, redis_py, without_retries};
-use crate::support::{Ebb, eventually, gateways};
+use crate::support::{Ebb, eventually, gateways, log_in_as_proxy};
 
 #[test]
 fn clients_with_the_documented_settings_double_no_write_when_gateways_and_a_machine_die() {
@@ -26,6 +26,16 @@ fn clients_with_the_documented_settings_double_no_write_when_gateways_and_a_mach
     eventually("a map without it", || (gateways(&url).len() == 3).then_some(()));
     users.iter().for_each(User::await_success);
     users.iter().for_each(|user| assert_eq!(user.results_like("wrong"), []));
+}
+
+/// Its `retry` setting doesn't stop it from sending such a pipeline again, one command at a time.
+#[test]
+fn redis_py_with_the_documented_settings_resends_no_pipeline_whose_connection_broke() {
+    let (_ebb, url) = crate::small_cluster();
+    assert_eq!(redis_py(&url, "3")("lose default"), "3 4");
+    let outcome = redis_py(&url, "safe")("lose safe");
+    assert!(outcome.contains("the replies were lost"), "{outcome}");
+    assert_eq!(log_in_as_proxy(&url).call(&["GET", "safe"]).unwrap().number(), Some(2));
 }
 
 fn judged(mut round: Round) -> Round {

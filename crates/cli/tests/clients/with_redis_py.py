@@ -2,15 +2,19 @@
 
 import os
 import sys
+from unittest import mock
 
 from redis.backoff import NoBackoff
-from redis.cluster import RedisCluster
-from redis.exceptions import RedisClusterException, RedisError
+from redis.cluster import ClusterPipeline, RedisCluster
+from redis.connection import Connection
+from redis.exceptions import ConnectionError as ConnectionLost
+from redis.exceptions import MovedError, RedisClusterException, RedisError
 from redis.retry import Retry
 
 url = os.environ["EBB_URL"]
 if sys.argv[1] == "safe":
     # The settings in docs/clients.md.
+    ClusterPipeline.ERRORS_ALLOW_RETRY = (MovedError,)  # type: ignore[assignment]
     client = RedisCluster.from_url(
         url, retry=Retry(NoBackoff(), 0), dynamic_startup_nodes=False, socket_timeout=15
     )
@@ -46,6 +50,26 @@ def count_on(key: str) -> list[object]:
     return replies
 
 
+def raise_twice_and_lose_the_replies(key: str) -> list[object]:
+    """The connection breaks once the pipeline has run, and the gateway takes a new one at once."""
+    client.get(key)
+    read = Connection.read_response
+
+    def lose(connection: Connection, **_: object) -> None:
+        patch.stop()
+        read(connection)
+        read(connection)
+        connection.disconnect()
+        raise ConnectionLost("the replies were lost")
+
+    patch = mock.patch.object(Connection, "read_response", lose)
+    with client.pipeline() as batch:
+        batch.incr(key)
+        batch.incr(key)
+        patch.start()
+        return list(batch.execute())
+
+
 for line in sys.stdin:
     key = line.strip()
     try:
@@ -54,6 +78,9 @@ for line in sys.stdin:
             continue
         if key.startswith("count "):
             print(*count_on(key.split()[1]), flush=True)
+            continue
+        if key.startswith("lose "):
+            print(*raise_twice_and_lose_the_replies(key.split()[1]), flush=True)
             continue
         if key.startswith("overwrite "):
             with client.pipeline() as pipeline:
