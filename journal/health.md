@@ -89,11 +89,13 @@ were sidelined all shared the host of the leaders, whose processes the kernel sc
 | By the peaks | 3 | 136 | 0 | 7.2 s |
 
 Other work on those cores differed from run to run, so only large differences count. Those three members had been silent for the whole limit of 4.8 s, which is now 9.6 s. In one
-more run, at a load average of 420 and cut off before its report, three were silent even for that long, and there was no other verdict. The 40 clusters of 90 have not been run.
+more run, at a load average of 420 and cut off before its report, three were silent even for that long, and there was no other verdict.
 
 **Seed 209: the guess was right.** With two members in a zone, a member's links are often the only ones between two zones, so their delay was taken for distance. In the model the
 old code never finds some of ten members. A member's own links are now never the measure for it, except its own best when it is alone in its zone. Leaving that exception out
 failed 13 of 200 runs of the simulator's slow replica, in which a shrink leaves it alone.
+
+Its tests are `a_150_ms_link_is_found_whichever_of_ten_members_has_it` in the model, and `a_member_behind_a_150_ms_link_is_sidelined_and_comes_back_with_no_copy` on real processes.
 
 **The two open seeds were not the detectors' fault,** though switching detectors off had reshuffled them into passing. As a scenario of its own (`--rough`), one shard has to regain a copy while
 5% of messages are lost and the rest overtake each other:
@@ -106,6 +108,7 @@ failed 13 of 200 runs of the simulator's slow replica, in which a shrink leaves 
 
 After a gap, only the first batch is sure to connect, and mending the stream takes two round trips. One batch of 128 KiB was less than the shard logged meanwhile, so no learner ever caught up.
 A first version of the scenario only copied the seeds' conditions, and the old code passed 400 runs of it. It takes the loss of a replica as well.
+Its test is `a_busy_shard_on_slow_disks_and_a_lossy_network_regains_its_third_copy`.
 
 **A lossy member was let back in too soon.** It had to be quick for 10 s, and as a learner it has few enough links for such a lull. Slowness that comes in short spells now needs 20 s.
 
@@ -146,12 +149,55 @@ now starts again, so load alone empties nobody, and the trial of a member that w
 the answer up after 200 ms, and ignored it if it came later. So on a link that takes longer it never got any. A late answer is now taken. That this was the
 cause on the machines is a guess from their log; the story that shows the fault is in `replication`.
 
+## Faults that more runs found
+
+**A leader hid its own bad link** (2 of 200 runs of the simulator's slow replica). It heard every member late, took that for overload, and so excused any wait
+that it could have been blamed for. Members now say by their own clocks how late a heartbeat is, and only that excuses slowness. Lateness on arrival still stretches timeouts.
+
+**A network that stalls all over emptied sound members.** The test for it passed with one layout of shards. A slow link was blamed on the end with more trouble, which is
+the end with more links, and that member then took the blame for all of them. Its trouble for each link must now stand out from the median member's. These are
+140 layouts of 15 to 90 members, for 180 s each, with 0.1 to 1% of heartbeats holding a stall:
+
+| Trouble for each link, over the median | Runs that sidelined | That moved data | Time to find one lossy member of 15, median |
+| --- | --- | --- | --- |
+| Not compared | 33 | 22 | 9 s |
+| 2 | 19 | 2 | 9 s |
+| **2.5** | 9 | 0 | 9 s |
+| 3 | 3 | 0 | 9 s |
+
+Among four members every other one shares a third of the trouble, so 3 could miss a slow link there.
+
+**A stalled member flapped** where no other could supply its zone. It was let in once it had caught up, and dropped again because the finding lasted 3 s: 116 epochs in the
+model, with writes refused half of the time. An epoch that activates now clears the findings against its replicas.
+
+**A shard's messages queue behind those of other shards,** up to 16 MiB for each, so in a bulk load one shard can hear nothing for over 1 s from a member that is at work. While clients'
+writes saturate either end, a stall gets 5 s.
+
+## On an idle machine
+
+Single runs on 32 cores with nothing else on them. The zone that is lost has 18 of 90 members, under 150,000 requests a second on 2,000 connections, 10 s after a bulk load.
+
+| Story | Result |
+| --- | --- |
+| 60 ms on one disk of 15 | Out 2.7 s after the command, back 1.6 s after the cure, nothing copied |
+| 150 ms on one link | Out in 2.0 s, back in 2.1 s, nothing copied |
+| A zone crashes | Longest write stall 0.40 s |
+| 40 clusters of 90, bulk loaded at once | Done in 35 s. No `CLUSTERDOWN` or `UNCERTAIN`, nothing moved, longest stall 7.1 s. 18 of 3,600 members were marked down and 13 sidelined |
+
+Beside other work (a load average of 75 to 85) the disk was out after 3.5 and 3.8 s. A disk is now judged by its latest report alone, so that a spell can count in full, with no fading, and
+a hiccup of 2 s still doesn't reach the margin.
+
+The 40 clusters pass partly because the load generator is now kept waiting for 30 s. A client that must be answered within 4.5 s would have had errors.
+
+**A frozen zone seemed to stall writes for the whole freeze,** though every shard had its new epoch after 1.05 s. The zone's gateways were frozen too, and a request inside one waits for
+its client's timeout. The story now freezes the members alone, and always in the leader's zone.
+
 ## Left as it is
 
 - A member that is short of processor time is excused for about half a second of delay. Sidelining it would lighten its load, so it would come back at once.
 - A capped disk is quick as a learner once the writes stop, and is let back in. That costs nothing until they resume.
-- On 30 real machines, some with two members, a plain bulk load sidelined 3 members 6 times, for waits of 156 to 2,663 ms. No data was seen to move. A neighbour's load isn't
-  in a member's report, which may be the cause.
+- On 30 real machines, some with two members, a plain bulk load sidelined 3 members 6 times, for waits of 156 to 2,663 ms. That was before saturation was allowed for. A neighbour's load
+  still isn't in a member's report.
 - Real packet loss has not been run since the change.
 
 ## What `status` says of a late member
