@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use ebb_coordinator::quorum::DirectCall;
 use ebb_orchestrator::QuorumRestart;
-use ebb_protocol::admin::AdminRequest;
+use ebb_protocol::admin::{AdminRequest, Standing};
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::{ReplicaState, Store};
@@ -51,6 +51,13 @@ impl World {
             fail(Promise::Convergence, format!("member {founder} refuses to restart the quorum"));
         };
         self.checks.follow_lineage(lineage);
+        // The restart commits the rest of the founder's log, which may retire a member that no leader lived to retire.
+        let ids = Vec::from_iter(self.members.keys().copied());
+        let map = self.take_seat(founder).0.core.map();
+        let retired =
+            Vec::from_iter(ids.into_iter().filter(|id| map.standing(*id) == Some(Standing::Retired)));
+        self.checks.retired.extend(retired);
+        self.take_stock();
         self.story.had_no_log = log.is_none();
     }
 
