@@ -37,3 +37,72 @@ The encoding is the one that logs already had, so stored data is unchanged. A fo
 
 With all of this, 512 clients of one request each, on 15 members, reached 301,000 writes/s with their homes on tmpfs. On a disk that other
 work was loading they reached 117,000. [performance.md](../docs/performance.md) has the current figures.
+
+## With gateways
+
+A gateway's hop made a write 25 to 40% dearer than in `b02935d`. All figures below come from `experiments/gateway/cost.py` on a quiet 32-core virtual machine
+that also ran the load, with 15 members on one disk and 256 B values. They are medians of three alternating runs, in microseconds over all processes. Each table had a
+machine of its own, so compare only within a table.
+
+| Load | `b02935d` | With gateways | Gateway; member's loop; log | Wake-ups for a write |
+| --- | --- | --- | --- | --- |
+| One client | 792, p50 0.69 ms | 897, 0.77 ms | 108; 435; 334 | 24 |
+| 64 clients | 241 at 32,000/s | 323 at 32,000/s | 74; 178; 71 | 5.2 |
+| 512 clients | 79 at 159,000/s | 112 at 138,000/s | 36; 59; 14 | 0.9 |
+| 30,000/s from a crowd | 223 | 285 | 59; 146; 74 | 4.7 |
+| 64 clients, 64 deep | 24 at 556,000/s | 36 at 450,000/s | 9; 20; 3.5 | 0.2 |
+
+**The floor** is the last row, less its packets, plus the client's own receive and send: about 30 + 15 µs. All above it is wake-ups and small packets. Between the third
+and fourth rows the member's loop pays about 55 µs for each further wake-up with its packets, the log 40, and the gateway 30. With 512 clients on a loaded machine, a write made 6 system calls, 1.8 of them sends.
+
+### What each change gained
+
+| Change | 512 clients | 30,000/s | 64 deep |
+| --- | --- | --- | --- |
+| Before | 117 | 299 | 34 |
+| **Unix sockets within a machine** | 109 | 279 | 36 |
+| And thin LTO, with one codegen unit for every crate | 104 | 261 | 33 |
+
+We had expected twice as much from the sockets. Most of a packet's cost is the wake-up and the cold caches, whatever carries it. Two things would have undone the gain:
+
+- A Unix socket reports room each time that the other end reads, so watching for room all the time wakes the sender for nothing. A link is watched for it only while full.
+- The agent holds a member's port through a restart, so a peer that dials at once reaches the port before the Unix socket exists, and would stay on TCP for good.
+  It looks again after the member's welcome.
+
+One codegen unit for every crate took a build on 32 cores from 72 s to 181. So only the four crates of the write path have it, which adds 7% to a build's processor time.
+
+### Where to wait
+
+Fixed turns, with Unix sockets and no LTO. `b02935d` took 86 µs at 149,000/s on this machine, and 224 µs at a p50 of 2.7 ms.
+
+| Gateway's turn | Member's turn | 512 clients | 30,000/s |
+| --- | --- | --- | --- |
+| An eighth of the wait, 0.3 to 0.5 ms | None | 108 at 121,000/s | 263, p50 2.7 ms |
+| None | None | 108 at 139,000/s | 267, 2.6 ms |
+| 1 ms | None | 98 at 119,000/s | 251, 3.4 ms |
+| An eighth | 0.5 ms | 100 at 108,000/s | 233, 3.6 ms |
+| 1 ms | 1 ms | 90 at 97,000/s | 205, 4.5 ms |
+
+The gateway's short turns halved its wake-ups and saved nothing, probably since a timer's wake-up costs more than a packet's. They did cost an eighth of the rate. So a gateway now spaces
+its turns only when they would be 0.75 ms or more. A member's turn saves more for its delay, because it also merges packets to a dozen peers. So **its loop pauses for up to
+0.5 ms while its log syncs**. The sync's end ends the pause, so a lone write loses nothing.
+
+Every row trades time for delay. With clients who wait for each reply, delay is rate, so no setting reaches both `b02935d`'s cost and its rate with 512 clients.
+
+### Not built
+
+| Idea | Why not |
+| --- | --- |
+| Longer turns only for clients who don't wait for each reply | A gateway can't tell. A cluster client that does wait uses each of its connections seldom, and so looks like an idle crowd |
+| Rings in shared memory | They save what is left of a local packet's cost, by our estimate under a tenth of the whole. A sleeping reader still needs a system call, and members on separate machines gain nothing |
+| `io_uring` | It saves entries to the kernel, which are a small part of each call's cost here. It was not measured |
+| Syncing on the member's loop | It saves the log's hand-offs, but a hung disk would stop heartbeats and reads |
+| The log's thread sends the acknowledgements | It saves one wake-up for each sync, but would put a rule of replication where the simulator doesn't run it |
+
+In user space the profile is flat but for two things, both cache misses. With pipelines, finding a row in a memtable takes 10% of all time, since each replica finds two for a write, its key and its receipt.
+Allocation takes 6%. Those are next.
+
+### A fault found on the way
+
+A pipeline on cold keys, with every read taking 20 ms, had its primary taken for dead. Requests that had waited for their blocks were started up to 1,024 at a time, and with a small
+cache many had to read them again. Bounding that batch to 25 ms was not enough: a sync had always ended meanwhile, so the next batch followed at once, ahead of the heartbeat. The loop now also yields after a long batch.

@@ -42,7 +42,7 @@ requests a second, so it has almost nothing to batch unless it waits for a milli
 a dozen peers, and it already naps. Three quarters of the gateway's time is in the kernel, so its own code has about 10 µs to give at most.
 
 Spacing the turns gains 10% for pipelines and nothing that shows above the noise for single requests. The longer turn saves a little more in the
-gateway, but can add a third to every request's time. The next thing to try is a Unix socket for the link to a local member.
+gateway, but can add a third to every request's time. [cost-of-a-write.md](cost-of-a-write.md#with-gateways) has what was done about it.
 
 One client's p50 was 0.87 and 1.44 ms without a gateway, and 0.64 to 1.42 ms in six runs with one, so that machine can't resolve the
 allowed 0.2 ms. The quiet machine of the next section can: the hop adds 0.14 ms.
@@ -176,7 +176,8 @@ where a sleeping process was never more than 0.14 s late. The failed run had no 
 On 90 machines, 31 of 15.6 million writes ended with an unknown fate though no machine died. The load generator closed a connection that had been silent for 1 s if
 its slot had moved. That suited members, which might be frozen. A gateway is still working on such a request, and no stock client does it.
 We first added the cause of each unknown fate to the report and kept the rule. With 15 members, 10,000 writes/s, a frozen member and then a shrink with every pod deleted,
-it gave 80 unknown fates, all of them its own timeouts, at a longest stall of 1.26 s. It now waits 40 s. It also counted `UNCERTAIN not run` as unknown, which is a refusal.
+it gave 80 unknown fates, all of them its own timeouts, at a longest stall of 1.26 s. It now waits 40 s, and the same run gives none. The price is that a frozen gateway shows as a stall
+for as long as it is frozen, which is what a stock client would see. It also counted `UNCERTAIN not run` as unknown, which is a refusal.
 
 ## How long a client can be kept waiting
 
@@ -185,6 +186,11 @@ give their names, and those that time out sooner gain nothing from 4.5 s. So a c
 
 redis-py stays at 4.5 s. Its timeout starts anew with each read from the socket, so RESP3 pushes could keep it waiting for ever. We didn't build that. Its asyncio client gives the same
 name, and we could not count on it to time its reads in the same way. A write that is sent twice is worse than `UNCERTAIN`.
+
+## Settings that were not safe
+
+On a loaded machine, the test of the documented settings once saw redis-py apply a pipeline twice. It ignores `retry` there: after a broken connection it sends each command again by itself.
+The test had passed only because the gateway was seldom back so soon. `ClusterPipeline.ERRORS_ALLOW_RETRY` turns that off, and a test now breaks the connection at just that point.
 
 ## A fault that the simulator could not see
 

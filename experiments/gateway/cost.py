@@ -41,7 +41,9 @@ def usage(roles: dict[Path, str]) -> Counter[str]:
         used["all"] += sum(map(int, ticks)) * 10_000
         for thread in process.glob("task/*"):
             try:
-                nanoseconds, _, runs = map(int, (thread / "schedstat").read_text().split())
+                nanoseconds, _, runs = map(
+                    int, (thread / "schedstat").read_text().split()
+                )
                 name = (thread / "comm").read_text().strip()
             except OSError:
                 continue
@@ -62,11 +64,19 @@ def measure(generator: str, home: str, load: str) -> str:
     time.sleep(2)
     before, began = usage(roles), time.monotonic()
     pids = ",".join(process.name for process in roles)
-    subprocess.run(os.environ.get("PROBE", "sleep 4"), shell=True, check=True, env=os.environ | {"PIDS": pids})
+    subprocess.run(
+        os.environ.get("PROBE", "sleep 4"),
+        shell=True,
+        check=True,
+        env=os.environ | {"PIDS": pids},
+    )
     used, seconds = usage(roles) - before, time.monotonic() - began
     writes = json.loads(bench.communicate()[0])["writes"]
     count = writes["perSecond"] * seconds
-    parts = ", ".join(f"{part} {used[part] / count:.1f} ({used[f'{part} wake-ups'] / count:.2f})" for part in PARTS)
+    parts = ", ".join(
+        f"{part} {used[part] / count:.1f} ({used[f'{part} wake-ups'] / count:.2f})"
+        for part in PARTS
+    )
     return (
         f"{writes['perSecond']:7.0f}/s p50 {writes['p50Ms']:.2f} p99 {writes['p99Ms']:.1f}  "
         f"{used['all'] / count:.0f} us: {parts}  load {os.getloadavg()[0]:.0f}"
