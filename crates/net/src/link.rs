@@ -73,12 +73,15 @@ impl LinkSocket {
 
     /// Fails if the other end takes nothing for `patience`.
     pub async fn send(&self, mut bytes: &[u8], patience: Duration) -> io::Result<()> {
+        let mut has_timed_out = false;
         while !bytes.is_empty() {
             match rustix::net::send(&self.0, bytes, SendFlags::NOSIGNAL) {
-                Ok(count) => bytes = &bytes[count..],
+                Ok(count) => (bytes, has_timed_out) = (&bytes[count..], false),
+                Err(rustix::io::Errno::AGAIN) if has_timed_out => return Err(ErrorKind::TimedOut.into()),
                 Err(rustix::io::Errno::AGAIN) => {
                     let watched = watch(self.0.get_ref().try_clone()?, Interest::WRITABLE)?;
-                    drop(timeout(patience, watched.writable()).await??);
+                    // Room is reported only once there is much of it, so a slow reader gets one more try.
+                    has_timed_out = timeout(patience, watched.writable()).await.ok().transpose()?.is_none();
                 }
                 Err(error) => return Err(error.into()),
             }
