@@ -1,18 +1,17 @@
 //! When the log syncs.
 //!
-//! A log syncs as soon as it has something to write and its last sync has ended. Only where many logs wait for one
+//! A log syncs as soon as it has something to write and its last sync has ended. Only where several logs wait for one
 //! disk do their syncs queue behind each other, so that fewer and larger ones are quicker for all. Each member
 //! therefore tells the others on its disk for what share of the time its log waits. The shares add up to the mean
-//! number of waiting logs, to which an idle member adds nothing, and each beyond the first few lengthens the *cycle*:
+//! number of waiting logs, to which an idle member adds nothing, and each beyond the first lengthens the *cycle*:
 //! the least time from one sync to the next. All on a disk see the same sum, and so get the same part of it.
 
 use std::time::Duration;
 
 use ebb_protocol::Time;
 
-/// Up to this many, a cycle costs clients who wait for each reply more than it saves.
-const FEW_LOGS: f64 = 16.0;
-const CYCLE_PER_LOG: Duration = Duration::from_micros(100);
+/// So a busy disk gets about 12,000 syncs a second, however many logs share it.
+const CYCLE_PER_LOG: Duration = Duration::from_micros(80);
 const LONGEST_CYCLE: Duration = Duration::from_millis(7);
 /// Within a cycle, the event loop comes round about this often, since what it would wake for has to wait anyway.
 const TURNS_PER_CYCLE: u32 = 3;
@@ -50,7 +49,7 @@ impl SyncCycle {
 
     /// Takes the sum of the shares on its disk.
     pub fn note_waiting_logs(&mut self, logs: f64) {
-        self.length = CYCLE_PER_LOG.mul_f64((logs - FEW_LOGS).max(0.0)).min(LONGEST_CYCLE);
+        self.length = CYCLE_PER_LOG.mul_f64((logs - 1.0).max(0.0)).min(LONGEST_CYCLE);
     }
 
     /// How long the event loop may let work gather, if at all. The last turn before a sync ends just ahead of it.
@@ -84,11 +83,10 @@ mod tests {
     }
 
     #[test]
-    fn only_many_logs_that_are_busy_on_one_disk_are_spaced() {
+    fn only_other_logs_that_are_busy_on_the_same_disk_space_a_log() {
         assert_eq!(among(1, 100 * MILLISECOND).length(), Duration::ZERO);
-        assert_eq!(among(15, 100 * MILLISECOND).length(), Duration::ZERO);
-        assert_eq!(among(450, 2 * MILLISECOND).length(), Duration::ZERO);
-        assert_eq!(among(92, 50 * MILLISECOND).length(), 3 * MILLISECOND);
+        assert_eq!(among(450, MILLISECOND / 5).length(), Duration::ZERO);
+        assert_eq!(among(52, 50 * MILLISECOND).length(), 2 * MILLISECOND);
         assert_eq!(among(450, 100 * MILLISECOND).length(), LONGEST_CYCLE);
     }
 
