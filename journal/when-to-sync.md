@@ -66,8 +66,56 @@ Fifteen members should not have been spaced at all. The likely cause is the coun
 512 clients ran first, just after the other commit's 90 members had stopped. On another machine with about 130 members of other homes on the disk, we saw 15 members spaced in the same way. The first form's loss with
 512 clients may have had this cause too.
 
-That is a fault of the rule and not only of the benchmark, since hosts are meant to be shared by many clusters. **So it was reverted, and the five loops stay,** at a known cost of about 1.5 ms where each member has its own
-disk. The next thing to try is the same rule, counting only the logs that have been busy in the last second.
+That is a fault of the rule and not only of the benchmark, since hosts are meant to be shared by many clusters. So it was reverted.
+
+## The rule that stayed
+
+Each member now publishes the share of the time for which its log waits. The shares on a disk add up to the mean number of waiting logs, and the cycle is 80 µs for each beyond the first, up to 7 ms. An idle member adds
+nothing, and one that is alone on its disk is never spaced. The rule needs no measure of the disk's delay or of clients' waits, and it replaced all five loops and the exemption for logs with few records. The event loop pauses for a
+third of the cycle.
+
+A quiet 32-core machine with ext4, three alternating runs of 5 to 7 s, 256 B writes. A file switched the rule's constants in a running cluster. Microseconds are those of all processes for a write.
+
+| 15 members | Rule | Writes/s | p50, ms | p99 | µs |
+| --- | --- | --- | --- | --- | --- |
+| 512 clients | The five loops | 128,000 to 136,000 | 3.4 to 3.6 | 10.6 to 11.6 | 108 to 115 |
+| | No cycle | 125,000 to 134,000 | 3.4 to 3.7 | 10.4 to 11.3 | 110 to 114 |
+| | The cycle alone | 136,000 to 145,000 | 3.3 to 3.5 | 8.8 to 9.5 | 105 to 109 |
+| | **The cycle and the pause** | 123,000 to 127,000 | 3.9 to 4.0 | 7.5 to 8.0 | 97 to 99 |
+| 64 clients | The five loops | 29,000 to 30,000 | 2.0 to 2.1 | 5.0 to 6.6 | 341 to 352 |
+| | No cycle | 29,000 to 30,000 | 2.0 to 2.1 | 6.0 to 6.3 | 332 to 349 |
+| | The cycle alone | 29,000 to 31,000 | 2.1 to 2.2 | 3.2 to 3.8 | 296 to 324 |
+| | **The cycle and the pause** | 23,000 to 24,000 | 2.7 | 3.9 to 4.1 | 284 to 299 |
+| 30,000/s | The five loops | | 2.0 to 2.4 | 4.8 to 7.5 | 272 to 284 |
+| | No cycle | | 2.1 to 2.4 | 4.1 to 6.7 | 278 to 282 |
+| | The cycle alone | | 2.3 to 2.4 | 3.5 to 3.8 | 239 to 255 |
+| | **The cycle and the pause** | | 2.9 to 3.0 | 4.0 to 5.5 | 220 to 233 |
+
+| 90 members, 150,000 writes/s | p50, ms | p99 | µs |
+| --- | --- | --- | --- |
+| The five loops | 14.0 to 14.3 | 19.6 to 20.4 | 94 to 96 |
+| **A cycle of 7 ms, and the pause** | 13.4 to 13.8 | 18.3 to 20.1 | 84 to 95 |
+| The same without the pause | 10.9 to 12.3 | 17.5 to 20.4 | 138 to 141 |
+| A cycle of half that, and the pause | 12.7 to 13.9 | 18.8 to 21.2 | 113 to 120 |
+
+So with 15 members the five loops did nothing that shows, and with 90 the one rule does as well as they did. We first left 16 logs alone, believing from the earlier runs that spacing costs clients who wait for each reply. The cycle doesn't: it is the
+pause that costs them up to a fifth of their rate, for 8 to 33% of the processor time. The runs with a cycle on 15 members came after those without, when the logs had stopped writing zeros ahead, which flatters them a little. The loop has since come to pause
+for 0.5 ms at least, against 0.4 here, and that pair wasn't timed.
+
+## Bytes of log
+
+The 2,200 B a write that we had measured were from new clusters. A log writes zeros ahead of itself until it has about 70 MB of segments to use again, so its first 45 s at the main job's load cost double.
+
+| Bytes that three logs write for a write of 256 B | A new log | Once it reuses segments |
+| --- | --- | --- |
+| 90 members on a disk, 150,000/s | 2,150 | 1,400 to 1,510, with some zeros still |
+| 15 members, 512 clients | 2,230 to 2,260, with no cycle | 1,380 to 1,400 |
+| 15 members, 30,000/s | 3,850 to 4,470, with no cycle | 2,620 to 2,730 |
+
+The rest is padding: each sync writes a block of 4 KiB more than its frame, on average. A lightly loaded log therefore stays above 2,000, and one with its own disk, which is never spaced, stays furthest above.
+
+`sector-log.patch` writes small frames past the cache in sectors of 512 B, and reads them back in bulk so that a restart finds them cached. On 5 members at 8,333 writes/s it wrote 1,300 B a write, against 2,040 and 3,470, on a machine
+too busy to compare times. We didn't take it. This disk's physical blocks are 4 KiB, as most are, so the device would write as much as before and might have to read first. Only the count would improve.
 
 ## Left as it was
 
