@@ -23,8 +23,13 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const NOTABLE_GROWTH_BYTES: u64 = 32 << 20;
 const REVIEW_INTERVAL: Duration = Duration::from_secs(30);
 
+/// How long planned epoch changes wait for a leader that is about to step down.
+const WAIT_FOR_NEXT_LEADER: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(crate) struct Planning {
+    /// Since when this leader has been leaving, or outside the wanted voters.
+    outgoing_since: Option<Time>,
     /// Whether the members may have changed since the homes were last checked against them.
     is_stale: bool,
     in_flight: bool,
@@ -60,6 +65,15 @@ impl Planning {
 
     pub fn is_outdated(&self) -> bool {
         self.is_stale || self.in_flight
+    }
+
+    /// A change of primary holds requests until it is activated, so one that meets a change of leader holds them
+    /// for that too. A shrink that removes the leader would start both at once.
+    pub fn awaits_next_leader(&mut self, view: View) -> bool {
+        let is_outgoing = view.roster.is(view.leader, |leader| leader.is_leaving())
+            || view.map.voter_target().is_some_and(|voters| !voters.contains(&view.leader));
+        self.outgoing_since = is_outgoing.then(|| self.outgoing_since.unwrap_or(view.now));
+        self.outgoing_since.is_some_and(|since| view.now < since + WAIT_FOR_NEXT_LEADER)
     }
 
     /// Called often, and cheap unless there is a reason to plan.

@@ -1,6 +1,6 @@
 //! One shard's record, home and holders, seen together.
 
-use ebb_protocol::map::{Epoch, Replica, ShardRecord};
+use ebb_protocol::map::{Epoch, Proposal, Replica, ShardRecord};
 use ebb_protocol::{COPIES, MemberId, Time};
 
 use crate::ClusterMap;
@@ -125,6 +125,15 @@ impl<'a> Situation<'a> {
     pub fn owed(&self) -> impl Iterator<Item = MemberId> + use<'a> {
         let situation = *self;
         self.home.iter().copied().filter(move |member| !situation.is_full_replica(*member))
+    }
+
+    /// Whether the proposal takes the lead from a leaver that serves as well as ever.
+    pub fn is_planned_handover(&self, next: &Proposal) -> bool {
+        let is_well = |it: &Replica| !self.has_stalled(it.member) && !self.is_sidelined(it.member);
+        self.active().is_some_and(|it| it.primary != next.epoch.primary && self.is_leaving(it.primary))
+            && self.is_fully_replicated()
+            && self.replicas().iter().all(is_well)
+            && !(next.forced || self.known.attempt.abandoned)
     }
 
     /// Whether `ebb pause` holds its copies. They keep their orders, so that they keep their files.

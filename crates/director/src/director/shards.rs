@@ -70,6 +70,14 @@ impl Director {
             (Some(ShardStep::Propose(_)), Some(stuck)) if overdue => {
                 self.try_another_primary(map, shard, stuck.epoch.primary)
             }
+            (Some(ShardStep::Propose(next)), None)
+                if situation.is_planned_handover(&next)
+                    && self.planning.awaits_next_leader(self.facts.view(map)) =>
+            {
+                self.copies.withdraw(shard);
+                self.facts.unfinished.insert(shard);
+                return;
+            }
             (step, _) => step,
         };
         if step.is_none() && self.facts.view(map).situation(shard).is_paused() {

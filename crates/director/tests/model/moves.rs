@@ -56,6 +56,20 @@ fn a_shrink_moves_only_the_leavers_bytes_and_keeps_every_survivor_busy() {
 }
 
 #[test]
+fn leavers_keep_their_primaries_for_a_moment_if_the_leader_is_about_to_change() {
+    let mut cluster = Cluster::new(&[3; 5], 128, GIB);
+    let mut leavers = cluster.pick(&[0, 1, 1]);
+    leavers.insert(cluster.observe().quorum.leader);
+    let led = |cluster: &Cluster| cluster.epochs().filter(|it| leavers.contains(&it.primary)).count();
+    let before = led(&cluster);
+    cluster.exclude(&leavers);
+    cluster.run_for(millis(300));
+    assert_eq!(led(&cluster), before);
+    cluster.run_for(seconds(1));
+    assert!(led(&cluster) < before / 2, "a leader that stays after all holds nothing for long");
+}
+
+#[test]
 fn killing_everything_midway_wastes_few_bytes() {
     let mut cluster = Cluster::new(&[3; 5], 128, MIB);
     let leavers = cluster.pick(&[1, 1, 1, 1, 2]);
