@@ -101,6 +101,10 @@ pub trait Store {
     fn hold_files(&mut self, shard: ShardId, hold: bool);
     /// Whether a copy made now would have few enough rows from memory. If not, a flush is on its way.
     fn flush_for_copy(&mut self, wanted: FilesWanted) -> bool;
+    /// Whether a flush of the shard is running, rather than waiting for room or for another try.
+    fn is_flushing(&self, _shard: ShardId) -> bool {
+        false
+    }
 
     /// Shards for which files of an unfinished copy are kept. They outlive the process, and an install too.
     fn partial_copies(&self) -> Vec<ShardId>;

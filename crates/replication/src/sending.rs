@@ -48,7 +48,8 @@ pub(crate) fn consider<S: Store, R>(
         wait_or_refuse("the source has lost its files")
     } else if state.committed < wanted.min_index {
         wait_or_refuse("the source is behind the primary")
-    } else if is_patient && !local.store.flush_for_copy(wanted) {
+    } else if (is_patient || local.store.is_flushing(wanted.shard)) && !local.store.flush_for_copy(wanted) {
+        // Rows can't be resumed, so they are sent only if the disk takes no flush, and not if it is merely crowded.
         Verdict::Wait
     } else {
         Verdict::Send

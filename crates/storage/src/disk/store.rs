@@ -162,6 +162,10 @@ impl Store for DiskStore {
         false
     }
 
+    fn is_flushing(&self, shard: ShardId) -> bool {
+        self.replicas.get(&shard).is_some_and(|replica| replica.flushing)
+    }
+
     fn partial_copies(&self) -> Vec<ShardId> {
         self.partial_copies.shards()
     }
