@@ -252,6 +252,7 @@ impl Job {
         let (mut progress, mut is_deleted) = (Vec::new(), self.no_deletion);
         let mut victim = self.destroy_receiver.then_some(MemberId(self.to - 1));
         let mut forecasts: Vec<(Time, f64)> = Vec::new();
+        let mut first_byte = began;
         let mut next_pause = began + gap.mul_f64(world.random.random());
         let longest = Duration::from_secs_f64(
             60.0 + self.gigabytes * 1e3 / self.drain_rate.unwrap_or(10.0).min(10.0) * 2.0,
@@ -260,6 +261,9 @@ impl Job {
             world.run_for(LOOK_INTERVAL);
             progress.push((world.now, world.moved_bytes));
             outcome.short_of_copies += LOOK_INTERVAL * world.shards_short_of_copies() as u32;
+            if world.moved_bytes < MB as u64 {
+                first_byte = world.now;
+            }
             if world.is_at_rest() {
                 let errors = forecasts.iter().map(|(at, seconds)| seconds / (world.now - *at).as_secs_f64());
                 outcome.foreseen =
@@ -274,9 +278,10 @@ impl Job {
             }
             if (half / 5..half / 5 * 9).contains(&world.moved_bytes) && progress.len() % 4 == 0 {
                 let seen = world.observe();
-                let rate = (world.moved_bytes as f64 / (world.now - began).as_secs_f64()) as u64;
-                let seconds =
-                    seen.in_flight.map(|it| seen.bytes_left as f64 / rate as f64 + it.tail_seconds(rate));
+                let rate = (world.moved_bytes as f64 / (world.now - first_byte).as_secs_f64()) as u64;
+                let seconds = seen
+                    .in_flight
+                    .map(|it| seen.bytes_left as f64 / rate as f64 + it.tail_seconds(seen.bytes_left, rate));
                 forecasts.extend(seconds.map(|seconds| (world.now, seconds)));
             }
             if let Some(id) = victim.take_if(|_| world.moved_bytes >= half / 3 * 2) {

@@ -7,16 +7,18 @@ use std::time::Duration;
 
 use ebb_api::{Drain, Milestone, Operation};
 use ebb_protocol::admin::{Hindrance, Observation, Standing};
-use ebb_protocol::copy::STREAMS_IN;
+use ebb_protocol::copy::USUAL_STREAMS;
 
 use crate::membership::Membership;
 use crate::status::Hindsight;
 use crate::world::{Member, World};
 
 /// What one receiver is taken to copy in a second, until a drain of the cluster has been measured.
-const ASSUMED_COPY_RATE: u64 = 170 << 20;
+const ASSUMED_COPY_RATE: u64 = 210 << 20;
 /// A machine takes no more than this many receivers would, however many share it.
-const RECEIVERS_ON_A_MACHINE: u64 = 4;
+const RECEIVERS_ON_A_MACHINE: f64 = 3.0;
+/// A newcomer has few clients and many sources, so it takes as much as this many other receivers.
+const RECEIVERS_IN_A_NEWCOMER: f64 = 1.5;
 const MILESTONE_INTERVAL: Duration = Duration::from_secs(5);
 /// The leader's measure of the rate means little this soon after its election, or after a request.
 const WARM_UP: Duration = Duration::from_millis(1500);
@@ -30,7 +32,7 @@ const GROWTH_WINDOW: Duration = Duration::from_secs(60);
 const HOPELESS_HEADWIND: f64 = 2.0;
 
 /// How many members receive, and for how many they count where they share machines. Newcomers take all there is to move.
-fn receivers(world: &World, plan: &Membership) -> (u64, u64) {
+fn receivers(world: &World, plan: &Membership) -> (u64, f64) {
     let staying = || world.members().filter(|member| plan.keeps(member));
     let is_growing = !plan.joiners.is_empty() || staying().any(|member| world.is_newcomer(member));
     let present = staying().filter(|member| !is_growing || world.is_newcomer(member));
@@ -38,8 +40,9 @@ fn receivers(world: &World, plan: &Membership) -> (u64, u64) {
     for host in present.map(|member| member.host).chain(plan.joiners.iter().map(|joiner| Some(joiner.host))) {
         *machines.entry(host.map(|host| host.ip)).or_insert(0) += 1;
     }
-    let counted = machines.values().map(|members| RECEIVERS_ON_A_MACHINE.min(*members));
-    (machines.values().sum::<u64>().max(1), counted.sum::<u64>().max(1))
+    let each = if is_growing { RECEIVERS_IN_A_NEWCOMER } else { 1.0 };
+    let counted = machines.values().map(|members| RECEIVERS_ON_A_MACHINE.min(*members as f64 * each));
+    (machines.values().sum::<u64>().max(1), counted.sum::<f64>().max(1.0))
 }
 
 fn cap(world: &World) -> u64 {
@@ -48,13 +51,14 @@ fn cap(world: &World) -> u64 {
 
 pub fn assumed_rate(world: &World, plan: &Membership) -> u64 {
     let (members, counted) = receivers(world, plan);
-    (world.state.copy_rate.unwrap_or(ASSUMED_COPY_RATE) * counted).min(cap(world).saturating_mul(members))
+    ((world.state.copy_rate.unwrap_or(ASSUMED_COPY_RATE) as f64 * counted) as u64)
+        .min(cap(world).saturating_mul(members))
 }
 
 /// A drain's last copies run alone, which takes about as long as one copy does among the others.
 pub fn assumed_tail_seconds(world: &World) -> f64 {
     let shards = world.observation.map_or(0, |seen| seen.shards.total).max(1);
-    let stream = world.state.copy_rate.unwrap_or(ASSUMED_COPY_RATE) / STREAMS_IN as u64;
+    let stream = world.state.copy_rate.unwrap_or(ASSUMED_COPY_RATE) / USUAL_STREAMS as u64;
     world.data_bytes().unwrap_or(0) as f64 / shards as f64 / stream.min(cap(world)).max(1) as f64
 }
 
@@ -62,14 +66,14 @@ pub fn assumed_tail_seconds(world: &World) -> f64 {
 pub fn rate_of_a_receiver(world: &World, milestone: Milestone) -> Option<u64> {
     let is_busy =
         milestone.bytes_left > 2 * world.observation?.in_flight?.bytes_left && cap(world) == u64::MAX;
-    let rate = milestone.bytes_per_second / receivers(world, &Membership::plan(world)).1;
+    let rate = (milestone.bytes_per_second as f64 / receivers(world, &Membership::plan(world)).1) as u64;
     (is_busy && rate > 0).then_some(rate)
 }
 
 fn tail_seconds(world: &World, seen: &Observation, rate: u64) -> f64 {
     let noted = world.running_operation().and_then(|operation| operation.milestone);
     match (seen.in_flight, noted) {
-        (Some(in_flight), _) => in_flight.tail_seconds(rate),
+        (Some(in_flight), _) => in_flight.tail_seconds(seen.bytes_left, rate),
         (None, Some(noted)) => noted.tail_millis as f64 / 1e3,
         (None, None) => assumed_tail_seconds(world),
     }

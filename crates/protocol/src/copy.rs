@@ -83,25 +83,31 @@ pub struct CopyReport {
     pub failure: Option<(CopyFailure, u32)>,
 }
 
-/// The copies that have begun.
+/// The copies that have begun, or as many of them as will run at the end.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InFlight {
     pub bytes_left: u64,
     /// Until the last of them ends, each at its own speed.
     pub longest: Duration,
+    /// Until the slowest receiver has all that nobody can take off it.
+    pub latest_receiver: Duration,
 }
 
 impl InFlight {
     /// What they add to a drain's time at this rate. It ends with copies like them, and with nothing to fill the gaps.
-    pub fn tail_seconds(self, bytes_per_second: u64) -> f64 {
-        (self.longest.as_secs_f64() - self.bytes_left as f64 / bytes_per_second.max(1) as f64).max(0.0)
+    pub fn tail_seconds(self, all_bytes_left: u64, bytes_per_second: u64) -> f64 {
+        let beyond =
+            |time: Duration, bytes: u64| time.as_secs_f64() - bytes as f64 / bytes_per_second.max(1) as f64;
+        beyond(self.longest, self.bytes_left).max(beyond(self.latest_receiver, all_bytes_left)).max(0.0)
     }
 }
 
 /// The copies that a member receives, and sends, at once at its full pace.
-pub const STREAMS_IN: usize = 4;
-pub const STREAMS_OUT: usize = 8;
-/// The share of them that it takes on whatever its latency.
+pub const STREAMS_IN: usize = 8;
+pub const STREAMS_OUT: usize = 16;
+/// Those that a receiver has at first, and near the end of a drain. They take most of what it can.
+pub const USUAL_STREAMS: usize = 4;
+/// The share of its full number that it takes on whatever its latency.
 pub const LEAST_PACE: f64 = 0.375;
 
 /// What every member needs to know to set its own pace.

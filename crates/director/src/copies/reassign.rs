@@ -3,7 +3,10 @@
 //! The plan gives receivers equal shares, but their speeds differ. So the one that would finish last passes copies to
 //! those that would finish first, within the balance that placement allows. A copy that hasn't begun moves for a small
 //! gain. One that has loses its bytes, so it changes its receiver or its source only for a large one, and only once
-//! it has been late for as long as those bytes are worth. So a pause or a restart moves nothing.
+//! it has been late for as long as those bytes are worth. So a pause or a restart moves nothing. A shard's begun copy
+//! changes its receiver once at most, since one that is slow wherever it goes would otherwise never end.
+//!
+//! A receiver that stays far behind, with nobody to take its copies within that balance, may pass them on beyond it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -29,6 +32,8 @@ const GAIN_IF_BEGUN: f64 = 1.4;
 const SPEED_UP_WHEN_ALONE: f64 = 1.25;
 /// Rates aren't known well enough to go after less.
 const LEAST_GAIN_SECONDS: f64 = 0.5;
+/// A receiver is far behind once it has been late for this long, and by this much.
+const FAR_BEHIND_SECONDS: f64 = 2.0;
 /// Only so many of the latest receivers, and of the earliest, are looked at in one round.
 const EXTREMES: usize = 32;
 /// Each move weighs all of a receiver's copies. With thousands of them, a round ends after this many, or the leader
@@ -39,6 +44,7 @@ struct Backlog {
     bytes: f64,
     bytes_per_second: f64,
     best_bytes_per_second: f64,
+    is_far_behind: bool,
     /// Those that could go elsewhere.
     copies: Vec<Pending>,
 }
@@ -92,6 +98,7 @@ impl Copies {
             (self.speeds.of_usual_copy()? * SPEED_UP_WHEN_ALONE, self.backlogs(view));
         let sum = |of: fn(&Backlog) -> f64| by_receiver.values().map(of).sum::<f64>();
         let seconds_left = sum(|it| it.bytes) / sum(|it| it.bytes_per_second).max(1.0);
+        self.speeds.note_latest_receiver(by_receiver.values().map(Backlog::seconds).fold(0.0, f64::max));
         let late_copies = self.late_copies(view, &by_receiver, seconds_left, lone_speed);
         let late_receivers = by_receiver.iter().filter(|(_, it)| it.seconds() > seconds_left * GAIN_IF_BEGUN);
         let late = late_copies.iter().map(|(shard, order)| (order.to, Some(*shard)));
@@ -100,6 +107,8 @@ impl Copies {
         let is_overdue =
             |key, bytes_lost: f64| self.lateness.has_lasted(view.now, key, bytes_lost / lone_speed);
         for (&to, backlog) in &mut by_receiver {
+            backlog.is_far_behind = self.lateness.has_lasted(view.now, (to, None), FAR_BEHIND_SECONDS)
+                && backlog.seconds() > seconds_left + FAR_BEHIND_SECONDS;
             backlog.copies.retain(|it| !it.has_begun || is_overdue((to, None), it.bytes - it.bytes_left));
         }
         for (shard, order) in late_copies {
@@ -119,13 +128,23 @@ impl Copies {
             let best_bytes_per_second = self.speeds.best_of_receiver(member);
             Some((
                 member,
-                Backlog { bytes: 0.0, bytes_per_second, best_bytes_per_second, copies: Vec::new() },
+                Backlog {
+                    bytes: 0.0,
+                    bytes_per_second,
+                    best_bytes_per_second,
+                    is_far_behind: false,
+                    copies: Vec::new(),
+                },
             ))
         };
         let mut backlogs: BTreeMap<_, _> = view.roster.members.keys().filter_map(backlog).collect();
         for situation in view.unfinished.iter().map(|shard| view.situation(*shard)) {
-            let is_free = !situation.known.in_flight && situation.is_fully_replicated();
             let stays = |member: MemberId| situation.home.contains(&member) || situation.is_leaving(member);
+            let may_start_again = situation.is_fully_replicated()
+                && self
+                    .speeds
+                    .receivers_so_far(situation.record.id)
+                    .all(|member| situation.home.contains(&member));
             for to in situation.owed().filter(|to| !situation.record.former.contains(to)) {
                 let Some(backlog) = backlogs.get_mut(&to) else { continue };
                 let (order, bytes) =
@@ -133,6 +152,9 @@ impl Copies {
                 let bytes_left =
                     order.map_or(bytes, |order| self.transfers.bytes_left(situation, *order)) as f64;
                 backlog.bytes += bytes_left;
+                // A repair that has begun is left alone.
+                let is_free = !situation.known.in_flight
+                    && if order.is_some() { may_start_again } else { situation.is_serving() };
                 backlog.copies.extend((is_free && bytes_left > 0.0).then(|| Pending {
                     shard: situation.record.id,
                     bytes: bytes as f64,
@@ -197,12 +219,14 @@ impl Planning {
             let mut members: Vec<MemberId> = backlogs.keys().copied().collect();
             members.sort_by(|first, second| backlogs[first].seconds().total_cmp(&backlogs[second].seconds()));
             let Some(&from) = members.iter().rfind(|member| !settled.contains(*member)) else { break };
-            let moved = members.iter().take(EXTREMES).find_map(|&to| {
+            let tries = |is_in_need| members.iter().take(EXTREMES).map(move |to| (*to, is_in_need));
+            let mut tries = tries(false).chain(tries(true).filter(|_| backlogs[&from].is_far_behind));
+            let moved = tries.find_map(|(to, is_in_need)| {
                 let (late, early) = (&backlogs[&from], &backlogs[&to]);
                 let is_gain = |copy: &&Pending| {
                     let seconds =
                         ((early.bytes + copy.bytes) / early.bytes_per_second).max(copy.bytes / lone_speed);
-                    let gain = if copy.has_begun { GAIN_IF_BEGUN } else { GAIN_IF_WAITING };
+                    let gain = if copy.has_begun || is_in_need { GAIN_IF_BEGUN } else { GAIN_IF_WAITING };
                     late.seconds() > seconds * gain + LEAST_GAIN_SECONDS
                         && (copy.is_from_leaver || early.bytes > 0.0)
                 };
@@ -216,8 +240,9 @@ impl Planning {
                     };
                     copies.sort_by_cached_key(cost);
                 }
-                let copy =
-                    copies.into_iter().find(|it| layout.try_move(it.shard.0.into(), from_site, to_site))?;
+                let copy = copies
+                    .into_iter()
+                    .find(|it| layout.try_move(it.shard.0.into(), from_site, to_site, is_in_need))?;
                 Some((to, copy))
             });
             let Some((to, copy)) = moved else {

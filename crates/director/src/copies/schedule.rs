@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
-use ebb_protocol::copy::{CopyStage, LEAST_PACE, STREAMS_IN, STREAMS_OUT};
+use ebb_protocol::copy::{CopyStage, LEAST_PACE, STREAMS_IN, STREAMS_OUT, USUAL_STREAMS};
 use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
@@ -79,20 +79,28 @@ impl Copies {
         if !std::mem::take(&mut self.queue.changed) {
             return BTreeMap::new();
         }
-        // Whoever has most left to receive decides when the drain ends, so it goes first.
         let mut targets: Vec<_> = self.queue.by_target.iter().map(|(to, queue)| (*to, queue)).collect();
-        targets.sort_by_key(|(_, queue)| (queue.first().map(|next| next.copies), Reverse(queue.len())));
         if targets.is_empty() {
             self.queue.short_of_space.clear();
             return BTreeMap::new();
         }
         let (mut usage, slots) = (self.usage(view), self.slots_of_machines(view));
+        // Whoever has most left to receive decides when the drain ends, so it goes first, while more streams help it.
+        targets.sort_by_key(|(to, queue)| {
+            (
+                queue.first().map(|next| next.copies),
+                !usage.inflow(*to).has_room(USUAL_STREAMS),
+                Reverse(queue.len()),
+            )
+        });
         let mut started: BTreeMap<ShardId, Vec<CopyOrder>> = BTreeMap::new();
         let (mut short_of_space, mut holdings) = (BTreeSet::new(), Holdings::default());
         // One each in a round, so that the first on a machine doesn't take all of its slots.
         while !targets.is_empty() {
             targets.retain(|&(to, queue)| {
-                if !self.has_slot(view, &usage, &slots, to) {
+                // A copy that has begun is costly to pass on, so the last ones begin no sooner than they must.
+                let is_too_soon = !usage.inflow(to).has_room(USUAL_STREAMS.max(queue.len().div_ceil(2)));
+                if is_too_soon || !self.has_slot(view, &usage, &slots, to) {
                     return false;
                 }
                 let taken = (usage.inflow(to).bytes, Self::host_bytes(view, &usage, to));

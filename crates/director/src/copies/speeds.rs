@@ -1,9 +1,9 @@
 //! How fast each copy, receiver and source has been in this drain. It is all measured from receivers' reports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use ebb_protocol::copy::InFlight;
+use ebb_protocol::copy::{InFlight, USUAL_STREAMS};
 use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{MemberId, ShardId, Time};
 
@@ -14,6 +14,9 @@ const LIMITED_BELOW: f64 = 0.7;
 
 /// A copy that is slower than the usual one by more than this is only held up, or is about to be moved.
 const SLOWEST_BELIEVED: f64 = 2.0;
+
+/// A receiver that is still the latest after this many rounds of reassignment can't pass its copies on.
+const ROUNDS_TO_BELIEVE: usize = 6;
 
 /// How many copies a source is taken to send at the usual speed, until it is found at its limit.
 const USUAL_ROOM: f64 = 6.0;
@@ -58,10 +61,13 @@ pub(crate) struct Speeds {
     pub cap: Option<u64>,
     sampled_at: Time,
     streams: BTreeMap<(ShardId, MemberId), Stream>,
+    begun: BTreeMap<ShardId, BTreeSet<MemberId>>,
     receivers: BTreeMap<MemberId, Meter>,
     sources: BTreeMap<MemberId, Source>,
     /// Of the average stream.
     usual: Meter,
+    /// The seconds that the latest receiver had left, in each of the last rounds.
+    latest_receivers: VecDeque<f64>,
 }
 
 impl Speeds {
@@ -80,6 +86,7 @@ impl Speeds {
         let mut earlier = std::mem::take(&mut self.streams);
         let mut moved = Vec::new();
         for (shard, CopyOrder { to, from }, bytes_left) in shipping {
+            self.begun.entry(shard).or_default().insert(to);
             let mut meter = Meter::default();
             if let Some(stream) = earlier.remove(&(shard, to)).filter(|stream| stream.from == from) {
                 let bytes = stream.bytes_left.saturating_sub(bytes_left) as f64;
@@ -122,6 +129,11 @@ impl Speeds {
         }
     }
 
+    /// Every member that has begun a copy of the shard.
+    pub fn receivers_so_far(&self, shard: ShardId) -> impl Iterator<Item = MemberId> {
+        self.begun.get(&shard).into_iter().flatten().copied()
+    }
+
     /// Bytes a second, like the next three.
     pub fn of_copy(&self, shard: ShardId, to: MemberId) -> Option<f64> {
         self.streams.get(&(shard, to))?.meter.rate()
@@ -141,14 +153,32 @@ impl Speeds {
         self.usual.rate().map(|_| self.usual.best)
     }
 
+    pub fn note_latest_receiver(&mut self, seconds: f64) {
+        self.latest_receivers.resize(ROUNDS_TO_BELIEVE, 0.0);
+        self.latest_receivers.pop_front();
+        self.latest_receivers.push_back(seconds);
+    }
+
     pub fn in_flight(&self) -> Option<InFlight> {
         let usual = self.usual.rate()?;
+        // The last copies will be fewer than these, and quicker.
+        let receivers = BTreeSet::from_iter(self.streams.keys().map(|(_, to)| to)).len();
+        let share = ((receivers * USUAL_STREAMS) as f64 / self.streams.len().max(1) as f64).min(1.0);
         let seconds = |it: &Stream| {
             it.bytes_left as f64 / it.meter.rate().unwrap_or(usual).max(usual / SLOWEST_BELIEVED)
         };
         let longest =
-            Duration::try_from_secs_f64(self.streams.values().map(seconds).fold(0.0, f64::max)).ok()?;
-        Some(InFlight { bytes_left: self.streams.values().map(|it| it.bytes_left).sum(), longest })
+            Duration::try_from_secs_f64(self.streams.values().map(seconds).fold(0.0, f64::max) * share)
+                .ok()?;
+        let latest_receiver = Duration::try_from_secs_f64(
+            self.latest_receivers.iter().copied().reduce(f64::min).unwrap_or(0.0),
+        )
+        .ok()?;
+        Some(InFlight {
+            bytes_left: (self.streams.values().map(|it| it.bytes_left).sum::<u64>() as f64 * share) as u64,
+            longest,
+            latest_receiver,
+        })
     }
 
     /// How many copies the member can send at the usual speed.

@@ -1,11 +1,14 @@
 //! Moves single planned replicas between sites, as far as that needs no levelling afterwards.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use super::{Item, Layout, Site, primaries};
 
 /// A site's load afterwards, in percent. It is inside what `level` tolerates, so that nothing moves back.
-const ALLOWED_PERCENT: std::ops::RangeInclusive<i64> = 62..=113;
+const ALLOWED_PERCENT: RangeInclusive<i64> = 62..=113;
+/// To relieve a site that would hold up the drain. `level` tolerates this until the members change again.
+const ALLOWED_IN_NEED_PERCENT: RangeInclusive<i64> = 52..=128;
 
 pub(crate) struct Reassignment<'a>(Layout<'a>);
 
@@ -23,21 +26,22 @@ impl<'a> Reassignment<'a> {
     }
 
     /// Returns whether the item was moved.
-    pub fn try_move(&mut self, item: usize, from: usize, to: usize) -> bool {
+    pub fn try_move(&mut self, item: usize, from: usize, to: usize, is_in_need: bool) -> bool {
+        let allowed = if is_in_need { ALLOWED_IN_NEED_PERCENT } else { ALLOWED_PERCENT };
         let layout = &mut self.0;
         let weight = layout.items[item].weight();
         let load = |site: usize, by| super::percent(layout.excess[site] + by, layout.quota[site]);
-        let stays_near_quotas =
-            load(from, -weight) >= *ALLOWED_PERCENT.start() && load(to, weight) <= *ALLOWED_PERCENT.end();
+        let stays_near_quotas = load(from, -weight) >= *allowed.start() && load(to, weight) <= *allowed.end();
         if !stays_near_quotas || !layout.accepts(to, item, Some(from)) {
             return false;
         }
         layout.remove(from, item);
         layout.add(to, item);
         let zones = [from, to].map(|site| layout.sites[site].zone);
-        let is_even = layout.sites.iter().zip(layout.loads()).all(|(site, load)| {
-            !site.takes || !zones.contains(&site.zone) || load.of_zone <= *ALLOWED_PERCENT.end()
-        });
+        let is_even =
+            layout.sites.iter().zip(layout.loads()).all(|(site, load)| {
+                !site.takes || !zones.contains(&site.zone) || load.of_zone <= *allowed.end()
+            });
         if !is_even {
             layout.remove(to, item);
             layout.add(from, item);

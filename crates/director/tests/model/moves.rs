@@ -240,9 +240,39 @@ fn quick_survivors_take_over_from_those_at_half_their_speed() {
 }
 
 #[test]
+fn survivors_that_are_far_behind_pass_their_copies_on_at_the_price_of_balance() {
+    let mut cluster = Cluster::new(&[6; 5], 512, 128 * MIB);
+    let leavers = cluster.pick(&[3, 3, 2, 2, 2]);
+    let least = cluster.bytes_on(&leavers);
+    for zone in ['a', 'b', 'c', 'd'] {
+        let slow = cluster.in_zone(zone)[0];
+        cluster.member(slow).slow_disk = Some(cluster.bandwidth / 5);
+    }
+    cluster.exclude(&leavers);
+    let took = cluster.run_until(|cluster| cluster.bytes_on(&leavers) == 0).as_secs_f64();
+    let ideal = least as f64 / (14.8 * cluster.bandwidth as f64);
+    assert!(took < 1.3 * ideal, "{took} s against {ideal} s");
+    let copied = cluster.totals.copied_bytes;
+    cluster.run_for(seconds(100));
+    assert!(cluster.totals.copied_bytes == copied && cluster.skew().0 < 1.3);
+}
+
+#[test]
+fn a_copy_that_is_slow_wherever_it_goes_still_ends() {
+    let mut cluster = Cluster::new(&[3; 5], 64, 256 * MIB);
+    let leavers = cluster.pick(&[1; 5]);
+    let least = cluster.bytes_on(&leavers);
+    cluster.exclude(&leavers);
+    cluster.run_until(|cluster| cluster.totals.copied_bytes > least / 10 * 9);
+    cluster.ids().into_iter().for_each(|member| cluster.member(member).slow_to_send = Some(10 * MIB));
+    cluster.run_until(|cluster| cluster.bytes_on(&leavers) == 0);
+    assert!(cluster.totals.copied_bytes < least * 115 / 100, "{:?} for {least}", cluster.totals);
+}
+
+#[test]
 fn as_many_copies_run_as_each_machine_has_asked_for() {
     for (on_one_machine, pace_percent, expected) in
-        [(true, 25, 10), (true, 100, 40), (false, 25, 20), (false, 75, 60)]
+        [(true, 25, 10), (true, 100, 40), (false, 25, 40), (false, 75, 120)]
     {
         let mut cluster = Cluster::empty(1, Settings::default());
         (cluster.on_one_machine, cluster.pace_percent) = (on_one_machine, pace_percent);

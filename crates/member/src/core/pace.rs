@@ -155,21 +155,21 @@ mod tests {
 
     #[test]
     fn it_settles_where_latency_starts_to_suffer_and_every_stream_has_turns() {
-        for knee in [2, 3] {
+        for knee in [4, 6] {
             let turns = Machine::calm_at(20).run(|running| if running > knee { 60 } else { 22 });
             let streams: f64 = turns.iter().sum();
             assert!(
                 (0.7..1.1).contains(&(streams / knee as f64)),
                 "{streams} streams, with a knee at {knee}"
             );
-            assert!(turns.iter().all(|share| *share > streams / 8.0), "{turns:?}");
+            assert!(turns.iter().all(|share| *share > streams / 16.0), "{turns:?}");
         }
     }
 
     #[test]
     fn latency_that_copies_do_not_cause_slows_them_but_never_stops_them() {
         let turns = Machine::calm_at(20).run(|_| 500);
-        assert!(turns.iter().all(|share| *share > 0.3) && turns.iter().sum::<f64>() < 1.6, "{turns:?}");
+        assert!(turns.iter().all(|share| *share > 0.3) && turns.iter().sum::<f64>() < 3.2, "{turns:?}");
     }
 
     #[test]

@@ -272,7 +272,8 @@ impl Cluster {
         };
         let (share, before) = (bytes / process.incoming.len().max(1) as u64, process.copied_bytes);
         for (shard, (from, received)) in &mut process.incoming {
-            if process.is_paused && process.records[shard].0.is_settled() {
+            if process.is_paused && process.records.get(shard).is_some_and(|(record, _)| record.is_settled())
+            {
                 continue;
             }
             let share = limits.get(from).map_or(share, |limit| share.min(*limit));
