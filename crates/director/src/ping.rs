@@ -150,8 +150,8 @@ impl Round {
         for record in view.map.records() {
             let situation = view.situation(record.id);
             let (shown, believed) = (self.shown(situation), situation.condition(&self.confirmed.silent));
-            // A step that is being committed may be a failover, decided just before a member came back.
-            let shown = if situation.known.in_flight && has_time { Condition::default() } else { shown };
+            let shown =
+                if has_time && may_be_about_to_fail_over(situation) { Condition::default() } else { shown };
             let best = &mut self.confirmed.shards[usize::from(record.id.0)];
             (best.is_writable, best.copies) =
                 (best.is_writable || shown.is_writable, best.copies.max(shown.copies));
@@ -180,6 +180,12 @@ impl Round {
             copies: situation.sources().filter(is_full).count(),
         }
     }
+}
+
+/// On evidence from just before a member came back. The commit of the step, or the next heartbeat, will tell.
+fn may_be_about_to_fail_over(situation: Situation) -> bool {
+    situation.known.in_flight
+        || situation.replicas().iter().any(|it| situation.health.waits_for_its_disk(it.member))
 }
 
 /// In a planned change, the proposed epoch serves before it is activated.

@@ -170,7 +170,7 @@ impl Leader {
                 self.others.push(learner);
             }
         }
-        self.others.iter_mut().for_each(|other| other.copy_source = source_for(other.member));
+        self.others.iter_mut().for_each(|other| other.set_copy_source(source_for(other.member)));
     }
 
     pub fn run<S: Store, O: Operation>(

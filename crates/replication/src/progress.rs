@@ -97,6 +97,13 @@ impl Progress {
         (self.term, self.part) = (term, part);
     }
 
+    /// A replica that is ordered a copy has lost its files, whatever it last said. On an idle shard that was long ago.
+    pub fn set_copy_source(&mut self, source: Option<MemberId>) {
+        if std::mem::replace(&mut self.copy_source, source).is_none() && source.is_some() {
+            self.ack.full = false;
+        }
+    }
+
     pub fn is_learner(&self) -> bool {
         self.part == Part::Learner
     }

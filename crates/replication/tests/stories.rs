@@ -275,6 +275,24 @@ fn a_damaged_primary_refuses_and_reports() {
 }
 
 #[test]
+fn a_follower_that_is_damaged_while_its_shard_is_idle_gets_a_copy() {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    cluster.wait_seconds(1);
+    cluster.store(2).flush(SHARD);
+    cluster.store(2).damage(SHARD);
+    cluster.store(2).scrub();
+    // Its word to the primary is lost.
+    cluster.cut_off.insert(2);
+    cluster.wait_seconds(1);
+    cluster.cut_off.clear();
+    assert!(cluster.state(2).log_only);
+    cluster.order_copy(2, 3);
+    cluster.wait_seconds(1);
+    assert!(is_filled(&cluster, 2) && !cluster.state(2).log_only);
+}
+
+#[test]
 fn writes_that_outrun_a_learner_are_slowed_until_it_has_caught_up_and_never_stop() {
     let mut cluster = Cluster::new();
     cluster.hung_disks.insert(4);

@@ -54,10 +54,16 @@ impl Orchestrator {
         self.objects()?.snapshot(CLUSTER)
     }
 
+    /// Archived records too.
     pub fn ledger(&self) -> impl Iterator<Item = &Record> {
-        self.objects()
-            .into_iter()
-            .flat_map(|objects| objects.ledgers.values().flat_map(|ledger| ledger.records()))
+        let changes = self
+            .store
+            .iter()
+            .flatten()
+            .filter_map(|it| if let Entry::Change(it) = it { Some(it) } else { None });
+        changes.filter_map(
+            |change| if let Change::Record(_, _, record) = &**change { Some(record) } else { None },
+        )
     }
 }
 

@@ -33,8 +33,8 @@ pub(super) struct Streak {
     noted_at: Time,
     well_for: Duration,
     troubled_for: Duration,
-    /// `None` before the first look.
-    bytes_moved: Option<u64>,
+    /// As of its last answer.
+    copied_bytes: Option<u64>,
 }
 
 struct Look {
@@ -188,9 +188,10 @@ impl Transaction<'_> {
         let gap = now.saturating_sub(std::mem::replace(&mut streak.looked_at, now));
         let gap = if Guard::RolloutCountsTimeWatched.holds() { gap.min(LONGEST_GAP) } else { gap };
         // What it had moved by the first look may have moved long ago.
-        let before = streak.bytes_moved.replace(drain.bytes_moved);
+        let copied = observed.get(&cluster).map(|seen| seen.copied_bytes);
         let is_moving =
-            before.map_or(!Guard::RolloutSeesDataMove.holds(), |before| drain.bytes_moved > before);
+            streak.copied_bytes.map_or(!Guard::RolloutSeesDataMove.holds(), |before| copied > Some(before));
+        streak.copied_bytes = copied.or(streak.copied_bytes);
         let is_converged = verdict == Verdict::Converged;
         let trouble = match verdict {
             Verdict::Failed(why) => Some((why, Duration::ZERO)),

@@ -19,7 +19,7 @@ use ebb_api::{
 };
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tracing::info;
+use tracing::{debug, info};
 
 use self::database::Trouble;
 pub use self::links::Crash;
@@ -195,6 +195,10 @@ impl Fleet {
         }
         self.hold = None;
         self.model.ask(each(Action::Resume));
+        // Whoever lifts a halt accepts the latency.
+        for name in self.clusters.keys() {
+            self.model.database_of(name).trouble.take_if(|trouble| *trouble == Trouble::Slow);
+        }
         self.clusters.values_mut().for_each(|truth| truth.seen_troubled_for = Duration::ZERO);
     }
 
@@ -263,6 +267,7 @@ impl Fleet {
 
     fn check_start(&mut self, name: &str, hold: Option<&str>) {
         info!("{name} starts");
+        self.model.statuses().for_each(|it| debug!("{} is {:?}: {:?}", it.name, it.state, it.waiting_on));
         require!(Rollouts, hold.is_none(), "{name} starts, though {}", hold.unwrap_or_default());
         let under_way = self.clusters.iter().filter(|(_, truth)| truth.has_started && !truth.has_finished);
         let under_way = Vec::from_iter(under_way.map(|(other, _)| other.clone()));
