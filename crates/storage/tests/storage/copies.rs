@@ -203,7 +203,9 @@ fn kept_files_that_the_disk_has_spoilt_are_fetched_again_and_the_source_is_not_b
     let size = source.store.usage(SHARD).bytes;
     let home = Home::new();
     assert!(attempt(&mut source, &mut home.open(ROOMY), size as usize * 2 / 3).0.is_err());
-    let (image, parts) = (home.image(), home.files("part"));
+    let (image, mut parts) = (home.image(), home.files("part"));
+    // Only whole blocks of an unfinished file are kept, and the cut may fall within its first.
+    parts.retain(|part| part.metadata().unwrap().len() >= 4096);
     assert!(parts.len() > 1);
     for part in parts {
         home.restore(&image);
