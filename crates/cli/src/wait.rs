@@ -185,7 +185,7 @@ async fn follow(
     let Ok(first) = timeout(patience.left().max(FIRST_LOOK), client.status(name)).await else {
         return Ok(None);
     };
-    let mut last = outage.ride_out(first)?;
+    let (mut last, mut is_confirmed) = (outage.ride_out(first)?, true);
     loop {
         last.iter().for_each(|status| patience.note_cluster(status));
         let next = match &last {
@@ -202,7 +202,11 @@ async fn follow(
             }
         };
         let Ok(next) = next else { break };
-        last = outage.ride_out(next)?;
+        (last, is_confirmed) = (outage.ride_out(next)?, false);
+    }
+    // Progress rests on heartbeats, which won't do for the last word.
+    if !is_confirmed && last.as_ref().is_some_and(|status| !status.converged) {
+        last = timeout(FIRST_LOOK, client.status(name)).await.ok().and_then(Result::ok).or(last);
     }
     Ok(last)
 }

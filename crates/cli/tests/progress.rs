@@ -28,7 +28,8 @@ fn a_member_that_froze_a_moment_ago_is_not_taken_for_up() {
     let ebb = Ebb::up_with(HOSTS);
     ebb.create("db", "members: 6, shards: 16");
     let leader = text(&ebb.status("db")["coordinatorHealth"]["leader"]).to_owned();
-    for (member, line) in [("db-6", "status db"), ("db-6", "wait db --timeout 0s"), (&leader, "status db")] {
+    let waits = ["wait db --timeout 0s", "wait db --timeout 800ms"].map(|line| ("db-6", line));
+    for (member, line) in [("db-6", "status db")].into_iter().chain(waits).chain([(&*leader, "status db")]) {
         let pid = pid(&ebb, member);
         signal(pid, Signal::STOP);
         let outcome = ebb.run(&format!("{line} -o json"));

@@ -167,13 +167,11 @@ impl Observer {
         line.last = Some((asked, seen.clone()));
         self.copied().extend(seen.as_ref().map(|seen| (contact.id, seen.copied_bytes)));
         if let Some(observation) = seen.clone().filter(|seen| !seen.is_registering()) {
-            // A round of pings that waited for a silent member says nothing of the leader's speed.
-            let has_waited =
-                evidence == Evidence::Ping && observation.members.iter().any(|member| !member.up);
+            // A round of pings waits for members, so its time says nothing of the leader's speed.
+            let is_late = evidence == Evidence::Heartbeats && asked.elapsed() >= SLOW_ANSWER;
             let mut words = self.last_words();
             let earlier = words.get(&contact.id).map(|(_, hearing)| *hearing);
-            let hearing =
-                Hearing::after(earlier, Instant::now(), asked.elapsed() >= SLOW_ANSWER && !has_waited);
+            let hearing = Hearing::after(earlier, Instant::now(), is_late);
             words.insert(contact.id, (observation, hearing));
         }
         seen

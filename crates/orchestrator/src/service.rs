@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -265,25 +264,23 @@ impl Service {
         self.status_from(observed.as_deref(), Evidence::Ping, None, name)
     }
 
-    /// For a person. It waits out a slow round of pings only if nothing else keeps the cluster from being converged.
+    /// For a person. It waits out a slow round of pings only if the leader shows that it is there.
     pub async fn prompt_status(&self, name: &str) -> Result<Status> {
         let deadline = Instant::now() + QUESTION_PATIENCE;
-        let mut pinged = pin!(self.status(name));
-        let unpinged = async {
+        let unanswered = async {
             sleep(QUICK_PING).await;
-            let observed = timeout_at(deadline, self.observer.observe(name)).await.ok().flatten();
-            sleep_until(deadline).await;
-            match self.observer.last_seen_if_overloaded(name).filter(|_| observed.is_none()) {
-                Some((old, age)) => self.status_from(Some(&old), Evidence::Heartbeats, Some(age), name),
-                None => self.status_from(observed.as_deref(), Evidence::Heartbeats, None, name),
+            if timeout_at(deadline, self.observer.observe(name)).await.is_ok_and(|seen| seen.is_some()) {
+                return std::future::pending().await;
             }
+            sleep_until(deadline).await;
+            let (old, age) = self.observer.last_seen_if_overloaded(name).unzip();
+            self.status_from(old.as_deref(), Evidence::Heartbeats, age, name)
         };
-        let status = tokio::select! {
+        tokio::select! {
             biased;
-            status = &mut pinged => return status,
-            status = unpinged => status?,
-        };
-        if status.converged { pinged.await } else { Ok(status) }
+            status = self.status(name) => status,
+            status = unanswered => status,
+        }
     }
 
     fn status_from(

@@ -11,7 +11,7 @@ use ebb_protocol::{MemberId, Time};
 use crate::Action;
 use crate::facts::View;
 
-/// Fewer requests in a window say nothing about latency.
+/// Fewer requests in a window say nothing about the tail of latency.
 const ENOUGH_REQUESTS: u64 = 20;
 /// A shorter gap between copies is part of one drain.
 const CALM_AFTER: Duration = Duration::from_secs(2);
@@ -132,9 +132,12 @@ impl Traffic {
         let answered = std::mem::take(&mut self.answered);
         smooth(&mut self.requests_per_second, answered.requests as f64 / seconds);
         smooth(&mut self.copy_bytes_per_second, std::mem::take(&mut self.copied_bytes) as f64 / seconds);
+        // However few, or a spike would stay in it for as long as the load is light, and hold a rollout.
+        if answered.requests > 0 {
+            smooth(&mut self.mean_request_micros, answered.mean_micros());
+        }
         if answered.requests >= ENOUGH_REQUESTS {
             self.clients_until = now + CLIENTS_GONE_AFTER;
-            smooth(&mut self.mean_request_micros, answered.mean_micros());
             if now >= self.calm_from || self.calm.latency().is_zero() {
                 self.calm.note(Duration::from_micros(answered.tail_micros() as u64));
             }
@@ -153,4 +156,21 @@ fn crowding(view: View) -> f64 {
 
 fn smooth(average: &mut f64, value: f64) {
     *average = if *average == 0.0 { value } else { *average + 0.3 * (value - *average) };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_mean_latency_forgets_an_outage_under_a_light_load() {
+        let mut traffic = Traffic::new(Time::ZERO, 0);
+        let windows =
+            [Answered::new(500, 500 * 2_000_000, 0)].into_iter().chain([Answered::new(2, 2_000, 0); 40]);
+        for (number, window) in (1..).zip(windows) {
+            traffic.note(MemberId(1), 100, 0, Some((Answered::default(), window)));
+            traffic.end_window_if_due(HEARTBEAT_INTERVAL * number);
+        }
+        assert!(traffic.mean_request_micros < 1_100.0, "{}", traffic.mean_request_micros);
+    }
 }
