@@ -40,7 +40,19 @@ With the last, a client gives up on a leader exactly when there is another, and 
 At first a follower held the question even if the caller's list lacked the leader, so a home that had been idle through a replacement never found it.
 A follower now answers at once when it knows an address that the caller doesn't.
 
-Relaying remains for `kubectl`, browsers and Prometheus, which know one address.
+Relaying remains for browsers and Prometheus, which know one address. So does a kubeconfig, and `kubectl` failed once that machine was gone.
+
+| For `kubectl` | Verdict |
+| --- | --- |
+| A context for each controller | Built first. A person has to find out which is alive |
+| A DNS name for all of them | Ebb can't supply one, and a machine without power costs a share of the dial's timeout on each call |
+| A wrapper, `ebb kubectl` | It isn't plain `kubectl`, and other tools that read a kubeconfig gain nothing |
+| **A credential plugin that starts a local tunnel** | A plugin can't change the server, but it runs before the first connection. The price is a process, and a kubeconfig that belongs to one machine |
+
+The test freezes each of the three original machines in turn, replacing each, and uses one kubeconfig throughout.
+
+When the operator and its agent were frozen together with the leader, the operator ran again elsewhere after 5.7 s: an election, and then the 5 s after which a silent host counts as gone.
+The shrink then finished unaided.
 
 After a restart the core waits up to 5 s for every host to rejoin, in case its store is an old copy. When the leader's machine also ran an
 agent, that wait alone would miss the target. A controller that has followed a leader for longer than that wait knows that the store has been checked, and skips it.
@@ -96,5 +108,19 @@ the newest record of members that have volumes. `cargo bench -p ebb-orchestrator
 | 100,000 | 78 ms | 0.029 ms | 24 ms | 0.013 ms | 0.27 s |
 | 1,000,000 | 779 ms | 0.037 ms | 293 ms | 0.019 ms | 2.8 s |
 
-"Before" is the old scan, timed on the same data. The last column, memory and the size of a checkpoint still grow, by about 250 stored bytes a record. Shrinking all of
-40 clusters from 90 to 54 writes 7,200 records, so it adds 20 ms to a change of leader.
+"Before" is the old scan, timed on the same data. The last column, memory and the size of a checkpoint still grew. Shrinking all of 40 clusters from 90 to 54 writes 7,200 records.
+
+| Option | Verdict |
+| --- | --- |
+| Keep only the newest records | `ebb ledger` promises every record ever written |
+| Decode old rows only on demand | Each checkpoint would still hold them all as JSON |
+| Write old records to a file beside the log | A second thing to replicate, and to lose |
+| **Pack each 256 closed records into one compressed row** | It is stored and replicated like any other. A page lists its destroyed members in the clear, since adoption asks about those |
+
+| Records | Stored, before | After | A start or a change of leader, before | After |
+| --- | --- | --- | --- | --- |
+| 10,000 | 2.7 MB | 0.23 MB | 35 ms | 1.4 ms |
+| 100,000 | 28 MB | 2.4 MB | 281 ms | 16 ms |
+| 1,000,000 | 280 MB | 25 MB | 2.9 s | 162 ms |
+
+That is the same benchmark and profile, at a load of about 100, with random times and nonces added. The cost is still linear, but a million records is 139 shrinks of the whole fleet.

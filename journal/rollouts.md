@@ -52,6 +52,23 @@ for now. That record is in its volumes' labels, so losing the store doesn't star
 | Compare with the last applied spec | It misses a file that was exported between two scales |
 | **Compare with each spec that a scale has replaced since the last apply** | It refuses exactly a value that is put back |
 
+## In the simulator
+
+The main simulator holds one cluster's processes, and 40 would be too slow to sweep. So `sim run --fleet` puts the shipped orchestrator, planner and operator over three to six toy databases. It restarts and pauses the
+orchestrator, crashes the operator at its effects, deletes every pod, puts back a store from before a cancel, and gives clusters each kind of trouble. Its checks go by the volumes, pods and troubles, not by the rollout's own steps.
+
+| Guard switched off | Runs that notice |
+|---|---|
+| A step waits for a place | 200 of 200 |
+| None starts while one is in trouble | 12 of 200 |
+| Lasting trouble halts | 19 of 200 |
+| Only time that was watched counts | 23 of 200 |
+| An old store halts | 7 of 200 |
+| Data must be seen to move | 20 of 600 |
+
+The last rule was wrong twice. The first benchmark run of six clusters went past a broken one, because at the first look all that it had ever moved counted as moving. Then a sweep of 7,200 runs showed the same
+just after an outage, when the count had dropped to zero and come back. The gate now compares two answers of the coordinators.
+
 ## What has been run
 
 On real processes, the test rolls six clusters from 6 members to 3, two at a time and under checked load. It goes through a deletion of every pod and

@@ -51,6 +51,9 @@ requires each favourable claim to have been true at some instant between that qu
 with held orders and crashes fail it. Three claims rest on the agents' heartbeats (the database is down, it needs recovery, no stray folder is
 left), and keep the 8 s, which nothing restarts any more.
 
+For a while a person's `status` fell back on heartbeats when the pings were slow, and so did `wait` when it ran out of time. The audit then saw `wait` list a frozen member as up. Both now wait for the
+pings, so an overloaded cluster's status can take up to 1.3 s.
+
 Its first 100,800 runs found one more wrong claim, 23 times. During a joint change of the coordinators, the zones that could be lost were worked out from the union of both halves and from
 the target, while Raft needs a majority of the old half too. The observation now carries the halves.
 
@@ -60,7 +63,7 @@ that shard's requests for ever in place of redirecting them. A session's first m
 ### After `wait` returns
 
 `sim run --aftermath` asks every 20 ms from the instant that the last fault ends, and allows no failover once the answer is `converged`. It failed 12 of 5,500 runs, all in one way: the leader had
-just decided on a failover, the member came back and answered, and the decision was not yet committed. A round now waits for such a step. A primary also doesn't speak for a shard
+just decided on a failover, the member came back and answered, and the decision was not yet committed. A round now waits for such a step. It also waits for the next heartbeat of a replica that was last known to be in a long sync. A primary doesn't speak for a shard
 in which a wait is within half a second of being reported as a stall.
 
 What remains is a member that is sidelined up to half a second after its disk has recovered, since a long wait counts toward its score for that long. Holding `converged` back while any score is rising
