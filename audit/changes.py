@@ -152,10 +152,9 @@ class Changes:
                 "get volumes",
             ]
         }
+        running = self.home.running_members()
         alive = [
-            p["name"]
-            for p in seen["pods"] or []
-            if p["pid"] and self.home.owns(p["pid"])
+            p["name"] for p in seen["pods"] or [] if p["pid"] and p["name"] in running
         ]
         self.home.record.add(
             "settled",

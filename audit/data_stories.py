@@ -79,7 +79,7 @@ def long_outages(home: Home, seed: int) -> None:
         clients = [
             (lambda: writers, router, depth)
             for depth in [1, 1, 5, 5, LONG_PIPELINE]
-            for router in [Router(load.url, 40), Proxied(load.url)]
+            for router in [Router(load.url, 40, b"redis-py"), Proxied(load.url)]
         ]
         writers: Workers = Workers(overwrite, clients)
         pods, zones = home.pods("member"), faults.some_zones(3)
@@ -101,7 +101,7 @@ def long_outages(home: Home, seed: int) -> None:
 
 
 def interrupted_copy(home: Home, seed: int) -> None:
-    """One slow copy meets a fault after each seventh. Another has a kept file damaged, and then answers the last reads."""
+    """One slow copy meets a fault after each eighth. Another has a kept file damaged, and then answers the last reads."""
     rng, changes, faults = cast(home, seed)
     spec = {"members": 3, "coordinators": 3, "shards": 1}
     load = create(home, "--hosts a=1,b=1,c=1", spec, seed)
@@ -118,6 +118,17 @@ def interrupted_copy(home: Home, seed: int) -> None:
         for pod in home.pods("member"):
             faults.freeze([pod], 1.5)
             faults.thaw()
+
+    def pause_and_delete_pods() -> None:
+        """For longer than a receiver waits for a silent source."""
+        home.run(f"pause {CLUSTER}")
+        time.sleep(2)
+        start, before = now(), moved()
+        time.sleep(12)
+        faults.delete_pods()
+        time.sleep(4)
+        home.record.add("stood-still", start=start, before=before, after=moved())
+        home.run(f"resume {CLUSTER}")
 
     def kill_the_receiver() -> None:
         home.run(f"chaos kill {receiver()['member']}")
@@ -139,7 +150,7 @@ def interrupted_copy(home: Home, seed: int) -> None:
         old[:] = holders(home.view("shards")[0])
         changes.ask(f"replace {CLUSTER} {rng.choice(old)}")
         for step, harm in enumerate(harms, 1):
-            until(partial(lambda step: moved() > least * step / 7, step), 60)
+            until(partial(lambda step: moved() > least * step / 8, step), 60)
             home.record.add("action", name=harm.__name__)
             harm()
         changes.settle()
@@ -147,7 +158,7 @@ def interrupted_copy(home: Home, seed: int) -> None:
 
     old: list[str] = []
     harms = [freeze_each, kill_the_receiver, kill_the_others]
-    harms += [faults.delete_pods, faults.kill_everything]
+    harms += [faults.delete_pods, faults.kill_everything, pause_and_delete_pods]
     with watched(home, load):
         load.fill(groups, size)
         load.share_of_large_values = 0

@@ -5,9 +5,10 @@ import time
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from home import ZONES, Home, is_stopped
-from record import Event, now
+from record import CLUSTER, Event, now
 
 SLOWDOWNS = ["--disk 400ms", "--link 150ms", "--loss 30"]
+REBOOT = "drop-marks " + " ".join(ZONES)
 
 
 class Faults:
@@ -17,6 +18,7 @@ class Faults:
         # Those of them that were seen to have stopped, and since when.
         self.frozen: list[tuple[Event, float]] = []
         self.snapshot: str | None = None
+        self.has_rebooted = False
 
     def linger(self, longest: float = 3.0) -> None:
         time.sleep(self.rng.uniform(0.1, longest))
@@ -54,6 +56,24 @@ class Faults:
         self.thaw()
         self.home.run("chaos heal")
         self.home.run("up")
+        if self.has_rebooted:
+            self.recover_if_asked()
+        self.has_rebooted = False
+
+    def recover_if_asked(self) -> None:
+        """As a person would, once `status` has asked for a while. Whether it was right to ask is for the judges to say."""
+        deadline, asked_since = now() + 60, now()
+        while now() < deadline:
+            status = self.home.view("status") or {}
+            if status.get("databaseUp"):
+                return
+            if "ebb recover" not in str(status.get("blockers")):
+                asked_since = now()
+            elif now() > asked_since + 5:
+                self.home.record.add("recovery", status=status)
+                self.home.run(f"recover {CLUSTER} --accept-data-loss {CLUSTER}")
+                return
+            time.sleep(0.2)
 
     def agents(self) -> list[int]:
         return [
@@ -171,18 +191,19 @@ class Faults:
         for pod in self.victims()[:1]:
             self.chaos(f"drift {pod['name']}")
 
-    def take_snapshot(self) -> None:
-        names = [pod["name"] for pod in self.home.pods("member")]
+    def take_snapshot(self, of: str | None = None) -> None:
+        names = [of] if of else [pod["name"] for pod in self.home.pods("member")]
         if self.snapshot not in names:
             self.snapshot = self.rng.choice(names)
             self.chaos(f"snapshot {self.snapshot}")
 
-    def old_disk(self) -> None:
-        """One old disk that no mark gives away, as every other member restarts too."""
+    def old_disk(self, with_reboot: bool = False) -> None:
+        """One old disk that no mark gives away, and half the time a reboot of every host."""
         for verb in ["down", "restore", "drop-marks"]:
             self.chaos(f"{verb} {self.snapshot}")
-        if self.rng.random() < 0.5:
-            self.chaos("drop-marks " + " ".join(ZONES))
+        if with_reboot or self.rng.random() < 0.5:
+            self.chaos(REBOOT)
+            self.has_rebooted = True
         self.chaos(f"revive {self.snapshot}")
         self.snapshot = None
 

@@ -14,12 +14,13 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, Signals
 from changes import FIRST_SPEC, SMALLEST, document
 from home import HOSTS, Home, is_stopped
 from record import CLUSTER, Event, now
-from short_stories import STORE, adopted_shrink, cast, orchestrator_down
+from short_stories import STORE, adopted_shrink, cast, members, orchestrator_down
 from stage import busy, create, until, watched
 
 SIX = {"members": 6, "coordinators": 3, "shards": 24}
 SIX_HOSTS = "--hosts a=2,b=2,c=2"
 MIB = 1 << 20
+PAGE_RECORDS = 256
 
 
 def leave_free(disk: Path, free: int) -> None:
@@ -227,3 +228,45 @@ def changing_controllers(home: Home, seed: int) -> None:
             changes.resize()
             faults.kill_everything()
             changes.settle()
+
+
+def long_ledger(home: Home, seed: int) -> None:
+    """Shrinks are made and cancelled until the ledger fills three pages, while its keepers die and grow from one to three."""
+    rng, changes, faults = cast(home, seed)
+    spec = FIRST_SPEC | {"members": 20, "drainRate": "auto"}
+    load = create(home, f"--hosts {HOSTS}", spec, seed)
+
+    def length() -> int:
+        return len(home.view("ledger") or [])
+
+    def kill_the_leader() -> None:
+        (leader,) = (row for row in home.view("get controllers") if row["leader"])
+        home.signal([leader["pid"]], SIGKILL)
+        home.run("up")
+        until(length, 20)
+
+    def fill_a_page() -> None:
+        page = length() // PAGE_RECORDS
+        while length() // PAGE_RECORDS == page:
+            changes.apply(members=5, zones=None, drainRate="64KiB")
+            until(changes.leavers, 10)
+            if rng.random() < 0.5:
+                changes.cancel()
+            else:
+                changes.apply(drainRate="auto")
+            # The page is packed within half a second of its last record.
+            until(lambda: not any(m["stage"] for m in members(home)), 30)
+            faults.linger(0.6)
+            harm = rng.choice([kill_the_leader, faults.kill_everything])
+            home.record.add("action", name=harm.__name__)
+            harm()
+            changes.apply(members=20, zones=None, drainRate="auto")
+            if not changes.settle():
+                return
+
+    with watched(home, load):
+        load.fill(groups=300, size=20_000)
+        fill_a_page()
+        home.run("up --controllers 3")
+        fill_a_page()
+        fill_a_page()

@@ -2,8 +2,10 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -97,6 +99,15 @@ class Home:
         return [
             int(p) for p in os.listdir("/proc") if p.isdigit() and self.owns(int(p))
         ]
+
+    def running_members(self) -> set[str]:
+        """By their command lines, since a pid means nothing outside its own machine."""
+        names = set()
+        for pid in self.processes():
+            with suppress(OSError):
+                line = Path(f"/proc/{pid}/cmdline").read_text()
+                names |= set(re.findall(r"member\0.*/pods/([^/]+)/", line))
+        return names
 
     def signal(self, pids: list[int], which: signal.Signals) -> None:
         """A pid may be stale, so each is pinned, and signalled only if it is this home's."""

@@ -63,7 +63,8 @@ def gateway_deaths(record: Record, of_endpoint: bool) -> list[Event]:
         return (program, verb) in KILLING and any(map(reaches.fullmatch, targets))
 
     commands = [c for c in record.of("command") if kills(c["line"])]
-    return commands + record.of("everything-killed")
+    machines = [] if of_endpoint else record.of("machine-lost")
+    return commands + machines + record.of("everything-killed")
 
 
 def explained_closures(record: Record) -> Callable[[Event], bool]:
@@ -167,4 +168,12 @@ def reused_ports_serve(record: Record) -> Cases:
         yield unless(
             not reuse["unanswered"],
             f"{reuse['heirs']} got an old port, and at {reuse['start']} its client couldn't write {reuse['unanswered']}",
+        )
+
+
+def maps_show_live_gateways(record: Record) -> Cases:
+    for seen in record.of("gateways"):
+        yield unless(
+            seen["shown"] == seen["live"],
+            f"at {seen['end']}, clients were sent to {seen['shown']}, and not {seen['live']}",
         )

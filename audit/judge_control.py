@@ -7,11 +7,13 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import Any
 
+from faults import REBOOT
 from judge_removal import lineage, time_of, whole
 from record import Cases, Event, Record, unless
 
 # "After 30 to 41 s".
 OPERATOR_SECONDS = 41.0
+RECOVERY_SECONDS = 2.0
 TEXT, NUMBER, NULL = str, (int, float), type(None)
 PLACED = {"name": TEXT, "host": TEXT, "zone": TEXT}
 STAGE = re.compile("marked|excluded|drained|verified|destroyed|cancelled")
@@ -150,8 +152,23 @@ def zones_required(spec: Event) -> int:
     return int(spec.get("coordinatorZones") or spec["coordinators"])
 
 
+def is_in_a_recovery(commands: list[Event], view: Event) -> bool:
+    return any(
+        c["start"] < view["end"] and view["start"] < c["end"] + RECOVERY_SECONDS
+        for c in commands
+    )
+
+
+def recoveries(record: Record) -> list[Event]:
+    return [c for c in record.of("command") if "--accept-data-loss" in c["line"]]
+
+
 def zone_spread(record: Record) -> Cases:
-    """Until a change has converged, the spread of any spec since the last convergence will do."""
+    """Until a change has converged, the spread of any spec since the last convergence will do.
+
+    `recover` restarts a lost quorum on one member, so then the spread must come before any write.
+    """
+    restarts = recoveries(record)
     by_generation, settled = specs(record), 1
     zones = {
         v["member"]: v["zone"]
@@ -168,6 +185,8 @@ def zone_spread(record: Record) -> Cases:
             for g, spec in by_generation.items()
             if settled <= g <= status["generation"]
         ]
+        if is_in_a_recovery(restarts, view) and not status["shards"]["writable"]:
+            continue
         if status["databaseUp"] and needed:
             spanned = {zones.get(name, name) for name in status["coordinators"]}
             yield unless(
@@ -270,21 +289,96 @@ def converged_is_true(record: Record) -> Cases:
             )
 
 
-def converged_is_fresh(record: Record) -> Cases:
-    """No call that began and ended while a member was frozen says that a cluster with it has converged."""
+def asked_while_frozen(record: Record) -> Iterator[tuple[Event, Event, list[Event]]]:
+    """Each call, its status, and the members in it that were frozen from before it began until after it ended."""
     asked = [(view, view["out"]) for view in record.views("status")]
     for c in record.of("command"):
-        if c["line"].endswith("-o json") and c["out"]:
+        if re.fullmatch("(status|wait).* -o json", c["line"]) and c["out"]:
             said = json.loads(c["out"])
             asked.append((c, said[0] if isinstance(said, list) else said))
-    for frozen in record.of("frozen"):
-        for call, status in asked:
-            if frozen["start"] < call["start"] and call["end"] < frozen["end"]:
-                listed = any(m["name"] == frozen["member"] for m in status["members"])
-                yield unless(
-                    not (listed and status["converged"]),
-                    f"converged at {call['end']}, though {frozen['member']} froze at {frozen['start']}",
-                )
+    freezes = record.of("frozen")
+    for call, status in asked:
+        names = {
+            f["member"]
+            for f in freezes
+            if f["start"] < call["start"] and call["end"] < f["end"]
+        }
+        if frozen := [m for m in status["members"] if m["name"] in names]:
+            yield call, status, frozen
+
+
+def converged_is_fresh(record: Record) -> Cases:
+    for call, status, frozen in asked_while_frozen(record):
+        yield unless(
+            not status["converged"],
+            f"converged at {call['end']}, though {frozen[0]['name']} was frozen",
+        )
+
+
+def counts_are_fresh(record: Record) -> Cases:
+    """Unless it says that it doesn't know, `status` counts nothing on a frozen member."""
+    for call, status, frozen in asked_while_frozen(record):
+        is_wait = call.get("line", "").startswith("wait")
+        if is_wait or status["safety"] in ("unknown", "unavailable"):
+            continue
+        zones = {m["zone"] for m in status["members"] if m not in frozen}
+        claims = {
+            "up": any(member["up"] for member in frozen),
+            "safe": len(zones) < 3 and status["safety"] == "safe",
+            "writable": len(zones) < 3 and status["shards"]["writable"],
+            "replicated": len(zones) < 3 and status["shards"]["fullyReplicated"],
+        }
+        yield unless(
+            not any(claims.values()),
+            f"at {call['end']}, with {[m['name'] for m in frozen]} frozen, a {status['safety']} status claimed {claims}",
+        )
+
+
+def waits_for_a_person_only_as_documented(record: Record) -> Cases:
+    """Only if every host rebooted, and the log of one coordinator of three predates that coordinator."""
+    commands = [c for c in record.of("command") if c["code"] == 0]
+    statuses = [v for v in record.views("status") if v["out"]["databaseUp"]]
+
+    def chaos(verb: str, start: float, end: float) -> list[Event]:
+        return [
+            c
+            for c in commands
+            if c["line"].startswith(f"chaos {verb}") and start < c["end"] < end
+        ]
+
+    def predates(member: Event, restored: float) -> bool:
+        name = member["name"]
+        snapshots = chaos("snapshot", 0, restored)
+        taken = [c["start"] for c in snapshots if c["line"].split()[-1] == name][-1]
+        then = max(v["start"] for v in statuses if v["end"] < taken)
+        return any(
+            {name, member["zone"]} & set(wipe["line"].split())
+            for wipe in chaos("wipe", taken, restored)
+        ) or any(
+            then <= v["start"] < restored and name not in v["out"]["coordinators"]
+            for v in statuses
+        )
+
+    for recovery in record.of("recovery"):
+        status, at = recovery["status"], recovery["end"]
+        calm = [s for s in record.of("settled") if s["end"] < at][-1]
+        since = range(calm["status"]["generation"], status["generation"] + 1)
+        restored = {c["line"].split()[-1]: c for c in chaos("restore", calm["end"], at)}
+        facts = {
+            "reboot": bool(chaos(REBOOT, calm["end"], at)),
+            "three": any(
+                spec["coordinators"] == 3
+                for generation, spec in specs(record).items()
+                if generation in since
+            ),
+            "predates": any(
+                m["name"] in restored
+                and m["name"] in status["coordinators"]
+                and predates(m, restored[m["name"]]["end"])
+                for m in status["members"]
+            ),
+        }
+        yield unless(all(facts.values()), f"it waited for a person at {at}: {facts}")
 
 
 def converges(record: Record) -> Cases:
@@ -411,7 +505,17 @@ def deletions_spread_no_config(record: Record) -> Cases:
 
 def map_is_sound(record: Record) -> Cases:
     """Every slot has one shard, no shard has two replicas in a zone, and epochs never go back."""
-    views = [view for view in record.views("shards") if view["out"]]
+    restarts = recoveries(record)
+    # A quorum that `recover` has restarted knows no epoch until the members have reported.
+    views = [
+        view
+        for view in record.views("shards")
+        if view["out"]
+        and (
+            all(s["primary"] for s in view["out"])
+            or not is_in_a_recovery(restarts, view)
+        )
+    ]
     for one, later in pairwise(views):
         edges = sorted(shard["slots"] for shard in later["out"])
         covered = [first for first, _ in edges] + [16384] == [0] + [

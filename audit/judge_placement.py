@@ -72,10 +72,12 @@ def capped_drains_finish(record: Record) -> Cases:
 
 
 def caps_outlast_restarts(record: Record) -> Cases:
-    """Each of the story's five faults may bring another burst."""
+    """Each of the story's faults may bring another burst. A pause earns a copy nothing."""
     for limited in record.of("limited"):
         for view in record.views("status"):
             seconds = view["end"] - limited["start"]
+            for pause in record.of("stood-still"):
+                seconds -= max(0, min(view["end"], pause["end"]) - pause["start"])
             if limited["start"] < view["start"] and view["end"] < limited["end"]:
                 moved = view["out"]["drain"]["bytesMoved"]
                 yield unless(
@@ -123,6 +125,35 @@ def copies_resume(record: Record) -> Cases:
             copy["least"] / RESENT < copy["moved"] < copy["least"] * RESENT,
             f"through its faults, a copy of {copy['least']} bytes moved {copy['moved']}",
         )
+
+
+def pauses_hold_only_moves(record: Record) -> Cases:
+    for pause in record.of("stood-still"):
+        yield unless(
+            0 < pause["before"] == pause["after"],
+            f"in a pause, bytesMoved went from {pause['before']} to {pause['after']}",
+        )
+    for pause in record.of("paused"):
+        if "is_whole" in pause:
+            yield unless(
+                pause["is_whole"],
+                f"lost replicas weren't rebuilt in the pause from {pause['start']}",
+            )
+
+
+def shrinks_recall_the_sidelined(record: Record) -> Cases:
+    """A shrink in which no status showed the recall is no case, unless it got stuck."""
+    for recall in record.of("recall"):
+        was_seen = any(
+            recall["start"] < view["end"] < recall["end"]
+            and "recalled" in str(view["out"])
+            for view in record.views("status")
+        )
+        if was_seen or recall["leavers_left"]:
+            yield unless(
+                not recall["leavers_left"],
+                f"from {recall['start']}, leavers waited for the slow {recall['member']}",
+            )
 
 
 def drains_wait_for_room(record: Record) -> Cases:

@@ -155,11 +155,15 @@ def volumes_go_by_ledger(record: Record) -> Cases:
 
 
 def ledger_is_append_only(record: Record) -> Cases:
-    for one, later in pairwise(record.views("ledger")):
-        if one["end"] < later["start"]:
+    """Each reading is compared with the last that ended before it began."""
+    views = record.views("ledger")
+    ends = [view["end"] for view in views]
+    for later in views:
+        if earlier := bisect(ends, later["start"]):
+            one = views[earlier - 1]
             yield unless(
                 later["out"][: len(one["out"])] == one["out"],
-                f"the ledger read at {one['end']} is not the start of the next",
+                f"the ledger read at {one['end']} is not the start of that at {later['end']}",
             )
 
 

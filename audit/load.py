@@ -187,12 +187,13 @@ class Load(Workers):
     def router(self, number: int, rng: random.Random) -> Router:
         if number < PROXIED.start:
             # Patient clients hear how an epoch change ended; hasty ones move on to the new primary.
-            return Router(self.url, 15.0 if number % 4 == 0 else 1.0)
+            library = b"redis-py" if number % 8 == 0 else b""
+            return Router(self.url, 15.0 if number % 4 == 0 else 1.0, library)
         if number < COUNTERS.start + 3:
             return Proxied(self.url)
         if number == COUNTERS.start + 3:
             return Proxied(self.url, rng.choice(self.first_map))
-        return Router(self.url, 15.0)
+        return Router(self.url, 15.0, b"redis-py" if number % 2 else b"")
 
     def start(self) -> None:
         self.first_map = Router(self.url, 15.0).addresses()

@@ -579,6 +579,88 @@ def a_restart_lifts_the_cap(record: Record) -> None:
     record.of("limited")[0]["start"] += 15
 
 
+@breaks("status-fresh")
+def status_counts_a_frozen_member_as_up(record: Record) -> None:
+    call = next(c for c in record.of("command") if c["line"] == "status -o json")
+    call["out"] = json.dumps(
+        [
+            converged(record)
+            | {
+                "members": [
+                    m | {"up": True} for m in json.loads(call["out"])[0]["members"]
+                ]
+            }
+        ]
+    )
+
+
+def forget_commands(record: Record, start: str) -> None:
+    for command in record.of("command"):
+        command["line"] *= not command["line"].startswith(start)
+
+
+@breaks("needs-a-person", "old-voter")
+def it_waits_for_a_person_without_a_reboot(record: Record) -> None:
+    forget_commands(record, "chaos drop-marks")
+
+
+@breaks("needs-a-person", "old-voter")
+def it_waits_for_a_person_though_the_log_is_the_coordinators_own(
+    record: Record,
+) -> None:
+    forget_commands(record, "chaos wipe")
+
+
+@breaks("needs-a-person", "old-voter")
+def five_coordinators_wait_for_one_old_log(record: Record) -> None:
+    for view in record.views("get clusters"):
+        view["out"][0]["spec"]["coordinators"] = 5
+
+
+@breaks("saved", "old-voter")
+def a_recovery_loses_a_write(record: Record) -> None:
+    group = next(answered(record, "newer"))["group"]
+    read = next(op for op in answered(record, "final") if op["group"] == group)
+    read["replies"] = [[None, None, None]]
+
+
+@breaks("zone-spread", "old-voter")
+def a_recovered_cluster_takes_writes_under_one_coordinator(record: Record) -> None:
+    at = record.of("recovery")[0]["end"]
+    statuses = (v["out"] for v in record.views("status") if v["end"] > at)
+    del next(s for s in statuses if s["shards"]["writable"])["coordinators"][1:]
+
+
+@breaks("paused-copies", "resume")
+def a_copy_goes_on_in_a_pause(record: Record) -> None:
+    record.of("stood-still")[0]["after"] += 1 << 20
+
+
+@breaks("paused-copies", "paused")
+def a_pause_holds_a_repair(record: Record) -> None:
+    record.of("paused")[0]["is_whole"] = False
+
+
+@breaks("recall", "recall")
+def a_shrink_waits_for_a_sidelined_survivor(record: Record) -> None:
+    record.of("recall")[0]["leavers_left"] = 1
+
+
+@breaks("append-only", "ledger")
+def a_packed_page_is_left_out(record: Record) -> None:
+    del final_ledger(record)[256:512]
+
+
+@breaks("stays-open", "machines")
+def a_connection_closes_though_its_machine_lives(record: Record) -> None:
+    record.events = [e for e in record.events if e["kind"] != "machine-lost"]
+
+
+@breaks("live-gateways", "machines")
+def clients_are_sent_to_a_machine_that_was_replaced(record: Record) -> None:
+    next(e for e in record.of("gateways") if e["shown"] == e["live"])["shown"][0] += "0"
+
+
 def count_broken(promise: str, record: Record) -> int:
     return sum(case is not None for case in PROMISES[promise](record))
 

@@ -10,6 +10,8 @@ from signal import SIGKILL
 
 import data_stories
 import fleet_stories
+import machines
+import repair_stories
 import short_stories
 from home import Home
 from promises import judge
@@ -40,6 +42,12 @@ SHORT_STORIES: dict[str, Callable[[Home, int], None]] = {
     "full-disks": fleet_stories.full_disks,
     "rollout": fleet_stories.rollout,
     "held-store": fleet_stories.lost_store_in_a_pause,
+    "ledger": fleet_stories.long_ledger,
+    "recall": repair_stories.recalled_members,
+    "paused": repair_stories.faults_in_a_pause,
+    "crowd": repair_stories.crowded_disk,
+    "old-voter": repair_stories.old_coordinators,
+    "machines": machines.separate_machines,
 }
 
 

@@ -77,8 +77,8 @@ class Connection:
 class Router:
     """One client's own map. It stays stale until that client is told otherwise."""
 
-    def __init__(self, url: str, timeout: float) -> None:
-        parts = urlparse(url)
+    def __init__(self, url: str, timeout: float, library: bytes = b"") -> None:
+        parts, self.library = urlparse(url), library
         self.endpoint = (parts.hostname or "", parts.port or 0)
         self.login = [(parts.password or "").encode()]
         self.timeout = timeout
@@ -103,9 +103,13 @@ class Router:
         return sorted({address for _, _, address in self.ranges})
 
     def open(self, address: Address) -> Connection:
-        if address[0] != self.endpoint[0]:
-            raise ConnectionError(f"{address} is not on this machine")
-        return Connection(address, self.login, self.timeout)
+        if address[0].split(".")[:3] != self.endpoint[0].split(".")[:3]:
+            raise ConnectionError(f"{address} is not on the story's own network")
+        connection = Connection(address, self.login, self.timeout)
+        # How long a gateway waits for a shard depends on it.
+        if self.library:
+            connection.call([b"CLIENT", b"SETINFO", b"LIB-NAME", self.library])
+        return connection
 
     def discover(self) -> None:
         front = Connection(self.endpoint, self.login, 1.0)

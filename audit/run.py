@@ -14,13 +14,14 @@ from play import SHORT_STORIES
 from promises import judge, report
 from record import Event, Record, now
 
-# Nobody else sees this story's small file systems, and they go when it ends.
-OWN_MOUNTS = {"full-disks": ["unshare", "--mount", "--map-current-user", "--keep-caps"]}
+# Nobody else sees these stories' file systems or network, and they go when the story ends.
+UNSHARE = ["unshare", "--mount", "--map-current-user", "--keep-caps"]
+NAMESPACES = {"full-disks": UNSHARE, "machines": [*UNSHARE, "--net"]}
 
 
 def play(story: str, folder: Path, seed: int, seconds: float) -> Event:
     start, program = now(), [sys.executable, Path(__file__).with_name("play.py")]
-    words = [*OWN_MOUNTS.get(story, []), *program, folder, story, seed, seconds]
+    words = [*NAMESPACES.get(story, []), *program, folder, story, seed, seconds]
     code = subprocess.call(list(map(str, words)))
     print(f"story {story} took {now() - start:.0f} s", flush=True)
     if code:
