@@ -83,6 +83,8 @@ the cause from that figure, and had no run without it when this was written. Wit
 
 ## What is left
 
+[ending-a-drain.md](ending-a-drain.md) has what became of these.
+
 - **Latency on those machines is worse than under the old budget.** We haven't found why. A member times a request only once it has read it, so queues
   in front of it are unseen. And the least pace, a stream and a half at full speed, may be too much there.
 - **Orders for each copy** of 64 MiB rise from 10.1 at 40 members to 11.1 at 160, in the director's model. The larger cluster makes 1.03 changes of

@@ -258,6 +258,19 @@ fn survivors_that_are_far_behind_pass_their_copies_on_at_the_price_of_balance() 
 }
 
 #[test]
+fn a_slow_receiver_passes_on_the_repairs_that_it_has_not_begun() {
+    let mut cluster = Cluster::new(&[6; 5], 1024, 64 * MIB);
+    let (lost, slow) = (cluster.pick(&[0, 0, 0, 0, 6]), cluster.in_zone('a')[0]);
+    let (least, slow_rate) = (cluster.bytes_on(&lost), cluster.bandwidth / 10);
+    cluster.member(slow).slow_disk = Some(slow_rate);
+    lost.into_iter().for_each(|member| cluster.kill(member));
+    cluster.run_until(|cluster| cluster.totals.copied_bytes > least / 100);
+    let took = cluster.run_until(|cluster| cluster.is_whole()).as_secs_f64();
+    let with_equal_shares = least as f64 / (24 * slow_rate) as f64;
+    assert!(took < 0.5 * with_equal_shares, "{took} s against {with_equal_shares} s");
+}
+
+#[test]
 fn a_copy_that_is_slow_wherever_it_goes_still_ends() {
     let mut cluster = Cluster::new(&[3; 5], 64, 256 * MIB);
     let leavers = cluster.pick(&[1; 5]);

@@ -45,6 +45,21 @@ fn the_time_left_is_right_as_soon_as_the_cluster_is_back_from_a_long_outage() {
 }
 
 #[test]
+fn the_time_left_lasts_until_the_slowest_copy_or_receiver_ends() {
+    use ebb_protocol::copy::InFlight;
+    let mut model = long_shrink();
+    model.run_for(12);
+    let mut seen = model.database.observe().unwrap();
+    let (bytes_left, long) = (seen.bytes_left, std::time::Duration::from_secs(500));
+    let slow_copy = InFlight { bytes_left, longest: long, ..InFlight::default() };
+    for in_flight in [slow_copy, InFlight { latest_receiver: long, ..InFlight::default() }] {
+        seen.in_flight = Some(in_flight);
+        let drain = ebb_plan::status(&model.snapshot(), Some(&seen), jiff::Timestamp::UNIX_EPOCH).drain;
+        assert_eq!(drain.eta_seconds.map(f64::round), Some(500.0));
+    }
+}
+
+#[test]
 fn a_dry_run_goes_by_the_measured_rate_only_while_a_drain_runs() {
     let seconds_at = |model: &mut Model, rate: u64| {
         model.database.seen.bytes_left = 1 << 30;
