@@ -72,6 +72,9 @@ Three rules kept waiting copies where they were.
 One seed never ended. A copy from a slow source made its receiver look slow. It moved before its first sync had shown any bytes, and so on for ever. The earlier simulation counted bytes as they arrived, and hid that. A shard's
 begun copy now changes its receiver once at most.
 
+With eight streams, one source held to 40 MB/s cost 1.18 times, and a test failed. A late copy left its source whatever the others were like, and never went back, so in the tail copies were driven from busy
+sources onto the slow one and stayed there. A copy now leaves only for a source that promises to be quicker, and may return, three times at most. With 2,048 shards that gave 39.6 s, from 41.3, and 42.6 with the slow source.
+
 ## The pace sat at its floor
 
 On real machines the pace sank as the shrink advanced, while the copies' rate fell too. Survivors were taking on 1.67 times the clients, and the pace took that latency for the copies'. The first

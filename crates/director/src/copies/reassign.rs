@@ -98,10 +98,12 @@ impl Copies {
             (self.speeds.of_usual_copy()? * SPEED_UP_WHEN_ALONE, self.backlogs(view));
         let sum = |of: fn(&Backlog) -> f64| by_receiver.values().map(of).sum::<f64>();
         let seconds_left = sum(|it| it.bytes) / sum(|it| it.bytes_per_second).max(1.0);
-        self.speeds.note_latest_receiver(by_receiver.values().map(Backlog::seconds).fold(0.0, f64::max));
+        // The slowest of many is mostly in a passing dip.
+        let hoped = |it: &Backlog| it.bytes / (0.75 * it.bytes_per_second + 0.25 * it.best_bytes_per_second);
+        self.speeds.note_latest_receiver(by_receiver.values().map(hoped).fold(0.0, f64::max));
         let late_copies = self.late_copies(view, &by_receiver, seconds_left, lone_speed);
         let late_receivers = by_receiver.iter().filter(|(_, it)| it.seconds() > seconds_left * GAIN_IF_BEGUN);
-        let late = late_copies.iter().map(|(shard, order)| (order.to, Some(*shard)));
+        let late = late_copies.iter().map(|(shard, order, _)| (order.to, Some(*shard)));
         self.lateness.update(view.now, late.chain(late_receivers.map(|(member, _)| (*member, None))));
 
         let is_overdue =
@@ -111,10 +113,21 @@ impl Copies {
                 && backlog.seconds() > seconds_left + FAR_BEHIND_SECONDS;
             backlog.copies.retain(|it| !it.has_begun || is_overdue((to, None), it.bytes - it.bytes_left));
         }
-        for (shard, order) in late_copies {
+        let mut usage = None;
+        for (shard, order, seconds) in late_copies {
             let situation = view.situation(shard);
             let bytes_lost = situation.known.bytes - self.transfers.bytes_left(situation, order);
-            if is_overdue((order.to, Some(shard)), bytes_lost as f64) {
+            if !is_overdue((order.to, Some(shard)), bytes_lost as f64) {
+                continue;
+            }
+            let usage = usage.get_or_insert_with(|| self.usage(view));
+            let is_other =
+                |from| from != order.from && !self.transfers.has_failed(shard, CopyOrder { from, ..order });
+            if let Some((cost, from)) = self.best_source(situation, usage, order.to, is_other)
+                && seconds
+                    > situation.known.bytes as f64 / lone_speed * cost * SPEED_UP_WHEN_ALONE * GAIN_IF_BEGUN
+            {
+                Self::count(view, usage, shard, CopyOrder { from, ..order });
                 self.transfers.note_slow_source(shard, order);
             }
         }
@@ -171,30 +184,28 @@ impl Copies {
         backlogs
     }
 
-    /// Those that are far slower than their receiver could be, and would outlast the rest.
+    /// Those that are far slower than their receiver could be, and would outlast the rest. Each with its seconds left.
     fn late_copies(
         &self,
         view: View,
         backlogs: &BTreeMap<MemberId, Backlog>,
         seconds_left: f64,
         lone_speed: f64,
-    ) -> Vec<(ShardId, CopyOrder)> {
-        let is_late = |&(shard, order): &(ShardId, CopyOrder)| {
+    ) -> Vec<(ShardId, CopyOrder, f64)> {
+        let if_late = |(shard, order): (ShardId, CopyOrder)| {
             let situation = view.situation(shard);
-            let (Some(rate), Some(backlog)) = (self.speeds.of_copy(shard, order.to), backlogs.get(&order.to))
-            else {
-                return false;
-            };
+            let (rate, backlog) = (self.speeds.of_copy(shard, order.to)?, backlogs.get(&order.to)?);
             let seconds = self.transfers.bytes_left(situation, order) as f64 / rate;
             let pace = self.traffic.pace_of(order.to).unwrap_or(1.0);
             let anew = (situation.known.bytes as f64 / lone_speed)
                 .max(backlog.bytes / backlog.bytes_per_second.max(backlog.best_bytes_per_second * pace))
                 .max(seconds_left);
-            self.transfers.stage(situation, order) == CopyStage::Shipping
+            let is_late = self.transfers.stage(situation, order) == CopyStage::Shipping
                 && situation.is_fully_replicated()
-                && seconds > anew * GAIN_IF_BEGUN + LEAST_GAIN_SECONDS
+                && seconds > anew * GAIN_IF_BEGUN + LEAST_GAIN_SECONDS;
+            is_late.then_some((shard, order, seconds))
         };
-        self.queue.running().filter(is_late).collect()
+        self.queue.running().filter_map(if_late).collect()
     }
 }
 

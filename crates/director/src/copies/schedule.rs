@@ -187,7 +187,7 @@ impl Copies {
         usage
     }
 
-    fn count(view: View, usage: &mut Usage, shard: ShardId, CopyOrder { to, from }: CopyOrder) {
+    pub(super) fn count(view: View, usage: &mut Usage, shard: ShardId, CopyOrder { to, from }: CopyOrder) {
         let bytes = view.known(shard).bytes;
         let streams = (bytes as f64 / FULL_COPY_BYTES).clamp(LIGHTEST_COPY, 1.0);
         for flow in [usage.receivers.entry(to).or_default(), usage.sources.entry(from).or_default()] {

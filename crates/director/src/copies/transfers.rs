@@ -22,6 +22,8 @@ pub(crate) const WAIT_WITH_ONE_COPY: Duration = Duration::from_secs(2);
 const OWN_FAILURES: u32 = 5;
 /// So is one that is idle for this long and names no fault.
 const STUCK_AFTER: Duration = Duration::from_secs(30);
+/// A copy that is slow from every source must still end.
+const MOST_SLOW_SOURCES: u32 = 3;
 const BARRED_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
@@ -36,7 +38,9 @@ struct Running {
     from: MemberId,
     since: Time,
     failed_sources: BTreeSet<MemberId>,
-    slow_sources: BTreeSet<MemberId>,
+    is_slow: bool,
+    /// How often it has left a source for being slow.
+    slow_sources: u32,
 }
 
 impl Transfers {
@@ -73,19 +77,16 @@ impl Transfers {
         }
     }
 
-    /// The copy is to have another source, if one is left that it hasn't tried.
+    /// The copy is to have another source, unless it has had too many.
     pub fn note_slow_source(&mut self, shard: ShardId, order: CopyOrder) {
-        self.running
-            .entry((shard, order.to))
-            .and_modify(|running| _ = running.slow_sources.insert(order.from));
+        let running = self.running.get_mut(&(shard, order.to)).filter(|running| running.from == order.from);
+        running.into_iter().for_each(|running| running.is_slow = running.slow_sources < MOST_SLOW_SOURCES);
     }
 
-    /// A slow source is still better than one that has failed.
     pub fn has_failed(&self, shard: ShardId, CopyOrder { to, from }: CopyOrder) -> bool {
-        self.running.get(&(shard, to)).is_some_and(|it| {
-            let has_a_working_source = !it.failed_sources.contains(&it.from);
-            it.failed_sources.contains(&from) || (it.slow_sources.contains(&from) && has_a_working_source)
-        })
+        self.running
+            .get(&(shard, to))
+            .is_some_and(|it| it.failed_sources.contains(&from) || (it.is_slow && it.from == from))
     }
 
     pub fn is_barred(&self, member: MemberId) -> bool {
@@ -111,12 +112,13 @@ impl Transfers {
                 from: order.from,
                 since: now,
                 failed_sources: BTreeSet::new(),
-                slow_sources: BTreeSet::new(),
+                is_slow: false,
+                slow_sources: 0,
             };
             let mut running = match earlier.remove(&key) {
                 Some(running) if running.from == order.from => running,
-                Some(Running { failed_sources, slow_sources, .. }) => {
-                    Running { failed_sources, slow_sources, ..fresh }
+                Some(Running { failed_sources, is_slow, slow_sources, .. }) => {
+                    Running { failed_sources, slow_sources: slow_sources + u32::from(is_slow), ..fresh }
                 }
                 None => fresh,
             };
