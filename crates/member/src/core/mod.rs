@@ -223,7 +223,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
     /// rest start in a later batch.
     pub fn flush_while(&mut self, outputs: &mut Outputs, has_time: impl Fn() -> bool) {
         let now = self.node.now();
-        if self.ticker.take_due(now) {
+        if self.ticker.take_due(now).is_some() {
             self.node.tick();
         }
         self.admission.begin_batch();

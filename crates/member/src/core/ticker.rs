@@ -7,6 +7,9 @@ use ebb_replication::TICK;
 
 /// For a member that is seldom woken otherwise, such as one that only waits for a copy.
 const QUIET_GAP: Duration = Duration::from_millis(150);
+/// On an overloaded host, resending on time would only add to the load.
+const GAP_PER_LATENESS: u32 = 4;
+const LONGEST_GAP: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(super) struct Ticker {
@@ -15,8 +18,8 @@ pub(super) struct Ticker {
     gap: Duration,
     /// Batches since the last tick.
     batches: u32,
-    /// In this batch.
-    has_ticked: bool,
+    /// Of the tick in this batch, if it had one.
+    late: Option<Duration>,
 }
 
 impl Ticker {
@@ -24,25 +27,26 @@ impl Ticker {
         self.due
     }
 
-    /// Whether to tick now.
-    pub fn take_due(&mut self, now: Time) -> bool {
-        self.has_ticked = self.due.take_if(|due| *due <= now).is_some();
-        self.has_ticked
+    /// How late a tick is, if one is due.
+    pub fn take_due(&mut self, now: Time) -> Option<Duration> {
+        self.late = self.due.take_if(|due| *due <= now).map(|due| now - due);
+        self.late
     }
 
     pub fn end_batch(&mut self, now: Time, is_idle: impl FnOnce() -> bool) {
         if self.due.is_some() {
             self.batches += 1;
         } else if !is_idle() {
-            self.gap = if self.has_ticked { next_gap(self.gap, self.batches) } else { TICK };
+            self.gap = self.late.map_or(TICK, |late| next_gap(self.gap, self.batches, late));
             (self.due, self.batches) = (Some(now + self.gap), 0);
         }
     }
 }
 
-/// The time to the next tick, given the other wake-ups in the `gap` before this one.
-fn next_gap(gap: Duration, wakes: u32) -> Duration {
-    if TICK * wakes <= 2 * gap { QUIET_GAP } else { TICK }
+/// The time to the next tick, given how `late` this one came and the other wake-ups in the `gap` before it.
+fn next_gap(gap: Duration, wakes: u32, late: Duration) -> Duration {
+    let least = if TICK * wakes <= 2 * gap { QUIET_GAP } else { TICK };
+    (late * GAP_PER_LATENESS).clamp(least, LONGEST_GAP)
 }
 
 #[cfg(test)]
@@ -50,9 +54,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_busy_member_ticks_at_the_full_rate() {
-        assert_eq!(next_gap(TICK, 30), TICK);
-        assert_eq!(next_gap(TICK, 1), QUIET_GAP);
-        assert_eq!(next_gap(QUIET_GAP, 30), TICK);
+    fn only_a_busy_member_on_a_host_with_time_to_spare_ticks_at_the_full_rate() {
+        let millis = Duration::from_millis;
+        assert_eq!(next_gap(TICK, 30, millis(2)), TICK);
+        assert_eq!(next_gap(TICK, 1, millis(2)), QUIET_GAP);
+        assert_eq!(next_gap(QUIET_GAP, 30, millis(60)), millis(240));
+        assert_eq!(next_gap(TICK, 30, millis(5000)), LONGEST_GAP);
     }
 }
