@@ -113,7 +113,7 @@ fn flushed_source(home: &Home) -> Running {
     source
 }
 
-fn flush(source: &mut Running, min_index: u64) {
+pub fn flush(source: &mut Running, min_index: u64) {
     while !source.store.flush_for_copy(FilesWanted {
         shard: SHARD,
         depth: 0,

@@ -198,6 +198,9 @@ fn a_stand_in_gives_up_its_log_as_far_as_a_damaged_spill_file() {
     let mut running = home.open(TINY);
     running.store.start_log(SHARD, at(0, 0));
     running.write(SHARD, 1..=600);
+    // That is more than the window holds, so some of it has been spilled by then.
+    running.until(|store| store.back_pressure() == 0.0);
+    running.sync();
     drop(running);
     home.files("table").iter().for_each(|file| flip_bit(file, 50, 0));
     let mut running = home.open(TINY);

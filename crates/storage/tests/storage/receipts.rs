@@ -27,6 +27,8 @@ fn write(running: &mut Running, entries: impl Iterator<Item = Entry>) {
 #[track_caller]
 fn assert_has(running: &mut Running, last_index: u64, keys: u64) {
     running.store.commit(SHARD, last_index);
+    // If flushes were behind, a start leaves part of the log to be applied.
+    running.until(|store| !store.state(SHARD).log_only);
     for Effect { key, value } in (last_index + 1 - SLOTS..=last_index).map(receipt) {
         assert_eq!(running.store.receipt(SHARD, &key).unwrap(), value);
         assert_eq!(running.store.get(SHARD, &key).unwrap(), None);

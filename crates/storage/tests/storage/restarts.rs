@@ -96,7 +96,7 @@ fn only_a_store_far_larger_than_its_cache_starts_with_its_reads_warmed() {
     let home = Home::in_memory();
     let mut running = home.open(TINY);
     running.write(SHARD, 1..=1000);
-    running.until(|store| store.usage(SHARD).bytes > 64 << 10);
+    crate::copies::flush(&mut running, 1000);
     drop(running);
     for (cache_bytes, is_cold) in [(1 << 20, false), (1 << 10, true)] {
         let mut running = Running::open(Options { cache_bytes, ..home.options() }, TINY).unwrap();
