@@ -26,6 +26,9 @@ use crate::space::{Reservation, Space};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(2);
+const SIGN_OF_PROGRESS_AFTER: Duration = Duration::from_millis(500);
+/// A disk that hangs on writes can still be copied from.
+const STUCK_TRIM: Duration = Duration::from_secs(10);
 const NICENESS: i32 = 5;
 
 #[derive(Default)]
@@ -154,8 +157,18 @@ pub async fn serve(member: Rc<Member>, peer: Handshake, mut stream: TcpStream) {
 }
 
 async fn send(member: &Member, to: MemberId, wanted: FilesWanted, mut stream: TcpStream) -> io::Result<()> {
-    let asked = Instant::now();
+    let (mut asked, mut trimmed, mut trimmed_at) = (Instant::now(), None, Instant::now());
     loop {
+        // A trim is quicker than sending another shard's rows, so time in which trims get on doesn't count as waiting.
+        let progress = member.node.borrow().store().trim_progress(wanted.shard);
+        if progress > trimmed {
+            (trimmed, trimmed_at) = (progress, Instant::now());
+        }
+        let is_trimming = progress.is_some() && trimmed_at.elapsed() < STUCK_TRIM;
+        if is_trimming && asked.elapsed() >= SIGN_OF_PROGRESS_AFTER {
+            asked = Instant::now();
+            stream.write_all(&Export::sign_of_progress()).await?;
+        }
         let verdict = member.feed().consider_sending(to, wanted, asked.elapsed());
         match verdict {
             Verdict::Send => break,

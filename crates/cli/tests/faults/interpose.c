@@ -5,6 +5,7 @@
  *   PID.sync    that process's syncs fail with EIO
  *   PID.hang    that process's syncs don't return until the file is removed
  *   PID.slow    that process's reads from its volume take 20 ms each
+ *   PID.trim    the reads with which it trims tables after a split take 15 ms each
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -12,6 +13,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #define REAL(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
@@ -33,6 +35,13 @@ ssize_t write(int fd, const void *bytes, size_t length) {
 
 ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
     return fails(fd, "full", ENOSPC) ? -1 : REAL(pwrite64)(fd, bytes, length, offset);
+}
+
+ssize_t read(int fd, void *bytes, size_t length) {
+    char thread[16] = "";
+    prctl(PR_GET_NAME, thread);
+    if (!strcmp(thread, "ebb-trim") && fails(fd, "trim", 0)) usleep(15000);
+    return REAL(read)(fd, bytes, length);
 }
 
 ssize_t pread64(int fd, void *bytes, size_t length, off64_t offset) {

@@ -232,6 +232,24 @@ fn a_disk_that_hangs_is_named_and_gets_no_member_until_it_answers() {
 }
 
 #[test]
+fn halves_are_copied_without_their_siblings_rows_however_long_the_trims_take() {
+    let trial = Trial::start_interposed("members: 5, shards: 5");
+    assert!(cold_data(&trial.url, 192 << 20).finish().unwrap().passed());
+    let sources = trial.members(|_| true);
+    let switches = sources.iter().map(|member| trial.switch(&format!("{}.trim", trial.pid(member).unwrap())));
+    Vec::from_iter(switches).iter().for_each(|switch| fs::write(switch, "").unwrap());
+    trial.ebb.create("db", "members: 10, shards: 40");
+
+    let status = trial.ebb.status("db");
+    let newcomers =
+        items(&status["members"]).iter().filter(|it| !sources.contains(&text(&it["name"]).into()));
+    let least: u64 = newcomers.map(|member| support::number(&member["bytes"])).sum();
+    let moved = support::number(&status["drain"]["bytesMoved"]);
+    assert!(moved <= least * 102 / 100, "{moved} bytes were moved, and {least} had to be");
+    trial.finish(10);
+}
+
+#[test]
 fn a_pipeline_of_reads_from_a_slow_disk_is_not_taken_for_a_death() {
     let trial = Trial::start_interposed("members: 5, shards: 10, config: {cacheSize: 1MiB}");
     let cold = cold_data(&trial.url, 192 << 20);

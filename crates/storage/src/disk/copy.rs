@@ -50,8 +50,8 @@ pub(super) struct Offer {
     pub runs: Vec<RunMeta>,
 }
 
-/// A source's first message: its offer, or why it makes none.
-pub(super) type Opening = Result<Offer, String>;
+/// A source's first messages: `None` while it prepares, and then its offer, or why it makes none.
+pub(super) type Opening = Result<Option<Offer>, String>;
 /// Each row says first whether it is a receipt, which has another rank. An empty chunk ends the rows.
 pub(super) type RowChunk = Vec<(bool, Bytes, Option<Bytes>)>;
 
@@ -80,6 +80,11 @@ impl Export {
         block::encode(&Opening::Err(why.into()))
     }
 
+    /// What to send now and then before an export, so that the receiver goes on waiting for it.
+    pub fn sign_of_progress() -> Vec<u8> {
+        block::encode(&Opening::Ok(None))
+    }
+
     /// Blocks until the receiver has checked everything. It reads from `stream` as well as writing to it.
     pub fn send(mut self, stream: &mut TcpStream, admission: &mut dyn Admission) -> io::Result<()> {
         stream.set_nodelay(true)?;
@@ -91,7 +96,7 @@ impl Export {
         let shadow = Shadow::cast_by(&self.memtables, &self.runs).map_err(|bad| self.damaged(bad))?;
         let row_bytes = self.memtables.iter().map(|memtable| memtable.bytes).sum();
         let offer = Offer { shard: self.shard, position: self.position, row_bytes, shadow, runs };
-        stream.write_all(&block::encode(&Opening::Ok(offer)))?;
+        stream.write_all(&block::encode(&Opening::Ok(Some(offer))))?;
         let held: Vec<u64> = block::read(stream)?;
         send_rows(&std::mem::take(&mut self.memtables), stream)?;
         let tables = self.runs.iter().rev().flat_map(|run| &run.tables);

@@ -129,7 +129,12 @@ impl Import {
     }
 
     fn read_offer(&self, stream: &mut TcpStream) -> Result<Offer> {
-        let offer = block::read::<Opening>(stream).map_err(at_source)?.map_err(CopyFailure::at_source)?;
+        let offer = loop {
+            match block::read::<Opening>(stream).map_err(at_source)?.map_err(CopyFailure::at_source)? {
+                Some(offer) => break offer,
+                None => self.partial.work.fetch_add(1, Relaxed),
+            };
+        };
         if offer.shard != self.shard {
             let (asked, sent) = (self.shard, offer.shard);
             return Err(CopyFailure::at_source(format!(

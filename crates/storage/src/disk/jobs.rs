@@ -28,6 +28,8 @@ pub enum Lane {
     Flush,
     SmallMerge,
     LargeMerge,
+    /// A merge in its lane would yield to clients, and keep the copy waiting.
+    TrimForCopy,
     Scrub,
 }
 
@@ -112,10 +114,11 @@ pub struct Jobs {
     table_cache: Arc<TableCache>,
     pub reporter: Reporter,
     reports: mpsc::Receiver<(Option<Lane>, Report)>,
-    running: [usize; 4],
+    running: [usize; 5],
     threads: Vec<JoinHandle<()>>,
     closing: Arc<AtomicBool>,
     merged_bytes: Arc<AtomicU64>,
+    trimmed_bytes: Arc<AtomicU64>,
 }
 
 impl Jobs {
@@ -126,15 +129,16 @@ impl Jobs {
             table_cache,
             reporter,
             reports,
-            running: [0; 4],
+            running: [0; 5],
             threads: Vec::new(),
             closing: Arc::default(),
             merged_bytes: Arc::default(),
+            trimmed_bytes: Arc::default(),
         }
     }
 
     pub fn has_room(&self, lane: Lane) -> bool {
-        self.running[lane as usize] < if lane == Lane::Flush { 2 } else { 1 }
+        self.running[lane as usize] < if matches!(lane, Lane::Flush | Lane::TrimForCopy) { 2 } else { 1 }
     }
 
     pub fn is_running(&self, lane: Lane) -> bool {
@@ -148,6 +152,11 @@ impl Jobs {
     /// How much all merges have read, unfinished ones too.
     pub fn merged_bytes(&self) -> u64 {
         self.merged_bytes.load(Ordering::Relaxed)
+    }
+
+    /// The same for trims, while any runs. Each that does holds the counter.
+    pub fn trimmed_bytes(&self) -> Option<u64> {
+        (Arc::strong_count(&self.trimmed_bytes) > 1).then(|| self.trimmed_bytes.load(Ordering::Relaxed))
     }
 
     pub fn next_report(&mut self) -> Option<Report> {
@@ -198,12 +207,13 @@ impl Jobs {
 
     /// Writes the shard's own part of each table that a clipped run shares. It reports as a merge of that one run.
     pub fn trim(&mut self, lane: Lane, subject: Subject, run: Run, is_urgent: bool) {
+        let trimmed_bytes = self.trimmed_bytes.clone();
         self.start(lane, "ebb-trim", move |writer| {
             if !is_urgent {
                 give_way();
             }
             let trimmed = run.tables_to_trim().into_iter().map(|(table, is_shared)| match is_shared {
-                true => writer.write(subject.own(table.all_rows()), false),
+                true => writer.write(subject.own(counted(Box::new(table.all_rows()), &trimmed_bytes)), false),
                 false => Ok(vec![table.clone()]),
             });
             let tables = trimmed.collect::<Result<Vec<_>, _>>();

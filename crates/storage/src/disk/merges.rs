@@ -11,7 +11,7 @@ use super::jobs::{Lane, MergePlan, Subject};
 use super::table::Fault;
 use super::tree::Run;
 
-const LANES: [Lane; 2] = [Lane::SmallMerge, Lane::LargeMerge];
+pub const LANES: [Lane; 3] = [Lane::SmallMerge, Lane::LargeMerge, Lane::TrimForCopy];
 /// A tree with this many runs is half way to holding writes back.
 const URGENT_RUNS: usize = 20;
 /// A shard that is short of room is merged at this little garbage.
@@ -62,7 +62,7 @@ impl DiskStore {
         }
     }
 
-    pub(super) fn merge_needs(&self, shard: ShardId) -> [Option<Need>; 2] {
+    pub(super) fn merge_needs(&self, shard: ShardId) -> [Option<Need>; LANES.len()] {
         let choices = self.choices(shard);
         LANES.map(|lane| choices.iter().find(|choice| self.lane_for(choice) == lane).map(|it| it.need))
     }
@@ -84,7 +84,11 @@ impl DiskStore {
     }
 
     fn lane_for(&self, choice: &Choice) -> Lane {
-        LANES[usize::from(choice.input_bytes > self.limits.table_bytes / 2)]
+        match choice.need {
+            Need::TrimForCopy => Lane::TrimForCopy,
+            _ if choice.input_bytes > self.limits.table_bytes / 2 => Lane::LargeMerge,
+            _ => Lane::SmallMerge,
+        }
     }
 
     /// All that is worth doing to a tree, the most needed first.

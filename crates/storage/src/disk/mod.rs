@@ -199,6 +199,11 @@ impl DiskStore {
         Ok(Export { shard, position, bytes, memtables, runs, reporter: self.jobs.reporter.clone() })
     }
 
+    /// A count that rises, if the shard still shares tables after a split, and trims are running, its own or others'.
+    pub fn trim_progress(&self, shard: ShardId) -> Option<u64> {
+        self.replicas.get(&shard).filter(|it| it.tree.is_clipped()).and(self.jobs.trimmed_bytes())
+    }
+
     pub fn import(&mut self, shard: ShardId) -> Import {
         Import { shard, table_cache: self.table_cache.clone(), partial: self.partial_copies.want(shard) }
     }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ebb_protocol::ShardId;
 
 use super::garbage::Space;
-use super::merges::Need;
+use super::merges::{LANES, Need};
 use super::replica::{Replica, Stamp};
 
 /// What housekeeping knows of one replica.
@@ -20,12 +20,12 @@ pub struct Summary {
     must_flush: bool,
     can_free_memory: bool,
     is_catching_up: bool,
-    merges: [Option<Need>; 2],
+    merges: [Option<Need>; LANES.len()],
 }
 
 impl Summary {
     /// `merges` says how much it needs each of the two lanes.
-    pub fn of(replica: &Replica, merges: [Option<Need>; 2]) -> Self {
+    pub fn of(replica: &Replica, merges: [Option<Need>; LANES.len()]) -> Self {
         let tree = (!replica.treeless).then_some(&replica.tree);
         let has_committed = replica.backlog.first_recent().is_some_and(|it| it <= replica.state.committed);
         Self {
@@ -59,7 +59,7 @@ pub struct Summaries {
     pub flushable: Queue<u64>,
     pub must_flush: Queue<()>,
     pub catching_up: Queue<()>,
-    pub merges: [Queue<Need>; 2],
+    pub merges: [Queue<Need>; LANES.len()],
 }
 
 impl Summaries {
