@@ -62,12 +62,19 @@ pub fn assumed_tail_seconds(world: &World) -> f64 {
     world.data_bytes().unwrap_or(0) as f64 / shards as f64 / stream.min(cap(world)).max(1) as f64
 }
 
-/// What the milestone says about later drains. It says nothing if receivers were capped, or had no copies waiting.
+/// Whether most receivers have copies running and waiting. The rate at any other time says nothing about another drain.
+pub fn is_in_full_flow(world: &World, plan: &Membership) -> bool {
+    let Some((seen, in_flight)) = world.observation.and_then(|seen| Some((seen, seen.in_flight?))) else {
+        return false;
+    };
+    seen.bytes_left > 2 * in_flight.bytes_left && 2.0 * in_flight.receivers as f64 >= receivers(world, plan).1
+}
+
+/// What the milestone says about later drains.
 pub fn rate_of_a_receiver(world: &World, milestone: Milestone) -> Option<u64> {
-    let is_busy =
-        milestone.bytes_left > 2 * world.observation?.in_flight?.bytes_left && cap(world) == u64::MAX;
-    let rate = (milestone.bytes_per_second as f64 / receivers(world, &Membership::plan(world)).1) as u64;
-    (is_busy && rate > 0).then_some(rate)
+    let plan = Membership::plan(world);
+    let rate = (milestone.bytes_per_second as f64 / receivers(world, &plan).1) as u64;
+    (is_in_full_flow(world, &plan) && cap(world) == u64::MAX && rate > 0).then_some(rate)
 }
 
 fn tail_seconds(world: &World, seen: &Observation, rate: u64) -> f64 {

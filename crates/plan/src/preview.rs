@@ -150,10 +150,12 @@ fn zone_previews(world: &World, forecast: &Forecast, hosts: &[HostPreview]) -> V
 fn copy_rate(world: &World, plan: &Membership) -> u64 {
     let spec = &world.cluster.spec;
     let assumed = drain::assumed_rate(world, plan);
-    // The rate is a moving average. In a pause, or with no operation, it is only what an earlier drain left of it.
+    // The rate is a moving average. In a pause, in a tail or with no operation, it is only a trickle.
     let is_draining = world.running_operation().is_some() && !world.cluster.requests.paused;
     let goes_on = |seen: &&Observation| {
-        is_draining && seen.bytes_left > 0 && seen.policy.drain_rate == spec.drain_rate.bytes_per_second()
+        is_draining
+            && drain::is_in_full_flow(world, plan)
+            && seen.policy.drain_rate == spec.drain_rate.bytes_per_second()
     };
     let running = world.observation.filter(goes_on).map(|seen| seen.copy_bytes_per_second);
     running.filter(|&rate| rate > assumed / drain::STANDSTILL).unwrap_or(assumed).max(1)

@@ -86,6 +86,7 @@ pub struct CopyReport {
 /// The copies that have begun, or as many of them as will run at the end.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InFlight {
+    pub receivers: usize,
     pub bytes_left: u64,
     /// Until the last of them ends, each at its own speed.
     pub longest: Duration,

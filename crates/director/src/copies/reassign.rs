@@ -234,12 +234,14 @@ impl Planning {
             let mut tries = tries(false).chain(tries(true).filter(|_| backlogs[&from].is_far_behind));
             let moved = tries.find_map(|(to, is_in_need)| {
                 let (late, early) = (&backlogs[&from], &backlogs[&to]);
+                // Members of one machine differ only in their sources, which is no reason to leave them uneven.
+                let shares_machine = Copies::machine_of(view, from) == Copies::machine_of(view, to);
                 let is_gain = |copy: &&Pending| {
                     let seconds =
                         ((early.bytes + copy.bytes) / early.bytes_per_second).max(copy.bytes / lone_speed);
                     let gain = if copy.has_begun || is_in_need { GAIN_IF_BEGUN } else { GAIN_IF_WAITING };
                     late.seconds() > seconds * gain + LEAST_GAIN_SECONDS
-                        && (copy.is_from_leaver || early.bytes > 0.0)
+                        && (copy.is_from_leaver || (early.bytes > 0.0 && !shares_machine))
                 };
                 let mut copies: Vec<Pending> = late.copies.iter().filter(is_gain).copied().collect();
                 let (from_site, to_site) = (candidates.index[&from], candidates.index[&to]);

@@ -175,6 +175,7 @@ impl Speeds {
         )
         .ok()?;
         Some(InFlight {
+            receivers,
             bytes_left: (self.streams.values().map(|it| it.bytes_left).sum::<u64>() as f64 * share) as u64,
             longest,
             latest_receiver,

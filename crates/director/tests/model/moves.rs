@@ -99,6 +99,19 @@ fn growth_fills_the_newcomers_and_moves_nothing_else() {
 }
 
 #[test]
+fn newcomers_on_one_machine_get_equal_shares_though_their_sources_differ() {
+    let mut cluster = Cluster::new(&[1; 5], 256, 64 * MIB);
+    for (member, rate) in cluster.ids().into_iter().zip([10, 10, 20, 100, 200]) {
+        cluster.member(member).slow_to_send = Some(rate * MIB);
+    }
+    let newcomers = cluster.grow(&[5; 5]);
+    cluster.settle();
+    let share = 3 * cluster.sizes.iter().sum::<u64>() / 30;
+    let least = newcomers.iter().map(|member| cluster.bytes_on(&[*member].into())).min().unwrap();
+    assert!(least > share * 9 / 10, "{least} of {share}");
+}
+
+#[test]
 fn planning_again_moves_nothing() {
     let mut cluster = Cluster::new(&[9, 6, 6, 3, 3], 256, MIB);
     cluster.exclude(&cluster.pick(&[4, 2, 2, 1, 1]));

@@ -1,6 +1,7 @@
 //! How long it will take, and what it waits for.
 
 use ebb_api::Stage;
+use ebb_protocol::copy::InFlight;
 
 use crate::model::*;
 
@@ -46,16 +47,15 @@ fn the_time_left_is_right_as_soon_as_the_cluster_is_back_from_a_long_outage() {
 
 #[test]
 fn the_time_left_lasts_until_the_slowest_copy_or_receiver_ends() {
-    use ebb_protocol::copy::InFlight;
     let mut model = long_shrink();
     model.run_for(12);
-    let mut seen = model.database.observe().unwrap();
-    let (bytes_left, long) = (seen.bytes_left, std::time::Duration::from_secs(500));
+    let (bytes_left, long) = (model.status().drain.bytes_left, std::time::Duration::from_secs(500));
     let slow_copy = InFlight { bytes_left, longest: long, ..InFlight::default() };
     for in_flight in [slow_copy, InFlight { latest_receiver: long, ..InFlight::default() }] {
-        seen.in_flight = Some(in_flight);
-        let drain = ebb_plan::status(&model.snapshot(), Some(&seen), jiff::Timestamp::UNIX_EPOCH).drain;
-        assert_eq!(drain.eta_seconds.map(f64::round), Some(500.0));
+        model.database.seen.in_flight = Some(in_flight);
+        model.database.seen.copy_bytes_per_second = 40 << 20;
+        let drain = model.status().drain;
+        assert_eq!(drain.eta_seconds.map(f64::round), Some(500.0), "{drain:?}");
     }
 }
 
@@ -71,6 +71,9 @@ fn a_dry_run_goes_by_the_measured_rate_only_while_a_drain_runs() {
 
     let mut shrinking = long_shrink();
     shrinking.run_for(2);
+    shrinking.database.seen.in_flight = Some(InFlight { receivers: 1, ..InFlight::default() });
+    assert_eq!(seconds_at(&mut shrinking, 1 << 20), seconds_at(&mut shrinking, 0), "a tail is no measure");
+    shrinking.database.seen.in_flight = Some(InFlight { receivers: 6, ..InFlight::default() });
     assert!(seconds_at(&mut shrinking, 1 << 20) > 100.0 * seconds_at(&mut shrinking, 0));
     shrinking.ask(pause(true));
     assert_eq!(seconds_at(&mut shrinking, 1 << 20), seconds_at(&mut shrinking, 0));
