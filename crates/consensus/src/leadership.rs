@@ -37,7 +37,7 @@ struct ReadRound {
 pub(crate) struct Leadership<M: Machine> {
     pub term: u64,
     /// Whether its user has work, and how long a stall that user would put up with.
-    pub load: (bool, Duration),
+    pub load: (bool, Option<Duration>),
     /// Held while leadership is being transferred, which may yet be called off.
     unproposed: Vec<M::Command>,
     wants_round: bool,
@@ -65,7 +65,7 @@ impl<M: Machine> Leadership<M> {
     pub fn new(term: u64) -> Self {
         Self {
             term,
-            load: (true, Duration::ZERO),
+            load: (true, Some(Duration::ZERO)),
             unproposed: Vec::new(),
             wants_round: false,
             confirmed: 0,
@@ -228,7 +228,8 @@ impl<M: Machine> Leadership<M> {
         if log.last > log.committed {
             self.uncommitted.get_or_insert((log.last, now));
         }
-        let limit = (SLOW_DISK + self.commit_time * SLOW_COMMITS).max(self.load.1).min(SLOWEST_DISK);
+        let usual = SLOW_DISK + self.commit_time * SLOW_COMMITS;
+        let limit = self.load.1.map_or(Duration::ZERO, |patience| usual.max(patience).min(SLOWEST_DISK));
         log.committed > log.durable && now >= self.trailing.get_or_insert((log.committed, now)).1 + limit
     }
 }

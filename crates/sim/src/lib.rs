@@ -28,7 +28,7 @@ mod world;
 
 pub use aftermath::aftermath;
 pub use rough::rough;
-pub use slow::{slow_leader, slow_survivor};
+pub use slow::{leader_on_a_bad_link, leader_on_a_slow_disk, slow_survivor};
 pub use story::Summary;
 pub use verdict::{Broken, Promise};
 

@@ -1,5 +1,7 @@
 //! One member is slow for good, in a place where that once went badly.
 
+use std::time::Duration;
+
 use ebb_api::{Command, Scale, Stage};
 use ebb_protocol::admin::Hindrance;
 
@@ -38,8 +40,16 @@ pub fn slow_survivor(seed: u64) -> Result<Summary, Broken> {
 }
 
 /// The bad link is that of the coordinators' leader, so it hears every member late, as if all were overloaded.
-pub fn slow_leader(seed: u64) -> Result<Summary, Broken> {
-    let plot = Plot::Limp { slowness: Slowness::Link, shrinks: false };
+pub fn leader_on_a_bad_link(seed: u64) -> Result<Summary, Broken> {
+    slow_leader(seed, Plot::Limp { slowness: Slowness::Link, shrinks: false }, millis(750))
+}
+
+/// During a shrink, the leader's syncs are too slow for a proof to fit in its ticket, yet far from hung.
+pub fn leader_on_a_slow_disk(seed: u64) -> Result<Summary, Broken> {
+    slow_leader(seed, Plot::Limp { slowness: Slowness::Disk, shrinks: true }, millis(1400))
+}
+
+fn slow_leader(seed: u64, plot: Plot, by: Duration) -> Result<Summary, Broken> {
     let mut has_begun = false;
     let before_step = |world: &mut World| {
         let Some(chosen) = world.nemesis.crippled.filter(|_| !std::mem::replace(&mut has_begun, true)) else {
@@ -48,7 +58,7 @@ pub fn slow_leader(seed: u64) -> Result<Summary, Broken> {
         let leader =
             world.story.fresh_observation(world.env.now).expect("it has just converged").quorum.leader;
         let drag = world.env.drags.remove(&chosen).expect("it was made slow");
-        world.env.drags.insert(leader, Drag { by: millis(750), ..drag });
+        world.env.drags.insert(leader, Drag { by, ..drag });
         world.nemesis.crippled = Some(leader);
     };
     verdict::catch(|| World::new(Scenario { plot, ..Scenario::limp(seed) }).run_with(before_step))

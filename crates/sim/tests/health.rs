@@ -22,5 +22,10 @@ fn a_shrink_does_not_wait_for_a_sidelined_survivor() {
 
 #[test]
 fn a_leader_does_not_take_its_own_bad_link_for_overload() {
-    holds(ebb_sim::slow_leader, 8);
+    holds(ebb_sim::leader_on_a_bad_link, 8);
+}
+
+#[test]
+fn a_sidelined_leader_gives_way_so_that_a_shrink_can_end() {
+    holds(ebb_sim::leader_on_a_slow_disk, 4);
 }

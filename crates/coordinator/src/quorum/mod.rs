@@ -181,7 +181,7 @@ impl Coordinator {
     fn poll_quorum(&mut self, now: Time) {
         let mut director = self.leadership.as_mut().map(|held| &mut held.director);
         if let Some(director) = &director {
-            self.quorum.set_load(director.has_clients(), director.patience());
+            self.quorum.set_load(director.has_clients(), director.patience_with_leader());
         }
         let outputs = self.quorum.poll(now, |Map(map), outcome| {
             let director = director.as_mut().expect("only a director proposes");

@@ -56,6 +56,8 @@ pub struct Director {
     facts: Facts,
     next_sweep: Time,
     sweeps: u16,
+    /// Of the leader, at the last sweep.
+    is_only_slow_voter: bool,
     sessions: BTreeMap<SessionId, MemberId>,
     contenders: BTreeMap<MemberId, Contender>,
     /// To be steered at the next poll.
@@ -77,6 +79,7 @@ impl Director {
             facts: Facts::new(now, map, leader, settings),
             next_sweep: now,
             sweeps: 0,
+            is_only_slow_voter: false,
             sessions: BTreeMap::new(),
             contenders: BTreeMap::new(),
             dirty: BTreeSet::new(),
@@ -152,9 +155,10 @@ impl Director {
         timers.into_iter().flatten().fold(self.next_sweep, Time::min)
     }
 
-    /// How long anything may take in the cluster as loaded as it is now. It is next to nothing in a sound one.
-    pub fn patience(&self) -> Duration {
-        self.facts.health.patience()
+    /// How long the leader's disk may take in the cluster as loaded as it is now. `None` if the leader is the only
+    /// voter that is sidelined: every commit waits for it, and a proof would outlive its ticket.
+    pub fn patience_with_leader(&self) -> Option<Duration> {
+        (!self.is_only_slow_voter).then(|| self.facts.health.patience())
     }
 
     pub fn has_clients(&self) -> bool {
@@ -175,6 +179,8 @@ impl Director {
     fn sweep(&mut self, map: &ClusterMap) {
         self.next_sweep = self.facts.now + SWEEP_INTERVAL;
         self.review_health(map);
+        let slow_voters = map.voters.iter().filter(|voter| self.facts.health.is_sidelined(**voter));
+        self.is_only_slow_voter = slow_voters.eq([&self.facts.leader]);
         let silence = self.facts.health.tolerated_silence(self.facts.settings.silence);
         for member in self.facts.roster.silent(self.facts.now, silence) {
             self.end_session(member, &format!("it has been silent for too long: {silence:.1?}"));
