@@ -45,6 +45,28 @@ Four back-offs stay where they were: the followers' election timeout, a member's
 can't ask the leader, just when the leader is the one that is late, and none gives a verdict on a member. One shared estimator for the first two was weighed. With the leader's factor,
 one heartbeat 300 ms late would have added 4 s to the next failover, where it now adds 0.3 s, so it was not built.
 
+| Back-off | It is for | Why the judge can't cover it |
+| --- | --- | --- |
+| A follower's election timeout | Not replacing a starved leader with one that has more to do | The judge runs in that leader |
+| The delay before a member searches | Sparing a late leader a handshake from every member | The same |
+| The gap between ticks | Resending less on a starved host | It is work that a member saves, and no verdict |
+| The gap between a primary's probes | Not asking every 200 ms about a sync that is only queued | It is an ordinary retransmission timer |
+
+Deleting them was tried, on 32 idle cores. These are single runs of 40 clusters of 90, bulk loaded at once, at three commits up to an hour apart:
+
+| Back-offs | Marked down | Sidelined | Epoch changes | Moved |
+| --- | --- | --- | --- | --- |
+| All four | 18 | 13 | 944 | 0 |
+| None | 4 | 0 | 136 | 0 |
+| Without the search delay and the tick gap | 99 | 39 | 3,804 | 3 MiB |
+
+No run had a `CLUSTERDOWN` or an `UNCERTAIN`. The order of the rows makes no sense as an effect, so the noise is at least as large as any. With the third row's code `ebb-measure fleet`
+also failed, on a cluster whose leader didn't answer for 5 s. It wasn't run with all four beside that, so the cause is unknown. They were kept, because what they guard against is a collapse, and the
+failover targets are met. The deletions are `experiments/health/no-search-delay.patch` and the commit "Tick on time however late the last tick was". Several runs of each would settle it.
+
+The sidelined members that were looked at, in the last row, had syncs of 1.4 to 2.7 s all in the same half second, against 22 to 60 ms for the median member. So the shared disk stalls
+some members before the median has moved. That is not fixed.
+
 ## Measured
 
 15 members. The slowdowns and the lost zones are under 25,000 requests a second.
@@ -154,6 +176,9 @@ cause on the machines is a guess from their log; the story that shows the fault 
 **A leader hid its own bad link** (2 of 200 runs of the simulator's slow replica). It heard every member late, took that for overload, and so excused any wait
 that it could have been blamed for. Members now say by their own clocks how late a heartbeat is, and only that excuses slowness. Lateness on arrival still stretches timeouts.
 
+**A leader with syncs of 1.4 s held a shrink for good** (1 of 300 such runs). Its shards were moved away, but it kept the lead, which is passed on only after 2 s. Every proof then outlived
+its ticket. A leader that is the only sidelined voter now passes the lead on as soon as its disk trails. One that is sidelined for its link still leads.
+
 **A network that stalls all over emptied sound members.** The test for it passed with one layout of shards. A slow link was blamed on the end with more trouble, which is
 the end with more links, and that member then took the blame for all of them. Its trouble for each link must now stand out from the median member's. These are
 140 layouts of 15 to 90 members, for 180 s each, with 0.1 to 1% of heartbeats holding a stall:
@@ -181,8 +206,11 @@ Single runs on 32 cores with nothing else on them. The zone that is lost has 18 
 | --- | --- |
 | 60 ms on one disk of 15 | Out 2.7 s after the command, back 1.6 s after the cure, nothing copied |
 | 150 ms on one link | Out in 2.0 s, back in 2.1 s, nothing copied |
-| A zone crashes | Longest write stall 0.40 s |
+| A zone crashes | Longest write stall 0.40 s; 0.35 s when it was the leader's |
+| The members of the leader's zone freeze | 1.26 s |
 | 40 clusters of 90, bulk loaded at once | Done in 35 s. No `CLUSTERDOWN` or `UNCERTAIN`, nothing moved, longest stall 7.1 s. 18 of 3,600 members were marked down and 13 sidelined |
+
+The 0.35 and 1.26 s were without two of the back-offs. With all four, at 40,000 requests a second and beside other work, they were 0.40 s, and 1.61 and 1.76 s.
 
 Beside other work (a load average of 75 to 85) the disk was out after 3.5 and 3.8 s. A disk is now judged by its latest report alone, so that a spell can count in full, with no fading, and
 a hiccup of 2 s still doesn't reach the margin.
