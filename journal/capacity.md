@@ -76,8 +76,7 @@ nothing. They were replicas in place, which the first pass may not move at all. 
 
 ## Left open
 
-The simulator runs one real cluster. The others are accounts on the same disks, and requests over several clusters are tested on the
-orchestrator's core. A forecast doesn't know how fast data grows, or that a new member's log will take up to 100 MiB.
+A forecast doesn't know how fast data grows, or that a new member's log will take up to 100 MiB.
 
 ## The emptiest host is the wrong rule for new members
 
@@ -96,3 +95,34 @@ when writes stop. The file also never shrank, so later clusters went on paying; 
 
 With 900 idle members and a file of 3,700 places, in an unoptimised build on a busy machine, they used 184% and 175% of a core before, and 125% after.
 Reading the file had been the top of the profile, and no longer shows in it.
+
+## Three seeds that filled a disk
+
+Three of about 100,000 seeds broke the check that no copy causes a refused write. We expected a hole in the reservations, and none of the three was one.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 11028157 | A disk at 91% took a stand-in for a shard larger than its free space. The leader refused that shard's writes for lack of room to merge it, though a stand-in holds only a log | Only a replica with files needs that room |
+| 10020400, 11052027 | A disk went back to before a split, once by an old copy and once by a power cut. Its shard's nominal size doubled, and the simulator blamed a copy, since it saw new data only as new shard ids | It goes by bytes |
+
+All three pass on the commit that they were found on, with only these two changes. A later 100,800 seeds filled no disk.
+
+Reading the code for that hole did find one, which the simulator can't show since it always reserves a whole shard. A resumed copy reserved only its
+missing bytes, so both the room to merge the shard and its share of `volumeSize` were understated. It now reserves the whole, and counts what has arrived as free.
+
+A test on real mounts then showed a disk with two or three times its data. A new tmpfs had been given the device number of one just unmounted, whose
+members' records last 10 s. A disk is now known by its file system's id too.
+
+## Other clusters in the simulator
+
+At first the other clusters were accounts that took room at random, so admission and claims met real races only in hand-written tests.
+
+| Option | Verdict |
+|---|---|
+| Several whole clusters | Not built. Every check and fault knows members by id alone, and a seed would cost three times as much |
+| A second orchestrator for the others | Not built. The main cluster's admission would never see their claims |
+| **Two more clusters in the same orchestrator, whose members are only accounts** | Chosen. Admission, the choice of hosts and leavers, claims and reservations are the shipped code |
+
+Their shards are moved towards the forecast by a simple rule of the simulator's, not by the director, and their leavers' volumes are emptied but never destroyed.
+In 60 seeds with small disks they had 361 changes accepted and 148 refused for room, and made 1,757 copies. Another 78 copies fitted by figures half a second old, and were
+refused by the receiver. The first 4,000 seeds filled no disk. Without reservations, the tenth seed aimed at them does.

@@ -109,3 +109,21 @@ The leading process of a real cluster, one run each, on 32 cores. Idle figures a
 | 1,000 | 16.7% | 72 MiB | 935 kB/s | 201 MiB | 1.8 s | 7.4 s |
 
 At 300 members, the largest items in the idle profile were the kernel's, waking the thread for heartbeats.
+
+## Data that moved for noise
+
+A test of a rolling restart now and then saw a few shards copied. We suspected the free space of a busy disk. But its second spec names no number of shards, so it also
+splits 16 into 128, and every step of that plans again. Run six at a time on a loaded machine, it failed 10 times in 36. There were several causes, each of which made an even cluster look uneven.
+
+| Cause | Change | Moved without it |
+| --- | --- | --- |
+| Each shard weighed 64 KiB beyond its size, so two halves outweighed their parent. With 2 MB in all, a size not yet reported mattered too | The slots share 64 MiB, and a half has half its parent's part | 197 kB of the model's 3 MB |
+| A size sent just before a split arrived after it, and counted for one half. Neighbouring shards share members, so whole members seemed half as large again | A size names its depth | 5.8 GB of the model's 206, or 2.8% |
+| Ten members starting together raced for places in the usage file. One that lost three times reported a disk of its own, and so got twice the quota | It keeps the shared disk's id | 1 failure in 36 was left with the first two fixed. This is its likely cause: the race was shown apart, not in that run |
+| A member whose disk a new leader hadn't heard of counted as having an unlimited one | It keeps its present share | Found by reading |
+| Sizes include garbage, which comes and goes, and a drain may leave a member at 113% where 115% moves data | While the members stay the same, 50 to 130% is tolerated | 33 GB of 412, when three members' shards swell by 30% in turn |
+
+With all of them, the test passed 72 times in 72 at a load of 70 to 90.
+
+A weight for each slot would have been more exact where shards differ in width. It also changes the first layout of such clusters, and on one of those layouts the judge of health
+sidelined a sound member in its own test. Equal weights at each depth keep the layouts, but that false alarm is the judge's and was not caused by the weights.

@@ -179,7 +179,7 @@ fail at b2d4366 too. The cause was found later: [health.md](health.md#what-went-
 
 Five of the first six were [one fault](sole-witness.md), now fixed. Seeds 10049889, 11044714 and 11061830 each run both `OldVoterBesideLostLogs` and
 `SeedWithRebuiltDirectory`, and each of those puts an old log back on a coordinator. They were [one fault in the product](sole-witness.md#the-seeds-old-log-beside-another),
-now fixed. The disks are seeds 10020400, 11028157 and 11052027. The reports are 10019393, 10027491, 10061136, 10080410,
+now fixed. The disks are seeds 10020400, 11028157 and 11052027, which [planning by real disks](capacity.md#three-seeds-that-filled-a-disk) traces. The reports are 10019393, 10027491, 10061136, 10080410,
 10098801, 11005202 and 11060485. None of those ten has been traced.
 
 ## After the seed's old log was detected

@@ -105,5 +105,33 @@ waits for now also go before merges.
 ## What is left
 
 - A primary answers the writes that were open at a fork only when the new epoch is active, so it waits for one commit of the coordinators. If they lose their quorum just then, those shards wait for it.
-- A source waits at most 2 s for a trim before it sends. A large shard that is copied right after a split can ship its sibling's part of two tables in each run.
+- A source that has no room for a trim, or is merging the same run, sends its sibling's part of two tables in each run.
 - The simulator raises numbers and forces splits. The policy of `auto` is tested on the operator's model and on real processes.
+
+## Bytes moved right after splits
+
+On separate machines a shrink moved 1.00 times the least with a fixed number of shards, and 1.05 and 1.08 with `auto`. We found three causes on one machine, and didn't measure their shares of those two runs.
+The figures are from a debug build with homes in memory, at a load of 70 to 130, with one run for each number.
+
+**Late sizes made placement level an even cluster.** See [placement](placement.md#data-that-moved-for-noise).
+
+**Splits went on during the drain,** and each threw away its shard's copies under way. Now a resize marks no leaver and adds no member until its splits are done, and later splits wait for
+the moves. Keeping a parent's half-copied files for its halves would have needed no order, but the two halves may be planned for different members.
+
+| 800 MiB of values, capped | Before | After |
+| --- | --- | --- |
+| 15 members to 9, with no split | 1.006 | 1.005 |
+| The same, and 32 shards to 64 in one request | 1.13 and 1.23 | 1.004 |
+| 5 members to 90 with `auto`, so 64 shards to 512 | 1.13 and 1.14 | 0.999 |
+
+Splitting 64 shards into 512 took 1.1 s.
+
+**A source waited only 2 s for a trim,** and then sent the tables that the half shares, which after three splits are eight times its own rows. A background merge, which yields to clients, could hold the lane for that long.
+Trims that a copy waits for now have a lane of their own. The source waits for as long as trims get on, and tells the receiver so twice a second. A cluster of 5 that `b02935d` had loaded, grown to 90 on two cores,
+moved 1.30 times the least in 16.2 s before, and 0.999 and 1.002 in 12.7 and 14.0 s after.
+
+The first version wanted progress every 2 s, and still shipped four times the least when reads were slowed: a trim's end counts no rows. It now gives a running trim 10 s. Sending a shared table's own rows
+in place of its bytes was not built, since rows can't be resumed after a restart.
+
+Both clusters, the one created with 5 members and the one stored by `b02935d`, ended with 512 shards. With no cap and cores to spare, each member held 16 to 18 replicas and led 4 to 7.
+Under a cap or on two cores, late copies were passed between receivers, which left 13 to 20 and 9 to 22.

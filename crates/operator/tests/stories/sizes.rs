@@ -277,6 +277,11 @@ fn splits_and_moves_take_turns_so_that_no_copy_starts_again() {
     model.ask(apply("members: 6, shards: 128"));
     model.run_until_stage(Stage::Marked);
     assert_eq!(model.status().shards.total, 128);
+
+    model.run_until("the drain to begin", |model| model.status().drain.bytes_moved > 0);
+    model.ask(apply("members: 6, shards: 256"));
+    model.run_until("a split", |model| model.status().shards.total > 128);
+    assert_eq!(model.database.seen.bytes_left, 0);
     model.converge();
 
     model.ask(apply("members: 12, shards: 512"));

@@ -228,7 +228,9 @@ impl ToyDatabase {
     }
 
     fn summarise(&mut self) {
-        self.seen.balanced = !self.seen.members.iter().any(|view| self.is_overfull(view));
+        let is_draining = |view: &MemberView| view.standing != Standing::Active && view.replicas > 0;
+        self.seen.balanced =
+            !self.seen.members.iter().any(|view| self.is_overfull(view) || is_draining(view));
         let Observation { members, quorum, shards, .. } = &mut self.seen;
         for view in members.iter_mut() {
             let votes =
