@@ -122,3 +122,26 @@ take on clients. The simulation, with the mean rate so far in place of the opera
 
 A dry run took 50 MiB/s for each member, which was three times too little on separate machines and four times too much on one. It now counts machines, adds the time of one copy, and goes by the last drain that kept its receivers busy. The first
 version learnt from a growth and promised 15 s for a shrink of 35 without its tail, so a newcomer counts as one and a half receivers. On a cluster's first shrink it was 8% off.
+It then took the trickle of a drain's tail for the rate, and promised an hour for a minute's work. A rate now counts only while most receivers have copies running and waiting.
+
+## Where it stands
+
+In the simulation, with the wide spread. Six seeds at 9 GB a member and 1,024 shards, and two at 200 GB and 2,048. Every pod is deleted at half, apart from the zone's loss.
+
+| Case | Seconds | MB/s into each | Bytes over the least | The last 1% | Fullest member |
+| --- | --- | --- | --- | --- | --- |
+| 9 GB | 43.6 | 139 | 1.003 | 14% | 1.21 |
+| One source at 40 MB/s | 46.0 | 132 | 1.005 | 15% | 1.21 |
+| One receiver at 40 MB/s | 43.6 | 138 | 1.005 | 14% | 1.24 |
+| 2,048 shards | 39.5 | 152 | 1.002 | 11% | 1.17 |
+| A receiver destroyed a third of the way | 54.9 | 110 | 1.071 | 13% | 1.16 |
+| Growing 54 to 90 | 62.4 | 141 | 1.027 | 20% | 1.29 |
+| A zone lost, with 22 s of waiting | 55.3 | 73 | 1.000 | 9% | 1.14 |
+| 200 GB | 838 | 159 | 1.002 | 12% | 1.28 |
+| One source at 40 MB/s | 948 | 145 | 1.004 | 15% | 1.28 |
+
+A plain copy between the same machines, with all its streams running to the end, has 1.53 times the total rate at 9 GB and 1.25 times at 200. Before a late copy had to find a quicker source, the last row took 2,190 s.
+The sound job at 200 GB took 804 s then, so that rule may have cost it something; two seeds can't tell.
+
+The first row is hardly better than the 43.9 s that the wide spread began with. What was gained is in the bad cases, and on real machines in the pace, which the simulation seldom lowers.
+On one machine, reassignment had left newcomers with 9 to 22 replicas where the plan gave 17, for lateness that was their sources'. A move that only evens members out is no longer passed between members of one machine.
