@@ -20,7 +20,7 @@ from short_stories import cast
 from stage import busy, until, watched
 
 # It exists only in the story's own network namespace.
-NETWORK = "10.77.0"
+NETWORK = "10.213.0"
 CONTROL = f"{NETWORK}.1:7400"
 BOOT = """
 set -e
