@@ -23,6 +23,8 @@ pub(super) struct Contender {
     session: SessionId,
     since: Time,
     registration: Registration,
+    /// What it has said of its gateway, which it says only once.
+    gateway: Option<Report>,
 }
 
 impl Director {
@@ -35,6 +37,12 @@ impl Director {
     ) {
         if let Report::Register(registration) = report {
             return self.on_register(map, session, member, registration);
+        }
+        if let Report::Gateway(_) = report
+            && let Some(contender) = self.contenders.get_mut(&member).filter(|it| it.session == session)
+        {
+            contender.gateway = Some(report);
+            return;
         }
         let current = self.facts.roster.get_mut(member).and_then(|member| member.session.as_mut());
         let Some(current) = current.filter(|current| current.id == session) else { return };
@@ -82,7 +90,10 @@ impl Director {
             Some(current) if current.start.boot != registration.boot && presence.is_heard(self.facts.now) => {
                 self.dismiss_contender(member);
                 self.sessions.insert(session, member);
-                self.contenders.insert(member, Contender { session, since: self.facts.now, registration });
+                self.contenders.insert(
+                    member,
+                    Contender { session, since: self.facts.now, registration, gateway: None },
+                );
             }
             Some(current) if current.id > session && current.start.boot == registration.boot => {
                 self.refuse(session, "a newer session is open".into());
@@ -109,6 +120,9 @@ impl Director {
         };
         for (member, contender) in self.contenders.extract_if(.., has_won).collect::<Vec<_>>() {
             self.on_register(map, contender.session, member, contender.registration);
+            if let Some(report) = contender.gateway {
+                self.on_report(map, contender.session, member, report);
+            }
         }
     }
 

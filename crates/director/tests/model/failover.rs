@@ -99,6 +99,20 @@ fn a_restart_whose_old_session_never_closed_wins_once_that_is_quiet() {
 }
 
 #[test]
+fn a_member_that_takes_over_on_another_machine_is_shown_at_its_own_gateway() {
+    let mut cluster = cluster();
+    let [old, new] = [1, 2].map(|host| Some(([10, 0, 0, host], 6379).into()));
+    cluster.report(VICTIM, Report::Gateway(old));
+    cluster.step();
+    cluster.member(VICTIM).process = None;
+    cluster.start(VICTIM);
+    cluster.step();
+    cluster.report(VICTIM, Report::Gateway(new));
+    cluster.run_for(seconds(2));
+    assert_eq!(cluster.process(MemberId(1)).gateways[&VICTIM], new);
+}
+
+#[test]
 fn a_primary_that_blames_both_followers_is_the_one_replaced() {
     let mut cluster = cluster();
     cluster.disturb(VICTIM, |member| member.cut_off = true);

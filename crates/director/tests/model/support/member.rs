@@ -43,6 +43,7 @@ pub struct Process {
     pub session: Option<SessionId>,
     pub heartbeat_at: Time,
     pub leaving: bool,
+    pub gateways: BTreeMap<MemberId, Option<std::net::SocketAddr>>,
     pub routes: BTreeMap<ShardId, MemberId>,
     /// Each with when it arrived.
     pub records: BTreeMap<ShardId, (ShardRecord, Time)>,
@@ -82,6 +83,7 @@ impl Member {
             process.leaving = peer.leaving;
         }
         process.routes.extend(update.routes);
+        process.gateways.extend(update.gateways);
         for record in update.shards {
             if record.copies.iter().all(|copy| copy.to != me) {
                 process.incoming.remove(&record.id);
