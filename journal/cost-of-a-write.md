@@ -89,6 +89,19 @@ its turns only when they would be 0.75 ms or more. A member's turn saves more fo
 
 Every row trades time for delay. With clients who wait for each reply, delay is rate, so no setting reaches both `b02935d`'s cost and its rate with 512 clients.
 
+### All together
+
+| Load | `b02935d` | Now | At the start, against its own `b02935d` |
+| --- | --- | --- | --- |
+| One client | 842, p50 0.71 ms | 881, 0.75 ms | 0.08 ms slower |
+| 30,000/s from a crowd | 222, p50 2.6 ms | 227, 3.0 ms | 28% dearer |
+| 64 clients | 260 at 29,500/s | 287 at 22,800/s | 34% dearer, at the same rate |
+| 512 clients | 85 at 147,000/s | 98 at 118,000/s | 42% dearer, at 87% of the rate |
+| 64 clients, 64 deep | 26 at 512,000/s | 33 at 475,000/s | 50% dearer, at 81% of the rate |
+
+A crowd now costs what it did without gateways. **Clients who wait for each reply still cost 10 to 15% more, and the pause takes a quarter of the rate of 64 of them.** We kept it since the
+main job's load is a crowd and its drain is short of cores. A shorter pause was not measured, and is the first thing to try.
+
 ### Not built
 
 | Idea | Why not |

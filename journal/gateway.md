@@ -113,6 +113,9 @@ It passes the clients' tests. It is left out, since it adds delay and its gain h
 | Each gateway has a session with the coordinators' leader | It doubles the leader's sessions, and gives no map without a quorum |
 | **A gateway checks in with its members, who tell the leader** | Chosen. Nothing is committed, so no stored format changes, and the same path says that a gateway has died |
 
+A member says where its gateway is once in each session. The leader dropped that while the member's registration waited for an older process to fall silent, so after a take-over
+on another machine, clients were sent to the old one until the next election. It is now kept with the registration.
+
 A member that has just started knows no gateways, so a missing entry means "no news", and a gateway keeps what it knew. Otherwise the deletion
 of every pod would empty clients' maps.
 
@@ -134,6 +137,10 @@ Carrying a request is always right, so `MOVED` is only a way to save a hop, and 
 
 The last was found by the counting test, which failed three times before the cause was known. Redirecting redis-rs only from hosts with no members would
 have kept the fault in every shrink that empties a host. The price is that such clients keep an old map until they connect anew.
+
+The two Node.js clients are never redirected either. On a `MOVED` they reload their map, and close the connection to each node that has left it. node-redis then fails what was
+under way there, which the counting test saw once on a loaded machine. ioredis, by its source, waits 2 s for the replies and then sends the commands again. Keeping an emptied
+host in the map for a while would only move that moment. The price is the same as for redis-rs, and such clients also stay on a retired host until they connect anew.
 
 A gateway also waits a second before it redirects a slot that has just left, since the other gateway may not have heard yet.
 

@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use ebb_check::{Client, Connection, Endpoint, Value};
 use rustix::process::Signal;
 
+use crate::counting::REPLIES;
+use crate::stock::{ioredis, node_redis};
 use crate::support::{Ebb, PATIENCE, eventually, gateways, log_in, log_in_at, number, signal};
 
 fn kill_agents(ebb: &Ebb) {
@@ -65,6 +67,32 @@ fn a_redis_rs_pipeline_with_one_command_for_a_host_that_has_been_left_succeeds()
     }
     for key in 0..100 {
         assert_eq!(redis::cluster::cluster_pipe().incr(key, 1).query(&mut connection), Ok((1,)));
+    }
+}
+
+/// Either would drop a connection that has requests under way, if it loaded a map without that node.
+#[test]
+fn the_node_clients_are_given_no_cause_to_reload_their_maps() {
+    let ebb = Ebb::up_with("a=2,b=2,c=2");
+    ebb.create("db", "members: 6, coordinators: 3, shards: 12");
+    let url = ebb.endpoint("db");
+    let before = eventually("six gateways", || Some(gateways(&url)).filter(|all| all.len() == 6));
+    let mut clients = [("ioredis", ioredis(&url, "default")), ("node-redis", node_redis(&url))];
+    let mut count = |when: &str| {
+        for ((name, round), key) in clients.iter_mut().zip(std::iter::repeat(0..60)) {
+            key.for_each(|key| assert_eq!(round(&format!("count {name}:{when}:{key}")), REPLIES));
+        }
+    };
+    count("before");
+    ebb.ok("scale db --members 3");
+    ebb.wait("db");
+    for address in before.into_iter().filter(|address| !gateways(&url).contains(address)) {
+        let mut other = log_in(address, &url);
+        let mut redirects = |key: u32| is_moved(&other.call(&["GET", &key.to_string()]).unwrap());
+        eventually("the moves to settle", || (0..100).all(&mut redirects).then_some(()));
+        count(&address.to_string());
+        let info = other.call(&["INFO", "clients"]).unwrap();
+        assert!(info.text().unwrap().contains("connected_clients:3\r"), "{info:?}");
     }
 }
 

@@ -36,6 +36,10 @@ const PATIENCES: [(&str, Duration); 5] = [
     ("jedis", Duration::from_millis(1800)),
 ];
 
+/// The blocking pipeline of redis-rs fails on a `MOVED`, and its part for one node may be a single command. The other
+/// two reload their map, and close each connection to a node that has left it, with whatever is under way there.
+const NEVER_REDIRECTED: [&str; 3] = ["redis-rs", "node-redis", "ioredis"];
+
 pub struct Client {
     pub socket: TcpStream,
     pub source: IpAddr,
@@ -236,9 +240,9 @@ impl Client {
         service.submit(id, burst, more_follows, now);
     }
 
-    /// The blocking pipeline of redis-rs fails on a `MOVED`, and its part for one node may be a single command.
     fn follows_redirects(&self) -> bool {
-        !self.ignores_redirects && !self.session.library().starts_with(b"redis-rs")
+        !self.ignores_redirects
+            && !NEVER_REDIRECTED.iter().any(|name| self.session.library().starts_with(name.as_bytes()))
     }
 
     fn patience(&self) -> Patience {
