@@ -174,7 +174,8 @@ impl Transaction<'_> {
 
     /// Passes a step's cluster through the gate, and halts the rollout if it has failed there.
     fn look(&mut self, rollout: &mut Rollout, index: usize, observed: &Observations) -> Look {
-        let RolloutStep { cluster, before, usual_micros, .. } = &rollout.steps[index];
+        let RolloutStep { cluster, before, usual_micros, stage, .. } = &rollout.steps[index];
+        let is_waiting = *stage == StepStage::Waiting && Guard::RolloutSeesDataMove.holds();
         let (cluster, now) = (cluster.clone(), self.now.monotonic);
         let generation = before.as_ref().map_or(0, |before| before.generation);
         let (verdict, drain) = match self.objects().snapshot(&cluster) {
@@ -196,7 +197,8 @@ impl Transaction<'_> {
         let trouble = match verdict {
             Verdict::Failed(why) => Some((why, Duration::ZERO)),
             Verdict::Troubled(why) => Some((why, TROUBLE_LIMIT)),
-            Verdict::Blocked(why) if !is_moving => Some((why, TROUBLE_LIMIT)),
+            // Before its turn, what moves is a repair, and no sign that the change would get on.
+            Verdict::Blocked(why) if !is_moving || is_waiting => Some((why, TROUBLE_LIMIT)),
             Verdict::Blocked(_) | Verdict::Busy | Verdict::Converged => None,
         };
         streak.well_for = if is_converged { streak.well_for + gap } else { Duration::ZERO };
