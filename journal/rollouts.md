@@ -74,8 +74,27 @@ just after an outage, when the count had dropped to zero and come back. The gate
 On real processes, the test rolls six clusters from 6 members to 3, two at a time and under checked load. It goes through a deletion of every pod and
 a kill of every process, halts at a cluster that has lost a zone, and finishes after a resume. The events show that no more than two ever changed at once.
 
-The full size, 40 clusters of 90 to 54, has not been seen through. In the one attempt, on an unoptimised build and a machine that other work kept
-at a load of 80, a rollout of `apply` created all 40, eight at a time, and they had converged after 151 s. The shrink's dry run and its admission each took
-about a second. But the idle members saturated the machine, through [a cost that grew with the square of their number](capacity.md#a-cost-that-grew-with-the-square-of-a-machines-members),
-and we stopped the run just after the shrink had begun. That cost is fixed, and the run is still to be repeated. So whether 30 s is enough for 3,600 pods to
-return rests only on the earlier 15.5 s.
+## Forty clusters of 90
+
+`ebb-measure rollout --dir /dev/shm` shrinks 40 clusters from 90 to 54, four at a time, each with 16 MB of data, a capped drain and 60 checked requests a second. It deletes every pod while the eleventh drains, and keeps a zone of the
+33rd down. It fails unless the rollout halts there and nowhere else, finishes after a resume, never has over four clusters losing members, and leaves every answer right. We ran it on an idle machine of 32 cores, three times for each version.
+
+| Version | Every shard took writes after the deletion | Outcome |
+|---|---|---|
+| First | 12, 7, 13 s | It halted 30 s after the deletion, at a sound cluster, for latency. The leader's mean had again come to ignore windows of under 20 requests, so the requests that waited out the deletion stayed in it. A rework of the pacing had undone the fix above, which had no test of its own |
+| Second | 11, 10, 9 s | It went through the deletion and halted at the broken cluster, but only after starting on it and on three more. Most likely its repair had just ended, so for one look it had all its copies and had moved data. Movement now excuses a blocker only once the change has begun |
+
+With that mended, the full size has not yet been run again. Six clusters of 90 have passed.
+
+An earlier attempt had saturated the machine through [a cost that grew with the square of its members](capacity.md#a-cost-that-grew-with-the-square-of-a-machines-members). With that gone, we compared four idle clusters of 90 with the previous release, side by side on a
+machine at a load of about 100:
+
+| Idle, % of a core | Previous release | Now |
+|---|---|---|
+| A member | 0.05 | 0.11 |
+| A coordinator | 0.44 | 0.55 |
+| A host's gateway | | 0.29 |
+| The orchestrator | 1.5 | 2.8 |
+
+A member still has 2 threads and 2 MiB. It now wakes once a second for its gateway, and publishes its disk usage at each heartbeat. That comes to about 5 cores for 3,600, which we left. We did cut one more square: each of 15 agents on one
+file system reported the usage of all its members, twice a second, and the orchestrator's core threw most of it away.

@@ -231,6 +231,11 @@ impl Fleet {
             .rollouts
             .values()
             .find_map(|it| it.halt.as_ref().map(|_| "it has halted")));
+        // A cluster that is blocked before its turn is repairing meanwhile.
+        for (name, _) in self.clusters.iter().filter(|(_, truth)| !truth.has_started) {
+            let database = self.model.database_of(name);
+            database.seen.copied_bytes += u64::from(database.trouble == Some(Trouble::Blocked));
+        }
         self.model.step();
         self.summary.steps += 1;
         crate::trace::enter(self.model.elapsed, None);
