@@ -134,4 +134,8 @@ The first version wanted progress every 2 s, and still shipped four times the le
 in place of its bytes was not built, since rows can't be resumed after a restart.
 
 Both clusters, the one created with 5 members and the one stored by `b02935d`, ended with 512 shards. With no cap and cores to spare, each member held 16 to 18 replicas and led 4 to 7.
-Under a cap or on two cores, late copies were passed between receivers, which left 13 to 20 and 9 to 22.
+Under a cap or on two cores, late copies were passed between receivers, which left 13 to 20 and 9 to 22. Since that was stopped for a growth within one machine, they leave 17 to 18 and 16 to 18.
+
+**One miss remains.** `halves_are_copied_without_their_siblings_rows_however_long_the_trims_take` slows every trim, and moves 4.7 times the least without the wait. With it, the test passed 8 times in 8 in memory.
+On a busy disk it failed 4 times in 9, at 1.02 to 1.07. A probe showed that none of those runs sent a shared table. In two later failures, three and four copies ended early because their source closed the
+connection. The likely cause is that a copy which waits for a trim looks late, and changes its source just as its bytes begin to flow. That wasn't confirmed.
