@@ -5,12 +5,21 @@ use std::fmt;
 use std::time::Duration;
 
 use clap::Parser;
-use ebb_protocol::admin::{Change, Policy};
-use ebb_protocol::{COPIES, MemberId, Time};
+use ebb_director::Settings;
+use ebb_protocol::admin::{Change, MemberSpec, Policy};
+use ebb_protocol::control::HEARTBEAT_INTERVAL;
+use ebb_protocol::{COPIES, MemberId, ShardId, Time};
 use rand::Rng;
 
-use crate::world::{SENDING_COST, World, ZONES};
+use crate::gauges;
+use crate::machines::{Machines, SENDING_COST};
 
+type World = ebb_model::World<Machines>;
+
+const ZONES: u32 = 5;
+const DISK_BYTES: u64 = 4 << 40;
+const RESTART_SECONDS: std::ops::Range<f64> = 0.5..2.5;
+const ELECTION: Duration = Duration::from_millis(1200);
 const MB: f64 = 1e6;
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const PAUSE: Duration = Duration::from_millis(1600);
@@ -152,10 +161,10 @@ impl Job {
     pub fn run(self) -> Outcome {
         let mut world = self.create();
         world.run_for(CALM);
-        let p99_before = world.take_p99();
-        let (began, moved_before) = (world.now, world.moved_bytes);
+        let p99_before = gauges::take_p99(&mut world);
+        let (began, moved_before) = (world.now, world.totals.copied_bytes);
         let (sources, receivers) = self.request(&mut world);
-        let held_before = world.bytes_on(&receivers);
+        let held_before = gauges::bytes_on(&world, &receivers);
         let mut outcome = Outcome { p99_before, ..Outcome::default() };
         let share = match self.lose_zone {
             true => 1.0 / f64::from(ZONES),
@@ -165,27 +174,29 @@ impl Job {
         let progress = self.watch(&mut world, half, &mut outcome);
 
         outcome.took = world.now - began;
-        outcome.moved_bytes = world.moved_bytes - moved_before;
-        outcome.least_bytes = world.bytes_on(&receivers) - held_before;
+        outcome.moved_bytes = world.totals.copied_bytes - moved_before;
+        outcome.least_bytes = gauges::bytes_on(&world, &receivers) - held_before;
         let first_byte = progress.iter().rfind(|(_, moved)| *moved < moved_before + MB as u64);
         let seconds = (world.now - first_byte.map_or(began, |(at, _)| *at)).as_secs_f64();
         outcome.into_each = outcome.least_bytes as f64 / seconds / receivers.len() as f64;
         let sent = receivers.iter().map(|id| world.machine(*id).sent_bytes).sum::<u64>();
         outcome.from_receivers = sent as f64 / outcome.moved_bytes as f64;
-        outcome.peers = world.peers();
-        let plain_rate = world.plain_copy(&sources, &receivers);
+        outcome.peers = gauges::peers(&world);
+        let plain_rate = world.hardware.plain_copy(&mut world.random, &sources, &receivers);
         outcome.plain_copy = Duration::from_secs_f64(outcome.least_bytes as f64 / plain_rate);
-        let nearly_all = world.moved_bytes - outcome.moved_bytes / 100;
+        let nearly_all = world.totals.copied_bytes - outcome.moved_bytes / 100;
         outcome.last_percent =
             world.now - progress.iter().find(|(_, moved)| *moved >= nearly_all).expect("it ended").0;
-        outcome.p99_during = world.take_p99();
+        outcome.p99_during = gauges::take_p99(&mut world);
         let speed =
             |members: &BTreeSet<MemberId>| members.iter().map(|id| world.machine(*id).speed).sum::<f64>();
         let rate = speed(&receivers).min(speed(&(&receivers | &sources)) / (1.0 + SENDING_COST));
         outcome.shortest = Duration::from_secs_f64(outcome.least_bytes as f64 / rate);
         let staying = (1..=if self.lose_zone { self.from } else { self.to }).map(MemberId);
-        let held =
-            staying.map(|id| world.bytes_on(&[id].into())).filter(|bytes| *bytes > 0).collect::<Vec<_>>();
+        let held = staying
+            .map(|id| gauges::bytes_on(&world, &[id].into()))
+            .filter(|bytes| *bytes > 0)
+            .collect::<Vec<_>>();
         outcome.imbalance =
             held.iter().max().map_or(0.0, |most| *most as f64) * held.len() as f64 / self.total_bytes();
         outcome
@@ -196,21 +207,34 @@ impl Job {
     }
 
     fn create(self) -> World {
-        let mut world = World::new(self);
+        let mut world = World::new(self.seed, Settings::default(), Machines::new(self));
         self.add_members(&mut world, 1..=self.from);
         world.change(Change::CreateShards { count: self.shards });
-        while !world.is_at_rest() {
+        while !gauges::is_at_rest(&mut world) {
             world.run_for(LOOK_INTERVAL);
         }
-        world.pad_shards(self.total_bytes() / (COPIES as f64 * f64::from(self.shards)));
-        world.start_clients();
+        let mean_bytes = self.total_bytes() / (COPIES as f64 * f64::from(self.shards));
+        for shard in 0..self.shards {
+            let bytes = mean_bytes * world.random.random_range(0.95..1.05);
+            world.pad(ShardId(shard as u16), bytes as u64);
+        }
+        world.hardware.start_clients(world.now);
         world
     }
 
     fn add_members(&self, world: &mut World, ids: std::ops::RangeInclusive<u32>) {
-        let speeds = ids.map(|id| (MemberId(id), self.speed * MB * world.random.random_range(SPEEDS)));
-        let speeds: Vec<_> = speeds.collect();
-        world.add_machines(&speeds);
+        let spec = |id: u32| MemberSpec {
+            id: MemberId(id),
+            zone: format!("zone-{}", id % ZONES),
+            host: format!("host-{id}"),
+            capacity_bytes: DISK_BYTES,
+        };
+        world.add_members(ids.clone().map(spec).collect());
+        for id in ids {
+            world.hardware.add_machine(self.speed * MB * world.random.random_range(SPEEDS));
+            world.start(MemberId(id));
+        }
+        world.run_for(HEARTBEAT_INTERVAL);
     }
 
     /// Returns the members that are to give, and those that are to take.
@@ -220,7 +244,7 @@ impl Job {
         let (sources, receivers) = if self.lose_zone {
             let (lost, others): (BTreeSet<_>, _) =
                 ids(1..=self.from).iter().partition(|id| id.0 % ZONES == 0);
-            lost.into_iter().for_each(|id| world.destroy(id));
+            lost.into_iter().for_each(|id| world.stop(id));
             world.run_for(PAUSE);
             (BTreeSet::clone(&others), others)
         } else if self.to < self.from {
@@ -239,10 +263,8 @@ impl Job {
             (ids(1..=self.from), newcomers)
         };
         let last = |members: &BTreeSet<MemberId>| *members.last().expect("the size changes");
-        world.machine_mut(last(&sources)).most_sent =
-            self.slow_source.map_or(f64::INFINITY, |rate| rate * MB);
-        world.machine_mut(last(&receivers)).most_received =
-            self.slow_receiver.map_or(f64::INFINITY, |rate| rate * MB);
+        world.member(last(&sources)).slow_to_send = self.slow_source.map(|rate| (rate * MB) as u64);
+        world.member(last(&receivers)).slow_disk = self.slow_receiver.map(|rate| (rate * MB) as u64);
         (sources, receivers)
     }
 
@@ -259,12 +281,12 @@ impl Job {
         );
         loop {
             world.run_for(LOOK_INTERVAL);
-            progress.push((world.now, world.moved_bytes));
-            outcome.short_of_copies += LOOK_INTERVAL * world.shards_short_of_copies() as u32;
-            if world.moved_bytes < MB as u64 {
+            progress.push((world.now, world.totals.copied_bytes));
+            outcome.short_of_copies += LOOK_INTERVAL * gauges::shards_short_of_copies(world) as u32;
+            if world.totals.copied_bytes < MB as u64 {
                 first_byte = world.now;
             }
-            if world.is_at_rest() {
+            if gauges::is_at_rest(world) {
                 let errors = forecasts.iter().map(|(at, seconds)| seconds / (world.now - *at).as_secs_f64());
                 outcome.foreseen =
                     errors.fold((f64::MAX, 0.0), |(least, most), it| (it.min(least), it.max(most)));
@@ -276,32 +298,44 @@ impl Job {
                 let member = MemberId(world.random.random_range(1..=self.from.max(self.to)));
                 world.pause(member, PAUSE);
             }
-            if (half / 5..half / 5 * 9).contains(&world.moved_bytes) && progress.len() % 4 == 0 {
+            if (half / 5..half / 5 * 9).contains(&world.totals.copied_bytes) && progress.len() % 4 == 0 {
                 let seen = world.observe();
-                let rate = (world.moved_bytes as f64 / (world.now - first_byte).as_secs_f64()) as u64;
+                let rate = (world.totals.copied_bytes as f64 / (world.now - first_byte).as_secs_f64()) as u64;
                 let seconds = seen
                     .in_flight
                     .map(|it| seen.bytes_left as f64 / rate as f64 + it.tail_seconds(seen.bytes_left, rate));
                 forecasts.extend(seconds.map(|seconds| (world.now, seconds)));
             }
-            if let Some(id) = victim.take_if(|_| world.moved_bytes >= half / 3 * 2) {
-                world.destroy(id);
+            if let Some(id) = victim.take_if(|_| world.totals.copied_bytes >= half / 3 * 2) {
+                world.stop(id);
             }
-            if !is_deleted && world.moved_bytes >= half {
+            if !is_deleted && world.totals.copied_bytes >= half {
                 is_deleted = true;
-                world.delete_every_pod();
+                delete_every_pod(world);
             }
             if self.verbose && progress.len() % (self.gigabytes as usize / 4).max(4) == 0 {
                 let seen = world.observe();
                 let (left, rate) = (seen.bytes_left as f64 / 1e9, seen.copy_bytes_per_second as f64 / MB);
                 let (seconds, (streams, receivers, pace)) =
-                    ((world.now - began).as_secs_f64(), world.streams());
+                    ((world.now - began).as_secs_f64(), gauges::streams(world));
                 println!(
                     "{seconds:7.1} s: {left:7.1} GB left, {rate:6.0} MB/s in {streams} streams to {receivers}, at {pace:.0}%; load {:.2} and {:.2}",
-                    world.load(1..=self.from.min(self.to)),
-                    world.load(self.from.min(self.to) + 1..=self.from.max(self.to))
+                    gauges::load(world, 1..=self.from.min(self.to)),
+                    gauges::load(world, self.from.min(self.to) + 1..=self.from.max(self.to))
                 );
             }
         }
     }
+}
+
+/// The coordinators go too, so the leader's knowledge is lost.
+fn delete_every_pod(world: &mut World) {
+    for id in world.ids() {
+        if world.members[&id].process.is_some() {
+            world.stop(id);
+            let delay = Duration::from_secs_f64(world.random.random_range(RESTART_SECONDS));
+            world.start_after(id, delay);
+        }
+    }
+    world.lose_leader(ELECTION);
 }

@@ -95,7 +95,7 @@ fn a_receiver_that_restarts_knows_the_cap_before_it_hears_of_its_copy() {
         cluster.run_for(millis(1000 + 30 * phase));
         cluster.kill(order.to);
         cluster.start(order.to);
-        cluster.run_until(|cluster| !cluster.process(order.to).records.is_empty());
-        assert_eq!(cluster.process(order.to).pace, Some(MIB));
+        cluster.run_until(|cluster| !cluster.process(order.to).told.records.is_empty());
+        assert_eq!(cluster.process(order.to).told.pace, Some(MIB));
     }
 }

@@ -1,8 +1,9 @@
 //! Members crash, freeze, get cut off and come back.
 
 use ebb_protocol::admin::Policy;
-use ebb_protocol::control::{Report, ShardNews};
+use ebb_protocol::control::{Registration, Report, ShardNews};
 use ebb_protocol::{BootId, MemberId, ShardId};
+use ebb_storage::MemoryDisk;
 
 use crate::support::{Cluster, MIB, millis, seconds};
 
@@ -78,13 +79,14 @@ fn a_mass_restart_takes_one_epoch_for_each_shard_and_copies_nothing() {
     assert_eq!((cluster.epoch_changes(), cluster.totals.copied_bytes), (128, 0));
     let routes: Vec<MemberId> = cluster.epochs().map(|epoch| epoch.primary).collect();
     cluster.run_for(millis(50));
-    assert!(cluster.ids().into_iter().all(|id| cluster.process(id).routes.values().eq(&routes)));
+    assert!(cluster.ids().into_iter().all(|id| cluster.process(id).told.routes.values().eq(&routes)));
 }
 
 #[test]
 fn a_delayed_registration_of_an_old_boot_displaces_nobody() {
     let mut cluster = cluster();
-    cluster.register(VICTIM, BootId(7));
+    let registration = cluster.registration(VICTIM);
+    cluster.open_session(Registration { boot: BootId(7), ..registration });
     cluster.run_for(seconds(5));
     assert_eq!(cluster.epoch_changes(), 0);
 }
@@ -92,7 +94,7 @@ fn a_delayed_registration_of_an_old_boot_displaces_nobody() {
 #[test]
 fn a_restart_whose_old_session_never_closed_wins_once_that_is_quiet() {
     let mut cluster = cluster();
-    cluster.member(VICTIM).process = None;
+    cluster.stop(VICTIM);
     cluster.start(VICTIM);
     assert!(cluster.run_until(Cluster::is_whole) <= millis(800));
     assert_eq!(cluster.totals.copied_bytes, 0);
@@ -104,12 +106,12 @@ fn a_member_that_takes_over_on_another_machine_is_shown_at_its_own_gateway() {
     let [old, new] = [1, 2].map(|host| Some(([10, 0, 0, host], 6379).into()));
     cluster.report(VICTIM, Report::Gateway(old));
     cluster.step();
-    cluster.member(VICTIM).process = None;
+    cluster.stop(VICTIM);
     cluster.start(VICTIM);
     cluster.step();
     cluster.report(VICTIM, Report::Gateway(new));
     cluster.run_for(seconds(2));
-    assert_eq!(cluster.process(MemberId(1)).gateways[&VICTIM], new);
+    assert_eq!(cluster.process(MemberId(1)).told.gateways[&VICTIM], new);
 }
 
 #[test]
@@ -154,17 +156,18 @@ fn a_last_copy_is_not_left_to_wait_out_the_grace_period() {
 fn an_old_disk_in_the_only_member_of_a_zone_comes_back_through_a_copy() {
     let mut cluster = Cluster::new(&[1; 3], 16, MIB);
     cluster.kill(MemberId(3));
-    cluster.member(MemberId(3)).data.values_mut().for_each(|data| data.last = Default::default());
+    let disk = &mut cluster.member(MemberId(3)).disk;
+    *disk = MemoryDisk::empty(disk.id());
     cluster.start(MemberId(3));
     assert!(cluster.settle() <= seconds(1));
-    assert_eq!(cluster.totals.copied_bytes, cluster.sizes.iter().sum());
+    assert_eq!(cluster.totals.copied_bytes, cluster.sizes.iter().sum::<u64>());
 }
 
 #[test]
 fn a_damaged_primary_hands_over_and_is_refilled() {
     let mut cluster = cluster();
     let (shard, primary) = (ShardId(0), cluster.epochs().next().unwrap().primary);
-    cluster.member(primary).data.get_mut(&shard).unwrap().full = false;
+    cluster.damage(primary, shard);
     cluster.report(primary, Report::Shard { shard, epoch: 1, news: ShardNews::Damaged });
     cluster.run_until(|cluster| cluster.epochs().next().unwrap().primary != primary);
     cluster.settle();

@@ -1,4 +1,4 @@
-//! The director's behaviour, against a seeded model of members. All times are simulated.
+//! The director's behaviour, in the seeded model world. All times are simulated.
 
 mod congestion;
 mod copies;

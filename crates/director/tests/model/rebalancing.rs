@@ -3,6 +3,7 @@
 use ebb_protocol::admin::{Change, Hindrance};
 use ebb_protocol::capacity::{DiskSpace, LOG_RESERVE_BYTES, Usage};
 use ebb_protocol::control::{Heartbeat, ReplicaSize, Report};
+use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
 
 use crate::support::{Cluster, GIB, MIB, millis, seconds};
@@ -28,6 +29,7 @@ impl Cluster {
 
     fn resize(&mut self, shard: ShardId, bytes: u64) {
         self.sizes[usize::from(shard.0)] = bytes;
+        self.pad(shard, bytes);
         self.report_size(self.size_now(shard, bytes));
     }
 
@@ -35,14 +37,11 @@ impl Cluster {
     fn split_some(&mut self) -> Vec<ReplicaSize> {
         let (mut sharding, mut whole) = (self.map.sharding(), Vec::new());
         for _ in 0..sharding.count().next_power_of_two().max(sharding.count() + 1) / 16 {
-            let (parent, child) = (sharding.next_to_split().unwrap(), ShardId(sharding.count() as u16));
+            let parent = sharding.next_to_split().unwrap();
             let bytes = self.sizes[usize::from(parent.0)];
             whole.push(self.size_now(parent, bytes));
             self.sizes[usize::from(parent.0)] = bytes / 2;
             self.sizes.push(bytes / 2);
-            for member in self.members.values_mut() {
-                member.data.extend(member.data.get(&parent).map(|data| (child, *data)));
-            }
             sharding = sharding.with_count(sharding.count() + 1);
         }
         self.change(Change::SplitShards { count: sharding.count() as u32 });
@@ -76,7 +75,7 @@ fn splits_move_no_data_though_sizes_from_before_them_arrive_late() {
 fn garbage_that_comes_and_goes_moves_no_data_and_lasting_growth_does() {
     let mut cluster = Cluster::new(&[3; 5], 128, GIB);
     let swell = |cluster: &mut Cluster, member: MemberId, percent: u64| {
-        for shard in Vec::from_iter(cluster.members[&member].data.keys().copied()) {
+        for shard in cluster.store(member).shards() {
             cluster.resize(shard, GIB * percent / 100);
         }
         cluster.run_for(seconds(35));
@@ -108,7 +107,7 @@ fn a_stand_in_needs_no_room_to_merge_the_shard_whose_log_it_takes() {
         let full = DiskSpace { usage: Usage { largest_shard: 200 * MIB, ..usage }, ..full };
         for _ in 0..30 {
             for (member, disk) in [(member, disk), (cluster.in_zone('b')[0], full)] {
-                cluster.member(member).process.as_mut().unwrap().heartbeat_at += millis(500);
+                cluster.heartbeat_after(member, seconds(15));
                 cluster.report(member, Report::Heartbeat(Heartbeat { disk, ..Heartbeat::default() }));
             }
             cluster.run_for(millis(10));

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ebb_director::ClusterMap;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, ShardAtRisk};
 use ebb_protocol::control::{Report, ShardNews};
+use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
 
 use crate::support::{Cluster, GIB, MIB, millis, seconds};
@@ -28,7 +29,7 @@ fn recover(cluster: &mut Cluster, dry_run: bool) -> Vec<ShardAtRisk> {
 }
 
 fn holdings(cluster: &Cluster) -> BTreeMap<MemberId, Vec<ShardId>> {
-    cluster.members.iter().map(|(id, member)| (*id, member.data.keys().copied().collect())).collect()
+    cluster.ids().into_iter().map(|id| (id, cluster.process(id).core.store().shards())).collect()
 }
 
 /// Three members hand everything over to three new ones, and keep their old files. Also returns the earlier map.
@@ -37,6 +38,9 @@ fn moved_cluster() -> (Cluster, ClusterMap) {
     let (old_map, leavers) = (cluster.map.clone(), cluster.pick(&[1; 3]));
     cluster.grow(&[1; 3]);
     cluster.exclude(&leavers);
+    cluster.settle();
+    // The leavers escorted the move, so their logs reach its epoch. This puts them an epoch behind.
+    cluster.restart_all(millis(0));
     cluster.settle();
     (cluster, old_map)
 }
@@ -69,9 +73,11 @@ fn a_copy_that_came_in_just_as_its_primary_was_lost_needs_no_recovery() {
     cluster.run_for(seconds(2));
     let (primary, stand_in) = (cluster.epochs().next().unwrap().primary, followers(&cluster)[0]);
 
-    let data = cluster.member(stand_in).data.get_mut(&shard).unwrap();
-    assert!(!std::mem::replace(&mut data.full, true));
-    let (epoch, news) = (data.last.epoch, ShardNews::Installed { last: data.last });
+    assert!(!cluster.members[&stand_in].is_full(shard));
+    let copy = cluster.store(primary).export(shard, 0).unwrap();
+    cluster.store(stand_in).install(shard, copy);
+    let last = cluster.members[&stand_in].state(shard).log.last();
+    let (epoch, news) = (last.epoch, ShardNews::Installed { last });
     cluster.report(stand_in, Report::Shard { shard, epoch, news });
     cluster.wipe(primary);
     cluster.run_until(|cluster| cluster.epochs().all(|epoch| epoch.primary == stand_in));
@@ -92,7 +98,7 @@ fn with_no_copy_left_recover_starts_a_shard_again() {
 fn a_shard_that_recover_gives_to_a_member_once_damaged_gets_its_copies_back() {
     let (mut cluster, shard) = (Cluster::new(&[1; 3], 1, MIB), ShardId(0));
     for member in cluster.ids() {
-        cluster.member(member).data.remove(&shard);
+        cluster.damage(member, shard);
         cluster.report(member, Report::Shard { shard, epoch: 1, news: ShardNews::Damaged });
     }
     cluster.run_for(seconds(30));

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, MemberSpec, Refusal, Standing};
+use ebb_protocol::store::Store;
 
 use crate::support::{Cluster, MIB, millis, seconds};
 
@@ -78,7 +79,8 @@ fn a_leaver_that_cannot_be_proved_holds_up_no_other() {
     cluster.settle();
     // Leavers keep their files, which shows what they held.
     let shares_with = |member: &MemberId, leaver: MemberId| {
-        cluster.members[member].data.keys().any(|shard| cluster.members[&leaver].data.contains_key(shard))
+        let shards = cluster.process(*member).core.store().shards();
+        shards.into_iter().any(|shard| cluster.members[&leaver].holds(shard))
     };
     let victim = cluster.in_zone('b').into_iter().find(|it| shares_with(it, stuck) && !shares_with(it, free));
     let victim = victim.unwrap();

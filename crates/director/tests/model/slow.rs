@@ -161,7 +161,7 @@ fn a_member_whose_network_is_full_of_copies_is_not_blamed_for_its_answers() {
     let mut cluster = loaded(&[3; 5], 200 * MIB);
     timing(&mut cluster).queueing_behind_copies = millis(500);
     let newcomer = cluster.grow(&[1])[0];
-    watch(&mut cluster, seconds(12), |cluster| cluster.process(newcomer).sidelined.is_none());
+    watch(&mut cluster, seconds(12), |cluster| cluster.process(newcomer).told.sidelined.is_none());
     assert!(serves(&cluster, newcomer) && !cluster.observe().balanced, "the copies must outlast the watch");
 }
 
@@ -279,7 +279,7 @@ fn a_member_is_not_blamed_for_the_copies_that_it_receives() {
     timing(&mut cluster).receiving = millis(80);
     let newcomer = cluster.grow(&[1])[0];
     cluster.run_until(|cluster| serves(cluster, newcomer));
-    watch(&mut cluster, seconds(10), |cluster| cluster.process(newcomer).sidelined.is_none());
+    watch(&mut cluster, seconds(10), |cluster| cluster.process(newcomer).told.sidelined.is_none());
     assert!(!cluster.observe().balanced, "the copies must outlast the watch");
 }
 
@@ -291,7 +291,8 @@ fn a_slow_member_stays_if_its_data_has_no_other_zone_or_no_room() {
     let mut nearly_full = loaded(&[2; 3], 10 * MIB);
     let specs =
         nearly_full.members.values().map(|it| MemberSpec { capacity_bytes: 700 * MIB, ..it.spec.clone() });
-    nearly_full.change(Change::Admit(specs.collect()));
+    let admit = Change::Admit(specs.collect());
+    nearly_full.change(admit);
     slow_disks(&mut nearly_full, [MemberId(1)]);
 
     // Keeping it off the path for a while takes no room.

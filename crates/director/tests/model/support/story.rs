@@ -1,16 +1,17 @@
 //! The verbs that tests tell their stories with.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ebb_director::{Event, Settings};
-use ebb_protocol::admin::{AdminReply, AdminRequest, Change, MemberSpec, Observation, Policy};
-use ebb_protocol::map::Epoch;
-use ebb_protocol::{BootId, DiskId, MemberId};
+use ebb_director::Settings;
+use ebb_model::Member;
+use ebb_protocol::admin::{Change, MemberSpec, Policy};
+use ebb_protocol::map::{Epoch, Replica};
+use ebb_protocol::{DiskId, MemberId, ShardId};
+use ebb_storage::MemoryDisk;
 use rand::Rng;
 
-use super::member::{Member, Process};
-use super::{Cluster, Totals};
+use super::{Cluster, STEP, Totals, reaches};
 
 pub const MIB: u64 = 1 << 20;
 pub const GIB: u64 = 1 << 30;
@@ -34,6 +35,9 @@ impl Cluster {
         self.grow(zones);
         self.change(Change::CreateShards { count: shards });
         self.settle();
+        for (shard, bytes) in (0..).zip(self.sizes.clone()) {
+            self.pad(ShardId(shard), bytes);
+        }
         // Members tell a new leader their sizes.
         self.change_leader();
         self.run_for(millis(100));
@@ -46,30 +50,17 @@ impl Cluster {
         let mut specs = Vec::new();
         for (zone, count) in ('a'..).zip(zones) {
             for _ in 0..*count {
-                let id = MemberId(self.members.len() as u32 + 1);
+                let id = MemberId((self.members.len() + specs.len()) as u32 + 1);
                 let spec = MemberSpec {
                     id,
                     zone: zone.into(),
                     host: format!("{zone}-{id}"),
                     capacity_bytes: 1024 * GIB,
                 };
-                specs.push(spec.clone());
-                let (disk, data) = (DiskId(self.random.random()), BTreeMap::new());
-                let member = Member {
-                    spec,
-                    disk,
-                    disk_free_bytes: 1024 * GIB,
-                    data,
-                    process: None,
-                    frozen: false,
-                    slow_disk: None,
-                    slow_to_send: None,
-                    cut_off: false,
-                };
-                self.members.insert(id, member);
+                specs.push(spec);
             }
         }
-        self.change(Change::Admit(specs.clone()));
+        self.add_members(specs.clone());
         specs.into_iter().map(|spec| spec.id).collect()
     }
 
@@ -78,10 +69,6 @@ impl Cluster {
         newcomers.iter().for_each(|member| self.start(*member));
         self.run_for(millis(30));
         newcomers
-    }
-
-    pub fn ids(&self) -> Vec<MemberId> {
-        self.members.keys().copied().collect()
     }
 
     pub fn in_zone(&self, zone: char) -> Vec<MemberId> {
@@ -97,36 +84,40 @@ impl Cluster {
             .collect()
     }
 
+    /// As after a reboot of its host, so that it can't be a shard's only witness.
     pub fn start(&mut self, member: MemberId) {
-        let boot = BootId(self.random.random());
-        self.member(member).process.get_or_insert(Process { boot, ..Process::default() });
+        self.member(member).mark = None;
+        self.0.start(member);
     }
 
     pub fn kill(&mut self, member: MemberId) {
-        if let Some(session) = self.member(member).process.take().and_then(|process| process.session) {
-            self.close(session);
-            self.events.push(Event::SessionClosed(session));
-        }
-        self.disturb(member, |member| member.frozen = false);
+        self.0.kill(member);
+        self.read_shards_of(member);
     }
 
     pub fn wipe(&mut self, member: MemberId) {
         self.kill(member);
-        let disk = DiskId(self.random.random());
-        self.disturb(member, |member| (member.disk, member.data) = (disk, BTreeMap::new()));
+        self.member(member).disk = MemoryDisk::empty(DiskId(self.random.random()));
     }
 
     /// Changes a member in a way that primaries may come to notice.
     pub fn disturb(&mut self, member: MemberId, fault: impl FnOnce(&mut Member)) {
         fault(self.member(member));
-        self.last_fault = self.now;
+        self.read_shards_of(member);
+    }
+
+    /// A primary misses a replica only when it has asked it for something.
+    fn read_shards_of(&mut self, member: MemberId) {
         let shards = self.map.records().filter(|record| record.names(member));
-        for (shard, primary) in
-            shards.filter_map(|record| Some((record.id, record.active.as_ref()?.epoch.primary)))
-        {
-            let process = self.members.get_mut(&primary).unwrap().process.as_mut();
-            process.filter(|it| it.records.contains_key(&shard)).map(|it| it.busy.insert(shard));
+        for slot in Vec::from_iter(shards.map(|record| *self.map.sharding().slots(record.id).start())) {
+            self.read(slot);
         }
+    }
+
+    /// Its replica loses its files.
+    pub fn damage(&mut self, member: MemberId, shard: ShardId) {
+        self.store(member).damage(shard);
+        self.store(member).scrub();
     }
 
     /// Kills every process, the leader too, and starts them in a random order over `spread`.
@@ -135,21 +126,19 @@ impl Cluster {
         let running: Vec<MemberId> = running.map(|(id, _)| *id).collect();
         let mut starts = BTreeSet::new();
         for member in running {
-            self.member(member).process = None;
+            self.stop(member);
             starts.insert((self.now + spread.mul_f64(self.random.random()), member));
         }
         self.change_leader();
         for (at, member) in starts {
-            self.run_for(at.saturating_sub(self.now));
+            let wait = at.saturating_sub(self.now);
+            self.run_for(wait);
             self.start(member);
         }
     }
 
-    pub fn run_for(&mut self, time: Duration) {
-        let end = self.now + time;
-        while self.now < end {
-            self.step();
-        }
+    pub fn step(&mut self) {
+        self.run_for(STEP);
     }
 
     /// Returns how long it took.
@@ -191,6 +180,14 @@ impl Cluster {
         self.epochs().map(|epoch| epoch.number - 1).sum()
     }
 
+    fn all_answer(&self, epoch: &Epoch) -> bool {
+        let answers = |replica: &Replica| {
+            let process = self.members[&replica.member].process.as_ref();
+            reaches(self, epoch.primary, replica.member) && process.is_some_and(|it| it.boot == replica.boot)
+        };
+        epoch.replicas.iter().all(answers)
+    }
+
     pub fn is_readable(&self) -> bool {
         self.epochs().filter(|epoch| self.all_answer(epoch) && self.members[&epoch.primary].runs()).count()
             == self.sizes.len()
@@ -209,32 +206,6 @@ impl Cluster {
             epoch.replicas.iter().filter(|it| it.full && members.contains(&it.member)).count()
         };
         self.epochs().zip(&self.sizes).map(|(epoch, bytes)| copies(epoch) as u64 * bytes).sum()
-    }
-
-    pub fn request(&mut self, request: AdminRequest) -> AdminReply {
-        self.next_id += 1;
-        let id = self.next_id;
-        self.events.push(Event::Admin { id, request });
-        while !self.replies.contains_key(&id) {
-            self.step();
-        }
-        self.replies.remove(&id).unwrap()
-    }
-
-    pub fn try_change(&mut self, change: Change) -> AdminReply {
-        self.request(AdminRequest::Change { fence: 1, change })
-    }
-
-    #[track_caller]
-    pub fn change(&mut self, change: Change) {
-        assert_eq!(self.try_change(change), AdminReply::Done);
-    }
-
-    pub fn observe(&mut self) -> Observation {
-        let AdminReply::Observation(observation) = self.request(AdminRequest::Observe) else {
-            unreachable!()
-        };
-        *observation
     }
 
     pub fn exclude(&mut self, members: &BTreeSet<MemberId>) {

@@ -1,21 +1,22 @@
-//! The waits that model members report.
+//! The waits that members report, in place of those that they measure.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ebb_model::World;
 use ebb_protocol::control::HEARTBEAT_INTERVAL;
+use ebb_protocol::store::Store;
 use ebb_protocol::waits::{Load, Samples, Waits};
 use ebb_protocol::{MemberId, ShardId, Time};
 use rand::Rng;
 
-use super::{Cluster, millis};
+use super::{Plain, millis};
 
 #[derive(Default)]
 pub struct Timing {
     /// Added to the millisecond that a sync takes.
     pub disks: BTreeMap<MemberId, Duration>,
-    /// Since when the sync of each of these members has been running. An epoch that names one of them doesn't form, and
-    /// its primary can't say why.
+    /// Since when the sync of each of these members has been running. It never ends.
     pub hung: BTreeMap<MemberId, Time>,
     /// Added to every round trip with the member.
     pub links: BTreeMap<MemberId, Duration>,
@@ -48,62 +49,60 @@ fn samples(each: Duration, bytes: u64) -> Samples {
     samples
 }
 
-impl Cluster {
-    pub(super) fn waits(&mut self, me: MemberId) -> Waits {
-        let copied = self.process(me).copied_bytes;
-        let earlier = self.timing.as_mut().and_then(|timing| timing.copied_at_heartbeat.insert(me, copied));
-        let copied = copied.saturating_sub(earlier.unwrap_or(copied));
-        let (mut waits, Some(timing)) = (Waits::default(), &self.timing) else { return Waits::default() };
-        let receives =
-            |member| self.members[&member].process.as_ref().is_some_and(|it| !it.incoming.is_empty());
-        let sync = |member| {
-            millis(1)
-                + timing.disks.get(&member).copied().unwrap_or_default()
-                + timing.receiving * receives(member).into()
-                + timing.throttles.get(&member).copied().unwrap_or_default()
-                + timing.flooded.get(&member).copied().unwrap_or_default()
-        };
-        let link = |member| {
-            timing.links.get(&member).copied().unwrap_or_default()
-                + timing.queueing_behind_copies * receives(member).into()
-        };
-        waits.syncing_for = timing.hung.get(&me).map_or(Duration::ZERO, |since| self.now - *since);
-        waits.load = Load {
-            period: HEARTBEAT_INTERVAL,
-            throttle: timing.throttles.get(&me).copied().unwrap_or_default(),
-            bytes: copied,
-            busy: HEARTBEAT_INTERVAL * timing.flooded.contains_key(&me).into(),
-        };
-        for record in self.map.records().filter(|record| record.names(me)) {
-            let bytes = if timing.bulk_load || timing.hot_shard == Some(record.id) { 5 << 20 } else { 100 };
-            // What is logged is also written to a table.
-            waits.load.bytes += 2 * bytes;
-            waits.disk = samples(sync(me), 0);
-            let Some(active) = record.active.as_ref().filter(|it| it.epoch.primary == me) else { continue };
-            let replicas = active.epoch.replicas.iter().map(|replica| replica.member);
-            for other in replicas.chain(record.copies.iter().map(|copy| copy.to)) {
-                if other != me
-                    && self.members[&other].runs()
-                    && self.members[&other].data.contains_key(&record.id)
-                {
-                    let took = sync(other) + link(other) + link(me);
-                    let waited = waits.followers.entry(other).or_default();
-                    waited.add(samples(took, bytes));
-                    if timing.jitter {
-                        waited.record(sync(other), 0);
-                    }
+pub(super) fn waits(world: &mut World<Plain>, me: MemberId) -> Waits {
+    let copied = world.process(me).core.store().copied_bytes();
+    let earlier =
+        world.hardware.timing.as_mut().and_then(|timing| timing.copied_at_heartbeat.insert(me, copied));
+    let copied = copied.saturating_sub(earlier.unwrap_or(copied));
+    let (mut waits, Some(timing)) = (Waits::default(), &world.hardware.timing) else {
+        return Waits::default();
+    };
+    let receivers = BTreeSet::from_iter(world.streams().iter().map(|stream| stream.to));
+    let receives = |member| receivers.contains(&member);
+    let sync = |member| {
+        millis(1)
+            + timing.disks.get(&member).copied().unwrap_or_default()
+            + timing.receiving * receives(member).into()
+            + timing.throttles.get(&member).copied().unwrap_or_default()
+            + timing.flooded.get(&member).copied().unwrap_or_default()
+    };
+    let link = |member| {
+        timing.links.get(&member).copied().unwrap_or_default()
+            + timing.queueing_behind_copies * receives(member).into()
+    };
+    waits.syncing_for = timing.hung.get(&me).map_or(Duration::ZERO, |since| world.now - *since);
+    waits.load = Load {
+        period: HEARTBEAT_INTERVAL,
+        throttle: timing.throttles.get(&me).copied().unwrap_or_default(),
+        bytes: copied,
+        busy: HEARTBEAT_INTERVAL * timing.flooded.contains_key(&me).into(),
+    };
+    for record in world.map.records().filter(|record| record.names(me)) {
+        let bytes = if timing.bulk_load || timing.hot_shard == Some(record.id) { 5 << 20 } else { 100 };
+        // What is logged is also written to a table.
+        waits.load.bytes += 2 * bytes;
+        waits.disk = samples(sync(me), 0);
+        let Some(active) = record.active.as_ref().filter(|it| it.epoch.primary == me) else { continue };
+        let replicas = active.epoch.replicas.iter().map(|replica| replica.member);
+        for other in replicas.chain(record.copies.iter().map(|copy| copy.to)) {
+            if other != me && world.members[&other].runs() && world.members[&other].holds(record.id) {
+                let took = sync(other) + link(other) + link(me);
+                let waited = waits.followers.entry(other).or_default();
+                waited.add(samples(took, bytes));
+                if timing.jitter {
+                    waited.record(sync(other), 0);
                 }
             }
         }
-        if timing.hiccups > 0.0 && self.random.random_bool(timing.hiccups) {
-            waits.disk = samples(sync(me) + millis(400), 0);
-        }
-        for (other, waited) in &mut waits.followers {
-            let chance: f64 = [me, *other].iter().filter_map(|end| timing.stalls.get(end)).sum();
-            if chance > 0.0 && self.random.random_bool(chance) {
-                waited.record(millis(204), 0);
-            }
-        }
-        waits
     }
+    if timing.hiccups > 0.0 && world.random.random_bool(timing.hiccups) {
+        waits.disk = samples(sync(me) + millis(400), 0);
+    }
+    for (other, waited) in &mut waits.followers {
+        let chance: f64 = [me, *other].iter().filter_map(|end| timing.stalls.get(end)).sum();
+        if chance > 0.0 && world.random.random_bool(chance) {
+            waited.record(millis(204), 0);
+        }
+    }
+    waits
 }

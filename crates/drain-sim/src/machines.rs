@@ -1,0 +1,227 @@
+//! The model world's hardware in a drain: machines that differ in speed, and copies that share their bandwidth.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use ebb_model::{Delays, Flow, Hardware, Stream, World};
+use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat};
+use ebb_protocol::store::Store;
+use ebb_protocol::waits::Load;
+use ebb_protocol::{BootId, MemberId, ShardId, Time, slots};
+use ebb_replication::{CopyRequest, CopyStream};
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus as Random;
+
+use crate::bandwidth::{Demand, share};
+use crate::job::Job;
+
+/// What a byte that is sent takes of a machine, in parts of one that is received.
+pub const SENDING_COST: f64 = 0.7;
+/// The same for one that is read back from the disk and hashed.
+const CHECKING_COST: f64 = 0.15;
+/// What the streams between two machines carry together, in bytes a second. The slow pairs are the more common.
+const PAIR_SPEEDS: std::ops::Range<f64> = 50e6..230e6;
+/// A machine's speed wanders by about this share, and forgets where it was in this time.
+const DRIFT: (f64, Duration) = (0.12, Duration::from_secs(5));
+const PLAIN_COPY_STREAMS: usize = 8;
+const SYNC: Duration = Duration::from_millis(3);
+const COMMIT: Duration = Duration::from_millis(20);
+/// Bandwidth is shared out this often.
+const STEP: Duration = Duration::from_millis(50);
+
+pub struct Machines {
+    job: Job,
+    all: Vec<Machine>,
+    /// `None` until clients start.
+    next_write: Option<Time>,
+}
+
+#[derive(Default)]
+pub struct Machine {
+    /// In bytes a second.
+    pub speed: f64,
+    pub sent_bytes: u64,
+    /// The part of its speed that copies use.
+    pub load: f64,
+    pub copying: Copying,
+    drift: f64,
+}
+
+/// What a process knows of its copies, outside its core.
+#[derive(Default)]
+pub struct Copying {
+    pub pace_percent: u8,
+    waiting: BTreeSet<CopyStream>,
+    cap: Option<u64>,
+    /// What an earlier process left of each copy, which this one has yet to read again.
+    unchecked_bytes: BTreeMap<ShardId, f64>,
+    bytes_since_heartbeat: f64,
+}
+
+fn ends(stream: &Stream) -> [(MemberId, CopyStream); 2] {
+    let CopyRequest { id, shard, from, .. } = stream.request;
+    [(stream.to, CopyStream::Incoming(id)), (from, CopyStream::Outgoing(shard, stream.to))]
+}
+
+impl Machines {
+    pub fn new(job: Job) -> Self {
+        Self { job, all: Vec::new(), next_write: None }
+    }
+
+    /// For the member with the next id.
+    pub fn add_machine(&mut self, speed: f64) {
+        self.all.push(Machine { speed, ..Machine::default() });
+    }
+
+    pub fn machine(&self, id: MemberId) -> &Machine {
+        &self.all[id.0 as usize - 1]
+    }
+
+    fn machine_mut(&mut self, id: MemberId) -> &mut Machine {
+        &mut self.all[id.0 as usize - 1]
+    }
+
+    pub fn start_clients(&mut self, now: Time) {
+        self.next_write = (self.job.writes > 0).then_some(now);
+    }
+
+    fn pair_speed(&self, from: MemberId, to: MemberId) -> f64 {
+        let mut pair = Random::seed_from_u64(self.job.seed << 40 | u64::from(from.0) << 20 | u64::from(to.0));
+        pair.random_range(PAIR_SPEEDS.start.ln()..PAIR_SPEEDS.end.ln()).exp()
+    }
+
+    /// The bytes a second that all receivers get together, if each reads from a few of the sources with nothing in its way.
+    pub fn plain_copy(
+        &self,
+        random: &mut Random,
+        sources: &BTreeSet<MemberId>,
+        receivers: &BTreeSet<MemberId>,
+    ) -> f64 {
+        let mut demands = Vec::new();
+        for &to in receivers {
+            for &from in sources.iter().choose_multiple(random, PLAIN_COPY_STREAMS) {
+                let uses = vec![(to.0 as usize - 1, 1.0), (from.0 as usize - 1, SENDING_COST)];
+                demands.push(Demand { most: self.pair_speed(from, to), uses });
+            }
+        }
+        share(self.all.iter().map(|machine| machine.speed).collect(), &demands).iter().sum()
+    }
+}
+
+impl Hardware for Machines {
+    type Random = Random;
+    const DELAYS: Delays = Delays {
+        latency: Duration::from_millis(1),
+        step: STEP,
+        copy_opens: Duration::from_millis(80),
+        copy_syncs: Duration::from_millis(500),
+        copy_closes: Duration::from_millis(40),
+    };
+
+    fn address(&self, id: MemberId, _: BootId) -> SocketAddr {
+        (Ipv4Addr::from_bits(id.0), 1).into()
+    }
+
+    fn started(world: &mut World<Self>, id: MemberId) -> Duration {
+        let store = world.store(id);
+        let kept = |shard| (shard, store.copy_progress(shard).held_bytes as f64);
+        let unchecked_bytes = store.partial_copies().into_iter().map(kept).collect();
+        world.machine_mut(id).copying = Copying { unchecked_bytes, ..Copying::default() };
+        HEARTBEAT_INTERVAL.mul_f64(world.random.random_range(0.0..0.5))
+    }
+
+    fn commit_time(_: &mut World<Self>) -> Duration {
+        COMMIT
+    }
+
+    fn sync_time(world: &mut World<Self>, id: MemberId) -> Option<Duration> {
+        let slowdown = 1.0 + (world.job.queueing - 1.0) * world.machine(id).load.powi(4);
+        Some(SYNC.mul_f64(slowdown * world.random.random_range(0.5..1.5)))
+    }
+
+    fn heartbeat(world: &mut World<Self>, id: MemberId) -> Heartbeat {
+        // Far more often than a real store does, so that every copy meets some.
+        let merges = world.random.random_ratio(1, 20);
+        let store = world.store(id);
+        for shard in if merges { store.shards() } else { Vec::new() } {
+            store.flush(shard);
+            store.merge(shard);
+        }
+        let bytes = std::mem::take(&mut world.machine_mut(id).copying.bytes_since_heartbeat) as u64;
+        let heartbeat = world.measure(id, Load { bytes, ..Load::default() });
+        let own = world.streams().iter().filter(|stream| stream.request.is_paced).flat_map(ends);
+        let own: BTreeSet<_> = own.filter(|(member, _)| *member == id).map(|(_, end)| end).collect();
+        let pace = world.process_mut(id).core.pace();
+        let (waiting, cap) = (pace.take_turn(own.into_iter()), pace.bytes_per_second());
+        let copying = &mut world.machine_mut(id).copying;
+        (copying.waiting, copying.cap, copying.pace_percent) = (waiting, cap, heartbeat.pace_percent);
+        heartbeat
+    }
+
+    fn step(world: &mut World<Self>) -> Vec<Flow> {
+        send_writes(world);
+        let pull = STEP.div_duration_f64(DRIFT.1);
+        for machine in &mut world.hardware.all {
+            machine.drift +=
+                DRIFT.0 * (6.0 * pull).sqrt() * world.random.random_range(-1.0..1.0) - machine.drift * pull;
+            machine.load = 0.0;
+        }
+        let rates = rates(world);
+        let streams = Vec::from_iter(world.streams().iter().map(|it| (it.to, it.request, it.missing_bytes)));
+        let flow = |((to, request, missing_bytes), rates): ((MemberId, CopyRequest, u64), &[f64])| {
+            let [shipped, checked] = [rates[0], rates[1]].map(|rate| (rate * STEP.as_secs_f64()).ceil());
+            let used = [(to, rates[0] + rates[1] * CHECKING_COST), (request.from, rates[0] * SENDING_COST)];
+            for (id, used) in used {
+                let machine = world.machine_mut(id);
+                machine.load += used / (machine.speed * machine.drift.exp());
+                machine.copying.bytes_since_heartbeat += shipped;
+            }
+            let bytes = missing_bytes.min(shipped as u64);
+            world.machine_mut(request.from).sent_bytes += bytes;
+            let unchecked = world.machine_mut(to).copying.unchecked_bytes.entry(request.shard).or_default();
+            *unchecked = (*unchecked - checked).max(0.0);
+            Flow { bytes, is_checking: *unchecked > 0.0 }
+        };
+        streams.into_iter().zip(rates.chunks(2)).map(flow).collect()
+    }
+}
+
+/// Those that fall in the next step.
+fn send_writes(world: &mut World<Machines>) {
+    while let Some(at) = world.next_write.filter(|at| *at < world.now + STEP) {
+        let gap = world.random.random_range(0.0..2.0) / f64::from(world.job.writes);
+        world.next_write = Some(at + Duration::from_secs_f64(gap));
+        let slot = world.random.random_range(0..slots::SLOTS as u16);
+        world.write_after(slot, at.saturating_sub(world.now));
+    }
+}
+
+/// For each stream, the bytes a second that it ships and that its receiver checks. Each machine has three resources:
+/// all of its bandwidth, what may come in, and what may go out.
+fn rates(world: &World<Machines>) -> Vec<f64> {
+    let seconds = STEP.as_secs_f64();
+    let resource = |id: MemberId, kind: usize| 3 * (id.0 as usize - 1) + kind;
+    let capacities = world.members.values().zip(&world.all).flat_map(|(member, machine)| {
+        let [cap, received, sent] = [machine.copying.cap, member.slow_disk, member.slow_to_send]
+            .map(|limit| limit.map_or(f64::INFINITY, |rate| rate as f64));
+        if member.runs() { [machine.speed * machine.drift.exp(), received.min(cap), sent] } else { [0.0; 3] }
+    });
+    let mut pairs = HashMap::new();
+    world
+        .streams()
+        .iter()
+        .for_each(|stream| *pairs.entry((stream.to, stream.request.from)).or_insert(0.0) += 1.0);
+    let demands = world.streams().iter().flat_map(|stream| {
+        let (to, CopyRequest { shard, from, .. }) = (stream.to, stream.request);
+        let waits = ends(stream).iter().any(|(id, end)| world.machine(*id).copying.waiting.contains(end));
+        let most = if waits { 0.0 } else { world.pair_speed(from, to) / pairs[&(to, from)] };
+        let unchecked = world.machine(to).copying.unchecked_bytes.get(&shard).copied().unwrap_or(0.0);
+        let uses = [(to, 0, 1.0), (to, 1, 1.0), (from, 0, SENDING_COST), (from, 2, 1.0)];
+        let uses = uses.map(|(id, kind, cost)| (resource(id, kind), cost)).into();
+        let check = Demand { most: unchecked / seconds, uses: vec![(resource(to, 0), CHECKING_COST)] };
+        [Demand { most: most.min(stream.missing_bytes as f64 / seconds), uses }, check]
+    });
+    share(capacities.collect(), &demands.collect::<Vec<_>>())
+}
