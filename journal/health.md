@@ -52,19 +52,20 @@ one heartbeat 300 ms late would have added 4 s to the next failover, where it no
 | The gap between ticks | Resending less on a starved host | It is work that a member saves, and no verdict |
 | The gap between a primary's probes | Not asking every 200 ms about a sync that is only queued | It is an ordinary retransmission timer |
 
-Deleting them was tried, on 32 idle cores. These are single runs of 40 clusters of 90, bulk loaded at once, at three commits up to an hour apart:
+Deleting them was tried, on 32 idle cores. These are single runs of 40 clusters of 90, bulk loaded at once, at three commits up to an hour apart, with other changes between them:
 
 | Back-offs | Marked down | Sidelined | Epoch changes | Moved |
 | --- | --- | --- | --- | --- |
-| All four | 18 | 13 | 944 | 0 |
-| None | 4 | 0 | 136 | 0 |
-| Without the search delay and the tick gap | 99 | 39 | 3,804 | 3 MiB |
+| All four, at the first commit | 18 | 13 | 944 | 0 |
+| None, at the same commit | 4 | 0 | 136 | 0 |
+| Without the search delay and the tick gap, at the second | 99 | 39 | 3,804 | 3 MiB |
+| All four, at the third, on a host that withheld more processor time | 813 | 66 | 20,412 | 3 MiB |
 
-No run had a `CLUSTERDOWN` or an `UNCERTAIN`. The order of the rows makes no sense as an effect, so the noise is at least as large as any. With the third row's code `ebb-measure fleet`
-also failed, on a cluster whose leader didn't answer for 5 s. It wasn't run with all four beside that, so the cause is unknown. They were kept, because what they guard against is a collapse, and the
+No run had a `CLUSTERDOWN` or an `UNCERTAIN`. The longest stall was 7 to 8 s, and 12 s in the last row. The rows get worse with the commits, whatever the back-offs, so either something
+else regressed or the hosts differed. `ebb-measure fleet` failed with the code of both of the last two rows, on a cluster whose leader didn't answer for 5 s. Neither cause was found. The back-offs were kept, because what they guard against is a collapse, and the
 failover targets are met. The deletions are `experiments/health/no-search-delay.patch` and the commit "Tick on time however late the last tick was". Several runs of each would settle it.
 
-The sidelined members that were looked at, in the last row, had syncs of 1.4 to 2.7 s all in the same half second, against 22 to 60 ms for the median member. So the shared disk stalls
+The sidelined members that were looked at, in the third row, had syncs of 1.4 to 2.7 s all in the same half second, against 22 to 60 ms for the median member. So the shared disk stalls
 some members before the median has moved. That is not fixed.
 
 ## Measured
@@ -206,11 +207,11 @@ Single runs on 32 cores with nothing else on them. The zone that is lost has 18 
 | --- | --- |
 | 60 ms on one disk of 15 | Out 2.7 s after the command, back 1.6 s after the cure, nothing copied |
 | 150 ms on one link | Out in 2.0 s, back in 2.1 s, nothing copied |
-| A zone crashes | Longest write stall 0.40 s; 0.35 s when it was the leader's |
-| The members of the leader's zone freeze | 1.26 s |
+| A zone crashes | Longest write stall 0.40 s, also when it was the leader's |
+| The members of the leader's zone freeze | 1.20 s |
 | 40 clusters of 90, bulk loaded at once | Done in 35 s. No `CLUSTERDOWN` or `UNCERTAIN`, nothing moved, longest stall 7.1 s. 18 of 3,600 members were marked down and 13 sidelined |
 
-The 0.35 and 1.26 s were without two of the back-offs. With all four, at 40,000 requests a second and beside other work, they were 0.40 s, and 1.61 and 1.76 s.
+Without two of the back-offs, the leader's zone took 0.35 and 1.26 s. With all four, at 40,000 requests a second and beside other work, it took 0.40 s, and 1.61 and 1.76 s.
 
 Beside other work (a load average of 75 to 85) the disk was out after 3.5 and 3.8 s. A disk is now judged by its latest report alone, so that a spell can count in full, with no fading, and
 a hiccup of 2 s still doesn't reach the margin.
