@@ -71,3 +71,22 @@ simulator's disks do the same for both logs, and lose them at the host's next po
 `lsm-tree` feeds a whole buffer to its file checksum and then writes it, so after a short `write` the rest is hashed twice. The
 table was sound, but the next copy or scrub dropped the replica. Ebb now hashes the finished file from the cache. That is one more
 pass over each new table, and needs no patched library.
+
+### Hashing the file hid damage
+
+A checksum taken from the finished file also covers whatever went wrong while the file was written. Reads still refused such a block,
+but the scrub and copies passed the table for ever, so a copy would have spread the damage. It showed as the scrub's long fault timing
+out on a busy machine. Our first guess was a slow scrub, but three tables of 5 MiB take it four ticks. The test flips a bit as soon as
+a table exists, and under load that is often before the table is finished.
+
+We flipped a bit in the first table of each of ten members, at a load of about 45, and waited 120 s:
+
+| The table was | Before | After |
+|---|---|---|
+| finished | 3 of 3 found by the scrub, in 18 to 47 s | 3 of 3, in 21 to 39 s |
+| still being written | 0 of 7 found | 7 of 7 found within about a second |
+
+Ebb now compares the file's hash with the writer's. They differ only after a short write or damage, and then every block is checked
+by its own checksum. A damaged table is dropped and written again a second later, while its rows are still in the log or in the
+merge's inputs, so no replica is lost. A sound table costs nothing more than before. Writing again after every difference would be
+simpler, but would never end on a file system that always writes short.

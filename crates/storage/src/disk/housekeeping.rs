@@ -21,7 +21,7 @@ use super::volume::{is_full, stop};
 /// How much of a backlog one call applies.
 pub const CATCH_UP_SLICE_BYTES: usize = 512 << 10;
 const WARNING_GAP: Duration = Duration::from_secs(2);
-const FULL_DISK_RETRY: Duration = Duration::from_secs(1);
+const RETRY_GAP: Duration = Duration::from_secs(1);
 /// Each tick scrubs at least this much, and enough to get through everything in `SCRUB_TICKS`: a week.
 const MIN_SCRUB_BYTES: u64 = 4 << 20;
 const SCRUB_TICKS: u64 = 40_000;
@@ -53,7 +53,7 @@ pub struct Housekeeping {
     next_tick: Option<Instant>,
     clock_at_last_tick: u64,
     pub activity: Activity,
-    waits_for_space: bool,
+    waits_to_retry: bool,
     pressure: f64,
     pub delay: Duration,
     pub debt: Debt,
@@ -88,7 +88,7 @@ impl DiskStore {
             self.housekeeping.due = true;
         }
         if self.log.alarm_rang() {
-            self.housekeeping.waits_for_space = false;
+            self.housekeeping.waits_to_retry = false;
             self.housekeeping.due = true;
             self.tick();
         }
@@ -117,7 +117,7 @@ impl DiskStore {
             self.summarize();
         }
         self.schedule_compact_flushes();
-        if !self.housekeeping.waits_for_space {
+        if !self.housekeeping.waits_to_retry {
             self.start_flushes();
             self.start_merges();
         }
@@ -159,6 +159,11 @@ impl DiskStore {
     }
 
     fn take_report(&mut self, report: Report) {
+        if let Report::Flushed(subject, _, Err(fault)) | Report::Merged(subject, _, Err(fault)) = &report
+            && let Some(cause) = fault.damaged_output()
+        {
+            tracing::error!(shard = %subject.shard, "found damage in a new table, and will write it again: {cause}");
+        }
         match report {
             Report::Flushed(subject, plan, flushed) => self.finish_flush(subject, plan, flushed),
             Report::Merged(subject, inputs, merged) => self.finish_merge(subject, &inputs, merged),
@@ -176,11 +181,16 @@ impl DiskStore {
             Fault::Input(bad) => self.bad_tables.push(bad),
             Fault::Output(error) if is_full(&error) => {
                 tracing::error!("the disk is full, and flushes wait until space is freed");
-                self.housekeeping.waits_for_space = true;
-                self.log.set_alarm(FULL_DISK_RETRY);
+                self.retry_later();
             }
+            Fault::Output(_) if fault.damaged_output().is_some() => self.retry_later(),
             Fault::Output(error) => stop("a table can't be written", error),
         }
+    }
+
+    fn retry_later(&mut self) {
+        self.housekeeping.waits_to_retry = true;
+        self.log.set_alarm(RETRY_GAP);
     }
 
     fn set_delay(&mut self, delay: Duration) {
@@ -218,7 +228,7 @@ impl DiskStore {
         let window = self.limits.window_bytes;
         let runs = if self.jobs.is_merging() { self.summaries.most_runs() } else { 0 };
         // Uncommitted entries can't be flushed, and only a sync gets them committed.
-        let is_flushing = self.jobs.is_running(Lane::Flush) || self.housekeeping.waits_for_space;
+        let is_flushing = self.jobs.is_running(Lane::Flush) || self.housekeeping.waits_to_retry;
         let memory = if is_flushing { self.summaries.memory } else { 0 };
         let pressure = excess(memory, (window, window * 7 / 4))
             .max(excess(runs, CROWDED_RUNS))

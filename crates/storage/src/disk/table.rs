@@ -5,7 +5,7 @@
 //! entries, ranked by index.
 
 use std::fs::File;
-use std::io::{self, BufReader};
+use std::io::{self, BufReader, Read};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -65,6 +65,16 @@ type Lookup = Result<Option<Option<Bytes>>, BadTable>;
 pub enum Fault {
     Input(BadTable),
     Output(io::Error),
+}
+
+impl Fault {
+    /// The cause, if a new table didn't read back as it was written.
+    pub fn damaged_output(&self) -> Option<&io::Error> {
+        match self {
+            Self::Output(error) if error.kind() == io::ErrorKind::InvalidData => Some(error),
+            _ => None,
+        }
+    }
 }
 
 /// What all of a process's tables share.
@@ -232,6 +242,18 @@ impl Table {
         }
     }
 
+    /// Checks the rows, the index and the filter, each block by its own checksum. Opening checks the rest.
+    fn verify_blocks(&self) -> Result<(), BadTable> {
+        // They lie end to end, and one byte of version parts them from the metadata.
+        let end = *self.open()?.regions.metadata.offset() - 1;
+        let file = File::open(self.path()).map_err(|error| self.bad(error))?;
+        let mut blocks = BufReader::new(file).take(end);
+        while blocks.limit() > 0 {
+            Block::from_reader(&mut blocks, CompressionType::None).map_err(|error| self.bad(to_io(error)))?;
+        }
+        Ok(())
+    }
+
     /// Lets the kernel have back the memory in which it caches the file.
     pub fn uncache(&self) {
         if let Ok(file) = File::open(self.path()) {
@@ -374,11 +396,15 @@ impl TableWriter {
 
     fn finish_table(&mut self) -> io::Result<()> {
         if let Some(Unfinished { writer, file, mut table, .. }) = self.current.take() {
-            writer.finish().map_err(to_io)?.expect("a table is started for a row");
+            let (_, written) = writer.finish().map_err(to_io)?.expect("a table is started for a row");
             table.meta.bytes = file.metadata()?.len();
             table.meta.tail_checksum = tail_checksum(&file, table.meta.bytes)?;
-            // The writer's own checksum is no use: after a short write it has taken in some bytes twice.
             table.meta.checksum = checksum(file, || {})?;
+            // Either the file is damaged already, and no scrub would ever notice, or the writer's checksum is
+            // wrong: after a short write it has taken in some bytes twice. The blocks' checksums tell which.
+            if table.meta.checksum != written.into_u128() {
+                table.verify_blocks().map_err(|bad| io::Error::new(io::ErrorKind::InvalidData, bad.cause))?;
+            }
             self.finished.push(Arc::new(table));
         }
         Ok(())

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, RwLock};
 
-use crate::support::Image;
+use crate::support::{Image, flip_bit};
 
 const BLOCK: usize = 4096;
 
@@ -31,6 +31,8 @@ pub struct Device {
     /// Each `write` takes only part of its bytes.
     pub cuts_writes_short: AtomicBool,
     pub stalls_merges: AtomicBool,
+    /// The next table to be synced first has a bit flipped at this offset.
+    pub flips_new_table_at: Mutex<Option<usize>>,
     /// How much the test has been told is durable.
     pub acknowledged: AtomicU64,
     synced: Mutex<Synced>,
@@ -96,6 +98,10 @@ impl Device {
     fn sync(&self, open_file: &Path) -> bool {
         while self.stalls_merges.load(SeqCst) && std::thread::current().name() == Some("ebb-merge") {
             std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+        let is_table = fs::read_link(open_file).is_ok_and(|path| path.extension() == Some("table".as_ref()));
+        if let Some(offset) = self.flips_new_table_at.lock().unwrap().take_if(|_| is_table) {
+            flip_bit(open_file, offset, 0);
         }
         let mut synced = self.synced.lock().unwrap();
         let files = fs::read_dir(&self.folder).unwrap().flatten();

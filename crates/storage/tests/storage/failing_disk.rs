@@ -173,6 +173,21 @@ fn tables_made_by_short_writes_pass_their_checksums() {
 }
 
 #[test]
+fn a_table_that_is_damaged_while_it_is_written_is_written_again() {
+    let home = Home::in_memory();
+    let device = Device::under(home.data());
+    *device.flips_new_table_at.lock().unwrap() = Some(100);
+    let mut running = home.open(Limits { window_bytes: 24 << 10, ..TINY });
+    running.store.hold_log(SHARD, false);
+    running.store.append(SHARD, &(1..=60).map(numbered).collect::<Vec<_>>());
+    running.store.commit(SHARD, 60);
+    running.until(|store| store.state(SHARD).log.base.index == 60 && store.synced() == store.pending_sync());
+    assert_eq!((*device.flips_new_table_at.lock().unwrap(), &running.damaged[..]), (None, &[][..]));
+    drop(running);
+    home.open(TINY).assert_holds(SHARD, 1..=60);
+}
+
+#[test]
 fn a_failed_sync_stops_the_process() {
     assert_stops("a_failed_sync_stops_the_process", "Input/output error", |data| {
         Device::under(data.into()).fails_syncs.store(true, SeqCst);
