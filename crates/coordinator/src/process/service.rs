@@ -181,9 +181,9 @@ impl Service {
     }
 
     fn is_needed(&self) -> bool {
-        let (me, belief) = (self.shared.launch.member, self.shared.belief.borrow());
-        let is_left_out = belief.linked && belief.known.coordinators.iter().all(|(member, _)| *member != me);
-        self.core.is_needed(self.started.elapsed(), is_left_out)
+        let belief = self.shared.belief.borrow();
+        let counted = belief.linked.then(|| belief.known.coordinators.iter().map(|(id, _)| *id).collect());
+        self.core.is_needed(self.started.elapsed(), counted.as_ref())
     }
 
     fn accept(&mut self, (peer, stream): Arrival) {

@@ -215,10 +215,11 @@ impl Coordinator {
     }
 
     /// Whether its host should keep it running. Ending is always safe: the log stays, and any coordinator that
-    /// calls starts it again. `is_left_out` if this member has a session, with a leader that doesn't count it as a
-    /// coordinator.
-    pub fn is_needed(&self, now: Time, is_left_out: bool) -> bool {
+    /// calls starts it again. `counted` is whom the leader counts as coordinators, if this member has a session with
+    /// one.
+    pub fn is_needed(&self, now: Time, counted: Option<&BTreeSet<MemberId>>) -> bool {
         let Some(leaderless_since) = self.quorum.leaderless_since() else { return true };
+        let is_left_out = counted.is_some_and(|counted| !counted.contains(&self.member));
         let is_coordinator = self.coordinators().contains(&self.member) && !is_left_out;
         is_coordinator || now < leaderless_since.max(self.last_connection) + UNNEEDED
     }

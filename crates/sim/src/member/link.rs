@@ -124,12 +124,12 @@ impl World {
         process.send_heartbeat(env);
         let (link, now) = (process.link, env.now);
         let leaders_seat = link.and_then(|link| self.pulsing_seat(id, link));
-        let is_left_out = leaders_seat.map(|seat| !seat.core.coordinators().contains(&id));
-        self.leave_seat_if_unneeded(id, is_left_out == Some(true));
+        let counted = leaders_seat.map(|seat| seat.core.coordinators());
+        self.leave_seat_if_unneeded(id, counted.as_ref());
 
         let Some(link) = link else { return };
         let quiet = now - link.heard;
-        if is_left_out.is_some() {
+        if counted.is_some() {
             let known = self.whereabouts(link.leader.0);
             let process = self.running(id).0;
             process.seeker.known = known;

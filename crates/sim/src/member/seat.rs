@@ -1,6 +1,6 @@
 //! The coordinator's thread of a member.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_coordinator::quorum::{
@@ -104,10 +104,10 @@ impl World {
         self.seated(id).expect("it was just seated")
     }
 
-    pub(super) fn leave_seat_if_unneeded(&mut self, id: MemberId, is_left_out: bool) {
+    pub(super) fn leave_seat_if_unneeded(&mut self, id: MemberId, counted: Option<&BTreeSet<MemberId>>) {
         let Some((seat, now, _)) = self.seated(id) else { return };
         // A real thread waits for its last writes as it ends.
-        if !seat.core.is_needed(now, is_left_out) && seat.unwritten.is_empty() {
+        if !seat.core.is_needed(now, counted) && seat.unwritten.is_empty() {
             self.running(id).0.seat = None;
         }
     }
