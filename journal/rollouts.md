@@ -83,8 +83,17 @@ a kill of every process, halts at a cluster that has lost a zone, and finishes a
 |---|---|---|
 | First | 12, 7, 13 s | It halted 30 s after the deletion, at a sound cluster, for latency. The leader's mean had again come to ignore windows of under 20 requests, so the requests that waited out the deletion stayed in it. A rework of the pacing had undone the fix above, which had no test of its own |
 | Second | 11, 10, 9 s | It went through the deletion and halted at the broken cluster, but only after starting on it and on three more. Most likely its repair had just ended, so for one look it had all its copies and had moved data. Movement now excuses a blocker only once the change has begun |
+| Third | 11.6, 9.0, 7.3 s | It passed each time |
 
-With that mended, the full size has not yet been run again. Six clusters of 90 have passed.
+| The three that passed | | | |
+|---|---|---|---|
+| Creating the fleet | 6.5 s | 5.4 s | 5.6 s |
+| The dry run | 0.22 s | 0.25 s | 0.16 s |
+| The whole rollout, with the 30 s before the halt | 74.9 s | 71.8 s | 68.7 s |
+| Requests checked, of which none failed or had an unknown fate | 180,390 | 173,008 | 165,360 |
+| An idle member, coordinators included, in % of a core | 0.09 | 0.10 | 0.10 |
+
+Each time, four clusters at most were losing members, and the halt held back the last eight. A coordinators' leader still takes about 1.6% of a core when idle.
 
 An earlier attempt had saturated the machine through [a cost that grew with the square of its members](capacity.md#a-cost-that-grew-with-the-square-of-a-machines-members). With that gone, we compared four idle clusters of 90 with the previous release, side by side on a
 machine at a load of about 100:
