@@ -39,12 +39,24 @@ says, and how many bytes each stream carries in a step. The director's stories u
 | The same: processor time | 76 s | 79 s |
 
 The amount of code is about the same as before. The gain is that no rule is restated. No story's assertion, size, limit or seed changed, and the random story also passes seeds 40 to 639.
+Of six faults that we planted in the director, five failed exactly the same stories in the old world and the new. Neither caught the sixth (`is_void` always false).
 Random numbers are drawn in another order, so a seed of `drain-sim` gives another run than it gave in earlier entries of this journal.
 
 ## What the real cores showed
 
-After a quorum is restarted by force, `ebb recover` calls a shard at risk unless three reachable logs end in the newest epoch that it finds. Leavers keep their files, and those that
-escorted a shard's last move hold that epoch's first entry, so they are counted although they lack every later write. We moved 16 shards from three members to three others, wrote to
-each, killed two of the new members and restarted the quorum. One shard was called at risk, where all 16 had a single reachable replica. No write was lost in that or nine similar
-runs, because the new primary asks every holder for its log. So the warning is too weak, and the recovery is right. This is not mended. The two stories that assume older logs on the
-leavers now restart every member after the move, which puts the leavers an epoch behind.
+After a quorum is restarted by force, `ebb recover` lists a shard as at risk unless three reachable logs end in the newest epoch that it finds. Leavers keep their files, so they can
+be those three. We moved 16 shards from three members to three others, wrote once to each shard, killed some of the new members, and restarted the quorum, from an old log and from none.
+
+| New members killed | Shards listed | Writes kept |
+|---|---|---|
+| None, or one | 0 | 16 |
+| Two | 1 | 16 |
+| All three | 4 | 0 |
+
+There are two faults here, and neither is mended.
+
+- Leavers that escorted a shard's last move hold that epoch's first entry, so they are counted as its replicas. With two killed, all 16 shards had one replica left and should have been
+  listed. No write is lost by this, because the new primary asks every holder for its log. An ignored story in the director's `recovery.rs` shows it. The two stories that assume older
+  logs on the leavers now restart every member after the move, which puts the leavers an epoch behind.
+- With all three killed, 12 shards lost their write and were not listed. The same happens when the leavers are an epoch behind, so escorts aren't the cause: three old copies that agree
+  look like the latest state. While members that the inventory names are unreachable, no shard is proved safe.

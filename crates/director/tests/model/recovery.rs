@@ -33,13 +33,18 @@ fn holdings(cluster: &Cluster) -> BTreeMap<MemberId, Vec<ShardId>> {
 }
 
 /// Three members hand everything over to three new ones, and keep their old files. Also returns the earlier map.
-fn moved_cluster() -> (Cluster, ClusterMap) {
+fn just_moved_cluster() -> (Cluster, ClusterMap) {
     let mut cluster = Cluster::new(&[1; 3], SHARDS, MIB);
     let (old_map, leavers) = (cluster.map.clone(), cluster.pick(&[1; 3]));
     cluster.grow(&[1; 3]);
     cluster.exclude(&leavers);
     cluster.settle();
-    // The leavers escorted the move, so their logs reach its epoch. This puts them an epoch behind.
+    (cluster, old_map)
+}
+
+/// The leavers escorted the move, so their logs reach its epoch. A restart puts them an epoch behind.
+fn moved_cluster() -> (Cluster, ClusterMap) {
+    let (mut cluster, old_map) = just_moved_cluster();
     cluster.restart_all(millis(0));
     cluster.settle();
     (cluster, old_map)
@@ -177,4 +182,42 @@ fn no_leaver_passes_a_proof_on_what_a_restarted_quorum_remembers_of_it() {
     cluster.settle();
     let all = [(MemberId(1), SHARDS as usize)];
     assert!(matches!(prove(&mut cluster), AdminReply::Proved(proof) if proof.leavers == all));
+}
+
+/// After a move, each shard takes a write that the leavers lack. Then `lost` members die, and the quorum restarts.
+fn restarted_in_the_epoch_of_a_move(has_log: bool, lost: &[u32]) -> Cluster {
+    let (mut cluster, old_map) = just_moved_cluster();
+    for shard in 0..SHARDS as u16 {
+        let slot = *cluster.map.sharding().slots(ShardId(shard)).start();
+        cluster.write_after(slot, millis(0));
+    }
+    cluster.step();
+    lost.iter().for_each(|member| cluster.kill(MemberId(*member)));
+    restart_quorum(&mut cluster, if has_log { old_map } else { ClusterMap::default() });
+    cluster.run_for(seconds(30));
+    cluster
+}
+
+fn keys_on_primaries(cluster: &Cluster) -> u64 {
+    let primaries = (0..).zip(cluster.epochs().map(|epoch| epoch.primary));
+    primaries.map(|(shard, id)| cluster.process(id).core.store().usage(ShardId(shard)).keys).sum()
+}
+
+#[test]
+fn one_replica_is_enough_for_recover_to_keep_the_writes_that_a_moves_escorts_lack() {
+    for has_log in [true, false] {
+        for lost in [&[][..], &[4], &[4, 5], &[4, 6], &[5, 6]] {
+            let mut cluster = restarted_in_the_epoch_of_a_move(has_log, lost);
+            recover(&mut cluster, false);
+            cluster.run_for(seconds(30));
+            assert_eq!(keys_on_primaries(&cluster), u64::from(SHARDS), "without {lost:?}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "fails: recover counts a move's escorts as replicas (journal/model-worlds.md)"]
+fn recover_warns_of_every_shard_that_has_one_replica_left_besides_a_moves_escorts() {
+    let mut cluster = restarted_in_the_epoch_of_a_move(true, &[4, 6]);
+    assert_eq!(recover(&mut cluster, true).len(), SHARDS as usize);
 }
