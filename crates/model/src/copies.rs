@@ -40,6 +40,10 @@ impl<H: Hardware> World<H> {
             Verdict::Wait => self.send(id, step, Input::Wanted(to, request, waited + step)),
             Verdict::Refuse(why) => self.fail(to, request, why),
             Verdict::Send if self.members[&to].process.is_none() => {}
+            Verdict::Send if self.members[&id].trimming.contains(&shard) => {
+                self.store(to).note_sign_of_progress(shard);
+                self.send(id, step, Input::Wanted(to, request, waited + step));
+            }
             Verdict::Send => {
                 let copy = self.store(id).export(shard, min_index).expect("the core has checked");
                 let (missing_bytes, synced_at) = (self.store(to).receive(shard, &copy, 0), self.now);

@@ -49,6 +49,8 @@ pub struct Member {
     pub slow_disk: Option<u64>,
     /// The same for the copies out of it.
     pub slow_to_send: Option<u64>,
+    /// Shards whose files it can't offer yet, as after a split.
+    pub trimming: Vec<ShardId>,
 }
 
 pub struct Process {
@@ -140,6 +142,7 @@ impl<H: Hardware> World<H> {
                 cut_off: false,
                 slow_disk: None,
                 slow_to_send: None,
+                trimming: Vec::new(),
                 spec,
             };
             self.members.insert(member.spec.id, member);

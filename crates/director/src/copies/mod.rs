@@ -210,7 +210,8 @@ impl Copies {
             self.speeds = Speeds::under(view.map.policy.drain_rate);
         }
         let progress = shipping.map(|(it, order)| (it.record.id, order, transfers.bytes_left(it, order)));
-        self.speeds.sample(view.now, progress, has_arrived);
+        self.speeds
+            .sample(view.now, progress, has_arrived, |shard, order| transfers.awaits_offer(shard, order));
         let barred_have_changed = self.transfers.review(view.now, running);
         self.traffic.review(view, self.queue.has_work(), actions);
         self.log_progress(view);

@@ -81,6 +81,7 @@ impl Speeds {
         now: Time,
         shipping: impl Iterator<Item = (ShardId, CopyOrder, u64)>,
         has_arrived: impl Fn(ShardId, MemberId) -> bool,
+        awaits_offer: impl Fn(ShardId, CopyOrder) -> bool,
     ) {
         let seconds = (now - std::mem::replace(&mut self.sampled_at, now)).as_secs_f64();
         let mut earlier = std::mem::take(&mut self.streams);
@@ -90,8 +91,11 @@ impl Speeds {
             let mut meter = Meter::default();
             if let Some(stream) = earlier.remove(&(shard, to)).filter(|stream| stream.from == from) {
                 let bytes = stream.bytes_left.saturating_sub(bytes_left) as f64;
-                meter = stream.meter;
-                meter.add(bytes, seconds);
+                // The wait says nothing of how fast the bytes will cross, and any other source must trim as well.
+                if !awaits_offer(shard, CopyOrder { to, from }) {
+                    meter = stream.meter;
+                    meter.add(bytes, seconds);
+                }
                 moved.push((CopyOrder { to, from }, bytes));
             }
             self.streams.insert((shard, to), Stream { from, bytes_left, meter });

@@ -24,6 +24,8 @@ const OWN_FAILURES: u32 = 5;
 const STUCK_AFTER: Duration = Duration::from_secs(30);
 /// A copy that is slow from every source must still end.
 const MOST_SLOW_SOURCES: u32 = 3;
+/// A source that is trimming a shard's files says so twice in this time.
+const SILENT_AFTER: Duration = Duration::from_secs(1);
 const BARRED_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
@@ -75,6 +77,11 @@ impl Transfers {
             Some(report) => bytes.saturating_sub(report.held_bytes),
             None => bytes,
         }
+    }
+
+    /// Whether the source has yet to offer its files, and is still at work on them.
+    pub fn awaits_offer(&self, shard: ShardId, order: CopyOrder) -> bool {
+        self.report(shard, order).is_some_and(|it| it.total_bytes == 0 && it.idle < SILENT_AFTER)
     }
 
     /// The copy is to have another source, unless it has had too many.

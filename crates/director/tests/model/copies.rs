@@ -2,7 +2,7 @@
 
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::Policy;
-use ebb_protocol::map::CopyOrder;
+use ebb_protocol::map::{CopyOrder, ShardRecord};
 
 use crate::support::{Cluster, GIB, MIB, millis, seconds};
 
@@ -72,6 +72,29 @@ fn a_source_that_stays_away_is_replaced_and_is_not_called_drained_until_its_data
     assert!(!is_drained(&mut cluster));
     cluster.settle();
     assert!(is_drained(&mut cluster) && replicas(&cluster).contains(&order.to));
+}
+
+#[test]
+fn a_copy_keeps_its_source_while_that_trims_the_shards_files() {
+    let mut cluster = Cluster::new(&[3; 5], 64, 256 * MIB);
+    let leavers = cluster.pick(&[1; 5]);
+    let least = cluster.bytes_on(&leavers);
+    let is_moving = |record: &&ShardRecord| leavers.iter().any(|leaver| record.names(*leaver));
+    let shard = cluster.map.records().find(is_moving).unwrap().id;
+    cluster.ids().into_iter().for_each(|member| cluster.member(member).trimming = vec![shard]);
+    cluster.exclude(&leavers);
+    let orders = |cluster: &Cluster| cluster.map.records().find(|it| it.id == shard).unwrap().copies.clone();
+    cluster.run_until(|cluster| !orders(cluster).is_empty());
+    let (first, until) = (orders(&cluster)[0], cluster.now + seconds(30));
+    cluster.run_until(|cluster| {
+        assert!(orders(cluster).iter().all(|it| it.to != first.to || *it == first), "at {:?}", cluster.now);
+        cluster.now >= until
+    });
+    assert!(cluster.bytes_on(&leavers) > 0);
+
+    cluster.ids().into_iter().for_each(|member| cluster.member(member).trimming.clear());
+    cluster.run_until(|cluster| cluster.bytes_on(&leavers) == 0);
+    assert!(cluster.totals.copied_bytes <= least * 102 / 100, "{:?} for {least}", cluster.totals);
 }
 
 #[test]

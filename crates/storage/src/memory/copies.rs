@@ -50,6 +50,12 @@ impl MemoryStore {
         Ok(MemoryCopy { position, tree, padding_bytes: replica.padding_bytes, files })
     }
 
+    /// A copy's source has said that it is still at work on the files.
+    pub fn note_sign_of_progress(&mut self, shard: ShardId) {
+        let fresh = ((self.disk_id(), 0), CopyProgress::default());
+        self.durable.partial_copies.entry(shard).or_insert(fresh).1.work += 1;
+    }
+
     /// Takes up to `bytes` more of a copy, durably, and returns how many it still lacks.
     pub fn receive(&mut self, shard: ShardId, copy: &MemoryCopy, bytes: u64) -> u64 {
         let fresh = (copy.files, CopyProgress::default());
