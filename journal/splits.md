@@ -136,6 +136,28 @@ in place of its bytes was not built, since rows can't be resumed after a restart
 Both clusters, the one created with 5 members and the one stored by `b02935d`, ended with 512 shards. With no cap and cores to spare, each member held 16 to 18 replicas and led 4 to 7.
 Under a cap or on two cores, late copies were passed between receivers, which left 13 to 20 and 9 to 22. Since that was stopped for a growth within one machine, they leave 17 to 18 and 16 to 18.
 
-**One miss remains.** `halves_are_copied_without_their_siblings_rows_however_long_the_trims_take` slows every trim, and moves 4.7 times the least without the wait. With it, the test passed 8 times in 8 in memory.
-On a busy disk it failed 4 times in 9, at 1.02 to 1.07. A probe showed that none of those runs sent a shared table. In two later failures, three and four copies ended early because their source closed the
-connection. The likely cause is that a copy which waits for a trim looks late, and changes its source just as its bytes begin to flow. That wasn't confirmed.
+## Bytes moved while trims are slow
+
+`halves_are_copied_without_their_siblings_rows_however_long_the_trims_take` slows every trim, and moves 4.7 times the least without the wait. With it, the test passed 8 times in 8 in memory,
+but on a busy disk it failed 4 times in 9, at 1.02 to 1.07 against a limit of 1.02. Running four to seven at once, with the logs kept and the leader's decisions printed, showed two causes.
+
+**A copy that waited for its source's trim looked late.** It counts as shipping from its request on, so its rate was measured as 1 byte a second. It had no bytes to lose, so it left its source at once, for
+another that had to trim as well. In each of three failed runs the leader called a source slow 171 to 178 times, and all but two at most of those came before any offer of files. Some trims ended while the
+new order was on its way, and what crossed meanwhile was lost: 2 to 7 copies ended early. No copy changed its receiver. Now a copy's own rate is measured only from the offer on, unless its source has shown no progress
+for a second. So a source that hangs before its offer is still left, a second later than before.
+
+**Members joined between two splits.** With the first cause gone, two failed runs had copied their shards when there were only 8 or 11, and split them afterwards. One then moved three halves
+again, and the other lost part of a large copy. A shard counts as unwritable once its epoch change has lasted a second, which a split's does on a busy disk. Splits wait for a whole cluster, so none was due, and the operator took that for
+the newcomers' turn. A probe in a third caught it at 11 shards of 40, with 4 changing and three copies of each. Now the splits keep their turn through an epoch change, if every shard has its three copies and
+nothing is blocked. A cluster that lacks a copy still gets its newcomers at once.
+
+| On the real disk, debug build, at a load of 40 to 160 | Passed | Failures, over the least |
+| --- | --- | --- |
+| Before | 1 of 4 | 1.023 to 1.042 |
+| A wait for a trim isn't slowness | 10 of 13 | 1.028 to 1.066 |
+| And splits keep their turn | 21 of 21 | |
+
+We had also guessed that a source merged between two attempts, or that the least was measured wrongly. Neither was needed to explain a failure, and the test is unchanged.
+
+The wait still lowers the measured rates of the receiver and the source. Leaving it out of those would change the time left in every drain, since every copy waits a little for its offer, so we didn't try it.
+A receiver also remembers an earlier source's offer, so a wait for a second source's trim counts as slowness, three times at most.

@@ -4,6 +4,7 @@
 //! Shards never merge, so the number that it has only rises.
 
 use ebb_api::{ClusterSpec, Error, Result};
+use ebb_protocol::COPIES;
 use ebb_protocol::admin::{Change, Hindrance, Observation, default_shard_count};
 use ebb_protocol::sharding::Sharding;
 
@@ -84,7 +85,11 @@ fn wanted(world: &World, seen: &Observation) -> usize {
 pub fn splits_are_due(world: &World, seen: &Observation) -> bool {
     let lacks_room = seen.blocked.iter().any(|blockage| blockage.kind == Hindrance::NoRoom);
     let is_copying = !seen.balanced && seen.bytes_left > 0 && !lacks_room;
-    let is_calm = world.is_whole() && !seen.is_registering() && !is_copying;
+    // A split's own epoch change, if it is slow, makes its shards look unwell. Moves must not take that for their turn.
+    let is_only_changing = seen.shards.changing > 0
+        && seen.shards.by_copies[COPIES] == seen.shards.total
+        && seen.blocked.is_empty();
+    let is_calm = (world.is_whole() || is_only_changing) && !seen.is_registering() && !is_copying;
     is_calm && !world.cluster.requests.paused && seen.shards.total < wanted(world, seen)
 }
 

@@ -291,6 +291,23 @@ fn splits_and_moves_take_turns_so_that_no_copy_starts_again() {
 }
 
 #[test]
+fn a_slow_epoch_change_between_two_splits_lets_no_member_join_or_leave() {
+    for members in [6, 12] {
+        let mut model = Model::cluster("members: 10, shards: 32");
+        model.ask(apply(&format!("members: {members}, shards: 128")));
+        model.run_until("a split", |model| model.status().shards.total > 32);
+        model.database.seen.shards.changing = 1;
+        model.run_for(10);
+        assert!(model.status().shards.total < 128);
+        assert!(model.members().len() == 10 && model.reached(Stage::Marked).is_empty());
+
+        model.database.seen.shards.changing = 0;
+        model.converge();
+        assert_eq!((model.members().len(), model.status().shards.total), (members, 128));
+    }
+}
+
+#[test]
 fn drained_leavers_are_kept_while_the_survivors_would_be_refusing_writes() {
     let mut model = Model::cluster("members: 10, shards: 64, volumeSize: 1GiB");
     model.ask(scale(6));

@@ -243,6 +243,8 @@ impl ToyDatabase {
         shards.writable = shards.total;
         shards.fully_replicated = shards.total.saturating_sub(missing);
         shards.by_copies = [0, 0, shards.total - shards.fully_replicated, shards.fully_replicated];
+        // Only a story leaves an epoch change unfinished, and that is a slow one.
+        shards.fully_replicated = shards.fully_replicated.saturating_sub(shards.changing);
         self.seen.bytes_left =
             members.iter().filter(|view| view.standing != Standing::Active).map(|view| view.bytes).sum();
     }
