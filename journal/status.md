@@ -81,6 +81,9 @@ In a shrink of 1,000 members, 3 of about 100 calls of `status` or `--dry-run` to
 | Always show the last figures | It would hide the first seconds of a real outage |
 | **Show them, with their age, only within 5 s of an answer that came late** | Lateness is evidence of overload. Old figures never count as converged, and nothing is decided on them |
 
+On 2 busy cores the old figures showed a frozen leader as up, because some answer in the 5 s before had been late. The leader is the one member
+that is known not to have answered, so old figures now show it as not up. A leader that is only slow reads the same way, beside the figures' age.
+
 A muster that is still out at the deadline is waited for only if the answer would otherwise be `converged`. In the next 1,000-member shrink the slowest of
 73 calls took 759 ms. One showed old figures, and three said that the database was down. That was true at the deletion. But it was also
 said once while a coordinator was being replaced, probably because the new leader was still sending 1,000 members their maps.

@@ -67,7 +67,10 @@ pub fn status_with(
         shards: wait.shards.iter().map(|shard| shard.0.into()).collect(),
         help: wait.help.clone(),
     };
-    let members = member_rows(&world);
+    // Old figures are shown because their leader has not answered, so they can't vouch for it.
+    let silent = hindsight.age.and(observation).map(|seen| seen.quorum.leader);
+    let is_up = |member: &Member| member.is_up() && Some(member.id) != silent;
+    let members = member_rows(&world, is_up);
     let shards =
         observation.map_or(ShardCounts { total: cluster.layout.shards, ..Default::default() }, shard_counts);
     Status {
@@ -89,7 +92,7 @@ pub fn status_with(
         rollout: snapshot.turn.clone(),
         desired_members: cluster.spec.members,
         coordinators: world.names(world.voters()),
-        coordinator_health: coordinator_health(&world),
+        coordinator_health: coordinator_health(&world, is_up),
         zones: zone_rows(&world, &members),
         free_bytes: disks::room_on(world.staying()),
         members,
@@ -104,13 +107,13 @@ pub fn status_with(
     }
 }
 
-fn member_rows(world: &World) -> Vec<MemberStatus> {
+fn member_rows(world: &World, is_up: impl Fn(&Member) -> bool) -> Vec<MemberStatus> {
     let voters = world.voters();
     let row = |member: &Member| MemberStatus {
         name: world.name(member.id),
         host: member.volume.host.clone(),
         zone: member.zone().into(),
-        up: member.is_up(),
+        up: is_up(member),
         sidelined: world.reported(Hindrance::Sidelined, member.id).is_some(),
         bytes: member.bytes(),
         free_bytes: disks::room_on([member]),
@@ -152,8 +155,8 @@ fn shard_counts(seen: &Observation) -> ShardCounts {
     }
 }
 
-fn coordinator_health(world: &World) -> CoordinatorHealth {
-    let up = world.voters().into_iter().filter(|id| world.members.get(id).is_some_and(Member::is_up));
+fn coordinator_health(world: &World, is_up: impl Fn(&Member) -> bool) -> CoordinatorHealth {
+    let up = world.voters().into_iter().filter(|id| world.members.get(id).is_some_and(&is_up));
     CoordinatorHealth {
         leader: world.observation.map(|seen| world.name(seen.quorum.leader)),
         desired: world.cluster.spec.coordinators,

@@ -118,6 +118,19 @@ fn progress_shown_by_a_leader_that_was_still_registering_outlasts_its_silence() 
 }
 
 #[test]
+fn old_figures_do_not_show_the_leader_that_failed_to_answer_as_up() {
+    let model = Model::cluster("members: 6");
+    let seen = model.database.observe().unwrap();
+    let hindsight =
+        ebb_plan::Hindsight { age: Some(std::time::Duration::from_secs(1)), ..Default::default() };
+    let status = ebb_plan::status_with(&model.snapshot(), Some(&seen), hindsight, model.status().observed_at);
+    let silent = Vec::from_iter(status.members.iter().filter(|row| !row.up).map(|row| &row.name));
+    assert_eq!(silent, [&status.coordinator_health.leader.unwrap()]);
+    assert_eq!(status.coordinator_health.up, status.coordinator_health.desired - 1);
+    assert_eq!(status.zones.iter().map(|zone| zone.up).sum::<u32>(), 5);
+}
+
+#[test]
 fn no_recovery_is_suggested_for_a_member_whose_host_has_yet_to_rejoin_a_new_store() {
     use ebb_protocol::admin::{Blockage, Hindrance};
     let model = Model::cluster("members: 6");
