@@ -316,10 +316,9 @@ def converged_is_fresh(record: Record) -> Cases:
 
 
 def counts_are_fresh(record: Record) -> Cases:
-    """Unless it says that it doesn't know, `status` counts nothing on a frozen member."""
+    """Unless it says that it doesn't know, a status counts nothing on a frozen member."""
     for call, status, frozen in asked_while_frozen(record):
-        is_wait = call.get("line", "").startswith("wait")
-        if is_wait or status["safety"] in ("unknown", "unavailable"):
+        if status["safety"] in ("unknown", "unavailable"):
             continue
         zones = {m["zone"] for m in status["members"] if m not in frozen}
         claims = {

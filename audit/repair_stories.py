@@ -76,7 +76,7 @@ def recalled_members(home: Home, seed: int) -> None:
 def faults_in_a_pause(home: Home, seed: int) -> None:
     """A pause holds half-done copies. Their members then lose disks, and their shards are split or the shrink is cancelled."""
     rng, changes, faults = cast(home, seed)
-    load = create(home, f"--hosts {HOSTS}", FIRST_SPEC | {"shards": 8}, seed)
+    load = create(home, f"--hosts {HOSTS}", FIRST_SPEC | {"shards": 16}, seed)
 
     def is_whole() -> bool:
         counts = (home.view("status") or {}).get("shards", {})
@@ -93,13 +93,17 @@ def faults_in_a_pause(home: Home, seed: int) -> None:
     with watched(home, load):
         load.fill(groups=800, size=40_000)
         with busy(load):
-            for harm, sequel in zip(rng.sample(harms, 3), rng.sample(sequels, 3)):
+            # Under a cap, each receiver has the fewest streams for a repair to find free.
+            caps = ["4MiB", "4MiB", "auto"]
+            for harm, sequel, cap in zip(
+                rng.sample(harms, 3), rng.sample(sequels, 3), caps
+            ):
                 changes.apply(members=SMALLEST, zones=None, drainRate=GENTLE)
                 until(changes.leavers, 5)
                 time.sleep(rng.uniform(2, 4))
                 home.run(f"pause {CLUSTER}")
                 start = now()
-                changes.apply(drainRate="auto")
+                changes.apply(drainRate=cap)
                 for action in rng.sample([harm, sequel], 2):
                     home.record.add("action", name=action.__name__)
                     action()

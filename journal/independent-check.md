@@ -9,7 +9,7 @@ were read only after its first run.
 - **One search for every command.** Checks by kind (registers, counters) are linear, but can't judge `MULTI` or `IFEQ`
   mixed with deletes. A depth-first search over three keys under one hash tag judges them all. Groups are retired
   after 250 operations or 3 unknown outcomes, and no search has used up its budget.
-- **A hand-made fault in a record isn't enough.** All 57 that `plant.py` plants are caught, but that only tests the
+- **A hand-made fault in a record isn't enough.** All that `plant.py` plants are caught, but that only tests the
   checks. Builds with a guard switched off test whether the run ever reaches the fault:
 
 | Switched off | Result |
@@ -17,6 +17,86 @@ were read only after its first run.
 | The fresh proof and the ticket | `proof` failed for 6 of 18 volumes |
 | Waiting for all three copies | `three-zones` failed for 14 of 15 writes. `pipeline-order` failed too: a read that is run again relies on no later write having been acknowledged |
 | The confirming round | **Passed at first.** Readers timed out on other keys and dropped their maps. With a scene that keeps readers on a deposed primary, `linearizable` failed for 4 groups |
+
+## The result at 5a8489c
+
+No run lost a write, gave a client a wrong answer or destroyed a volume without a proof. Of 55 checks, 51 held in both runs, and four broke on three faults that cost availability.
+Both used a release build and `--seconds 0 --jobs 5`, side by side, at load averages of 80 to 190 on 32 cores. A fault is one kill, freeze, lost or unplugged machine,
+deletion of every pod or harmful `ebb chaos` command.
+
+| Seed | Homes | Requests | Faults | Volumes destroyed | Held | Broken |
+|---|---|---|---|---|---|---|
+| 421 | In memory | 2,743,739 | 391 | 304 | 53 | **`paused-copies`, `serves`** |
+| 422 | On the disk | 2,319,438 | 391 | 311 | 52 | **`oom`, `room`, `serves`** |
+
+**A pause held a repair.** With half-done copies held by `ebb pause`, a zone was wiped. Two of 16 shards stayed on two full copies for all 60 s, and were whole 0.1 s after
+`ebb resume`. The leader counted the paused copies as streams, so their receivers had none free. The story now keeps a cap in two of its pauses, and then showed this in three runs of three.
+
+**While the original still ran after `--take-over`, requests for a quarter of the shards hung,** in both runs, until it was stopped 20 s later. `status` warned of the old machine, but
+counted every shard as writable. A gateway dials both the map's address of a member and the orchestrator's, so it probably linked to the copy, which had no session.
+
+**Two drains stopped at 85% of their small disks, and writes were then refused for 22 s.** Within one second every disk lost 2 to 20 MiB of room, with no copy of the audited cluster running.
+On these disks only 12 MiB lie between 85% and 100%. We first blamed the logs, but they grow by 512 KiB at a time. The other cluster may have flushed what it had replayed after a restart.
+
+Each of the 24 scripts that reproduce earlier faults was run once beside the audits, and 23 passed. `many_shards` took 17.1 s against its limit of 12.9 s, at a load average of 190, with every answer
+right. Three more runs, at about 70, took 2.3 to 4.0 s against limits of 7.0 to 7.5 s.
+
+### Runs on the way
+
+| Commit | Seeds | Played | Requests | Broken |
+|---|---|---|---|---|
+| 859fc01 | 401 | The 24 stories and 50 checks of that time | 1,699,494 | Nothing |
+| 859fc01 | 402 to 407 | The new stories | | `serves` and `live-gateways` in `machines`. `map` and `zone-spread` in `old-voter` |
+| c68af4a | 408 | All | 2,760,310 | `live-gateways`, and `converges` once |
+
+All 24 scripts passed at c68af4a, and each of 93 faults planted in the records of seed 408 was caught.
+
+**After `--take-over`, clients were sent to the old machine for 48 s,** until an election, while `status` said `converged` and `safe`. A member says once in a session where its
+gateway is, and the leader dropped that word while the original still held the place. More often the leader kept "no gateway", which only costs a hop, so `live-gateways` was added to see both.
+It broke in all three runs before 59809a3, and has held since.
+
+**A `wait` that ran out of time printed a frozen member as up,** though not as safe, at 859fc01. Since 80adea5 it ends on a fresh status.
+
+### What was added
+
+Six stories and five checks cover separate machines, recalls, faults in a pause, spaced syncs, packed ledgers and old coordinators. This time the code was read too.
+Since Unix sockets came, no story on one machine sends replication over TCP, so `machines` builds five from namespaces. In `crowd`, the members' own records showed 33 to 36 logs waiting, so their syncs were spaced.
+
+The wait that [seed 311 met](#the-result-at-75f073d) is now provoked in `old-voter`, and the audit runs `ebb recover` wherever `status` asks for it. `needs-a-person` accepts that only if the record shows a reboot of every host,
+three coordinators, and a log from before its coordinator's last wipe or seat. With five coordinators, or a coordinator's own old log, the cluster must heal by itself, and did. No recovery lost a write.
+
+Three checks were eased after they failed, and one was tightened.
+
+| Check | Change | Why |
+|---|---|---|
+| `zone-spread`, `map` | During `recover`, one coordinator is allowed while no shard is writable, and so is a map with no epochs | A lost quorum restarts on one member, which then hears from the others |
+| `converges` | Shards may fall back to two full copies if `wait` met a member in its recall | `wait` returned, and 0.1 s later the recall ended. The guarantees allow that |
+| `append-only` | Each reading is compared with the last that ended before it | It compared only neighbours that didn't overlap, and so missed a planted gap |
+
+### Changes to tests since 92a81ed
+
+Each was read as a diff. Those that follow a renaming, or only add, are left out.
+
+| Change | As strict? |
+|---|---|
+| A rollout's test waits for sizes before its dry run (92a81ed) | Yes. No assertion changed. A dry run before the first heartbeat is no longer tried |
+| `messages_grow_no_faster_than_the_cluster` runs 100 and 400 members, not 40 and 160 (f68a29e) | Stricter in form: no allowance, and the shrink is judged alone. It fails at the old sizes, with 10 and 11 orders a shard, where a larger share of the larger cluster leaves. It also holds at 200 and 800 |
+| The test of two wiped zones and a reboot became two (f68a29e) | Yes. One keeps the faults and one the assertions, and both read every write back |
+| Replies across a recovery, whole disks in rough runs, and hung disks in every story (78f1232, 1e80912) | Stricter |
+| The simulator's check of `status` asks for pings (a7512db) | Much stricter. What the orchestrator shows when pings are late is left to the audit and the tests on real processes |
+| A simulated folder waits for a deletion (6972c4a), a following learner stays connected (1c4e12d), the toy database is unbalanced in a drain (91a0740) | Yes. Each makes a model more like the product, and no check changed |
+| The simulator gives room to any data that came by no copy (a959995) | Looser, with cause: a disk that goes back to before a split has larger shards |
+| Its other clusters go through admission (0ee85fb) | Yes |
+| Its check of a recovery leaves out a member that the restart retires (b013527) | Looser, with cause. It takes the product's word for who is retired |
+| In its rollouts, slowness ends at `resume` (f31a972) | Narrower. Going on with a cluster that stays slow is no longer tried there |
+| Its check of the ledger reads the store's entries (f31a972) | Yes, but it never unpacks a page. The audit's `ledger` does |
+| Its check after `wait` leaves out slow disks, and stops at any sidelining (859fc01) | New, and as wide as the guarantee. A sidelining excuses every shard, and not only that member's |
+| Stream counts and the pace's floor doubled (4aadbb7), and the drain's machines are more unequal (030f7e7) | Yes. They follow the design, and the drain's limits are the same |
+| The tests of the old loops for syncs went with them (cde16c3), and a held stream first moves 256 KiB (350c00b) | Yes. The new rule has tests of its own |
+| Storage tests spoil only kept files, and wait for flushes (d31754f, 871260c) | Yes. No assertion changed |
+| Tests of the time left say how many receivers are busy (afc58b8) | Yes, with one more case |
+| The health stories freeze a zone's members, and not its gateways (2a93315) | Narrower. Their figures now say nothing of a frozen gateway |
+| The director's stories run real members, and those of recovery restart them after a move (1c99363) | Stricter, but for that restart, which stepped around [a real fault in what `recover` lists](model-worlds.md). 4268aad put the old set-up back |
 
 ## The result at 75f073d
 
@@ -35,7 +115,7 @@ The main story never runs that command, so it stopped half way, with two checks 
 
 We then started the kept home and ran `ebb recover`. The cluster converged in 1.6 s, and the last reads of all 2,232 groups of keys were explained by their
 acknowledged writes. So the wait is safe, and follows the rule for coordinators' restarts. The fault model in the guarantees didn't name
-this wait until 92a81ed. The audit is unchanged, and will report it again whenever a seed draws that order.
+this wait until 92a81ed.
 
 **One `ebb status` exited 1 while one controller was becoming three**, with "the leading controller changed before it answered; see whether the request took effect".
 No fault was in force. A read could simply be sent again. This is Ebb's fault, and is there at 75f073d.
