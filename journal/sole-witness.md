@@ -96,6 +96,15 @@ disks, and each of the long runs above had five seeds that the signs of its day 
 own proposal is the only trace, and one that splits the history with none. The single rule that covers all is never to go on, as controllers do. A
 power cut in a new cluster's first moments would then need a person, against promise 5. So they stay.
 
+## A list with only the seed
+
+Three of 100,800 later seeds (40012159, 40055799 and 40096850 at `5a8489c`) split the history again. Two schemes had combined into a state that neither makes: the seed's
+first log, which names no other member, beside a host's list that names the seed as its only member and coordinator. The seed had nobody to ask, and went on at once.
+
+We first took this for a state that can't arise. It can: a list has only the members that have addresses, so a copy of the host from the first moments may hold exactly that.
+But no cluster has fewer than three members, so a shorter list is now known to be partial, and the seed waits for a longer one. The scheme `SeedWithRebuiltDirectory` now makes this state half
+the time. Without the rule, 9 of its 100 seeds fail, as do the three; with it, none does.
+
 ## What is left
 
 - The seed's first log passes for current if no trace of anything later is left: no shard on any member, no other voter's log, and no host's list. That

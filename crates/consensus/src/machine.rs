@@ -14,6 +14,8 @@ pub trait Machine: Default {
 
     /// The command that restarts a lost quorum, for the log of a node that waits.
     const LAST_RESORT: &'static str = "ebb recover";
+    /// No group has fewer members, so a shorter list of them is partial.
+    const FEWEST_MEMBERS: usize = 1;
 
     /// Must give the same result on every node.
     fn apply(&mut self, command: Self::Command) -> Self::Outcome;

@@ -104,17 +104,20 @@ impl Rejoin {
     }
 
     /// Learns whom a sole voter must hear from. An orchestrator that has lost its store lists only the members on
-    /// hosts that are up, and names no coordinator until it has rebuilt the store.
-    pub fn read_directory(
+    /// hosts that are up, and names no coordinator until it has rebuilt the store. A new cluster's first list may have
+    /// only the seed.
+    pub fn read_directory<M: Machine>(
         &mut self,
         listed: BTreeSet<MemberId>,
         voters: &BTreeSet<MemberId>,
         has_grown: bool,
-        machine: &impl Machine,
+        machine: &M,
     ) {
         self.named_voters.extend(voters);
         self.has_grown |= has_grown;
-        let may_be_complete = !voters.is_empty() && listed.contains(&member_of(self.node));
+        let known = BTreeSet::from_iter(listed.iter().copied().chain(machine.members()));
+        let may_be_complete =
+            !voters.is_empty() && listed.contains(&member_of(self.node)) && known.len() >= M::FEWEST_MEMBERS;
         if !may_be_complete && Guard::SettledDirectory.holds() {
             return;
         }

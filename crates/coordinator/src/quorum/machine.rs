@@ -16,6 +16,7 @@ pub(super) struct Map(pub ClusterMap);
 impl Machine for Map {
     type Command = Command;
     type Outcome = Outcome;
+    const FEWEST_MEMBERS: usize = ebb_protocol::COPIES;
 
     fn apply(&mut self, command: Command) -> Outcome {
         self.0.apply(command)

@@ -34,8 +34,10 @@ impl World {
     /// The seed's host lists only the seed, and hears nothing better while the orchestrator is down.
     pub(super) fn put_back_seed_log(&mut self, scheme: Scheme) {
         let Some(SeedLogs { seed, first, last }) = &self.nemesis.losses.seed_logs else { return };
-        let names_coordinators = scheme != Scheme::SeedWithRebuiltDirectory;
-        let (seed, log) = (*seed, if names_coordinators { last } else { first }.clone());
+        let is_first = scheme == Scheme::SeedWithRebuiltDirectory;
+        let (seed, log) = (*seed, if is_first { first } else { last }.clone());
+        // The host's list may be as old as the log, from before any other member had an address.
+        let names_coordinators = !is_first || self.env.chance(0.5);
         if !self.members.contains_key(&seed) || !self.may_lose_disks(true) {
             return;
         }
