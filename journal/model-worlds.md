@@ -44,7 +44,7 @@ Random numbers are drawn in another order, so a seed of `drain-sim` gives anothe
 
 ## What the real cores showed
 
-After a quorum is restarted by force, `ebb recover` lists a shard as at risk unless three reachable logs end in the newest epoch that it finds. Leavers keep their files, so they can
+After a quorum is restarted by force, `ebb recover` listed a shard as at risk unless three reachable logs ended in the newest epoch that it found. Leavers keep their files, so they can
 be those three. We moved 16 shards from three members to three others, wrote once to each shard, killed some of the new members, and restarted the quorum, from an old log and from none.
 
 | New members killed | Shards listed | Writes kept |
@@ -53,10 +53,18 @@ be those three. We moved 16 shards from three members to three others, wrote onc
 | Two | 1 | 16 |
 | All three | 4 | 0 |
 
-There are two faults here, and neither is mended.
+There were two faults here.
 
-- Leavers that escorted a shard's last move hold that epoch's first entry, so they are counted as its replicas. With two killed, all 16 shards had one replica left and should have been
-  listed. No write is lost by this, because the new primary asks every holder for its log. An ignored story in the director's `recovery.rs` shows it. The two stories that assume older
-  logs on the leavers now restart every member after the move, which puts the leavers an epoch behind.
+- Leavers that escorted a shard's last move hold that epoch's first entry, so they were counted as its replicas. With two killed, all 16 shards had one replica left and should have been
+  listed. No write is lost by this, because the new primary asks every holder for its log.
 - With all three killed, 12 shards lost their write and were not listed. The same happens when the leavers are an epoch behind, so escorts aren't the cause: three old copies that agree
-  look like the latest state. While members that the inventory names are unreachable, no shard is proved safe.
+  look like the latest state.
+
+| Mend | Outcome |
+|---|---|
+| Count only the replicas of the newest epoch | Not built. It leaves the second fault |
+| List every shard while a member of the inventory is unreachable | Not built. Replicas that come back with empty disks are reachable, and those whose volumes were forgotten aren't in the inventory |
+| List every shard after a forced restart | Chosen. Only the lost map could show that no later epoch began |
+
+The cost is that shards which lose nothing are listed too, even with every member up. The reason beside each shard still tells the doubtful from the likely. Which copies a shard goes on from
+is unchanged. A story in the director's `recovery.rs` has all three new replicas dead, wiped and forgotten in turn. Before the mend, it stopped at the first, with 4 of 16 shards listed.

@@ -33,6 +33,9 @@ impl Situation<'_> {
     }
 
     /// Why acknowledged writes may be missing from the best copy.
+    ///
+    /// An unrecovered shard is always at risk. Former replicas keep logs that agree, and the members that went on
+    /// without them may be down, wiped or unknown to the restarted quorum. Only the lost map could rule that out.
     fn risk(&self) -> Option<String> {
         if !self.is_unrecovered() {
             return self.impasse();
@@ -40,15 +43,18 @@ impl Situation<'_> {
         let epochs = || self.known.holders.keys().filter_map(|member| self.epoch_held_by(*member));
         let newest = epochs().max();
         let logs = epochs().filter(|epoch| Some(*epoch) == newest).count();
-        match self.best_copy() {
-            None => Some("no full copy is on a member that is up".into()),
+        Some(match self.best_copy() {
+            None => "no full copy is on a member that is up".into(),
             Some(best) if self.epoch_held_by(best) < newest => {
-                Some("no full copy reaches the newest epoch that was found".into())
+                "no full copy reaches the newest epoch that was found".into()
             }
-            Some(_) => (logs < COPIES).then(|| {
+            Some(_) if logs < COPIES => {
                 format!("only {logs} of the {COPIES} copies from its newest known epoch can be reached")
-            }),
-        }
+            }
+            Some(_) => format!(
+                "{logs} logs reach its newest known epoch, but a disk that is down or lost may have later writes"
+            ),
+        })
     }
 
     /// Whether the primary found too few witnesses, though every replica is up and one has the files and the log.

@@ -98,8 +98,7 @@ impl Service {
         }
         let AdminReply::AtRisk(at_risk) = answered(name, reply)? else { return Err(unexpected_reply()) };
         let message = match (at_risk.len(), dry_run) {
-            (0, _) if recovery.messages.is_empty() => format!("no shard of {name} needs recovery"),
-            (0, _) => format!("every shard of {name} goes on from three copies that agree"),
+            (0, _) => format!("no shard of {name} needs recovery"),
             (number, true) => {
                 format!("{} may lose acknowledged writes if {name} is recovered", count(number, "shard"))
             }

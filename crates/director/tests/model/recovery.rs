@@ -33,19 +33,11 @@ fn holdings(cluster: &Cluster) -> BTreeMap<MemberId, Vec<ShardId>> {
 }
 
 /// Three members hand everything over to three new ones, and keep their old files. Also returns the earlier map.
-fn just_moved_cluster() -> (Cluster, ClusterMap) {
+fn moved_cluster() -> (Cluster, ClusterMap) {
     let mut cluster = Cluster::new(&[1; 3], SHARDS, MIB);
     let (old_map, leavers) = (cluster.map.clone(), cluster.pick(&[1; 3]));
     cluster.grow(&[1; 3]);
     cluster.exclude(&leavers);
-    cluster.settle();
-    (cluster, old_map)
-}
-
-/// The leavers escorted the move, so their logs reach its epoch. A restart puts them an epoch behind.
-fn moved_cluster() -> (Cluster, ClusterMap) {
-    let (mut cluster, old_map) = just_moved_cluster();
-    cluster.restart_all(millis(0));
     cluster.settle();
     (cluster, old_map)
 }
@@ -116,13 +108,16 @@ fn a_shard_that_recover_gives_to_a_member_once_damaged_gets_its_copies_back() {
 fn from_an_old_log_or_none_shards_go_on_from_the_newest_copies() {
     for has_log in [true, false] {
         let (mut cluster, old_map) = moved_cluster();
+        // The leavers escorted the move, so their logs reach its epoch. A restart makes their copies the older ones.
+        cluster.restart_all(millis(0));
+        cluster.settle();
         let before = holdings(&cluster);
         restart_quorum(&mut cluster, if has_log { old_map } else { ClusterMap::default() });
         cluster.run_for(seconds(30));
         cluster.assert_blocked_by("restarted by force, and can't prove the latest state");
         assert_eq!(holdings(&cluster), before, "nothing is dropped or begun until a person asks");
 
-        assert_eq!(recover(&mut cluster, false), []);
+        assert_eq!(recover(&mut cluster, false).len(), SHARDS as usize);
         let proposals =
             Vec::from_iter(cluster.map.records().map(|record| record.proposed.clone().unwrap().epoch));
         assert_eq!(proposals.len(), SHARDS as usize);
@@ -186,7 +181,7 @@ fn no_leaver_passes_a_proof_on_what_a_restarted_quorum_remembers_of_it() {
 
 /// After a move, each shard takes a write that the leavers lack. Then `lost` members die, and the quorum restarts.
 fn restarted_in_the_epoch_of_a_move(has_log: bool, lost: &[u32]) -> Cluster {
-    let (mut cluster, old_map) = just_moved_cluster();
+    let (mut cluster, old_map) = moved_cluster();
     for shard in 0..SHARDS as u16 {
         let slot = *cluster.map.sharding().slots(ShardId(shard)).start();
         cluster.write_after(slot, millis(0));
@@ -216,8 +211,30 @@ fn one_replica_is_enough_for_recover_to_keep_the_writes_that_a_moves_escorts_lac
 }
 
 #[test]
-#[ignore = "fails: recover counts a move's escorts as replicas (journal/model-worlds.md)"]
 fn recover_warns_of_every_shard_that_has_one_replica_left_besides_a_moves_escorts() {
     let mut cluster = restarted_in_the_epoch_of_a_move(true, &[4, 6]);
     assert_eq!(recover(&mut cluster, true).len(), SHARDS as usize);
+}
+
+#[test]
+fn recover_warns_of_every_shard_whose_replicas_are_all_lost_though_its_old_copies_agree() {
+    for has_log in [true, false] {
+        for fate in ["dead", "wiped", "forgotten"] {
+            let mut cluster = restarted_in_the_epoch_of_a_move(has_log, &[4, 5, 6]);
+            if fate == "wiped" {
+                for member in (4..=6).map(MemberId) {
+                    cluster.wipe(member);
+                    cluster.start(member);
+                }
+            } else if fate == "forgotten" {
+                cluster.members.retain(|id, _| id.0 <= 3);
+                restart_quorum(&mut cluster, ClusterMap::default());
+            }
+            cluster.run_for(seconds(30));
+            assert_eq!(recover(&mut cluster, true).len(), SHARDS as usize, "{fate}");
+            recover(&mut cluster, false);
+            cluster.run_for(seconds(30));
+            assert_eq!(keys_on_primaries(&cluster), 0, "every shard did lose its write");
+        }
+    }
 }
