@@ -189,14 +189,19 @@ impl Copies {
 
     pub(super) fn count(view: View, usage: &mut Usage, shard: ShardId, CopyOrder { to, from }: CopyOrder) {
         let bytes = view.known(shard).bytes;
-        let streams = (bytes as f64 / FULL_COPY_BYTES).clamp(LIGHTEST_COPY, 1.0);
+        // A copy that a pause holds keeps its room on the disk, but leaves its stream to repairs.
+        let copies = usize::from(!view.situation(shard).is_paused());
+        let streams = copies as f64 * (bytes as f64 / FULL_COPY_BYTES).clamp(LIGHTEST_COPY, 1.0);
         for flow in [usage.receivers.entry(to).or_default(), usage.sources.entry(from).or_default()] {
-            *flow =
-                Flow { copies: flow.copies + 1, streams: flow.streams + streams, bytes: flow.bytes + bytes };
+            *flow = Flow {
+                copies: flow.copies + copies,
+                streams: flow.streams + streams,
+                bytes: flow.bytes + bytes,
+            };
         }
         *usage.hosts.entry(view.roster.members[&to].host).or_default() += bytes;
         *usage.machines.entry(Self::machine_of(view, to)).or_default() += streams;
-        *usage.pairs.entry((from, to)).or_default() += 1;
+        *usage.pairs.entry((from, to)).or_default() += copies;
     }
 
     fn host_bytes(view: View, usage: &Usage, member: MemberId) -> u64 {

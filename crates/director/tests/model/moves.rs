@@ -144,6 +144,24 @@ fn a_pause_holds_the_drain_but_not_repairs() {
 }
 
 #[test]
+fn copies_that_a_pause_holds_leave_their_streams_to_repairs() {
+    let mut cluster = Cluster::new(&[6; 5], 256, 1024 * MIB);
+    let leavers = cluster.pick(&[3, 3, 3, 3]);
+    let capped = Policy { drain_rate: Some(100 * MIB), ..Policy::default() };
+    cluster.set_policy(capped.clone());
+    cluster.exclude(&leavers);
+    cluster.run_for(seconds(1));
+    cluster.set_policy(Policy { paused: true, ..capped });
+    cluster.run_for(seconds(2));
+
+    cluster.kill(cluster.in_zone('e')[0]);
+    cluster.run_for(seconds(5));
+    assert!(!cluster.is_whole());
+    cluster.run_until(|cluster| cluster.is_whole());
+    assert!(cluster.bytes_on(&leavers) > 0);
+}
+
+#[test]
 fn a_replacement_waits_for_its_newcomer_so_that_nothing_moves_twice() {
     let mut cluster = Cluster::new(&[3; 5], 128, 8 * MIB);
     let (leavers, newcomer) = (cluster.pick(&[1]), cluster.admit(&[1])[0]);
