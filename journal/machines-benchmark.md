@@ -67,13 +67,47 @@ One run at `6b89180`: 85.6 s for 335 GB, against 84 s in an earlier review of `b
 
 - Mid-drain ran at about 165 MB/s a survivor, and 338 GB had moved after 42 s. The plain copy gave 202 to its median receiver and 129 to its slowest.
 - At 50 s a survivor was sidelined for answers of 505 ms, and it came back at 84 s. Nine leavers were destroyed within a second of that. A sidelined
-  replica doesn't count as full, so it holds every proof that needs it. **This is the first thing to fix:** it follows the log, and so could vouch, or
-  its shards could be finished elsewhere.
+  replica doesn't count as full, so it holds every proof that needs it. It is now [recalled](health.md) for the proofs.
 - Loading took 227 s, against 146 for `b02935d` on the same machines. Two members were sidelined during it, one for 105 s.
 - 31 writes ended with an unknown fate, and 1 and 10 did in two of the runs above. No machine died. The load generator closes a connection that has
-  been silent for a second if its slot has moved, and stalls were a little longer than that, so it may be the cause. That wasn't confirmed.
+  been silent for a second if its slot has moved, and stalls were a little longer than that, so it may be the cause. It was, and the generator now waits as stock clients do.
 - `b02935d` gave no time to compare with. Its control plane collapsed after the deletion even at 18 connections a member, since this crowd dials
   all its connections again at once. It was stopped after 150 s. Time it with the load generator's plain connections.
+
+## 90 machines again, old and new
+
+One set of machines, in this order. `b02935d` has the load generator's plain connections, and the others 300 a member.
+
+| | Shrink, s | GB | Last 1% | Write p99 before; worst window, ms | Stall, s | Loading, s | Plain copy: median; slowest, MB/s |
+|---|---|---|---|---|---|---|---|
+| `859fc01`: a sidelined member is recalled for proofs; 4 streams | 42.2 | 326 | 15% | 136; 158 | 1.4 | 155 | 189; 113 |
+| `b02935d` | 51.6 | 332 | 18% | 25; 6,947 | 9.2 | 114 | |
+| `d99a906`: [8 streams](streams-and-latency.md), and late receivers pass on more | 34.7 | 334 | 11% | 39; 65 | 1.05 | 122 | 195; 107 |
+| `b02935d` | 147 | 322 | 65% | 28; 19,005 | 30.5 | 130 | |
+| `6832ad5`, with 2,048 shards in place of 1,024 | 34.4 | 334 | 10% | 37; 73 | 0.97 | 145 | |
+| `b02935d` | 57.1 | 308 | 24% | 27; 6,586 | 10.1 | 121 | |
+| `5a8489c` | 35.8 | 334 | 12% | 59; 63 | 1.01 | 128 | 236; 158 |
+| `5a8489c` | 37.7 | 332 | 13% | 25; 61 | 0.95 | 165 | |
+| `5a8489c`, 4.5 GB a member | 19.8 | 170 | 12% | 60; 58 | 2.05 | 69 | |
+| `5a8489c`, 11 GB a member | 44.6 | 396 | 14% | 23; 57 | 1.21 | 175 | |
+
+- **The old release is quicker than we had thought.** The target of 42 s was half of one run of 84. Its median here is 57, so half is 29 s, or 215 MB/s into each survivor, deletion and tail included.
+  Before its deletion it moves 11 to 12 GB/s, and the new one 12 to 14. The gain is in not copying 19% twice, in the outage, and in the tail.
+- **The grain is right.** Twice the shards gained nothing.
+- **The p99 before a shrink is noisy.** In the first row three load machines had lost up to half their cores to neighbours. We didn't check the 59 and 60, so a cost of 27,000 connections or of merges left by the load isn't ruled out.
+- **Ebb outruns the plain copy,** which lasts as long as its slowest receiver while Ebb gives that one less. So the copy is no longer a roofline. Eight unpaced streams reach 310 MB/s a survivor, which is nearer one.
+- The fit through the three sizes is 1.1 s and 0.108 s for each GB, which is 777 s for 7.2 TB. The simulation gives 838 s.
+- Other runs on 30 more machines went on during several of these, the 147 s among them, and may have shared hosts with them.
+
+## Repairs and losses, on 30 machines
+
+| | Result |
+|---|---|
+| A zone cut off, `859fc01` | Repaired after 86 s. One or two receivers held 25 waiting copies for 36 s, since repairs never moved |
+| The same at `d99a906`, with a high `drainRate` | 41 s |
+| A survivor's machine destroyed 6 s into the shrink, `859fc01` | Leavers gone after 89 s, with the same tail. Refilling took 60 s. We stopped it before its read-back ended |
+| The same at `5a8489c` | 54 s, and 74 s with the refill. The longest stall was 1.8 s, 651 writes had an unknown fate, and every key read back right |
+| The leading controller's machine destroyed, `6832ad5` | 23.0 s against 23.4. No `status` failed, the slowest took 0.7 s, and no write had an unknown fate |
 
 ## Other finds
 

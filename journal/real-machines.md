@@ -42,6 +42,17 @@ With the direct log's `sync_data` removed, the first cut lost 7 keys.
 It first had 15 hosts, which starved on four busy cores. One such run failed its read-back before any cut, with the coordinators
 not answering. Its report wasn't kept, so that its keys were only unreadable is likely but not shown.
 
+## Power cuts with gateways, durable copies and splits
+
+30 machines with 1.5 GB each and 50,000 writes/s shrank to 18 and grew back, at a capped rate. All 30 lost their power five times, twice 3 s apart, and the control machine with them the first time.
+The marks were removed after each cut, and a file written without a sync before the first was found empty.
+
+| | `e977dc5` | `5a8489c` |
+|---|---|---|
+| Acknowledged writes; keys read back; wrong | 5,482,037; 6,303,216; 0 | 5,484,200; 6,303,216; 0 |
+| Bytes moved over the least, in the shrink | 1.02 | 1.02 |
+| Longest stall, with the restart | 4.4 s | 4.6 s |
+
 ## Other faults
 
 | Fault, in mid-drain under load | Result |

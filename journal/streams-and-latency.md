@@ -31,7 +31,8 @@ Each row is one run. The machines are noisy: one would lose up to two of its cor
 
 Latency has a step and a knee. Any copying at all takes p50 from 10 to 16 ms. From 2.3 to 4.4 GB/s it then barely moves, and past that it climbs.
 So the old floor gave up half the rate for 2 ms. We chose 3 to 8 streams, whose floor is just under the knee here. A quicker network is free to go on to 8.
-Eight unpaced would give 22 s, at three times the latency; `drainRate` gets that for whoever wants it.
+Eight unpaced gave 22 s, at three times the latency. A high `drainRate` also runs eight unpaced, but its one run reached only 3.9 GB/s, at a p50 of 31 ms. Ninety other machines
+of ours were reading their data back at the time, perhaps on the same hosts; we didn't repeat it.
 
 Smaller windows were meant to keep queues short. They gain nothing at equal rates, and the last copies, which run alone, crawl: with 128 KiB the last 1% took 9 s.
 
