@@ -32,7 +32,12 @@ pub fn undo_failures(world: &World, draft: &mut Draft) {
     let spec = &world.cluster.spec;
     let failed: Vec<&Member> = world.members().filter(|member| cannot_start(world, member)).collect();
     let on_the_spec = failed.iter().find(|member| member.assigned == spec.config);
-    let settled = world.state.settled_config.filter(|settled| *settled != spec.config);
+    // A lost store takes the settled config with it, and the database may be too far down to report one.
+    let shows_another = |member: &&Member| {
+        member.assigned != spec.config && member.is_running() && !cannot_start(world, member)
+    };
+    let running = || world.members().find(shows_another).map(|member| member.assigned);
+    let settled = world.state.settled_config.or_else(running).filter(|settled| *settled != spec.config);
     if let Some((member, config)) = on_the_spec.zip(settled) {
         let why = member.exit().map_or("", |exit| &exit.message);
         let reason = format!("{} could not start with the new config: {why}", world.name(member.id));

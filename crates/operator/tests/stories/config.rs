@@ -101,3 +101,24 @@ fn a_cluster_created_with_a_bad_config_says_so_and_takes_the_fix() {
     model.ask(apply("members: 5"));
     model.converge();
 }
+
+#[test]
+fn a_bad_config_that_costs_the_quorum_is_rolled_back_after_the_store_is_lost() {
+    let mut model = Model::cluster("members: 15, config: {logLevel: warn}");
+    let voters = model.voters();
+    model.ask(apply("members: 15, config: {cacheSize: 1TiB}"));
+    model.run_until("the first batch", |model| !given_a_bad_config(model).is_empty());
+    model.operator_runs = false;
+    model.step();
+    let spared = &voters - &given_a_bad_config(&model);
+    model.dark = spared.iter().take(voters.len() / 2).map(|voter| model.host_of(*voter)).collect();
+    model.restore_store(0);
+    model.step();
+    assert!(model.database.observe().is_none());
+
+    model.operator_runs = true;
+    model.run_until("a quorum", |model| model.database.observe().is_some());
+    model.dark.clear();
+    model.converge();
+    assert_eq!(model.snapshot().cluster.spec.config, spec("members: 15, config: {logLevel: warn}").config);
+}
