@@ -190,3 +190,15 @@ At `3fa01f1`, 100,800 fresh seeds, 7,200 rough ones and 7,200 of controllers bro
 |---|---|---|
 | 20016598 | A lost store adopted a folder that its agent was about to discard, and the simulator started a pod with no folder | The simulator's mistake. Its folder and pod now wait for the deletion, as the real agent's do |
 | 22003615, of controllers | One that had caught up from a short log was listed as ready while a slow disk still showed the loss. After a power cut the three waited for a person | It is ready only once that write is durable |
+
+## Two runs that never converged
+
+Two of 100,800 seeds at `5a8489c` ended with no quorum. Neither broke a safety promise.
+
+| Seed | What happened | Fix |
+|---|---|---|
+| 40011030 | The seed came back on its first log, and the other two voters lost power. They saw that its log was old and waited for a person, [as they should](sole-witness.md#the-seeds-old-log-beside-another). The seed's directory listed no one else, so it asked no one and never marked its own log as lost, and that mark was all that the simulator went by | The simulator's mistake. It now counts a sole voter's log as lost once the group has grown and committed more, and runs `ebb recover` |
+| 40013512 | A config that can't start reached one of three voters. Then the power failed and the store was lost, and with it the settled config. The operator learned a new one only from the coordinators, who needed that voter | The product's fault. With no settled config, the operator rolls back to one that another member's pod is running |
+
+The second had been hidden by the simulator's person, who applies a good config to every adopted cluster. Here a request to replace a member had ended the
+adoption first. If no member is left running another config, there is still nothing to go back to, and `status` asks for `ebb apply`.

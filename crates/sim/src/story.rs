@@ -257,8 +257,13 @@ impl World {
             let member = member_of(**node);
             let process = self.members.get(&member).and_then(|it| it.process.as_ref());
             // Only a member with no log, or none that names it, gives up its seat.
-            let is_lost =
-                |core: &Coordinator| core.node_id() != **node || core.integrity() == Integrity::Lost;
+            let is_lost = |core: &Coordinator| {
+                // The others can see that a sole voter's log is old, even if it never finds out itself.
+                let is_outgrown = voters.len() > 1
+                    && core.membership().is_sole(**node)
+                    && core.applied().index < self.checks.last_applied();
+                core.node_id() != **node || core.integrity() == Integrity::Lost || is_outgrown
+            };
             self.hosts[&self.env.hosts[&member]].is_destroyed
                 || process.is_some_and(|it| it.seat.as_ref().is_none_or(|seat| is_lost(&seat.core)))
         };
