@@ -199,6 +199,15 @@ name, and we could not count on it to time its reads in the same way. A write th
 On a loaded machine, the test of the documented settings once saw redis-py apply a pipeline twice. It ignores `retry` there: after a broken connection it sends each command again by itself.
 The test had passed only because the gateway was seldom back so soon. `ClusterPipeline.ERRORS_ALLOW_RETRY` turns that off, and a test now breaks the connection at just that point.
 
+## Two processes that answer as one member
+
+After `ebb agent --take-over`, while the old machine still ran, one gateway's requests to a quarter of the shards hung until that machine was stopped. A dial races the
+map's address against the orchestrator's, and both processes pass the handshake. A link to the one that the coordinators had not let in was never given up.
+
+Now a gateway whose link goes elsewhere than where the map has the member up keeps dialling the map's address, and swaps the link when that answers. Two simpler rules were
+rejected by reasoning, not measured. Dialling only the map's address waits out a dead address after every pod has moved. Closing the link before the other process has answered
+puts writes in doubt whenever the map is merely stale.
+
 ## A fault that the simulator could not see
 
 The first shrink over real sockets never ended. A copy sent memtable rows without their rank, and the receiver worked it out from the key, which is wrong for a

@@ -1,16 +1,17 @@
 //! Reaches a cluster's members, off the event loop's thread.
 
 use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter, GATEWAY, Handshake, NetError};
 use ebb_protocol::{BootId, MemberId};
-use futures::StreamExt;
+use futures::{StreamExt, TryFutureExt};
 use serde::de::DeserializeOwned;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::runtime::Handle;
-use tokio::sync::{Mutex, Semaphore, watch};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
 use super::view::Question;
@@ -21,6 +22,8 @@ const COUNT_WITHIN: Duration = Duration::from_secs(1);
 const COUNTED_AT_ONCE: usize = 32;
 /// Each count dials its members, so a client that keeps asking is held to this pace.
 const COUNT_GAP_PER_MEMBER: Duration = Duration::from_millis(5);
+/// After a failure, since the next try follows at once.
+const REDIAL_PAUSE: Duration = Duration::from_millis(250);
 
 /// What all of a gateway's clusters share.
 pub struct Dials {
@@ -45,6 +48,13 @@ pub struct Contacts {
     endpoint: Endpoint,
     runtime: Handle,
     count_turn: Mutex<()>,
+}
+
+/// What becomes a link.
+pub struct Connection {
+    pub socket: OwnedFd,
+    pub address: SocketAddr,
+    pub permit: OwnedSemaphorePermit,
 }
 
 /// A connection on which a member answers [`Question`]s.
@@ -120,10 +130,32 @@ impl Contacts {
         self.runtime.spawn(async move {
             let link = async {
                 let permit = contacts.dials.links.clone().acquire_owned().await.ok()?;
-                let dial = |address| contacts.endpoint.dial_link(member, address, Channel::Gateway);
-                Some((contacts.in_turn(contacts.dial(member, mapped, dial)).await?, permit))
+                let dial = |address| {
+                    let dial = contacts.endpoint.dial_link(member, address, Channel::Gateway);
+                    dial.map_ok(move |(peer, socket)| (peer, (socket, address)))
+                };
+                let (socket, address) = contacts.in_turn(contacts.dial(member, mapped, dial)).await?;
+                Some(Connection { socket, address, permit })
             };
             contacts.tell(Event::Dialled(member, link.await));
+        });
+    }
+
+    /// Tries this address alone. Ends in [`Event::Redialled`].
+    pub fn reopen_link(self: &Arc<Self>, member: MemberId, address: SocketAddr) {
+        let contacts = self.clone();
+        self.runtime.spawn(async move {
+            let link = async {
+                let permit = contacts.dials.links.clone().acquire_owned().await.ok()?;
+                let (_, socket) =
+                    contacts.endpoint.dial_link(member, address, Channel::Gateway).await.ok()?;
+                Some(Connection { socket, address, permit })
+            };
+            let link = link.await;
+            if link.is_none() {
+                sleep(REDIAL_PAUSE).await;
+            }
+            contacts.tell(Event::Redialled(member, link));
         });
     }
 

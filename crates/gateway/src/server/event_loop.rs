@@ -22,6 +22,7 @@ use tracing::warn;
 use super::admission::{Admission, Login};
 use super::budget::{ALLOWANCE, Budget, Charge, STALL};
 use super::client::Client;
+use super::contacts::Connection;
 use super::contacts::Contacts;
 use super::link::Link;
 use super::pacer::Pacer;
@@ -239,17 +240,21 @@ impl EventLoop {
             Event::Client(socket, peer, _turn) => self.add_client(id, TcpStream::from_std(socket), peer),
             Event::News(news) => {
                 service.hear(news, now);
+                self.redial_stray_links(id);
                 self.release_held();
             }
             Event::Dialled(member, None) => service.feed(now).link_closed(member),
-            Event::Dialled(member, Some((socket, permit))) => {
-                let link = Link::new(socket, permit, id, member, now);
-                if link.register(self.poll.registry(), token(LINK, self.sockets.links.vacant_key())).is_err()
+            Event::Dialled(member, Some(connection)) => self.add_link(id, member, connection),
+            Event::Redialled(member, connection) => {
+                service.redialling.remove(&member);
+                if let (Some(connection), Some(&key)) = (connection, service.links.get(&member))
+                    && service.map.better_address(member, self.sockets.links[key].address)
+                        == Some(connection.address)
                 {
-                    return service.feed(now).link_closed(member);
+                    self.close_link(key);
+                    self.add_link(id, member, connection);
                 }
-                service.links.insert(member, self.sockets.links.insert(link));
-                service.feed(now).link_opened(member);
+                self.redial_stray_links(id);
             }
             Event::Keys(member, keys) => service.note_keys(member, keys),
             Event::Counted => {
@@ -261,6 +266,30 @@ impl EventLoop {
             Event::Measure(asker) => {
                 let buffered_bytes = self.sockets.budget.used() as u64;
                 let _ = asker.send(GatewayMetrics { buffered_bytes, ..service.metrics });
+            }
+        }
+    }
+
+    fn add_link(&mut self, id: ServiceId, member: MemberId, connection: Connection) {
+        let (now, Some(service)) = (self.sockets.now, self.services.get_mut(&id)) else { return };
+        let link = Link::new(connection, id, member, now);
+        if link.register(self.poll.registry(), token(LINK, self.sockets.links.vacant_key())).is_err() {
+            return service.feed(now).link_closed(member);
+        }
+        service.links.insert(member, self.sockets.links.insert(link));
+        service.feed(now).link_opened(member);
+        self.redial_stray_links(id);
+    }
+
+    /// Two processes can answer as one member after a take-over, and only the one in the map serves. A link to
+    /// another address stays until that one answers, since the map may be stale.
+    fn redial_stray_links(&mut self, id: ServiceId) {
+        let Some(service) = self.services.get_mut(&id) else { return };
+        for (&member, &key) in &service.links {
+            if let Some(address) = service.map.better_address(member, self.sockets.links[key].address)
+                && service.redialling.insert(member)
+            {
+                service.contacts.reopen_link(member, address);
             }
         }
     }

@@ -1,6 +1,7 @@
 //! A connection to a member, which all of a cluster's clients share.
 
 use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use bytes::{Buf, BytesMut};
@@ -15,6 +16,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::ServiceId;
 use super::budget::Charge;
+use super::contacts::Connection;
 use crate::wire::{Answer, Forward};
 
 /// A larger buffer is freed once it is empty.
@@ -23,6 +25,7 @@ const KEPT_BYTES: usize = 128 << 10;
 pub struct Link {
     pub service: ServiceId,
     pub member: MemberId,
+    pub address: SocketAddr,
     pub last_used: Time,
     pub charge: Charge,
     pub is_readable: bool,
@@ -38,8 +41,7 @@ pub struct Link {
 
 impl Link {
     pub fn new(
-        socket: OwnedFd,
-        permit: OwnedSemaphorePermit,
+        Connection { socket, address, permit }: Connection,
         service: ServiceId,
         member: MemberId,
         now: Time,
@@ -48,6 +50,7 @@ impl Link {
             socket,
             service,
             member,
+            address,
             last_used: now,
             charge: Charge::default(),
             is_readable: false,

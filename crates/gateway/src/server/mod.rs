@@ -22,7 +22,6 @@ pub mod view;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::os::fd::OwnedFd;
 use std::sync::{Arc, mpsc};
 
 use ebb_protocol::metrics::GatewayMetrics;
@@ -32,7 +31,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::task::AbortHandle;
 
 pub use self::budget::Limits;
-use self::contacts::{Contacts, Dials};
+use self::contacts::{Connection, Contacts, Dials};
 use self::event_loop::EventLoop;
 use self::view::News;
 
@@ -88,7 +87,8 @@ enum Event {
     Close,
     Client(TcpStream, SocketAddr, OwnedSemaphorePermit),
     News(News),
-    Dialled(MemberId, Option<(OwnedFd, OwnedSemaphorePermit)>),
+    Dialled(MemberId, Option<Connection>),
+    Redialled(MemberId, Option<Connection>),
     Keys(MemberId, u64),
     /// Every member that was asked has sent its [`Event::Keys`], or is out of reach.
     Counted,

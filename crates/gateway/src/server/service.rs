@@ -25,6 +25,8 @@ pub struct Service {
     pub forwarder: Forwarder<Request>,
     /// The keys of its links in the event loop.
     pub links: FxHashMap<MemberId, usize>,
+    /// Members that are being dialled for a link to replace the one that they have.
+    pub redialling: BTreeSet<MemberId>,
     pub metrics: GatewayMetrics,
     /// When the forwarder is next to be flushed.
     pub due: Option<Time>,
@@ -50,6 +52,7 @@ impl Service {
             contacts,
             listener,
             links: FxHashMap::default(),
+            redialling: BTreeSet::new(),
             metrics: GatewayMetrics::default(),
             due: None,
             is_cut_off: false,

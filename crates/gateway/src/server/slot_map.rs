@@ -140,6 +140,11 @@ impl SlotMap {
         self.members.get(&member)?.address
     }
 
+    /// Where the member is up, if that isn't at `linked`.
+    pub fn better_address(&self, member: MemberId, linked: SocketAddr) -> Option<SocketAddr> {
+        self.members.get(&member).filter(|member| member.is_up)?.address.filter(|&address| address != linked)
+    }
+
     pub fn is_local(&self, member: MemberId) -> bool {
         self.members.get(&member).is_some_and(|member| member.gateway == Presence::At(self.myself))
     }

@@ -1,0 +1,123 @@
+//! Which process a gateway's link goes to, when the map and the orchestrator give a member different addresses.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ebb_gateway::server::view::{MemberView, News, Presence, Question, View};
+use ebb_gateway::server::{Access, Gateway, Limits, Members, Role, Service};
+use ebb_gateway::wire::{Answer, Forward, Verdict};
+use ebb_net::{Channel, Endpoint, NetError};
+use ebb_protocol::sharding::Sharding;
+use ebb_protocol::{BootId, ClusterId, MemberId};
+use ebb_resp::Request;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+const CLUSTER: ClusterId = ClusterId(1);
+const MEMBER: MemberId = MemberId(1);
+const KEY: &str = "key";
+
+async fn listen() -> (TcpListener, SocketAddr) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    (listener, address)
+}
+
+/// Runs a process of the member, which answers requests with its port while it is the one `in_charge`.
+fn run(listener: TcpListener, mapped: watch::Receiver<SocketAddr>, in_charge: watch::Receiver<SocketAddr>) {
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            tokio::spawn(serve(stream, mapped.clone(), in_charge.clone()));
+        }
+    });
+}
+
+async fn serve(
+    stream: TcpStream,
+    mapped: watch::Receiver<SocketAddr>,
+    in_charge: watch::Receiver<SocketAddr>,
+) -> Result<(), NetError> {
+    let (myself, endpoint) = (stream.local_addr()?, Endpoint::new(CLUSTER, MEMBER, BootId(1), KEY));
+    if *in_charge.borrow() == myself {
+        // So that it loses a race between two dials.
+        sleep(Duration::from_millis(200)).await;
+    }
+    let (peer, stream) = endpoint.accept(stream).await?;
+    let (mut reader, mut writer) = endpoint.framed(peer.member, stream);
+    loop {
+        if peer.channel == Channel::Map {
+            reader.next::<Question>().await?;
+            let address = Some(*mapped.borrow());
+            let member =
+                MemberView { id: MEMBER, address, is_up: true, is_leaving: false, gateway: Presence::Absent };
+            let view = View {
+                version: 1,
+                sharding: Sharding::even(1),
+                primaries: vec![Some(MEMBER)],
+                members: vec![member],
+            };
+            writer.send(&News { is_cut_off: false, view: Some(view) }).await?;
+        } else {
+            let Forward::<Request> { id, .. } = reader.next().await?;
+            let verdict = match *in_charge.borrow() == myself {
+                true => Verdict::Done(format!(":{}\r\n", myself.port()).into()),
+                false => Verdict::Unavailable("another process is running as this member".into()),
+            };
+            writer.send(&Answer { id, verdict }).await?;
+        }
+    }
+}
+
+struct Client {
+    stream: BufReader<TcpStream>,
+    _service: Service,
+}
+
+impl Client {
+    /// Of a new gateway, to which the orchestrator gives this address.
+    async fn start(listed: SocketAddr) -> Self {
+        let (listener, address) = listen().await;
+        let access = Access { cluster: CLUSTER, password: "secret".into(), peer_key: KEY.into() };
+        let members = Members { addresses: [(MEMBER, listed)].into(), ..Members::default() };
+        let mut gateway = Gateway::start(Role::Endpoint, Limits::of_process()).unwrap();
+        let _service = gateway.serve(access, address, Some(listener.into_std().unwrap()), members);
+        let mut client =
+            Self { stream: BufReader::new(TcpStream::connect(address).await.unwrap()), _service };
+        assert_eq!(client.ask("*3\r\n$4\r\nAUTH\r\n$5\r\nproxy\r\n$6\r\nsecret\r\n").await, "+OK\r\n");
+        client
+    }
+
+    async fn ask(&mut self, request: &str) -> String {
+        self.stream.write_all(request.as_bytes()).await.unwrap();
+        let mut reply = String::new();
+        self.stream.read_line(&mut reply).await.unwrap();
+        reply
+    }
+
+    async fn expect_answer_from(&mut self, process: SocketAddr) {
+        assert_eq!(self.ask("*2\r\n$6\r\nEXISTS\r\n$1\r\nk\r\n").await, format!(":{}\r\n", process.port()));
+    }
+}
+
+#[tokio::test]
+async fn a_link_follows_the_map_while_two_processes_answer_as_one_member() {
+    let ((first, original), (second, heir)) = (listen().await, listen().await);
+    let mapped = watch::Sender::new(original);
+    for listener in [first, second] {
+        run(listener, mapped.subscribe(), mapped.subscribe());
+    }
+    let mut client = Client::start(heir).await;
+    for process in [original, heir, original] {
+        mapped.send_replace(process);
+        client.expect_answer_from(process).await;
+    }
+}
+
+#[tokio::test]
+async fn the_orchestrators_address_serves_while_the_maps_is_silent() {
+    let ((_silent, stale), (listener, listed)) = (listen().await, listen().await);
+    run(listener, watch::channel(stale).1, watch::channel(listed).1);
+    Client::start(listed).await.expect_answer_from(listed).await;
+}
