@@ -126,3 +126,25 @@ At first the other clusters were accounts that took room at random, so admission
 Their shards are moved towards the forecast by a simple rule of the simulator's, not by the director, and their leavers' volumes are emptied but never destroyed.
 In 60 seeds with small disks they had 361 changes accepted and 148 refused for room, and made 1,757 copies. Another 78 copies fitted by figures half a second old, and were
 refused by the receiver. The first 4,000 seeds filled no disk. Without reservations, the tenth seed aimed at them does.
+
+## Making room used it up
+
+In an audit on 400 MiB disks, two clusters shrank while members were killed. Drains stopped at 85%, and writes were then refused for 22 s, until the
+audit freed space. Clients were adding about 46 kB/s, so they hadn't filled the disks. A leaver had been killed, and 7 MiB of repairs took one disk past 90%.
+Just over 2 s later, three disks with 6 to 11 MiB of room had none.
+
+At 90%, shards are flushed every 2 s to find their garbage, on all their holders. Each member had about 22 MiB that was only in its log and memtables. The flush
+wrote that again as tables, and the log gave nothing back: its two newest segments always stay, and up to eight older ones are kept to be written over.
+So the log could hold 80 MiB that it no longer needed, while the gap from 90% to 100% was under 10 MiB. The 128 MiB for logs doesn't cover this, since writes
+stop when that much is still free.
+
+A store that is told to keep shards compact now starts two new segments at once, and keeps no spare ones. Dropping only the spares would have freed
+8 of the 24 MiB below. Three members with 23 MiB each were left 131 MiB of disk, which is over 90% full, in one run of each build:
+
+| | Log and spares after the flush | Free on the fullest disk | Writes refused in 8 s |
+|---|---|---|---|
+| Before | 24 MiB | 107 MiB | 1,955, and it went on |
+| After | 0.1 MiB | 130 MiB | 0 |
+
+The tables are still written before the log goes, so a heartbeat that falls between the two can refuse writes until the next one. Ordinary flushes
+below 90% also still grow the log to its usual size, which no forecast counts.

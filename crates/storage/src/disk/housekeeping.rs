@@ -58,6 +58,8 @@ pub struct Housekeeping {
     pub delay: Duration,
     pub debt: Debt,
     pub kept_compact: BTreeSet<ShardId>,
+    /// How many segments are to be started without waiting for the one before to fill.
+    pub early_rolls: u8,
     last_warning: Option<Instant>,
     /// Tables are scrubbed in the order of their numbers.
     pub last_scrubbed: u64,
@@ -66,7 +68,13 @@ pub struct Housekeeping {
 
 impl DiskStore {
     /// Has these shards, and no others, give back garbage promptly, at the cost of more merging.
+    ///
+    /// They are flushed for that, which writes their recent entries a second time, so the log gives back its space too.
     pub fn keep_compact(&mut self, shards: BTreeSet<ShardId>) {
+        if !shards.is_subset(&self.housekeeping.kept_compact) {
+            // The two newest segments always stay, so they had better be empty.
+            self.housekeeping.early_rolls = 2;
+        }
         self.housekeeping.kept_compact = shards;
         self.replicas.mark_all_changed();
         self.look_again_soon();

@@ -233,7 +233,8 @@ impl DiskStore {
         for shard in std::mem::take(&mut self.unlogged_commits) {
             self.log.push(&Record::Commit(shard, self.state(shard).committed));
         }
-        if self.log.segment_bytes() >= self.limits.segment_bytes {
+        if self.log.segment_bytes() >= self.limits.segment_bytes || self.housekeeping.early_rolls > 0 {
+            self.housekeeping.early_rolls = self.housekeeping.early_rolls.saturating_sub(1);
             self.log.push(&checkpoint(self.mark.disk, self.sharding, &self.replicas));
             self.log.roll();
             self.last_roll = self.log.pending();
@@ -242,7 +243,8 @@ impl DiskStore {
         // The segment before this one stands in if this one's checkpoint is damaged.
         let oldest_segment = self.oldest_pinned_segment.min(self.log.segment - 1);
         let delay = self.housekeeping.delay.saturating_add(self.sync_drag);
-        self.log.submit(Orders { oldest_segment, delay, cycle: self.sync_cycle });
+        let frees_spares = !self.housekeeping.kept_compact.is_empty();
+        self.log.submit(Orders { oldest_segment, frees_spares, delay, cycle: self.sync_cycle });
     }
 
     fn catch_up(&mut self, shard: ShardId, max_bytes: usize) {

@@ -233,7 +233,7 @@ impl Store for DiskStore {
             table.remove_name();
         }
         self.keep_up();
-        if self.log.has_records() {
+        if self.log.has_records() || self.housekeeping.early_rolls > 0 {
             self.submit();
         }
         std::mem::take(&mut self.newly_damaged)

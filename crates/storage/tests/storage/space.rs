@@ -199,3 +199,32 @@ fn deleted_data_stops_counting_while_small_writes_go_on() {
         assert!(has_fallen, "{} of {full} bytes still count", running.store.usage(SHARD).bytes);
     }
 }
+
+#[test]
+fn a_store_that_is_short_of_room_frees_the_log_of_what_it_flushes() {
+    const DATA: u64 = 2900 * 1000;
+    let home = Home::in_memory();
+    let limits = Limits { segment_bytes: 1 << 20, tick: TINY.tick, ..Limits::default() };
+    let mut running = home.open(limits);
+    running.store.hold_log(SHARD, false);
+    let value = |index: u64| bytes::Bytes::from(vec![index as u8; 1000]);
+    for first in (1..=DATA / 1000).step_by(50) {
+        let entry = |index| put(at(1, index), format!("key {index}"), Some(value(index)));
+        running.store.append(SHARD, &Vec::from_iter((first..first + 50).map(entry)));
+        running.sync();
+        running.store.commit(SHARD, u64::MAX);
+    }
+    let log_bytes = || bytes_in(&home, "log") + bytes_in(&home, "spare");
+    assert!(log_bytes() > DATA && home.files("table").is_empty());
+
+    // Nothing more is written, as when writes are refused.
+    running.store.keep_compact([SHARD].into());
+    running.until(|store| store.usage(SHARD).backlog_bytes == 0);
+    running.eventually(|| log_bytes() < DATA / 10);
+
+    drop(running);
+    let mut running = home.open(limits);
+    for index in 1..=DATA / 1000 {
+        assert_eq!(running.store.get(SHARD, format!("key {index}").as_bytes()).unwrap(), Some(value(index)));
+    }
+}

@@ -34,6 +34,8 @@ struct Batch {
 pub struct Orders {
     /// Segments before this one aren't needed once the batch is durable.
     pub oldest_segment: u64,
+    /// Their space is given back, and none is kept to be written over.
+    pub frees_spares: bool,
     /// Back-pressure: how long to wait before the sync.
     pub delay: Duration,
     /// The least time from this sync's start to the next one's.
@@ -197,6 +199,9 @@ impl Syncer {
             self.shared.synced.store(batch.sync, Ordering::Release);
             (self.wake)();
             self.segments.retire_below(batch.orders.oldest_segment);
+            if batch.orders.frees_spares {
+                self.segments.remove_spares();
+            }
             std::thread::sleep(next_sync.saturating_duration_since(Instant::now()));
         }
     }
