@@ -180,7 +180,7 @@ fail at b2d4366 too. The cause was found later: [health.md](health.md#what-went-
 Five of the first six were [one fault](sole-witness.md), now fixed. Seeds 10049889, 11044714 and 11061830 each run both `OldVoterBesideLostLogs` and
 `SeedWithRebuiltDirectory`, and each of those puts an old log back on a coordinator. They were [one fault in the product](sole-witness.md#the-seeds-old-log-beside-another),
 now fixed. The disks are seeds 10020400, 11028157 and 11052027, which [planning by real disks](capacity.md#three-seeds-that-filled-a-disk) traces. The reports are 10019393, 10027491, 10061136, 10080410,
-10098801, 11005202 and 11060485. None of those ten has been traced.
+10098801, 11005202 and 11060485, which led to [a status that counts only fresh answers](status.md).
 
 ## After the seed's old log was detected
 
@@ -202,3 +202,18 @@ Two of 100,800 seeds at `5a8489c` ended with no quorum. Neither broke a safety p
 
 The second had been hidden by the simulator's person, who applies a good config to every adopted cluster. Here a request to replace a member had ended the
 adoption first. If no member is left running another config, there is still nothing to go back to, and `status` asks for `ebb apply`.
+
+## Later long runs
+
+| Commit | Seeds | Safety broken | Other failures |
+|---|---|---|---|
+| `859fc01` | 100,800 | 2 by the checks' account | 2 said "converged" with a shard short of copies |
+| `5a8489c` | 100,800 | 3, all [a list with only the seed](sole-witness.md#a-list-with-only-the-seed) | The 2 that never converged |
+| `095d73c` | 101,500 | 0 | 1 never converged |
+
+The last also ran 7,000 seeds each of `--rough`, `--controllers`, `--fleet` and `--aftermath`, with no failure.
+
+Seed 30045682 at `859fc01` was the check's mistake. All three replicas went back to empty disks, and the only data was on a member that the forced restart itself retired. The check has always left retired members out, but hadn't seen that one.
+
+Seed 50039721 at `095d73c` is still open. One of three voters has a log with no entries, apparently from an old disk, and all three hosts have rebooted. Ebb waits for a person, as the rules say.
+`may_have_lost_too_much` doesn't count such a log as lost, so the simulator's person never runs `ebb recover`. We read this from the trace, and haven't changed the check.
