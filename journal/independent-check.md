@@ -370,3 +370,10 @@ From 594670a to 962dcf6, nothing was loosened, and `audit/` didn't change:
   its zone. It then looks like a distant zone, which the docs exempt. In a cluster of 8, at 0e3294c and 200e89a alike, such a member stayed in
   for the 20 s tried, and one with a zone-mate was out in 4.1 s. Two shrinks now slow a member with a zone-mate, under the same limits. A third
   slows one that is left alone, and asks everything but the second sidelining. The limit is real: that member's shards stay slow.
+
+## The run on `f768d3e`
+
+Seed 441 made 3,181,626 requests through 214 faults and changes, and destroyed 312 volumes. It held 54 checks, with no lost write or wrong answer. All 24 scripts of earlier faults passed.
+
+One check broke: in 2 of the 4 cases of `paused-copies`, lost replicas weren't rebuilt during a pause. "Let repairs have the streams of copies that a pause holds" mended one cause, which the
+director's model showed. We hadn't run `audit/run.py --only paused` on it, and there is evidently another. It hasn't been traced.
