@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+# Expected to fail: the bug is open.
+"""Two of a shard's disks are lost, and the repair finds that the third copy has a flipped bit.
+
+The shard then waits for a person. For as long as it does, `status` must say why, and point to `ebb recover`.
+
+With --control the third disk is lost too, in place of the flipped bit.
+"""
+
+from harness import *
+
+CONTROL = "--control" in sys.argv
+
+with Lab() as lab:
+    lab.ebb("up", "--hosts", "a=2,b=2,c=2,d=2,e=2")
+    lab.create(members=10, shards=1)
+    lab.url = lab.json("endpoint", "db")["url"]
+    lab.fill(40)
+    time.sleep(2)
+    last, *lost = [replica["member"] for replica in lab.json("shards", "db")[0]["replicas"]]
+    volume = next(it["path"] for it in lab.get("volumes").values() if it["member"] == last)
+    with max(pathlib.Path(volume, "data").glob("*.table"), key=lambda it: it.stat().st_size).open("r+b") as table:
+        os.pwrite(table.fileno(), bytes([os.pread(table.fileno(), 1, 100_000)[0] ^ 1]), 100_000)
+    for fault in ("down", "wipe"):
+        lab.ebb("chaos", fault, *lost, *[last] * CONTROL)
+    lab.ebb("chaos", "heal")
+
+    told = []
+    for _ in range(6):
+        time.sleep(10)
+        blockers = lab.status()["blockers"]
+        told.append(any("ebb recover" in (blocker["help"] or "") for blocker in blockers))
+        lab.say(str([(blocker["cause"], blocker["help"]) for blocker in blockers]))
+    lab.expect(lab.status()["shards"]["writable"] == 0, "the shard still waits")
+    lab.expect(all(told), "every status points to `ebb recover`")
+    lab.figure = f"{sum(told)} of {len(told)} statuses said why the shard waits"
