@@ -204,7 +204,8 @@ impl Objects {
             voters => voters.to_vec(),
         };
         let members = self.addresses.get(cluster).cloned().unwrap_or_default();
-        Directory { format: LAUNCH_FORMAT, members, coordinators: state.map(first).unwrap_or_default() }
+        let (coordinators, lineage) = state.map(|state| (first(state), state.lineage)).unwrap_or_default();
+        Directory { format: LAUNCH_FORMAT, members, coordinators, lineage }
     }
 
     pub fn snapshot(&self, cluster: &str) -> Option<Snapshot> {

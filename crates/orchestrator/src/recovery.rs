@@ -52,6 +52,7 @@ impl QuorumRestart {
             members: snapshot.volumes.values().map(spec).collect(),
             last_member: MemberId(snapshot.cluster.state.next_member.0.saturating_sub(1)),
             shards: snapshot.cluster.layout.shards,
+            lineage: snapshot.cluster.state.lineage,
         };
         Ok(Self { founder, inventory, found: format!("the coordinators have no quorum, and {found}") })
     }

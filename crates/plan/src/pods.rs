@@ -31,5 +31,6 @@ pub fn directory(snapshot: &Snapshot) -> Directory {
         format: LAUNCH_FORMAT,
         members: addresses.collect(),
         coordinators: snapshot.cluster.state.coordinators.clone(),
+        lineage: snapshot.cluster.state.lineage,
     }
 }

@@ -265,6 +265,7 @@ fn keep_books(world: &World, draft: &mut Draft) {
         draft.state.coordinators = voters;
     }
     draft.state.presumed = false;
+    draft.state.lineage = draft.state.lineage.max(world.observation.map_or(0, |seen| seen.quorum.lineage));
     if let Some((operation, milestone)) = draft.state.operation.as_mut().zip(drain::next_milestone(world)) {
         operation.milestone = Some(milestone);
         draft.state.copy_rate = drain::rate_of_a_receiver(world, milestone).or(draft.state.copy_rate);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::capacity::DiskSpace;
 use crate::copy::InFlight;
 use crate::map::ShardRecord;
-use crate::{MemberConfig, MemberId, ShardId};
+use crate::{Lineage, MemberConfig, MemberId, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
@@ -88,6 +88,8 @@ pub struct Inventory {
     /// The highest id that is known to have been used.
     pub last_member: MemberId,
     pub shards: u32,
+    /// The highest that may have been used. The new quorum's is above it.
+    pub lineage: Lineage,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -202,6 +204,7 @@ pub enum Hindrance {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quorum {
+    pub lineage: Lineage,
     pub leader: MemberId,
     /// Both halves during a joint change.
     pub voters: BTreeSet<MemberId>,

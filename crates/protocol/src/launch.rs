@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, MemberId};
+use crate::{ClusterId, Lineage, MemberId};
 
 pub const LAUNCH_FORMAT: u32 = 1;
 
@@ -51,6 +51,9 @@ pub struct Directory {
     pub members: BTreeMap<MemberId, SocketAddr>,
     /// The members to ask first.
     pub coordinators: Vec<MemberId>,
+    /// No leader of a lower one is followed.
+    #[serde(default)]
+    pub lineage: Lineage,
 }
 
 impl Directory {

@@ -9,6 +9,7 @@ mod entry;
 pub mod guard;
 mod ids;
 pub mod launch;
+pub mod lineage;
 pub mod log;
 pub mod map;
 pub mod metrics;
@@ -22,6 +23,7 @@ pub mod waits;
 
 pub use ids::{BootId, ClusterId, DiskId, EpochNumber, MemberId, ShardId, Time};
 pub use launch::{LogLevel, MemberConfig};
+pub use lineage::Lineage;
 
 /// Copies of every acknowledged write, each in its own zone.
 pub const COPIES: usize = 3;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_protocol::MemberId;
+use ebb_protocol::{Lineage, MemberId};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,8 @@ pub struct OperatorState {
     pub presumed: bool,
     /// The voters as last observed: where members, `status` and the next operator look first.
     pub coordinators: Vec<MemberId>,
+    /// The highest that the coordinators have had. The orchestrator never lets it fall.
+    pub lineage: Lineage,
     /// The config that each member's next pod gets.
     pub configs: BTreeMap<MemberId, Config>,
     pub operation: Option<Operation>,
@@ -48,6 +50,7 @@ impl Default for OperatorState {
             initialised: false,
             presumed: false,
             coordinators: Vec::new(),
+            lineage: 0,
             configs: BTreeMap::new(),
             operation: None,
             rollback: None,

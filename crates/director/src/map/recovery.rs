@@ -19,7 +19,8 @@ const LEAP: u64 = 1 << 32;
 impl ClusterMap {
     /// For a quorum that restarts from a log which may lack the last commits, or from no log at all.
     pub fn restart(&mut self, inventory: Inventory) {
-        self.leap(self.records().map(shards::latest_epoch).max().unwrap_or(0));
+        // Past the lineage too, so that no earlier quorum has numbered an epoch as high, wherever its members are.
+        self.leap(self.records().map(shards::latest_epoch).fold(inventory.lineage, u64::max));
         let is_counted = self.members.is_empty() || Guard::InventoryAtRestart.holds();
         for spec in
             inventory.members.into_iter().filter(|spec| is_counted && !self.forgotten.contains(&spec.id))

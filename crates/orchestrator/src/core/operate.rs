@@ -81,7 +81,8 @@ impl Transaction<'_> {
             Write::SetState(state) => {
                 let next_member = state.next_member.max(cluster.state.next_member);
                 let initialised = state.initialised || cluster.state.initialised;
-                cluster.state = OperatorState { next_member, initialised, ..*state };
+                let lineage = state.lineage.max(cluster.state.lineage);
+                cluster.state = OperatorState { next_member, initialised, lineage, ..*state };
             }
             Write::CreateVolume { member, host } => self.create_volume(working, member, &host)?,
             Write::ResizeVolume { member, size } => {

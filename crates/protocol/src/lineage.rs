@@ -1,0 +1,27 @@
+//! Lineages, which order the quorums that a cluster or its controllers have had.
+//!
+//! The first is 0, and each restart of a lost quorum by force starts a higher one. Whoever has heard of a lineage
+//! never again follows, or serves for, a lower one. The upper half is a count. It keeps up with the clock, so that the
+//! later of two restarts that know nothing of each other prevails. The lower half is random, and breaks ties.
+
+use std::time::{Duration, SystemTime};
+
+pub type Lineage = u64;
+
+const ONE: Lineage = 1 << 32;
+/// A lineage's epochs are numbered from it upward, and leap a few counts. They stay below the next lineage.
+const LEAST_STEP: u64 = 16;
+/// 2020, in Unix time. Counting from there keeps a lineage within a signed integer, whatever the clock says.
+const CLOCK_START: Duration = Duration::from_secs(1_577_836_800);
+const LAST_SECOND: u64 = 2_000_000_000;
+
+/// A new lineage, above this one.
+pub fn after(highest: Lineage, random: u32) -> Lineage {
+    (highest / ONE + LEAST_STEP) * ONE + u64::from(random)
+}
+
+/// Stands for the restarts before this time that nobody at hand has heard of.
+pub fn reached_by(now: SystemTime) -> Lineage {
+    let age = now.duration_since(SystemTime::UNIX_EPOCH + CLOCK_START).unwrap_or_default();
+    age.as_secs().min(LAST_SECOND) * ONE
+}
