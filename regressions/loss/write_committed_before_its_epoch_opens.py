@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A handover fails half way, the old primary goes on, and then it crashes too. No disk is lost.
 
 A leaver A leads a shard with B and C. Its replacement P is to take over, and can't reach A. P seals B and C, logs the

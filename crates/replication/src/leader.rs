@@ -3,6 +3,9 @@
 //! An epoch serves once it is active, or sooner if it is *escorted*: every replica of the old epoch
 //! also takes part in each commit and each confirming round. Then whichever of the two epochs a later
 //! primary seals, it stops this one and finds all its writes. So a planned move needn't stall clients.
+//!
+//! An epoch commits nothing, not even an earlier epoch's entries, until its own first entry is synced by all who take part.
+//! Until then a superseded proposal may have left a log that lacks those entries and outranks the logs that have them.
 
 use ebb_protocol::control::{Obstacle, ShardNews};
 use ebb_protocol::guard::Guard;
@@ -122,7 +125,7 @@ impl Leader {
                 None if other.is_learner() => Part::Learner,
                 None => Part::Escort,
             };
-            other.carry_over(self.term, part);
+            other.carry_over(self.term, part, local.committed(self.term.shard));
         }
         true
     }
@@ -137,7 +140,7 @@ impl Leader {
     pub fn serve_if_escorted<S: Store, R>(&mut self, local: &mut Local<S, R>) {
         if let Stage::Escorted { old_primary } = self.stage
             && self.serving_since.is_none()
-            && self.durable_at(self.voices()) >= self.activation.start.index
+            && self.is_established()
         {
             self.serve(local);
             if old_primary != local.me {
@@ -278,15 +281,14 @@ impl Leader {
             "a commit waits for every replica"
         );
         let limit = self.others.iter().filter_map(|other| other.commit_limit(local.now)).min();
-        let limit = limit.unwrap_or(u64::MAX).max(local.committed(self.term.shard));
-        let durable = self.durable_at(self.voices()).min(limit);
-        if durable > local.committed(self.term.shard) {
+        let durable = self.durable_at(self.voices()).min(limit.unwrap_or(u64::MAX));
+        if durable > local.committed(self.term.shard) && self.is_established() {
             local.store.commit(self.term.shard, durable);
             self.overlay.release(durable);
         }
         let confirmed =
             self.voices().filter(|_| Guard::ConfirmingRound.holds()).map(|other| other.ack.round).min();
-        waiters.release(local, durable, confirmed.unwrap_or(self.round));
+        waiters.release(local, local.committed(self.term.shard), confirmed.unwrap_or(self.round));
     }
 
     /// How far the log is synced here and at all of `others`.
@@ -294,6 +296,11 @@ impl Leader {
         let theirs = others.map(|other| other.ack.durable);
         let theirs = if Guard::AllThreeCopies.holds() { theirs.min() } else { theirs.max() };
         theirs.map_or(self.durable, |theirs| theirs.min(self.durable))
+    }
+
+    /// Whether every log that can win a later epoch has this one's first entry.
+    fn is_established(&self) -> bool {
+        self.durable_at(self.voices()) >= self.activation.start.index
     }
 
     pub fn is_prepared(&self) -> bool {

@@ -92,9 +92,11 @@ impl Progress {
         }
     }
 
-    /// Keeps the stream going into the next epoch of the same primary.
-    pub fn carry_over(&mut self, term: Term, part: Part) {
+    /// Keeps the stream going into the next epoch of the same primary. A proposal in between may have replaced
+    /// whatever it acknowledged beyond `committed`.
+    pub fn carry_over(&mut self, term: Term, part: Part, committed: u64) {
         (self.term, self.part) = (term, part);
+        self.ack.durable = self.ack.durable.min(committed);
     }
 
     /// A replica that is ordered a copy has lost its files, whatever it last said. On an idle shard that was long ago.

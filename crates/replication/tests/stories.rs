@@ -371,3 +371,48 @@ fn a_new_primary_gets_the_best_log_over_a_link_that_is_slower_than_its_resends()
     cluster.wait_seconds(5);
     assert!(cluster.activate());
 }
+
+#[test]
+fn a_primary_that_succeeds_itself_acknowledges_nothing_that_a_superseded_proposals_log_could_replace() {
+    let mut cluster = Cluster::new();
+    cluster.order_copy(4, 3);
+    cluster.cut_off.insert(1);
+    cluster.propose(&[4, 2, 3]);
+    let write = cluster.send(1, Increment);
+    (0..20).for_each(|_| _ = cluster.send(1, Bulk(1 << 20)));
+
+    // The followers sync one window, which has the write but not the entry that opens the epoch.
+    (cluster.cut_off, cluster.hung_disks) = ([4].into(), [2, 3].into());
+    cluster.propose(&[1, 2, 3]);
+    while cluster.state(2).log.last().index < 10 {
+        cluster.wait(TICK, TICK);
+    }
+    [2, 3].into_iter().for_each(|member| cluster.store(member).sync_all());
+    cluster.run();
+    assert_eq!(cluster.reply(write), None);
+
+    (cluster.cut_off, cluster.hung_disks) = ([1].into(), [].into());
+    [2, 3].into_iter().for_each(|member| cluster.restart(member));
+    assert!(cluster.change_epoch(&[4, 2, 3]));
+    assert_eq!(cluster.ask(4, Read), Some(Done(0)));
+}
+
+#[test]
+fn a_primary_that_succeeds_itself_does_not_count_a_copy_that_a_superseded_proposal_replaced() {
+    let mut cluster = Cluster::new();
+    cluster.order_copy(4, 3);
+    cluster.cut_off.extend([3, 4]);
+    let (write, read) = (cluster.send(1, Increment), cluster.send(1, Read));
+    cluster.cut_off = [1, 2].into();
+    cluster.propose(&[4, 3, 5]);
+    cluster.cut_off = [1].into();
+    cluster.propose(&[4, 2, 5]);
+
+    cluster.cut_off = [2, 4].into();
+    cluster.propose(&[1, 2, 3]);
+    cluster.wait_seconds(1);
+    assert_eq!((cluster.reply(write), cluster.reply(read)), (None, None));
+    cluster.cut_off.clear();
+    cluster.wait_seconds(3);
+    assert_eq!((cluster.reply(write), cluster.reply(read)), (Some(Done(1)), Some(Done(1))));
+}
