@@ -30,15 +30,28 @@ pub struct Mark {
     /// Oldest first. Each but the first found all that its predecessors had synced.
     boots: Vec<BootId>,
     pub(crate) synced: Reach,
+    /// The last marks of the disks that the member ran on before, any of which may come back. They change only at a
+    /// start, so they are stored apart.
+    #[serde(skip)]
+    pub(crate) former: Vec<Mark>,
 }
 
 impl Mark {
+    fn fresh(disk: DiskId, synced: Reach) -> Self {
+        Self { disk, boots: Vec::new(), synced, former: Vec::new() }
+    }
+
     /// The mark for a new boot. If the log or the old mark shows that synced writes are missing, it names a
     /// new disk, so that this one never again passes for the disk that had them.
     pub(crate) fn begin(old: Option<Self>, found: Found, boot: BootId) -> Self {
-        let old = old.filter(|old| old.disk == found.disk);
+        let mut known = old.map_or_else(Vec::new, Self::into_each_disks);
+        let old = known.iter().find(|old| old.disk == found.disk).cloned();
+        if found.damaged && old.is_none() {
+            // Nothing says how far it went, so no copy of it will do.
+            known.push(Self::fresh(found.disk, Reach { boot, syncs: u64::MAX }));
+        }
         let is_whole = old.as_ref().and_then(|old| old.is_reached_by(found.reach));
-        let fresh = |disk| Self { disk, boots: Vec::new(), synced: Reach { boot, syncs: 0 } };
+        let fresh = |disk| Self::fresh(disk, Reach { boot, syncs: 0 });
         let mut mark = match old {
             _ if found.damaged || is_whole == Some(false) => {
                 fresh(DiskId(xxhash_rust::xxh3::xxh3_64_with_seed(&boot.0.to_le_bytes(), found.disk.0)))
@@ -46,9 +59,19 @@ impl Mark {
             Some(old) if is_whole == Some(true) => old,
             _ => fresh(found.disk),
         };
+        // Starts that failed before their first frame must not crowd out the boots that wrote.
+        mark.boots.truncate(mark.place(found.reach).map_or(0, |last| last + 1));
         mark.boots.drain(..(mark.boots.len() + 1).saturating_sub(MAX_BOOTS));
         mark.boots.push(boot);
-        mark
+        Self { former: known, ..mark }
+    }
+
+    /// The latest mark of each disk.
+    fn into_each_disks(mut self) -> Vec<Self> {
+        let mut all = std::mem::take(&mut self.former);
+        all.retain(|former| former.disk != self.disk);
+        all.push(self);
+        all
     }
 
     /// Whether the log's last frame must be written again before anything rests on it. Its sync may have failed,
@@ -72,7 +95,25 @@ impl Mark {
         if found.syncs < self.synced.syncs {
             return Some(false);
         }
-        let place = |reach: Reach| self.boots.iter().position(|&boot| boot == reach.boot);
-        Some(place(found)? >= place(self.synced)?)
+        Some(self.place(found)? >= self.place(self.synced)?)
+    }
+
+    fn place(&self, reach: Reach) -> Option<usize> {
+        self.boots.iter().position(|&boot| boot == reach.boot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failed_starts_leave_the_mark_as_good_as_it_was() {
+        let reach = Reach { boot: BootId(0), syncs: 5 };
+        let found = Found { disk: DiskId(1), reach, damaged: false };
+        let first = Mark { synced: reach, ..Mark::begin(None, found, reach.boot) };
+        let last = (1..1000).fold(first, |mark, boot| Mark::begin(Some(mark), found, BootId(boot)));
+        assert!(last.is_unbroken_since(reach.boot));
+        assert_eq!((last.disk, last.synced, last.former.len()), (found.disk, reach, 1));
     }
 }

@@ -125,7 +125,7 @@ impl DiskStore {
         let volume = Arc::new(Volume::open(options)?);
         let table_cache = Arc::new(TableCache::new(volume.clone(), options.cache_bytes, limits.table_bytes));
         let found = recovery::recover(&table_cache)?;
-        let old_mark = MarkFile::read(&options.marks_dir);
+        let old_mark = MarkFile::read(&options.marks_dir)?;
         let Recovered { disk, reach, damaged, .. } = found;
         let seen = Found { disk, reach, damaged };
         recovery::make_durable(&volume, &found, Mark::must_rewrite(old_mark.as_ref(), seen))?;

@@ -50,7 +50,7 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
     let mut buffer = Vec::with_capacity(lengths.map(|file| file.len() as usize).max().unwrap_or(0));
     let mut buffered = None;
     for &number in segments.iter().rev() {
-        recovered.damaged |= !read_segment(volume, number, &mut buffer)?;
+        read_segment(volume, number, &mut buffer)?;
         buffered = Some(number);
         if let Some(manifests) =
             replay(Salt::new(volume.first_disk_id, number), number, &buffer, &mut recovered)?
@@ -106,13 +106,10 @@ pub fn make_durable(volume: &Volume, found: &Recovered, rewrites_last_frame: boo
     }
 }
 
-/// Returns false if the device gave only the start of the segment.
-fn read_segment(volume: &Volume, number: u64, buffer: &mut Vec<u8>) -> io::Result<bool> {
+/// A read that fails says nothing of what the segment holds, so the start fails and is tried again.
+fn read_segment(volume: &Volume, number: u64, buffer: &mut Vec<u8>) -> io::Result<()> {
     buffer.clear();
-    match File::open(volume.path(Kind::Segment, number))?.read_to_end(buffer) {
-        Err(error) if error.raw_os_error() == Some(libc::EIO) => Ok(false),
-        read => read.map(|_| true),
-    }
+    File::open(volume.path(Kind::Segment, number))?.read_to_end(buffer).map(drop)
 }
 
 fn unreadable(error: postcard::Error) -> io::Error {
@@ -136,6 +133,10 @@ fn replay(
             tracing::error!(segment = number, offset = end, "the log is damaged before its end");
             recovered.damaged = true;
             break;
+        }
+        let is_trailer = frame.reach == recovered.reach;
+        if is_trailer {
+            continue;
         }
         end = frame.end();
         recovered.reach = frame.reach;

@@ -15,9 +15,8 @@ fn short_log(home: &Home) -> (Image, DiskId, Vec<usize>) {
     let mut running = home.open(Limits::default());
     let ends = (1..=5).map(|index| {
         running.write(SHARD, index..=index);
-        // A frame is followed by zeros, and one that ends in a commit has none at its own end.
         let log = fs::read(&home.files("log")[0]).unwrap();
-        log.iter().rposition(|&byte| byte != 0).unwrap() + if index == 1 { 2 } else { 1 }
+        log.windows(4).rposition(|bytes| bytes == b"\xebBL\x01").expect("a trailer follows the frame")
     });
     let ends = ends.collect();
     (home.image(), running.store.disk_id(), ends)
@@ -50,7 +49,38 @@ fn a_log_cut_at_any_byte_keeps_its_whole_frames_and_goes_on() {
 }
 
 #[test]
-fn a_flipped_bit_before_the_last_frame_is_damage_and_not_a_torn_tail() {
+fn an_unsynced_frame_that_keeps_any_of_its_sectors_is_no_damage() {
+    const SECTOR: usize = 512;
+    let home = Home::in_memory();
+    let mut running = home.open(Limits::default());
+    running.write(SHARD, 1..=5);
+    let (path, disk) = (&home.files("log")[0], running.store.disk_id());
+    let (image, old) = (home.image(), fs::read(path).unwrap());
+    running.store.append(SHARD, &(6..=20).map(numbered).collect::<Vec<_>>());
+    running.sync();
+    drop(running);
+    let mut new = fs::read(path).unwrap();
+    let end = new.windows(4).rposition(|bytes| bytes == b"\xebBL\x01").unwrap();
+    new[end..].fill(0);
+    let sector = |number: usize| number * SECTOR..(number + 1) * SECTOR;
+    let changed =
+        Vec::from_iter((0..=end / SECTOR).map(sector).filter(|it| old[it.clone()] != new[it.clone()]));
+    assert!((3..10).contains(&changed.len()), "{changed:?}");
+    for subset in 0..1usize << changed.len() {
+        let mut torn = old.clone();
+        let kept = changed.iter().enumerate().filter(|(place, _)| subset >> place & 1 == 1);
+        kept.for_each(|(_, bytes)| torn[bytes.clone()].copy_from_slice(&new[bytes.clone()]));
+        home.restore(&image);
+        home.lose_mark();
+        fs::write(path, torn).unwrap();
+        let mut running = home.open(Limits::default());
+        let entries = if subset.count_ones() as usize == changed.len() { 20 } else { 5 };
+        assert_eq!((entries_kept(&mut running), running.store.disk_id()), (entries, disk));
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_any_frame_is_damage_and_not_a_torn_tail() {
     let home = Home::in_memory();
     let (image, disk, ends) = short_log(&home);
     for offset in 0..ends[4] {
@@ -60,7 +90,7 @@ fn a_flipped_bit_before_the_last_frame_is_damage_and_not_a_torn_tail() {
         let mut running = home.open(Limits::default());
         let found = (entries_kept(&mut running), running.store.disk_id());
         assert_eq!(found.0, ends.partition_point(|&end| end <= offset), "flip at {offset}");
-        assert_eq!(found.1 != disk, offset < ends[3], "flip at {offset}");
+        assert_ne!(found.1, disk, "flip at {offset}");
 
         drop(running);
         let mut running = home.open(Limits::default());
@@ -72,7 +102,8 @@ fn a_flipped_bit_before_the_last_frame_is_damage_and_not_a_torn_tail() {
 fn the_mark_exposes_damage_in_the_last_frame() {
     let home = Home::new();
     let (_, disk, ends) = short_log(&home);
-    flip_bit(&home.files("log")[0], ends[4] - 1, 0);
+    // The second is in the trailer.
+    [ends[4] - 1, ends[4]].into_iter().for_each(|offset| flip_bit(&home.files("log")[0], offset, 0));
     assert_ne!(home.open(Limits::default()).store.disk_id(), disk);
 }
 

@@ -69,6 +69,43 @@ fn an_old_copy_of_the_disk_takes_a_new_id_for_good() {
 }
 
 #[test]
+fn a_disk_is_held_to_its_mark_whatever_the_member_ran_on_meanwhile() {
+    let home = Home::new();
+    let mut running = home.open(Limits::default());
+    running.write(SHARD, 1..=10);
+    let old = home.image();
+    running.write(SHARD, 11..=11);
+    let (disk, boot) = (running.store.disk_id(), running.boot);
+    drop(running);
+    let current = home.image();
+
+    for _ in 0..3 {
+        std::fs::remove_dir_all(home.data()).unwrap();
+        drop(home.open(Limits::default()));
+        home.restore(&old);
+        assert_ne!(home.open(Limits::default()).store.disk_id(), disk);
+    }
+    home.restore(&current);
+    let running = home.open(Limits::default());
+    assert!(running.store.disk_id() == disk && running.store.is_unbroken_since(boot));
+}
+
+#[test]
+fn a_backup_does_not_pass_for_a_disk_that_was_found_damaged() {
+    let home = Home::new();
+    let mut running = home.open(Limits::default());
+    let (disk, backup) = (running.store.disk_id(), home.image());
+    running.write(SHARD, 1..=10);
+    drop(running);
+    home.lose_mark();
+    flip_bit(&home.files("log")[0], 100, 0);
+    assert_ne!(home.open(Limits::default()).store.disk_id(), disk);
+
+    home.restore(&backup);
+    assert_ne!(home.open(Limits::default()).store.disk_id(), disk);
+}
+
+#[test]
 fn a_longer_history_that_was_abandoned_does_not_match_the_mark() {
     let home = Home::new();
     drop(home.open(Limits::default()));

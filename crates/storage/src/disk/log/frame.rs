@@ -11,6 +11,9 @@
 //! | 8 | Count of syncs in the life of the disk |
 //! | 8 | Checksum of the records |
 //! | 8 | Checksum of the fields above, seeded with the [`Salt`] and the frame's offset |
+//!
+//! After each sync a *trailer* is written, for the next frame to replace: an empty frame with the same count. It shows
+//! that the last frame was once whole, so that damage to it doesn't pass for a torn write. It gets no sync of its own.
 
 use std::io::Read;
 

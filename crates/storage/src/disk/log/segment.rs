@@ -85,6 +85,14 @@ impl Segment {
         Ok(())
     }
 
+    /// Puts bytes where the next frame will go. The frame before is durable without them, so this may fail.
+    pub fn write_trailer(&mut self, trailer: &[u8]) {
+        let kept = self.tail.len();
+        self.tail.extend_from_slice(trailer);
+        let _ = self.write_tail(self.tail.len());
+        self.tail.truncate(kept);
+    }
+
     fn write_tail(&mut self, bytes: usize) -> io::Result<()> {
         self.tail.resize(bytes.next_multiple_of(BLOCK_BYTES), 0);
         for (piece, offset) in self.tail.chunks(PIECE_BYTES).zip((self.tail_offset..).step_by(PIECE_BYTES)) {

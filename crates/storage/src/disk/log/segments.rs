@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
 
 use super::frame::{self, Salt};
 use super::segment::{FileId, Segment};
@@ -23,20 +25,26 @@ pub struct MarkFile {
 }
 
 impl MarkFile {
-    fn path(marks_dir: &Path) -> PathBuf {
-        marks_dir.join("storage")
-    }
+    const CURRENT: &str = "storage";
+    const FORMER: &str = "storage-former";
 
-    pub fn read(marks_dir: &Path) -> Option<Mark> {
-        block::read(&mut File::open(Self::path(marks_dir)).ok()?).ok()
+    pub fn read(marks_dir: &Path) -> io::Result<Option<Mark>> {
+        let former: Vec<Mark> = read_block(&marks_dir.join(Self::FORMER))?.unwrap_or_default();
+        // A start may have failed before it wrote its own mark.
+        let mut mark = read_block(&marks_dir.join(Self::CURRENT))?.or_else(|| former.last().cloned());
+        mark.iter_mut().for_each(|mark| mark.former.clone_from(&former));
+        Ok(mark)
     }
 
     pub fn create(marks_dir: &Path, mark: Mark) -> io::Result<Self> {
-        let path = Self::path(marks_dir);
+        let path = marks_dir.join(Self::CURRENT);
         let create = || {
             fs::create_dir_all(marks_dir)?;
+            if mark.former.iter().any(|former| former.disk != mark.disk) {
+                ebb_files::replace_unsynced(&marks_dir.join(Self::FORMER), &block::encode(&mark.former))?;
+            }
             let file = OpenOptions::new().write(true).create(true).truncate(false).open(&path)?;
-            // An old mark that the disk fell short of stays until the disk's new id is durable.
+            // A new disk's mark waits until its id is durable.
             if mark.continues_an_earlier_boot() {
                 file.write_all_at(&block::encode(&mark), 0)?;
             }
@@ -48,6 +56,15 @@ impl MarkFile {
     fn advance(&mut self, synced: Reach) -> io::Result<()> {
         self.mark.synced = synced;
         self.file.write_all_at(&block::encode(&self.mark), 0)
+    }
+}
+
+/// A read that fails is an error, since going on would write over what the file says.
+fn read_block<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+    match fs::read(path) {
+        Ok(bytes) => Ok(block::read(&mut &bytes[..]).ok()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(in_context(path)(error)),
     }
 }
 
@@ -87,12 +104,14 @@ impl Segments {
     }
 
     pub fn sync(&mut self) -> io::Result<&FileId> {
-        let segment = self.current.as_ref().expect("a frame was written");
+        let segment = self.current.as_mut().expect("a frame was written");
         segment.sync()?;
         if !segment.id.is_still_there() {
             return Err(io::Error::other(format!("{} was removed or replaced", segment.id.path.display())));
         }
         self.mark.advance(self.reach)?;
+        let salt = Salt::new(self.volume.first_disk_id, segment.number);
+        segment.write_trailer(&frame::header(salt, segment.offset(), self.reach, &[]));
         Ok(&segment.id)
     }
 
