@@ -10,6 +10,7 @@ use std::sync::mpsc::Receiver;
 
 use ebb_files::{open_private, sync_folder_of};
 
+use crate::log::trailer;
 use crate::{Recovered, Write, WriteId};
 
 /// The file grows by this many zeros at a time. A sync that only overwrites them needs no commit of
@@ -19,6 +20,7 @@ const GROWTH: usize = 256 << 10;
 pub struct Disk {
     log_path: PathBuf,
     mark_path: PathBuf,
+    mark: Option<File>,
     log: Option<LogFile>,
 }
 
@@ -33,14 +35,14 @@ impl Disk {
     pub fn open(log_path: PathBuf, mark_path: PathBuf) -> io::Result<(Self, Recovered)> {
         let bytes = unless_missing(fs::read(&log_path))?;
         let found =
-            Recovered::read(&bytes, &fs::read(&mark_path).unwrap_or_default()).map_err(io::Error::other)?;
+            Recovered::read(&bytes, &unless_missing(fs::read(&mark_path))?).map_err(io::Error::other)?;
         if found.is_damaged {
             let kept = log_path.with_extension("damaged");
             tracing::warn!(?kept, "the Raft log is old or damaged; catching up from the others");
             fs::copy(&log_path, kept)?;
         }
         let log = found.unproved.clone().map(|unproved| LogFile::reopen(&log_path, unproved));
-        Ok((Self { log: log.transpose()?, log_path, mark_path }, found))
+        Ok((Self { log: log.transpose()?, log_path, mark_path, mark: None }, found))
     }
 
     /// Runs until the sender is dropped.
@@ -55,23 +57,28 @@ impl Disk {
                 batch.bytes.append(&mut next.bytes);
                 (batch.id, batch.mark) = (next.id, next.mark);
             }
-            if batch.replaces_log {
-                self.log = Some(LogFile::replace(&self.log_path, batch.bytes)?);
+            let mut log = if batch.replaces_log {
+                LogFile::replace(&self.log_path, batch.bytes)?
             } else {
-                self.log.as_mut().expect("a log that isn't open is replaced first").append(batch.bytes)?;
-            }
-            self.set_mark(batch.mark.as_deref())?;
+                let mut log = self.log.take().expect("a log that isn't open is replaced first");
+                log.append(batch.bytes)?;
+                log.file.sync_data()?;
+                log
+            };
+            self.set_mark(&batch.mark)?;
+            log.append(trailer())?;
+            self.log = Some(log);
             done(batch.id);
         }
         Ok(())
     }
 
-    /// No mark only costs time at the next start. A stale one could pass an old disk as current.
-    fn set_mark(&self, mark: Option<&[u8]>) -> io::Result<()> {
-        match mark.map(|mark| open_private(&self.mark_path)?.write_all_at(mark, 0)) {
-            Some(Ok(())) => Ok(()),
-            _ => unless_missing(fs::remove_file(&self.mark_path)),
-        }
+    /// No mark only costs time at the next start. A stale one could pass an old disk as current. The file stays open, so
+    /// that a shortage of descriptors doesn't cost the mark.
+    fn set_mark(&mut self, mark: &[u8]) -> io::Result<()> {
+        let file = self.mark.take().map_or_else(|| open_private(&self.mark_path), Ok);
+        self.mark = file.and_then(|file| file.write_all_at(mark, 0).map(|()| file)).ok();
+        if self.mark.is_some() { Ok(()) } else { unless_missing(fs::remove_file(&self.mark_path)) }
     }
 }
 
@@ -79,7 +86,9 @@ impl LogFile {
     fn reopen(path: &Path, unproved: Range<usize>) -> io::Result<Self> {
         let file = File::options().read(true).write(true).open(path)?;
         ebb_files::rewrite(&file, unproved.start as u64..unproved.end as u64)?;
-        Ok(Self { used: unproved.end as u64, allocated: file.metadata()?.len(), file })
+        let mut log = Self { used: unproved.end as u64, allocated: file.metadata()?.len(), file };
+        log.append(trailer())?;
+        Ok(log)
     }
 
     fn replace(path: &Path, mut bytes: Vec<u8>) -> io::Result<Self> {
@@ -102,11 +111,53 @@ impl LogFile {
             bytes.resize(bytes.len() + GROWTH, 0);
             self.allocated = start + bytes.len() as u64;
         }
-        self.file.write_all_at(&bytes, start)?;
-        self.file.sync_data()
+        self.file.write_all_at(&bytes, start)
     }
 }
 
 fn unless_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+    use crate::log::{Checkpoint, Mark, Record, checksum_of, encode_block};
+    use crate::{Integrity, Membership};
+
+    /// Has these terms' records share one sync, and returns the file without its spare room.
+    fn sync(folder: &Path, terms: Range<u64>) -> Vec<u8> {
+        let (writes, unwritten) = mpsc::channel();
+        for term in terms {
+            let checkpoint = Checkpoint { membership: Membership::sole(1), ..Checkpoint::default() };
+            let mut record = Record { checkpoint: (term == 0).then_some(checkpoint), ..Record::default() };
+            record.promises.term = term;
+            let bytes = encode_block(&record);
+            let mark = Mark { checksum: checksum_of(&bytes), is_in_doubt: false }.encode();
+            writes.send(Write { id: term, replaces_log: term == 0, bytes, mark }).unwrap();
+        }
+        drop(writes);
+        Disk::open(folder.join("log"), folder.join("mark")).unwrap().0.serve(&unwritten, drop).unwrap();
+        let log = fs::read(folder.join("log")).unwrap();
+        log[..=log.iter().rposition(|byte| *byte != 0).unwrap()].to_vec()
+    }
+
+    #[test]
+    fn a_hole_in_a_batch_is_a_torn_write_until_its_sync_has_finished() {
+        let folder = tempfile::tempdir().unwrap();
+        let (before, after) = (sync(folder.path(), 0..1).len(), sync(folder.path(), 1..4));
+        let during = after.len() - trailer().len();
+        for at in before..during {
+            let mut log = after.clone();
+            log[at] ^= 1;
+            let integrity = |length| Recovered::read(&log[..length], &[]).unwrap().integrity;
+            assert_eq!(
+                [during, after.len()].map(integrity),
+                [Integrity::Unconfirmed, Integrity::Lost],
+                "{at}"
+            );
+        }
+    }
 }

@@ -24,6 +24,7 @@ mod log;
 mod machine;
 mod membership;
 mod message;
+pub mod model;
 mod node;
 mod rejoin;
 mod store;
@@ -89,8 +90,7 @@ pub struct Write {
     /// The bytes atomically replace the log. Otherwise they are appended.
     pub replaces_log: bool,
     pub bytes: Vec<u8>,
-    /// `None` removes the mark.
-    pub mark: Option<Vec<u8>>,
+    pub mark: Vec<u8>,
 }
 
 pub struct Quorum<M: Machine> {
@@ -210,7 +210,7 @@ impl<M: Machine> Quorum<M> {
         assert_eq!(
             self.rejoin.is_none(),
             self.node.integrity == Integrity::Whole,
-            "only a confirmed log has a mark"
+            "a mark vouches only for a confirmed log"
         );
         std::mem::take(&mut self.node.outputs)
     }

@@ -1,8 +1,11 @@
 //! The bytes of a node's log and mark.
 //!
 //! Both are made of [checksummed blocks](ebb_files::block), whose values begin with a version
-//! byte. A log is a run of [`Record`]s. A mark is the checksum of the last
-//! record synced, and so stands for a vote and a log position.
+//! byte. A log is a run of [`Record`]s. A [`Mark`] names the last record synced, and so stands for a vote and a log position.
+//!
+//! Several records may share a sync, and a loss of power may keep any of their sectors. So after each sync comes a
+//! *trailer*, a block with only the version, which shows that all before it was once whole. A gap is damage if a trailer
+//! follows it, and otherwise a torn write. A trailer gets no sync of its own.
 
 use std::ops::Range;
 
@@ -17,8 +20,9 @@ use serde::{Deserialize, Serialize};
 use crate::membership::{Membership, NodeId};
 
 const BLOCK: BlockFormat = BlockFormat { tag: *b"EbbQ", seed: 0 };
-/// Version 2 added [`Record::has_lost_writes`].
-const VERSION: u8 = 2;
+/// Version 2 added [`Record::has_lost_writes`], and version 3 trailers and [`Mark::is_in_doubt`].
+const VERSION: u8 = 3;
+const TRAILER_BODY: &[u8] = &[VERSION];
 
 /// Ordered as Raft orders logs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,6 +70,26 @@ pub(crate) struct Record {
     pub has_lost_writes: bool,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct Mark {
+    /// Of the last record synced.
+    pub checksum: u64,
+    /// The node's log wasn't confirmed then. Such a mark exposes an older log, but vouches for none.
+    pub is_in_doubt: bool,
+}
+
+impl Mark {
+    /// The flag is there only if it is set.
+    pub fn encode(self) -> Vec<u8> {
+        if self.is_in_doubt { encode_block(&(self.checksum, true)) } else { encode_block(&self.checksum) }
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (checksum, is_in_doubt) = decode(&[BLOCK.body(bytes)?, &[0]].concat()).ok()?;
+        Some(Self { checksum, is_in_doubt })
+    }
+}
+
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LogError {
     #[error("the Raft log has format {0}, and this build reads {VERSION}; run the build that wrote it")]
@@ -80,10 +104,19 @@ pub(crate) fn encode_block(value: &impl Serialize) -> Vec<u8> {
     BLOCK.encode(&(VERSION, value))
 }
 
+pub(crate) fn trailer() -> Vec<u8> {
+    encode_block(&())
+}
+
+/// Whether a block shows that all before it was synced. Logs of earlier versions have no trailers, so any record must do.
+fn follows_a_sync(body: &[u8]) -> bool {
+    body == TRAILER_BODY || body.first() != Some(&VERSION)
+}
+
 fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, LogError> {
     match body {
-        [VERSION, value @ ..] => postcard::from_bytes(value).map_err(|_| LogError::Senseless),
-        // A zero byte reads as the flag that a record lacked then, and is ignored after a mark.
+        [2 | VERSION, value @ ..] => postcard::from_bytes(value).map_err(|_| LogError::Senseless),
+        // A zero byte reads as the flag that a record lacked then.
         [1, value @ ..] => postcard::from_bytes(&[value, &[0]].concat()).map_err(|_| LogError::Senseless),
         [other, ..] => Err(LogError::Version(*other)),
         [] => Err(LogError::Senseless),
@@ -95,9 +128,9 @@ fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, LogError> {
 pub enum Integrity {
     /// The log matches the mark, or there is no log and so a new node.
     Whole,
-    /// There is no mark to compare with.
+    /// No mark vouches for the log.
     Unconfirmed,
-    /// The log falls short of the mark or is damaged before its end, or was found so at an earlier start.
+    /// The log falls short of the mark or is damaged, or was found so at an earlier start.
     Lost,
 }
 
@@ -124,10 +157,15 @@ pub struct Recovered {
 impl Recovered {
     /// Pass an empty slice for a file that is missing.
     pub fn read(log: &[u8], mark: &[u8]) -> Result<Self, LogError> {
-        let mark: Option<u64> = BLOCK.body(mark).and_then(|body| decode(body).ok());
+        let mark = Mark::decode(mark);
+        let (mark, is_in_doubt) = (mark.map(|it| it.checksum), mark.is_some_and(|it| it.is_in_doubt));
         let (mut state, mut intact_bytes, mut last_checksum, mut meets_mark) = (None, 0, 0, false);
         let mut proved_bytes = None;
         while let Some(body) = BLOCK.body(&log[intact_bytes..]) {
+            if body == TRAILER_BODY {
+                intact_bytes += HEADER_BYTES + body.len();
+                continue;
+            }
             let record: Record = decode(body)?;
             last_checksum = checksum_of(&log[intact_bytes..]);
             // The log may be ahead of the mark: nothing is answered between a sync and its mark.
@@ -139,16 +177,17 @@ impl Recovered {
             }
         }
         let is_torn = log[intact_bytes..].iter().any(|byte| *byte != 0);
-        let resumes_later =
-            || is_torn && (intact_bytes..log.len()).any(|at| BLOCK.body(&log[at..]).is_some());
+        let was_synced = || {
+            is_torn && (intact_bytes..log.len()).any(|at| BLOCK.body(&log[at..]).is_some_and(follows_a_sync))
+        };
         let is_damaged = match state {
-            Some(_) => !meets_mark && (mark.is_some() || resumes_later()),
+            Some(_) => !meets_mark && (mark.is_some() || was_synced()),
             None => !log.is_empty(),
         };
         let integrity = match &state {
             None => Integrity::Whole,
             Some(state) if is_damaged || state.has_lost_writes => Integrity::Lost,
-            Some(_) if meets_mark => Integrity::Whole,
+            Some(_) if meets_mark && !is_in_doubt => Integrity::Whole,
             Some(_) => Integrity::Unconfirmed,
         };
         let unproved = proved_bytes.filter(|_| !is_torn && !is_damaged).map(|proved| proved..intact_bytes);

@@ -10,7 +10,7 @@ use raft::{ReadState, StateRole};
 
 use crate::adapter::Raft;
 use crate::log::{
-    Integrity, LogError, LogPosition, Promises, Record, StoredEntry, checksum_of, encode_block,
+    Integrity, LogError, LogPosition, Mark, Promises, Record, StoredEntry, checksum_of, encode_block,
 };
 use crate::membership::{Membership, NodeId, member_of};
 use crate::message::{Body, PeerMessage};
@@ -42,7 +42,7 @@ impl Compaction {
 pub(crate) struct Node<M: Machine> {
     pub raft: Raft<M>,
     pub lineage: u64,
-    /// It keeps a mark only while this is `Whole`.
+    /// Its mark vouches for its log only while this is `Whole`.
     pub integrity: Integrity,
     /// It leads an idle cluster.
     pub is_idle: bool,
@@ -238,7 +238,8 @@ impl<M: Machine> Node<M> {
         let id = self.last_write;
         self.pending.push_back(PendingWrite { id, ready: 0, term: promises.term, messages: Vec::new() });
         self.last_checksum = checksum_of(&bytes);
-        let mark = (self.integrity == Integrity::Whole).then(|| encode_block(&self.last_checksum));
+        let mark =
+            Mark { checksum: self.last_checksum, is_in_doubt: self.integrity != Integrity::Whole }.encode();
         self.outputs.push(Output::Write(Write { id, replaces_log, bytes, mark }));
     }
 

@@ -81,8 +81,9 @@ impl Group {
                 for output in node.poll(self.now, |_, total| self.outcomes.push(total)) {
                     let (to, input) = match output {
                         Output::Send { to, message } => (to, Input::Peer { from, message }),
-                        Output::Write(write)
-                            if write.mark.is_some() && self.hung_once_confirmed == Some(from) =>
+                        Output::Write(_)
+                            if !self.nodes[&from].is_rejoining()
+                                && self.hung_once_confirmed == Some(from) =>
                         {
                             continue;
                         }

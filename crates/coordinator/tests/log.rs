@@ -1,5 +1,6 @@
 //! Reading a log that was cut, damaged or put back.
 
+use ebb_consensus::model;
 use ebb_coordinator::quorum::{
     Coordinator, Input, Integrity, Output, RaftInput, RaftOutput, Recovered, Settings,
 };
@@ -33,7 +34,7 @@ fn states(settings: &Settings) -> Vec<(Vec<u8>, Vec<u8>)> {
             for output in core.poll(now) {
                 let Output::Raft(RaftOutput::Write(write)) = output else { continue };
                 log = if write.replaces_log { write.bytes } else { [log, write.bytes].concat() };
-                mark = write.mark.unwrap();
+                mark = write.mark;
                 states.push((log.clone(), mark.clone()));
                 core.handle(now, Input::Raft(RaftInput::Written(write.id)));
             }
@@ -85,16 +86,13 @@ fn the_mark_tells_an_old_log_from_one_that_is_ahead() {
 #[test]
 fn a_flipped_bit_is_never_read_and_never_taken_for_a_torn_tail() {
     let (log, steps) = history();
-    let start_of_last = steps[steps.len() - 2].0;
     for at in steps[0].0..log.len() {
         let mut damaged = log.clone();
+        model::note_sync(&mut damaged);
         damaged[at] ^= 1 << (at % 8);
         let found = Recovered::read(&damaged, &[]).unwrap();
         assert!(found.intact_bytes <= at);
-        assert_eq!(
-            found.integrity,
-            if at < start_of_last { Integrity::Lost } else { Integrity::Unconfirmed }
-        );
+        assert_eq!(found.integrity, Integrity::Lost);
     }
 }
 
@@ -112,6 +110,19 @@ fn a_loss_is_still_known_after_the_mark_that_showed_it_is_gone() {
     let log = replaced(&log[..steps[1].0], &steps[2].1);
     assert_eq!(Recovered::read(&log, &[]).unwrap().integrity, Integrity::Lost);
     assert_eq!(Recovered::read(&replaced(&log, &[]), &[]).unwrap().integrity, Integrity::Lost);
+}
+
+#[test]
+fn a_node_in_doubt_keeps_a_mark_that_exposes_an_older_log_and_vouches_for_none() {
+    let (log, steps) = history();
+    let old = &log[..steps[1].0 + 1];
+    for (mark, finding) in [(&steps[3].1[..], Integrity::Lost), (&[], Integrity::Unconfirmed)] {
+        let Output::Raft(RaftOutput::Write(write)) = start(old, mark, 9).poll(Time::ZERO).remove(0) else {
+            panic!("it writes first")
+        };
+        let integrity = |log| Recovered::read(log, &write.mark).unwrap().integrity;
+        assert_eq!([old, &log, &write.bytes].map(integrity), [Integrity::Lost, Integrity::Lost, finding]);
+    }
 }
 
 #[test]

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use ebb_consensus::model;
 use ebb_coordinator::quorum::{
-    Coordinator, Input, LogPosition, Output, RaftInput, RaftOutput, Recovered, Settings, Write,
+    Coordinator, Input, LogPosition, Output, RaftInput, RaftOutput, Settings, Write,
 };
 use ebb_director::ClusterMap;
 use ebb_net::admin::DirectCall;
@@ -41,13 +42,6 @@ pub struct Machine {
 }
 
 impl Machine {
-    fn store(&mut self, write: &Write) {
-        if write.replaces_log {
-            self.log.clear();
-        }
-        self.log.extend(&write.bytes);
-    }
-
     fn next_write_at(&self) -> Time {
         self.unwritten.front().map_or(Time::MAX, |(at, _)| self.disk_hangs_until.max(*at))
     }
@@ -130,7 +124,7 @@ impl World {
         let (now, seed) = (self.now, self.random.random());
         let machine = self.machine(member);
         if machine.core.is_none() {
-            let found = Recovered::read(&machine.log, &machine.mark).unwrap();
+            let found = model::open(&mut machine.log, &machine.mark);
             let settings = Settings { compact_after_bytes: 2000, ..Settings::default() };
             let core = machine.core.insert(Coordinator::new(now, member, seed, found, settings).unwrap());
             core.handle(
@@ -148,17 +142,13 @@ impl World {
         ids(1..=MEMBERS).into_iter().for_each(|member| self.start(member));
     }
 
-    /// The write in progress is lost, torn, or whole without its mark.
+    /// The writes in progress are lost, torn, or whole without their mark.
     pub fn kill(&mut self, member: MemberId) {
-        let (survives, share) = (self.random.random_bool(0.5), self.random.random_range(0.0..2.0f64));
-        let machine = self.machine(member);
-        machine.core = None;
-        if let Some((_, mut write)) = std::mem::take(&mut machine.unwritten).pop_front().filter(|_| survives)
-        {
-            if !write.replaces_log {
-                write.bytes.truncate((write.bytes.len() as f64 * share) as usize);
-            }
-            machine.store(&write);
+        let machine = self.machines.get_mut(&member).unwrap();
+        let unwritten = Vec::from_iter(machine.unwritten.drain(..).map(|(_, write)| write));
+        if machine.core.take().is_some() {
+            let mark = model::crash(&mut machine.log, &unwritten, &mut self.random);
+            mark.into_iter().for_each(|mark| machine.mark = mark);
         }
         self.in_flight.retain(|_, (to, input)| *to != member || !matches!(input, Input::Admin { .. }));
         for other in ids(1..=MEMBERS) {
@@ -317,8 +307,9 @@ impl World {
         let machine = self.machine(member);
         if machine.next_write_at() <= now {
             let (_, write) = machine.unwritten.pop_front().unwrap();
-            machine.store(&write);
-            machine.mark = write.mark.unwrap_or_default();
+            model::store(&mut machine.log, &write);
+            model::note_sync(&mut machine.log);
+            machine.mark = write.mark;
             self.core(member).handle(now, Input::Raft(RaftInput::Written(write.id)));
         }
         self.poll(member);

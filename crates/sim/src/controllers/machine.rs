@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_api::{ControllerPlace, ControllerRow};
-use ebb_consensus::{Recovered, Write};
+use ebb_consensus::{Write, model};
 use ebb_orchestrator::replica::{Call, CallId, Input, Output, Replica, Rows, edits_of, entries_of};
 use ebb_orchestrator::{Core, Now, Settings};
 use ebb_protocol::Time;
@@ -84,11 +84,10 @@ impl Machine {
         self.process.iter_mut().for_each(|process| process.clock.jump(ahead));
     }
 
-    fn store(&mut self, write: &Write) {
-        if write.replaces_log {
-            self.disk.log.clear();
-        }
-        self.disk.log.extend(&write.bytes);
+    fn sync(&mut self, write: &Write) {
+        model::store(&mut self.disk.log, write);
+        model::note_sync(&mut self.disk.log);
+        self.mark.clone_from(&write.mark);
     }
 }
 
@@ -123,7 +122,7 @@ impl Group {
     fn start(&mut self, id: MachineId) {
         let (pid, seed, clock) = (self.new_id() as u32, self.random.random(), Clock::starting(self.now));
         let machine = self.machine(id);
-        let found = Recovered::read(&machine.disk.log, &machine.mark).expect("its own log");
+        let found = model::open(&mut machine.disk.log, &machine.mark);
         let replica = Replica::new(Time::ZERO, place_of(id), pid, seed, found, &machine.disk.listed);
         let (unwritten, term, cores, confirming, saving) = Default::default();
         let (replica, wakes_at) = (replica.expect("its own log"), Time::MAX);
@@ -131,19 +130,14 @@ impl Group {
             Some(Process { pid, clock, replica, unwritten, wakes_at, term, cores, confirming, saving });
     }
 
-    /// The write in progress is lost, torn, or whole without its mark.
+    /// The writes in progress are lost, torn, or whole without their mark.
     pub(super) fn kill(&mut self, id: MachineId, restart_after: Duration) {
         self.after(restart_after, Turn::Machine(id, Event::Start));
-        let share = self.random.random_range(-0.5..2.0f64);
-        let machine = self.machine(id);
+        let machine = self.machines.get_mut(&id).expect("it exists");
         machine.paused_until = Time::ZERO;
         let Some(mut process) = machine.process.take() else { return };
-        if let Some(mut write) = process.unwritten.pop_front().filter(|_| share > 0.0) {
-            if !write.replaces_log {
-                write.bytes.truncate((write.bytes.len() as f64 * share) as usize);
-            }
-            machine.store(&write);
-        }
+        let mark = model::crash(&mut machine.disk.log, process.unwritten.make_contiguous(), &mut self.random);
+        mark.into_iter().for_each(|mark| machine.mark = mark);
         for other in Vec::from_iter(self.machines.keys().copied().filter(|other| *other != id)) {
             self.soon(Turn::Machine(other, Event::PeerLost(id)));
         }
@@ -169,8 +163,7 @@ impl Group {
             (Event::PeerLost(peer), _) => self.feed(id, Input::PeerLost(place_of(peer).address)),
             (Event::Written(writer), Some(pid)) if writer == pid => {
                 let Some(write) = self.process(id).unwritten.pop_front() else { return };
-                self.machine(id).store(&write);
-                self.machine(id).mark = write.mark.unwrap_or_default();
+                self.machine(id).sync(&write);
                 self.feed(id, Input::Written(write.id));
             }
             (Event::Written(_), _) => {}

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ebb_coordinator::quorum::Write;
+use ebb_consensus::{Write, model};
 use ebb_protocol::DiskId;
 use ebb_storage::{Mark, MemoryDisk};
 use rand::Rng;
@@ -51,10 +51,9 @@ impl QuorumLog {
 
     pub fn write(&mut self, write: &Write) {
         if write.replaces_log {
-            self.bytes.clear();
             self.cached_only.clear();
         }
-        self.bytes.extend(&write.bytes);
+        model::store(&mut self.bytes, write);
     }
 
     pub fn rewrite(&mut self, bytes: &Range<usize>) {
@@ -64,22 +63,15 @@ impl QuorumLog {
     /// Adds a hole and then sound records, as damage in the middle of a longer log would leave.
     pub fn show_loss(&mut self) {
         self.bytes = [&self.bytes[..], &[0; 8], &self.bytes].concat();
+        model::note_sync(&mut self.bytes);
     }
 }
 
 impl Member {
-    /// Keeps the first few of the coordinator's unfinished writes, and part of the next.
+    /// Keeps some of the coordinator's unfinished writes.
     pub fn tear(&mut self, unwritten: &[Write], env: &mut Environment) {
-        let (whole, rest) = unwritten.split_at(env.random.random_range(0..=unwritten.len()));
-        let log = &mut self.disk.quorum_log;
-        whole.iter().for_each(|write| log.write(write));
-        if let Some(torn) = rest.first().filter(|write| !write.replaces_log) {
-            log.bytes.extend(&torn.bytes[..env.random.random_range(0..torn.bytes.len())]);
-        }
-        // Only appends share a sync, so the write before a new file was finished, mark and all.
-        if let Some([finished, _]) = whole.windows(2).rfind(|pair| pair[1].replaces_log) {
-            self.marks.quorum = finished.mark.clone().unwrap_or_default();
-        }
+        let mark = model::crash(&mut self.disk.quorum_log.bytes, unwritten, &mut env.random);
+        mark.into_iter().for_each(|mark| self.marks.quorum = mark);
     }
 
     /// Fails whatever its process hasn't synced yet. The caller stops the process.

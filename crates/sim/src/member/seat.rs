@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ebb_consensus::model;
 use ebb_coordinator::quorum::{
-    self, Coordinator, DirectCall, Output, RaftInput, RaftOutput, Recovered, Settings, Write,
+    self, Coordinator, DirectCall, Output, RaftInput, RaftOutput, Settings, Write,
 };
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change};
 use ebb_protocol::control::{Order, Report};
@@ -80,8 +81,7 @@ impl World {
     pub fn take_seat(&mut self, id: MemberId) -> (&mut Seat, Time, &mut Environment) {
         if self.seated(id).is_none() {
             let member = self.members.get_mut(&id).expect("it runs");
-            let found =
-                Recovered::read(&member.disk.quorum_log.bytes, &member.marks.quorum).expect("its own log");
+            let found = model::open(&mut member.disk.quorum_log.bytes, &member.marks.quorum);
             debug!("reads its coordinator's log: {:?}", found.integrity);
             found.unproved.iter().for_each(|bytes| member.disk.quorum_log.rewrite(bytes));
             let (process, env) = self.running(id);
@@ -177,7 +177,8 @@ impl World {
         let is_sole_voter = seat.core.survivor().is_some_and(|log| log.voters == [id].into());
         let member = self.members.get_mut(&id).expect("it runs");
         writes.iter().for_each(|write| member.disk.quorum_log.write(write));
-        member.marks.quorum = last.mark.clone().unwrap_or_default();
+        model::note_sync(&mut member.disk.quorum_log.bytes);
+        member.marks.quorum = last.mark.clone();
         if is_sole_voter && self.checks.history.acknowledged == 0 {
             self.keep_seed_log(id);
         }
