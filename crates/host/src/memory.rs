@@ -5,11 +5,13 @@
 //!     ports/PORT             a link to the folder that the port is reserved for
 //!     marks/HASH/owner       a link to a host's folder
 //!     marks/HASH/ID-MEMBER/  a member's marks, by its cluster's id and its own
+//!     marks/HASH/controller  a controller's mark
 //!     marks/HASH/copies      where the host's members share out its copy bandwidth
 //!     marks/HASH/ID.json     where a cluster's members listen
 //! ```
 //!
-//! An entry whose link leads nowhere belongs to a home that was deleted, and is swept away.
+//! An entry whose link leads nowhere is swept away, but for its marks: a home that is missing may come back from a
+//! backup, and only they would show that. Each path has marks of its own, since a home and its copy may both run.
 
 use std::fs;
 use std::io;
@@ -22,6 +24,9 @@ use ebb_protocol::{ClusterId, MemberId};
 use ebb_storage::DISK_USAGE_FILE;
 
 use crate::files::{create_private_dir, remove_dir};
+use crate::host_dir::children;
+
+pub const CONTROLLER_MARK: &str = "controller";
 
 #[derive(Clone, Debug)]
 pub struct Memory {
@@ -94,7 +99,35 @@ impl Memory {
         Ok(marks)
     }
 
-    /// Removes what deleted homes and volumes left behind.
+    /// Gives a home that was moved, or restored to another path, the mark or folder of marks that it had before. The
+    /// later of two marks counts. None stays behind, where it would go on vouching for a copy that is getting old.
+    pub fn inherit(&self, before: &Path, now: &Path) -> Result<()> {
+        if before.is_dir() {
+            let heir = |mark: &Path| now.join(mark.file_name().expect("it is in a folder"));
+            return children(before).try_for_each(|mark| self.inherit(&mark, &heir(&mark)));
+        }
+        let written = |mark: &Path| fs::metadata(mark).and_then(|it| it.modified()).ok();
+        let Some(time) = written(before).filter(|_| before != now && before.starts_with(&self.root)) else {
+            return Ok(());
+        };
+        // It is copied, because a process at the old path may still have it open.
+        let take = || {
+            if Some(time) > written(now) {
+                ebb_files::replace_unsynced(now, &fs::read(before)?)?;
+            }
+            fs::remove_file(before)
+        };
+        take().with_context(|| format!("cannot move {}", before.display()))
+    }
+
+    /// For a home that is being deleted for good.
+    pub fn forget(&self, home: &Path) {
+        let is_its = |host: &PathBuf| fs::read_link(host.join("owner")).is_ok_and(|it| it.starts_with(home));
+        let hosts = self.folder("marks").into_iter().flat_map(|marks| children(&marks));
+        hosts.filter(is_its).for_each(|host| drop(remove_dir(&host)));
+    }
+
+    /// Removes what missing homes and volumes left behind, except for marks.
     pub fn sweep(&self) {
         let entries = |name| self.folder(name).into_iter().flat_map(fs::read_dir).flatten().flatten();
         let dangles = |link: &Path| fs::read_link(link).is_ok_and(|owner| is_gone(&owner));
@@ -102,7 +135,9 @@ impl Memory {
             let _ = fs::remove_file(link);
         }
         for host in entries("marks").map(|entry| entry.path()).filter(|host| dangles(&host.join("owner"))) {
-            let _ = remove_dir(&host);
+            let is_mark = |entry: &PathBuf| entry.is_dir() || entry.ends_with(CONTROLLER_MARK);
+            children(&host).filter(|entry| !is_mark(entry)).for_each(|entry| drop(fs::remove_file(entry)));
+            let _ = fs::remove_dir(&host);
         }
     }
 }
@@ -116,18 +151,42 @@ mod tests {
     use super::*;
 
     #[test]
-    fn marks_go_when_their_home_does() {
+    fn marks_outlast_a_missing_home_and_go_with_one_that_is_deleted_for_good() {
         let scratch = tempfile::tempdir().unwrap();
         let memory = Memory::at(scratch.path().join("shm"));
-        let [kept, deleted] = ["kept", "deleted"].map(|name| scratch.path().join(name));
-        let marks = [&kept, &deleted].map(|host| {
-            fs::create_dir(host).unwrap();
-            memory.marks(host, ClusterId(1), MemberId(1)).unwrap()
+        let [missing, deleted] = ["missing", "deleted"].map(|name| scratch.path().join(name));
+        let files = [&missing, &deleted].map(|host| {
+            let marks = memory.marks(host, ClusterId(1), MemberId(1)).unwrap();
+            let files = [
+                marks.join("storage"),
+                marks.with_file_name(CONTROLLER_MARK),
+                marks.with_file_name("copies"),
+            ];
+            files.iter().for_each(|file| fs::write(file, "x").unwrap());
+            files
         });
 
-        fs::remove_dir(&deleted).unwrap();
+        memory.forget(&deleted);
         memory.sweep();
-        assert_eq!(marks.map(|folder| folder.exists()), [true, false]);
+        assert_eq!(files.map(|files| files.map(|file| file.exists())), [[true, true, false], [false; 3]]);
+    }
+
+    #[test]
+    fn a_moved_home_has_the_later_of_each_mark() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [before, now] = ["before", "now"].map(|name| scratch.path().join(name));
+        let marks = [(&before, "a", 1), (&before, "b", 3), (&before, "c", 1), (&now, "b", 2), (&now, "c", 2)];
+        for (folder, name, second) in marks {
+            fs::create_dir_all(folder).unwrap();
+            fs::write(folder.join(name), [second]).unwrap();
+            let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(second.into());
+            fs::File::open(folder.join(name)).unwrap().set_modified(time).unwrap();
+        }
+        let memory = Memory::at(scratch.path());
+        memory.inherit(&before, &now).unwrap();
+        memory.inherit(&now, &now).unwrap();
+        assert_eq!(children(&before).count(), 0);
+        assert_eq!(["a", "b", "c"].map(|name| fs::read(now.join(name)).unwrap()), [[1], [3], [2]]);
     }
 
     #[test]

@@ -234,9 +234,10 @@ fn operator_command(agent: &Agent, dir: &PodDir, pod: &Pod) -> Result<Command> {
 }
 
 fn member_command(agent: &Agent, dir: &PodDir, plan: &mut MemberPlan) -> Result<Command> {
+    let on_disk = files::read_json::<MemberLaunch>(&dir.launch()).ok();
     // A restart runs what the host's file says, even if someone has edited it. The operator notices.
     if dir.record().exists()
-        && let Ok(on_disk) = files::read_json::<MemberLaunch>(&dir.launch())
+        && let Some(on_disk) = &on_disk
         && on_disk.volume == plan.launch.volume
     {
         plan.launch.config = on_disk.config;
@@ -246,6 +247,9 @@ fn member_command(agent: &Agent, dir: &PodDir, plan: &mut MemberPlan) -> Result<
     plan.new_address = false;
     plan.launch.address = listener.local_addr()?;
     plan.launch.marks = agent.ports.memory.marks(&agent.dir.0, plan.launch.cluster, plan.launch.member)?;
+    if let Some(before) = on_disk.filter(|it| it.marks.file_name() == plan.launch.marks.file_name()) {
+        agent.ports.memory.inherit(&before.marks, &plan.launch.marks)?;
+    }
     files::write_json(&dir.launch(), &plan.launch)?;
 
     let mut command = Role::Member.logging_to(&agent.executable, &dir.launch(), &dir.log())?;
