@@ -6,6 +6,10 @@
 //!
 //! An epoch commits nothing, not even an earlier epoch's entries, until its own first entry is synced by all who take part.
 //! Until then a superseded proposal may have left a log that lacks those entries and outranks the logs that have them.
+//!
+//! *Committed* also means that 3 zones have the entry. A stand-in's log starts there, and so meets another log or a copy
+//! whichever two zones are lost. An epoch with fewer replicas therefore commits nothing of its own. What it inherits stays
+//! in the overlay, where reads see it, until an epoch of 3 commits it.
 
 use ebb_protocol::control::{Obstacle, ShardNews};
 use ebb_protocol::guard::Guard;
@@ -17,12 +21,12 @@ use ebb_protocol::{BootId, MemberId, Time};
 
 use crate::candidate::Candidate;
 use crate::local::{Durable, Local, Term};
-use crate::message::{Answer, Ask};
+use crate::message::{Answer, Ask, Testimony};
 use crate::overlay::{Overlay, View};
 use crate::progress::{Part, Progress};
 use crate::proof::Proof;
 use crate::requests::{Request, Waiter, Waiters};
-use crate::{receipts, timing};
+use crate::timing;
 
 const DAMAGED: &str = "this copy of the shard is damaged, and another is taking over";
 
@@ -39,6 +43,8 @@ pub(crate) struct Leader {
     pub serving_since: Option<Time>,
     stage: Stage,
     activation: Activation,
+    /// The last entry that this member or another is known to have committed.
+    known_committed: u64,
     others: Vec<Progress>,
     overlay: Overlay,
     proofs: Vec<Proof>,
@@ -69,6 +75,7 @@ impl Leader {
             serving_since: None,
             stage: Stage::Proposed,
             activation: Activation { start, inherited },
+            known_committed: local.committed(term.shard),
             others: Vec::new(),
             overlay: Overlay::default(),
             proofs: Vec::new(),
@@ -79,9 +86,8 @@ impl Leader {
             wants_round: false,
             wants_commit_shared: false,
         };
-        let is_short = !leader.epoch.takes_writes();
-        let flags = if is_short { receipts::flag_short(&mut local.store, term.shard) } else { Vec::new() };
-        leader.append(local, Vec::new(), None, &flags);
+        leader.append(local, Vec::new(), None, &[]);
+        candidate.testimonies.values().for_each(|theirs| leader.note_committed(local, theirs));
         let mut parts: Vec<_> =
             leader.epoch.replicas.iter().map(|replica| (*replica, Part::Replica)).collect();
         if let Some(old) =
@@ -150,10 +156,29 @@ impl Leader {
     }
 
     fn serve<S: Store, R>(&mut self, local: &mut Local<S, R>) {
-        if self.serving_since.is_none() {
-            self.serving_since = Some(local.now);
-            local.store.commit(self.term.shard, self.activation.start.index);
+        if self.serving_since.is_some() {
+            return;
+        }
+        local.store.commit(self.term.shard, self.committable(self.activation.start.index));
+        // The store reports any damage, which ends this member's role.
+        if let Ok(overlay) = Overlay::of_uncommitted(&mut local.store, self.term.shard) {
+            (self.overlay, self.serving_since) = (overlay, Some(local.now));
             local.routing.redirect(self.term.shard, local.me);
+        }
+    }
+
+    /// How far to commit, when all who take part have synced up to `durable`.
+    fn committable(&self, durable: u64) -> u64 {
+        let has_all_copies = self.epoch.takes_writes() || !Guard::ShortEpochReceipts.holds();
+        if has_all_copies { durable } else { self.known_committed }
+    }
+
+    /// This member's own commit index may be far behind. That would keep a long log in the overlay, and let a copy replace
+    /// a log with older files.
+    fn note_committed<S: Store, R>(&mut self, local: &Local<S, R>, theirs: &Testimony) {
+        if theirs.log.position_at(theirs.committed).is_some_and(|it| local.log(self.term.shard).contains(it))
+        {
+            self.known_committed = self.known_committed.max(theirs.committed);
         }
     }
 
@@ -183,8 +208,7 @@ impl Leader {
         request: Request<O>,
     ) {
         assert!(self.serving_since.is_some(), "no request runs before the epoch serves");
-        let is_whole = self.epoch.takes_writes() && self.replicas().all(|other| other.ack.full);
-        let mut view = View::new(self.term.shard, &mut local.store, &mut self.overlay, is_whole);
+        let mut view = View::new(self.term.shard, &mut local.store, &mut self.overlay);
         let Ok(reply) = request.operation.run_once(&mut view) else {
             return local.reply(request.ticket, Outcome::TryAgain(DAMAGED));
         };
@@ -232,6 +256,9 @@ impl Leader {
         boot: BootId,
         answer: Answer,
     ) {
+        if let Answer::Sealed(theirs) = &answer {
+            self.note_committed(local, theirs);
+        }
         let is_sender =
             |other: &&mut Progress| other.member == from && (other.boot == boot || !Guard::BootIds.holds());
         let Some(other) = self.others.iter_mut().find(is_sender) else { return };
@@ -282,13 +309,20 @@ impl Leader {
         );
         let limit = self.others.iter().filter_map(|other| other.commit_limit(local.now)).min();
         let durable = self.durable_at(self.voices()).min(limit.unwrap_or(u64::MAX));
-        if durable > local.committed(self.term.shard) && self.is_established() {
-            local.store.commit(self.term.shard, durable);
-            self.overlay.release(durable);
+        let committable = self.committable(durable);
+        if committable > local.committed(self.term.shard) && self.is_established() {
+            local.store.commit(self.term.shard, committable);
+            self.overlay.release(committable);
         }
+        // No later epoch can lack what an active one inherited.
+        let inherited = if self.epoch.takes_writes() { 0 } else { self.activation.start.index };
         let confirmed =
             self.voices().filter(|_| Guard::ConfirmingRound.holds()).map(|other| other.ack.round).min();
-        waiters.release(local, local.committed(self.term.shard), confirmed.unwrap_or(self.round));
+        waiters.release(
+            local,
+            local.committed(self.term.shard).max(inherited),
+            confirmed.unwrap_or(self.round),
+        );
     }
 
     /// How far the log is synced here and at all of `others`.
@@ -325,7 +359,7 @@ impl Leader {
     }
 
     pub fn is_idle(&self) -> bool {
-        let others_are_idle = self.others.iter().all(|other| other.is_idle(self.syncing));
+        let others_are_idle = self.others.iter().all(|other| other.is_idle(self.committable(self.syncing)));
         self.stage == Stage::Active
             && self.proofs.is_empty()
             && self.unsynced_since.is_none()

@@ -10,6 +10,7 @@ use ebb_protocol::operation::{self, Keys, Recall, Receipt, Stamp, Turn};
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{Damage, KeyPage, Store};
 
+use crate::message::BATCH_BYTES;
 use crate::receipts::Receipts;
 
 #[derive(Default)]
@@ -21,6 +22,20 @@ pub(crate) struct Overlay {
 }
 
 impl Overlay {
+    /// For a primary that begins to serve.
+    pub fn of_uncommitted(store: &mut impl Store, shard: ShardId) -> Result<Self, Damage> {
+        let mut overlay = Self::default();
+        let mut next = store.state(shard).committed + 1;
+        while next <= store.state(shard).log.last().index {
+            for entry in store.entries(shard, next, BATCH_BYTES)? {
+                overlay.add(next, entry.effects().collect());
+                overlay.receipts.inherit(entry.receipts());
+                next += 1;
+            }
+        }
+        Ok(overlay)
+    }
+
     pub fn add(&mut self, index: u64, effects: Vec<Effect>) {
         for Effect { key, value } in effects {
             self.written.push_back((index, key.clone()));
@@ -47,22 +62,19 @@ pub(crate) struct View<'a, S> {
     overlay: &'a mut Overlay,
     writes: BTreeMap<Bytes, Option<Bytes>>,
     receipts: Vec<Effect>,
-    /// The epoch has 3 full replicas.
-    is_whole: bool,
     observed: u64,
     pub bytes_read: usize,
     pub has_scanned: bool,
 }
 
 impl<'a, S: Store> View<'a, S> {
-    pub fn new(shard: ShardId, store: &'a mut S, overlay: &'a mut Overlay, is_whole: bool) -> Self {
+    pub fn new(shard: ShardId, store: &'a mut S, overlay: &'a mut Overlay) -> Self {
         Self {
             shard,
             store,
             overlay,
             writes: BTreeMap::new(),
             receipts: Vec::new(),
-            is_whole,
             observed: 0,
             bytes_read: 0,
             has_scanned: false,
@@ -84,7 +96,7 @@ impl<S: Store> operation::Receipts for View<'_, S> {
     fn recall(&mut self, stamp: &Stamp) -> Result<Recall, Damage> {
         // What it learns may rest on any entry so far, and so must not be told until they are all committed.
         self.observed = self.last_index();
-        let recall = self.overlay.receipts.recall(self.store, self.shard, stamp, self.is_whole)?;
+        let recall = self.overlay.receipts.recall(self.store, self.shard, stamp)?;
         if let Recall::Ran(Receipt::Reply(reply)) = &recall {
             self.bytes_read += reply.len();
         }

@@ -172,7 +172,8 @@ impl Progress {
     pub fn connect<S: Store, R>(&mut self, local: &Local<S, R>, theirs: &Testimony) {
         let mine = local.store.state(self.term.shard);
         let start = if theirs.has_no_data() {
-            mine.log.position_at(mine.committed).filter(|_| self.part == Part::Replica)
+            // A learner needs files first, unless there are none.
+            mine.log.position_at(mine.committed).filter(|it| self.part == Part::Replica || it.index == 0)
         } else {
             let usable = theirs.full || !self.is_learner();
             mine.log.meeting_point(&theirs.log).filter(|meeting| usable && meeting.index >= theirs.committed)

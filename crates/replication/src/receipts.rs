@@ -10,12 +10,10 @@
 //! A slot keeps only its highest sessions. Once the list is full its lowest entry can only rise, so a session that was
 //! dropped is never taken for a new one, and none of its requests runs again.
 //!
-//! A reply from a receipt acknowledges a write, which must then be on 3 disks. A committed entry has been, unless an
-//! epoch with fewer replicas inherited it. Such an epoch flags those receipts as *short* in its first entry, and they
-//! answer only while 3 replicas are full.
+//! A reply from a receipt acknowledges a write, so it waits for the commit like the first reply.
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
 
 use bytes::{BufMut, Bytes};
 use ebb_protocol::ShardId;
@@ -26,17 +24,12 @@ use ebb_protocol::store::{Damage, Store};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::message::BATCH_BYTES;
-
 /// For each slot.
 pub const SESSIONS: usize = 64;
 /// In a key, in place of a session's place in the list.
 const LIST: u8 = u8::MAX;
 /// The reply to most writes, which is stored as one bit.
 const OK: &[u8] = b"+OK\r\n";
-
-/// In a cell's first byte.
-const SHORT: u8 = 4;
 
 /// Part of the stored format, as are the keys and [`encode`].
 #[derive(Serialize, Deserialize)]
@@ -48,6 +41,17 @@ enum StoredList {
 #[derive(Default)]
 pub(crate) struct Receipts {
     slots: FxHashMap<u16, Vec<Listed>>,
+    inherited: Inherited,
+}
+
+/// The rows of the uncommitted entries that an epoch which takes no writes began with.
+#[derive(Default)]
+struct Inherited(FxHashMap<Bytes, Option<Bytes>>);
+
+impl Inherited {
+    fn over(&self, store: &mut impl Store, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+        self.0.get(key).map_or_else(|| store.receipt(shard, key), |row| Ok(row.clone()))
+    }
 }
 
 struct Listed {
@@ -65,18 +69,20 @@ struct Cell {
 }
 
 impl Receipts {
-    /// `is_whole` says that the epoch has 3 full replicas.
+    pub fn inherit(&mut self, rows: impl Iterator<Item = Effect>) {
+        self.inherited.0.extend(rows.map(|row| (row.key, row.value)));
+    }
+
     pub fn recall<S: Store>(
         &mut self,
         store: &mut S,
         shard: ShardId,
         stamp: &Stamp,
-        is_whole: bool,
     ) -> Result<Recall, Damage> {
-        let list = self.list(store, shard, stamp.slot)?;
+        let (list, inherited) = self.list(store, shard, stamp.slot)?;
         let mut last = 0;
         if let Some(seat) = list.iter().position(|listed| listed.session == stamp.session) {
-            let cells = list[seat].cells(store, shard, stamp.slot, seat)?;
+            let cells = list[seat].cells(store, inherited, shard, stamp.slot, seat)?;
             last = cells.back().map_or(0, |cell| cell.number);
             if let Some(Turn { number, .. }) = stamp.turn
                 && number <= last
@@ -88,8 +94,7 @@ impl Receipts {
                 let Cell { place, index, .. } = cells[found];
                 let stored = read(store, shard, &key(stamp.slot, seat as u8, place), index)?;
                 let (_, receipt) = decode(&stored).ok_or_else(|| malformed(shard))?;
-                let is_durable = is_whole || stored[0] & SHORT == 0 || !Guard::ShortEpochReceipts.holds();
-                return Ok(if is_durable { Recall::Ran(receipt) } else { Recall::Unknown });
+                return Ok(Recall::Ran(receipt));
             }
         } else if stamp.turn.is_some()
             && list.len() >= SESSIONS
@@ -111,7 +116,7 @@ impl Receipts {
         receipt: Option<&Receipt>,
     ) -> Result<Vec<Effect>, Damage> {
         let mut rows = Vec::with_capacity(1);
-        let list = self.list(store, shard, slot)?;
+        let (list, inherited) = self.list(store, shard, slot)?;
         let known = list.iter().position(|listed| listed.session == session);
         let seat = match known {
             Some(seat) => seat,
@@ -121,7 +126,7 @@ impl Receipts {
             }
             None => (0..list.len()).min_by_key(|&seat| list[seat].session).expect("the list is full"),
         };
-        let cells = list[seat].cells(store, shard, slot, seat)?;
+        let cells = list[seat].cells(store, inherited, shard, slot, seat)?;
         let is_answered = |cell: &Cell| cell.number < turn.oldest_open;
         if known.is_none() || (receipt.is_none() && cells.back().is_some_and(is_answered)) {
             let others = cells.drain(..).filter(|cell| cell.place > 0);
@@ -145,16 +150,17 @@ impl Receipts {
         store: &mut S,
         shard: ShardId,
         slot: u16,
-    ) -> Result<&mut Vec<Listed>, Damage> {
+    ) -> Result<(&mut Vec<Listed>, &Inherited), Damage> {
         let unread = match self.slots.entry(slot) {
-            Entry::Occupied(list) => return Ok(list.into_mut()),
+            Entry::Occupied(list) => return Ok((list.into_mut(), &self.inherited)),
             Entry::Vacant(unread) => unread,
         };
-        let StoredList::V1(sessions) = match store.receipt(shard, &key(slot, LIST, 0))? {
+        let StoredList::V1(sessions) = match self.inherited.over(store, shard, &key(slot, LIST, 0))? {
             Some(stored) => postcard::from_bytes(&stored).map_err(|_| malformed(shard))?,
             None => StoredList::V1(Vec::new()),
         };
-        Ok(unread.insert(sessions.into_iter().map(|session| Listed { session, cells: None }).collect()))
+        let list = sessions.into_iter().map(|session| Listed { session, cells: None }).collect();
+        Ok((unread.insert(list), &self.inherited))
     }
 }
 
@@ -162,13 +168,16 @@ impl Listed {
     fn cells<S: Store>(
         &mut self,
         store: &mut S,
+        inherited: &Inherited,
         shard: ShardId,
         slot: u16,
         seat: usize,
     ) -> Result<&mut VecDeque<Cell>, Damage> {
         if self.cells.is_none() {
             let mut cells = Vec::new();
-            while let Some(stored) = store.receipt(shard, &key(slot, seat as u8, cells.len() as u32))? {
+            while let Some(stored) =
+                inherited.over(store, shard, &key(slot, seat as u8, cells.len() as u32))?
+            {
                 let (number, _) = decode(&stored).ok_or_else(|| malformed(shard))?;
                 cells.push(Cell { place: cells.len() as u32, number, index: 0 });
             }
@@ -177,24 +186,6 @@ impl Listed {
         }
         Ok(self.cells.get_or_insert_default())
     }
-}
-
-/// The rows that flag the receipts of all uncommitted entries as short. Damage ends the primary's role before it serves.
-pub(crate) fn flag_short<S: Store>(store: &mut S, shard: ShardId) -> Vec<Effect> {
-    let (mut next, last) = (store.state(shard).committed + 1, store.state(shard).log.last().index);
-    let mut rows = BTreeMap::new();
-    while next <= last
-        && let Ok(entries) = store.entries(shard, next, BATCH_BYTES)
-    {
-        next += entries.len() as u64;
-        rows.extend(entries.iter().flat_map(|entry| entry.receipts()).map(|row| (row.key, row.value)));
-    }
-    let flagged = |(key, value): (Bytes, Option<Bytes>)| {
-        let mut stored = value.filter(|_| key[2] != LIST)?.to_vec();
-        *stored.first_mut()? |= SHORT;
-        Some(Effect { key, value: Some(stored.into()) })
-    };
-    rows.into_iter().filter_map(flagged).collect()
 }
 
 /// A row, as entry `index` left it.
@@ -214,7 +205,7 @@ fn key(slot: u16, seat: u8, place: u32) -> Bytes {
     [&slot.to_be_bytes()[..], &[seat], place].concat().into()
 }
 
-/// One varint, whose two low bits say what follows. The next is [`SHORT`], and the rest is the number.
+/// One varint, whose two low bits say what follows. The next is ignored, and the rest is the number.
 fn encode(number: u64, receipt: Option<&Receipt>) -> Bytes {
     let (kind, reply) = match receipt {
         Some(Receipt::Reply(reply)) if reply != OK => (1, &reply[..]),
@@ -266,7 +257,7 @@ mod tests {
         }
 
         fn recall(&mut self, stamp: Stamp) -> Recall {
-            self.receipts.recall(&mut self.store, SHARD, &stamp, true).unwrap()
+            self.receipts.recall(&mut self.store, SHARD, &stamp).unwrap()
         }
 
         /// Returns the bytes that the receipt adds to its entry.
@@ -311,6 +302,16 @@ mod tests {
             assert_eq!(primary.recall(stamp(1, 12, 1)), Recall::Unknown);
             primary.fail_over();
         }
+    }
+
+    #[test]
+    fn a_read_finds_its_predecessor_among_inherited_entries() {
+        let mut primary = Primary::new();
+        primary.run(stamp(1, 1, 1), reply(OK));
+        primary.receipts = Receipts::default();
+        primary.receipts.inherit(primary.store.entries(SHARD, 1, 0).unwrap()[0].receipts());
+        let read_after = |after| Stamp { after, turn: None, ..stamp(1, 0, 0) };
+        assert_eq!([1, 2].map(|after| primary.recall(read_after(after))), [Recall::Due, Recall::Early]);
     }
 
     #[test]
