@@ -13,7 +13,7 @@ use crate::stopwatch::Stopwatch;
 use crate::timing;
 
 /// Unsynced bytes that may be in flight. With less than a replica's, a learner could never catch up with one.
-const WINDOW: usize = 16 << 20;
+pub(crate) const WINDOW: usize = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stream {

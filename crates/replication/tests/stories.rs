@@ -416,3 +416,60 @@ fn a_primary_that_succeeds_itself_does_not_count_a_copy_that_a_superseded_propos
     cluster.wait_seconds(3);
     assert_eq!((cluster.reply(write), cluster.reply(read)), (Some(Done(1)), Some(Done(1))));
 }
+
+#[test]
+fn a_stand_in_that_joins_after_read_only_epochs_connects_to_the_holder_that_was_left_out() {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    cluster.cut_off.insert(3);
+    cluster.send(1, Increment);
+    for members in [&[1, 2][..], &[2], &[2, 1], &[1, 2, 4]] {
+        assert!(cluster.change_epoch(members));
+        assert_eq!(cluster.ask(members[0], Read), Some(Done(2)));
+        // As much of the log goes as can.
+        cluster.wait_seconds(1);
+        [1, 2].into_iter().for_each(|member| cluster.store(member).overflow_log(SHARD));
+    }
+    assert_eq!(cluster.ask(1, Increment), Some(Done(3)));
+    [1, 2].into_iter().for_each(|member| cluster.restart_empty(member));
+    cluster.reconnect_all();
+    assert!(cluster.change_epoch(&[3, 4, 5]));
+    assert_eq!(cluster.ask(3, Read), Some(Done(3)));
+}
+
+#[test]
+fn a_read_only_epoch_does_not_break_a_chain_of_stand_ins() {
+    let mut cluster = Cluster::new();
+    for (count, left_out, stand_in) in [(1, 3, 4), (2, 4, 5), (3, 5, 6)] {
+        cluster.cut_off.insert(left_out);
+        assert!(cluster.change_epoch(&[1, 2]) && cluster.change_epoch(&[1, 2, stand_in]));
+        assert_eq!(cluster.ask(1, Increment), Some(Done(count)));
+    }
+    [1, 2].into_iter().for_each(|member| cluster.restart_empty(member));
+    cluster.reconnect_all();
+    assert!(cluster.change_epoch(&[3, 6]));
+    assert_eq!((cluster.ask(3, Read), cluster.ask(3, Scan)), (Some(Done(3)), Some(Done(1))));
+    assert_eq!(cluster.state(3).committed, cluster.state(6).committed);
+}
+
+#[test]
+fn a_read_only_epoch_applies_what_another_replica_knows_to_be_committed() {
+    let mut cluster = Cluster::new();
+    cluster.cut_off.insert(3);
+    assert!(cluster.change_epoch(&[1, 2, 4]));
+    (0..10).for_each(|_| _ = cluster.ask(1, Increment));
+    cluster.wait_seconds(1);
+    cluster.cut_off = [1, 2].into();
+    assert!(cluster.change_epoch(&[3, 4]));
+    assert_eq!(cluster.state(3).committed, cluster.state(1).committed);
+}
+
+#[test]
+fn a_learner_can_join_a_shard_that_has_never_committed() {
+    let mut cluster = Cluster::new();
+    (1..=3).for_each(|member| cluster.restart(member));
+    assert!(cluster.change_epoch(&[1, 2]));
+    assert_eq!(cluster.state(1).committed, 0);
+    cluster.order_copy(4, 2);
+    assert!(is_filled(&cluster, 4));
+}

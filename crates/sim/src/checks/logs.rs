@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ebb_protocol::log::{Entry, Position};
+use ebb_protocol::map::ShardRecord;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::{ReplicaState, Store};
@@ -12,6 +13,7 @@ use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId, Time};
 use ebb_replication::Ticket;
 use ebb_storage::{MemoryDisk, MemoryStore};
 
+use super::survival::Survival;
 use crate::clients::Version;
 use crate::environment::Zone;
 use crate::verdict::{Promise, fail, require};
@@ -46,6 +48,8 @@ pub struct Logs {
     sharding: Sharding,
     /// For each shard, the epoch of each index that anyone has committed or acknowledged.
     decided: Vec<BTreeMap<u64, EpochNumber>>,
+    survival: Vec<Survival>,
+    zones: BTreeMap<MemberId, Zone>,
     /// The last entry seen of each epoch.
     newest: BTreeMap<(ShardId, EpochNumber), u64>,
     /// A write has an entry in each epoch that ran a copy of it.
@@ -61,6 +65,8 @@ impl Logs {
         Logs {
             sharding: Sharding::even(shards),
             decided: vec![BTreeMap::new(); shards],
+            survival: vec![Survival::default(); shards],
+            zones: BTreeMap::new(),
             newest,
             unanswered,
             answered,
@@ -78,6 +84,7 @@ impl Logs {
     ) {
         let theirs = self.sharding.with_count(store.sharding().count());
         self.split(theirs.count());
+        self.watch_survival(member, store, progress.is_empty());
         progress.resize(theirs.count(), Progress::default());
         for (shard, seen) in (0..).map(ShardId).zip(progress) {
             let sharding = self.sharding;
@@ -102,6 +109,20 @@ impl Logs {
                 }
             }
         }
+        (0..).map(ShardId).zip(&mut self.survival).for_each(|(shard, survival)| survival.check(shard));
+    }
+
+    fn watch_survival(&mut self, member: MemberId, store: &MemoryStore, is_start: bool) {
+        let (sharding, holder) = (self.sharding, (member, self.zones[&member]));
+        for (shard, survival) in (0..).map(ShardId).zip(&mut self.survival) {
+            let replica = |theirs| replica_with(sharding, shard, theirs);
+            let durable = store.disk().state(replica(store.disk().sharding()));
+            survival.note_holder(holder, &store.state(replica(store.sharding())).log, durable, is_start);
+        }
+    }
+
+    pub fn note_record(&mut self, record: &ShardRecord) {
+        record.active.iter().for_each(|active| self.survival[usize::from(record.id.0)].note_active(active));
     }
 
     /// Each new shard starts with its parent's history.
@@ -109,6 +130,7 @@ impl Logs {
         while let Some(parent) = self.sharding.next_to_split().filter(|_| self.decided.len() < count) {
             let child = ShardId(self.decided.len() as u16);
             self.decided.push(self.decided[usize::from(parent.0)].clone());
+            self.survival.push(self.survival[usize::from(parent.0)].clone());
             let epochs = self.newest.range((parent, 0)..=(parent, EpochNumber::MAX));
             self.newest.extend(Vec::from_iter(epochs.map(|(&(_, epoch), &index)| ((child, epoch), index))));
             self.sharding = self.sharding.with_count(self.decided.len());
@@ -136,9 +158,11 @@ impl Logs {
             decided == epoch,
             "{who} entry {index} of shard {shard} from epoch {epoch}, in place of epoch {decided}'s"
         );
+        self.survival[usize::from(shard.0)].note_decided(Position { epoch, index });
     }
 
     pub fn note_durable(&mut self, member: MemberId, zone: Zone, disk: &MemoryDisk) {
+        self.zones.insert(member, zone);
         let writes = self.unanswered.values_mut().flatten();
         let proofs = self.proofs.iter_mut();
         let theirs = self.sharding.with_count(disk.sharding().count());
@@ -182,7 +206,11 @@ impl Logs {
             zones.len() >= COPIES,
             "write {ticket} is acknowledged, but durable only on {holders:?}"
         );
-        self.decide(write.shard(self.sharding), *position, format_args!("write {ticket} is acknowledged as"));
+        let shard = write.shard(self.sharding);
+        self.decide(shard, *position, format_args!("write {ticket} is acknowledged as"));
+        let survival = &mut self.survival[usize::from(shard.0)];
+        survival.note_acknowledged(*position);
+        survival.check(shard);
     }
 
     /// Whether full replicas in 3 zones, all of which `count`, synced a nonce that was written after `since`.
@@ -197,6 +225,14 @@ impl Logs {
                 && zones.len() >= COPIES
         })
     }
+}
+
+/// The replica that has the shard's rows, on a disk that has come this far in splitting.
+pub fn replica_with(latest: Sharding, shard: ShardId, theirs: Sharding) -> ShardId {
+    if theirs.count().max(latest.first()) == latest.count() {
+        return shard;
+    }
+    latest.with_count(theirs.count()).shard_of(*latest.slots(shard).start()).expect("there are shards")
 }
 
 #[cfg(test)]

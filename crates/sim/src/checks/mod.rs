@@ -4,6 +4,7 @@ mod history;
 mod logs;
 mod reports;
 pub mod space;
+mod survival;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -98,10 +99,8 @@ impl Checks {
         self.applied.last_key_value().map_or(0, |(index, _)| *index)
     }
 
-    /// The replica that has the shard's rows, on a disk that has come this far in splitting.
     pub fn replica_with(&self, shard: ShardId, theirs: Sharding) -> ShardId {
-        let slot = *self.sharding.slots(shard).start();
-        self.sharding.with_count(theirs.count()).shard_of(slot).expect("there are shards")
+        logs::replica_with(self.sharding, shard, theirs)
     }
 
     /// A process never gives up a log that an active epoch counts on it for.
@@ -167,6 +166,7 @@ impl Checks {
             if known != record {
                 info!("{}", describe(record));
                 known.clone_from(record);
+                self.logs.note_record(record);
             }
         }
         self.membership.clone_from(core.membership());
