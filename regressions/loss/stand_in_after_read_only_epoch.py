@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A zone of three is away for a moment, and its members come back one after another. Then two disks are lost.
 
 The first member to return stands in for the shard's third replica, and writes are acknowledged again. The shard's two

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """The same as stand_in_after_read_only_epoch.py, with the default five zones and coordinators, and two whole zones lost.
 
 A shard is on A, B and C. C and a spare member D go down while the other spare's disk hangs, so the shard is read-only
