@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Flipped bits must not lose data of which two sound copies are left.
 
 Each of a shard's three replicas has one bit flipped, each in the value of another key. So every key is still sound on at

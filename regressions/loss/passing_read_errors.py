@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Read errors that pass must not lose data: no byte on any disk is changed.
 
 For three seconds, reads of table files fail with EIO on every member (strace injects that), while a client reads. Once the

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A shard must go on from a copy that has arrived whole, even if its primary has found damage meanwhile.
 
 Two of a shard's disks come back empty. While they are refilled, a bit flips on the third, in a part of a table that has

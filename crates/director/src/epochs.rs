@@ -21,6 +21,8 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const WAIT_AT_CREATION: Duration = Duration::from_secs(3);
 /// Catching up more than this inside an epoch change would stall clients.
 const SMALL_BACKLOG_BYTES: u64 = 4 << 20;
+/// How long a replica with holes keeps its place from another holder that has some.
+const TURN_TO_MEND: Duration = Duration::from_secs(30);
 /// A primary's shards are spread over this many stand-ins.
 const STAND_INS_PER_PRIMARY: u16 = 2;
 
@@ -59,7 +61,8 @@ impl Situation<'_> {
         };
         let must_replace =
             self.is_overdue() || self.is_void(epoch) || (self.known.forced && !proposal.forced);
-        let unfit = self.has(epoch.primary, Fault::Unfit) || self.known.damaged.contains(&epoch.primary);
+        let is_damaged = self.known.damaged.contains_key(&epoch.primary) && !self.is_best_left(epoch.primary);
+        let unfit = self.has(epoch.primary, Fault::Unfit) || is_damaged;
         if !(must_replace || unfit || epoch.replicas.iter().any(failed)) || self.awaits_anyone_in(epoch) {
             return None;
         }
@@ -79,9 +82,13 @@ impl Situation<'_> {
     /// Records that a replica has become full, or has stopped being so, with no epoch change.
     fn record_fullness(&self) -> Option<ShardStep> {
         let epoch = self.active().filter(|_| self.is_serving())?;
-        let changed = epoch.replicas.iter().find(|replica| replica.full != self.has_files(replica.member))?;
-        let step = ShardStep::SetFull { epoch: epoch.number, member: changed.member, full: !changed.full };
-        (changed.member != epoch.primary).then_some(step)
+        let has_changed = |replica: &&Replica| match self.has_files(replica.member) {
+            // Its own word is enough to give it the lead, but not to let other copies go.
+            true => !replica.full && !self.has_damaged_primary(),
+            false => replica.full && replica.member != epoch.primary,
+        };
+        let changed = epoch.replicas.iter().find(has_changed)?;
+        Some(ShardStep::SetFull { epoch: epoch.number, member: changed.member, full: !changed.full })
     }
 
     fn change_epoch(&self) -> Option<ShardStep> {
@@ -191,6 +198,14 @@ impl Situation<'_> {
         if self.has(member, Fault::Unconnected) {
             return None;
         }
+        // With no sound copy, any of them may have what the primary lacks, so those of a zone take turns.
+        if self.is_best_left(member) {
+            return Some(match self.replica(member) {
+                Some(_) => Claim::Returning,
+                None if self.now >= self.known.attempt.since + TURN_TO_MEND => Claim::Current,
+                None => Claim::StandIn,
+            });
+        }
         if self.replica(member).is_some() || (self.is_unrecovered() && self.is_abreast(member)) {
             return Some(if self.has_files(member) { Claim::Current } else { Claim::StandIn });
         }
@@ -220,7 +235,7 @@ impl Situation<'_> {
     pub fn best_primary(&self) -> Option<MemberId> {
         let is_candidate = |member: &MemberId| {
             let learner_on_hold = self.replica(*member).is_none() && self.waits_for_other_copies();
-            self.has_files(*member) && !learner_on_hold
+            self.has_tree(*member) && !learner_on_hold
         };
         let best = self.involved().into_iter().filter(is_candidate).min_by_key(|&member| {
             let presence = &self.roster.members[&member];
@@ -229,7 +244,7 @@ impl Situation<'_> {
             let unfit = self.has(member, Fault::Unfit) || self.has(member, Fault::Unconnected);
             let leads_now = self.active().is_some_and(|epoch| epoch.primary == member);
             (
-                (unfit, !current, self.has_stalled(member), Reverse(log)),
+                (unfit, !current, self.has_stalled(member), self.has_holes(member), Reverse(log)),
                 (
                     presence.resting,
                     self.is_sidelined(member),

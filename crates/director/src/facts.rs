@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ebb_protocol::{MemberId, ShardId, Time};
 
 use crate::health::Health;
-use crate::knowledge::Knowledge;
+use crate::knowledge::{Harm, Knowledge};
 use crate::roster::Roster;
 use crate::situation::Situation;
 use crate::{ClusterMap, Settings};
@@ -74,6 +74,8 @@ impl Facts {
             (known.holders.clone(), known.damaged.clone(), known.watchers.clone());
         let known = self.known_mut(child);
         (known.bytes, known.forced, known.holders, known.damaged) = (bytes, forced, holders, damaged);
+        // They may all be in the other half. If not, they are reported again.
+        known.damaged.retain(|_, harm| *harm != Harm::Holes);
         watchers.into_iter().for_each(|member| self.watch(member, child));
     }
 

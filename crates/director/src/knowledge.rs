@@ -18,7 +18,8 @@ pub(crate) struct Knowledge {
     pub watchers: BTreeSet<MemberId>,
     /// Targets of copy orders that have caught up with the active epoch.
     pub filled: BTreeSet<MemberId>,
-    pub damaged: BTreeSet<MemberId>,
+    /// Holders that have said that they are no sound copy.
+    pub damaged: BTreeMap<MemberId, Harm>,
     findings: Vec<Finding>,
     pub attempt: Attempt,
     /// Proposals in a row that made no progress.
@@ -35,6 +36,12 @@ pub(crate) struct Knowledge {
     pub in_flight: bool,
     /// It takes writes, and when it was last steered it had nothing to do but wait.
     pub is_waiting: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Harm {
+    NoTree,
+    Holes,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

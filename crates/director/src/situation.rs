@@ -5,7 +5,7 @@ use ebb_protocol::{COPIES, MemberId, Time};
 
 use crate::ClusterMap;
 use crate::health::Health;
-use crate::knowledge::{Fault, Knowledge};
+use crate::knowledge::{Fault, Harm, Knowledge};
 use crate::roster::{Presence, Roster};
 
 #[derive(Clone, Copy)]
@@ -46,26 +46,44 @@ impl<'a> Situation<'a> {
         };
         let is_new = self.record.active.is_none() && !self.is_unrecovered();
         self.roster.is_up(member)
-            && !self.known.damaged.contains(&member)
+            && !self.known.damaged.contains_key(&member)
             && (full || self.known.filled.contains(&member) || is_new || self.claims_files(member))
     }
 
-    /// With no primary to confirm that a copy is in, its target's word is taken.
-    fn claims_files(&self, member: MemberId) -> bool {
-        self.known.holders.get(&member).is_some_and(|holder| holder.full || holder.has_installed)
-            && (self.known.forced || !self.is_serving())
+    /// Whether it is up and has a tree of which some can't be read. That is no copy, but is better than none.
+    pub fn has_holes(&self, member: MemberId) -> bool {
+        self.roster.is_up(member) && self.known.damaged.get(&member) == Some(&Harm::Holes)
     }
 
-    /// Whether it has the files and, as far as is known, a log that reaches into the active epoch.
+    /// Whether it has holes, and no replica that is up is any better.
+    pub fn is_best_left(&self, member: MemberId) -> bool {
+        self.has_holes(member) && self.live_copies() == 0
+    }
+
+    pub fn has_tree(&self, member: MemberId) -> bool {
+        self.has_files(member) || self.has_holes(member)
+    }
+
+    pub fn has_damaged_primary(&self) -> bool {
+        self.active().is_some_and(|epoch| self.known.damaged.contains_key(&epoch.primary))
+    }
+
+    /// With no sound primary to confirm that a copy is in, its target's word is taken.
+    fn claims_files(&self, member: MemberId) -> bool {
+        self.known.holders.get(&member).is_some_and(|holder| holder.full || holder.has_installed)
+            && (self.known.forced || !self.is_serving() || self.has_damaged_primary())
+    }
+
+    /// Whether it has a tree and, as far as is known, a log that reaches into the active epoch.
     pub fn is_current(&self, member: MemberId) -> bool {
         let Some(active) = &self.record.active else {
-            return self.has_files(member) && (!self.is_unrecovered() || self.is_abreast(member));
+            return self.has_tree(member) && (!self.is_unrecovered() || self.is_abreast(member));
         };
         let reaches = |replica: &Replica| {
             self.roster.has_stayed(replica)
                 || self.known.holders.get(&member).is_some_and(|held| held.last >= active.activation.start)
         };
-        self.has_files(member)
+        self.has_tree(member)
             && (self.known.filled.contains(&member) || self.replica(member).is_some_and(reaches))
     }
 
@@ -111,6 +129,12 @@ impl<'a> Situation<'a> {
     /// Full replicas that can be copied from now.
     pub fn sources(&self) -> impl Iterator<Item = MemberId> {
         self.full_replicas().filter(|member| self.has_files(*member))
+    }
+
+    /// The sources, or else a primary with holes, so that its sound blocks don't stay on one disk.
+    pub fn senders(&self) -> impl Iterator<Item = MemberId> {
+        let primary = self.active().map(|epoch| epoch.primary);
+        self.sources().chain(primary.filter(|primary| self.is_best_left(*primary)))
     }
 
     pub fn live_copies(&self) -> usize {

@@ -45,7 +45,9 @@ impl<H: Hardware> World<H> {
                 self.send(id, step, Input::Wanted(to, request, waited + step));
             }
             Verdict::Send => {
-                let copy = self.store(id).export(shard, min_index).expect("the core has checked");
+                let Ok(copy) = self.store(id).export(shard, min_index) else {
+                    return self.fail(to, request, "it is damaged at the source");
+                };
                 let (missing_bytes, synced_at) = (self.store(to).receive(shard, &copy, 0), self.now);
                 self.streams.push(Stream { to, request, missing_bytes, copy, unsynced_bytes: 0, synced_at });
             }

@@ -154,11 +154,13 @@ pub enum ShardNews {
     Stalled(MemberId),
     /// The target of a copy order is full and keeps up with the log, durably.
     Filled { member: MemberId, boot: BootId },
-    /// From any holder: its files failed a checksum, so it is no longer full.
+    /// From any holder: it has no tree that meets its log, so it is no longer full.
     Damaged,
+    /// From any holder: some of its tree can't be read. It counts as no copy, but can lead if no sound one can.
+    HasHoles,
     /// Three full replicas synced the nonce and found their files on disk.
     Proved { nonce: u64 },
-    /// From a copy's target, once: it is full, and its log ends here. It matters if the primary is lost before
+    /// From a copy's target, or a holder whose damage has gone, once: it is full, and its log ends here. It matters if the primary is lost before
     /// it can say [`Filled`](Self::Filled).
     Installed { last: Position },
 }

@@ -66,6 +66,12 @@ pub trait Operation {
     fn run_once(&self, shard: &mut dyn Receipts) -> Result<Self::Reply, Damage> {
         self.run(shard)
     }
+
+    /// What a primary calls after that has failed on damage that lasts. A reply tells the client so, and ends the
+    /// request, which would otherwise be sent again and again ahead of others on its slot.
+    fn give_up(&self, _shard: &mut dyn Receipts) -> Option<Self::Reply> {
+        None
+    }
 }
 
 /// Only `Done` and `Uncertain` can have taken effect.

@@ -1,6 +1,7 @@
 //! What replication needs from a disk.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::copy::{CopyProgress, FilesWanted};
 use crate::log::{Entry, LogShape, Position};
@@ -30,7 +31,7 @@ pub struct ReplicaState {
     /// The highest index known to be committed, never below the log's base. After a restart it may be
     /// lower than it was, but never below what the tree holds. A full replica's tree holds exactly this.
     pub committed: u64,
-    /// There is no tree that meets the log: the replica is a stand-in, or its files are damaged.
+    /// There is no tree that meets the log: the replica is a stand-in, or is still applying its log to a copy.
     pub log_only: bool,
 }
 
@@ -48,6 +49,20 @@ pub struct KeyPage {
     pub keys: Vec<Bytes>,
     /// The rank to go on from, or `None` at the end of the shard.
     pub next_rank: Option<u64>,
+}
+
+/// A rank and a key, which give a row its place in a tree.
+pub type Place = (u64, Bytes);
+
+/// Every live row of a tree, receipts too, from one place up to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RowPage {
+    /// The last entry in the tree.
+    pub index: u64,
+    pub from: Place,
+    pub rows: Vec<(Place, Bytes)>,
+    /// `None` at the end of the shard.
+    pub next: Option<Place>,
 }
 
 /// Counts a process's syncs, from 1.
@@ -97,6 +112,18 @@ pub trait Store {
     /// About `limit` live keys at or after a [`crate::slots::rank_of`], never splitting one rank.
     fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage>;
 
+    /// Whether some of a full replica's tree failed a read or a checksum, and hasn't passed since. No call hides a
+    /// hole: one that needs what was there fails, and all others work as ever. A restart, a split and a copy keep it.
+    fn has_holes(&self, shard: ShardId) -> bool;
+    /// The last entry in a part of the log that failed in the same way, or 0.
+    fn last_unreadable_entry(&self, shard: ShardId) -> u64;
+    /// A full replica's rows up to about `max_bytes`, or up to its next hole. It fails if `from` is in one.
+    fn rows(&mut self, shard: ShardId, from: &Place, max_bytes: usize) -> Result<RowPage, Damage>;
+    /// Starts or goes on mending a tree that has holes. Returns from where it needs another replica's rows, if it does.
+    fn mend(&mut self, shard: ShardId) -> Option<Place>;
+    /// Takes such rows, unless they are older than the tree's files or newer than its commit point.
+    fn fill_hole(&mut self, shard: ShardId, page: RowPage);
+
     /// While held, the files that a replica has now, or later offers in a copy, aren't merged away.
     fn hold_files(&mut self, shard: ShardId, hold: bool);
     /// Whether a copy made now would have few enough rows from memory. If not, a flush is on its way.
@@ -114,6 +141,7 @@ pub trait Store {
     fn copied_bytes(&self) -> u64;
     /// The last entry that a copy's files cover.
     fn copy_position(copy: &Self::Copy) -> Position;
+    fn copy_has_holes(copy: &Self::Copy) -> bool;
     /// Replaces the tree, atomically, and makes the replica full. If the log contains the copy's
     /// position, the entries after it stay, and the committed ones among them are applied (a long
     /// backlog in slices, by `maintain`, with the replica log-only until it is done). Otherwise the log
@@ -121,7 +149,7 @@ pub trait Store {
     fn install(&mut self, shard: ShardId, copy: Self::Copy);
     /// Returns the shard to the default state and frees its space.
     fn discard(&mut self, shard: ShardId);
-    /// Whether a full replica's files and the log are really in the volume, and not merely open.
+    /// Whether a full replica's files and the log are really in the volume, and not merely open, with no known hole.
     fn is_on_disk(&mut self, shard: ShardId) -> bool;
     /// Whether the disk is known to hold all that `boot` ever synced: it is this boot, or each start since
     /// then found the disk matching its mark.
@@ -134,7 +162,7 @@ pub trait Store {
     fn pending_sync(&self) -> SyncId;
     fn synced(&self) -> SyncId;
     /// Called at the end of each batch of work, and whenever the store asks to be woken: takes in finished
-    /// background work and starts the next sync. Returns the shards newly found damaged, by any call or by
-    /// a scrub; they are log-only from now on. A store short of memory or space delays its syncs.
+    /// background work and starts the next sync. Returns the shards in which any call or a scrub has found damage,
+    /// or whose damage has gone, or whose mend needs rows. A store short of memory or space delays its syncs.
     fn maintain(&mut self) -> Vec<ShardId>;
 }

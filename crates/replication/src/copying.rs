@@ -174,7 +174,9 @@ impl Copying {
     /// The latest call, if it is about the replica as it is now.
     fn open_call<S: Store, R>(&self, local: &Local<S, R>) -> Option<CopyCall> {
         let state = local.store.state(self.shard);
-        self.call.filter(|call| call.replacing.map_or(state.log_only, |last| last == state.log.last()))
+        self.call.filter(|call| {
+            call.replacing.map_or(!local.is_sound(self.shard), |last| last == state.log.last())
+        })
     }
 
     fn stop_attempt<S: Store, R>(&mut self, local: &mut Local<S, R>) {
@@ -261,8 +263,13 @@ impl Copying {
         let (state, position) = (local.store.state(self.shard), S::copy_position(&copy));
         // A log that grew meanwhile may hold acknowledged writes. Then only files that meet it will do.
         let supersedes_log = call.replacing == Some(state.log.last());
-        let meets_log = state.log_only && position.index >= state.log.base.index;
+        let meets_log = !local.is_sound(self.shard) && position.index >= state.log.base.index;
         let is_worth_a_pass = passes < MOST_PASSES && self.replay_bytes(local, position) > LONG_REPLAY_BYTES;
+        // Its own files may have the last sound copy of what is in those holes.
+        let has_files = !state.log_only && state.log.last() != Position::default();
+        if has_files && S::copy_has_holes(&copy) {
+            return self.fail(local.now, CopyFailure::at_source("the source's files are damaged"));
+        }
         if may_install && (supersedes_log || (meets_log && !is_worth_a_pass)) {
             local.store.install(self.shard, copy);
             self.step = Step::Applying;
@@ -281,7 +288,7 @@ impl Copying {
         log.last().index.saturating_sub(position.index).saturating_mul(entry_bytes)
     }
 
-    /// The replica has lost its files, so the next pass is a whole copy again.
+    /// The replica's files or log are damaged, so the next pass is a whole copy again.
     pub fn damaged(&mut self) {
         if matches!(self.step, Step::Applying) {
             self.step = Step::Waiting { until: Time::ZERO };

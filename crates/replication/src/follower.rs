@@ -50,7 +50,7 @@ impl Follower {
     }
 
     pub fn flush<S: Store, R>(&mut self, local: &mut Local<S, R>) {
-        let state = (self.matched, local.is_full(self.term.shard));
+        let state = (self.matched, local.is_sound(self.term.shard));
         if self.matched > 0 && std::mem::replace(&mut self.syncing, state) != state {
             local.await_sync(self.term, self.matched);
         }

@@ -28,7 +28,7 @@ use crate::proof::Proof;
 use crate::requests::{Request, Waiter, Waiters};
 use crate::timing;
 
-const DAMAGED: &str = "this copy of the shard is damaged, and another is taking over";
+const DAMAGED: &str = "this copy of the shard is damaged, and is being replaced or mended";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -206,10 +206,17 @@ impl Leader {
         local: &mut Local<S, O::Reply>,
         waiters: &mut Waiters<O>,
         request: Request<O>,
+        have_holes_lasted: bool,
     ) {
         assert!(self.serving_since.is_some(), "no request runs before the epoch serves");
         let mut view = View::new(self.term.shard, &mut local.store, &mut self.overlay);
-        let Ok(reply) = request.operation.run_once(&mut view) else {
+        let mut reply = request.operation.run_once(&mut view).ok();
+        if reply.is_none() && have_holes_lasted {
+            // Nothing that it wrote before it failed may take effect.
+            view = View::new(self.term.shard, &mut local.store, &mut self.overlay);
+            reply = request.operation.give_up(&mut view);
+        }
+        let Some(reply) = reply else {
             return local.reply(request.ticket, Outcome::TryAgain(DAMAGED));
         };
         local.value_bytes_read += view.bytes_read;

@@ -28,6 +28,7 @@ mod copying;
 mod follower;
 mod leader;
 mod local;
+mod mending;
 mod message;
 mod node;
 mod overlay;

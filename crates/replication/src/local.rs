@@ -108,6 +108,11 @@ impl<S: Store, Reply> Local<S, Reply> {
         !self.store.state(shard).log_only || !Guard::FilesMeetLog.holds()
     }
 
+    /// Full, with no holes. Only such a replica tells others that it is full, and so counts as a copy.
+    pub fn is_sound(&self, shard: ShardId) -> bool {
+        self.is_full(shard) && !self.store.has_holes(shard)
+    }
+
     /// This member's place in an epoch, if the epoch names this very process.
     pub fn my_part<'a>(&self, epoch: &'a Epoch) -> Option<&'a Replica> {
         epoch.replica(self.me).filter(|replica| replica.boot == self.boot)
@@ -138,11 +143,14 @@ impl<S: Store, Reply> Local<S, Reply> {
     }
 
     pub fn testimony(&self, shard: ShardId, old_boot: Option<BootId>) -> Testimony {
+        // So that a candidate turns to another log for what this one can't give.
+        let mut log = self.log(shard).clone();
+        log.trim_up_to(self.store.last_unreadable_entry(shard).max(log.base.index));
         Testimony {
             disk: self.store.disk_id(),
-            log: self.log(shard).clone(),
+            log,
             committed: self.committed(shard),
-            full: self.is_full(shard),
+            full: self.is_sound(shard),
             unbroken: old_boot.is_some_and(|boot| self.store.is_unbroken_since(boot)),
         }
     }
@@ -186,7 +194,7 @@ impl<S: Store, Reply> Local<S, Reply> {
     pub fn await_sync(&mut self, term: Term, index: u64) {
         let sync = if Guard::SyncBeforeAck.holds() { self.store.pending_sync() } else { 0 };
         self.stopwatch.start(self.now, sync);
-        self.syncing.push_back((sync, Durable { term, index, full: self.is_full(term.shard) }));
+        self.syncing.push_back((sync, Durable { term, index, full: self.is_sound(term.shard) }));
     }
 
     pub fn take_waits(&mut self, now: Time) -> Waits {

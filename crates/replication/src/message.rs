@@ -3,6 +3,7 @@
 use ebb_protocol::log::{Entry, LogShape, Position};
 use ebb_protocol::map::Activation;
 use ebb_protocol::sharding::Depth;
+use ebb_protocol::store::{Place, RowPage};
 use ebb_protocol::{BootId, DiskId, EpochNumber, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,10 @@ pub(crate) enum Ask {
     Copy(CopyCall),
     /// To the old primary: this epoch serves already, escorted, and here is what it kept.
     HandOver(Activation),
+    /// For a hole in the primary's tree. A replica that can't read them either says nothing.
+    Rows {
+        from: Place,
+    },
     Vouch {
         nonce: u64,
         index: u64,
@@ -54,6 +59,7 @@ pub(crate) enum Answer {
     Ack(Ack),
     /// An append didn't connect to the log.
     Gap,
+    Rows(RowPage),
     Vouched {
         nonce: u64,
     },

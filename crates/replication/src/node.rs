@@ -169,7 +169,7 @@ impl<S: Store, O: Operation> Node<S, O> {
         let holding = |shard| Holding {
             shard,
             last: self.local.log(shard).last(),
-            full: self.local.is_full(shard),
+            full: self.local.is_sound(shard),
             bytes: self.local.store.usage(shard).bytes,
         };
         self.local.store.shards().into_iter().map(holding).collect()
@@ -208,7 +208,7 @@ impl<S: Store, O: Operation> Node<S, O> {
     }
 
     fn pong(&self, round: u64) -> Pong {
-        let full = self.local.store.shards().into_iter().filter(|shard| self.local.is_full(*shard));
+        let full = self.local.store.shards().into_iter().filter(|shard| self.local.is_sound(*shard));
         let leaders = self.shards.all.values().filter_map(|shard| shard.serving_leader());
         let sound = leaders.filter(|leader| !leader.is_about_to_stall(self.local.now));
         Pong {
@@ -313,7 +313,7 @@ impl<S: Store, O: Operation> Node<S, O> {
     pub fn flush(&mut self) -> std::vec::Drain<'_, Output<O::Reply>> {
         loop {
             for shard in self.local.store.maintain() {
-                self.shards.touch(shard).damaged();
+                self.shards.touch(shard).damage_changed(&self.local);
             }
             while let Some(durable) = self.local.take_synced() {
                 self.shards.touch(durable.term.shard).synced(durable);

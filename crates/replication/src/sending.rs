@@ -40,12 +40,16 @@ pub(crate) fn consider<S: Store, R>(
     let is_patient = waited < PATIENCE;
     let wait_or_refuse = |why| if is_patient { Verdict::Wait } else { Verdict::Refuse(why) };
     let state = local.store.state(wanted.shard);
+    let leads = record.active.as_ref().is_some_and(|active| active.epoch.primary == local.me);
     if !record.copies.contains(&CopyOrder { to, from: local.me }) {
         wait_or_refuse("the source has no order for this copy")
     } else if local.depth(wanted.shard) != wanted.depth && Guard::CopiesAtOneDepth.holds() {
         wait_or_refuse("the shard has split")
     } else if state.log_only {
         wait_or_refuse("the source has lost its files")
+    } else if local.store.has_holes(wanted.shard) && !leads {
+        // Holes are passed on only for want of a sound replica, which would have been given the lead.
+        wait_or_refuse("the source's files are damaged")
     } else if state.committed < wanted.min_index {
         wait_or_refuse("the source is behind the primary")
     } else if (is_patient || local.store.is_flushing(wanted.shard)) && !local.store.flush_for_copy(wanted) {

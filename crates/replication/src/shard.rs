@@ -16,6 +16,7 @@ use crate::copying::{CopyRequest, Copying};
 use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::local::{Durable, Local, Term};
+use crate::mending::Mending;
 use crate::message::{Answer, Ask, BATCH_BYTES};
 use crate::requests::{Request, Waiters, take_from};
 use crate::sending::{self, Verdict};
@@ -39,6 +40,9 @@ pub(crate) struct Shard<O: Operation> {
     copying: Copying,
     /// The primary that last called for a copy, which wants to hear when it is in.
     copy_caller: Option<(MemberId, Term)>,
+    mending: Mending,
+    /// The coordinators may know of damage, from a report or a registration, and not that it has gone.
+    was_damaged: bool,
     /// Requests that haven't run, in arrival order.
     held: VecDeque<Request<O>>,
     waiters: Waiters<O>,
@@ -57,6 +61,8 @@ impl<O: Operation> Shard<O> {
             role: Role::Bystander,
             copying: Copying::new(id),
             copy_caller: None,
+            mending: Mending::default(),
+            was_damaged: false,
             held: VecDeque::new(),
             waiters: Waiters::new(),
             reported: Vec::new(),
@@ -77,6 +83,7 @@ impl<O: Operation> Shard<O> {
             Self {
                 record: ShardRecord { id, ..self.record.clone() },
                 promised: self.promised,
+                was_damaged: self.was_damaged,
                 held: take_from(&mut self.held, |request| slots.contains(&request.operation.slot())),
                 waiters: self.waiters.split_off(&slots),
                 ..Self::new(id)
@@ -276,6 +283,13 @@ impl<O: Operation> Shard<O> {
                 self.settle(local, activation, true);
                 local.routing.redirect(self.id, from);
             }
+            Ask::Rows { from: place } => {
+                if matches!(self.role, Role::Follower(_))
+                    && let Ok(page) = local.store.rows(self.id, &place, BATCH_BYTES)
+                {
+                    local.answer(from, term, Answer::Rows(page));
+                }
+            }
             Ask::Vouch { nonce, index } => {
                 if let Role::Follower(follower) = &self.role {
                     follower.vouch(local, nonce, index);
@@ -295,7 +309,10 @@ impl<O: Operation> Shard<O> {
             Role::Candidate(candidate) if candidate.term == term => {
                 candidate.receive(local, from, boot, answer)
             }
-            Role::Leader(leader) if leader.term == term => leader.receive(local, from, boot, answer),
+            Role::Leader(leader) if leader.term == term => match answer {
+                Answer::Rows(page) => local.store.fill_hole(self.id, page),
+                answer => leader.receive(local, from, boot, answer),
+            },
             _ => {}
         }
     }
@@ -345,11 +362,14 @@ impl<O: Operation> Shard<O> {
         sending::consider(local, &self.record, to, wanted, waited)
     }
 
-    pub fn damaged(&mut self) {
-        if matches!(self.role, Role::Leader(_)) {
-            self.role = Role::Bystander;
+    /// A primary with holes serves what it can, until a sound replica takes over.
+    pub fn damage_changed<S: Store>(&mut self, local: &Local<S, O::Reply>) {
+        self.was_damaged = true;
+        if local.is_sound(self.id) {
+            self.mending = Mending::default();
+        } else {
+            self.copying.damaged();
         }
-        self.copying.damaged();
     }
 
     pub fn request<S: Store>(&mut self, local: &mut Local<S, O::Reply>, request: Request<O>) {
@@ -371,7 +391,7 @@ impl<O: Operation> Shard<O> {
                 if is_refused(&request) {
                     local.reply(request.ticket, Outcome::ClusterDown(TOO_FEW_ZONES));
                 } else {
-                    leader.run(local, &mut self.waiters, request);
+                    leader.run(local, &mut self.waiters, request, self.mending.have_holes_lasted(local));
                 }
             }
             return;
@@ -388,9 +408,14 @@ impl<O: Operation> Shard<O> {
     }
 
     pub fn flush<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
-        if self.copying.flush(local, &self.record) {
+        let is_installed = self.copying.flush(local, &self.record);
+        if (is_installed || self.was_damaged) && local.is_sound(self.id) {
+            self.was_damaged = false;
             let last = local.log(self.id).last();
-            local.report(Term { shard: self.id, epoch: self.promised }, ShardNews::Installed { last });
+            // A replica that was discarded is as sound as any empty one.
+            if is_installed || last != Position::default() {
+                local.report(Term { shard: self.id, epoch: self.promised }, ShardNews::Installed { last });
+            }
             if let Some((primary, term)) = self.copy_caller.filter(|(_, term)| term.epoch == self.promised) {
                 local.answer(primary, term, Answer::Sealed(local.testimony(self.id, None)));
             }
@@ -412,7 +437,10 @@ impl<O: Operation> Shard<O> {
             self.dispatch(local);
         }
         match &mut self.role {
-            Role::Leader(leader) => leader.flush(local, &mut self.waiters),
+            Role::Leader(leader) => {
+                leader.flush(local, &mut self.waiters);
+                self.mending.advance(local, leader);
+            }
             Role::Follower(follower) => follower.flush(local),
             Role::Bystander | Role::Candidate(_) => {}
         }
@@ -449,6 +477,7 @@ impl<O: Operation> Shard<O> {
             local.report(*term, news.clone());
             self.reported_at = local.now;
         }
+        self.was_damaged |= news.iter().any(|(_, it)| matches!(it, ShardNews::Damaged | ShardNews::HasHoles));
         self.reported = news;
     }
 
@@ -468,6 +497,11 @@ impl<O: Operation> Shard<O> {
             && let Some(epoch) = active.into_iter().chain(proposed).find(counts_me_full)
         {
             news.push((term(epoch.number), ShardNews::Damaged));
+        }
+        if local.store.has_holes(self.id)
+            && (self.record.names(local.me) || self.record.former.contains(&local.me))
+        {
+            news.push((term(self.promised), ShardNews::HasHoles));
         }
         if let Some(latest) = proposed.or(active)
             && matches!(self.role, Role::Bystander)

@@ -268,7 +268,7 @@ fn a_damaged_primary_refuses_and_reports() {
     cluster.store(1).flush(SHARD);
     cluster.store(1).damage(SHARD);
     assert!(matches!(cluster.ask(1, Read), Some(TryAgain(_))));
-    assert!(cluster.news.contains(&ShardNews::Damaged));
+    assert!(cluster.news.contains(&ShardNews::HasHoles));
     assert!(cluster.change_epoch(&[2, 1, 3]));
     cluster.order_copy(1, 3);
     assert!(is_filled(&cluster, 1));
@@ -286,10 +286,10 @@ fn a_follower_that_is_damaged_while_its_shard_is_idle_gets_a_copy() {
     cluster.cut_off.insert(2);
     cluster.wait_seconds(1);
     cluster.cut_off.clear();
-    assert!(cluster.state(2).log_only);
+    assert!(cluster.store(2).has_holes(SHARD));
     cluster.order_copy(2, 3);
     cluster.wait_seconds(1);
-    assert!(is_filled(&cluster, 2) && !cluster.state(2).log_only);
+    assert!(is_filled(&cluster, 2) && !cluster.store(2).has_holes(SHARD));
 }
 
 #[test]

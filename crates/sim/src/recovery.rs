@@ -73,7 +73,10 @@ impl World {
             members.filter(|(id, _)| !retired.contains(id)).filter_map(|(_, it)| it.process.as_mut());
         let mut stores = Vec::from_iter(running.map(|process| process.node.store_mut()));
         let (mut count, mut reach) = (0, None);
-        for store in stores.iter_mut().filter(|store| !store.state(shard_in(store)).log_only) {
+        for store in stores
+            .iter_mut()
+            .filter(|store| !store.state(shard_in(store)).log_only && !store.has_holes(shard_in(store)))
+        {
             let shard = shard_in(store);
             count = count.max(Version::decode(store.get(shard, key).expect("it was scrubbed")).count);
             reach = reach.max(Some(store.state(shard).committed));

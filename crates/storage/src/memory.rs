@@ -2,20 +2,21 @@
 //! what a crash keeps.
 
 mod copies;
+mod holes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::convert::Infallible;
 
 use bytes::Bytes;
 use ebb_protocol::copy::{CopyProgress, FilesWanted};
 use ebb_protocol::log::{Entry, Position, receipt_rank};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
-use ebb_protocol::store::{Damage, KeyPage, ReplicaState, ReplicaUsage, Store, SyncId};
+use ebb_protocol::store::{Damage, KeyPage, Place, ReplicaState, ReplicaUsage, RowPage, Store, SyncId};
 use ebb_protocol::{BootId, DiskId, ShardId};
 
 use self::copies::FilesName;
 pub use self::copies::MemoryCopy;
+use self::holes::Holes;
 use crate::mark::{Found, Mark, Reach};
 use crate::memtable::{self, Memtable};
 use crate::rules;
@@ -29,7 +30,8 @@ enum Change {
     Install(MemoryCopy),
     Pad(u64),
     Merge,
-    LoseTree,
+    Suspect(bool),
+    Fill(RowPage),
     Discard,
     /// Of every shard.
     Split(Sharding),
@@ -41,6 +43,9 @@ struct Replica {
     /// Those after the log's base.
     entries: VecDeque<Entry>,
     tree: Memtable,
+    holes: Holes,
+    /// A read has failed, and no check has passed since.
+    is_suspect: bool,
     padding_bytes: u64,
     merges: u64,
 }
@@ -70,14 +75,13 @@ impl Replica {
                     self.entries.clear();
                 }
                 (self.tree, self.padding_bytes) = (copy.tree.clone(), copy.padding_bytes);
+                (self.holes, self.is_suspect) = (copy.holes.clone(), !copy.holes.is_empty());
                 self.apply_after(copy.position.index);
             }
             Change::Pad(bytes) => self.padding_bytes = *bytes,
             Change::Merge => self.merges += 1,
-            Change::LoseTree => {
-                self.state.log_only = true;
-                (self.tree, self.padding_bytes) = (Memtable::default(), 0);
-            }
+            Change::Suspect(is_suspect) => self.is_suspect = *is_suspect,
+            Change::Fill(page) => self.fill(page),
             Change::Discard => *self = Self::default(),
             Change::Split(_) => unreachable!("a split changes the whole disk"),
         }
@@ -104,8 +108,6 @@ pub struct MemoryDisk {
     sharding: Sharding,
     replicas: BTreeMap<ShardId, Replica>,
     partial_copies: BTreeMap<ShardId, (FilesName, CopyProgress)>,
-    /// Trees with damage that nothing has found yet.
-    rotten: BTreeSet<ShardId>,
     log_damaged: bool,
     /// After a failed sync, what the device holds. The rest is only in the kernel's cache.
     on_device: Option<Box<MemoryDisk>>,
@@ -119,7 +121,6 @@ impl MemoryDisk {
             sharding: Sharding::default(),
             replicas: BTreeMap::new(),
             partial_copies: BTreeMap::new(),
-            rotten: BTreeSet::new(),
             log_damaged: false,
             on_device: None,
         }
@@ -160,8 +161,8 @@ impl MemoryDisk {
                 let (own, all) = (sharding.slots(shard).len() as u64, before.slots(parent).len() as u64);
                 let (padding_bytes, merges) =
                     (whole.padding_bytes * own / all, whole.merges + u64::from(own < all));
-                self.replicas.insert(shard, Replica { tree, padding_bytes, merges, ..whole.clone() });
-                self.rotten.extend(self.rotten.contains(&parent).then_some(shard));
+                let holes = whole.holes.within(&sharding.ranks(shard));
+                self.replicas.insert(shard, Replica { tree, holes, padding_bytes, merges, ..whole.clone() });
             }
         }
     }
@@ -171,9 +172,6 @@ impl MemoryDisk {
             return self.split(*sharding);
         }
         self.replicas.entry(shard).or_default().change(change);
-        if matches!(change, Change::Install(_) | Change::LoseTree | Change::Discard) {
-            self.rotten.remove(&shard);
-        }
     }
 }
 
@@ -187,7 +185,8 @@ pub struct MemoryStore {
     released: BTreeSet<ShardId>,
     held_files: BTreeSet<ShardId>,
     copied_bytes: u64,
-    newly_damaged: Vec<ShardId>,
+    fails_reads: bool,
+    damage_news: Vec<ShardId>,
     synced: SyncId,
     started: SyncId,
     pending: SyncId,
@@ -213,7 +212,8 @@ impl MemoryStore {
             released: BTreeSet::new(),
             held_files: BTreeSet::new(),
             copied_bytes: 0,
-            newly_damaged: Vec::new(),
+            fails_reads: false,
+            damage_news: Vec::new(),
             synced: 0,
             started: 0,
             pending: 0,
@@ -283,21 +283,6 @@ impl MemoryStore {
         }
     }
 
-    /// Damages a full replica's files. The next read, export or [`Self::scrub`] finds it.
-    pub fn damage(&mut self, shard: ShardId) {
-        let state = self.state(shard);
-        if !state.log_only && state.committed > 0 {
-            self.visible.rotten.insert(shard);
-            self.durable.rotten.insert(shard);
-        }
-    }
-
-    pub fn scrub(&mut self) {
-        for shard in self.visible.rotten.clone() {
-            let _ = self.tree(shard);
-        }
-    }
-
     fn keep(&mut self, changes: usize) {
         for (_, shard, change) in self.unsynced.drain(..changes) {
             self.durable.change(shard, &change);
@@ -310,17 +295,6 @@ impl MemoryStore {
             self.pending = self.started + 1;
         }
         self.unsynced.push_back((self.started + 1, shard, change));
-    }
-
-    fn tree(&mut self, shard: ShardId) -> Result<&Memtable, Damage> {
-        if self.visible.rotten.contains(&shard) {
-            self.change(shard, Change::LoseTree);
-            self.newly_damaged.push(shard);
-        }
-        match self.visible.replicas.entry(shard).or_default() {
-            replica if replica.state.log_only => Err(rules::no_tree(shard)),
-            replica => Ok(&replica.tree),
-        }
     }
 }
 
@@ -383,19 +357,43 @@ impl Store for MemoryStore {
     }
 
     fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
-        Ok(self.tree(shard)?.get(rank_of(key), key).flatten())
+        self.value(shard, rank_of(key), key)
     }
 
     fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
-        let tree = self.tree(shard)?;
-        Ok(receipt_rank(key).and_then(|rank| tree.get(rank, key).flatten()))
+        receipt_rank(key).map_or(Ok(None), |rank| self.value(shard, rank, key))
     }
 
     fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
         let end = self.sharding().ranks(shard).end;
-        let Ok(page) =
-            memtable::page(self.tree(shard)?.rows_from(from_rank).map(Ok::<_, Infallible>), end, limit);
-        Ok(page)
+        self.read(shard, |replica| {
+            memtable::page(replica.rows_from(&(from_rank, Bytes::new())), end, limit).ok()
+        })
+    }
+
+    fn has_holes(&self, shard: ShardId) -> bool {
+        self.visible.replicas.get(&shard).is_some_and(|replica| replica.is_suspect)
+    }
+
+    fn last_unreadable_entry(&self, _: ShardId) -> u64 {
+        0
+    }
+
+    fn rows(&mut self, shard: ShardId, from: &Place, max_bytes: usize) -> Result<RowPage, Damage> {
+        let end = self.sharding().ranks(shard).end;
+        self.read(shard, |replica| replica.page(from, end, max_bytes))
+    }
+
+    fn mend(&mut self, shard: ShardId) -> Option<Place> {
+        self.visible.replicas.get(&shard)?.holes.first()
+    }
+
+    fn fill_hole(&mut self, shard: ShardId, page: RowPage) {
+        let state = self.state(shard);
+        let is_in_log = (state.log.base.index..=state.committed).contains(&page.index);
+        if is_in_log && self.mend(shard).is_some_and(|wanted| wanted == page.from) {
+            self.change(shard, Change::Fill(page));
+        }
     }
 
     fn hold_files(&mut self, shard: ShardId, hold: bool) {
@@ -427,6 +425,10 @@ impl Store for MemoryStore {
         copy.position
     }
 
+    fn copy_has_holes(copy: &MemoryCopy) -> bool {
+        !copy.holes.is_empty()
+    }
+
     fn install(&mut self, shard: ShardId, copy: MemoryCopy) {
         self.change(shard, Change::Install(copy));
     }
@@ -437,7 +439,7 @@ impl Store for MemoryStore {
     }
 
     fn is_on_disk(&mut self, shard: ShardId) -> bool {
-        !self.state(shard).log_only
+        !self.state(shard).log_only && !self.has_holes(shard)
     }
 
     fn is_unbroken_since(&self, boot: BootId) -> bool {
@@ -457,7 +459,8 @@ impl Store for MemoryStore {
     }
 
     fn maintain(&mut self) -> Vec<ShardId> {
+        self.recheck_suspects();
         self.started = self.pending;
-        std::mem::take(&mut self.newly_damaged)
+        std::mem::take(&mut self.damage_news)
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BinaryHeap;
 
 use bytes::Bytes;
 use ebb_protocol::log::{Effect, Entry, receipt_rank};
-use ebb_protocol::store::KeyPage;
+use ebb_protocol::store::{KeyPage, Place as RowPlace, RowPage};
 use hashbrown::HashTable;
 
 /// A key with its value, or with none if it was deleted.
@@ -66,7 +66,7 @@ impl Memtable {
         part
     }
 
-    fn insert(&mut self, rows: impl Iterator<Item = Row>) {
+    pub fn insert(&mut self, rows: impl Iterator<Item = Row>) {
         for row in rows {
             self.bytes += row.bytes();
             self.deletions += u64::from(row.value.is_none() && !row.is_receipt());
@@ -134,6 +134,32 @@ pub fn page<E>(rows: impl Iterator<Item = Result<Row, E>>, end: u64, limit: usiz
             Some(_) if !row.is_receipt() => page.keys.push(row.key),
             _ => deletions += 1,
         }
+    }
+    Ok(page)
+}
+
+/// The same rows as a page of up to about `max_bytes`. It ends early at an error, and fails only if that comes first.
+pub fn row_page<E>(
+    rows: impl Iterator<Item = Result<Row, E>>,
+    (index, from): (u64, &RowPlace),
+    end: u64,
+    max_bytes: usize,
+) -> Result<RowPage, E> {
+    let mut page = RowPage { index, from: from.clone(), rows: Vec::new(), next: None };
+    let (mut bytes, mut last) = (0, None);
+    // The first place after a row, so that the next page needs nothing of its block.
+    let after = |(rank, key): RowPlace| (rank, [&key[..], &[0]].concat().into());
+    for row in rows {
+        let row = match row {
+            Ok(row) if (row.rank, &row.key) < (from.0, &from.1) => continue,
+            Ok(row) if row.rank >= end => break,
+            Ok(row) if last.is_none() || bytes < max_bytes => row,
+            Err(error) if last.is_none() => return Err(error),
+            _ => return Ok(RowPage { next: last.map(after), ..page }),
+        };
+        bytes += size_of::<Row>() + row.bytes() as usize;
+        last = Some((row.rank, row.key.clone()));
+        page.rows.extend(row.value.map(|value| ((row.rank, row.key), value)));
     }
     Ok(page)
 }

@@ -159,7 +159,7 @@ impl Copies {
             let usage = match old {
                 Some(copy) if may_send(copy.from) => return old,
                 _ if situation.is_returning(to) => Usage::default(),
-                Some(_) if situation.sources().any(may_send) => self.usage(view),
+                Some(_) if situation.senders().any(may_send) => self.usage(view),
                 _ => return old,
             };
             self.best_source(situation, &usage, to, may_send).map(|(_, from)| CopyOrder { to, from }).or(old)

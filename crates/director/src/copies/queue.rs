@@ -90,6 +90,8 @@ impl Situation<'_> {
                 targets.push(replica.member);
             }
         }
+        // It gains nothing by taking the primary's holes for its own.
+        targets.retain(|member| !self.is_best_left(*member));
         targets
     }
 

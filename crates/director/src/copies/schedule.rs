@@ -171,7 +171,7 @@ impl Copies {
                 (streams as f64 + alongside as f64 * COST_OF_SAME_PAIR) / self.speeds.room_to_send(from);
             if situation.is_leaving(from) { cost } else { cost * COST_OF_STAYING }
         };
-        let costs = situation.sources().filter(|from| may_send(*from)).map(|from| (cost(from), from));
+        let costs = situation.senders().filter(|from| may_send(*from)).map(|from| (cost(from), from));
         costs.min_by_key(|&(cost, from)| (situation.is_sidelined(from), (cost * 1e3) as u64, from == primary))
     }
 

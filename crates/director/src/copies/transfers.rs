@@ -148,7 +148,7 @@ impl Running {
     fn judge(&mut self, situation: Situation, report: Option<&CopyReport>) -> Option<String> {
         let age = situation.now.saturating_sub(self.since);
         let idle = report.map_or(age, |report| report.idle.min(age));
-        let is_source_away = !situation.sources().any(|source| source == self.from);
+        let is_source_away = !situation.senders().any(|source| source == self.from);
         let failure = report.and_then(|report| report.failure.as_ref());
         let held_bytes = report.map(|report| report.held_bytes);
         // Nothing keeps its log up to date any more, so it can finish a stream but can't begin another.
@@ -171,7 +171,7 @@ impl Running {
             }
             Some((failure, _)) if idle >= patience => {
                 self.failed_sources.insert(self.from);
-                let has_tried_all = situation.sources().all(|source| self.failed_sources.contains(&source));
+                let has_tried_all = situation.senders().all(|source| self.failed_sources.contains(&source));
                 has_tried_all.then(|| format!("no source gets through ({failure})"))
             }
             None if idle >= STUCK_AFTER && !is_source_away => {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ebb_protocol::admin::Standing;
-use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, Report};
+use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, Report, ShardNews};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::{MemberId, ShardId, Time};
 
@@ -55,7 +55,11 @@ impl Director {
             Report::Gateway(address) => self.publisher.note_gateway(member, address),
             Report::Copies(reports) => self.copies.note_reports(member, reports),
             Report::Pong(pong) => self.pings.on_pong(member, session, pong),
-            Report::Shard { shard, epoch, news } if self.facts.roster.is_up(member) && self.exists(shard) => {
+            // All other news is repeated.
+            Report::Shard { shard, epoch, news }
+                if (self.facts.roster.is_up(member) || matches!(news, ShardNews::Installed { .. }))
+                    && self.exists(shard) =>
+            {
                 self.on_news(map, member, shard, epoch, news);
                 self.dirty.insert(shard);
             }
@@ -152,7 +156,11 @@ impl Director {
             for &shard in &shards {
                 self.facts.watch(member, shard);
                 let holder = Holder { full: holding.full, last: holding.last, ..Holder::default() };
-                self.facts.known_mut(shard).holders.insert(member, holder);
+                let known = self.facts.known_mut(shard);
+                known.holders.insert(member, holder);
+                if holding.full {
+                    known.damaged.remove(&member);
+                }
                 self.note_size(map, member, shard, holding.bytes / shards.len() as u64);
             }
         }

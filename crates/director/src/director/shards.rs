@@ -10,7 +10,7 @@ use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId};
 use super::Director;
 use crate::command::{Salvage, ShardStep, Step};
 use crate::health::Stall;
-use crate::knowledge::{Attempt, FINDING_LASTS, Fault};
+use crate::knowledge::{Attempt, FINDING_LASTS, Fault, Harm};
 use crate::publisher::mentioned;
 use crate::{Action, ClusterMap, RequestId, recover};
 
@@ -142,7 +142,9 @@ impl Director {
         match news {
             ShardNews::Prepared { activation, full } if proposed.is_some() => {
                 // Only a full replica gets this far. Once it leads, nobody else can report it filled.
-                known.damaged.remove(&from);
+                if known.damaged.get(&from) == Some(&Harm::NoTree) {
+                    known.damaged.remove(&from);
+                }
                 known.attempt.prepared = Some((activation, full));
             }
             ShardNews::Stuck(obstacle) if proposed.is_some() => {
@@ -172,8 +174,10 @@ impl Director {
                     });
                 }
             }
-            ShardNews::Damaged => {
-                known.damaged.insert(from);
+            ShardNews::Damaged | ShardNews::HasHoles => {
+                known
+                    .damaged
+                    .insert(from, if news == ShardNews::Damaged { Harm::NoTree } else { Harm::Holes });
                 known.filled.remove(&from);
                 let holder = known.holders.entry(from).or_default();
                 (holder.full, holder.has_installed) = (false, false);

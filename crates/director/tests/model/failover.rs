@@ -168,7 +168,7 @@ fn a_damaged_primary_hands_over_and_is_refilled() {
     let mut cluster = cluster();
     let (shard, primary) = (ShardId(0), cluster.epochs().next().unwrap().primary);
     cluster.damage(primary, shard);
-    cluster.report(primary, Report::Shard { shard, epoch: 1, news: ShardNews::Damaged });
+    cluster.report(primary, Report::Shard { shard, epoch: 1, news: ShardNews::HasHoles });
     cluster.run_until(|cluster| cluster.epochs().next().unwrap().primary != primary);
     cluster.settle();
     assert_eq!(cluster.totals.copied_bytes, cluster.sizes[0]);

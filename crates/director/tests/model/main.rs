@@ -2,6 +2,7 @@
 
 mod congestion;
 mod copies;
+mod damage;
 mod failover;
 mod moves;
 mod random;

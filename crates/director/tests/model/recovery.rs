@@ -95,7 +95,11 @@ fn with_no_copy_left_recover_starts_a_shard_again() {
 fn a_shard_that_recover_gives_to_a_member_once_damaged_gets_its_copies_back() {
     let (mut cluster, shard) = (Cluster::new(&[1; 3], 1, MIB), ShardId(0));
     for member in cluster.ids() {
-        cluster.damage(member, shard);
+        // As earlier releases left a damaged replica: with its log, and no tree.
+        let store = cluster.store(member);
+        let last = store.state(shard).log.last();
+        store.discard(shard);
+        store.start_log(shard, last);
         cluster.report(member, Report::Shard { shard, epoch: 1, news: ShardNews::Damaged });
     }
     cluster.run_for(seconds(30));

@@ -14,6 +14,10 @@ pub trait Command: Operation {
     fn may_add_data(&self) -> bool;
     /// As the client is to get it.
     fn encode(&self, reply: Self::Reply) -> Bytes;
+    /// The error for a request that needs what no replica can read, if the client knows of one.
+    fn damage_error(&self) -> Option<Bytes> {
+        None
+    }
 }
 
 impl Command for ebb_resp::Request {
@@ -32,6 +36,12 @@ impl Command for ebb_resp::Request {
         let mut encoded = BytesMut::new();
         ebb_resp::encode(&Outcome::Done(reply), self.protocol(), &mut encoded);
         encoded.freeze()
+    }
+
+    fn damage_error(&self) -> Option<Bytes> {
+        Some(Bytes::from_static(
+            b"-ERR this needs data that is damaged on every replica that is up; see `ebb status`\r\n",
+        ))
     }
 }
 
@@ -58,6 +68,21 @@ impl<C: Command> Operation for Forwarded<C> {
     }
 
     fn run_once(&self, shard: &mut dyn Receipts) -> Result<Verdict, Damage> {
+        self.settle_once(shard, |keys| self.outcome(keys))
+    }
+
+    fn give_up(&self, shard: &mut dyn Receipts) -> Option<Verdict> {
+        let error = self.command.as_ref()?.damage_error()?;
+        self.settle_once(shard, |_| Ok(Some(Receipt::Reply(error)))).ok()
+    }
+}
+
+impl<C: Command> Forwarded<C> {
+    fn settle_once(
+        &self,
+        shard: &mut dyn Receipts,
+        outcome: impl FnOnce(&mut dyn Keys) -> Result<Option<Receipt>, Damage>,
+    ) -> Result<Verdict, Damage> {
         let Stamp { after, turn, .. } = self.stamp;
         match if after == 0 && turn.is_none() { Recall::Due } else { shard.recall(&self.stamp)? } {
             Recall::Due => {}
@@ -66,14 +91,13 @@ impl<C: Command> Operation for Forwarded<C> {
             Recall::Unknown => return Ok(Verdict::Uncertain),
             Recall::Forgotten { newest } => return Ok(Verdict::Forgotten { newest }),
         }
-        let Some(turn) = turn else { return self.run(shard) };
-        let receipt = self.outcome(shard)?;
-        shard.keep(&self.stamp, turn, receipt.as_ref())?;
+        let receipt = outcome(shard)?;
+        if let Some(turn) = turn {
+            shard.keep(&self.stamp, turn, receipt.as_ref())?;
+        }
         Ok(receipt.map_or(Verdict::Done(Bytes::new()), verdict))
     }
-}
 
-impl<C: Command> Forwarded<C> {
     fn outcome(&self, keys: &mut dyn Keys) -> Result<Option<Receipt>, Damage> {
         Ok(match &self.command {
             None => None,

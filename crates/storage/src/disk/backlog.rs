@@ -83,7 +83,7 @@ impl Backlog {
         else {
             return Ok(take_bytes(self.recent(from - 1, u64::MAX).cloned(), max_bytes, StoredEntry::len));
         };
-        let entries = spill.rows_from(from).map(|row| Ok(StoredEntry(row?.value.unwrap_or_default())));
+        let entries = spill.rows_from(from, &[]).map(|row| Ok(StoredEntry(row?.value.unwrap_or_default())));
         take_bytes(entries, max_bytes, |entry| entry.as_ref().map_or(max_bytes, StoredEntry::len))
             .into_iter()
             .collect()

@@ -3,6 +3,8 @@
 //! The source offers its tables, and the receiver answers with how much it has of each. Then come the source's
 //! memtables as rows, and the missing ends of the tables as they are, oldest first, since those change least.
 //!
+//! A suspect table goes with its damage, under the checksum that it has now, and is suspect at the receiver too.
+//!
 //! The offer or a refusal, the receiver's answer and each lot of rows are checksummed blocks, and an empty lot ends the
 //! rows. The receiver answers each table with one byte: 1 if it is sound, and 2 if it fails its checksum.
 
@@ -24,7 +26,7 @@ use super::import::Admission;
 use super::jobs::{Report, Reporter};
 use super::residency::Residency;
 use super::shadow::Shadow;
-use super::table::{BadTable, Table};
+use super::table::{BadTable, Table, TableMeta};
 use super::tree::{Run, RunMeta, memtable_rows, newest_rows};
 use crate::memtable::Memtable;
 use crate::rules::take_bytes;
@@ -48,6 +50,8 @@ pub(super) struct Offer {
     /// Of the memtables.
     pub shadow: Shadow,
     pub runs: Vec<RunMeta>,
+    /// What the damaged ones among those tables should be.
+    pub damaged: Vec<TableMeta>,
 }
 
 /// A source's first messages: `None` while it prepares, and then its offer, or why it makes none.
@@ -62,6 +66,7 @@ pub struct Export {
     pub(super) bytes: u64,
     pub(super) memtables: Vec<Arc<Memtable>>,
     pub(super) runs: Vec<Run>,
+    pub(super) suspects: Vec<Arc<Table>>,
     pub(super) reporter: Reporter,
 }
 
@@ -92,17 +97,25 @@ impl Export {
             // The kernel doubles it.
             rustix::net::sockopt::set_socket_send_buffer_size(&*stream, BYTES_IN_FLIGHT / 2)?;
         }
-        let runs = self.runs.iter().map(Run::meta).collect();
-        let shadow = Shadow::cast_by(&self.memtables, &self.runs).map_err(|bad| self.damaged(bad))?;
+        let (mut runs, mut damaged) = (Vec::from_iter(self.runs.iter().map(Run::meta)), Vec::new());
+        for meta in runs.iter_mut().flat_map(|run| &mut run.tables) {
+            if let Some(table) = self.suspects.iter().find(|table| table.meta == *meta) {
+                *meta = table.meta_as_it_is().map_err(|bad| self.damaged(bad))?;
+                damaged.extend((*meta != table.meta).then_some(table.meta));
+            }
+        }
+        let lengths = Vec::from_iter(runs.iter().rev().flat_map(|run| &run.tables).map(|meta| meta.bytes));
+        let shadow = Shadow::cast_by(&self.memtables, &self.runs);
         let row_bytes = self.memtables.iter().map(|memtable| memtable.bytes).sum();
-        let offer = Offer { shard: self.shard, position: self.position, row_bytes, shadow, runs };
+        let offer = Offer { shard: self.shard, position: self.position, row_bytes, shadow, runs, damaged };
         stream.write_all(&block::encode(&Opening::Ok(Some(offer))))?;
         let held: Vec<u64> = block::read(stream)?;
         send_rows(&std::mem::take(&mut self.memtables), stream)?;
         let tables = self.runs.iter().rev().flat_map(|run| &run.tables);
-        for (table, held) in tables.zip(held).filter(|(table, held)| *held < table.meta.bytes) {
+        let missing = held.into_iter().zip(lengths).map(|(held, length)| held..length);
+        for (table, missing) in tables.zip(missing).filter(|(_, missing)| !missing.is_empty()) {
             let file = open_for_small_reads(&table.path()).map_err(|error| self.damaged(table.bad(error)))?;
-            if let Err(error) = send_file(&file, held..table.meta.bytes, stream, admission) {
+            if let Err(error) = send_file(&file, missing, stream, admission) {
                 // The table is at fault only if it also fails when read here.
                 let is_local =
                     error.kind() == io::ErrorKind::UnexpectedEof || error.raw_os_error() == Some(libc::EIO);

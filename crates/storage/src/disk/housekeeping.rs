@@ -53,7 +53,7 @@ pub struct Housekeeping {
     next_tick: Option<Instant>,
     clock_at_last_tick: u64,
     pub activity: Activity,
-    waits_to_retry: bool,
+    pub waits_to_retry: bool,
     pressure: f64,
     pub delay: Duration,
     pub debt: Debt,
@@ -110,10 +110,10 @@ impl DiskStore {
     }
 
     fn look_at_replicas(&mut self) {
-        for bad in std::mem::take(&mut self.bad_tables) {
-            self.give_up_table(&bad);
-        }
+        self.recheck_suspects();
+        self.call_off_needless_mends();
         for shard in self.replicas.changed().to_vec() {
+            self.drop_suspect_entries(shard);
             if self.replicas.change(shard).trim(self.limits.held_log_bytes) {
                 self.log_manifest(shard);
             }
@@ -146,8 +146,11 @@ impl DiskStore {
         // One that has filled its memtable waits for the flush, whose report brings us back here.
         let limit = self.limits.window_bytes / 3;
         let has_room = self.summaries.memory < self.limits.window_bytes;
-        let may_go_on =
-            |replica: &Replica| replica.unflushed_cost < limit && (has_room || replica.unflushed_cost == 0);
+        let may_go_on = |replica: &Replica| {
+            replica.unflushed_cost < limit
+                && (has_room || replica.unflushed_cost == 0)
+                && self.suspects.last_entry(replica) <= replica.tree.applied
+        };
         let behind = self.summaries.catching_up.iter().find(|(_, shard)| may_go_on(&self.replicas[shard]));
         if let Some(&(_, shard)) = behind {
             self.catch_up(shard, slice_bytes);
@@ -175,8 +178,13 @@ impl DiskStore {
         match report {
             Report::Flushed(subject, plan, flushed) => self.finish_flush(subject, plan, flushed),
             Report::Merged(subject, inputs, merged) => self.finish_merge(subject, &inputs, merged),
-            Report::Scrubbed(bad_tables) => self.bad_tables.extend(bad_tables),
-            Report::Damaged(bad) => self.bad_tables.push(bad),
+            Report::Scrubbed(bad_tables) => bad_tables.iter().for_each(|bad| self.suspect(bad)),
+            Report::Damaged(bad) => self.suspect(&bad),
+            Report::Rechecked(tables) => {
+                tables.into_iter().for_each(|(number, is_sound)| self.finish_recheck(number, is_sound))
+            }
+            Report::ReachedHole(subject, from) => self.reached_hole(subject, from),
+            Report::Mended(subject, runs, mended) => self.finish_mend(subject, runs, mended),
         }
     }
 
@@ -186,7 +194,10 @@ impl DiskStore {
 
     pub(super) fn take_fault(&mut self, fault: Fault) {
         match fault {
-            Fault::Input(bad) => self.bad_tables.push(bad),
+            Fault::Input(bad) => {
+                self.suspect(&bad);
+                self.retry_later();
+            }
             Fault::Output(error) if is_full(&error) => {
                 tracing::error!("the disk is full, and flushes wait until space is freed");
                 self.retry_later();
@@ -278,10 +289,7 @@ impl DiskStore {
     }
 
     fn scrub_some(&mut self) {
-        let sound = self.replicas.values().flat_map(|replica| {
-            replica.tree.tables().filter(|_| !replica.treeless).chain(&replica.backlog.spills)
-        });
-        let mut tables: Vec<&Arc<Table>> = sound.collect();
+        let mut tables: Vec<&Arc<Table>> = self.replicas.values().flat_map(Replica::tables_in_use).collect();
         let share =
             MIN_SCRUB_BYTES.max(tables.iter().map(|table| table.meta.bytes).sum::<u64>() / SCRUB_TICKS);
         let housekeeping = &mut self.housekeeping;

@@ -23,7 +23,7 @@ use super::copy::{
 use super::direct::{self, Appender, BLOCK_BYTES};
 use super::governor::Purpose;
 use super::parts::{PartialCopy, Parts};
-use super::table::{Table, TableCache, TableMeta, TableWriter};
+use super::table::{BadTable, Table, TableCache, TableMeta, TableWriter};
 use super::tree::Run;
 use super::volume::WRITE_BEHIND_BYTES;
 use crate::memtable::Row;
@@ -54,6 +54,8 @@ pub struct DiskCopy {
     pub(super) shard: ShardId,
     pub(super) position: Position,
     pub(super) runs: Vec<Run>,
+    /// Those that were damaged at the source.
+    pub(super) bad_tables: Vec<BadTable>,
 }
 
 impl DiskCopy {
@@ -141,7 +143,7 @@ impl Import {
                 "asked for shard {asked}, and was sent shard {sent}"
             )));
         }
-        super::validate::check_copy(offer.position, offer.shadow, &offer.runs).map_err(at_source)?;
+        super::validate::check_copy(&offer).map_err(at_source)?;
         Ok(offer)
     }
 
@@ -189,10 +191,18 @@ impl Import {
     }
 
     fn assemble(&self, offer: Offer, newest: TableWriter) -> io::Result<DiskCopy> {
-        let mut runs = Vec::new();
+        let (mut runs, mut bad_tables) = (Vec::new(), Vec::new());
         for run in offer.runs {
             let link = |meta: TableMeta| {
-                let table = Table::new(&self.table_cache, meta);
+                // It keeps the checksum that it fails, so that no later check takes it for sound.
+                let original = offer.damaged.iter().find(|damaged| damaged.number == meta.number);
+                let (bytes, checksum) =
+                    original.map_or((meta.bytes, meta.checksum), |it| (it.bytes, it.checksum));
+                let table = Table::new(&self.table_cache, TableMeta { bytes, checksum, ..meta });
+                if original.is_some() {
+                    self.table_cache.volume.note_suspicion(table.meta.number)?;
+                    bad_tables.push(table.bad(io::Error::other("it was damaged at the source")));
+                }
                 fs::hard_link(self.partial.path(meta.checksum), table.path()).map(|()| Arc::new(table))
             };
             runs.extend(Run::clipped(
@@ -206,10 +216,11 @@ impl Import {
             None if runs.is_empty() => {}
             None => self.table_cache.volume.sync_folder()?,
         }
-        for table in runs.iter().flat_map(|run| &run.tables) {
+        let is_sound = |table: &&Arc<Table>| bad_tables.iter().all(|bad| bad.number != table.meta.number);
+        for table in runs.iter().flat_map(|run| &run.tables).filter(is_sound) {
             table.open().map_err(|bad| block::invalid(bad.cause))?;
         }
-        Ok(DiskCopy { shard: self.shard, position: offer.position, runs })
+        Ok(DiskCopy { shard: self.shard, position: offer.position, runs, bad_tables })
     }
 }
 

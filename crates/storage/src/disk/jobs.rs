@@ -6,10 +6,12 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
 use ebb_protocol::ShardId;
+use ebb_protocol::store::Place;
 
 use super::backlog::spill_row;
 use super::entry::StoredEntry;
 use super::governor::Purpose;
+use super::mend::{Mended, Mender};
 use super::replica::Stamp;
 use super::shadow::{ROW_OVERHEAD_BYTES, Shadow};
 use super::table::{BadTable, Fault, Table, TableCache, TableWriter};
@@ -31,6 +33,8 @@ pub enum Lane {
     /// A merge in its lane would yield to clients, and keep the copy waiting.
     TrimForCopy,
     Scrub,
+    /// It has no bound, since a mend may wait for ever.
+    Mend,
 }
 
 /// A replica as it was when a job began.
@@ -88,6 +92,12 @@ pub enum Report {
     /// With the ids of the runs that were merged.
     Merged(Subject, Vec<u64>, Result<Option<Run>, Fault>),
     Scrubbed(Vec<BadTable>),
+    /// Suspect tables, and whether each is sound now.
+    Rechecked(Vec<(u64, bool)>),
+    /// A mend waits for the rows from this place on.
+    ReachedHole(Subject, Place),
+    /// With the number of runs that it had.
+    Mended(Subject, usize, Mended),
     /// From a copy that was being sent.
     Damaged(BadTable),
 }
@@ -114,7 +124,7 @@ pub struct Jobs {
     table_cache: Arc<TableCache>,
     pub reporter: Reporter,
     reports: mpsc::Receiver<(Option<Lane>, Report)>,
-    running: [usize; 5],
+    running: [usize; 6],
     threads: Vec<JoinHandle<()>>,
     closing: Arc<AtomicBool>,
     merged_bytes: Arc<AtomicU64>,
@@ -129,7 +139,7 @@ impl Jobs {
             table_cache,
             reporter,
             reports,
-            running: [0; 5],
+            running: [0; 6],
             threads: Vec::new(),
             closing: Arc::default(),
             merged_bytes: Arc::default(),
@@ -173,7 +183,7 @@ impl Jobs {
             Purpose::Flush.adopt();
             let FlushInput { memtables, older_runs, spilled } = input;
             let flush = || {
-                let shadow = Shadow::cast_by(&memtables, &older_runs).map_err(Fault::Input)?;
+                let shadow = Shadow::cast_by(&memtables, &older_runs);
                 let tables = writer
                     .write(subject.own(newest_rows(memtable_rows(&memtables, 0))), older_runs.is_empty())?;
                 let spills = writer.write(spilled.into_iter().map(spill_row).map(Ok), false)?;
@@ -229,6 +239,24 @@ impl Jobs {
         self.start(Lane::Scrub, "ebb-scrub", move |_| {
             give_way();
             Report::Scrubbed(tables.iter().filter_map(|table| table.verify().err()).collect())
+        });
+    }
+
+    pub fn recheck(&mut self, tables: Vec<Arc<Table>>) {
+        self.start(Lane::Scrub, "ebb-scrub", move |writer| {
+            let volume = &writer.table_cache.volume;
+            // The disk may be failing this too, and then the next check tries again.
+            let _ = tables.iter().try_for_each(|table| volume.note_suspicion(table.meta.number));
+            Report::Rechecked(tables.iter().map(|it| (it.meta.number, it.recheck().is_ok())).collect())
+        });
+    }
+
+    pub fn mend(&mut self, mender: Mender) {
+        let reporter = self.reporter.clone();
+        self.start(Lane::Mend, "ebb-mend", move |writer| {
+            let mended =
+                mender.run(&writer.table_cache, &reporter, || writer.closing.load(Ordering::Relaxed));
+            Report::Mended(mender.subject, mender.tree.runs.len(), mended)
         });
     }
 

@@ -99,7 +99,7 @@ impl DiskStore {
             return choices;
         }
         for (place, run) in tree.runs.iter().enumerate().rev() {
-            if run.clip.is_some() && !run.merging {
+            if run.clip.is_some() && !run.merging && !self.suspects.are_in(run) {
                 let shared = run.tables_to_trim().into_iter().filter(|(_, is_shared)| *is_shared);
                 let input_bytes = shared.map(|(table, _)| table.meta.bytes).sum();
                 let need = if replica.holds_files { Need::TrimForCopy } else { Need::Trim };
@@ -123,7 +123,8 @@ impl DiskStore {
                 }
                 _ => Need::Runs(tree.runs.len()),
             };
-            for runs in tree.runs_to_merge(garbage_ratio, 6 + jitter as usize % 3).into_iter().flatten() {
+            let (fan_in, has_holes) = (6 + jitter as usize % 3, |run: &Run| self.suspects.are_in(run));
+            for runs in tree.runs_to_merge(garbage_ratio, fan_in, has_holes).into_iter().flatten() {
                 let input_bytes = tree.runs[runs.clone()].iter().map(|run| run.bytes).sum();
                 // A merge of all runs writes only what is live, so deleting keys gets a full disk going again.
                 let output_bytes = if runs.len() == tree.runs.len() { space.live } else { input_bytes };

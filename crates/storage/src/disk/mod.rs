@@ -16,6 +16,7 @@ mod housekeeping;
 mod import;
 mod jobs;
 mod log;
+mod mend;
 mod merges;
 mod open_tables;
 mod options;
@@ -28,6 +29,7 @@ mod shadow;
 mod split;
 mod store;
 mod summary;
+mod suspects;
 mod table;
 mod trash;
 mod tree;
@@ -40,7 +42,7 @@ use std::io;
 use std::sync::Arc;
 
 use ebb_protocol::sharding::Sharding;
-use ebb_protocol::store::{Damage, Store, SyncId};
+use ebb_protocol::store::{Store, SyncId};
 use ebb_protocol::{DiskId, ShardId};
 
 pub use self::copy::Export;
@@ -51,13 +53,15 @@ use self::jobs::Jobs;
 use self::log::record::Record;
 use self::log::segments::{MarkFile, Segments};
 use self::log::{Log, Orders};
+use self::mend::Mends;
 pub use self::options::{Limits, Options};
 use self::parts::PartialCopies;
 use self::recovery::Recovered;
 use self::replica::{Replica, Stamp};
 use self::replicas::Replicas;
 use self::summary::Summaries;
-use self::table::{BadTable, Table, TableCache};
+use self::suspects::Suspects;
+use self::table::{Table, TableCache};
 pub use self::volume::DISK_FAILURE_EXIT_CODE;
 use self::volume::{Kind, Volume, in_context};
 use self::warming::Temperature;
@@ -71,6 +75,8 @@ pub struct DiskStore {
     /// The least time between the starts of two syncs.
     pub sync_cycle: std::time::Duration,
     log: Log,
+    /// Dropped before `jobs`, which waits for their threads.
+    mends: Mends,
     jobs: Jobs,
     table_cache: Arc<TableCache>,
     limits: Limits,
@@ -94,8 +100,9 @@ pub struct DiskStore {
     unlogged_commits: BTreeSet<ShardId>,
     /// Tables that can go once a sync has finished.
     replaced_tables: VecDeque<(SyncId, Arc<Table>)>,
-    bad_tables: Vec<BadTable>,
-    newly_damaged: Vec<ShardId>,
+    suspects: Suspects,
+    /// For `maintain` to return.
+    damage_news: Vec<ShardId>,
     housekeeping: Housekeeping,
 }
 
@@ -141,6 +148,7 @@ impl DiskStore {
             sync_drag: Default::default(),
             sync_cycle: Default::default(),
             log: start_log(segments, &found, mark.disk, options)?,
+            mends: Mends::new(),
             jobs: Jobs::new(table_cache.clone(), options.wake.clone()),
             partial_copies: PartialCopies::find(table_cache.volume.clone())?,
             table_cache,
@@ -159,22 +167,20 @@ impl DiskStore {
             last_roll: 0,
             unlogged_commits: BTreeSet::new(),
             replaced_tables: VecDeque::new(),
-            bad_tables: Vec::new(),
-            newly_damaged: Vec::new(),
+            suspects: Suspects::default(),
+            damage_news: Vec::new(),
             housekeeping,
         })
     }
 
-    /// Gives up tables that are missing, and removes those that a crash left unfinished or replaced.
+    /// Suspects tables that are missing, and removes those that a crash left unfinished or replaced.
     fn check_tables(&mut self) -> io::Result<()> {
         let volume = self.table_cache.volume.clone();
         let present = volume.list(Kind::Table)?;
         let mut unclaimed = present.clone();
-        let tables = self.replicas.values().flat_map(Replica::tables);
-        let claimed = tables.inspect(|table| _ = unclaimed.remove(&table.meta.number));
-        let missing = claimed.filter(|table| !present.contains(&table.meta.number));
-        let missing: Vec<_> = missing.map(|table| table.bad(io::ErrorKind::NotFound.into())).collect();
-        missing.iter().for_each(|bad| self.give_up_table(bad));
+        let claimed = self.replicas.values().flat_map(Replica::tables);
+        claimed.for_each(|table| _ = unclaimed.remove(&table.meta.number));
+        self.find_suspects(&present)?;
         unclaimed.into_iter().for_each(|number| volume.remove(volume.path(Kind::Table, number)));
         Ok(())
     }
@@ -196,7 +202,8 @@ impl DiskStore {
         replica.hold_offered_runs();
         let tree = &replica.tree;
         let (bytes, memtables, runs) = (tree.bytes(), tree.memtables.clone(), tree.runs.clone());
-        Ok(Export { shard, position, bytes, memtables, runs, reporter: self.jobs.reporter.clone() })
+        let suspects = tree.tables().filter(|table| self.suspects.contains(table)).cloned().collect();
+        Ok(Export { shard, position, bytes, memtables, runs, suspects, reporter: self.jobs.reporter.clone() })
     }
 
     /// A count that rises, if the shard still shares tables after a split, and trims are running, its own or others'.
@@ -249,44 +256,8 @@ impl DiskStore {
 
     fn catch_up(&mut self, shard: ShardId, max_bytes: usize) {
         if let Err(bad) = self.replica(shard).catch_up(max_bytes) {
-            self.give_up_table(&bad);
+            self.suspect(&bad);
         }
-    }
-
-    /// Reads that find damage leave the log's base where it is, so a bad spill file waits for `maintain`.
-    fn found_damage(&mut self, shard: ShardId, bad: BadTable) -> Damage {
-        let damage = Damage { shard, cause: bad.cause.clone() };
-        if self.replica(shard).tree.tables().any(|table| table.meta.number == bad.number) {
-            self.give_up_table(&bad);
-        } else {
-            self.bad_tables.push(bad);
-        }
-        self.look_again_soon();
-        damage
-    }
-
-    fn give_up_table(&mut self, bad: &BadTable) {
-        let is_bad = |table: &Arc<Table>| table.meta.number == bad.number;
-        let sharers = self.replicas.iter().filter(|(_, replica)| replica.tables().any(is_bad));
-        for shard in Vec::from_iter(sharers.map(|(&shard, _)| shard)) {
-            self.give_up_table_of(shard, bad);
-        }
-    }
-
-    fn give_up_table_of(&mut self, shard: ShardId, bad: &BadTable) {
-        self.partial_copies.suspect(shard);
-        let replica = self.replica(shard);
-        let was_treeless = replica.treeless;
-        match replica.backlog.spills.iter().find(|spill| spill.meta.number == bad.number) {
-            Some(spill) => replica.lose_entries(backlog::last_index(spill)),
-            None if was_treeless => return,
-            None => replica.lose_tree(),
-        }
-        tracing::error!(%shard, "found damage: {}", bad.cause);
-        if replica.treeless {
-            self.newly_damaged.push(shard);
-        }
-        self.log_manifest(shard);
     }
 }
 

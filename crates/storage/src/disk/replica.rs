@@ -26,8 +26,7 @@ pub struct Stamp {
 pub struct Replica {
     pub state: ReplicaState,
     pub tree: Tree,
-    /// The tree is missing or damaged. Damaged files stay until a copy replaces them, in case every
-    /// replica is damaged and a person has to save what can be saved.
+    /// It has no tree that meets its log. Any files that it still has stay until a copy replaces them.
     pub treeless: bool,
     pub backlog: Backlog,
     /// The recent entries were all logged at or after this point.
@@ -86,6 +85,10 @@ impl Replica {
 
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
         self.tree.tables().chain(&self.backlog.spills)
+    }
+
+    pub fn tables_in_use(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.tree.tables().filter(|_| !self.treeless).chain(&self.backlog.spills)
     }
 
     pub fn memory(&self) -> u64 {

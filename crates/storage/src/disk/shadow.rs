@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::table::{BadTable, TableKey};
+use super::table::TableKey;
 use super::tree::{Run, newest_value};
 use crate::memtable::{Memtable, Row};
 
@@ -23,19 +23,20 @@ pub struct Shadow {
 }
 
 impl Shadow {
-    pub fn cast_by(memtables: &[Arc<Memtable>], runs: &[Run]) -> Result<Self, BadTable> {
+    /// Values in holes go uncounted, since a flush mustn't fail for an estimate.
+    pub fn cast_by(memtables: &[Arc<Memtable>], runs: &[Run]) -> Self {
         let mut shadow = Self::default();
         for (age, memtable) in memtables.iter().enumerate() {
             let is_in_older =
                 |row: &Row| memtables[age + 1..].iter().any(|it| it.get(row.rank, &row.key).is_some());
             for (row, weight) in sample(memtable, runs).filter(|(row, _)| !is_in_older(row)) {
                 let tables = runs.iter().map(|run| &run.tables_from(row.rank)[0]);
-                if let Some(value) = newest_value(tables, &TableKey::new(row.rank, &row.key))? {
+                if let Ok(Some(value)) = newest_value(tables, &TableKey::new(row.rank, &row.key)) {
                     shadow.add(weight, row, value.len());
                 }
             }
         }
-        Ok(shadow)
+        shadow
     }
 
     fn add(&mut self, rows: u64, row: &Row, old_value_bytes: usize) {

@@ -5,7 +5,7 @@ use ebb_protocol::copy::{CopyProgress, FilesWanted};
 use ebb_protocol::log::{Entry, Position, receipt_rank};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
-use ebb_protocol::store::{Damage, KeyPage, ReplicaState, ReplicaUsage, Store, SyncId};
+use ebb_protocol::store::{Damage, KeyPage, Place, ReplicaState, ReplicaUsage, RowPage, Store, SyncId};
 use ebb_protocol::{BootId, DiskId, ShardId};
 
 use super::entry::StoredEntry;
@@ -142,6 +142,31 @@ impl Store for DiskStore {
         self.read(shard, |tree, _| tree.scan(from_rank..end, limit))
     }
 
+    fn has_holes(&self, shard: ShardId) -> bool {
+        let full = self.replicas.get(&shard).filter(|replica| !replica.state.log_only);
+        full.is_some_and(|replica| replica.tree.runs.iter().any(|run| self.suspects.are_in(run)))
+    }
+
+    fn last_unreadable_entry(&self, shard: ShardId) -> u64 {
+        self.replicas.get(&shard).map_or(0, |replica| self.suspects.last_entry(replica))
+    }
+
+    fn rows(&mut self, shard: ShardId, from: &Place, max_bytes: usize) -> Result<RowPage, Damage> {
+        let end = self.sharding.ranks(shard).end;
+        self.read(shard, |tree, _| tree.rows(from, end, max_bytes))
+    }
+
+    fn mend(&mut self, shard: ShardId) -> Option<Place> {
+        if self.has_holes(shard) {
+            self.start_mend(shard);
+        }
+        self.wanted_by_mend(shard)
+    }
+
+    fn fill_hole(&mut self, shard: ShardId, page: RowPage) {
+        self.give_to_mend(shard, page);
+    }
+
     fn hold_files(&mut self, shard: ShardId, hold: bool) {
         let replica = self.replica(shard);
         if std::mem::replace(&mut replica.holds_files, hold) != hold {
@@ -186,10 +211,18 @@ impl Store for DiskStore {
         copy.position
     }
 
+    fn copy_has_holes(copy: &DiskCopy) -> bool {
+        !copy.bad_tables.is_empty()
+    }
+
     fn install(&mut self, shard: ShardId, copy: DiskCopy) {
         assert_eq!(shard, copy.shard, "a copy is installed as the shard that it was made of");
         self.replica(shard).install(copy.runs, copy.position);
         self.log_manifest(shard);
+        copy.bad_tables.iter().for_each(|bad| self.suspect(bad));
+        if self.last_unreadable_entry(shard) > copy.position.index {
+            self.damage_news.push(shard);
+        }
         self.catch_up(shard, CATCH_UP_SLICE_BYTES);
         self.housekeeping.due = true;
     }
@@ -205,7 +238,7 @@ impl Store for DiskStore {
 
     fn is_on_disk(&mut self, shard: ShardId) -> bool {
         let presence = self.read(shard, |tree, _| tree.tables().try_for_each(|table| table.check_presence()));
-        presence.is_ok() && self.log.is_on_disk() && self.check_segments(shard)
+        presence.is_ok() && !self.has_holes(shard) && self.log.is_on_disk() && self.check_segments(shard)
     }
 
     fn is_unbroken_since(&self, boot: BootId) -> bool {
@@ -236,6 +269,6 @@ impl Store for DiskStore {
         if self.log.has_records() || self.housekeeping.early_rolls > 0 {
             self.submit();
         }
-        std::mem::take(&mut self.newly_damaged)
+        std::mem::take(&mut self.damage_news)
     }
 }

@@ -116,8 +116,7 @@ pub struct Table {
 
 impl Drop for Table {
     fn drop(&mut self) {
-        self.table_cache.open.remove(&self.meta.number);
-        self.table_cache.files.remove_for_table(&self.id());
+        self.close();
         if *self.names_in_log.get_mut() == 0 {
             self.table_cache.volume.remove(self.path());
         }
@@ -168,8 +167,9 @@ impl Table {
         Ok(found.map(|item| to_row(item).value))
     }
 
-    pub fn rows_from(&self, rank: u64) -> impl Iterator<Item = Result<Row, BadTable>> {
-        self.rows(self.open().map(|table| table.range(Slice::new(&rank.to_be_bytes())..)))
+    pub fn rows_from(&self, rank: u64, key: &[u8]) -> impl Iterator<Item = Result<Row, BadTable>> + use<'_> {
+        let from = Slice::from(ranked(rank, key));
+        self.rows(self.open().map(|table| table.range(from..)))
     }
 
     /// Reads the file from end to end, past the block cache.
@@ -200,6 +200,11 @@ impl Table {
 
     pub fn open(&self) -> Result<lsm_tree::Table, BadTable> {
         self.table_cache.open.get_or_insert_with(&self.meta.number, || self.open_file())
+    }
+
+    fn close(&self) {
+        self.table_cache.open.remove(&self.meta.number);
+        self.table_cache.files.remove_for_table(&self.id());
     }
 
     fn open_file(&self) -> Result<lsm_tree::Table, BadTable> {
@@ -233,6 +238,27 @@ impl Table {
         self.compare(|_| {})
     }
 
+    /// Checks a table that has failed. The damage may have been in the kernel's cache, or the file put back since.
+    pub fn recheck(&self) -> Result<(), BadTable> {
+        self.verify()?;
+        self.uncache();
+        self.verify_cached()?;
+        self.close();
+        self.open().map(drop)
+    }
+
+    /// With the length and checksum that the file has now.
+    pub fn meta_as_it_is(&self) -> Result<TableMeta, BadTable> {
+        let measure = || {
+            let file = open_for_small_reads(&self.path())?;
+            match file.metadata()?.len() {
+                0 => Err(io::Error::other("it is empty")),
+                bytes => Ok(TableMeta { bytes, checksum: checksum(file, || {})?, ..self.meta }),
+            }
+        };
+        measure().map_err(|error| self.bad(error))
+    }
+
     fn compare(&self, prepare: fn(&File)) -> Result<(), BadTable> {
         let file = open_for_small_reads(&self.path()).inspect(prepare);
         match file.and_then(|file| checksum(file, || GOVERNOR.wait_for_turn())) {
@@ -261,7 +287,7 @@ impl Table {
         }
     }
 
-    /// A process that has run out of files or memory says nothing about the table, which must not be given up.
+    /// A process that has run out of files or memory says nothing about the table.
     pub fn bad(&self, error: io::Error) -> BadTable {
         if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM)) {
             stop("a table can't be read (check the limits on open files, ulimit -n, and on memory)", error);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use ebb_protocol::store::KeyPage;
+use ebb_protocol::store::{KeyPage, Place, RowPage};
 use serde::{Deserialize, Serialize};
 
 use super::entry::StoredEntry;
@@ -147,11 +147,21 @@ impl Tree {
     }
 
     pub fn scan(&self, Range { start: rank, end }: Range<u64>, limit: usize) -> Result<KeyPage, BadTable> {
+        memtable::page(self.rows_from(rank, &[]), end, limit)
+    }
+
+    pub fn rows(&self, from: &Place, end: u64, max_bytes: usize) -> Result<RowPage, BadTable> {
+        memtable::row_page(self.rows_from(from.0, &from.1), (self.applied, from), end, max_bytes)
+    }
+
+    /// Memtables give all their rows of that rank.
+    fn rows_from<'a>(&'a self, rank: u64, key: &'a [u8]) -> impl Iterator<Item = Result<Row, BadTable>> {
         let mut sources = memtable_rows(&self.memtables, rank);
         for run in &self.runs {
-            sources.push(Box::new(run.tables_from(rank).iter().flat_map(move |table| table.rows_from(rank))));
+            let tables = run.tables_from(rank).iter();
+            sources.push(Box::new(tables.flat_map(move |table| table.rows_from(rank, key))));
         }
-        memtable::page(newest_rows(sources), end, limit)
+        newest_rows(sources)
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
@@ -187,8 +197,13 @@ impl Tree {
 
     /// The runs that are worth merging now. All are, once garbage has reached `garbage_ratio` of the live
     /// data: that bounds the space used. Otherwise `fan_in` runs of about one size are: that bounds reads.
-    pub fn runs_to_merge(&self, garbage_ratio: f64, fan_in: usize) -> [Option<Range<usize>>; 2] {
-        let free = self.runs.iter().take_while(|run| !run.merging && !run.held).count();
+    pub fn runs_to_merge(
+        &self,
+        garbage_ratio: f64,
+        fan_in: usize,
+        has_holes: impl Fn(&Run) -> bool,
+    ) -> [Option<Range<usize>>; 2] {
+        let free = self.runs.iter().take_while(|run| !run.merging && !run.held && !has_holes(run)).count();
         let all = free == self.runs.len() && self.space().garbage_ratio() >= garbage_ratio;
         let alike = (0..free).find_map(|first| {
             let largest = 3 * self.runs[first].bytes.max(SMALL_RUN_BYTES);

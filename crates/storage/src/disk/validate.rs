@@ -8,6 +8,7 @@ use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::ReplicaState;
 
 use super::block::invalid;
+use super::copy::Offer;
 use super::log::record::Manifest;
 use super::shadow::Shadow;
 use super::table::TableMeta;
@@ -52,8 +53,9 @@ pub fn check_sharding(sharding: Sharding) -> io::Result<Sharding> {
     require(sharding.is_sound(), "the number of shards").map(|()| sharding)
 }
 
-pub fn check_copy(position: Position, shadow: Shadow, runs: &[RunMeta]) -> io::Result<()> {
-    require(position.index < LARGEST_COUNT && is_shadow(shadow) && runs.iter().all(is_run), "a copy's header")
+pub fn check_copy(offer: &Offer) -> io::Result<()> {
+    let are_tables = offer.runs.iter().all(is_run) && offer.damaged.iter().all(is_table);
+    require(offer.position.index < LARGEST_COUNT && is_shadow(offer.shadow) && are_tables, "a copy's header")
 }
 
 fn is_run(run: &RunMeta) -> bool {

@@ -41,6 +41,8 @@ pub enum Kind {
     /// A segment that is no longer needed, and waits to be written over.
     Spare,
     Table,
+    /// Says that the table with its number has failed a read or a checksum.
+    Suspect,
 }
 
 impl Kind {
@@ -49,6 +51,7 @@ impl Kind {
             Self::Segment => "log",
             Self::Spare => "spare",
             Self::Table => "table",
+            Self::Suspect => "suspect",
         }
     }
 }
@@ -136,6 +139,16 @@ impl Volume {
     /// What a merge may write.
     pub fn room(&self) -> u64 {
         self.free_bytes().saturating_sub(RESERVE_BYTES)
+    }
+
+    /// It is durable once the folder has been synced.
+    pub fn note_suspicion(&self, table: u64) -> io::Result<()> {
+        File::create(self.path(Kind::Suspect, table)).map(drop)
+    }
+
+    /// A note that stays behind only has the table checked once more.
+    pub fn clear_suspicion(&self, table: u64) {
+        let _ = fs::remove_file(self.path(Kind::Suspect, table));
     }
 
     pub fn remove(&self, path: PathBuf) {

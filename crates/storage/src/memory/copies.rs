@@ -7,7 +7,7 @@ use ebb_protocol::log::Position;
 use ebb_protocol::store::Store;
 use ebb_protocol::{DiskId, ShardId};
 
-use super::{Change, MemoryStore};
+use super::{Change, Holes, MemoryStore};
 use crate::memtable::Memtable;
 use crate::rules;
 
@@ -18,6 +18,7 @@ pub(super) type FilesName = (DiskId, u64);
 pub struct MemoryCopy {
     pub(super) position: Position,
     pub(super) tree: Memtable,
+    pub(super) holes: Holes,
     pub(super) padding_bytes: u64,
     files: FilesName,
 }
@@ -44,10 +45,14 @@ impl MemoryStore {
     /// A copy to `install` in another store. It fails unless the replica is full and has reached `min_index`.
     pub fn export(&mut self, shard: ShardId, min_index: u64) -> io::Result<MemoryCopy> {
         let position = rules::export_position(self.state(shard), min_index)?;
-        let tree = self.tree(shard).map_err(io::Error::other)?.clone();
+        // Damage that nothing had found fails the copy's checksum.
+        let read = |it: &super::Replica| {
+            (it.is_suspect || it.holes.is_empty()).then(|| (it.tree.clone(), it.holes.clone()))
+        };
+        let (tree, holes) = self.read(shard, read).map_err(io::Error::other)?;
         let replica = &self.visible.replicas[&shard];
         let files = (self.disk_id(), replica.merges);
-        Ok(MemoryCopy { position, tree, padding_bytes: replica.padding_bytes, files })
+        Ok(MemoryCopy { position, tree, holes, padding_bytes: replica.padding_bytes, files })
     }
 
     /// A copy's source has said that it is still at work on the files.

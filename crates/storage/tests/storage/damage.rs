@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use ebb_protocol::DiskId;
 use ebb_protocol::store::Store;
-use ebb_storage::Limits;
-use ebb_storage::Unlimited;
+use ebb_storage::{DiskStore, Limits, Unlimited};
 
 use crate::support::{Home, Image, Running, SHARD, TINY, at, flip_bit, numbered, transfer};
 
@@ -20,6 +19,10 @@ fn short_log(home: &Home) -> (Image, DiskId, Vec<usize>) {
     });
     let ends = ends.collect();
     (home.image(), running.store.disk_id(), ends)
+}
+
+fn is_damaged(store: &DiskStore) -> bool {
+    store.state(SHARD).log_only || store.has_holes(SHARD)
 }
 
 fn entries_kept(running: &mut Running) -> usize {
@@ -138,7 +141,7 @@ fn whatever_is_damaged_the_store_is_right_or_says_what_it_lost() {
             let effect = entry.effects().next().unwrap();
             match running.store.get(SHARD, &effect.key) {
                 Ok(value) => assert_eq!(value, effect.value),
-                Err(_) => assert!(running.store.state(SHARD).log_only),
+                Err(_) => assert!(is_damaged(&running.store)),
             }
             if index > log.base.index
                 && let Ok(entries) = running.store.entries(SHARD, index, 1)
@@ -146,7 +149,7 @@ fn whatever_is_damaged_the_store_is_right_or_says_what_it_lost() {
                 assert_eq!(entries, [entry]);
             }
         }
-        losses += usize::from(running.store.state(SHARD).log_only || log.last().index < LAST);
+        losses += usize::from(is_damaged(&running.store) || log.last().index < LAST);
     }
     assert!(losses > files.len());
 }
@@ -172,17 +175,17 @@ fn a_flipped_bit_anywhere_in_a_table_is_never_served() {
         home.lose_mark();
         flip_bit(&home.files("table")[0], offset, 7);
         let mut running = home.open(TINY);
-        let mut effects = (1..=60).flat_map(|index| numbered(index).effects().next());
-        let read = effects
-            .try_for_each(|it| running.store.get(SHARD, &it.key).map(|value| assert_eq!(value, it.value)));
-        if read.is_ok() {
+        let effects = (1..=60).flat_map(|index| numbered(index).effects().next());
+        let reads =
+            effects.map(|it| running.store.get(SHARD, &it.key).map(|value| assert_eq!(value, it.value)));
+        if reads.filter(Result::is_err).count() == 0 {
             // No read needs this byte, but it is still not passed on.
             let (sent, _) =
                 transfer(running.store.export(SHARD, 0).unwrap(), running.store.import(SHARD), Unlimited);
             assert!(sent.is_err(), "flip at {offset} of {length}");
         }
         assert_eq!(running.store.maintain(), [SHARD]);
-        assert!(running.store.state(SHARD).log_only);
+        assert!(running.store.has_holes(SHARD));
     }
 }
 
@@ -191,12 +194,12 @@ fn the_scrub_finds_damage_that_nothing_reads_and_a_restart_remembers_it() {
     let home = Home::new();
     let mut running = flush_one_table(&home, Limits { tick: Duration::from_millis(5), ..TINY });
     flip_bit(&home.files("table")[0], 100, 0);
-    running.until(|store| store.state(SHARD).log_only);
+    running.until(|store| store.has_holes(SHARD));
     assert_eq!(running.damaged, [SHARD]);
     running.write(SHARD, 61..=70);
     drop(running);
     let mut running = home.open(TINY);
-    assert!(running.store.state(SHARD).log_only);
+    assert!(running.store.has_holes(SHARD));
     running.assert_logs(SHARD, 61..=70);
 }
 
@@ -224,7 +227,7 @@ fn a_removed_table_fails_the_proof_though_it_is_still_open() {
 }
 
 #[test]
-fn a_stand_in_gives_up_its_log_as_far_as_a_damaged_spill_file() {
+fn a_stand_in_keeps_a_damaged_spill_file_and_takes_it_back_if_it_passes() {
     let home = Home::new();
     let mut running = home.open(TINY);
     running.store.start_log(SHARD, at(0, 0));
@@ -233,13 +236,36 @@ fn a_stand_in_gives_up_its_log_as_far_as_a_damaged_spill_file() {
     running.until(|store| store.back_pressure() == 0.0);
     running.sync();
     drop(running);
-    home.files("table").iter().for_each(|file| flip_bit(file, 50, 0));
+    let flip = || home.files("table").iter().for_each(|file| flip_bit(file, 50, 0));
+    let mut running = home.open(Limits::default());
+    flip();
+    assert!(running.store.entries(SHARD, 1, 1).is_err());
+    assert_eq!(running.store.maintain(), [SHARD]);
+    assert!(running.store.last_unreadable_entry(SHARD) > 0);
+
+    flip();
+    running.until(|store| store.last_unreadable_entry(SHARD) == 0);
+    running.assert_logs(SHARD, 1..=600);
+}
+
+#[test]
+fn a_full_replica_gives_up_its_log_as_far_as_a_damaged_spill_file() {
+    let home = Home::new();
     let mut running = home.open(TINY);
+    running.write(SHARD, 1..=600);
+    running.until(|store| store.back_pressure() == 0.0);
+    running.sync();
+    drop(running);
+    let mut running = home.open(Limits::default());
+    let first = numbered(1);
+    let find = |file: &std::path::PathBuf| memchr::memmem::find(&fs::read(file).unwrap(), first.encoded());
+    let (spill, offset) =
+        home.files("table").into_iter().find_map(|it| find(&it).map(|at| (it, at))).unwrap();
+    flip_bit(&spill, offset, 0);
     assert!(running.store.entries(SHARD, 1, 1).is_err());
     assert_eq!(running.store.state(SHARD).log.base.index, 0, "a read never moves the base");
-    assert_eq!(running.store.maintain(), [SHARD]);
-    assert!(running.store.state(SHARD).log.base.index > 0);
-    running.assert_logs(SHARD, 600..=600);
+    running.until(|store| store.state(SHARD).log.base.index > 0);
+    assert!(!running.store.has_holes(SHARD));
 }
 
 #[test]

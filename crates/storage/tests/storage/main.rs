@@ -5,6 +5,7 @@ mod copies;
 mod damage;
 mod device;
 mod failing_disk;
+mod holes;
 mod receipts;
 mod restarts;
 mod space;

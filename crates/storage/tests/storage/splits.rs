@@ -222,7 +222,7 @@ fn a_stand_in_splits_its_log_and_each_half_is_filled_by_itself() {
 }
 
 #[test]
-fn damage_to_a_shared_table_costs_both_halves_their_trees() {
+fn damage_to_a_shared_table_leaves_holes_in_both_halves() {
     let home = Home::in_memory();
     let limits = Limits { table_bytes: 1 << 20, ..TINY };
     let mut running = loaded(&home, limits, 2000);
@@ -234,5 +234,5 @@ fn damage_to_a_shared_table_costs_both_halves_their_trees() {
     let mut running = home.open(limits);
     running.store.split(sharding(2));
     assert!(running.store.scan(FIRST, 0, 10).is_err());
-    assert!([FIRST, SECOND].iter().all(|&shard| running.store.state(shard).log_only));
+    assert!([FIRST, SECOND].iter().all(|&shard| running.store.has_holes(shard)));
 }

@@ -114,7 +114,7 @@ impl Cluster {
         }
     }
 
-    /// Its replica loses its files.
+    /// None of its replica's files can be read.
     pub fn damage(&mut self, member: MemberId, shard: ShardId) {
         self.store(member).damage(shard);
         self.store(member).scrub();

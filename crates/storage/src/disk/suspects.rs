@@ -1,0 +1,149 @@
+//! Tables that have failed a read or a checksum.
+//!
+//! Nothing tells an error that will pass from one that won't, so no error changes what is stored. A *suspect* table
+//! stays in its place, where its sound blocks are read as ever and a read of a bad one fails. It isn't merged, and it
+//! is checked again and again until it passes or is replaced. An empty `*.suspect` file tells the next process of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use ebb_protocol::ShardId;
+use ebb_protocol::store::Damage;
+
+use super::jobs::Lane;
+use super::replica::Replica;
+use super::table::{BadTable, Table};
+use super::tree::Run;
+use super::volume::Kind;
+use super::{DiskStore, backlog};
+
+/// Between these, a table waits for its next check a quarter of the time that it has been suspect.
+const RECHECK_GAPS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(60));
+
+struct Suspect {
+    table: Weak<Table>,
+    since: Instant,
+    /// `None` while it is being checked.
+    next_check: Option<Instant>,
+}
+
+/// By their tables' numbers.
+#[derive(Default)]
+pub struct Suspects(BTreeMap<u64, Suspect>);
+
+impl Suspects {
+    pub fn contains(&self, table: &Table) -> bool {
+        self.0.contains_key(&table.meta.number)
+    }
+
+    pub fn are_in(&self, run: &Run) -> bool {
+        !self.0.is_empty() && run.tables.iter().any(|table| self.contains(table))
+    }
+
+    /// The last entry in the replica's suspect spill files, or 0.
+    pub fn last_entry(&self, replica: &Replica) -> u64 {
+        let spill = replica.backlog.spills.iter().rfind(|spill| self.contains(spill));
+        spill.map_or(0, |spill| backlog::last_index(spill))
+    }
+}
+
+impl DiskStore {
+    /// Takes up the suspects of the last process, and the tables that aren't `present`.
+    pub(super) fn find_suspects(&mut self, present: &BTreeSet<u64>) -> io::Result<()> {
+        let volume = self.table_cache.volume.clone();
+        let noted = volume.list(Kind::Suspect)?;
+        let judge = |table: &Arc<Table>| match &table.meta.number {
+            number if !present.contains(number) => Some(table.bad(io::ErrorKind::NotFound.into())),
+            number => {
+                noted.contains(number).then(|| table.bad(io::Error::other("it failed before this start")))
+            }
+        };
+        let bad = Vec::from_iter(self.replicas.values().flat_map(Replica::tables_in_use).filter_map(judge));
+        bad.iter().for_each(|bad| self.suspect(bad));
+        let outdated = noted.into_iter().filter(|number| !self.suspects.0.contains_key(number));
+        outdated.for_each(|number| volume.clear_suspicion(number));
+        Ok(())
+    }
+
+    pub(super) fn found_damage(&mut self, shard: ShardId, bad: BadTable) -> Damage {
+        self.suspect(&bad);
+        Damage { shard, cause: bad.cause }
+    }
+
+    pub(super) fn suspect(&mut self, bad: &BadTable) {
+        if self.suspects.0.contains_key(&bad.number) {
+            return;
+        }
+        let is_it = |table: &&Arc<Table>| table.meta.number == bad.number;
+        let found = self.replicas.values().flat_map(Replica::tables_in_use).find(is_it).map(Arc::downgrade);
+        let Some(table) = found else { return };
+        let since = Instant::now();
+        let suspect = Suspect { table, since, next_check: Some(since + RECHECK_GAPS.0) };
+        self.suspects.0.insert(bad.number, suspect);
+        // Each check tries again. If a loss of power takes the note, the damage is only found anew.
+        let _ = self.table_cache.volume.note_suspicion(bad.number);
+        for shard in self.tell_users_of(bad.number) {
+            tracing::error!(%shard, "found damage: {}", bad.cause);
+            self.partial_copies.suspect(shard);
+        }
+    }
+
+    fn tell_users_of(&mut self, number: u64) -> Vec<ShardId> {
+        let uses_it = |replica: &Replica| replica.tables_in_use().any(|table| table.meta.number == number);
+        let users = self.replicas.iter().filter(|(_, replica)| uses_it(replica));
+        let users = Vec::from_iter(users.map(|(&shard, _)| shard));
+        users.iter().for_each(|&shard| _ = self.replicas.change(shard));
+        self.damage_news.extend(&users);
+        self.look_again_soon();
+        users
+    }
+
+    /// A full replica needs no entries that its tree has, and whoever would catch up from them can take a copy.
+    pub(super) fn drop_suspect_entries(&mut self, shard: ShardId) {
+        let index = self.suspects.last_entry(&self.replicas[&shard]);
+        let replica = self.replicas.change(shard);
+        if index == 0 || replica.state.log_only {
+            return;
+        }
+        if index > replica.tree.flushed {
+            replica.must_flush |= !replica.flushing;
+        } else {
+            replica.lose_entries(index);
+            self.log_manifest(shard);
+        }
+    }
+
+    pub(super) fn recheck_suspects(&mut self) {
+        let (now, suspects) = (Instant::now(), &mut self.suspects.0);
+        let replaced = suspects.extract_if(.., |_, suspect| suspect.table.strong_count() == 0);
+        replaced.for_each(|(number, _)| self.table_cache.volume.clear_suspicion(number));
+        if !self.jobs.has_room(Lane::Scrub) {
+            return;
+        }
+        let mut due = Vec::new();
+        for suspect in suspects.values_mut() {
+            due.extend(suspect.next_check.take_if(|time| *time <= now).and_then(|_| suspect.table.upgrade()));
+        }
+        if let Some(next) = suspects.values().filter_map(|suspect| suspect.next_check).min() {
+            self.log.set_alarm(next - now);
+        }
+        if !due.is_empty() {
+            self.jobs.recheck(due);
+        }
+    }
+
+    pub(super) fn finish_recheck(&mut self, number: u64, is_sound: bool) {
+        if is_sound {
+            self.suspects.0.remove(&number);
+            self.table_cache.volume.clear_suspicion(number);
+            for shard in self.tell_users_of(number) {
+                tracing::info!(%shard, "table {number:016x} can be read again, and is sound");
+            }
+        } else if let Some(suspect) = self.suspects.0.get_mut(&number) {
+            let gap = (suspect.since.elapsed() / 4).clamp(RECHECK_GAPS.0, RECHECK_GAPS.1);
+            suspect.next_check = Some(Instant::now() + gap);
+        }
+    }
+}

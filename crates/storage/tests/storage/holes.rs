@@ -1,0 +1,200 @@
+//! A tree with a table that can't be read: what it still serves, what it never hides, and how it gets whole again.
+
+use std::fs;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use ebb_protocol::ShardId;
+use ebb_protocol::sharding::Sharding;
+use ebb_protocol::slots::slot_of;
+use ebb_protocol::store::{Place, Store};
+use ebb_storage::{DiskStore, Limits};
+
+use crate::support::{Home, Running, SHARD, TINY, at, copy, flip_bit, put};
+
+const KEYS: u64 = 40;
+const LIMITS: Limits = Limits { table_bytes: 1 << 20, ..TINY };
+
+fn key(number: u64) -> String {
+    format!("key {number}")
+}
+
+/// It fills a block.
+fn value(number: u64, version: u8) -> Bytes {
+    format!("<{number} v{version}>{:4100}", "").into()
+}
+
+/// Returns once all of it is in tables.
+fn write(running: &mut Running, shard: ShardId, rows: impl IntoIterator<Item = (String, Option<Bytes>)>) {
+    running.store.hold_log(shard, false);
+    let mut last = running.store.state(shard).log.last().index;
+    for (key, value) in rows {
+        last += 1;
+        running.store.append(shard, &[put(at(1, last), key, value)]);
+    }
+    running.store.commit(shard, last);
+    running
+        .until(|store| store.state(shard).log.base.index == last && store.synced() == store.pending_sync());
+}
+
+/// Every key has an old value in one table, and its present one in another.
+fn filled(home: &Home, shard: ShardId) -> Running {
+    let mut running = home.open(LIMITS);
+    running.store.hold_files(shard, true);
+    for version in [1, 2] {
+        write(&mut running, shard, (0..KEYS).map(|number| (key(number), Some(value(number, version)))));
+        // Holds the new run too, so that none is merged.
+        drop(running.store.export(shard, 0));
+    }
+    running
+}
+
+/// The table with the key's present value, and where that is.
+fn place_of(home: &Home, number: u64) -> (PathBuf, usize) {
+    let wanted = format!("<{number} v2>");
+    let find = |table: PathBuf| {
+        let offset = memchr::memmem::find(&fs::read(&table).ok()?, wanted.as_bytes())?;
+        Some((table, offset))
+    };
+    home.files("table").into_iter().find_map(find).unwrap()
+}
+
+fn damaged(home: &Home, shard: ShardId, number: u64) -> Running {
+    drop(filled(home, shard));
+    let (table, offset) = place_of(home, number);
+    flip_bit(&table, offset, 0);
+    let mut running = home.open(LIMITS);
+    assert!(running.store.get(shard, key(number).as_bytes()).is_err());
+    running
+}
+
+/// The keys that get an error. All others have their present value.
+#[track_caller]
+fn unreadable(store: &mut DiskStore, shard_of: impl Fn(&str) -> ShardId) -> Vec<u64> {
+    let fails = |&number: &u64| {
+        let found = store.get(shard_of(&key(number)), key(number).as_bytes());
+        found.map(|found| assert_eq!(found, Some(value(number, 2)), "key {number}")).is_err()
+    };
+    (0..KEYS).filter(fails).collect()
+}
+
+fn other_rows(round: u64) -> impl Iterator<Item = (String, Option<Bytes>)> {
+    (0..KEYS).map(move |number| (format!("other {number}"), Some(value(round, 0))))
+}
+
+fn wanted(running: &mut Running) -> Option<Place> {
+    loop {
+        let wanted = running.store.mend(SHARD);
+        if wanted.is_some() || !running.store.has_holes(SHARD) {
+            return wanted;
+        }
+        running.store.maintain();
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+}
+
+#[test]
+fn a_bad_block_costs_only_its_keys_and_nothing_hides_it() {
+    let (home, target_home) = (Home::in_memory(), Home::in_memory());
+    let mut running = damaged(&home, SHARD, 7);
+    // Flushes and merges go on above it.
+    (0..20).for_each(|round| write(&mut running, SHARD, other_rows(round)));
+    drop(running);
+    let mut running = home.open(LIMITS);
+    assert!(running.store.has_holes(SHARD), "a restart remembers it");
+
+    let mut target = target_home.open(LIMITS);
+    let copy = copy(&mut running, &mut target, SHARD);
+    assert!(DiskStore::copy_has_holes(&copy));
+    target.store.install(SHARD, copy);
+    target.sync();
+    drop(target);
+    for running in [&mut running, &mut target_home.open(LIMITS)] {
+        assert!(running.store.has_holes(SHARD) && !running.store.is_on_disk(SHARD));
+        assert_eq!(unreadable(&mut running.store, |_| SHARD), [7]);
+        assert!(running.store.scan(SHARD, 0, 1000).is_err());
+        write(running, SHARD, other_rows(0).chain([(key(7), Some(value(7, 2)))]));
+        assert_eq!(unreadable(&mut running.store, |_| SHARD), []);
+    }
+}
+
+#[test]
+fn a_split_leaves_the_hole_with_the_half_that_has_its_keys() {
+    let (home, whole) = (Home::in_memory(), ShardId(0));
+    let mut running = damaged(&home, whole, 7);
+    let sharding = Sharding::even(1).with_count(2);
+    running.store.split(sharding);
+    running.sync();
+    drop(running);
+    let mut running = home.open(LIMITS);
+    let shard_of = |key: &str| sharding.shard_of(slot_of(key.as_bytes())).unwrap();
+    assert!(running.store.has_holes(shard_of(&key(7))));
+    assert_eq!(unreadable(&mut running.store, shard_of), [7]);
+}
+
+#[test]
+fn a_table_that_is_away_for_a_while_costs_nothing() {
+    for is_away_at_the_start in [false, true] {
+        let home = Home::in_memory();
+        drop(filled(&home, SHARD));
+        let (table, _) = place_of(&home, 7);
+        let early = (!is_away_at_the_start).then(|| home.open(LIMITS));
+        fs::rename(&table, table.with_extension("away")).unwrap();
+        let mut running = early.unwrap_or_else(|| home.open(LIMITS));
+        assert_eq!(unreadable(&mut running.store, |_| SHARD).len() as u64, KEYS);
+        write(&mut running, SHARD, other_rows(0));
+
+        fs::rename(table.with_extension("away"), &table).unwrap();
+        running.until(|store| !store.has_holes(SHARD));
+        assert_eq!(unreadable(&mut running.store, |_| SHARD), []);
+        assert!(running.store.is_on_disk(SHARD));
+        drop(running);
+        assert!(!home.open(LIMITS).store.has_holes(SHARD));
+    }
+}
+
+#[test]
+fn a_tree_is_mended_from_one_whose_hole_is_in_any_other_block() {
+    let (home, other_home) = (Home::in_memory(), Home::in_memory());
+    for theirs in 0..KEYS {
+        [&home, &other_home].iter().for_each(|home| _ = fs::remove_dir_all(home.data()));
+        let (mut running, mut other) = (damaged(&home, SHARD, 7), damaged(&other_home, SHARD, theirs));
+        while let Some(from) = wanted(&mut running) {
+            let Ok(page) = other.store.rows(SHARD, &from, 1) else { break };
+            running.store.fill_hole(SHARD, page);
+        }
+        let is_lost = theirs == 7;
+        assert_eq!(running.store.has_holes(SHARD), is_lost, "their hole is at {theirs}");
+        running.sync();
+        drop(running);
+        assert_eq!(unreadable(&mut home.open(LIMITS).store, |_| SHARD), Vec::from_iter(is_lost.then_some(7)));
+    }
+}
+
+#[test]
+fn a_mend_takes_no_rows_from_before_its_files_and_undoes_no_later_write() {
+    let (home, other_home) = (Home::in_memory(), Home::in_memory());
+    let (mut running, mut other) = (damaged(&home, SHARD, 7), filled(&other_home, SHARD));
+    let deletion = || other_rows(0).chain([(key(7), None)]);
+    write(&mut running, SHARD, deletion());
+    let from = wanted(&mut running).unwrap();
+    running.store.fill_hole(SHARD, other.store.rows(SHARD, &from, 1 << 20).unwrap());
+    assert_eq!(running.store.mend(SHARD), Some(from));
+
+    write(&mut other, SHARD, deletion());
+    write(
+        &mut running,
+        SHARD,
+        (0..KEYS)
+            .map(|number| (format!("other {number}"), None))
+            .chain((8..KEYS).map(|number| (key(number), Some(value(number, 3))))),
+    );
+    while let Some(from) = wanted(&mut running) {
+        running.store.fill_hole(SHARD, other.store.rows(SHARD, &from, 1 << 20).unwrap());
+    }
+    for number in 0..KEYS {
+        let expected = (number != 7).then(|| value(number, if number < 7 { 2 } else { 3 }));
+        assert_eq!(running.store.get(SHARD, key(number).as_bytes()), Ok(expected));
+    }
+    assert_eq!(running.store.scan(SHARD, 0, 1000).unwrap().keys.len() as u64, KEYS - 1);
+}
