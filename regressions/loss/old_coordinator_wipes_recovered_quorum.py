@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A cluster that has been through `ebb recover` before loses its quorum again: three coordinators lose their disks, and the
 other two are down. `ebb recover` starts a new quorum, and the cluster serves. Then the two come back.
 

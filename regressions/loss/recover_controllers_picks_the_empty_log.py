@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """One home has three controllers. The power fails, and the first controller's log is lost. The other two logs are whole, but that
 is too few to elect a leader, so the admin runs `ebb up --recover-controllers`.
 

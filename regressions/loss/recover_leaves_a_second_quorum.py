@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """The machines of all three coordinators are off, and `ebb recover` starts a new quorum from the log of a former coordinator.
 Clients go on writing. Later the three machines come back, while the orchestrator is down for a few seconds. Then their
 gateways crash, and their agents restart them.

@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use ebb_protocol::Lineage;
 use serde::{Deserialize, Serialize};
 
 /// Where a [`ControllerCall`] is posted.
@@ -18,8 +19,12 @@ pub const CHOSEN_PORTS: std::ops::Range<u16> = 10_000..12_000;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ControllerCall {
     /// Succeeds once the receiver leads. It fails after [`crate::LONG_POLL`], or as soon as the receiver knows of a
-    /// controller that the caller doesn't.
-    AwaitLead { known: Vec<SocketAddr> },
+    /// controller that the caller doesn't. Each side gives the highest lineage that it has heard of.
+    AwaitLead {
+        known: Vec<SocketAddr>,
+        #[serde(default)]
+        lineage: Lineage,
+    },
     /// Answered with [`ControllerRow`]s.
     List,
     /// Answered with the [`SharedIdentity`].
@@ -28,8 +33,22 @@ pub enum ControllerCall {
     Add(ControllerPlace),
     /// Drops a controller that has stopped, by name.
     Forget(String),
-    /// The receiver goes on alone from whatever it has stored. It refuses if it has a leader.
-    Recover,
+    /// Answered with the receiver's [`ControllerLog`].
+    Inspect,
+    /// The receiver goes on alone from whatever it has stored, in a lineage above this one. It refuses if it has a leader.
+    Recover { highest: Lineage },
+}
+
+/// What one controller has to go on from. The greatest is the best.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ControllerLog {
+    /// The lineage, term and index of its last entry, if it has any.
+    pub last: Option<(Lineage, u64, u64)>,
+    /// The highest that it has heard of.
+    pub lineage: Lineage,
+    pub has_leader: bool,
+    /// Those that it knows, itself first.
+    pub controllers: Vec<SocketAddr>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,6 +8,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use ebb_protocol::Lineage;
+
 use crate::{Error, ErrorKind, Result};
 
 /// ```text
@@ -143,6 +145,8 @@ impl Home {
 #[derive(Clone, Debug)]
 pub struct ControllerList(PathBuf);
 
+const LINEAGE_MARK: &str = ", lineage ";
+
 impl ControllerList {
     pub fn in_folder(folder: &Path) -> Self {
         ControllerList(folder.join("controller-addresses"))
@@ -152,14 +156,27 @@ impl ControllerList {
         Self::parse(&fs::read_to_string(&self.0).unwrap_or_default())
     }
 
+    /// The highest in which a leader of these controllers has answered. It follows the addresses, unless it is 0.
+    pub fn lineage(&self) -> Lineage {
+        let text = fs::read_to_string(&self.0).unwrap_or_default();
+        text.split_once(LINEAGE_MARK).and_then(|(_, lineage)| lineage.trim().parse().ok()).unwrap_or(0)
+    }
+
     /// Several processes may call this at once. An empty list removes the file.
     pub fn write(&self, addresses: &[SocketAddr]) -> io::Result<()> {
+        self.write_with(addresses, 0)
+    }
+
+    /// The same, and raises the lineage.
+    pub fn write_with(&self, addresses: &[SocketAddr], lineage: Lineage) -> io::Result<()> {
         let folder = fs::File::open(self.0.parent().expect("it is in a folder"))?;
         folder.lock()?;
-        match addresses {
-            _ if self.read() == addresses => Ok(()),
-            [] => fs::remove_file(&self.0),
-            _ => ebb_files::replace(&self.0, Self::format(addresses).as_bytes()),
+        let (kept, list) = (self.lineage(), Self::format(addresses));
+        match (addresses, lineage.max(kept)) {
+            _ if self.read() == addresses && lineage <= kept => Ok(()),
+            ([], _) => fs::remove_file(&self.0),
+            (_, 0) => ebb_files::replace(&self.0, list.as_bytes()),
+            (_, lineage) => ebb_files::replace(&self.0, format!("{list}{LINEAGE_MARK}{lineage}").as_bytes()),
         }
     }
 

@@ -327,6 +327,55 @@ fn the_last_controller_goes_on_alone_only_when_told_to() {
     site.person.wait("db");
 }
 
+fn kept_logs(home: &Path) -> usize {
+    let files = fs::read_dir(home.join("orchestrator/raft")).unwrap();
+    files
+        .filter(|file| file.as_ref().unwrap().file_name().to_string_lossy().starts_with("log.before-"))
+        .count()
+}
+
+#[test]
+fn the_controllers_go_on_from_the_best_log_that_any_of_them_has() {
+    let mut site = Site::grow(SMALL);
+    site.person.ok("pause db");
+    let events = site.person.list("events");
+    site.controllers.pop();
+    let [first, second] = &site.controllers[..] else { unreachable!("two are left") };
+    first.ok("down");
+    fs::remove_dir_all(first.home().join("orchestrator/raft")).unwrap();
+
+    first.ok("up --recover-controllers");
+    await_ready(first, 2);
+    assert_eq!(site.person.list("events")[..events.len()], events);
+    assert_eq!(kept_logs(second.home()), 1);
+}
+
+#[test]
+fn controllers_that_were_only_silent_give_way_even_once_the_survivor_is_gone() {
+    let mut site = Site::grow(SMALL);
+    let old = await_ready(&site.person, 3);
+    old[1..].iter().for_each(|row| send(row, Signal::STOP));
+    let survivor = site.controllers.pop().unwrap();
+    eventually("the survivor to miss the others", || {
+        (survivor.command("up --recover-controllers").output().unwrap().status.success()).then_some(())
+    });
+    let url = format!("https://{}", text(&await_ready(&survivor, 1)[0]["address"]));
+    let _new = [join(&survivor, &url, "127.0.0.15"), join(&survivor, &url, "127.0.0.16")];
+    await_ready(&site.person, 3);
+    site.person.ok("pause db");
+    drop(survivor);
+
+    old[1..].iter().for_each(|row| send(row, Signal::CONT));
+    let urls = Vec::from_iter(old[1..].iter().map(|row| text(&row["address"])));
+    let list = site.person.home().join("controller-addresses");
+    let everyone = format!("{}, {}", urls.join(", "), fs::read_to_string(&list).unwrap());
+    eventually("the old logs to be set aside", || {
+        fs::write(&list, &everyone).unwrap();
+        assert!(is_paused(&site.person));
+        site.controllers.iter().all(|machine| kept_logs(machine.home()) == 1).then_some(())
+    });
+}
+
 #[test]
 fn a_home_of_another_installation_cannot_join() {
     let (one, other) = (Ebb::up_with("none"), Ebb::extra());

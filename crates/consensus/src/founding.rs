@@ -1,10 +1,10 @@
-//! Starting a quorum, and restarting a lost one.
+//! Starting a quorum, restarting a lost one, and giving way to one that was restarted elsewhere.
 //!
-//! Either makes this node a sole voter, so the caller must never do it beside a working quorum.
+//! Either start makes this node a sole voter, so the caller must never do it beside a working quorum.
 
 use std::collections::BTreeSet;
 
-use ebb_protocol::Time;
+use ebb_protocol::{Lineage, Time, lineage};
 use rand::Rng;
 
 use crate::log::{Checkpoint, LogPosition, Promises, Record};
@@ -13,25 +13,32 @@ use crate::store::apply_commands;
 use crate::{Machine, Quorum};
 
 impl<M: Machine> Quorum<M> {
-    /// Starts a quorum with `machine` as its first snapshot. Does nothing if this node has a log.
+    /// Starts the first quorum, with `machine` as its first snapshot. Does nothing if this node knows of one.
     pub fn found(&mut self, now: Time, machine: M) {
-        if !self.has_log() {
-            self.become_sole_voter(now, machine, self.node.lineage);
+        if !self.has_log() && self.node.lineage == 0 {
+            self.become_sole_voter(now, machine, 0);
         }
     }
 
-    /// Restarts the quorum from this log, if any, uncommitted entries included. Nodes of the old lineage drop their
-    /// logs as they hear of it.
-    pub fn restart_by_force(&mut self, now: Time, amend: impl FnOnce(&mut M)) {
+    /// Restarts the quorum from this log, if any, uncommitted entries included. The new lineage, which `amend` is
+    /// told, is above this node's and `highest`.
+    pub fn restart_by_force(&mut self, now: Time, highest: Lineage, amend: impl FnOnce(&mut M, Lineage)) {
         self.advance(|_, _| {});
         let mut machine = std::mem::take(&mut self.node.raft.store_mut().machine);
         for entry in self.node.store().unapplied().iter().filter(|entry| !entry.changes_membership) {
             apply_commands(&mut machine, &entry.data, |_, _| {});
         }
-        amend(&mut machine);
-        // The random half orders two lineages that were started at once.
-        let lineage = ((self.node.lineage >> 32) + 1) << 32 | u64::from(self.random.random::<u32>());
+        let lineage = lineage::after(highest.max(self.node.lineage), self.random.random());
+        amend(&mut machine, lineage);
         self.become_sole_voter(now, machine, lineage);
+    }
+
+    /// If the lineage is higher than this node's, it sets its log aside and waits for a leader to call it.
+    pub fn hear_of(&mut self, now: Time, lineage: Lineage) {
+        if lineage > self.node.lineage {
+            let promises = Promises { node: self.draw_node_id(), lineage, ..Promises::default() };
+            self.start_over(now, Record { promises, ..Record::default() });
+        }
     }
 
     /// A new quorum is durable once its leader has committed an entry after the checkpoint that began it.
@@ -39,7 +46,7 @@ impl<M: Machine> Quorum<M> {
         self.leader().is_some() && self.applied().index > 1
     }
 
-    fn become_sole_voter(&mut self, now: Time, mut machine: M, lineage: u64) {
+    fn become_sole_voter(&mut self, now: Time, mut machine: M, lineage: Lineage) {
         let node = self.draw_node_id();
         machine.set_quorum([self.member].into(), BTreeSet::new());
         let at = LogPosition { term: self.node.term() + 1, index: 1 };

@@ -5,7 +5,7 @@ use prost::Message as _;
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
-use crate::log::{Integrity, LogPosition, Promises, Record};
+use crate::log::{Integrity, LogPosition};
 use crate::membership::member_of;
 use crate::message::{Body, PeerMessage, Question};
 use crate::{Machine, Quorum, summary};
@@ -15,11 +15,7 @@ impl<M: Machine> Quorum<M> {
         if message.lineage < self.node.lineage {
             return self.node.tell(from, Body::IAm(self.node.id()));
         }
-        if message.lineage > self.node.lineage {
-            let promises =
-                Promises { node: self.draw_node_id(), lineage: message.lineage, ..Promises::default() };
-            self.start_over(now, Record { promises, ..Record::default() });
-        }
+        self.hear_of(now, message.lineage);
         match &message.body {
             Body::LogSummary { summary, .. } => self.compare_with_commit(summary.applied),
             Body::Checkpoint(checkpoint) => self.compare_with_commit(checkpoint.at),

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::Receiver;
 
 use ebb_files::{open_private, sync_folder_of};
+use ebb_protocol::Lineage;
 
 use crate::log::trailer;
 use crate::{Recovered, Write, WriteId};
@@ -57,6 +58,7 @@ impl Disk {
                 batch.bytes.append(&mut next.bytes);
                 (batch.id, batch.mark) = (next.id, next.mark);
             }
+            batch.begins.map(|lineage| self.set_aside(lineage)).transpose()?;
             let mut log = if batch.replaces_log {
                 LogFile::replace(&self.log_path, batch.bytes)?
             } else {
@@ -71,6 +73,18 @@ impl Disk {
             done(batch.id);
         }
         Ok(())
+    }
+
+    /// Gives the log a second name, which takes no room, before it is replaced.
+    fn set_aside(&self, successor: Lineage) -> io::Result<()> {
+        let kept = self.log_path.with_extension(format!("before-{successor:016x}"));
+        tracing::warn!(?kept, "the quorum was restarted by force, so this node's log is set aside");
+        match fs::hard_link(&self.log_path, &kept) {
+            // A crash came between this and the replacement.
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            linked => unless_missing(linked),
+        }?;
+        sync_folder_of(&kept)
     }
 
     /// No mark only costs time at the next start. A stale one could pass an old disk as current. The file stays open, so
@@ -136,7 +150,7 @@ mod tests {
             record.promises.term = term;
             let bytes = encode_block(&record);
             let mark = Mark { checksum: checksum_of(&bytes), is_in_doubt: false }.encode();
-            writes.send(Write { id: term, replaces_log: term == 0, bytes, mark }).unwrap();
+            writes.send(Write { id: term, replaces_log: term == 0, begins: None, bytes, mark }).unwrap();
         }
         drop(writes);
         Disk::open(folder.join("log"), folder.join("mark")).unwrap().0.serve(&unwritten, drop).unwrap();

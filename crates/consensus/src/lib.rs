@@ -36,7 +36,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::guard::Guard;
-use ebb_protocol::{MemberId, Time};
+use ebb_protocol::{Lineage, MemberId, Time};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -89,6 +89,8 @@ pub struct Write {
     pub id: WriteId,
     /// The bytes atomically replace the log. Otherwise they are appended.
     pub replaces_log: bool,
+    /// The log that they replace is of a lineage before this one, and is kept under another name.
+    pub begins: Option<Lineage>,
     pub bytes: Vec<u8>,
     pub mark: Vec<u8>,
 }
@@ -298,7 +300,7 @@ impl<M: Machine> Quorum<M> {
     }
 
     /// Rises when a lost quorum is restarted by force. A lineage and a term together name one leader.
-    pub fn lineage(&self) -> u64 {
+    pub fn lineage(&self) -> Lineage {
         self.node.lineage
     }
 

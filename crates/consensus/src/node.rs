@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use ebb_protocol::MemberId;
+use ebb_protocol::{Lineage, MemberId};
 use prost::Message as _;
 use raft::eraftpb::{ConfChangeV2, Message, MessageType};
 use raft::{ReadState, StateRole};
@@ -41,7 +41,9 @@ impl Compaction {
 
 pub(crate) struct Node<M: Machine> {
     pub raft: Raft<M>,
-    pub lineage: u64,
+    pub lineage: Lineage,
+    /// The file has entries of an earlier lineage, until the next write.
+    has_earlier_log: bool,
     /// Its mark vouches for its log only while this is `Whole`.
     pub integrity: Integrity,
     /// It leads an idle cluster.
@@ -65,6 +67,7 @@ impl<M: Machine> Node<M> {
         Ok(Self {
             raft: Raft::new(node, store)?,
             lineage,
+            has_earlier_log: false,
             integrity: Integrity::Whole,
             is_idle: false,
             last_checksum: 0,
@@ -87,7 +90,8 @@ impl<M: Machine> Node<M> {
         let fresh = Self::new(state, 0, self.compaction.least_bytes).expect("the state was just built");
         let (outputs, last_write, last_checksum) =
             (std::mem::take(&mut self.outputs), self.last_write, self.last_checksum);
-        *self = Self { outputs, last_write, last_checksum, integrity, ..fresh };
+        let has_earlier_log = fresh.lineage > self.lineage && self.last().index > 0;
+        *self = Self { outputs, last_write, last_checksum, integrity, has_earlier_log, ..fresh };
         self.write(Vec::new());
     }
 
@@ -240,7 +244,8 @@ impl<M: Machine> Node<M> {
         self.last_checksum = checksum_of(&bytes);
         let mark =
             Mark { checksum: self.last_checksum, is_in_doubt: self.integrity != Integrity::Whole }.encode();
-        self.outputs.push(Output::Write(Write { id, replaces_log, bytes, mark }));
+        let begins = std::mem::take(&mut self.has_earlier_log).then_some(self.lineage);
+        self.outputs.push(Output::Write(Write { id, replaces_log, begins, bytes, mark }));
     }
 
     fn check_against_last_write(&mut self, now: Promises) {

@@ -6,10 +6,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use ebb_coordinator::{ControlPlane, LinkEvent};
-use ebb_net::Endpoint;
-use ebb_net::admin::{AdminClient, AdminError};
+use ebb_net::admin::{AdminClient, AdminError, DirectCall, DirectReply};
 use ebb_net::cuts::{Cut, Cuts};
-use ebb_protocol::admin::{AdminReply, AdminRequest, Change, MemberSpec, Observation};
+use ebb_net::{Endpoint, OPERATOR};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, MemberSpec, Observation};
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Registration, Report};
 use ebb_protocol::launch::{Directory, LAUNCH_FORMAT, MemberLaunch};
 use ebb_protocol::{BootId, ClusterId, DiskId, MemberConfig, MemberId};
@@ -54,7 +54,7 @@ async fn run_member(launch: MemberLaunch, listener: std::net::TcpListener, has_m
                 LinkEvent::SessionOpened => control.report(Report::Register(registration.clone())),
                 LinkEvent::Order(_) => has_map.store(true, Ordering::SeqCst),
                 LinkEvent::SessionLost => has_map.store(false, Ordering::SeqCst),
-                LinkEvent::Pulse => {}
+                LinkEvent::Pulse | LinkEvent::Lineage(_) => {}
             },
             _ = heartbeats.tick() => control.report(Report::Heartbeat(Heartbeat::default())),
         }
@@ -261,6 +261,37 @@ fn a_quorum_is_restarted_by_force_only_once_it_is_lost() {
     assert_eq!(reply.unwrap(), AdminReply::Done);
     cluster.move_voters(ids(1..=5));
     cluster.wait_for_sessions();
+}
+
+#[test]
+fn coordinators_that_were_only_cut_off_give_way_to_a_restarted_quorum_and_keep_their_logs() {
+    let (mut cluster, old, rest) = (Cluster::new(), ids(1..=5), ids(6..=MEMBERS));
+    let cut = |from: &BTreeSet<_>, to: &BTreeSet<_>| Cut { from: from.clone(), to: to.clone() };
+    let outside = ids([0]).union(&rest).copied().collect();
+    let cuts = Cuts { cuts: vec![cut(&old, &outside), cut(&outside, &old)], ..Cuts::default() };
+    let path = Cuts::path_beside(&cluster.folder.path().join("directory.json"));
+    cluster.stop(&rest);
+    cluster.publish(&path, serde_json::to_vec(&cuts).unwrap());
+    cluster.start(rest);
+    let inventory =
+        Inventory { members: ids(1..=MEMBERS).into_iter().map(spec).collect(), ..Default::default() };
+    let reply = cluster.runtime.block_on(cluster.admin.force_quorum(MemberId(6), inventory));
+    assert_eq!(reply.unwrap(), AdminReply::Done);
+    let lineage = cluster.wait_for("the new quorum answers", |_, _| true).quorum.lineage;
+
+    std::fs::remove_file(path).unwrap();
+    assert_eq!(cluster.wait_for_sessions().quorum.voters, ids([6]));
+    cluster.wait_for("each old log is set aside", |cluster, _| {
+        let kept = |member| format!("volume-{member}/coordinator/log.before-{lineage:016x}");
+        old.iter().all(|member| cluster.folder.path().join(kept(member)).exists())
+    });
+
+    cluster.stop(&ids(1..=MEMBERS));
+    cluster.start(ids([7]));
+    let (endpoint, address) =
+        (Endpoint::new(CLUSTER, OPERATOR, BootId(1), KEY), cluster.directory.members[&MemberId(7)]);
+    let reply = cluster.runtime.block_on(endpoint.call(MemberId(7), address, &DirectCall::Inspect));
+    assert_eq!(reply.unwrap(), DirectReply::Inspected(None, lineage));
 }
 
 #[test]

@@ -58,7 +58,7 @@ async fn serve(
                 primaries: vec![Some(MEMBER)],
                 members: vec![member],
             };
-            writer.send(&News { is_cut_off: false, view: Some(view) }).await?;
+            writer.send(&News { lineage: 0, is_cut_off: false, view: Some(view) }).await?;
         } else {
             let Forward::<Request> { id, .. } = reader.next().await?;
             let verdict = match *in_charge.borrow() == myself {

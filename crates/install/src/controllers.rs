@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use ebb_api::{CHOSEN_PORTS, Client, ControllerPlace, ControllerRow, Credentials, Error, ErrorKind, Home};
+use ebb_api::{CHOSEN_PORTS, Client, ControllerPlace, ControllerRow, Credentials, Error, Home};
 use ebb_host::memory::Memory;
 use ebb_host::process::{Found, Process, Role};
 use ebb_host::{Setup, files};
@@ -13,9 +13,6 @@ use tokio::time::{sleep, timeout};
 
 use super::up::{Awaited, PATIENCE, POLL, take};
 use super::{Installation, UpOptions, UpReport};
-
-/// Long enough for an election among controllers that have just started.
-const LEADER_SEARCH: Duration = Duration::from_secs(3);
 
 pub(super) fn parse_count(text: &str) -> Result<usize, String> {
     let count = text.trim().parse().ok().filter(|count| [1, 3, 5].contains(count));
@@ -59,9 +56,10 @@ impl Installation {
         let (present, new): (Vec<_>, Vec<_>) =
             homes.iter().partition(|home| **home == self.home || is_prepared(home));
         let mut start = |home| self.start_controller(home, setup, running, report);
-        let mut started = present.into_iter().map(&mut start).collect::<Result<Vec<_>>>()?;
+        let mut started = present.iter().copied().map(&mut start).collect::<Result<Vec<_>>>()?;
+        let mut notes = Vec::new();
         if options.recover_controllers {
-            self.recover_controllers(&started[0]).await?;
+            notes = self.recover_controllers(&present, &started).await?;
         }
         let client = self.await_leader(&started).await?;
         for home in new {
@@ -70,6 +68,7 @@ impl Installation {
                 .await?;
             started.push(start(home)?);
         }
+        report.warnings.extend(notes);
         Ok((client, started))
     }
 
@@ -121,23 +120,8 @@ impl Installation {
         Ok(Awaited { name: format!("the {name}"), process, log })
     }
 
-    /// One that has just started, or was dropped, may not know of a leader that there is.
-    async fn recover_controllers(&self, first: &Awaited) -> Result<()> {
-        if timeout(LEADER_SEARCH, self.await_leader(&[])).await.is_ok() {
-            bail!(Error::refused("the controllers have a leader, so there is nothing to recover from"));
-        }
-        let deadline = Instant::now() + PATIENCE;
-        loop {
-            match async { Client::for_home(&self.home)?.recover_controllers().await }.await {
-                Err(error) if error.kind == ErrorKind::Unreachable => first.check(&first.name, deadline)?,
-                outcome => return Ok(outcome?),
-            }
-            sleep(POLL).await;
-        }
-    }
-
     /// It takes only most of the controllers.
-    async fn await_leader(&self, started: &[Awaited]) -> Result<Client> {
+    pub(super) async fn await_leader(&self, started: &[Awaited]) -> Result<Client> {
         let deadline = Instant::now() + PATIENCE;
         loop {
             // The others may answer before a controller with an empty disk has written down its address.

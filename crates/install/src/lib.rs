@@ -7,6 +7,7 @@ mod connect;
 mod controllers;
 mod join;
 mod kubectl;
+mod recovery;
 mod up;
 
 use std::io::{ErrorKind, Read, Write};

@@ -49,6 +49,10 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
                 heartbeat_due.as_mut().reset(Instant::now());
             }
             Some(LinkEvent::SessionLost) => info!("lost the coordinators"),
+            Some(LinkEvent::Lineage(lineage)) => {
+                info!(lineage, "the coordinators were restarted by force, so earlier epochs are over");
+                member.feed().enter_lineage(lineage);
+            }
             Some(LinkEvent::Order(order)) => obey(&member, order),
         }
     }

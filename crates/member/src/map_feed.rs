@@ -96,9 +96,11 @@ pub async fn serve(member: &Member, peer: Handshake, stream: TcpStream) -> Resul
         match timeout(ABANDONED_AFTER, reader.next()).await.map_err(|_| NetError::TimedOut)?? {
             Question::Map => {
                 let view = timeout(LONGEST_POLL, changed.changed()).await.ok().and_then(|_| view(member));
-                let is_cut_off =
-                    member.now() > CUT_OFF_AFTER && !member.control.has_heard_within(CUT_OFF_AFTER);
-                writer.send(&News { is_cut_off, view }).await?;
+                let lineage = member.node.borrow().routing().lineage();
+                // A lineage's maps are numbered above it.
+                let is_cut_off = member.map_feed.version.get() < lineage
+                    || (member.now() > CUT_OFF_AFTER && !member.control.has_heard_within(CUT_OFF_AFTER));
+                writer.send(&News { lineage, is_cut_off, view }).await?;
             }
             Question::CheckIn(address, metrics) => {
                 note_gateway(member, Some((address, metrics)));

@@ -2,16 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, MemberSpec, Refusal};
 use ebb_protocol::launch::Directory;
-use ebb_protocol::{BootId, ClusterId, MemberId};
+use ebb_protocol::{BootId, ClusterId, Lineage, MemberId, lineage};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::leader::{Heard, LeaderLine, find_leader, listen};
+use crate::lineage::Highest;
 use crate::search::Whereabouts;
 use crate::{Channel, Endpoint, NetError, OPERATOR};
 
@@ -45,14 +46,15 @@ pub enum DirectCall {
 pub enum DirectReply {
     Done,
     Refused(Refusal),
-    Inspected(Option<Survivor>),
+    /// With the highest lineage that the member has heard of.
+    Inspected(Option<Survivor>, Lineage),
 }
 
 impl From<DirectReply> for AdminReply {
     fn from(reply: DirectReply) -> Self {
         match reply {
             DirectReply::Refused(refusal) => Self::Refused(refusal),
-            DirectReply::Done | DirectReply::Inspected(_) => Self::Done,
+            DirectReply::Done | DirectReply::Inspected(..) => Self::Done,
         }
     }
 }
@@ -60,7 +62,7 @@ impl From<DirectReply> for AdminReply {
 /// A member that holds a coordinator's log. The greatest has the best one.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Survivor {
-    pub lineage: u64,
+    pub lineage: Lineage,
     /// Of its last entry.
     pub term: u64,
     pub index: u64,
@@ -89,6 +91,7 @@ pub struct AdminClient {
     endpoint: Endpoint,
     directory: Directory,
     known: Whereabouts,
+    highest: Highest,
     line: Option<LeaderLine>,
     timeout: Duration,
 }
@@ -99,6 +102,7 @@ impl AdminClient {
             endpoint: Endpoint::new(cluster, OPERATOR, BootId(rand::random()), peer_key),
             directory,
             known: Whereabouts::default(),
+            highest: Highest::default(),
             line: None,
             timeout: DEFAULT_TIMEOUT,
         }
@@ -139,15 +143,19 @@ impl AdminClient {
         request: &AdminRequest,
         latest: &impl Fn() -> Option<Directory>,
     ) -> AdminReply {
-        let Self { endpoint, directory, known, line: kept, .. } = self;
-        let (endpoint, directory) = (&*endpoint, &*directory);
+        let Self { endpoint, directory, known, highest, line: kept, .. } = self;
+        let (endpoint, directory, highest) = (&*endpoint, &*directory, &*highest);
+        highest.raise(directory.lineage);
         let find = |known: Whereabouts, least_term| async move {
             let mut unread = Some(directory.clone());
-            find_leader(endpoint, Channel::Admin, &known, least_term, || unread.take().or_else(latest)).await
+            find_leader(endpoint, Channel::Admin, highest, &known, least_term, || {
+                unread.take().or_else(latest)
+            })
+            .await
         };
         loop {
             // Taken while in use, so that a cancelled request's reply can't answer the next one.
-            let mut line = match kept.take() {
+            let mut line = match kept.take().filter(|line| line.known.lineage >= highest.get()) {
                 Some(line) => line,
                 None => find(known.clone(), 0).await,
             };
@@ -180,7 +188,10 @@ impl AdminClient {
         };
         let calls: JoinSet<_> = self.directory.members.keys().map(ask).collect();
         let found = calls.join_all().await.into_iter().filter_map(|reply| match reply {
-            (member, Ok(DirectReply::Inspected(survivor))) => Some((member, survivor)),
+            (member, Ok(DirectReply::Inspected(survivor, lineage))) => {
+                self.highest.raise(lineage);
+                Some((member, survivor))
+            }
             _ => None,
         });
         found.collect()
@@ -190,17 +201,19 @@ impl AdminClient {
     pub async fn are_blank(&self, members: &BTreeSet<MemberId>) -> bool {
         let calls: JoinSet<_> =
             members.iter().map(|member| self.call(*member, DirectCall::Inspect)).collect();
-        calls.join_all().await.iter().all(|reply| matches!(reply, Ok(DirectReply::Inspected(None))))
+        calls.join_all().await.iter().all(|reply| matches!(reply, Ok(DirectReply::Inspected(None, _))))
     }
 
     /// The last resort when the quorum is lost for good: restarts it on this member, whose log may lack the
-    /// latest changes or be empty. Refused while the member can reach a leader.
+    /// latest changes or be empty. Refused while the member can reach a leader. The new lineage is above all that
+    /// [`inspect`](Self::inspect) has shown this client.
     pub async fn force_quorum(
         &self,
         founder: MemberId,
         inventory: Inventory,
     ) -> Result<AdminReply, AdminError> {
-        self.order(founder, DirectCall::ForceQuorum(inventory)).await
+        let lineage = inventory.lineage.max(self.highest.get()).max(lineage::reached_by(SystemTime::now()));
+        self.order(founder, DirectCall::ForceQuorum(Inventory { lineage, ..inventory })).await
     }
 
     async fn order(&self, member: MemberId, call: DirectCall) -> Result<AdminReply, AdminError> {

@@ -45,10 +45,12 @@ pub enum Channel {
     Gateway,
     /// The member tells a gateway who leads each shard.
     Map,
+    /// Each side sends the highest lineage that it has heard of.
+    Lineage,
 }
 
 impl Channel {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 10] = [
         Self::Shard,
         Self::Copy,
         Self::Session,
@@ -58,6 +60,7 @@ impl Channel {
         Self::Metrics,
         Self::Gateway,
         Self::Map,
+        Self::Lineage,
     ];
 }
 

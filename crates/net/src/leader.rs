@@ -9,6 +9,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::lineage::Highest;
 use crate::search::{Contact, Search, Whereabouts};
 use crate::{Channel, Endpoint, FrameReader, FrameWriter, NetError};
 
@@ -44,11 +45,13 @@ pub struct LeaderLine {
 
 type Hint = (Contact, Whereabouts, oneshot::Sender<bool>);
 
-/// Searches until a member says that it leads in `least_term` or later. `new_directory` is polled for
-/// the directory, and returns it at least the first time.
+/// Searches until a member says that it leads in the `highest` lineage, which rises with all that the search hears. If
+/// that is the lineage of `known`, it must lead in `least_term` or later. `new_directory` is polled for the directory,
+/// and returns it at least the first time.
 pub async fn find_leader(
     endpoint: &Endpoint,
     channel: Channel,
+    highest: &Highest,
     known: &Whereabouts,
     least_term: u64,
     mut new_directory: impl FnMut() -> Option<Directory>,
@@ -59,6 +62,7 @@ pub async fn find_leader(
     let mut lines = JoinSet::new();
     loop {
         if let Some(directory) = new_directory() {
+            highest.raise(directory.lineage);
             search.read_directory(directory);
         }
         for contact in search.due(start.elapsed()) {
@@ -66,9 +70,19 @@ pub async fn find_leader(
             lines.spawn(async move { (contact, ask(&endpoint, contact, channel, &hints).await) });
         }
         tokio::select! {
-            Some((from, hint, keep)) = hints.recv() => drop(keep.send(search.heard(from, &hint))),
+            Some((from, hint, keep)) = hints.recv() => {
+                highest.raise(hint.lineage);
+                let _ = keep.send(search.heard(from, &hint));
+            }
             Some(Ok((contact, outcome))) = lines.join_next() => match outcome {
-                Ok(line) if line.term >= least_term => return line,
+                Ok(line) if line.known.lineage < highest.get() => {
+                    highest.compare_with(endpoint, contact);
+                    search.ended(contact, start.elapsed());
+                }
+                Ok(line) if (line.known.lineage, line.term) >= (known.lineage, least_term) => {
+                    highest.raise(line.known.lineage);
+                    return line;
+                }
                 // An old leader hangs up on its sessions before it leads again, so it isn't asked twice.
                 Ok(_) => {}
                 Err(_) => search.ended(contact, start.elapsed()),

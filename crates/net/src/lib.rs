@@ -10,6 +10,7 @@ pub mod frame;
 mod handshake;
 mod keepalive;
 pub mod leader;
+pub mod lineage;
 mod link;
 mod occupants;
 pub mod search;

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_protocol::launch::Directory;
-use ebb_protocol::{MemberId, Time};
+use ebb_protocol::{Lineage, MemberId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::leader::SUSPICION;
@@ -32,6 +32,8 @@ pub type Contact = (MemberId, SocketAddr);
 pub struct Whereabouts {
     pub leader: Option<Contact>,
     pub coordinators: Vec<Contact>,
+    /// A leader's own, and otherwise the highest that the process has heard of.
+    pub lineage: Lineage,
 }
 
 impl Whereabouts {

@@ -41,7 +41,7 @@ fn new_addresses_are_tried_while_the_old_ones_hang() {
 fn a_hint_is_followed_at_once_and_a_bystander_is_let_go() {
     let mut search = search();
     search.due(Time::ZERO);
-    let hint = Whereabouts { leader: Some(contact(9, 1)), coordinators: Vec::new() };
+    let hint = Whereabouts { leader: Some(contact(9, 1)), ..Whereabouts::default() };
     assert!(!search.heard(contact(15, 1), &hint));
     assert!(search.heard(contact(1, 1), &hint));
     assert_eq!(search.due(Time::ZERO), [contact(9, 1)]);

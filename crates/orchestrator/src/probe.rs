@@ -25,6 +25,6 @@ pub async fn ask(endpoint: &Endpoint, member: MemberId, address: SocketAddr) -> 
         return None;
     }
     let log = endpoint.call(member, address, &DirectCall::Inspect).await;
-    let suspects_old_disk = matches!(log, Ok(DirectReply::Inspected(Some(log))) if log.suspects_old_disk);
+    let suspects_old_disk = matches!(log, Ok(DirectReply::Inspected(Some(log), _)) if log.suspects_old_disk);
     Some(Leaderless { suspects_old_disk })
 }

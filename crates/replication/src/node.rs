@@ -9,7 +9,7 @@ use ebb_protocol::operation::{Operation, Outcome};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::Store;
 use ebb_protocol::waits::{Sidelined, Waits};
-use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
+use ebb_protocol::{BootId, EpochNumber, Lineage, MemberId, ShardId, Time};
 
 use crate::copying::CopyRequest;
 use crate::local::{Local, Output, Term, Ticket};
@@ -152,6 +152,9 @@ impl<S: Store, O: Operation> Node<S, O> {
 
     /// `boot` is the sender's.
     pub fn receive(&mut self, from: MemberId, boot: BootId, message: Message) {
+        if message.epoch < self.local.routing.lineage() {
+            return;
+        }
         let admitted = self.fence.admit(&self.local.store, (from, boot), message);
         let Some(Message { shard, epoch, body, .. }) = admitted else { return };
         let term = Term { shard, epoch };
@@ -173,6 +176,15 @@ impl<S: Store, O: Operation> Node<S, O> {
             bytes: self.local.store.usage(shard).bytes,
         };
         self.local.store.shards().into_iter().map(holding).collect()
+    }
+
+    /// Ends its part in every epoch of earlier lineages, whose shards may have gone on without it.
+    pub fn enter_lineage(&mut self, lineage: Lineage) {
+        if self.local.routing.enter(lineage) {
+            for id in Vec::from_iter(self.shards.all.keys().copied()) {
+                self.shards.touch(id).forget_record(&mut self.local);
+            }
+        }
     }
 
     /// For the registration.

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use ebb_protocol::map::{MapUpdate, Peer};
 use ebb_protocol::sharding::Sharding;
-use ebb_protocol::{MemberId, ShardId};
+use ebb_protocol::{Lineage, MemberId, ShardId};
 
 /// May lag behind the map. It directs clients and messages, and decides nothing.
 #[derive(Debug, Default)]
 pub struct Routing {
+    lineage: Lineage,
     version: u64,
     peers: BTreeMap<MemberId, Peer>,
     sharding: Sharding,
@@ -48,6 +49,21 @@ impl Routing {
         if let Some(known) = self.primaries.get_mut(usize::from(shard.0)) {
             self.changes += u64::from(known.replace(primary) != Some(primary));
         }
+    }
+
+    /// The highest that this member has heard of. No epoch below it counts.
+    pub fn lineage(&self) -> Lineage {
+        self.lineage
+    }
+
+    /// Forgets who led under earlier lineages. Returns false unless this one is news.
+    pub(crate) fn enter(&mut self, lineage: Lineage) -> bool {
+        let is_news = lineage > self.lineage;
+        if is_news {
+            (self.lineage, self.changes) = (lineage, self.changes + 1);
+            self.primaries.fill(None);
+        }
+        is_news
     }
 
     /// Returns false for an update that is older than what is known.

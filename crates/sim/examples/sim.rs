@@ -74,6 +74,9 @@ struct Kind {
     /// Wait for convergence as soon as the faults end, and allow no failover after that
     #[arg(long)]
     aftermath: bool,
+    /// Restart the quorum by force while its voters are away, and bring them back
+    #[arg(long)]
+    old_quorum: bool,
     /// Roll a change out over several clusters with toy databases
     #[arg(long)]
     fleet: bool,
@@ -121,6 +124,7 @@ fn run_seed(seed: u64, kind: Kind) -> Result<Summary, Broken> {
         None if kind.limp => ebb_sim::limp(seed),
         None if kind.slow_survivor => ebb_sim::slow_survivor(seed),
         None if kind.aftermath => ebb_sim::aftermath(seed),
+        None if kind.old_quorum => ebb_sim::old_quorum(seed),
         None if kind.fleet => ebb_sim::fleet::run(seed),
         None if kind.rough => ebb_sim::rough(seed),
         None if kind.controllers => ebb_sim::controllers::run(&[], seed).map(Summary::from),

@@ -14,6 +14,7 @@ mod faults;
 pub mod fleet;
 pub mod guards;
 mod member;
+mod old_quorum;
 mod operator;
 mod orchestrator;
 mod recovery;
@@ -27,6 +28,7 @@ mod verdict;
 mod world;
 
 pub use aftermath::aftermath;
+pub use old_quorum::old_quorum;
 pub use rough::rough;
 pub use slow::{leader_on_a_bad_link, leader_on_a_slow_disk, slow_survivor};
 pub use story::Summary;

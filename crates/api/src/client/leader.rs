@@ -2,6 +2,9 @@
 //!
 //! The client keeps a question open at every controller but the leader: "answer when you lead". So it learns of a
 //! new leader as soon as there is one, and needs no timeout to give up on a machine that has gone silent.
+//!
+//! After a forced restart, the controllers that were left out may still have a leader. The question and its answer carry
+//! lineages, so the client follows only the highest, and an earlier leader that it can reach gives way.
 
 use std::{
     collections::BTreeMap,
@@ -10,10 +13,11 @@ use std::{
     time::Duration,
 };
 
+use ebb_protocol::Lineage;
 use tokio::{sync::watch, task::AbortHandle, time::sleep};
 
 use super::link::{Link, Location};
-use super::transport::{Answer, exchange};
+use super::transport::{Answer, decode, exchange};
 use crate::{
     CONTROLLER_PATH, ControllerCall, ControllerList, Credentials, Error, ErrorKind, LONG_POLL, Result,
 };
@@ -27,8 +31,21 @@ struct Knowledge {
     /// As a leader last listed them, and as they were saved.
     confirmed: Vec<SocketAddr>,
     leader: Option<Leader>,
+    /// The highest that it has heard of.
+    lineage: Lineage,
     /// The locations that could not be reached a moment ago.
     down: BTreeMap<Arc<Location>, Error>,
+}
+
+impl Knowledge {
+    /// Returns whether the lineage is news.
+    fn raise(&mut self, lineage: Lineage) -> bool {
+        let is_news = lineage > self.lineage;
+        if is_news {
+            (self.lineage, self.leader) = (lineage, None);
+        }
+        is_news
+    }
 }
 
 #[derive(Clone)]
@@ -47,12 +64,12 @@ impl Leader {
 struct Shared {
     knowledge: watch::Sender<Knowledge>,
     file: Option<ControllerList>,
+    credentials: Arc<Credentials>,
 }
 
 pub(super) struct Finder {
     /// From the URL or the home. They are tried for good, whatever the controllers say.
     pub given: Vec<Link>,
-    credentials: Arc<Credentials>,
     shared: Arc<Shared>,
     askers: Mutex<BTreeMap<Location, Asker>>,
 }
@@ -67,8 +84,8 @@ impl Drop for Asker {
 
 impl Finder {
     pub fn new(given: Vec<Link>, credentials: Arc<Credentials>, file: Option<ControllerList>) -> Self {
-        let shared = Arc::new(Shared { knowledge: watch::Sender::default(), file });
-        let finder = Finder { given, credentials, shared, askers: Mutex::default() };
+        let shared = Arc::new(Shared { knowledge: watch::Sender::default(), file, credentials });
+        let finder = Finder { given, shared, askers: Mutex::default() };
         finder.read_file();
         finder
     }
@@ -76,6 +93,8 @@ impl Finder {
     /// Another process of this machine may have learnt more.
     pub fn read_file(&self) {
         self.shared.add(&self.shared.file.iter().flat_map(ControllerList::read).collect::<Vec<_>>());
+        let kept = self.shared.file.as_ref().map_or(0, ControllerList::lineage);
+        self.shared.knowledge.send_if_modified(|knowledge| knowledge.raise(kept));
     }
 
     pub fn controllers(&self) -> Vec<SocketAddr> {
@@ -131,7 +150,7 @@ impl Finder {
         askers.retain(|location, asker| wanted.contains(location) && !asker.0.is_finished());
         for location in &wanted {
             if !askers.contains_key(location) {
-                let link = Link::new(location.clone(), &self.credentials)?;
+                let link = Link::new(location.clone(), &self.shared.credentials)?;
                 let task = tokio::spawn(self.shared.clone().keep_asking(link));
                 askers.insert(location.clone(), Asker(task.abort_handle()));
             }
@@ -150,10 +169,14 @@ impl Shared {
         loop {
             let _ = news.wait_for(|it| !it.leader.as_ref().is_some_and(|it| it.is(&link, address))).await;
             self.knowledge.send_if_modified(|knowledge| knowledge.down.remove(&link.location).is_some());
-            let known = self.knowledge.borrow().controllers.clone();
-            let call = ControllerCall::AwaitLead { known: known.clone() };
-            let answer = exchange(&link, &known, CONTROLLER_PATH, &call, 2 * LONG_POLL).await;
+            let answer = self.ask(&link).await;
             address = answer.controllers.first().copied().or(address);
+            if let Ok(body) = &answer.body
+                && !self.follows(decode(body).unwrap_or(0), &answer.controllers)
+            {
+                sleep(RETRY).await;
+                continue;
+            }
             self.note(&link, &answer);
             match answer.body {
                 Ok(_) => {
@@ -166,6 +189,27 @@ impl Shared {
                 }
             }
         }
+    }
+
+    /// The question is put together at once.
+    fn ask(&self, link: &Link) -> impl Future<Output = Answer> + use<> {
+        let Knowledge { controllers, lineage, .. } = &*self.knowledge.borrow();
+        let (link, known) = (link.clone(), controllers.clone());
+        let call = ControllerCall::AwaitLead { known: known.clone(), lineage: *lineage };
+        async move { exchange(&link, &known, CONTROLLER_PATH, &call, 2 * LONG_POLL).await }
+    }
+
+    /// Whether to follow a leader of this lineage. A new one is told to the controllers that it leaves out.
+    fn follows(&self, lineage: Lineage, listed: &[SocketAddr]) -> bool {
+        if self.knowledge.send_if_modified(|knowledge| knowledge.raise(lineage)) {
+            self.file.iter().for_each(|file| drop(file.write_with(listed, lineage)));
+            let known = self.knowledge.borrow().controllers.clone();
+            let left_out = known.into_iter().filter(|address| !listed.contains(address));
+            for link in left_out.flat_map(|address| Link::to(address, &self.credentials)) {
+                tokio::spawn(self.ask(&link));
+            }
+        }
+        lineage == self.knowledge.borrow().lineage
     }
 
     /// Only the leader's list can take a controller off.

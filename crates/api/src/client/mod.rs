@@ -257,9 +257,14 @@ impl Client {
         self.call(ControllerCall::Forget(name.into())).await
     }
 
-    /// Has the controller at [`url`](Self::url) go on alone.
-    pub async fn recover_controllers(&self) -> Result<()> {
-        self.transport.post_here(CONTROLLER_PATH, &ControllerCall::Recover, TIMEOUT).await
+    /// That of the controller at [`url`](Self::url).
+    pub async fn controller_log(&self) -> Result<ControllerLog> {
+        self.transport.post_here(CONTROLLER_PATH, &ControllerCall::Inspect, TIMEOUT).await
+    }
+
+    /// Has the controller at [`url`](Self::url) go on alone, in a lineage above `highest`.
+    pub async fn recover_controllers(&self, highest: ebb_protocol::Lineage) -> Result<()> {
+        self.transport.post_here(CONTROLLER_PATH, &ControllerCall::Recover { highest }, TIMEOUT).await
     }
 }
 

@@ -145,7 +145,7 @@ fn unanswered(error: Error, reached: Reached) -> Answer {
     Answer { body: Err(error), controllers: Vec::new(), reached }
 }
 
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     serde_json::from_slice(bytes).map_err(|error| {
         Error::failed(format!(
             "the orchestrator's answer makes no sense: {error}; is it the same version of ebb?"

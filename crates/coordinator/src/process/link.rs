@@ -11,6 +11,7 @@ use tokio::net::tcp::OwnedWriteHalf;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
 use super::directory::DirectoryFile;
+use super::lineage::LineageFile;
 use super::{LinkEvent, Shared};
 
 struct Link {
@@ -20,12 +21,19 @@ struct Link {
 
 pub(super) async fn run(
     shared: Arc<Shared>,
+    mut file: LineageFile,
     mut reports: UnboundedReceiver<Report>,
     events: UnboundedSender<LinkEvent>,
 ) {
     let link = Link { shared, events };
     let (mut successor, mut backoff, mut pause) = (None, Backoff::default(), Duration::ZERO);
+    let mut lineage = 0;
     loop {
+        let highest = link.shared.highest.get();
+        if std::mem::replace(&mut lineage, highest) < highest {
+            link.emit(LinkEvent::Lineage(lineage));
+        }
+        file.keep(lineage).await;
         let search = async {
             if let Some(line) = successor.take() {
                 return line;
@@ -38,8 +46,13 @@ pub(super) async fn run(
         };
         let line = tokio::select! {
             line = search => line,
+            () = link.shared.highest.passes(lineage) => continue,
             () = async { while reports.recv().await.is_some() {} } => return,
         };
+        if line.known.lineage != lineage {
+            successor = Some(line).filter(|line| line.known.lineage > lineage);
+            continue;
+        }
         let mut was_served = false;
         successor = link.hold_session(line, &mut reports, &mut backoff, &mut was_served).await;
         pause = backoff.session_ended(was_served);
@@ -50,7 +63,8 @@ impl Link {
     async fn find(&self, known: Whereabouts, least_term: u64) -> LeaderLine {
         let mut directory = DirectoryFile::new(&self.shared.launch);
         let new_directory = || directory.read_if_changed();
-        find_leader(&self.shared.endpoint, Channel::Session, &known, least_term, new_directory).await
+        let Shared { endpoint, highest, .. } = &*self.shared;
+        find_leader(endpoint, Channel::Session, highest, &known, least_term, new_directory).await
     }
 
     /// Returns the line to a newer leader, if that is what ended the session.
@@ -65,6 +79,7 @@ impl Link {
         tracing::debug!(term, leader = ?known.leader, "opened a session");
         self.shared.believe(|belief| (belief.linked, belief.known) = (true, known.clone()));
         self.emit(LinkEvent::SessionOpened);
+        let lineage = known.lineage;
         let take_orders = async {
             loop {
                 let (began, delay) = (Instant::now(), backoff.delay());
@@ -91,6 +106,7 @@ impl Link {
         };
         let successor = tokio::select! {
             successor = take_orders => successor,
+            () = self.shared.highest.passes(lineage) => None,
             _ = send_reports(reports, writer) => None,
         };
         self.shared.believe(|belief| belief.linked = false);

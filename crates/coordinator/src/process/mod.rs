@@ -3,6 +3,7 @@
 
 mod callers;
 mod directory;
+mod lineage;
 mod link;
 mod peers;
 mod service;
@@ -13,15 +14,17 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use ebb_net::leader::Greeting;
+use ebb_net::lineage::Highest;
 use ebb_net::search::Whereabouts;
 use ebb_net::{Channel, Endpoint, Handshake, NetError};
-use ebb_protocol::BootId;
 use ebb_protocol::control::{Order, Report};
 use ebb_protocol::launch::MemberLaunch;
+use ebb_protocol::{BootId, Lineage};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
 
+use lineage::LineageFile;
 use service::ServiceThread;
 
 #[derive(Debug)]
@@ -32,6 +35,8 @@ pub enum LinkEvent {
     /// The leader is awake and expects heartbeats. One sent now costs neither side a wake-up of its own.
     Pulse,
     SessionLost,
+    /// The highest that this member has heard of has risen. It comes between sessions.
+    Lineage(Lineage),
 }
 
 /// What the link and the coordinator's thread have found out.
@@ -48,6 +53,7 @@ struct Shared {
     launch: MemberLaunch,
     endpoint: Endpoint,
     belief: watch::Sender<Belief>,
+    highest: Highest,
     /// When a leader that serves this member last spoke to it.
     heard: Mutex<Option<Instant>>,
     holds_shards: AtomicBool,
@@ -83,13 +89,16 @@ impl ControlPlane {
             launch: launch.clone(),
             endpoint,
             belief: watch::Sender::default(),
+            highest: Highest::default(),
             heard: Mutex::default(),
             holds_shards: AtomicBool::new(false),
         });
+        let file = LineageFile::open(launch);
+        shared.highest.raise(file.kept);
         let service = log_path(launch).exists().then(|| ServiceThread::spawn(shared.clone()));
         let (reports, outgoing) = mpsc::unbounded_channel();
         let (events, incoming) = mpsc::unbounded_channel();
-        tokio::spawn(link::run(shared.clone(), outgoing, events));
+        tokio::spawn(link::run(shared.clone(), file, outgoing, events));
         (Self { shared, reports, service: Arc::new(Mutex::new(service)) }, incoming)
     }
 
@@ -98,6 +107,10 @@ impl ControlPlane {
         match peer.channel {
             Channel::Raft | Channel::Direct => self.pass_to_service(peer, stream),
             Channel::Session | Channel::Admin => drop(tokio::spawn(self.clone().keep_posted(peer, stream))),
+            Channel::Lineage => {
+                let Shared { highest, endpoint, .. } = &*self.shared;
+                tokio::spawn(highest.clone().exchange(endpoint.clone(), peer.member, stream));
+            }
             Channel::Shard | Channel::Copy | Channel::Metrics | Channel::Gateway | Channel::Map => {
                 unreachable!("these channels belong to the member")
             }
@@ -134,7 +147,8 @@ impl ControlPlane {
                 self.pass_to_service(peer, stream);
                 return Ok(());
             }
-            writer.send(&Greeting::Elsewhere(belief.known)).await?;
+            let lineage = self.shared.highest.get();
+            writer.send(&Greeting::Elsewhere(Whereabouts { lineage, ..belief.known })).await?;
             tokio::select! {
                 _ = beliefs.changed() => {}
                 _ = source.read_u8() => return Ok(()),

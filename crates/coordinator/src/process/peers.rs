@@ -74,6 +74,12 @@ impl Peers {
         addresses
     }
 
+    /// The same, with the directory read again.
+    pub fn current_addresses(&mut self, member: MemberId, map: &ClusterMap) -> Vec<SocketAddr> {
+        self.directory();
+        self.addresses(member, map)
+    }
+
     pub fn announce(&mut self, member: MemberId, address: SocketAddr) {
         self.announced.insert(member, address);
     }
@@ -105,9 +111,9 @@ impl Peers {
     }
 
     fn dial(&mut self, member: MemberId, map: &ClusterMap) {
-        self.directory();
+        let addresses = self.current_addresses(member, map);
         let (queue, messages) = mpsc::channel(QUEUED_MESSAGES);
-        let task = Task::spawn(transmit(self.shared.clone(), member, self.addresses(member, map), messages));
+        let task = Task::spawn(transmit(self.shared.clone(), member, addresses, messages));
         self.outbound.insert(member, Outbound { queue, unanswered_since: None, _task: task });
     }
 

@@ -95,9 +95,10 @@ fn run(shared: &Arc<Shared>, arrivals: &mut mpsc::UnboundedReceiver<Arrival>) ->
     let (disk, mut found) = Disk::open(log_path(&shared.launch), shared.launch.marks.join("coordinator"))?;
     let mut taken_over = Some(shared.launch.volume.join(TAKEN_OVER)).filter(|file| file.exists());
     found.is_copy = taken_over.is_some();
-    let core =
+    let mut core =
         Coordinator::new(Duration::ZERO, shared.launch.member, rand::random(), found, Settings::default())
             .map_err(io::Error::other)?;
+    core.hear_of(Duration::ZERO, shared.highest.get());
     if core.is_rejoining() {
         tracing::info!("this coordinator can't tell that its disk is current, so it asks the others");
     }
@@ -154,6 +155,7 @@ impl Service {
         arrivals: &mut mpsc::UnboundedReceiver<Arrival>,
         mut inbox: mpsc::UnboundedReceiver<Event>,
     ) {
+        let (highest, mut lineage) = (self.shared.highest.clone(), 0);
         while self.is_needed() {
             if std::mem::take(&mut self.has_news) || self.started.elapsed() >= self.core.deadline() {
                 self.poll();
@@ -162,6 +164,10 @@ impl Service {
                 arrival = arrivals.recv() => {
                     let Some(arrival) = arrival else { break };
                     self.accept(arrival);
+                }
+                () = highest.passes(lineage) => {
+                    (lineage, self.has_news) = (highest.get(), true);
+                    self.core.hear_of(self.started.elapsed(), lineage);
                 }
                 Some(event) = inbox.recv() => self.handle(event),
                 () = sleep_until(self.started + self.core.deadline()) => self.has_news = true,
@@ -218,6 +224,7 @@ impl Service {
                 Input::SessionClosed(caller)
             }
             Event::Direct(call, reply) => {
+                self.core.hear_of(self.started.elapsed(), self.shared.highest.get());
                 self.last_call += 1;
                 self.calls.insert(self.last_call, reply);
                 Input::Direct { id: self.last_call, call, has_session: self.shared.belief.borrow().linked }
@@ -256,6 +263,11 @@ impl Service {
                     tracing::debug!(session, reason, "closing a session");
                     self.callers.close(session);
                 }
+                Output::CompareLineages(member) => {
+                    for address in self.peers.current_addresses(member, self.core.map()) {
+                        self.shared.highest.compare_with(&self.shared.endpoint, (member, address));
+                    }
+                }
                 Output::Resigned => self.callers.close_all(),
             }
         }
@@ -265,7 +277,9 @@ impl Service {
     fn publish(&mut self) {
         let contact = |member| Some((member, *self.peers.addresses(member, self.core.map()).first()?));
         let coordinators = self.core.coordinators().into_iter().filter_map(contact).collect();
-        let known = Whereabouts { leader: self.core.leader().and_then(contact), coordinators };
+        let lineage = self.core.lineage().unwrap_or(self.known.lineage);
+        self.shared.highest.raise(lineage);
+        let known = Whereabouts { leader: self.core.leader().and_then(contact), coordinators, lineage };
         let (serving, has_changed) = (self.core.serving_term().is_some(), known != self.known);
         if has_changed {
             self.callers.tell_all(&FromLeader::Moved(known.clone()));

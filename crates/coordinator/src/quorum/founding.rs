@@ -4,9 +4,9 @@
 
 use ebb_director::{ClusterMap, Command, RequestId};
 use ebb_net::admin::{DirectCall, DirectReply, Survivor};
-use ebb_protocol::Time;
-use ebb_protocol::admin::Refusal;
+use ebb_protocol::admin::{Inventory, Refusal};
 use ebb_protocol::guard::Guard;
+use ebb_protocol::{Lineage, Time};
 
 use super::machine::Map;
 use super::{Coordinator, LogPosition, Output, members_of};
@@ -16,7 +16,7 @@ impl Coordinator {
         let refusal = |reason: &str| DirectReply::Refused(Refusal::Invalid(reason.into()));
         let has_leader = has_session || self.leader().is_some();
         let reply = match call {
-            DirectCall::Inspect => DirectReply::Inspected(self.survivor()),
+            DirectCall::Inspect => DirectReply::Inspected(self.survivor(), self.quorum.lineage()),
             DirectCall::Bootstrap { seed, .. } if seed.id != self.member => {
                 refusal("only the seed itself can start the coordinators")
             }
@@ -24,6 +24,7 @@ impl Coordinator {
             DirectCall::Bootstrap { .. } if has_session && Guard::NoBootstrapBesideLeader.holds() => {
                 DirectReply::Done
             }
+            DirectCall::Bootstrap { .. } if self.quorum.lineage() > 0 => DirectReply::Done,
             DirectCall::Bootstrap { seed, fence } => {
                 let mut map = ClusterMap::default();
                 map.apply(Command::bootstrap(seed, fence));
@@ -35,7 +36,9 @@ impl Coordinator {
             }
             DirectCall::ForceQuorum(inventory) => {
                 tracing::warn!("restarting the coordinators from this member alone");
-                self.quorum.restart_by_force(now, |Map(map)| map.restart(inventory));
+                self.quorum.restart_by_force(now, inventory.lineage, |Map(map), lineage| {
+                    map.restart(Inventory { lineage, ..inventory })
+                });
                 return self.founders.push(id);
             }
         };
@@ -47,6 +50,17 @@ impl Coordinator {
             self.outputs
                 .extend(self.founders.drain(..).map(|id| Output::Answer { id, reply: DirectReply::Done }));
         }
+    }
+
+    /// Its host must pass on the highest lineage that it knows of, before any other input and whenever that rises.
+    pub fn hear_of(&mut self, now: Time, lineage: Lineage) {
+        self.quorum.hear_of(now, lineage);
+        self.notice_lost_lead();
+    }
+
+    /// For its host to keep and to tell others. `None` while a crash could still undo the restart that began it.
+    pub fn lineage(&self) -> Option<Lineage> {
+        (self.founders.is_empty() || self.serving_term().is_some()).then(|| self.quorum.lineage())
     }
 
     /// What this member could contribute to restarting a lost quorum. `None` if it has no log.

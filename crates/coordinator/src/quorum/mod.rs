@@ -2,13 +2,14 @@
 //!
 //! [`ebb_consensus`] keeps one history of the cluster map, which `machine` presents to it. Whichever coordinator
 //! leads hosts the director in `leadership`, for that term only. `founding` takes the calls that need no leader, and
-//! refuses those that would start a second quorum.
+//! refuses those that would start a second quorum. `canvass` finds the members that follow another.
 //!
 //! The host reads the log and the mark into a [`Recovered`], passes every waiting [`Input`] to
 //! [`Coordinator::handle`], then calls [`Coordinator::poll`] and carries out the [`Output`]s. It polls
 //! again after more input, or at [`Coordinator::deadline`], for as long as [`Coordinator::is_needed`]. Any member
 //! may be sent a [`PeerMessage`]: that is how it becomes a coordinator.
 
+mod canvass;
 mod founding;
 mod leadership;
 mod machine;
@@ -93,6 +94,8 @@ pub enum Output {
         id: RequestId,
         reply: DirectReply,
     },
+    /// Exchange the highest lineages that this member and that one have heard of.
+    CompareLineages(MemberId),
     /// Close every session, and fail every request that has no reply yet.
     Resigned,
 }
@@ -138,14 +141,10 @@ impl Coordinator {
             (Input::Connected, _) => self.last_connection = now,
             (Input::Direct { id, call, has_session }, _) => self.take_call(now, id, call, has_session),
             (Input::Report { session, member, report }, Some(leadership)) => {
-                leadership.director.handle(
-                    now,
-                    &quorum.machine().0,
-                    Event::Report { session, member, report },
-                );
+                leadership.report(now, &quorum.machine().0, session, member, report);
             }
             (Input::SessionClosed(session), Some(leadership)) => {
-                leadership.director.handle(now, &quorum.machine().0, Event::SessionClosed(session));
+                leadership.session_closed(now, &quorum.machine().0, session);
             }
             (Input::Admin { id, request }, Some(leadership)) => leadership.request(quorum, id, request),
             (Input::Report { session, .. }, None) => {

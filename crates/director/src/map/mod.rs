@@ -136,6 +136,10 @@ impl ClusterMap {
         self.shards.iter().map(|shard| &shard.record)
     }
 
+    pub fn member_ids(&self) -> impl Iterator<Item = MemberId> {
+        self.members.keys().copied()
+    }
+
     pub fn active_members(&self) -> impl Iterator<Item = MemberId> {
         self.members.iter().filter(|(_, member)| member.standing == Standing::Active).map(|(id, _)| *id)
     }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use ebb_protocol::MemberId;
@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 
 use super::contacts::{Contacts, Line};
-use super::view::{CHECK_IN_EVERY, LONGEST_POLL, News, Question};
+use super::view::{CHECK_IN_EVERY, LONGEST_POLL, Latest, News, Question};
 use super::{Event, Role};
 
 /// A source that overstays its poll by this long is dropped. It may be the member whose shards are about to move.
@@ -32,7 +32,7 @@ const VIEW_GAP_PER_MEMBER: Duration = Duration::from_micros(100);
 const VIEW_GAP_PER_SHARD: Duration = Duration::from_micros(10);
 
 pub async fn run(contacts: Arc<Contacts>) {
-    let follower = Follower { contacts: &contacts, known: Mutex::default() };
+    let follower = Follower { contacts: &contacts, latest: Mutex::default() };
     tokio::join!(follower.run(), check_in_with_local_members(&contacts));
 }
 
@@ -43,8 +43,7 @@ struct Source {
 
 struct Follower<'a> {
     contacts: &'a Contacts,
-    /// The last view's version, and its members' addresses.
-    known: Mutex<(u64, BTreeMap<MemberId, Option<SocketAddr>>)>,
+    latest: Mutex<Latest>,
 }
 
 impl Follower<'_> {
@@ -67,7 +66,7 @@ impl Follower<'_> {
         if let Ok(source) = timeout(STALE_AFTER, &mut search).await {
             return source;
         }
-        self.pass_on(News { is_cut_off: true, view: None });
+        self.pass_on(News { lineage: 0, is_cut_off: true, view: None });
         search.await
     }
 
@@ -75,7 +74,8 @@ impl Follower<'_> {
     async fn follow(&self, source: &mut Source) -> Option<()> {
         loop {
             let poll = timeout(LONGEST_POLL + SOURCE_GRACE, source.line.ask(&Question::Map));
-            let news: News = poll.await.ok()?.ok()?;
+            let news = poll.await.ok()?.ok()?;
+            let news = self.latest().take_in(news);
             let was_cut_off = std::mem::replace(&mut source.is_cut_off, news.is_cut_off);
             let gap = news.view.as_ref().map(|view| {
                 VIEW_GAP_PER_MEMBER * view.members.len() as u32
@@ -93,12 +93,11 @@ impl Follower<'_> {
         }
     }
 
-    fn pass_on(&self, mut news: News) {
-        let mut known = self.known.lock().unwrap_or_else(PoisonError::into_inner);
-        news.view.take_if(|view| news.is_cut_off && view.version < known.0);
-        if let Some(view) = &news.view {
-            *known = (view.version, view.members.iter().map(|member| (member.id, member.address)).collect());
-        }
+    fn latest(&self) -> MutexGuard<'_, Latest> {
+        self.latest.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn pass_on(&self, news: News) {
         self.contacts.tell(Event::News(news));
     }
 
@@ -118,14 +117,16 @@ impl Follower<'_> {
             pause = LONGEST_PAUSE.min(pause * 3 / 2);
             loop {
                 tokio::select! {
-                    Some(attempt) = attempts.next() => match attempt {
-                        Some((line, news)) if !(needs_coordinators && news.is_cut_off) => {
+                    Some(attempt) = attempts.next() => {
+                        if let Some((line, news)) = attempt {
+                            let news = self.latest().take_in(news);
                             let source = Source { line, is_cut_off: news.is_cut_off };
                             self.pass_on(news);
-                            return source;
+                            if !(needs_coordinators && source.is_cut_off) {
+                                return source;
+                            }
                         }
-                        _ => {}
-                    },
+                    }
                     Ok(()) = members.changed(), if pause > 4 * FIRST_PAUSE => {
                         (untried, pause) = (Vec::new(), FIRST_PAUSE);
                         break;
@@ -141,7 +142,7 @@ impl Follower<'_> {
         let members = self.contacts.members.borrow();
         let mut all: BTreeMap<_, _> = members.addresses.keys().map(|member| (*member, None)).collect();
         if !matches!(self.contacts.role, Role::Member(_)) {
-            all.extend(&self.known.lock().unwrap_or_else(PoisonError::into_inner).1);
+            all.extend(self.latest().view.members.iter().map(|member| (member.id, member.address)));
         }
         let mut all = Vec::from_iter(all);
         all.shuffle(&mut rand::rng());

@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ebb_protocol::MemberId;
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::sharding::Sharding;
+use ebb_protocol::{Lineage, MemberId};
 use serde::{Deserialize, Serialize};
 
 /// The longest that a member keeps [`Question::Map`] waiting for a change.
@@ -25,10 +25,36 @@ pub enum Question {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct News {
+    /// The highest that the member has heard of.
+    pub lineage: Lineage,
     /// The member hears nothing from the coordinators.
     pub is_cut_off: bool,
     /// `None` if nothing has changed, or the member has no map yet.
     pub view: Option<View>,
+}
+
+/// The latest that a gateway has heard, by which it judges news.
+#[derive(Default)]
+pub struct Latest {
+    lineage: Lineage,
+    pub view: View,
+}
+
+impl Latest {
+    /// Returns what to act on. A member of an earlier lineage counts as cut off, and its view as nothing.
+    pub fn take_in(&mut self, mut news: News) -> News {
+        if news.lineage < self.lineage {
+            return News { lineage: self.lineage, is_cut_off: true, view: None };
+        }
+        if std::mem::replace(&mut self.lineage, news.lineage) == news.lineage {
+            news.view.take_if(|view| news.is_cut_off && view.version < self.view.version);
+        } else if news.view.is_none() && !self.view.primaries.is_empty() {
+            // The primaries that it knew may still serve, and be out of date.
+            news.view = Some(View { primaries: vec![None; self.view.primaries.len()], ..self.view.clone() });
+        }
+        news.view.iter().for_each(|view| self.view.clone_from(view));
+        news
+    }
 }
 
 /// A member's copy of the map. It directs requests, and decides nothing.
@@ -56,4 +82,23 @@ pub enum Presence {
     Unknown,
     Absent,
     At(SocketAddr),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn once_a_lineage_is_heard_of_no_earlier_primary_is_used() {
+        let led_by = |member| View { primaries: vec![Some(MemberId(member))], ..View::default() };
+        let mut latest = Latest::default();
+        let mut hear = |lineage, view| {
+            let news = latest.take_in(News { lineage, is_cut_off: false, view });
+            (news.is_cut_off, news.view.map(|view| view.primaries[0]))
+        };
+        assert_eq!(hear(0, Some(led_by(1))), (false, Some(Some(MemberId(1)))));
+        assert_eq!(hear(7, None), (false, Some(None)));
+        assert_eq!(hear(7, Some(led_by(2))), (false, Some(Some(MemberId(2)))));
+        assert_eq!(hear(0, Some(led_by(1))), (true, None));
+    }
 }

@@ -12,10 +12,12 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     net::{IpAddr, SocketAddr},
     sync::{Arc, Mutex, mpsc},
+    time::SystemTime,
 };
 
 use anyhow::Context;
-use ebb_api::{ControllerPlace, ControllerRow, Credentials, Error, Home, Link, Result};
+use ebb_api::{ControllerLog, ControllerPlace, ControllerRow, Credentials, Error, Home, Link, Result};
+use ebb_protocol::{Lineage, lineage};
 use runner::{Job, Runner};
 pub use term::Term;
 use tokio::sync::{oneshot, watch};
@@ -34,6 +36,8 @@ pub struct Standing {
     /// Only while it leads.
     pub term: Option<Arc<Term>>,
     pub other_leader: Option<SocketAddr>,
+    /// The default while it is alone.
+    pub log: ControllerLog,
     /// Only a leader's are current.
     pub rows: Vec<ControllerRow>,
     /// Of the controllers that a leader hasn't given up on.
@@ -155,6 +159,23 @@ impl Controller {
         }
     }
 
+    /// A caller has heard of this lineage. Returns once no earlier one is served.
+    pub async fn hear_of_lineage(&self, lineage: Lineage) {
+        if lineage > self.standing.borrow().log.lineage && !self.is_alone() {
+            let _ = self.jobs.send(Job::Lineage(lineage));
+            self.until(|standing| standing.log.lineage >= lineage).await;
+        }
+    }
+
+    /// Waits until the log has been read.
+    pub async fn log(&self) -> ControllerLog {
+        if self.is_alone() {
+            return ControllerLog { has_leader: true, ..ControllerLog::default() };
+        }
+        self.until(|standing| standing.log != ControllerLog::default()).await;
+        self.standing().log
+    }
+
     pub async fn receive(&self, body: &[u8]) -> Result<()> {
         let envelope = peers::Envelope::decode(body)?;
         self.hear_of(vec![envelope.from]).await;
@@ -198,14 +219,16 @@ impl Controller {
         self.call(Call::Amend(amendment)).await
     }
 
-    pub async fn recover(&self) -> Result<()> {
+    pub async fn recover(&self, highest: Lineage) -> Result<()> {
         if self.is_alone() {
             return Err(Error::refused("there is only one controller, and it leads"));
         }
         let store = self.home.store_file();
         let failed = |error: anyhow::Error| Error::failed(format!("{error:#}"));
         let spare = if store.exists() { Store::open(&store).map_err(failed)?.1 } else { Rows::new() };
-        self.call(Call::Recover { spare }).await
+        let highest = highest.max(self.home.controller_list().lineage());
+        let highest = highest.max(lineage::reached_by(SystemTime::now()));
+        self.call(Call::Recover { spare, highest }).await
     }
 
     async fn call(&self, call: Call) -> Result<()> {

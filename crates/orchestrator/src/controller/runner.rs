@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow};
 use ebb_consensus::{Write, WriteId, io::Disk};
+use ebb_protocol::Lineage;
 use tokio::{runtime::Handle, sync::oneshot};
 
 use super::{Controller, Term, peers};
@@ -19,6 +20,7 @@ const FIRST_WARNING: Duration = Duration::from_secs(5);
 pub(super) enum Job {
     Mail(peers::Envelope),
     Lost(SocketAddr),
+    Lineage(Lineage),
     Call(Call, oneshot::Sender<ebb_api::Result<()>>),
     Written(WriteId),
     /// A term's core has been restored.
@@ -114,6 +116,7 @@ impl Runner {
                     .for_each(|message| self.replica.handle(now, Input::Peer { from, pid, message }));
             }
             Job::Lost(peer) => self.replica.handle(now, Input::PeerLost(peer)),
+            Job::Lineage(lineage) => self.replica.handle(now, Input::Lineage(lineage)),
             Job::Written(id) => self.replica.handle(now, Input::Written(id)),
             Job::Call(call, answer) => {
                 self.last_call += 1;
@@ -176,8 +179,10 @@ impl Runner {
         let now = self.started.elapsed();
         self.controller.standing.send_if_modified(|standing| {
             (standing.rows, standing.endpoint_ips) = (self.replica.rows(now), self.replica.endpoint_ips(now));
-            let is_news = (&standing.addresses, standing.other_leader) != (&addresses, other_leader);
-            (standing.addresses, standing.other_leader) = (addresses, other_leader);
+            let log = self.replica.log();
+            let is_news = (&standing.addresses, standing.other_leader, standing.log.lineage)
+                != (&addresses, other_leader, log.lineage);
+            (standing.addresses, standing.other_leader, standing.log) = (addresses, other_leader, log);
             is_news
         });
         Ok(())

@@ -20,9 +20,9 @@ use std::{
     time::Duration,
 };
 
-use ebb_api::{ControllerPlace, ControllerRow, Error, ErrorKind, Result};
+use ebb_api::{ControllerLog, ControllerPlace, ControllerRow, Error, ErrorKind, Result};
 use ebb_consensus::{self as consensus, LogError, Quorum, Recovered, Write, WriteId};
-use ebb_protocol::{MemberId, Time, guard::Guard};
+use ebb_protocol::{Lineage, MemberId, Time, guard::Guard};
 use roster::Roster;
 pub use roster::{Amendment, check_reach};
 use serde::{Deserialize, Serialize};
@@ -54,9 +54,10 @@ pub enum Call {
         term: u64,
     },
     Amend(Amendment),
-    /// Goes on alone. `spare` is what to start from if the log holds nothing.
+    /// Goes on alone, in a lineage above `highest`. `spare` is what to start from if the log holds nothing.
     Recover {
         spare: Rows,
+        highest: Lineage,
     },
 }
 
@@ -69,6 +70,8 @@ pub enum Input {
     },
     /// Only a hint, which speeds up an election.
     PeerLost(SocketAddr),
+    /// A caller has heard of it.
+    Lineage(Lineage),
     Written(WriteId),
     Call {
         id: CallId,
@@ -169,6 +172,7 @@ impl Replica {
                 self.lead.iter_mut().for_each(|lead| lead.roster.lose(id_of(address)));
                 self.quorum.handle(now, consensus::Input::PeerLost(id_of(address)));
             }
+            Input::Lineage(lineage) => self.quorum.hear_of(now, lineage),
             Input::Written(id) => self.quorum.handle(now, consensus::Input::Written(id)),
             Input::Call { id, call } => {
                 if let Err(error) = self.take_call(now, id, call) {
@@ -182,7 +186,7 @@ impl Replica {
     fn take_call(&mut self, now: Time, id: CallId, call: Call) -> Result<()> {
         let (quorum, current) = (&mut self.quorum, self.terms);
         match (call, &mut self.lead) {
-            (Call::Recover { spare }, _) => self.recover(now, id, spare)?,
+            (Call::Recover { spare, highest }, _) => self.recover(now, id, spare, highest)?,
             (Call::Save { term, edits }, Some(lead)) if term == current || !Guard::SaveInItsTerm.holds() => {
                 lead.propose(quorum, Step::Save(edits), Some(id));
             }
@@ -199,12 +203,12 @@ impl Replica {
         Ok(())
     }
 
-    fn recover(&mut self, now: Time, id: CallId, spare: Rows) -> Result<()> {
+    fn recover(&mut self, now: Time, id: CallId, spare: Rows, highest: Lineage) -> Result<()> {
         if self.leader().is_some() {
             return Err(Error::refused("the controllers have a leader, so there is nothing to recover from"));
         }
         let place = self.place;
-        self.quorum.restart_by_force(now, |state| {
+        self.quorum.restart_by_force(now, highest, |state, _| {
             let known = std::mem::take(state);
             *state = if known.rows.is_empty() { State::of(spare) } else { known }.led_by(place);
         });
@@ -320,6 +324,16 @@ impl Replica {
         let known = if self.has_state() { self.quorum.machine().addresses() } else { self.told_of.clone() };
         let own = (!known.is_empty()).then_some(self.place.address);
         own.into_iter().chain(known.into_iter().filter(|address| Some(*address) != own)).collect()
+    }
+
+    pub fn log(&self) -> ControllerLog {
+        let (lineage, last) = (self.quorum.lineage(), self.quorum.last());
+        ControllerLog {
+            last: self.quorum.has_log().then_some((lineage, last.term, last.index)),
+            lineage,
+            has_leader: self.leader().is_some(),
+            controllers: self.addresses(),
+        }
     }
 
     /// Empty unless it leads.

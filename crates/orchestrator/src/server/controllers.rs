@@ -42,16 +42,20 @@ async fn call(
 async fn answer(front: &Front, call: ControllerCall) -> Result<Response> {
     let controller = &front.controller;
     Ok(match call {
-        ControllerCall::AwaitLead { known } => {
+        ControllerCall::AwaitLead { known, lineage } => {
+            controller.hear_of_lineage(lineage).await;
             let has_news =
                 |now: &Standing| now.term.is_some() || now.addresses.iter().any(|it| !known.contains(it));
             let _ = timeout(LONG_POLL, controller.until(has_news)).await;
-            json(controller.confirmed_term().await.map(drop)?)
+            // Read first, so that the term that is confirmed can't be of an earlier one.
+            let lineage = controller.standing().log.lineage;
+            json(controller.confirmed_term().await.map(|_| lineage)?)
         }
         ControllerCall::List => json(controller.confirmed_term().await.map(|_| controller.standing().rows)?),
         ControllerCall::Identity => json(&front.shared_identity),
         ControllerCall::Add(place) => json(controller.change(Amendment::Add(place)).await?),
         ControllerCall::Forget(name) => json(controller.change(Amendment::Forget(name)).await?),
-        ControllerCall::Recover => json(controller.recover().await?),
+        ControllerCall::Inspect => json(controller.log().await),
+        ControllerCall::Recover { highest } => json(controller.recover(highest).await?),
     })
 }

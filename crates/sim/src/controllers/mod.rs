@@ -231,7 +231,7 @@ impl Group {
         info!("a person restarts the quorum on {id}");
         (self.led_at, self.callers) = (self.now, Callers::after_loss(self.now));
         self.tally.recoveries += 1;
-        self.order(id, Call::Recover { spare: callers::lone_store() });
+        self.order(id, Call::Recover { spare: callers::lone_store(), highest: 0 });
     }
 
     /// A call whose outcome a person reads from the list.

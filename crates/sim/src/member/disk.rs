@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use ebb_consensus::{Write, model};
-use ebb_protocol::DiskId;
+use ebb_protocol::{DiskId, Lineage};
 use ebb_storage::{Mark, MemoryDisk};
 use rand::Rng;
 
@@ -14,6 +14,8 @@ use crate::environment::Environment;
 pub struct Disk {
     pub data: MemoryDisk,
     pub quorum_log: QuorumLog,
+    /// The highest that the member has heard of.
+    pub lineage: Lineage,
 }
 
 /// In the host's memory, so a power cut takes them.
@@ -25,7 +27,11 @@ pub struct Marks {
 
 impl Disk {
     pub fn empty(env: &mut Environment) -> Disk {
-        Disk { data: MemoryDisk::empty(DiskId(env.random.random())), quorum_log: QuorumLog::default() }
+        Disk {
+            data: MemoryDisk::empty(DiskId(env.random.random())),
+            quorum_log: QuorumLog::default(),
+            lineage: 0,
+        }
     }
 }
 

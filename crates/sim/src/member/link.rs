@@ -61,8 +61,11 @@ impl Process {
 impl World {
     /// For callers other than members: one that leads in `least_term` or later, as far as it knows, and that `from` can connect to.
     pub fn find_leader(&mut self, from: Site, least_term: u64) -> Option<((MemberId, BootId), u64)> {
+        let was_restarted = self.members.values().any(|member| member.disk.lineage > 0);
+        let stored = was_restarted.then(|| self.orchestrator.snapshot()).flatten();
+        let lineage = stored.map_or(0, |snapshot| snapshot.cluster.state.lineage);
         let leading = self.members.values().filter_map(|member| {
-            let process = member.awake()?;
+            let process = member.awake().filter(|_| member.disk.lineage >= lineage)?;
             Some((process.id, process.seat.as_ref()?.core.serving_term()?))
         });
         let usable = |((leader, _), term): &(_, u64)| {

@@ -3,6 +3,7 @@
 
 mod copies;
 mod disk;
+mod lineage;
 mod link;
 mod requests;
 mod search;
@@ -18,7 +19,7 @@ use ebb_member::core::{Core, Identity, LinkId, Outputs};
 use ebb_protocol::admin::AdminRequest;
 use ebb_protocol::control::{Order, Report, ShardNews};
 use ebb_protocol::store::{Store, SyncId};
-use ebb_protocol::{BootId, MemberConfig, MemberId, ShardId, Time};
+use ebb_protocol::{BootId, Lineage, MemberConfig, MemberId, ShardId, Time};
 use ebb_replication::{CopyStream, Message, Output};
 use ebb_storage::MemoryStore;
 use rand::Rng;
@@ -46,6 +47,8 @@ pub enum Input {
     Order(u64, Option<Order>),
     Report(u64, Option<Report>),
     Quorum(quorum::Input),
+    /// The highest that this other member has heard of.
+    Lineage(MemberId, Lineage),
     Admin(Caller, AdminRequest),
     Copy(CopyInput),
     /// For the core's flush that was due at this time.
@@ -135,7 +138,7 @@ impl Member {
     /// What a power cut now would be sure to leave.
     pub fn durable(&self) -> Disk {
         let data = self.process.as_ref().map_or(&self.disk.data, |process| process.node.store().disk());
-        Disk { data: data.clone(), quorum_log: self.disk.quorum_log.clone() }
+        Disk { data: data.clone(), quorum_log: self.disk.quorum_log.clone(), lineage: self.disk.lineage }
     }
 
     fn sync_time(&self, id: MemberId, env: &mut Environment) -> Time {
@@ -162,9 +165,11 @@ impl World {
         info!("starts member {id} as boot {boot}");
         let store = MemoryStore::open(member.disk.data.clone(), member.marks.data.clone(), boot);
         self.checks.logs.note_durable(id, member.host.zone, store.disk());
+        let mut node = Core::new(Identity { member: id, boot, address, config }, store);
+        node.enter_lineage(member.disk.lineage);
         member.process = Some(Box::new(Process {
             id: (id, boot),
-            node: Core::new(Identity { member: id, boot, address, config }, store),
+            node,
             seat: None,
             config,
             clock: Clock::starting(env.now),
@@ -267,6 +272,7 @@ impl World {
             Input::Order(session, order) => self.take_order(id, session, order),
             Input::Report(session, report) => self.take_report(id, session, report),
             Input::Quorum(input) => self.take_quorum_input(id, input),
+            Input::Lineage(from, lineage) => self.take_lineage(id, from, lineage),
             Input::Admin(caller, request) => self.take_admin_request(id, caller, request),
             Input::Copy(input) => self.take_copy_input(id, input),
             Input::Wake(at) => drop(process.wake_at.take_if(|due| *due == at)),

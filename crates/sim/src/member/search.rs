@@ -65,11 +65,24 @@ impl World {
         let Searching { search, least_term, began, lines } = &mut searching;
         let (now, member) = (self.env.now.saturating_sub(*began), &self.members[&id]);
         let directory = self.hosts[&member.host].directories.get(&member.label.volume.cluster_id);
-        search.read_directory(directory.cloned().unwrap_or_default());
+        let directory = directory.cloned().unwrap_or_default();
+        let mut highest = member.disk.lineage.max(directory.lineage);
+        let known = self.running(id).0.seeker.known.lineage;
+        search.read_directory(directory);
         lines.extend(search.due(now).into_iter().map(|contact| (contact, now)));
         for (contact, heard) in std::mem::take(lines) {
-            match self.greeting(id, contact) {
-                Greeting::Leading(boot, term) if term >= *least_term => {
+            let greeting = self.greeting(id, contact);
+            let is_answered = matches!(greeting, Greeting::Leading(..) | Greeting::Elsewhere(_));
+            let theirs = if is_answered { self.lineage_of(contact.0) } else { 0 };
+            highest = highest.max(theirs);
+            match greeting {
+                Greeting::Leading(..) if theirs < highest => {
+                    self.env.send(id, contact.0, || Input::Lineage(id, highest));
+                    search.ended(contact, now);
+                }
+                Greeting::Leading(boot, term) if (theirs, term) >= (known, *least_term) => {
+                    self.raise_lineage(id, highest);
+                    self.running(id).0.seeker.stop();
                     self.running(id).0.seeker.known = self.whereabouts(contact.0);
                     return self.open_session(id, (contact.0, boot), term);
                 }
@@ -82,6 +95,7 @@ impl World {
         let (process, env) = self.running(id);
         env.remind(process.id, search.next_wake(now) - now, Input::SeekLeader(number));
         process.seeker.current = Some(searching);
+        self.raise_lineage(id, highest);
     }
 
     fn greeting(&self, asker: MemberId, (id, address): Contact) -> Greeting {
@@ -108,6 +122,7 @@ impl World {
         Whereabouts {
             leader: core.leader().and_then(contact),
             coordinators: core.coordinators().into_iter().filter_map(contact).collect(),
+            lineage: self.lineage_of(id),
         }
     }
 }

@@ -10,7 +10,7 @@ use ebb_coordinator::quorum::{
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change};
 use ebb_protocol::control::{Order, Report};
 use ebb_protocol::store::Store;
-use ebb_protocol::{BootId, MemberId, Time};
+use ebb_protocol::{BootId, Lineage, MemberId, Time};
 use rand::Rng;
 use tracing::{debug, trace};
 
@@ -38,6 +38,11 @@ impl Seat {
         if at == self.wakes_at {
             (self.wakes_at, self.needs_poll) = (Time::MAX, true);
         }
+    }
+
+    pub(super) fn hear_of(&mut self, now: Time, lineage: Lineage) {
+        self.core.hear_of(now, lineage);
+        self.needs_poll = true;
     }
 
     fn handle(&mut self, now: Time, input: quorum::Input) {
@@ -84,14 +89,17 @@ impl World {
             let found = model::open(&mut member.disk.quorum_log.bytes, &member.marks.quorum);
             debug!("reads its coordinator's log: {:?}", found.integrity);
             found.unproved.iter().for_each(|bytes| member.disk.quorum_log.rewrite(bytes));
+            let lineage = member.disk.lineage;
             let (process, env) = self.running(id);
             let settings =
                 Settings { compact_after_bytes: env.conditions.compact_after_bytes, ..Settings::default() };
             let core =
                 Coordinator::new(process.clock.read(env.now), id, env.random.random(), found, settings);
+            let mut core = core.expect("its own log");
+            core.hear_of(process.clock.read(env.now), lineage);
             let (sessions, unwritten, requests, calls) = Default::default();
             process.seat = Some(Seat {
-                core: core.expect("its own log"),
+                core,
                 sessions,
                 unwritten,
                 writing: 0,
@@ -198,6 +206,8 @@ impl World {
             self.carry_out_for_seat(id, output);
         }
         self.check_coordinator(id);
+        let lineage = self.seated(id).and_then(|(seat, ..)| seat.core.lineage());
+        self.raise_lineage(id, lineage.unwrap_or(0));
 
         let me = self.running(id).0.id;
         let (seat, now, env) = self.seated(id).expect("it was polled");
@@ -253,6 +263,7 @@ impl World {
                 let caller = seat.calls.remove(&call).expect("a call is answered once");
                 caller.answer(id, Ok(reply.into()), env);
             }
+            Output::CompareLineages(other) => self.compare_lineages(id, other),
             Output::Resigned => seat.close_all(id, env),
         }
     }

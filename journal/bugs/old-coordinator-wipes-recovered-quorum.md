@@ -1,0 +1,21 @@
+# An old coordinator wiped a recovered quorum
+
+Found by an independent test of upgrade and recovery, by a model.
+
+**How it showed.** A cluster that had been recovered before was recovered again from no log, while two coordinators
+were down. When they returned, the new coordinators dropped their logs, and no leader was elected again.
+
+**Cause.** The new lineage was the founder's plus one, and a founder with no log had 0. The epochs had the same flaw: they
+leapt past those of the members that answered, so an absent member could hold equal or higher numbers.
+
+**Fix.** The lineage outlives the logs, in the store and on every member's volume. A restart goes above all that it can
+see, and above the clock, which covers a restart that nobody at hand has heard of. Epochs are numbered above their lineage.
+A log that gives way is kept as `log.before-*`.
+
+**Cost.** After a recovery, epoch numbers and map versions are near 2^60. Tools that read JSON numbers as doubles round them.
+
+**What is left.** If nobody who answers knows of the last restart, the store is lost, and the clock has also been set back
+to before that restart, the earlier of the two prevails when they meet.
+
+**Test.** The simulator's `old_quorum` restarts twice, the second time on a member that missed the first. It fails without
+`LineageOnlyRises`.
