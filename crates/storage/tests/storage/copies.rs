@@ -245,6 +245,30 @@ fn a_loss_of_power_at_any_sync_keeps_the_bytes_that_were_reported_as_held() {
 }
 
 #[test]
+fn a_file_that_a_loss_of_power_tore_is_fetched_again() {
+    let (source_home, home, after) = (Home::in_memory(), Home::in_memory(), Home::in_memory());
+    let mut source = flushed_source(&source_home);
+    let device = Device::under(home.data());
+    let mut target = home.open(ROOMY);
+    device.power_cuts();
+    device.tears_writes.store(true, SeqCst);
+    assert!(attempt(&mut source, &mut target, 120 << 10).0.is_err());
+    let mut refusals = 0;
+    for (image, _) in device.power_cuts() {
+        after.restore(&image);
+        let mut target = after.open(ROOMY);
+        let copy = attempt(&mut source, &mut target, usize::MAX).0.or_else(|_| {
+            refusals += 1;
+            attempt(&mut source, &mut target, usize::MAX).0
+        });
+        target.store.install(SHARD, copy.unwrap());
+        target.assert_holds(SHARD, 1..=ENTRIES);
+        after.lose_mark();
+    }
+    assert!(refusals > 0);
+}
+
+#[test]
 fn files_whose_sync_failed_are_fetched_again_though_they_read_back_well() {
     let (source_home, home, after) = (Home::in_memory(), Home::in_memory(), Home::in_memory());
     let mut source = flushed_source(&source_home);

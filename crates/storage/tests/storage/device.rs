@@ -13,9 +13,13 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, RwLock};
 
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
 use crate::support::{Image, flip_bit};
 
 const BLOCK: usize = 4096;
+const SECTOR: usize = 512;
 
 static DEVICES: RwLock<Vec<Arc<Device>>> = RwLock::new(Vec::new());
 
@@ -30,6 +34,8 @@ pub struct Device {
     pub fails_folder_syncs: AtomicBool,
     /// Each `write` takes only part of its bytes.
     pub cuts_writes_short: AtomicBool,
+    /// Power may also be lost during a sync, which then keeps any subset of its sectors.
+    pub tears_writes: AtomicBool,
     pub stalls_merges: AtomicBool,
     /// The next table to be synced first has a bit flipped at this offset.
     pub flips_new_table_at: Mutex<Option<usize>>,
@@ -55,6 +61,19 @@ impl Synced {
     fn image(&self, names: Names) -> Image {
         let contents = |inode| self.contents.get(&inode).cloned().unwrap_or_default();
         Image(names.into_iter().map(|(name, inode)| (name, contents(inode))).collect())
+    }
+
+    /// As [`Self::image`], but each sector of one file's unsynced writes is kept or lost by itself.
+    fn torn_image(&self, names: Names, inode: u64, mut cached: Vec<u8>) -> Image {
+        let mut before = self.contents.get(&inode).cloned().unwrap_or_default();
+        before.resize(cached.len(), 0);
+        let random = &mut StdRng::seed_from_u64(self.power_cuts.len() as u64);
+        let lost = cached.chunks_mut(SECTOR).zip(before.chunks(SECTOR)).filter(|_| random.random_bool(0.3));
+        lost.for_each(|(new, old)| new.copy_from_slice(old));
+        let mut image = self.image(names.clone());
+        let torn = names.into_iter().filter(|(_, other)| *other == inode);
+        image.0.extend(torn.map(|(name, _)| (name, cached.clone())));
+        image
     }
 
     fn store(&mut self, inode: u64, mut cached: Vec<u8>) {
@@ -112,6 +131,10 @@ impl Device {
             synced.power_cuts.push((image, self.acknowledged.load(SeqCst)));
         }
         let file = fs::metadata(open_file).unwrap();
+        if !file.is_dir() && self.tears_writes.load(SeqCst) {
+            let image = synced.torn_image(present.clone(), file.ino(), fs::read(open_file).unwrap());
+            synced.power_cuts.push((image, self.acknowledged.load(SeqCst)));
+        }
         let fails = self.fails_syncs.load(SeqCst) || (file.is_dir() && self.fails_folder_syncs.load(SeqCst));
         match (file.is_dir(), fails) {
             (true, true) => {

@@ -20,6 +20,7 @@ fn losing_power_at_any_sync_loses_nothing_that_was_acknowledged() {
     const STAND_IN: ShardId = ShardId(2);
     let (home, source_home) = (Home::in_memory(), Home::in_memory());
     let device = Device::under(home.data());
+    device.tears_writes.store(true, SeqCst);
     let (mut running, mut source) = (home.open(TINY), source_home.open(TINY));
     let disk = running.store.disk_id();
     running.store.hold_log(SHARD, false);

@@ -94,6 +94,7 @@ fn loaded(home: &Home, limits: Limits, count: u64) -> Running {
 fn losing_power_at_any_sync_of_a_split_loses_nothing_that_was_acknowledged() {
     let home = Home::in_memory();
     let device = Device::under(home.data());
+    device.tears_writes.store(true, SeqCst);
     let mut running = home.open(TINY);
     let disk = running.store.disk_id();
     for last in (10..=900).step_by(10) {
