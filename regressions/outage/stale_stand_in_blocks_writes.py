@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """One of five hosts is in maintenance. Its stand-in restarts, so another takes over, and later that one dies.
 
 Three zones are still up, with both other replicas and the first stand-in, so writes must go on after a short stall.

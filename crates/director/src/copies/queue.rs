@@ -8,6 +8,7 @@ use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
 use super::transfers::WAIT_WITH_ONE_COPY;
+use crate::knowledge::Fault;
 use crate::situation::Situation;
 
 /// Past this, a log held for an absent replica costs more than a new copy.
@@ -90,9 +91,32 @@ impl Situation<'_> {
                 targets.push(replica.member);
             }
         }
+        if self.replicas().len() < COPIES {
+            self.add_targets_for_writes(&mut targets);
+        }
         // It gains nothing by taking the primary's holes for its own.
         targets.retain(|member| !self.is_best_left(*member));
         targets
+    }
+
+    /// A member whose data doesn't connect can't stand in. If the shard takes no writes for want of its zone, it is given a
+    /// copy, whatever the plan says. Its old log can't simply go, since it may link a former holder to a later stand-in.
+    fn add_targets_for_writes(&self, targets: &mut Vec<MemberId>) {
+        let zone = |member: &MemberId| self.roster.members[member].zone;
+        let is_able = |member: &MemberId| {
+            self.roster.is(*member, |it| it.is_up() && it.standing != Standing::Retired)
+                && !self.has_stalled(*member)
+        };
+        let replicas = self.replicas().iter().map(|replica| &replica.member);
+        let mut zones =
+            BTreeSet::from_iter(replicas.chain(targets.iter().filter(|it| is_able(it))).map(zone));
+        let stale = self.known.faults(self.now).filter(|(_, fault)| *fault == Fault::Unconnected);
+        let ordered = self.record.copies.iter().map(|copy| copy.to);
+        for member in ordered.chain(stale.map(|(member, _)| member)).filter(is_able) {
+            if zones.len() < COPIES && zones.insert(zone(&member)) {
+                targets.push(member);
+            }
+        }
     }
 
     /// Whether a former replica would restore a zone by taking the log that it missed, though it may not stay.

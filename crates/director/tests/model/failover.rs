@@ -190,6 +190,29 @@ fn a_shard_is_rebuilt_from_a_former_holder_and_a_stand_in() {
 }
 
 #[test]
+fn a_stale_stand_in_is_given_a_copy_if_no_one_else_can_make_a_third_zone() {
+    let (mut cluster, shard) = (Cluster::new(&[1; 5], 1, 64 * MIB), ShardId(0));
+    let third = |cluster: &Cluster| cluster.epochs().next().unwrap().replicas[2].member;
+    let resting = third(&cluster);
+    cluster.set_policy(Policy { resting: [resting].into(), ..Policy::default() });
+    let [_, stale] = [(); 2].map(|()| {
+        let member = third(&cluster);
+        cluster.kill(member);
+        cluster.run_until(Cluster::is_writable);
+        member
+    });
+    cluster.start(stale);
+    cluster.write_after(0, millis(0));
+    cluster.run_for(seconds(3));
+    let full = Vec::from_iter(cluster.epochs().next().unwrap().replicas[..2].iter().map(|it| it.member));
+    full.into_iter().for_each(|member| cluster.store(member).overflow_log(shard));
+
+    cluster.kill(third(&cluster));
+    assert!(cluster.run_until(Cluster::is_writable) <= seconds(5));
+    assert_eq!(third(&cluster), stale);
+}
+
+#[test]
 fn a_member_in_maintenance_leads_nothing_and_is_not_rebuilt() {
     let mut cluster = cluster();
     cluster.set_policy(Policy { resting: [VICTIM].into(), ..Policy::default() });
