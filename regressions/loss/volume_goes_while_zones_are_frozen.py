@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Two zones freeze between a leaver's last proof and the deletion of its folder.
 
 The leaver's agent is stopped for a moment, so that the order of events is certain: the proof is made, the zones

@@ -25,7 +25,8 @@ mod store_file;
 mod writer;
 
 pub use crate::core::{
-    Core, Entry, Grave, Now, Observations, Page, Settings, clusters_in_turn, clusters_to_observe, select,
+    Core, Entry, Evidence, Grave, Now, Observations, Page, Settings, clusters_in_turn, clusters_to_observe,
+    last_look, select,
 };
 pub use process::{run, start};
 pub use recovery::QuorumRestart;

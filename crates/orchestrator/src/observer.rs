@@ -26,6 +26,7 @@ use tokio::{
 };
 
 use crate::{
+    Evidence,
     feed::Feed,
     lookup,
     probe::{self, Leaderless},
@@ -42,15 +43,6 @@ const OVERLOAD_LASTS: Duration = Duration::from_secs(5);
 
 /// While no answer has come, each coordinator is asked this often whether it has a leader.
 const PROBE_INTERVAL: Duration = Duration::from_millis(300);
-
-/// What it takes for a member to count as up.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Evidence {
-    /// The leader has not missed it yet.
-    Heartbeats,
-    /// It has answered the leader during this call.
-    Ping,
-}
 
 type SharedLine = Arc<tokio::sync::Mutex<Line>>;
 

@@ -19,12 +19,12 @@ use futures::future::{join_all, select_all};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::{
-    Observations, clusters_to_observe,
+    Evidence, Observations, clusters_to_observe,
     collector::Collector,
     core::not_joined,
     feed::{Feed, host_of},
-    lookup,
-    observer::{Evidence, Observer},
+    last_look, lookup,
+    observer::Observer,
     operator_presence::OperatorPresence,
     relay::Relay,
     writer::Writer,
@@ -73,8 +73,9 @@ impl Service {
             _ => None,
         };
         let mut observed = Observations::new();
-        if let Some(cluster) = self.cluster_to_observe(&request)
-            && let Some(observation) = self.observer.observe(&cluster).await
+        let look = last_look(&self.feed.read().objects, &request);
+        if let Some((cluster, evidence)) = look
+            && let Some(observation) = self.observer.observe_by(evidence, &cluster).await
         {
             observed.insert(cluster, Arc::unwrap_or_clone(observation));
         }
@@ -86,22 +87,6 @@ impl Service {
             self.relay.note_progress(host, applied, labelled);
         }
         Ok(reply)
-    }
-
-    /// The core permits no deletion without a last look at the coordinators.
-    fn cluster_to_observe(&self, request: &Request) -> Option<String> {
-        match request {
-            Request::Destroy { cluster, .. } => Some(cluster.clone()),
-            Request::MayDelete { volume, .. } => {
-                let view = self.feed.read();
-                view.objects
-                    .tombstones
-                    .get(volume)
-                    .filter(|gone| !gone.needs_proof)
-                    .map(|gone| gone.cluster.clone())
-            }
-            _ => None,
-        }
     }
 
     /// After a restart, a command waits here until the hosts have shown whether the store is current.

@@ -20,6 +20,7 @@ pub enum Guard {
     Ticket,
     LateDeletionNeedsProof,
     DeletionIsConfirmed,
+    WitnessesAnswer,
     PauseSurvivesAdoption,
     LaterRequestWins,
     HostsRejoinFirst,
@@ -70,7 +71,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 64] = [
+    pub const ALL: [Guard; 65] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::BootIds,
@@ -88,6 +89,7 @@ impl Guard {
         Guard::Ticket,
         Guard::LateDeletionNeedsProof,
         Guard::DeletionIsConfirmed,
+        Guard::WitnessesAnswer,
         Guard::PauseSurvivesAdoption,
         Guard::LaterRequestWins,
         Guard::HostsRejoinFirst,

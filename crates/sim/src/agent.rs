@@ -22,6 +22,8 @@ use crate::world::{Event, World};
 /// A member with a larger cache than this refuses to start.
 pub const HOST_MEMORY: u64 = 1 << 40;
 
+const LOOK_AGAIN: Duration = millis(5);
+
 #[derive(Default)]
 pub struct Host {
     pub is_off: bool,
@@ -31,6 +33,8 @@ pub struct Host {
     pub paused_until: Time,
     /// Its agent is paused for this long the next time that it is allowed to delete a folder.
     pub pause_in_deletion: Option<Duration>,
+    /// A zone freezes the next time that its agent is about to ask whether it may delete a folder.
+    pub drops_zone_in_deletion: bool,
     pods: BTreeMap<String, Pod>,
     pub directories: BTreeMap<ClusterId, Directory>,
     /// `None` while the host is off, and before its first turn.
@@ -56,6 +60,8 @@ struct Deleting {
     next_label: Option<VolumeLabel>,
     due: Time,
     moved_at: Time,
+    /// Set while the orchestrator looks at the cluster, to answer its question.
+    asked_at: Option<Time>,
 }
 
 impl HostId {
@@ -210,10 +216,11 @@ impl World {
                     self.show_directories(id);
                 }
                 Action::Delete(volume) => {
-                    let (deletion, next_label, due, moved_at) = Default::default();
+                    let (deletion, next_label, due, moved_at, asked_at) = Default::default();
                     let deletions = &mut self.agent(id).deletions;
                     let uid = volume.metadata.uid;
-                    let fresh = Deleting { volume, deletion, is_spared: false, next_label, due, moved_at };
+                    let fresh =
+                        Deleting { volume, deletion, is_spared: false, next_label, due, moved_at, asked_at };
                     deletions.entry(uid).or_insert(fresh).is_spared = false;
                 }
                 Action::Spare(volume) => {
@@ -281,10 +288,22 @@ impl World {
         let is_due = |it: &&Deleting| now >= it.due && !is_paused;
         let Some(deleting) = self.agent(id).deletions.get(&uid).filter(is_due) else { return };
         let (step, volume, moved_at) = (deleting.deletion.step(), deleting.volume.clone(), deleting.moved_at);
+        let asked_at = deleting.asked_at.unwrap_or(now);
         let (is_spared, mut pause, mut succeeded) = (deleting.is_spared, self.env.latency(), true);
         match step {
             Step::Ask => {
+                if std::mem::take(&mut self.host(id).drops_zone_in_deletion) {
+                    self.freeze_a_zone();
+                }
                 let question = Request::MayDelete { host: id.to_string(), volume: uid };
+                let is_open = self.env.connects(Site::Agent(id), Site::Orchestrator)
+                    && self.awaits_last_look(&question, asked_at);
+                self.agent(id).deletions.entry(uid).and_modify(|it| {
+                    (it.asked_at, it.due) = (is_open.then_some(asked_at), now + LOOK_AGAIN);
+                });
+                if is_open {
+                    return self.env.after(LOOK_AGAIN, Event::Agent(id));
+                }
                 succeeded = self.env.connects(Site::Agent(id), Site::Orchestrator)
                     && matches!(self.call_orchestrator(question), Ok(Reply::MayDelete(true)));
                 if let Some(length) = self.host(id).pause_in_deletion.take_if(|_| succeeded) {

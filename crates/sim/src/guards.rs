@@ -74,6 +74,7 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         }
         Guard::LateDeletionNeedsProof => vec![Fault::Control(ControlScheme::LateDeletion)],
         Guard::DeletionIsConfirmed => vec![Fault::Control(ControlScheme::PausedDeletion)],
+        Guard::WitnessesAnswer => vec![Fault::Control(ControlScheme::ZoneDropsInDeletion)],
         Guard::PauseSurvivesAdoption => vec![Fault::Control(ControlScheme::LostPause)],
         Guard::HostsRejoinFirst => vec![Fault::Control(ControlScheme::StoreFromBeforePause)],
         Guard::LaterRequestWins => vec![Fault::Control(ControlScheme::RequestOnOldStore)],

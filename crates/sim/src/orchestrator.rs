@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ebb_api::{Change, Error, ErrorKind, Objects, Record, Reply, Request, Snapshot, Stage, Volume};
-use ebb_orchestrator::{Core, Entry, Now, Observations, Settings};
+use ebb_orchestrator::{Core, Entry, Evidence, Now, Observations, Settings, last_look};
 use ebb_protocol::Time;
 use jiff::SignedDuration;
 use rand::Rng;
@@ -79,14 +79,24 @@ impl World {
         Ok(reply)
     }
 
+    fn evidence_for(&self, request: &Request) -> Option<Evidence> {
+        Some(last_look(self.orchestrator.core.as_ref()?.objects(), request)?.1)
+    }
+
+    /// Whether a request that came at that time must still wait for a round of pings.
+    pub fn awaits_last_look(&mut self, request: &Request, came_at: Time) -> bool {
+        self.evidence_for(request) == Some(Evidence::Ping) && self.awaits_pings(came_at)
+    }
+
     /// For any cluster.
     pub fn handle_request(&mut self, request: Request) -> ebb_api::Result<Reply> {
         let now = self.orchestrator.now(&self.env);
         let is_users = matches!(request, Request::User { .. });
-        let observed = self
-            .story
-            .fresh_observation(self.env.now)
-            .filter(|_| is_users || matches!(request, Request::MayDelete { .. } | Request::Destroy { .. }));
+        let observed = match self.evidence_for(&request) {
+            Some(Evidence::Ping) => self.checks.reports.last_answer(),
+            None if !is_users => None,
+            _ => self.story.fresh_observation(self.env.now),
+        };
         let mut observed: Observations =
             observed.map(|seen| (CLUSTER.into(), seen.clone())).into_iter().collect();
         if is_users {
@@ -157,11 +167,12 @@ impl World {
         };
         let (id, disk) = (volume.member, member.durable().data);
         let since = moved_at.saturating_sub(Settings::default().ticket_lifetime);
+        let vouches = |it| it != id && self.checks.reports.was_awake_since(it, moved_at);
         for shard in self.checks.records.iter().map(|record| record.id) {
             require!(
                 DestroyedOnlyOnProof,
                 disk.state(self.checks.replica_with(shard, disk.sharding())).log.last().index == 0
-                    || self.checks.logs.is_proved(shard, since, |it| it != id),
+                    || self.checks.logs.is_proved(shard, since, vouches),
                 "the folder of member {id} is deleted, and no fresh proof covers its shard {shard}"
             );
         }

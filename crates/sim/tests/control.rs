@@ -21,6 +21,11 @@ fn an_agent_that_is_paused_in_a_deletion_takes_it_back() {
 }
 
 #[test]
+fn a_folder_stays_if_a_zone_drops_after_its_proof() {
+    holds(ControlScheme::ZoneDropsInDeletion);
+}
+
+#[test]
 fn a_pause_outlives_the_store() {
     holds(ControlScheme::LostPause);
 }

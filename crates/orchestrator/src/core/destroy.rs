@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 
 use ebb_api::words::count;
 use ebb_api::{
-    Change, Cluster, Error, ProofSummary, Record, Result, Stage, Ticket, Uid, Volume, member_name,
+    Change, Cluster, Error, Objects, ProofSummary, Record, Request, Result, Stage, Ticket, Uid, Volume,
+    member_name,
 };
 use ebb_protocol::{
     COPIES, MemberId, Time,
@@ -16,7 +17,7 @@ use ebb_protocol::{
     guard::Guard,
 };
 
-use super::{Entry, Grave, Observations, Transaction};
+use super::{Entry, Evidence, Grave, Observations, Transaction};
 use crate::lookup;
 
 pub(super) struct IssuedTicket {
@@ -44,6 +45,21 @@ impl IssuedTicket {
 
 /// Leave to delete one volume. Only a checked proof, or a person naming the whole cluster, makes one.
 struct Warrant(Volume);
+
+/// The observation without which this request deletes nothing. It must be asked for after the request has come.
+pub fn last_look(objects: &Objects, request: &Request) -> Option<(String, Evidence)> {
+    match request {
+        // This leaves the folder where it is.
+        Request::Destroy { cluster, .. } => Some((cluster.clone(), Evidence::Heartbeats)),
+        // A zone that freezes, is cut off or loses power closes no connection, so its heartbeats are missed late.
+        Request::MayDelete { volume, .. } => {
+            let gone = objects.tombstones.get(volume).filter(|gone| !gone.needs_proof)?;
+            let evidence = if Guard::WitnessesAnswer.holds() { Evidence::Ping } else { Evidence::Heartbeats };
+            Some((gone.cluster.clone(), evidence))
+        }
+        _ => None,
+    }
+}
 
 impl Transaction<'_> {
     pub(super) fn take_ticket(
@@ -152,7 +168,8 @@ impl Transaction<'_> {
     }
 
     /// An agent asks before it moves a folder aside, and again afterwards. So the folder left its place while the
-    /// proof was fresh, however long the agent was paused, and no clock but this process's is read.
+    /// proof was fresh, however long the agent was paused, and every witness has answered since. No clock but this
+    /// process's is read.
     pub(super) fn may_delete(&mut self, host: &str, volume: Uid, observed: &Observations) -> Result<bool> {
         let Some(gone) = self.objects().tombstones.get(&volume).filter(|gone| gone.host == host).cloned()
         else {

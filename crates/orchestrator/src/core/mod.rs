@@ -29,6 +29,7 @@ use std::{
 pub(crate) use agents::not_joined;
 pub use archive::Page;
 pub use commands::clusters_to_observe;
+pub use destroy::last_look;
 use ebb_api::{Objects, Reply, Request, Result, Uid};
 use ebb_protocol::{ClusterId, MemberId, Time, admin::Observation};
 pub use fleet::select;
@@ -40,6 +41,15 @@ use transaction::Transaction;
 
 /// Fresh observations of the clusters that a command or a deletion concerns, by name. One that is down is absent.
 pub type Observations = BTreeMap<String, Observation>;
+
+/// What it takes for a member to count as up in an observation.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Evidence {
+    /// The leader has not missed it yet.
+    Heartbeats,
+    /// It has answered the leader during this call.
+    Ping,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Now {

@@ -30,11 +30,22 @@ const PATIENCE: Duration = millis(1300);
 #[derive(Default)]
 pub struct Reports {
     question: Option<Question>,
+    /// When the latest question that has ended was asked, and its answer if one came.
+    last: Option<(Time, Option<Observation>)>,
+    last_awake: BTreeMap<MemberId, Time>,
     untrue_since: BTreeMap<&'static str, Time>,
     converged_at: Option<Time>,
 }
 
 impl Reports {
+    pub fn last_answer(&self) -> Option<&Observation> {
+        self.last.as_ref()?.1.as_ref()
+    }
+
+    pub fn was_awake_since(&self, member: MemberId, since: Time) -> bool {
+        self.last_awake.get(&member).is_some_and(|at| *at >= since)
+    }
+
     /// When the latest question was asked whose answer was `converged`.
     pub fn converged_at(&self) -> Option<Time> {
         self.converged_at
@@ -81,7 +92,9 @@ impl World {
         }
         let caller = Caller::orchestrator(self.env.new_id());
         let leader = self.find_leader(Site::Orchestrator, 0);
-        if self.checks.reports.question.take().is_some() || leader.is_none() {
+        let unanswered = self.checks.reports.question.take().map(|open| open.asked_at);
+        if let Some(asked_at) = leader.is_none().then_some(now).or(unanswered) {
+            self.checks.reports.last = Some((asked_at, None));
             self.check_lagging_claims(None);
         }
         let Some(((leader, _), _)) = leader else { return };
@@ -94,9 +107,19 @@ impl World {
         self.env.send_in_order(Site::Orchestrator, Site::Member(leader), (caller.call, true), event);
     }
 
+    /// Asks, unless a question that was asked since then has ended, and returns whether none has.
+    pub fn awaits_pings(&mut self, since: Time) -> bool {
+        let is_open = self.checks.reports.last.as_ref().is_none_or(|(asked_at, _)| *asked_at < since);
+        if is_open {
+            self.check_status();
+        }
+        is_open
+    }
+
     /// After each step of a member.
     pub fn note_truth(&mut self, id: MemberId) {
         let Some(process) = self.members.get(&id).and_then(|member| member.awake()) else { return };
+        self.checks.reports.last_awake.insert(id, self.env.now);
         let Some(mut question) = self.checks.reports.question.take() else { return };
         question.awake.insert(process.id, process.config);
         if question.memberships.last() != Some(&self.checks.membership) {
@@ -124,6 +147,7 @@ impl World {
         self.check_coordinator(leader);
         self.note_truth(leader);
         if let Some(truth) = self.checks.reports.question.take_if(|open| open.caller == caller) {
+            self.checks.reports.last = Some((truth.asked_at, Some(seen.clone())));
             self.check_fresh_claims(&truth, seen);
             self.check_lagging_claims(Some(seen));
         }

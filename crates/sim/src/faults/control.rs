@@ -10,7 +10,7 @@ use ebb_protocol::launch::Directory;
 use ebb_protocol::{MemberId, Time};
 use tracing::info;
 
-use super::Fault;
+use super::{Fault, Reach};
 use crate::environment::{HostId, Side, Site, millis};
 use crate::scenario::{CLUSTER, Plot};
 use crate::verdict::require;
@@ -22,6 +22,8 @@ pub enum ControlScheme {
     LateDeletion,
     /// The agent is paused just after it is allowed to delete the folder.
     PausedDeletion,
+    /// A zone freezes between the last proof and the deletion of the folder.
+    ZoneDropsInDeletion,
     /// The store is lost while a shrink is paused.
     LostPause,
     /// The store is put back to just before a shrink was paused, and the operator reaches it before any agent does.
@@ -101,6 +103,14 @@ impl World {
         })
     }
 
+    pub fn freeze_a_zone(&mut self) {
+        let Some(member) = self.env.pick(self.members.keys().copied()) else { return };
+        let length = self.env.between(millis(500), millis(5000));
+        info!("freezes the zone of member {member} for {length:.3?}");
+        self.expect_repair_within(length);
+        self.within(Reach::Zone, member).into_iter().for_each(|it| self.pause(it, length));
+    }
+
     pub(super) fn begin_control_scheme(&mut self, scheme: ControlScheme, member: MemberId) {
         let (host, now) = (self.env.hosts[&member], self.env.now);
         let Some(size) = self.orchestrator.snapshot().map(|snapshot| snapshot.cluster.spec.members) else {
@@ -115,6 +125,10 @@ impl World {
             ControlScheme::PausedDeletion => {
                 self.replace(member);
                 self.host(host).pause_in_deletion = Some(self.env.between(millis(1000), millis(8000)));
+            }
+            ControlScheme::ZoneDropsInDeletion => {
+                self.replace(member);
+                self.host(host).drops_zone_in_deletion = true;
             }
             ControlScheme::ClonedMachine => self.clone_machine(member),
             ControlScheme::RetiredZone => self.retire_zone(host),

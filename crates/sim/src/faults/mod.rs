@@ -135,6 +135,7 @@ impl Fault {
         (Fault::Scheme(Scheme::NeedlessRecovery), 1),
         (Fault::Control(ControlScheme::LateDeletion), 1),
         (Fault::Control(ControlScheme::PausedDeletion), 1),
+        (Fault::Control(ControlScheme::ZoneDropsInDeletion), 1),
         (Fault::Control(ControlScheme::LostPause), 1),
         (Fault::Control(ControlScheme::RequestOnOldStore), 1),
         (Fault::Control(ControlScheme::ClonedMachine), 1),
