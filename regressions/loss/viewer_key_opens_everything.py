@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """The viewer key opens the web page and the metrics, and nothing else, at every controller (S4, S2).
 
 With three controllers, the viewer key is sent to one that doesn't lead, for the calls that need the token: the one that

@@ -86,7 +86,12 @@ impl Link {
 
     /// A request that carries the token.
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("https://{SERVER_NAME}{path}")).bearer_auth(&self.token)
+        self.request_for_another(method, path).bearer_auth(&self.token)
+    }
+
+    /// A request without the token, which has only the authority that its caller gives it.
+    pub fn request_for_another(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("https://{SERVER_NAME}{path}"))
     }
 
     pub fn explain(&self, error: &reqwest::Error) -> Error {

@@ -107,15 +107,16 @@ async fn find_leader(front: &Front, request: Request, next: Next) -> Result<Resp
     }
 }
 
-/// Fails with [`ErrorKind::NotLeader`] if the request had no effect.
+/// The leader judges the caller's own key again. Fails with [`ErrorKind::NotLeader`] if the request had no effect.
 async fn relay(front: &Front, leader: SocketAddr, head: &Parts, body: Bytes) -> Result<Response> {
     let link = front.controller.link_to(leader)?;
     let mut headers = head.headers.clone();
-    for own in [header::HOST, header::AUTHORIZATION, header::CONNECTION, header::TRANSFER_ENCODING] {
+    for own in [header::HOST, header::CONNECTION, header::TRANSFER_ENCODING] {
         headers.remove(own);
     }
     let path = head.uri.path_and_query().map_or("/", |path| path.as_str());
-    let request = link.request(head.method.clone(), path).headers(headers).header(RELAYED_HEADER, "1");
+    let request =
+        link.request_for_another(head.method.clone(), path).headers(headers).header(RELAYED_HEADER, "1");
     let response = request.body(body).send().await;
     let response =
         response.map_err(|error| if error.is_connect() { not_leader() } else { link.explain(&error) })?;

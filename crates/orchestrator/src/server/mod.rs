@@ -78,12 +78,12 @@ impl Port {
         let ui_link = format!("http://{address}/?key={viewer_key}").into();
         let front = Arc::new(Front { controller, shared_identity: shared, ui_link });
         let relayed = |routes: Router| {
-            routes.layer(middleware::from_fn_with_state(front.clone(), leader::lead_or_relay))
+            routes.route_layer(middleware::from_fn_with_state(front.clone(), leader::lead_or_relay))
         };
         let guarded = |routes: Router, keys: Vec<String>| {
             routes.layer(middleware::from_fn_with_state(Arc::from(keys), require_key))
         };
-        let viewer = guarded(relayed(viewer::routes()), vec![token.clone(), viewer_key]);
+        let viewer = guarded(viewer::limited(relayed(viewer::routes())), vec![token.clone(), viewer_key]);
         let rpc = rpc::routes()
             .route_layer(middleware::from_fn_with_state(front.clone(), leader::lead_or_refuse))
             .merge(controllers::routes(front.clone()))

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::{
     Extension, Json, Router,
+    body::Body,
     extract::{Path, Request, State},
     http::{StatusCode, header},
     middleware::{self, Next},
@@ -42,7 +43,11 @@ pub fn routes() -> Router {
         .route("/ui/v1/fleet", get(fleet))
         .route("/ui/v1/clusters/{name}", get(cluster))
         .route("/metrics", get(scrape))
-        .route_layer(middleware::from_fn_with_state(Arc::new(Semaphore::new(MOST_AT_ONCE)), take_turn))
+}
+
+/// Bounds what a viewer can cost a controller, whether that answers or relays.
+pub fn limited(routes: Router) -> Router {
+    routes.route_layer(middleware::from_fn_with_state(Arc::new(Semaphore::new(MOST_AT_ONCE)), take_turn))
 }
 
 async fn take_turn(State(turns): State<Arc<Semaphore>>, request: Request, next: Next) -> Response {
@@ -52,7 +57,9 @@ async fn take_turn(State(turns): State<Arc<Semaphore>>, request: Request, next: 
         let headers = [(header::RETRY_AFTER, "1")];
         return (StatusCode::TOO_MANY_REQUESTS, headers, Json(Error::failed(busy))).into_response();
     };
-    next.run(request).await
+    let (mut head, _body) = request.into_parts();
+    head.headers.remove(header::CONTENT_LENGTH);
+    next.run(Request::from_parts(head, Body::empty())).await
 }
 
 async fn fleet(Extension(app): Extension<App>) -> Response {
