@@ -157,7 +157,9 @@ impl World {
 
     /// In a sweep, a crash before an effect prevents it. Otherwise a call outlives its caller.
     pub fn is_lost_with_its_sender(&self, caller: Caller) -> bool {
-        self.story.crash.is_some() && !self.operators.contains_key(&caller.operator)
+        self.story.crash.is_some()
+            && !caller.is_orchestrator()
+            && !self.operators.contains_key(&caller.operator)
     }
 
     pub fn note_effect(&mut self, what: impl FnOnce() -> String) {
