@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Two storage machines lose their disks, and get their homes back from last night's file-level backup. No machine reboots.
 
 On each, `ebb down` is first run to stop what was left running. A third machine is stopped for a few seconds meanwhile, and

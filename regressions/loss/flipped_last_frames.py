@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """One flipped bit in each of two logs must not lose an acknowledged write silently, when the third replica is whole.
 
 The power fails everywhere just after a write is acknowledged. Two of its replicas come back with one bit flipped in that

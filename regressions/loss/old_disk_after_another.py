@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """An old copy of a disk must be noticed as long as its host has not rebooted, whatever the member ran on meanwhile.
 
 Two members' disks come back empty while the third replica is down. The disks are then put back from snapshots. No host

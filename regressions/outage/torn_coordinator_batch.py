@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """After a loss of power everywhere, with every disk back and nothing lost that was synced, the cluster must come back by itself.
 
 The power fails during a shrink, while two of five coordinators are syncing one write that holds several records. A disk

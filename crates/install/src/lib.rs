@@ -140,6 +140,7 @@ fn reap(home: &Path) -> Result<()> {
     let _ = std::io::stdin().take(64).read_to_end(&mut orders);
     installation.down()?;
     if orders == REMOVE_HOME {
+        Memory::of_this_user().forget(installation.home.root());
         files::remove_dir(installation.home.root())?;
         Memory::of_this_user().sweep();
     }
