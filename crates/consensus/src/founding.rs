@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use ebb_protocol::guard::Guard;
 use ebb_protocol::{Lineage, Time, lineage};
 use rand::Rng;
 
@@ -28,6 +29,7 @@ impl<M: Machine> Quorum<M> {
         for entry in self.node.store().unapplied().iter().filter(|entry| !entry.changes_membership) {
             apply_commands(&mut machine, &entry.data, |_, _| {});
         }
+        let highest = if Guard::LineageOnlyRises.holds() { highest } else { 0 };
         let lineage = lineage::after(highest.max(self.node.lineage), self.random.random());
         amend(&mut machine, lineage);
         self.become_sole_voter(now, machine, lineage);

@@ -46,6 +46,9 @@ pub enum Guard {
     EveryKnownMember,
     NoBootstrapBesideLeader,
     NoForceBesideLeader,
+    LineageOnlyRises,
+    LineagesAreCompared,
+    EarlierEpochsEnd,
     InventoryAtRestart,
     IdsPassedOver,
     Receipts,
@@ -71,7 +74,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 65] = [
+    pub const ALL: [Guard; 68] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::BootIds,
@@ -115,6 +118,9 @@ impl Guard {
         Guard::EveryKnownMember,
         Guard::NoBootstrapBesideLeader,
         Guard::NoForceBesideLeader,
+        Guard::LineageOnlyRises,
+        Guard::LineagesAreCompared,
+        Guard::EarlierEpochsEnd,
         Guard::InventoryAtRestart,
         Guard::IdsPassedOver,
         Guard::Receipts,

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, Holding, Order, Pong, Report};
 use ebb_protocol::copy::{CopyFailure, FilesWanted};
+use ebb_protocol::guard::Guard;
 use ebb_protocol::map::MapUpdate;
 use ebb_protocol::operation::{Operation, Outcome};
 use ebb_protocol::sharding::Sharding;
@@ -180,7 +181,7 @@ impl<S: Store, O: Operation> Node<S, O> {
 
     /// Ends its part in every epoch of earlier lineages, whose shards may have gone on without it.
     pub fn enter_lineage(&mut self, lineage: Lineage) {
-        if self.local.routing.enter(lineage) {
+        if self.local.routing.enter(lineage) && Guard::EarlierEpochsEnd.holds() {
             for id in Vec::from_iter(self.shards.all.keys().copied()) {
                 self.shards.touch(id).forget_record(&mut self.local);
             }

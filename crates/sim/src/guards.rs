@@ -22,6 +22,9 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
         | Guard::RolloutCountsTimeWatched
         | Guard::RolloutSeesDataMove
         | Guard::OldStoreHaltsRollout => return fleet::run(seed),
+        Guard::LineageOnlyRises | Guard::LineagesAreCompared | Guard::EarlierEpochsEnd => {
+            return crate::old_quorum(seed);
+        }
         _ => return storm(faults_for(guard), seed),
     };
     controllers::run(&faults, seed).map(Summary::from)
@@ -102,6 +105,9 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         | Guard::RolloutCountsTimeWatched
         | Guard::RolloutSeesDataMove
         | Guard::OldStoreHaltsRollout => unreachable!("rollouts run on toy databases"),
+        Guard::LineageOnlyRises | Guard::LineagesAreCompared | Guard::EarlierEpochsEnd => {
+            unreachable!("old quorums have a plot of their own")
+        }
         Guard::SoleWitnessWaits => vec![Fault::Scheme(Scheme::OldSoleWitness)],
         Guard::SettledDirectory => vec![Fault::Scheme(Scheme::SeedWithRebuiltDirectory)],
         Guard::EveryKnownMember => vec![Fault::Scheme(Scheme::SeedWithPartialDirectory)],

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_director::{ClusterMap, SessionId};
+use ebb_protocol::guard::Guard;
 use ebb_protocol::{MemberId, Time};
 
 const ROUND_EVERY: Duration = Duration::from_millis(500);
@@ -23,7 +24,7 @@ pub(super) struct Canvass {
 
 impl Canvass {
     pub fn due(&mut self, now: Time, map: &ClusterMap, leader: MemberId) -> Vec<MemberId> {
-        if now < self.next_round {
+        if now < self.next_round || !Guard::LineagesAreCompared.holds() {
             return Vec::new();
         }
         let present = BTreeSet::from_iter(self.sessions.values().copied().chain([leader]));
