@@ -4,7 +4,8 @@ mod support;
 
 use std::fs;
 
-use support::{Ebb, eventually};
+use ebb_check::{Client, Value};
+use support::{Ebb, PATIENCE, eventually, items, shard_of, text};
 
 #[test]
 fn an_old_disk_is_noticed_after_its_home_was_missing_and_then_moved() {
@@ -25,4 +26,40 @@ fn an_old_disk_is_noticed_after_its_home_was_missing_and_then_moved() {
     second.wait("db");
     let is_noticed = |pod| second.ok(&format!("logs {pod}")).contains("synced writes are missing");
     assert_eq!(["db-1", "db-2", "db-3"].map(is_noticed), [true, false, false]);
+}
+
+#[test]
+fn after_a_reboot_two_replicas_wait_for_the_third_until_it_is_given_up_for_lost() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1,d=1,e=1");
+    ebb.create("db", "members: 10, coordinators: 5, shards: 20");
+    let client =
+        || eventually("a connection", || Client::connect(&ebb.endpoint("db")).ok()).with_patience(PATIENCE);
+    let (status, shards) = (ebb.status("db"), ebb.list("shards db"));
+    let votes = |member: &&str| items(&status["coordinators"]).iter().any(|voter| voter == member);
+    let holders = |key: &str| {
+        let mut holders =
+            Vec::from_iter(items(&shard_of(&shards, key)["replicas"]).iter().map(|it| text(&it["member"])));
+        holders.sort_by_key(votes);
+        holders
+    };
+    let key = (0..1000).map(|number| format!("key{number}")).find(|key| !votes(&holders(key)[1])).unwrap();
+    let (old, third) = (holders(&key)[..2].join(" "), holders(&key)[2]);
+    let chaos = |verb: &str, members: &str| ebb.ok(&format!("chaos {verb} {members}"));
+    chaos("snapshot", &old);
+    ebb.wait("db");
+    client().call(&["SET", &key, "new"]).unwrap();
+
+    chaos("down", &format!("{old} {third}"));
+    ["restore", "drop-marks", "revive"].into_iter().for_each(|verb| drop(chaos(verb, &old)));
+    eventually("status to say why it waits", || {
+        ebb.ok("status db").contains("too few replicas can vouch").then_some(())
+    });
+    chaos("revive", third);
+    ebb.wait("db");
+    assert_eq!(client().call(&["GET", &key]), Ok(Value::Bulk("new".into())));
+
+    chaos("down", &format!("{old} {third}"));
+    ["drop-marks", "revive"].into_iter().for_each(|verb| drop(chaos(verb, &old)));
+    let value = eventually("the shard to go on unaided", || client().call(&["GET", &key]).ok());
+    assert_eq!(value, Value::Bulk("new".into()));
 }

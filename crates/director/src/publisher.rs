@@ -158,6 +158,7 @@ impl Publisher {
             boot: member.start.map(|start| start.boot),
             up: view.roster.is(id, |it| it.liveness != crate::roster::Liveness::Down),
             leaving: member.standing != Standing::Active,
+            lost: member.lost || member.standing == Standing::Retired,
         })
     }
 

@@ -89,7 +89,14 @@ impl Cluster {
     }
 
     fn publish(&mut self, shards: Vec<ShardRecord>) {
-        let peer = |id| Peer { id: MemberId(id), address: None, boot: Some(BOOT), up: true, leaving: false };
+        let peer = |id| Peer {
+            id: MemberId(id),
+            address: None,
+            boot: Some(BOOT),
+            up: true,
+            leaving: false,
+            lost: false,
+        };
         let map = MapUpdate {
             sharding: ebb_protocol::sharding::Sharding::even(SHARDS as usize),
             peers: (0..3).map(peer).collect(),

@@ -114,6 +114,8 @@ pub struct Peer {
     pub up: bool,
     /// Excluded or retired. A leaver keeps its files until its volume goes.
     pub leaving: bool,
+    /// Away for so long that its replicas are rebuilt elsewhere.
+    pub lost: bool,
 }
 
 /// Committed changes to the map. The first update of a session is `complete`, and is sent only once

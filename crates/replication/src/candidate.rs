@@ -12,6 +12,7 @@ use ebb_protocol::{BootId, MemberId, Time};
 
 use crate::local::{Local, Term};
 use crate::message::{Answer, Ask, Testimony};
+use crate::routing::Routing;
 use crate::timing;
 
 pub(crate) struct Candidate {
@@ -81,7 +82,7 @@ impl Candidate {
         if self.proposal.forced && self.silent().any(may_hold_more) {
             return false;
         }
-        let Some(required) = self.required_position() else { return false };
+        let Some(required) = self.required_position(&local.routing) else { return false };
         if let Some((source, after)) = self.better_log(local) {
             (self.source, self.fetching) = (Some(source), Some(local.now));
             local.ask(source, self.term, Ask::Fetch { after });
@@ -110,7 +111,7 @@ impl Candidate {
         if self.fetching.is_some() || (!silent.is_empty() && local.since(self.started) < timing::SILENCE) {
             return None;
         }
-        Some(match (self.silent_new_replica(), self.required_position()) {
+        Some(match (self.silent_new_replica(), self.required_position(&local.routing)) {
             (Some(member), _) => ShardNews::Stalled(member),
             (None, Some(_)) => ShardNews::Stuck(Obstacle::PrimaryUnfit),
             (None, None) => ShardNews::Stuck(Obstacle::NoWitness { silent }),
@@ -118,7 +119,7 @@ impl Candidate {
     }
 
     /// A position that is known to cover every acknowledged write, once there are enough witnesses.
-    fn required_position(&self) -> Option<Position> {
+    fn required_position(&self, routing: &Routing) -> Option<Position> {
         let Some(old) = self.old.as_ref().filter(|_| !self.proposal.forced) else {
             // With no witness to go by, it must be as good as any other full copy, or leave the shard to that one.
             let copies = self.testimonies.values().filter(|theirs| theirs.full && self.proposal.forced);
@@ -134,10 +135,15 @@ impl Candidate {
         };
         let have_all_answered = old.epoch.replicas.iter().all(|replica| answered(replica).is_some());
         let witnesses: Vec<&Testimony> = old.epoch.replicas.iter().filter_map(witness).collect();
-        // One disk may be an old copy that nobody noticed, so a restarted witness needs a second. An epoch that
-        // took no writes needs none: reaching its first entry proves that a log has them all.
+        let is_awaited = |replica: &Replica| {
+            answered(replica).is_none() && routing.peer(replica.member).is_some_and(|peer| !peer.lost)
+        };
+        let awaits_third = old.epoch.replicas.iter().any(is_awaited);
+        // A disk with no mark may be an old copy, so such a witness needs a second. Both may be, so the third is heard
+        // too, until it is given up for lost. An epoch that took no writes needs only one: reaching its first entry
+        // proves that a log has them all.
         let enough = witnesses.iter().any(|witness| witness.unbroken)
-            || witnesses.len() >= 2
+            || (witnesses.len() >= 2 && !awaits_third)
             || !old.epoch.takes_writes()
             || (have_all_answered && !Guard::SoleWitnessWaits.holds())
             || !Guard::TwoRestartedWitnesses.holds();

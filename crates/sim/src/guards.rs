@@ -46,7 +46,9 @@ fn storm(faults: Vec<Fault>, seed: u64) -> Result<Summary, Broken> {
 fn faults_for(guard: Guard) -> Vec<Fault> {
     match guard {
         Guard::TwoRestartedWitnesses => vec![Fault::Scheme(Scheme::OldWitness)],
-        Guard::WitnessReachesActivation => vec![Fault::Scheme(Scheme::OldAndEmptyWitnesses)],
+        Guard::WitnessReachesActivation => {
+            vec![Fault::Scheme(Scheme::OldAndEmptyWitnesses), Fault::Scheme(Scheme::OldSoleWitness)]
+        }
         Guard::BootIds | Guard::ConfirmingRound => vec![Fault::Scheme(Scheme::DeposedPrimary)],
         Guard::FencedDrop => vec![Fault::Scheme(Scheme::LateMap)],
         Guard::Receipts | Guard::LateCopies | Guard::DoubtIsNoRefusal | Guard::ReadsBeforeWrites => {

@@ -67,6 +67,8 @@ pub struct Cluster {
     replies: BTreeMap<Ticket, Outcome<u8>>,
     /// Members that hear nothing and aren't heard, by peers or coordinators.
     pub cut_off: BTreeSet<u32>,
+    /// The coordinators give up for lost any other member that is cut off.
+    pub awaited: BTreeSet<u32>,
     pub without_maps: BTreeSet<u32>,
     pub hung_disks: BTreeSet<u32>,
     /// Of a link that all members share. With none, messages arrive at once.
@@ -213,6 +215,7 @@ impl Cluster {
             address: Some(address(id)),
             boot: Some(*boot),
             up: true,
+            lost: self.cut_off.contains(&id) && !self.awaited.contains(&id),
             leaving: false,
         });
         let shards = vec![self.record.clone()];
@@ -240,6 +243,7 @@ impl Cluster {
             address: Some(address(primary)),
             boot: None,
             up: true,
+            lost: false,
             leaving: false,
         };
         let update = MapUpdate {
