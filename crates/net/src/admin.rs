@@ -44,7 +44,8 @@ pub enum DirectCall {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DirectReply {
-    Done,
+    /// There is a quorum, of this lineage.
+    Founded(Lineage),
     Refused(Refusal),
     /// With the highest lineage that the member has heard of.
     Inspected(Option<Survivor>, Lineage),
@@ -54,7 +55,7 @@ impl From<DirectReply> for AdminReply {
     fn from(reply: DirectReply) -> Self {
         match reply {
             DirectReply::Refused(refusal) => Self::Refused(refusal),
-            DirectReply::Done | DirectReply::Inspected(..) => Self::Done,
+            DirectReply::Founded(_) | DirectReply::Inspected(..) => Self::Done,
         }
     }
 }
@@ -217,7 +218,16 @@ impl AdminClient {
     }
 
     async fn order(&self, member: MemberId, call: DirectCall) -> Result<AdminReply, AdminError> {
-        Ok(self.call(member, call).await?.into())
+        let reply = self.call(member, call).await?;
+        if let DirectReply::Founded(lineage) = reply {
+            self.highest.raise(lineage);
+        }
+        Ok(reply.into())
+    }
+
+    /// The highest that it has heard of.
+    pub fn lineage(&self) -> Lineage {
+        self.highest.get()
     }
 
     fn call(

@@ -14,6 +14,7 @@ use super::{Coordinator, LogPosition, Output, members_of};
 impl Coordinator {
     pub(super) fn take_call(&mut self, now: Time, id: RequestId, call: DirectCall, has_session: bool) {
         let refusal = |reason: &str| DirectReply::Refused(Refusal::Invalid(reason.into()));
+        let founded = DirectReply::Founded(self.quorum.lineage());
         let has_leader = has_session || self.leader().is_some();
         let reply = match call {
             DirectCall::Inspect => DirectReply::Inspected(self.survivor(), self.quorum.lineage()),
@@ -21,10 +22,8 @@ impl Coordinator {
                 refusal("only the seed itself can start the coordinators")
             }
             // The seed may have lost its log, or the call may be an old one.
-            DirectCall::Bootstrap { .. } if has_session && Guard::NoBootstrapBesideLeader.holds() => {
-                DirectReply::Done
-            }
-            DirectCall::Bootstrap { .. } if self.quorum.lineage() > 0 => DirectReply::Done,
+            DirectCall::Bootstrap { .. } if has_session && Guard::NoBootstrapBesideLeader.holds() => founded,
+            DirectCall::Bootstrap { .. } if self.quorum.lineage() > 0 => founded,
             DirectCall::Bootstrap { seed, fence } => {
                 let mut map = ClusterMap::default();
                 map.apply(Command::bootstrap(seed, fence));
@@ -47,8 +46,9 @@ impl Coordinator {
 
     pub(super) fn answer_founders(&mut self) {
         if self.quorum.is_founded() {
+            let reply = DirectReply::Founded(self.quorum.lineage());
             self.outputs
-                .extend(self.founders.drain(..).map(|id| Output::Answer { id, reply: DirectReply::Done }));
+                .extend(self.founders.drain(..).map(|id| Output::Answer { id, reply: reply.clone() }));
         }
     }
 
