@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A page of a scan has at most 1,000 keys (C14), also while keys are being written.
 
 One client sends `MSET`s of 5,000 new keys under one hash tag, and another asks for the page that begins at their slot.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A transaction is atomic, and one whose reply has over 64 MiB of values "gets an error and changes nothing"
 (docs/clients.md). Nine values of 8 MiB are taken with GETDEL in one transaction, which also marks the job as done.
 All of it must happen, or none. With --control there are eight values.

@@ -63,6 +63,7 @@ pub(crate) struct View<'a, S> {
     writes: BTreeMap<Bytes, Option<Bytes>>,
     receipts: Vec<Effect>,
     observed: u64,
+    /// Its reply may hold a copy of each, wherever they came from.
     pub bytes_read: usize,
     pub has_scanned: bool,
 }
@@ -85,6 +86,17 @@ impl<'a, S: Store> View<'a, S> {
     pub fn finish(self) -> (Vec<Effect>, Vec<Effect>, u64) {
         let effects = self.writes.into_iter().map(|(key, value)| Effect { key, value }).collect();
         (effects, self.receipts, self.observed)
+    }
+
+    fn look_up(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+        if let Some(value) = self.writes.get(key) {
+            return Ok(value.clone());
+        }
+        let Some((index, value)) = self.overlay.latest.get(key) else {
+            return self.store.get(self.shard, key);
+        };
+        self.observed = self.observed.max(*index);
+        Ok(value.clone())
     }
 
     fn last_index(&self) -> u64 {
@@ -112,16 +124,9 @@ impl<S: Store> operation::Receipts for View<'_, S> {
 
 impl<S: Store> Keys for View<'_, S> {
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damage> {
-        if let Some(value) = self.writes.get(key) {
-            return Ok(value.clone());
-        }
-        let Some((index, value)) = self.overlay.latest.get(key) else {
-            let value = self.store.get(self.shard, key)?;
-            self.bytes_read += value.as_ref().map_or(0, Bytes::len);
-            return Ok(value);
-        };
-        self.observed = self.observed.max(*index);
-        Ok(value.clone())
+        let value = self.look_up(key)?;
+        self.bytes_read += value.as_ref().map_or(0, Bytes::len);
+        Ok(value)
     }
 
     fn set(&mut self, key: Bytes, value: Option<Bytes>) {
@@ -129,7 +134,7 @@ impl<S: Store> Keys for View<'_, S> {
     }
 
     fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
-        let KeyPage { mut keys, next_rank } = self.store.scan(self.shard, from_rank, limit)?;
+        let KeyPage { mut keys, mut next_rank } = self.store.scan(self.shard, from_rank, limit)?;
         self.has_scanned = true;
         // Whoever asks may not know that the shard has split.
         let ranks = from_rank..next_rank.unwrap_or(self.store.sharding().ranks(self.shard).end);
@@ -139,10 +144,54 @@ impl<S: Store> Keys for View<'_, S> {
         pending.dedup();
         keys.retain(|key| pending.binary_search(key).is_err());
         for key in pending {
-            if self.get(&key)?.is_some() {
+            if self.look_up(&key)?.is_some() {
                 keys.push(key);
             }
         }
+        keys.sort_by_cached_key(|key| rank_of(key));
+        if let Some(last) = keys.get(limit.max(1) - 1).map(|key| rank_of(key)) {
+            let kept = keys.partition_point(|key| rank_of(key) <= last);
+            next_rank = keys.get(kept).map(|key| rank_of(key)).or(next_rank);
+            keys.truncate(kept);
+        }
         Ok(KeyPage { keys, next_rank: next_rank.or(self.store.sharding().has_split().then_some(ranks.end)) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ebb_protocol::{BootId, DiskId};
+    use ebb_storage::{MemoryDisk, MemoryStore};
+
+    use super::*;
+
+    fn with_uncommitted(keys: &[Bytes]) -> (MemoryStore, Overlay) {
+        let mut overlay = Overlay::default();
+        let effect = |key: &Bytes| Effect { key: key.clone(), value: Some(vec![0; 100].into()) };
+        overlay.add(1, keys.iter().map(effect).collect());
+        (MemoryStore::open(MemoryDisk::empty(DiskId(1)), None, BootId(1)), overlay)
+    }
+
+    #[test]
+    fn uncommitted_keys_keep_to_the_size_of_a_page() {
+        let mut keys = Vec::from_iter((0..95).map(|number| Bytes::from(format!("k{number}"))));
+        let (mut store, mut overlay) = with_uncommitted(&keys);
+        let (mut found, mut from) = (Vec::new(), Some(0));
+        while let Some(rank) = from {
+            let page = View::new(ShardId(0), &mut store, &mut overlay).scan(rank, 10).unwrap();
+            assert!(page.keys.len() <= 10, "{}", page.keys.len());
+            found.extend(page.keys);
+            from = page.next_rank;
+        }
+        keys.sort_by_key(|key| rank_of(key));
+        assert_eq!(found, keys);
+    }
+
+    #[test]
+    fn an_uncommitted_value_counts_as_read() {
+        let (mut store, mut overlay) = with_uncommitted(&["k".into()]);
+        let mut view = View::new(ShardId(0), &mut store, &mut overlay);
+        view.get(b"k").unwrap();
+        assert_eq!(view.bytes_read, 100);
     }
 }

@@ -1,16 +1,16 @@
 //! The commands on keys: reading their arguments, and running them.
 
+mod draft;
+
 use bytes::Bytes;
-use ebb_protocol::operation::Keys;
-use ebb_protocol::store::Damage;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::draft::Draft;
+use self::draft::Stop;
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, OK, Protocol, Reply, SYNTAX_ERROR, excerpt};
 use crate::table::{Data, is};
 
-/// A short request can name a large value many times, so the values in one reply have their own cap.
-const MAX_REPLY_BYTES: usize = 64 << 20;
 const EXPIRY_OPTIONS: [&str; 4] = ["ex", "px", "exat", "pxat"];
 const OTHER_CONDITIONS: [&str; 3] = ["ifne", "ifdeq", "ifdne"];
 
@@ -43,9 +43,6 @@ pub(crate) enum Condition {
     Present,
     Equals(Bytes),
 }
-
-/// Bytes of values that a reply may still take.
-pub(crate) struct ReplyBudget(usize);
 
 impl Command {
     /// The number of arguments has been checked. `Err` aborts a transaction. Mistakes that Redis finds
@@ -88,35 +85,36 @@ impl Command {
     }
 
     /// A command that replies with an error has changed nothing.
-    pub fn run(&self, keys: &mut dyn Keys, budget: &mut ReplyBudget) -> Result<Reply, Damage> {
+    pub fn run(&self, keys: &mut Draft) -> Result<Reply, Stop> {
         Ok(match self {
-            Self::Get(key) => budget.reply_with(keys.get(key)?).unwrap_or_else(|error| error),
+            Self::Get(key) => get(keys, key)?,
             Self::Set { key, value, condition, returns_old } => {
                 // A plain SET never reads, so it never waits for the disk.
                 let old = if *returns_old || *condition != Condition::Always { keys.get(key)? } else { None };
                 let allowed = condition.holds(old.as_ref());
-                let reply = match (returns_old, allowed) {
-                    (true, _) => budget.reply_with(old),
-                    (false, true) => Ok(OK),
-                    (false, false) => Ok(Reply::Null),
-                };
-                if allowed && reply.is_ok() {
+                if allowed {
                     keys.set(key.clone(), Some(value.clone()));
                 }
-                reply.unwrap_or_else(|error| error)
+                match (returns_old, allowed) {
+                    (true, _) => keys.reply_with(old)?,
+                    (false, true) => OK,
+                    (false, false) => Reply::Null,
+                }
             }
             Self::GetDel(key) => {
-                let reply = budget.reply_with(keys.get(key)?);
-                if let Ok(Reply::Bulk(_)) = reply {
+                let reply = get(keys, key)?;
+                if let Reply::Bulk(_) = reply {
                     keys.set(key.clone(), None);
                 }
-                reply.unwrap_or_else(|error| error)
+                reply
             }
             Self::Del(names) => Reply::Integer(delete(keys, names)?),
             Self::Exists(names) => Reply::Integer(count_present(keys, names.iter())?),
             Self::StrLen(key) => Reply::Integer(keys.get(key)?.map_or(0, |value| value.len() as i64)),
             Self::Add(key, amount) => add(keys, key, *amount)?,
-            Self::MGet(names) => get_all(keys, names, budget)?,
+            Self::MGet(names) => {
+                Reply::Array(names.iter().map(|key| get(keys, key)).collect::<Result<_, _>>()?)
+            }
             Self::MSet(pairs) => {
                 set_all(keys, pairs);
                 OK
@@ -141,19 +139,6 @@ impl Condition {
             Self::Present => value.is_some(),
             Self::Equals(expected) => value == Some(expected),
         }
-    }
-}
-
-impl ReplyBudget {
-    pub fn new() -> Self {
-        Self(MAX_REPLY_BYTES)
-    }
-
-    fn reply_with(&mut self, value: Option<Bytes>) -> Result<Reply, Reply> {
-        let left = self.0.checked_sub(value.as_ref().map_or(0, Bytes::len));
-        self.0 =
-            left.ok_or(Reply::error("ERR reply is too large: ask for at most 64 MiB of values at once"))?;
-        Ok(Reply::optional(value))
     }
 }
 
@@ -188,7 +173,7 @@ fn parse_set(arguments: Vec<Bytes>) -> Result<Command, Reply> {
     Ok(Command::Set { key, value, condition, returns_old })
 }
 
-fn delete(keys: &mut dyn Keys, names: &[Bytes]) -> Result<i64, Damage> {
+fn delete(keys: &mut Draft, names: &[Bytes]) -> Result<i64, Stop> {
     let mut deleted = 0;
     for key in names {
         if keys.get(key)?.is_some() {
@@ -199,11 +184,11 @@ fn delete(keys: &mut dyn Keys, names: &[Bytes]) -> Result<i64, Damage> {
     Ok(deleted)
 }
 
-fn count_present<'a>(keys: &mut dyn Keys, names: impl Iterator<Item = &'a Bytes>) -> Result<i64, Damage> {
+fn count_present<'a>(keys: &mut Draft, names: impl Iterator<Item = &'a Bytes>) -> Result<i64, Stop> {
     names.map(|key| Ok(i64::from(keys.get(key)?.is_some()))).sum()
 }
 
-fn add(keys: &mut dyn Keys, key: &Bytes, amount: i64) -> Result<Reply, Damage> {
+fn add(keys: &mut Draft, key: &Bytes, amount: i64) -> Result<Reply, Stop> {
     let Some(old) = keys.get(key)?.map_or(Some(0), |value| parse_integer(&value)) else {
         return Ok(NOT_AN_INTEGER);
     };
@@ -214,18 +199,12 @@ fn add(keys: &mut dyn Keys, key: &Bytes, amount: i64) -> Result<Reply, Damage> {
     Ok(Reply::Integer(sum))
 }
 
-fn get_all(keys: &mut dyn Keys, names: &[Bytes], budget: &mut ReplyBudget) -> Result<Reply, Damage> {
-    let mut values = Vec::with_capacity(names.len());
-    for key in names {
-        match budget.reply_with(keys.get(key)?) {
-            Ok(value) => values.push(value),
-            Err(error) => return Ok(error),
-        }
-    }
-    Ok(Reply::Array(values))
+fn get(keys: &mut Draft, key: &Bytes) -> Result<Reply, Stop> {
+    let value = keys.get(key)?;
+    keys.reply_with(value)
 }
 
-fn set_all(keys: &mut dyn Keys, pairs: &[Bytes]) {
+fn set_all(keys: &mut Draft, pairs: &[Bytes]) {
     for pair in pairs.chunks_exact(2) {
         keys.set(pair[0].clone(), Some(pair[1].clone()));
     }

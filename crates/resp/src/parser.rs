@@ -11,8 +11,9 @@ use ebb_protocol::slots::MAX_VALUE_BYTES;
 use crate::inline;
 
 /// The most that one request, or all of a transaction, may hold.
-pub(crate) const MAX_REQUEST_BYTES: usize = 32 << 20;
-/// Added to each argument's length, so that the cap also bounds a flood of empty arguments.
+const MAX_REQUEST_BYTES: usize = 32 << 20;
+const MAX_ARGUMENTS: usize = 1 << 20;
+/// About the memory that an argument takes beyond its length.
 const ARGUMENT_OVERHEAD: usize = 64;
 /// A request over the cap is read and thrown away, to keep the connection usable, up to this size.
 const MAX_DISCARDED_BYTES: usize = 1 << 30;
@@ -22,7 +23,7 @@ const MAX_ARGUMENTS_BEFORE_AUTH: usize = 10;
 const MAX_ARGUMENT_BYTES_BEFORE_AUTH: usize = 16 << 10;
 
 pub(crate) const REQUEST_TOO_LARGE: &str =
-    "ERR request is too large: a command or transaction may hold 32 MiB";
+    "ERR request is too large: a command or transaction may hold 32 MiB, in 1,048,576 arguments";
 const ARGUMENT_TOO_LARGE: &str = "ERR argument is too large: a value may have 8 MiB, and a key 16 KiB";
 
 #[derive(Debug, PartialEq, Eq)]
@@ -43,7 +44,8 @@ pub(crate) struct Parser {
     arguments_bytes: usize,
     /// Zero between requests.
     arguments_left: usize,
-    request_bytes: usize,
+    /// As far as its headers have told.
+    size: Size,
     discarding: bool,
     /// Bytes of the present argument still to come, once its header has been read.
     body_left: Option<usize>,
@@ -52,9 +54,29 @@ pub(crate) struct Parser {
     inline_searched: usize,
 }
 
-/// What a request counts toward [`MAX_REQUEST_BYTES`].
-pub(crate) fn weight(arguments: &[Bytes]) -> usize {
-    arguments.iter().map(|argument| argument.len() + ARGUMENT_OVERHEAD).sum()
+/// Of a request or a transaction.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Size {
+    arguments: usize,
+    bytes: usize,
+}
+
+impl Size {
+    pub fn of(arguments: &[Bytes]) -> Self {
+        Self { arguments: arguments.len(), bytes: arguments.iter().map(Bytes::len).sum() }
+    }
+
+    pub fn plus(self, other: Self) -> Self {
+        Self { arguments: self.arguments + other.arguments, bytes: self.bytes + other.bytes }
+    }
+
+    pub fn is_too_large(self) -> bool {
+        self.arguments > MAX_ARGUMENTS || self.bytes > MAX_REQUEST_BYTES
+    }
+
+    pub fn memory(self) -> usize {
+        self.bytes.saturating_add(self.arguments * ARGUMENT_OVERHEAD)
+    }
 }
 
 /// Reads an integer as strictly as Redis does: only the form that it would print.
@@ -123,7 +145,7 @@ impl Parser {
             return Err(ProtocolError("invalid multibulk length: a request may hold 32 MiB"));
         }
         self.arguments_left = count;
-        self.request_bytes = count * ARGUMENT_OVERHEAD;
+        self.size = Size { arguments: count, bytes: 0 };
         self.arguments = Vec::with_capacity(count.min(64));
         Ok(self.refuse_if_too_large(0))
     }
@@ -133,8 +155,8 @@ impl Parser {
         if !authenticated && length > MAX_ARGUMENT_BYTES_BEFORE_AUTH {
             return Err(ProtocolError("unauthenticated bulk length"));
         }
-        self.request_bytes = self.request_bytes.saturating_add(length);
-        if self.request_bytes > MAX_DISCARDED_BYTES {
+        self.size.bytes = self.size.bytes.saturating_add(length);
+        if self.size.memory() > MAX_DISCARDED_BYTES {
             return Err(ProtocolError("invalid bulk length: a value may have 8 MiB, and a request 32 MiB"));
         }
         self.body_left = Some(length);
@@ -149,7 +171,7 @@ impl Parser {
         let reason = match () {
             _ if self.discarding => return None,
             _ if argument_bytes > MAX_VALUE_BYTES => ARGUMENT_TOO_LARGE,
-            _ if self.request_bytes > MAX_REQUEST_BYTES => REQUEST_TOO_LARGE,
+            _ if self.size.is_too_large() => REQUEST_TOO_LARGE,
             _ => return None,
         };
         self.discarding = true;

@@ -6,7 +6,7 @@ use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::Damage;
 use serde::{Deserialize, Serialize};
 
-use crate::command::{Command, Condition, ReplyBudget};
+use crate::command::{Command, Condition, Draft};
 use crate::reply::{Protocol, Reply};
 use crate::scan::Page;
 
@@ -74,13 +74,11 @@ impl Operation for Request {
     }
 
     fn run(&self, keys: &mut dyn Keys) -> Result<Reply, Damage> {
-        let mut budget = ReplyBudget::new();
         match &self.work {
-            Work::One(command) => command.run(keys, &mut budget),
-            Work::Transaction(commands) => {
-                let replies = commands.iter().map(|command| command.run(keys, &mut budget));
-                replies.collect::<Result<_, _>>().map(Reply::Array)
-            }
+            Work::One(command) => Draft::run(keys, |keys| command.run(keys)),
+            Work::Transaction(commands) => Draft::run(keys, |keys| {
+                commands.iter().map(|command| command.run(keys)).collect::<Result<_, _>>().map(Reply::Array)
+            }),
             Work::Scan(page) => page.run(keys),
         }
     }

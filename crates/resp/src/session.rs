@@ -7,7 +7,7 @@ use subtle::ConstantTimeEq;
 use crate::Server;
 use crate::command::Command;
 use crate::discovery::{self, REDIS_VERSION};
-use crate::parser::{self, MAX_REQUEST_BYTES, Parsed, Parser, ProtocolError, REQUEST_TOO_LARGE};
+use crate::parser::{self, Parsed, Parser, ProtocolError, REQUEST_TOO_LARGE, Size};
 use crate::reply::{CROSS_SLOT, OK, Protocol, Reply, SYNTAX_ERROR, excerpt};
 use crate::request::{Request, Work};
 use crate::scan::Page;
@@ -44,7 +44,7 @@ pub struct Session {
 #[derive(Default)]
 struct Transaction {
     commands: Vec<Command>,
-    bytes: usize,
+    size: Size,
     slot: Option<u16>,
     crosses_slots: bool,
     /// A command was refused, so `EXEC` will be too.
@@ -69,7 +69,8 @@ impl Session {
 
     /// The memory that an unfinished request or transaction holds.
     pub fn held_bytes(&self) -> usize {
-        self.parser.held_bytes() + self.transaction.as_ref().map_or(0, |transaction| transaction.bytes)
+        self.parser.held_bytes()
+            + self.transaction.as_ref().map_or(0, |transaction| transaction.size.memory())
     }
 
     /// Whether it logged in as the user `proxy`.
@@ -104,7 +105,7 @@ impl Session {
 
     /// `Err` is a refusal, which also aborts an open transaction.
     fn dispatch(&mut self, mut arguments: Vec<Bytes>, server: &dyn Server) -> Result<Step, Reply> {
-        let bytes = parser::weight(&arguments);
+        let size = Size::of(&arguments);
         let name = arguments.remove(0);
         let spec = table::look_up(&name, &arguments)?;
         if !self.authenticated && spec.needs_auth() {
@@ -125,12 +126,12 @@ impl Session {
             Kind::Control(control) => return self.control(control, spec, &arguments, server),
         };
         if let Some(transaction) = &mut self.transaction {
-            transaction.queue(command, slot, bytes)?;
+            transaction.queue(command, slot, size)?;
             return Ok(Step::Reply(Bytes::from_static(b"+QUEUED\r\n")));
         }
         Ok(match (command, slot) {
             (Command::Answered(reply), _) => Step::Reply(reply),
-            (command, Some(slot)) => self.run(slot, bytes, Work::One(command)),
+            (command, Some(slot)) => self.run(slot, size, Work::One(command)),
             (command, None) => unreachable!("{command:?} has a key"),
         })
     }
@@ -171,7 +172,7 @@ impl Session {
             Control::DbSize => return Ok(Step::CountKeys),
             Control::Scan => {
                 let page = Page::plan(arguments, server)?;
-                return Ok(self.run(page.slot, parser::weight(arguments), Work::Scan(page)));
+                return Ok(self.run(page.slot, Size::of(arguments), Work::Scan(page)));
             }
         };
         Ok(self.reply(reply))
@@ -185,7 +186,7 @@ impl Session {
             return self.reply(Reply::error("EXECABORT Transaction discarded because of previous errors."));
         }
         if let Some(slot) = transaction.slot {
-            return self.run(slot, transaction.bytes, Work::Transaction(transaction.commands));
+            return self.run(slot, transaction.size, Work::Transaction(transaction.commands));
         }
         let replies = transaction.commands.into_iter().map(|command| match command {
             Command::Answered(reply) => Reply::Encoded(reply),
@@ -292,8 +293,8 @@ impl Session {
         Step::Reply(reply.to_bytes(self.protocol))
     }
 
-    fn run(&self, slot: u16, bytes: usize, work: Work) -> Step {
-        Step::Run(Request { slot, protocol: self.protocol, bytes, work })
+    fn run(&self, slot: u16, size: Size, work: Work) -> Step {
+        Step::Run(Request { slot, protocol: self.protocol, bytes: size.memory(), work })
     }
 
     fn close(&mut self, reply: Reply) -> Step {
@@ -303,12 +304,12 @@ impl Session {
 }
 
 impl Transaction {
-    fn queue(&mut self, command: Command, slot: Option<u16>, bytes: usize) -> Result<(), Reply> {
+    fn queue(&mut self, command: Command, slot: Option<u16>, size: Size) -> Result<(), Reply> {
         if self.aborted {
             return Ok(());
         }
-        self.bytes += bytes;
-        if self.bytes > MAX_REQUEST_BYTES {
+        self.size = self.size.plus(size);
+        if self.size.is_too_large() {
             return Err(Reply::error(REQUEST_TOO_LARGE));
         }
         if let Some(slot) = slot {

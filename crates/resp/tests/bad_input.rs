@@ -52,9 +52,38 @@ fn a_short_request_cannot_ask_for_an_endless_reply() {
     let mut connection = Connection::logged_in();
     connection.call(&[b"SET", b"k", &vec![b'x'; MAX_VALUE_BYTES]]);
     assert!(connection.say(&format!("MGET {}", "k ".repeat(1000))).starts_with("-ERR reply is too large"));
-    let replies = connection.say(&format!("MULTI; {} GETDEL k; EXEC", "GET k;".repeat(8)));
-    assert!(replies.ends_with("64 MiB of values at once"));
-    assert_eq!(connection.say("EXISTS k"), ":1");
+}
+
+#[test]
+fn a_transaction_that_meets_a_limit_changes_nothing() {
+    let mut connection = Connection::logged_in();
+    let value = bytes::Bytes::from(vec![b'x'; MAX_VALUE_BYTES]);
+    connection.keys.extend((0..200).map(|number| (format!("{{k}}{number}").into(), value.clone())));
+    let before = connection.keys.len();
+    for (command, count, error) in
+        [("GETDEL", 9, "reply is too large"), ("DEL", 129, "request reads too much")]
+    {
+        connection.say("MULTI; SET {k}begun yes");
+        (0..count).for_each(|number| _ = connection.say(&format!("{command} {{k}}{number}")));
+        let replies = connection.say("SET {k}done yes; EXEC");
+        assert!(replies.starts_with(&format!("+QUEUED -ERR {error}")), "{replies:.80}");
+        assert_eq!(connection.keys.len(), before);
+    }
+}
+
+#[test]
+fn a_value_that_is_named_many_times_is_read_once() {
+    let mut connection = Connection::logged_in();
+    connection.call(&[b"SET", b"k", &vec![b'x'; MAX_VALUE_BYTES]]);
+    assert_eq!(connection.say(&format!("EXISTS {}", "k ".repeat(1000))), ":1000");
+}
+
+#[test]
+fn short_arguments_are_capped_by_their_number() {
+    let mut connection = Connection::logged_in();
+    let mset = |pairs| [&[b"MSET".as_slice()], &[b"k".as_slice(), b"v"].repeat(pairs)[..]].concat();
+    assert_eq!(connection.call(&mset(300_000)), "+OK");
+    assert!(connection.call(&mset(1 << 19)).starts_with("-ERR request is too large"));
 }
 
 #[test]

@@ -1,0 +1,79 @@
+//! One request's view of its keys. It holds the request to its limits, and changes nothing until the request has ended.
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use ebb_protocol::operation::Keys;
+use ebb_protocol::store::Damage;
+
+use crate::reply::Reply;
+
+/// A short request can name a large value many times, so the values in one reply have their own cap.
+const MAX_REPLY_BYTES: usize = 64 << 20;
+/// A member does nothing else while it reads, and a value is read whole even to see that it exists.
+const MAX_READ_BYTES: usize = 1 << 30;
+/// Values are read once, however often they are named, until the request has read this much. Short ones always are.
+const REMEMBERED_BYTES: usize = 32 << 20;
+const SHORT_VALUE_BYTES: usize = 64;
+
+/// Why a request ends early.
+pub(crate) enum Stop {
+    Damage(Damage),
+    Limit(&'static str),
+}
+
+pub(crate) struct Draft<'a> {
+    keys: &'a mut dyn Keys,
+    written: HashMap<Bytes, Option<Bytes>>,
+    read: HashMap<Bytes, Option<Bytes>>,
+    read_bytes: usize,
+    reply_bytes: usize,
+}
+
+impl<'a> Draft<'a> {
+    /// A request that meets a limit gets only that error.
+    pub fn run(
+        keys: &'a mut dyn Keys,
+        request: impl FnOnce(&mut Self) -> Result<Reply, Stop>,
+    ) -> Result<Reply, Damage> {
+        let mut draft =
+            Self { keys, written: HashMap::new(), read: HashMap::new(), read_bytes: 0, reply_bytes: 0 };
+        match request(&mut draft) {
+            Ok(reply) => {
+                draft.written.into_iter().for_each(|(key, value)| draft.keys.set(key, value));
+                Ok(reply)
+            }
+            Err(Stop::Limit(error)) => Ok(Reply::error(error)),
+            Err(Stop::Damage(damage)) => Err(damage),
+        }
+    }
+
+    pub fn get(&mut self, key: &Bytes) -> Result<Option<Bytes>, Stop> {
+        if let Some(value) = self.written.get(key).or_else(|| self.read.get(key)) {
+            return Ok(value.clone());
+        }
+        let value = self.keys.get(key).map_err(Stop::Damage)?;
+        let bytes = value.as_ref().map_or(0, Bytes::len);
+        self.read_bytes += bytes;
+        if self.read_bytes > MAX_READ_BYTES {
+            return Err(Stop::Limit("ERR request reads too much: name at most 1 GiB of values at once"));
+        }
+        if bytes <= SHORT_VALUE_BYTES || self.read_bytes <= REMEMBERED_BYTES {
+            self.read.insert(key.clone(), value.clone());
+        }
+        Ok(value)
+    }
+
+    /// `None` deletes.
+    pub fn set(&mut self, key: Bytes, value: Option<Bytes>) {
+        self.written.insert(key, value);
+    }
+
+    pub fn reply_with(&mut self, value: Option<Bytes>) -> Result<Reply, Stop> {
+        self.reply_bytes += value.as_ref().map_or(0, Bytes::len);
+        if self.reply_bytes > MAX_REPLY_BYTES {
+            return Err(Stop::Limit("ERR reply is too large: ask for at most 64 MiB of values at once"));
+        }
+        Ok(Reply::optional(value))
+    }
+}
