@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """One client's commands on a key keep their order, and its scan of every node has every key (docs/guarantees.md,
 docs/clients.md). That must hold again once the cluster is healthy, after a gateway restarted under an idle ioredis.
 

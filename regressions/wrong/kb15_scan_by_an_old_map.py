@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A scan of every node returns every key, or fails with an error, however old the client's map is.
 
 The client connects to 3 members. The cluster grows to 12, and the first 3 are replaced. Needs the `redis` package.

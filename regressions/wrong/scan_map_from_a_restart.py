@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A scan of every node returns every key, or fails with an error (docs/clients.md, "Scanning").
 
 That must hold for a client that loaded its map while one member was down for a moment. No member is replaced.

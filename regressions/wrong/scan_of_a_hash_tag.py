@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A scan returns every key that exists from its start to its end, or fails with an error (docs/clients.md).
 
 A client may send `SCAN 0 MATCH {tag}*` only to the node that its map has for the tag's slot, as go-redis

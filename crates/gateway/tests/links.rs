@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_gateway::server::view::{MemberView, News, Presence, Question, View};
-use ebb_gateway::server::{Access, Gateway, Limits, Members, Role, Service};
+use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Role, Service};
 use ebb_gateway::wire::{Answer, Forward, Verdict};
 use ebb_net::{Channel, Endpoint, NetError};
 use ebb_protocol::sharding::Sharding;
@@ -82,7 +82,9 @@ impl Client {
         let access = Access { cluster: CLUSTER, password: "secret".into(), peer_key: KEY.into() };
         let members = Members { addresses: [(MEMBER, listed)].into(), ..Members::default() };
         let mut gateway = Gateway::start(Role::Endpoint, Limits::of_process()).unwrap();
-        let _service = gateway.serve(access, address, Some(listener.into_std().unwrap()), members);
+        let entrance =
+            Entrance { listeners: vec![listener.into_std().unwrap()], ..Entrance::adopting(address) };
+        let _service = gateway.serve(access, entrance, members);
         let mut client =
             Self { stream: BufReader::new(TcpStream::connect(address).await.unwrap()), _service };
         assert_eq!(client.ask("*3\r\n$4\r\nAUTH\r\n$5\r\nproxy\r\n$6\r\nsecret\r\n").await, "+OK\r\n");

@@ -1,4 +1,5 @@
-//! The process around a [`Gateway`]: a host's, or the endpoint. It has one port for each cluster that it serves.
+//! The process around a [`Gateway`]: a host's, or the endpoint. The endpoint has one port for each cluster, and a host
+//! two.
 //!
 //! It follows the orchestrator by itself, so it needs no agent once it runs. It keeps what it knows in a file, so it
 //! serves on, and starts again on the same ports, while the orchestrator is down.
@@ -10,7 +11,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use ebb_api::{Client, Cluster, Filter, Home, Objects, Touched};
-use ebb_gateway::server::{Access, Gateway, Limits, Members, Role, Service};
+use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Role, Service};
+use ebb_protocol::map::GatewayAddress;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
@@ -71,6 +73,8 @@ struct Remembered {
 struct Served {
     /// `None` until it first has one.
     port: Option<u16>,
+    #[serde(default)]
+    quiet_port: Option<u16>,
     access: Access,
     members: Members,
     is_deleted: bool,
@@ -139,6 +143,11 @@ async fn run(host: Option<String>, folder: PathBuf, ports: Ports, client: Client
         saver: Saver::start()?,
     };
     front.follow(&client).await
+}
+
+/// A main port that passed to another gateway as a quiet one would give an old map's scans no keys.
+fn may_be_quiet(port: u16) -> bool {
+    port % 2 == 1
 }
 
 fn remembered_file(folder: &Path) -> PathBuf {
@@ -225,6 +234,7 @@ impl Front {
         let own = self.clusters.get(name).and_then(|known| known.port);
         Some(Served {
             port: if self.has_peers { published.or(own) } else { own.or(published) },
+            quiet_port: self.clusters.get(name).and_then(|known| known.quiet_port),
             access: Access {
                 cluster: cluster.id,
                 password: secret.password.clone(),
@@ -255,14 +265,16 @@ impl Front {
     }
 
     fn open(&mut self, cluster: &str) -> Result<()> {
-        let listener = self.listen(cluster)?;
-        listener.set_nonblocking(true)?;
-        let (address, served) =
-            (listener.local_addr()?, self.clusters.get_mut(cluster).expect("it is served"));
-        info!("serving {cluster} at {address}");
-        served.port = Some(address.port());
-        let service =
-            self.gateway.serve(served.access.clone(), address, Some(listener), served.members.clone());
+        let (main, quiet) = (self.listen(cluster)?, self.listen_quietly(cluster)?);
+        let quiet_port = quiet.as_ref().map(TcpListener::local_addr).transpose()?.map(|it| it.port());
+        let address = GatewayAddress { main: main.local_addr()?, quiet_port };
+        let listeners = Vec::from_iter([main].into_iter().chain(quiet));
+        listeners.iter().try_for_each(|listener| listener.set_nonblocking(true))?;
+        let served = self.clusters.get_mut(cluster).expect("it is served");
+        info!("serving {cluster} at {}", address.main);
+        let entrance = Entrance { address, listeners, is_new: served.port.is_none() };
+        (served.port, served.quiet_port) = (Some(address.main.port()), quiet_port);
+        let service = self.gateway.serve(served.access.clone(), entrance, served.members.clone());
         self.services.insert(cluster.into(), service);
         self.save();
         Ok(())
@@ -273,16 +285,44 @@ impl Front {
         ebb_api::validate_name("cluster", cluster)?;
         let (ports, owner) = (&self.ports, self.port_owner(cluster));
         files::create_private_dir(&owner)?;
-        let Some(port) = self.clusters[cluster].port else { return ports.bind_any(&owner, None) };
-        if self.host.is_none() {
+        let known = self.clusters[cluster].port;
+        if let Some(port) = known.filter(|_| self.host.is_none()) {
             let Some(listener) = ports.bind(port, &owner)? else {
                 bail!("another program listens on port {port}, the endpoint of {cluster}; stop it");
             };
             return Ok(listener);
         }
-        let may_keep = ports.range.contains(port) && !ports.memory.is_reserved_for_another(port, &owner);
-        let kept = if may_keep { ports.bind_again(port, &owner)? } else { None };
-        kept.map_or_else(|| ports.bind_any(&owner, Some(port)), Ok)
+        let listener = self.keep_or_choose(&owner, known, |port| !may_be_quiet(port))?;
+        listener.map_or_else(|| ports.bind_any(&owner, known), Ok)
+    }
+
+    /// Without it a scan of every node only repeats keys, so a full range is no error.
+    fn listen_quietly(&self, cluster: &str) -> Result<Option<TcpListener>> {
+        if self.host.is_none() {
+            return Ok(None);
+        }
+        let Served { port: main, quiet_port, .. } = self.clusters[cluster];
+        let is_wanted = |port| may_be_quiet(port) && Some(port) != main;
+        let listener = self.keep_or_choose(&self.port_owner(cluster), quiet_port, is_wanted)?;
+        if listener.is_none() {
+            warn!("{} has no odd port left for {cluster}, so scans repeat keys", self.ports.range);
+        }
+        Ok(listener)
+    }
+
+    fn keep_or_choose(
+        &self,
+        owner: &Path,
+        known: Option<u16>,
+        is_wanted: impl Fn(u16) -> bool,
+    ) -> Result<Option<TcpListener>> {
+        let ports = &self.ports;
+        let may_keep =
+            |&port: &u16| ports.range.contains(port) && !ports.memory.is_reserved_for_another(port, owner);
+        match known.filter(may_keep).map(|port| ports.bind_again(port, owner)).transpose()?.flatten() {
+            Some(kept) => Ok(Some(kept)),
+            None => ports.bind_where(owner, |port| Some(port) != known && is_wanted(port)),
+        }
     }
 
     async fn publish_endpoints(&self, client: &Client, objects: &Objects) -> Result<()> {

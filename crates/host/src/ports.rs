@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::str::FromStr;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::memory::Memory;
@@ -81,6 +81,13 @@ impl Ports {
 
     /// Binds a port that is reserved for no other folder, and is not `avoid`.
     pub fn bind_any(&self, owner: &Path, avoid: Option<u16>) -> Result<TcpListener> {
+        let listener = self.bind_where(owner, |port| Some(port) != avoid)?;
+        listener
+            .with_context(|| format!("every port in {} is taken; widen the range with --ports", self.range))
+    }
+
+    /// `None` if every such port is taken, or reserved for another folder.
+    pub fn bind_where(&self, owner: &Path, is_wanted: impl Fn(u16) -> bool) -> Result<Option<TcpListener>> {
         let PortRange { first, last } = self.range;
         let start = rand::random_range(first..=last);
         let ephemeral = ephemeral_ports();
@@ -89,14 +96,13 @@ impl Ports {
             let ephemeral = ephemeral.clone();
             (start..=last).chain(first..start).filter(move |port| ephemeral.contains(port) == wanted)
         };
-        let is_eligible =
-            |&port: &u16| Some(port) != avoid && !self.memory.is_reserved_for_another(port, owner);
+        let is_eligible = |&port: &u16| is_wanted(port) && !self.memory.is_reserved_for_another(port, owner);
         for port in pass(false).chain(pass(true)).filter(is_eligible) {
             if let Some(listener) = self.bind(port, owner)? {
-                return Ok(listener);
+                return Ok(Some(listener));
             }
         }
-        bail!("every port in {} is taken; widen the range with --ports", self.range)
+        Ok(None)
     }
 }
 

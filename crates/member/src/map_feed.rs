@@ -9,7 +9,7 @@ use std::time::Duration;
 use ebb_gateway::server::view::{CHECK_IN_EVERY, LONGEST_POLL, MemberView, News, Presence, Question, View};
 use ebb_net::{Handshake, NetError};
 use ebb_protocol::control::Report;
-use ebb_protocol::map::{MapUpdate, Peer};
+use ebb_protocol::map::{GatewayAddress, MapUpdate, Peer};
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
@@ -35,7 +35,8 @@ pub struct MapFeed {
     version: Cell<u64>,
     gateways: RefCell<BTreeMap<MemberId, Presence>>,
     /// `None` until this host's gateway has come, or has had its time to.
-    own_gateway: Cell<Option<Option<(SocketAddr, GatewayMetrics)>>>,
+    own_gateway: Cell<Option<Option<(GatewayAddress, GatewayMetrics)>>>,
+    has_had_another_gateway: Cell<bool>,
     checked_in: Notify,
 }
 
@@ -59,7 +60,12 @@ impl MapFeed {
     }
 
     pub fn own_gateway(&self) -> Option<(SocketAddr, GatewayMetrics)> {
-        self.own_gateway.get().flatten()
+        self.own_gateway.get().flatten().map(|(address, metrics)| (address.main, metrics))
+    }
+
+    /// Whether a map may have shown this process's slots anywhere but at its host's present gateway.
+    pub fn has_had_another_gateway(&self) -> bool {
+        self.has_had_another_gateway.get()
     }
 
     /// Due in each new session with the coordinators too.
@@ -68,10 +74,11 @@ impl MapFeed {
     }
 }
 
-fn note_gateway(member: &Member, gateway: Option<(SocketAddr, GatewayMetrics)>) {
+fn note_gateway(member: &Member, gateway: Option<(GatewayAddress, GatewayMetrics)>) {
     let (feed, before) = (&member.map_feed, member.map_feed.report());
     feed.own_gateway.set(Some(gateway));
     if let Some(report) = feed.report().filter(|report| before.as_ref() != Some(report)) {
+        feed.has_had_another_gateway.update(|has| has || before.is_some() || gateway.is_none());
         member.control.report(report);
     }
 }

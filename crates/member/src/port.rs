@@ -9,7 +9,7 @@ use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ebb_gateway::server::{Access, Gateway, Limits, Members, Role, Service};
+use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Role, Service};
 use ebb_net::{Channel, Handshake, LocalListener, MAGIC, Place, Unauthenticated};
 use ebb_protocol::launch::MemberLaunch;
 use rustix::net::sockopt;
@@ -144,8 +144,7 @@ fn start_gateway(launch: &MemberLaunch) -> std::io::Result<Service> {
         Members { addresses: [(launch.member, launch.address)].into(), local: [launch.member].into() };
     Ok(Gateway::start(Role::Member(launch.member), Limits::inside_member())?.serve(
         access,
-        launch.address,
-        None,
+        Entrance::adopting(launch.address),
         members,
     ))
 }

@@ -136,8 +136,29 @@ pub struct MapUpdate {
     pub routes: Vec<(ShardId, MemberId)>,
     /// What members last [said of their gateways](crate::control::Report::Gateway). Nothing commits this, so even a
     /// complete update lacks those that haven't yet told this leader, and what was known of them still stands.
-    pub gateways: Vec<(MemberId, Option<SocketAddr>)>,
+    pub gateways: Vec<(MemberId, Option<GatewayAddress>)>,
     /// Records that name this member or list it as former, and those it may still hold data for
     /// (registered holdings, or named earlier in the session), until one is sent settled.
     pub shards: Vec<ShardRecord>,
+}
+
+/// Where a gateway listens for one cluster. Its two ports differ only in how they answer a scan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GatewayAddress {
+    /// Answers a scan with the whole cluster's keys.
+    pub main: SocketAddr,
+    /// Leaves a scan to another node of the client's map. `None` if the gateway has no second port.
+    pub quiet_port: Option<u16>,
+}
+
+impl GatewayAddress {
+    pub fn quiet(self) -> Option<SocketAddr> {
+        Some((self.main.ip(), self.quiet_port?).into())
+    }
+}
+
+impl From<SocketAddr> for GatewayAddress {
+    fn from(main: SocketAddr) -> Self {
+        Self { main, quiet_port: None }
+    }
 }

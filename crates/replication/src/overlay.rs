@@ -133,6 +133,10 @@ impl<S: Store> Keys for View<'_, S> {
         self.writes.insert(key, value);
     }
 
+    fn may_have_moved(&self) -> bool {
+        self.store.state(self.shard).log.last().epoch > 1
+    }
+
     fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, Damage> {
         let KeyPage { mut keys, mut next_rank } = self.store.scan(self.shard, from_rank, limit)?;
         self.has_scanned = true;

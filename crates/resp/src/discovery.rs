@@ -43,7 +43,7 @@ pub(crate) fn answer(query: Query, arguments: &[Bytes], server: &dyn Server) -> 
 fn cluster(subcommand: &[u8], arguments: &[Bytes], server: &dyn Server) -> Reply {
     let asks_for_map = ["slots", "shards"].into_iter().any(|name| is(subcommand, name));
     match arguments {
-        [] if asks_for_map && let Err(no_map) = server.topology().shard_of(0) => no_map,
+        [] if asks_for_map && let Err(no_map) = server.topology().sharding() => no_map,
         [] if is(subcommand, "slots") => server.topology().slots(),
         [] if is(subcommand, "shards") => server.topology().shards(),
         [] if is(subcommand, "nodes") => server.topology().nodes(),

@@ -18,10 +18,9 @@ mod topology;
 
 use std::sync::Arc;
 
-use ebb_protocol::ShardId;
-
 pub use reply::{Protocol, Reply, command, encode};
 pub use request::Request;
+pub use scan::Duty;
 pub use session::{Session, Step};
 pub use topology::{SlotRange, Topology};
 
@@ -30,9 +29,9 @@ pub trait Server {
     fn password(&self) -> &str;
     /// Return the same value until the map changes, because it keeps its encoded replies.
     fn topology(&self) -> Arc<Topology>;
-    /// Whether this connection's scans read the shard. `continues` is false for a scan's first page.
-    fn scans(&self, _shard: ShardId, _continues: bool) -> bool {
-        true
+    /// What becomes of a scan that begins on this connection. `slot` is that of every key that its pattern matches.
+    fn scan_duty(&self, _slot: Option<u16>) -> Duty {
+        Duty::Answer
     }
     /// The server hears nothing from the coordinators, so its map may be stale.
     fn is_cut_off(&self) -> bool {

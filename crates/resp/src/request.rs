@@ -48,6 +48,13 @@ impl Request {
         matches!(self.work, Work::Scan(_))
     }
 
+    /// Tells a scan with [`Duty::AnswerIfMoved`](crate::Duty) that its slot has been shown at another gateway.
+    pub fn note_move(&mut self) {
+        if let Work::Scan(page) = &mut self.work {
+            page.only_if_moved = false;
+        }
+    }
+
     /// Whether it may write anything other than deletions.
     pub fn may_add_data(&self) -> bool {
         match &self.work {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use ebb_protocol::operation::Keys;
-use ebb_protocol::slots::{first_rank, hash_tag, slot_of, slot_of_rank};
+use ebb_protocol::slots::{SLOTS, first_rank, hash_tag, slot_of, slot_of_rank};
 use ebb_protocol::store::Damage;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,16 @@ const MAX_PATTERN_BYTES: usize = 1024;
 /// Begins the keys in which an earlier release kept the outcomes of proxied writes. They are none of the user's.
 const OLD_RECEIPTS: &[u8] = b"\0\xffebb-receipt\x01";
 
+/// What a node does with a scan, of which the client may be asking other nodes too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Duty {
+    Answer,
+    /// For a pattern within one slot. It has no keys if the slot has only ever been shown at another node.
+    AnswerIfMoved,
+    /// It has no keys, since every map with this node has another that answers.
+    Skip,
+}
+
 /// One page from one shard.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Page {
@@ -25,7 +35,8 @@ pub(crate) struct Page {
     cursor: u64,
     count: usize,
     pattern: Option<Bytes>,
-    /// Where the shard's ranks end. The member may know it as wider or narrower, having heard of other splits.
+    pub only_if_moved: bool,
+    /// Where the shard's ranks end, or those of the pattern's slot. The member may know it as wider or narrower, having heard of other splits.
     shard_end: u64,
     /// Where the next shard of the scan begins, or 0 after the last.
     cursor_after_shard: u64,
@@ -34,20 +45,26 @@ pub(crate) struct Page {
 impl Page {
     /// The next page of a client's scan. `Err` is the whole reply, when no shard needs to be read.
     pub fn plan(arguments: &[Bytes], server: &dyn Server) -> Result<Self, Reply> {
-        let (page, topology) = (Self::parse(arguments)?, server.topology());
-        // A client that knows which slot its pattern is for may ask only that slot's node.
-        let pinned = page.pattern.as_deref().and_then(slot_of_pattern).filter(|&slot| topology.is_here(slot));
-        let pinned = pinned.map(|slot| topology.shard_of(slot)).transpose()?;
-        let is_read = |shard| match pinned {
-            Some(only) => shard == only,
-            None => server.scans(shard, page.cursor != 0),
-        };
-        let mut shards = topology.sharding()?.shards_from(page.slot).filter(|&(shard, _)| is_read(shard));
-        let (first, last) = shards.next().ok_or_else(finished)?.1.into_inner();
-        let slot = first.max(page.slot);
-        let (cursor, shard_end) = (page.cursor.max(first_rank(slot)), first_rank(last + 1));
-        let cursor_after_shard = shards.next().map_or(0, |(_, slots)| first_rank(*slots.start()));
-        Ok(Self { slot, cursor, shard_end, cursor_after_shard, ..page })
+        let (page, sharding) = (Self::parse(arguments)?, server.topology().sharding()?);
+        let pinned = page.pattern.as_deref().and_then(slot_of_pattern);
+        let duty = if page.cursor == 0 { server.scan_duty(pinned) } else { Duty::Answer };
+        if duty == Duty::Skip || pinned.is_some_and(|slot| slot < page.slot) {
+            return Err(finished());
+        }
+        let slot = pinned.unwrap_or(page.slot);
+        let shard = sharding.shards_from(slot).next().ok_or_else(finished)?.1;
+        let next_slot = pinned.unwrap_or(*shard.end()) + 1;
+        let (cursor, shard_end) = (page.cursor.max(first_rank(slot)), first_rank(next_slot));
+        let cursor_after_shard =
+            if pinned.is_none() && usize::from(next_slot) < SLOTS { shard_end } else { 0 };
+        Ok(Self {
+            slot,
+            cursor,
+            shard_end,
+            cursor_after_shard,
+            only_if_moved: duty == Duty::AnswerIfMoved,
+            ..page
+        })
     }
 
     fn parse(arguments: &[Bytes]) -> Result<Self, Reply> {
@@ -68,10 +85,13 @@ impl Page {
             return Err(Reply::error("ERR pattern is too large: it may have 1 KiB"));
         }
         let slot = slot_of_rank(cursor).filter(|_| wants_strings).ok_or_else(finished)?;
-        Ok(Self { slot, cursor, count, pattern, shard_end: 0, cursor_after_shard: 0 })
+        Ok(Self { slot, cursor, count, pattern, only_if_moved: false, shard_end: 0, cursor_after_shard: 0 })
     }
 
     pub fn run(&self, keys: &mut dyn Keys) -> Result<Reply, Damage> {
+        if self.only_if_moved && !keys.may_have_moved() {
+            return Ok(finished());
+        }
         let mut found = keys.scan(self.cursor, self.count)?;
         found.keys.retain(|key| !key.starts_with(OLD_RECEIPTS) && first_rank(slot_of(key)) < self.shard_end);
         if let Some(pattern) = &self.pattern {

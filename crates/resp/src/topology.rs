@@ -6,9 +6,9 @@ use std::net::SocketAddr;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
+use ebb_protocol::ClusterId;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::SLOTS;
-use ebb_protocol::{ClusterId, ShardId};
 
 use crate::reply::{Protocol, Reply};
 
@@ -80,27 +80,14 @@ impl Topology {
         (run.first <= slot).then_some(run.node.address)
     }
 
-    pub fn lists(&self, node: SocketAddr) -> bool {
-        self.runs.iter().any(|run| run.node.address == node)
-    }
-
     fn own_node(&self) -> Node {
         Node { address: self.myself, is_alias: false }
     }
 
-    pub(crate) fn is_here(&self, slot: u16) -> bool {
-        self.node_of(slot) == Some(self.myself)
-    }
-
-    /// `Err` until there is a map.
-    pub(crate) fn shard_of(&self, slot: u16) -> Result<ShardId, Reply> {
-        let no_map = || Reply::error("CLUSTERDOWN this gateway has no slot map yet; see `ebb status`");
-        self.sharding.shard_of(slot).ok_or_else(no_map)
-    }
-
     /// `Err` until there is a map.
     pub(crate) fn sharding(&self) -> Result<Sharding, Reply> {
-        self.shard_of(0).map(|_| self.sharding)
+        let no_map = || Reply::error("CLUSTERDOWN this gateway has no slot map yet; see `ebb status`");
+        self.sharding.shard_of(0).map(|_| self.sharding).ok_or_else(no_map)
     }
 
     /// Clients expect 40 hexadecimal digits.

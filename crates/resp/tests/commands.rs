@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use bytes::BytesMut;
 use ebb_protocol::operation::Outcome;
 use ebb_resp::Protocol;
-use support::{Connection, PRIMARIES, readable, shard_of_key};
+use support::{Connection, readable};
 
 #[test]
 fn nothing_is_told_or_changed_without_the_password() {
@@ -60,12 +60,14 @@ fn a_clients_bytes_cannot_add_a_line_to_an_error() {
 }
 
 #[test]
-fn a_scan_returns_each_key_of_the_shards_that_this_member_leads() {
+fn a_scan_returns_each_matching_key_of_every_shard() {
     let mut connection = Connection::logged_in();
     (0..300).for_each(|number| drop(connection.say(&format!("SET key{number} v; SET other{number} v"))));
-    let keys = (0..300).map(|number| format!("key{number}"));
-    let led: BTreeSet<_> = keys.filter(|key| PRIMARIES[shard_of_key(key.as_bytes())] == 1).collect();
-    assert_eq!(scan(&mut connection, "MATCH key* COUNT 25"), Vec::from_iter(led));
+    let keys = BTreeSet::from_iter((0..300).map(|number| format!("key{number}")));
+    assert_eq!(scan(&mut connection, "MATCH key* COUNT 25"), Vec::from_iter(keys));
+    (0..30).for_each(|number| drop(connection.say(&format!("SET {{tag}}{number:02} v"))));
+    let tagged = Vec::from_iter((0..30).map(|number| format!("{{tag}}{number:02}")));
+    assert_eq!(scan(&mut connection, "MATCH {tag}* COUNT 7"), tagged);
     assert_eq!(connection.say("SCAN 18446744073709551615"), "*2 $1 0 *0");
 }
 

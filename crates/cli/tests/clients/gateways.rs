@@ -84,16 +84,28 @@ fn the_node_clients_are_given_no_cause_to_reload_their_maps() {
         }
     };
     count("before");
+    let mut probes = Vec::from_iter(before.iter().map(|&address| log_in(address, &url)));
+    // Each has its probe and node-redis, and one has ioredis.
+    let connected = eventually("ioredis to close the connections of its start", || {
+        Some(Vec::from_iter(probes.iter_mut().map(connections))).filter(|all| all.iter().sum::<u32>() == 13)
+    });
+    assert!(connected.iter().all(|&count| count >= 2), "{connected:?}");
     ebb.ok("scale db --members 3");
     ebb.wait("db");
-    for address in before.into_iter().filter(|address| !gateways(&url).contains(address)) {
-        let mut other = log_in(address, &url);
-        let mut redirects = |key: u32| is_moved(&other.call(&["GET", &key.to_string()]).unwrap());
-        eventually("the moves to settle", || (0..100).all(&mut redirects).then_some(()));
-        count(&address.to_string());
-        let info = other.call(&["INFO", "clients"]).unwrap();
-        assert!(info.text().unwrap().contains("connected_clients:3\r"), "{info:?}");
-    }
+    let redirects_all = |probe: &mut ebb_check::Connection| {
+        (0..100).all(|key: u32| is_moved(&probe.call(&["GET", &key.to_string()]).unwrap()))
+    };
+    eventually("the moves to settle", || {
+        (probes.iter_mut().map(redirects_all).filter(|&all| all).count() == 3).then_some(())
+    });
+    (0..3).for_each(|round| count(&round.to_string()));
+    assert_eq!(Vec::from_iter(probes.iter_mut().map(connections)), connected);
+}
+
+fn connections(gateway: &mut ebb_check::Connection) -> u32 {
+    let info = gateway.call(&["INFO", "clients"]).unwrap();
+    let count = info.text().unwrap().lines().find_map(|line| line.strip_prefix("connected_clients:"));
+    count.unwrap().parse().unwrap()
 }
 
 #[test]

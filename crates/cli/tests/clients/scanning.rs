@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::process::Command;
 
 use ebb_check::{Client, Connection, Endpoint, Value};
+use ebb_protocol::slots::slot_of;
 
 use crate::stock::redis_py;
 use crate::support::{Ebb, Outcome, PATIENCE, eventually, gateways, items, log_in, text};
@@ -15,6 +16,7 @@ const KEYS: usize = 600;
 struct Scan {
     connection: Connection,
     cursor: Option<String>,
+    pattern: String,
     found: Vec<String>,
 }
 
@@ -73,7 +75,7 @@ fn scan_with_the_last_member_restarted(ebb: &Ebb, url: &str, restart: &str, keys
     let (name, host) = (text(&member["name"]), text(&member["host"]));
     let (last, others): (Vec<_>, Vec<_>) = gateways(url).into_iter().partition(|at| {
         let served = std::fs::read_to_string(ebb.home().join(format!("hosts/{host}/gateway/served.json")));
-        served.unwrap().contains(&format!("\"port\":{},", at.port()))
+        served.unwrap().to_lowercase().contains(&format!("port\":{},", at.port()))
     });
     assert_eq!(last.len(), 1);
     let mut found = scan_each(&others, url);
@@ -110,8 +112,6 @@ fn a_scan_of_each_node_gives_each_key_once_whatever_went_before() {
         ebb.ok(command);
         ebb.wait("db");
     }
-    // A former scanner overlaps with the next for a moment.
-    eventually("a quiet cluster", || (scan_each(&gateways(&url), &url).len() == KEYS).then_some(()));
     assert_eq!(sorted(scan_each(&gateways(&url), &url)), Vec::from_iter(keys));
 }
 
@@ -141,6 +141,49 @@ fn a_client_whose_map_lacks_new_members_misses_no_key() {
     assert_eq!(sorted(listing.lines().map(String::from).collect()), Vec::from_iter(keys));
 }
 
+#[test]
+fn a_map_from_a_hosts_maintenance_gives_each_key_once_when_its_members_are_gone() {
+    let (ebb, url, keys) = filled_cluster("members: 6");
+    let host = text(&ebb.pod("db-2")["host"]).to_owned();
+    ebb.ok(&format!("maintenance {host} --for 10m"));
+    let old_map =
+        eventually("a map without that host", || Some(gateways(&url)).filter(|nodes| nodes.len() < 6));
+    ebb.ok(&format!("maintenance {host} --for 0s"));
+    for command in ["scale db --members 18", "replace db db-1", "replace db db-2 db-3"] {
+        ebb.ok(command);
+        ebb.wait("db");
+        assert_eq!(sorted(scan_each(&old_map, &url)), Vec::from_iter(keys.clone()), "after {command}");
+    }
+}
+
+#[test]
+fn a_hash_tags_scan_at_the_node_of_an_old_map_misses_no_key() {
+    let (ebb, url, keys) = filled_cluster("members: 3");
+    let mut entrance = log_in(gateways(&url)[0], &url);
+    let Value::Array(old_map) = entrance.call(&["CLUSTER", "SLOTS"]).unwrap() else { panic!("no map") };
+    ebb.ok("scale db --members 9");
+    ebb.wait("db");
+    let mut found = BTreeSet::new();
+    for tag in (0..100).map(|number| format!("{{{number}}}")) {
+        let mut scan = Scan::on(log_in(node_of(&old_map, slot_of(tag.as_bytes())), &url));
+        scan.pattern = format!("{tag}*");
+        found.extend(scan.finish());
+    }
+    assert_eq!(found, keys);
+}
+
+fn node_of(map: &[Value], slot: u16) -> SocketAddr {
+    let node = |range: &Value| {
+        let Value::Array(range) = range else { return None };
+        let [Value::Integer(first), Value::Integer(last), Value::Array(node)] = &range[..] else {
+            return None;
+        };
+        let Value::Integer(port) = node[1] else { return None };
+        (*first..=*last).contains(&slot.into()).then(|| format!("{}:{port}", node[0].text().unwrap()))
+    };
+    map.iter().find_map(node).expect("the map has every slot").parse().unwrap()
+}
+
 fn filled_cluster(size: &str) -> (Ebb, String, BTreeSet<String>) {
     let ebb = Ebb::up_with("a=3,b=3,c=3");
     ebb.create("db", &format!("{size}, coordinators: 3, shards: 36"));
@@ -166,12 +209,12 @@ fn sorted(mut keys: Vec<String>) -> Vec<String> {
 
 impl Scan {
     fn on(connection: Connection) -> Self {
-        Self { connection, cursor: Some("0".into()), found: Vec::new() }
+        Self { connection, cursor: Some("0".into()), pattern: "*".into(), found: Vec::new() }
     }
 
     fn advance(&mut self) {
         let Some(cursor) = self.cursor.take() else { return };
-        let reply = self.connection.call(&["SCAN", &cursor, "COUNT", "5"]).unwrap();
+        let reply = self.connection.call(&["SCAN", &cursor, "COUNT", "5", "MATCH", &self.pattern]).unwrap();
         let Value::Array(page) = &reply else { panic!("{reply:?}") };
         let Value::Array(keys) = &page[1] else { panic!("{reply:?}") };
         self.cursor = page[0].text().filter(|&cursor| cursor != "0").map(String::from);

@@ -13,6 +13,7 @@ use mio::net::TcpStream;
 use super::budget::Charge;
 use super::replies::{BACKLOG_BYTES, Replies};
 use super::service::Service;
+use super::slot_map::{Nodes, Viewer};
 use super::{Role, ServiceId};
 use crate::forward::{ClientId, PATIENCE, Patience, Submission};
 
@@ -43,6 +44,8 @@ const NEVER_REDIRECTED: [&str; 3] = ["redis-rs", "node-redis", "ioredis"];
 pub struct Client {
     pub socket: TcpStream,
     pub source: IpAddr,
+    /// The gateway's own, at which it came in.
+    port: u16,
     pub service: ServiceId,
     /// Never reused, unlike its key in the event loop.
     pub number: u64,
@@ -78,6 +81,7 @@ pub struct Client {
 impl Client {
     pub fn new(socket: TcpStream, source: IpAddr, service: ServiceId, number: u64, now: Time) -> Self {
         Self {
+            port: socket.local_addr().map_or(0, |address| address.port()),
             socket,
             source,
             service,
@@ -197,8 +201,8 @@ impl Client {
         let was_at_rest = is_fresh && self.replies.awaits_none();
         let mut steps = 0;
         while steps < STEPS_PER_TURN && self.has_requests_to_start() && !self.awaits_admission() {
-            let (before, is_proxied) = (self.input.len(), self.session.is_proxied());
-            let step = self.session.next(&mut self.input, &service.front(is_proxied, self.opened, now));
+            let (before, viewer) = (self.input.len(), self.viewer());
+            let step = self.session.next(&mut self.input, &service.front(viewer));
             self.taken += before - self.input.len();
             self.needs_bytes = step.is_none() || self.input.is_empty();
             steps += usize::from(step.is_some());
@@ -209,7 +213,9 @@ impl Client {
                     self.replies.push(reply);
                     (self.is_ending, self.needs_bytes, self.input) = (true, true, BytesMut::new());
                 }
-                Some(Step::CountKeys) => service.count_keys(id, self.replies.reserve(0, now), is_proxied),
+                Some(Step::CountKeys) => {
+                    service.count_keys(id, self.replies.reserve(0, now), viewer.sees_one_node())
+                }
                 Some(Step::Run(operation)) => {
                     self.ignores_redirects |= !self.has_been_answered;
                     let tag = self.replies.reserve(operation.bytes(), now);
@@ -238,6 +244,16 @@ impl Client {
             service.forwarder.set_patience(id, patience);
         }
         service.submit(id, burst, more_follows, now);
+    }
+
+    fn viewer(&self) -> Viewer {
+        let nodes = match self.session.library() {
+            _ if self.session.is_proxied() => Nodes::This,
+            // It forgets a node whose connection closes, and then sends each of that node's commands to any other.
+            library if library.starts_with(b"ioredis") => Nodes::OneHost(self.number),
+            _ => Nodes::All,
+        };
+        Viewer { port: self.port, nodes }
     }
 
     fn follows_redirects(&self) -> bool {

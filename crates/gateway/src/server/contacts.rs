@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter, GATEWAY, Handshake, NetError};
+use ebb_protocol::map::GatewayAddress;
 use ebb_protocol::{BootId, MemberId};
 use futures::{StreamExt, TryFutureExt};
 use serde::de::DeserializeOwned;
@@ -40,7 +41,7 @@ impl Dials {
 pub struct Contacts {
     pub role: Role,
     pub access: Access,
-    pub address: SocketAddr,
+    pub address: GatewayAddress,
     pub members: watch::Receiver<Members>,
     pub dials: Arc<Dials>,
     service: ServiceId,
@@ -74,7 +75,7 @@ impl Contacts {
     pub fn new(
         gateway: &Gateway,
         access: Access,
-        address: SocketAddr,
+        address: GatewayAddress,
         members: watch::Receiver<Members>,
     ) -> Self {
         Self {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::{MemberId, Time};
 use ebb_resp::Request;
-use mio::net::{TcpListener, TcpStream};
+use mio::net::TcpStream;
 use mio::{Interest, Poll, Token, Waker};
 use rustc_hash::FxHashMap;
 use rustix::net::sockopt;
@@ -218,10 +218,10 @@ impl EventLoop {
 
     fn handle(&mut self, id: ServiceId, event: Event) {
         let now = self.sockets.now;
-        if let Event::Open(contacts, listener) = event {
-            let mut service = Service::new(contacts, listener.map(TcpListener::from_std));
+        if let Event::Open(contacts, entrance) = event {
+            let mut service = Service::new(contacts, entrance);
             service.metrics.most_connections = self.limits.logged_in() as u64;
-            if let Some(listener) = &mut service.listener {
+            for listener in &mut service.listeners {
                 let token = token(LISTENER, id as usize);
                 self.poll.registry().register(listener, token, Interest::READABLE).expect("epoll has room");
             }
@@ -296,10 +296,8 @@ impl EventLoop {
 
     fn accept(&mut self, service: ServiceId) {
         for _ in 0..ACCEPTS_PER_TURN {
-            let Some(listener) = self.services.get(&service).and_then(|it| it.listener.as_ref()) else {
-                return;
-            };
-            match listener.accept() {
+            let Some(outcome) = self.services.get(&service).map(Service::accept) else { return };
+            match outcome {
                 Ok((socket, peer)) => self.add_client(service, socket, peer),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}

@@ -14,7 +14,7 @@ mod feed;
 mod link;
 mod pacer;
 mod replies;
-mod scanner;
+mod scans;
 mod service;
 mod slot_map;
 pub mod view;
@@ -24,6 +24,7 @@ use std::io;
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, mpsc};
 
+use ebb_protocol::map::GatewayAddress;
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::{ClusterId, MemberId};
 use serde::{Deserialize, Serialize};
@@ -43,7 +44,7 @@ pub enum Role {
     Host,
     /// It is in no map, and only leads new clients to the others.
     Endpoint,
-    /// It is in no map either, and serves this member's slots for as long as the member's process lives.
+    /// It is in no map either, and serves for as long as the member's process lives.
     Member(MemberId),
 }
 
@@ -63,6 +64,22 @@ pub struct Members {
     pub local: BTreeSet<MemberId>,
 }
 
+/// Where one cluster's clients come in.
+pub struct Entrance {
+    pub address: GatewayAddress,
+    /// One for each port, none of which blocks.
+    pub listeners: Vec<TcpListener>,
+    /// No earlier process has served the cluster here.
+    pub is_new: bool,
+}
+
+impl Entrance {
+    /// For clients that come by [`Service::adopt`].
+    pub fn adopting(address: SocketAddr) -> Self {
+        Self { address: address.into(), listeners: Vec::new(), is_new: false }
+    }
+}
+
 /// Serves any number of clusters, within one set of [`Limits`], until the process ends.
 pub struct Gateway {
     role: Role,
@@ -71,7 +88,7 @@ pub struct Gateway {
     last_service: ServiceId,
 }
 
-/// One cluster at one address. Dropping it closes the port and its connections.
+/// One cluster at one entrance. Dropping it closes the ports and their connections.
 pub struct Service {
     contacts: Arc<Contacts>,
     members: watch::Sender<Members>,
@@ -83,7 +100,7 @@ type ServiceId = u64;
 
 /// What the event loop is told of a service.
 enum Event {
-    Open(Arc<Contacts>, Option<TcpListener>),
+    Open(Arc<Contacts>, Entrance),
     Close,
     Client(TcpStream, SocketAddr, OwnedSemaphorePermit),
     News(News),
@@ -117,18 +134,12 @@ impl Gateway {
         Ok(Self { role, events, dials: Arc::new(Dials::new(limits)), last_service: 0 })
     }
 
-    /// Without a listener, clients come by [`Service::adopt`]. Call it inside a Tokio runtime.
-    pub fn serve(
-        &mut self,
-        access: Access,
-        address: SocketAddr,
-        listener: Option<TcpListener>,
-        members: Members,
-    ) -> Service {
+    /// Call it inside a Tokio runtime.
+    pub fn serve(&mut self, access: Access, entrance: Entrance, members: Members) -> Service {
         self.last_service += 1;
         let members = watch::Sender::new(members);
-        let contacts = Arc::new(Contacts::new(self, access, address, members.subscribe()));
-        contacts.tell(Event::Open(contacts.clone(), listener));
+        let contacts = Arc::new(Contacts::new(self, access, entrance.address, members.subscribe()));
+        contacts.tell(Event::Open(contacts.clone(), entrance));
         let tasks = tokio::spawn(feed::run(contacts.clone())).abort_handle();
         Service { contacts, members, tasks, adoptions: Arc::new(Semaphore::new(ADOPTIONS_AT_ONCE)) }
     }

@@ -1,26 +1,28 @@
 //! One cluster's part of the event loop: its map, its forwarder and its counts.
 
 use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::{Bytes, BytesMut};
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::operation::{Outcome, Session};
-use ebb_protocol::{MemberId, ShardId, Time};
-use ebb_resp::{Protocol, Request, Server, Topology};
-use mio::net::TcpListener;
+use ebb_protocol::{MemberId, Time};
+use ebb_resp::{Duty, Protocol, Request, Server, Topology};
+use mio::net::{TcpListener, TcpStream};
 use rustc_hash::FxHashMap;
 
-use super::Role;
 use super::contacts::Contacts;
-use super::slot_map::SlotMap;
+use super::slot_map::{SlotMap, Viewer};
 use super::view::News;
+use super::{Entrance, Role};
 use crate::forward::{ClientId, Forwarder, Reply, Submission, Tag};
 
 pub struct Service {
     pub contacts: Arc<Contacts>,
-    pub listener: Option<TcpListener>,
+    pub listeners: Vec<TcpListener>,
     pub map: SlotMap,
     pub forwarder: Forwarder<Request>,
     /// The keys of its links in the event loop.
@@ -40,17 +42,17 @@ pub struct Service {
 struct KeyCount {
     client: ClientId,
     tag: Tag,
-    is_proxied: bool,
+    is_whole: bool,
 }
 
 impl Service {
-    pub fn new(contacts: Arc<Contacts>, listener: Option<TcpListener>) -> Self {
+    pub fn new(contacts: Arc<Contacts>, entrance: Entrance) -> Self {
         let generation = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         Self {
-            map: SlotMap::new(contacts.access.cluster, contacts.role, contacts.address),
+            map: SlotMap::new(contacts.access.cluster, contacts.role, entrance.address, entrance.is_new),
             forwarder: Forwarder::new(Session { generation, id: rand::random() }),
             contacts,
-            listener,
+            listeners: entrance.listeners.into_iter().map(TcpListener::from_std).collect(),
             links: FxHashMap::default(),
             redialling: BTreeSet::new(),
             metrics: GatewayMetrics::default(),
@@ -60,6 +62,16 @@ impl Service {
             counting: None,
             uncounted: Vec::new(),
         }
+    }
+
+    pub fn accept(&self) -> io::Result<(TcpStream, SocketAddr)> {
+        let is_news =
+            |outcome: &io::Result<_>| !matches!(outcome, Err(error) if error.kind() == ErrorKind::WouldBlock);
+        self.listeners
+            .iter()
+            .map(TcpListener::accept)
+            .find(is_news)
+            .unwrap_or(Err(ErrorKind::WouldBlock.into()))
     }
 
     pub fn role(&self) -> Role {
@@ -100,14 +112,14 @@ impl Service {
         }
     }
 
-    pub fn count_keys(&mut self, client: ClientId, tag: Tag, is_proxied: bool) {
-        self.uncounted.push(KeyCount { client, tag, is_proxied });
+    pub fn count_keys(&mut self, client: ClientId, tag: Tag, is_whole: bool) {
+        self.uncounted.push(KeyCount { client, tag, is_whole });
         self.start_count();
     }
 
     fn start_count(&mut self) {
         if self.counting.is_none() && !self.uncounted.is_empty() {
-            let members = self.map.counted_members(self.uncounted.iter().any(|count| count.is_proxied));
+            let members = self.map.counted_members(self.uncounted.iter().any(|count| count.is_whole));
             self.contacts.count_keys(members.into_iter().map(|id| (id, self.map.address(id))).collect());
             self.counting = Some(std::mem::take(&mut self.uncounted));
         }
@@ -119,9 +131,9 @@ impl Service {
 
     /// The replies that waited for the count.
     pub fn finish_count(&mut self) -> Vec<(ClientId, Tag, Bytes)> {
-        let sums = [false, true].map(|is_proxied| self.keys_of(&self.map.counted_members(is_proxied)));
-        let reply = |KeyCount { client, tag, is_proxied }| {
-            (client, tag, format!(":{}\r\n", sums[usize::from(is_proxied)]).into())
+        let sums = [false, true].map(|is_whole| self.keys_of(&self.map.counted_members(is_whole)));
+        let reply = |KeyCount { client, tag, is_whole }| {
+            (client, tag, format!(":{}\r\n", sums[usize::from(is_whole)]).into())
         };
         let replies = self.counting.take().into_iter().flatten().map(reply).collect();
         self.start_count();
@@ -132,17 +144,15 @@ impl Service {
         members.iter().filter_map(|member| self.keys.get(member)).sum()
     }
 
-    pub fn front(&self, is_proxied: bool, opened: Time, now: Time) -> impl Server {
-        Front { service: self, is_proxied, opened, now }
+    pub fn front(&self, viewer: Viewer) -> impl Server {
+        Front { service: self, viewer }
     }
 }
 
 /// A service as one connection sees it.
 struct Front<'a> {
     service: &'a Service,
-    is_proxied: bool,
-    opened: Time,
-    now: Time,
+    viewer: Viewer,
 }
 
 impl Server for Front<'_> {
@@ -151,11 +161,11 @@ impl Server for Front<'_> {
     }
 
     fn topology(&self) -> Arc<Topology> {
-        self.service.map.topology(self.is_proxied)
+        self.service.map.topology(self.viewer)
     }
 
-    fn scans(&self, shard: ShardId, continues: bool) -> bool {
-        self.is_proxied || self.service.map.scans(shard, continues, self.opened, self.now)
+    fn scan_duty(&self, slot: Option<u16>) -> Duty {
+        self.service.map.scan_duty(self.viewer, slot)
     }
 
     fn is_cut_off(&self) -> bool {
@@ -166,7 +176,7 @@ impl Server for Front<'_> {
         let GatewayMetrics {
             connections, most_connections, requests, refused, displaced, over_budget, ..
         } = self.service.metrics;
-        let keys = self.service.keys_of(&self.service.map.counted_members(self.is_proxied));
+        let keys = self.service.keys_of(&self.service.map.counted_members(self.viewer.sees_one_node()));
         vec![
             ("Clients", format!("connected_clients:{connections}\r\nmaxclients:{most_connections}")),
             (

@@ -2,20 +2,22 @@
 //!
 //! A slot is shown at the gateway of its primary's host. If that gateway is dead, another stands in, which any
 //! gateway can do, since each carries what it is given to the primary. So gateways that disagree cost a hop or a
-//! redirect, and never a wrong answer.
+//! redirect, and never a wrong answer. Which of a gateway's two ports is shown is a matter of [`scans`].
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ebb_protocol::map::GatewayAddress;
 use ebb_protocol::sharding::Sharding;
+use ebb_protocol::slots::SLOTS;
 use ebb_protocol::{ClusterId, MemberId, ShardId, Time};
-use ebb_resp::{SlotRange, Topology};
+use ebb_resp::{Duty, SlotRange, Topology};
 
-use super::Role;
-use super::scanner::Scanner;
 use super::view::{MemberView, Presence, View};
+use super::{Role, scans};
 
 /// All gateways hear of a move within about this long. Until then a redirect could be sent straight back.
 const SETTLING: Duration = Duration::from_secs(1);
@@ -24,40 +26,69 @@ const SETTLING: Duration = Duration::from_secs(1);
 struct Shard {
     primary: Option<MemberId>,
     is_up: bool,
-    gateway: Option<SocketAddr>,
+    gateway: Option<GatewayAddress>,
     /// When it last left this gateway.
     left: Option<Time>,
+}
+
+/// Who is shown a map.
+#[derive(Clone, Copy)]
+pub struct Viewer {
+    /// The port that it is connected to.
+    pub port: u16,
+    pub nodes: Nodes,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Nodes {
+    All,
+    /// This process alone.
+    This,
+    /// One host's gateway: this one if it is such, and else the one that the number picks.
+    OneHost(u64),
+}
+
+impl Viewer {
+    pub fn sees_one_node(self) -> bool {
+        self.nodes != Nodes::All
+    }
 }
 
 pub struct SlotMap {
     cluster: ClusterId,
     role: Role,
-    myself: SocketAddr,
+    myself: GatewayAddress,
+    version: u64,
     sharding: Sharding,
     shards: Vec<Shard>,
     members: BTreeMap<MemberId, MemberView>,
-    topology: Arc<Topology>,
-    /// For the user `proxy`.
-    one_node: Arc<Topology>,
-    scanner: Scanner,
+    /// As the main port shows it, and as the quiet one does.
+    topologies: [Arc<Topology>; 2],
+    /// Slots are shown here only because their primary's gateway is not known.
+    is_standing_in: bool,
+    /// A client may hold such a map.
+    has_stood_in: Cell<bool>,
     is_ready: bool,
 }
 
 impl SlotMap {
-    pub fn new(cluster: ClusterId, role: Role, myself: SocketAddr) -> Self {
-        let topology = Arc::new(Topology::new(cluster, 0, myself, Sharding::default(), []));
-        let (sharding, shards, members, scanner) = Default::default();
+    /// `is_new` says that no earlier process has shown a map at this address.
+    pub fn new(cluster: ClusterId, role: Role, myself: GatewayAddress, is_new: bool) -> Self {
+        let topology = Arc::new(Topology::new(cluster, 0, myself.main, Sharding::default(), []));
+        let (version, sharding, shards, members, is_standing_in, is_ready) = Default::default();
+        let (topologies, has_stood_in) = ([topology.clone(), topology], Cell::new(!is_new));
         Self {
             cluster,
             role,
             myself,
+            version,
             sharding,
             shards,
             members,
-            one_node: topology.clone(),
-            topology,
-            scanner,
-            is_ready: false,
+            topologies,
+            is_standing_in,
+            has_stood_in,
+            is_ready,
         }
     }
 
@@ -74,8 +105,9 @@ impl SlotMap {
         let live = Vec::from_iter(BTreeSet::from_iter(self.members.values().filter_map(live_gateway)));
         let gateway_of = |member: &MemberView| match member.gateway {
             Presence::At(gateway) => gateway,
-            _ if live.is_empty() => self.myself,
-            _ => live[member.id.0 as usize % live.len()],
+            Presence::Absent if !live.is_empty() => live[member.id.0 as usize % live.len()],
+            // Nobody else could know that this map has given it the slots.
+            _ => self.myself,
         };
 
         if self.sharding != view.sharding {
@@ -85,38 +117,33 @@ impl SlotMap {
                 ((0..view.sharding.count()).map(as_before).collect(), view.sharding);
         }
         let mut is_whole = !self.shards.is_empty();
+        self.is_standing_in = false;
         for (shard, primary) in self.shards.iter_mut().zip(view.primaries) {
             let member = primary.and_then(|primary| self.members.get(&primary));
             is_whole &= member.is_some_and(|member| !member.is_up || member.gateway != Presence::Unknown);
+            self.is_standing_in |= member.is_some_and(|member| member.gateway == Presence::Unknown);
             let gateway = member.map(gateway_of);
             let leaves = shard.gateway == Some(self.myself) && gateway != shard.gateway;
             let is_up = member.is_some_and(|member| member.is_up);
             *shard = Shard { primary, is_up, gateway, left: if leaves { Some(now) } else { shard.left } };
         }
-        self.is_ready |= is_whole;
-
-        let staying = self.members.values().filter(|member| !member.is_leaving);
-        let scanner = staying.chain(self.members.values()).find_map(|it| Some((it.id, live_gateway(it)?)));
-        self.show(view.version, scanner.map(|(_, gateway)| gateway));
-        let scanner = scanner.map(|(member, gateway)| (member, gateway == self.myself));
-        self.scanner.update(scanner, self.topology.lists(self.myself), now);
+        (self.version, self.is_ready) = (view.version, self.is_ready || is_whole);
+        self.show();
         has_new_primary
     }
 
-    /// Clients must know the `scanner`, so it is shown with the first slot if it has no other.
-    fn show(&mut self, version: u64, scanner: Option<SocketAddr>) {
-        let sharding = self.sharding;
-        let mut ranges = Vec::from_iter(sharding.shards_from(0).filter_map(|(shard, slots)| {
+    fn show(&mut self) {
+        let led =
+            self.shards.iter().filter_map(|shard| Some((self.members.get(&shard.primary?)?, shard.gateway?)));
+        let scanner = scans::scanner(led);
+        let ranges = Vec::from_iter(self.sharding.shards_from(0).filter_map(|(shard, slots)| {
             let (first, last) = slots.into_inner();
-            Some(SlotRange { first, last, node: self.shards[usize::from(shard.0)].gateway? })
+            let node = scans::node(self.shards[usize::from(shard.0)].gateway?, scanner);
+            Some(SlotRange { first, last, node })
         }));
-        if let Some(node) = scanner.filter(|&scanner| ranges.iter().all(|range| range.node != scanner)) {
-            ranges.retain(|range| range.last > 0);
-            ranges.first_mut().into_iter().for_each(|range| range.first = range.first.max(1));
-            ranges.insert(0, SlotRange { first: 0, last: 0, node });
-        }
-        self.topology = Arc::new(Topology::new(self.cluster, version, self.myself, sharding, ranges));
-        self.one_node = Arc::new(Topology::of_one_server(self.cluster, version, self.myself, sharding));
+        self.topologies = [self.myself.main, self.myself.quiet().unwrap_or(self.myself.main)].map(|myself| {
+            Arc::new(Topology::new(self.cluster, self.version, myself, self.sharding, ranges.iter().copied()))
+        });
     }
 
     /// Whether there has been a map with every slot in it.
@@ -124,8 +151,32 @@ impl SlotMap {
         self.is_ready
     }
 
-    pub fn topology(&self, is_proxied: bool) -> Arc<Topology> {
-        if is_proxied { self.one_node.clone() } else { self.topology.clone() }
+    pub fn topology(&self, viewer: Viewer) -> Arc<Topology> {
+        let Self { cluster, version, myself, sharding, .. } = *self;
+        let host = match viewer.nodes {
+            Nodes::All => {
+                self.has_stood_in.update(|has| has || self.is_standing_in);
+                return self.topologies[usize::from(self.is_quiet(viewer))].clone();
+            }
+            Nodes::OneHost(number) if self.role != Role::Host => self.pick_host(number),
+            Nodes::OneHost(_) | Nodes::This => None,
+        };
+        let everything = |node| [SlotRange { first: 0, last: SLOTS as u16 - 1, node }];
+        Arc::new(match host {
+            Some(host) => Topology::new(cluster, version, myself.main, sharding, everything(host.main)),
+            None => Topology::of_one_server(cluster, version, myself.main, sharding),
+        })
+    }
+
+    fn pick_host(&self, number: u64) -> Option<GatewayAddress> {
+        let rank =
+            |member: &MemberView| xxhash_rust::xxh3::xxh3_64_with_seed(&member.id.0.to_le_bytes(), number);
+        let live = self.members.values().filter(|member| live_gateway(member).is_some());
+        live.min_by_key(|member| (member.is_leaving, rank(member))).and_then(live_gateway)
+    }
+
+    fn is_quiet(&self, viewer: Viewer) -> bool {
+        self.myself.quiet_port == Some(viewer.port)
     }
 
     fn shard(&self, slot: u16) -> Option<&Shard> {
@@ -150,7 +201,11 @@ impl SlotMap {
     }
 
     pub fn shown_at(&self, slot: u16) -> SocketAddr {
-        self.topology.node_of(slot).unwrap_or(self.myself)
+        self.topologies[0].node_of(slot).unwrap_or(self.myself.main)
+    }
+
+    fn is_here(&self, slot: u16) -> bool {
+        self.shard(slot).and_then(|shard| shard.gateway).is_none_or(|gateway| gateway == self.myself)
     }
 
     /// Whether the slot is shown at another gateway, and a client that is sent there can expect to be served.
@@ -158,24 +213,24 @@ impl SlotMap {
         let Some(shard) = self.shard(slot) else { return false };
         let is_own = matches!(self.role, Role::Member(member) if shard.primary == Some(member));
         let is_settled = shard.is_up && shard.left.is_none_or(|left| now >= left + SETTLING);
-        is_settled && !is_own && self.shown_at(slot) != self.myself
+        is_settled && !is_own && !self.is_here(slot)
     }
 
-    /// Whether a scan reads this shard, on a connection that was opened at that time.
-    pub fn scans(&self, shard: ShardId, continues: bool, opened: Time, now: Time) -> bool {
-        match self.role {
-            Role::Host => continues || self.scanner.has_duty(opened, now),
-            Role::Endpoint => true,
-            Role::Member(member) => {
-                self.shards.get(usize::from(shard.0)).is_some_and(|it| it.primary == Some(member))
-            }
+    /// `slot` is that of every key that the scan's pattern matches.
+    pub fn scan_duty(&self, viewer: Viewer, slot: Option<u16>) -> Duty {
+        match slot {
+            _ if self.role != Role::Host || viewer.sees_one_node() => Duty::Answer,
+            Some(slot) if self.is_here(slot) || self.has_stood_in.get() => Duty::Answer,
+            Some(_) => Duty::AnswerIfMoved,
+            None if self.is_quiet(viewer) => Duty::Skip,
+            None => Duty::Answer,
         }
     }
 
     /// The primaries whose keys `DBSIZE` adds up.
-    pub fn counted_members(&self, is_proxied: bool) -> BTreeSet<MemberId> {
+    pub fn counted_members(&self, is_whole: bool) -> BTreeSet<MemberId> {
         let is_counted = |shard: &&Shard| match self.role {
-            _ if is_proxied => true,
+            _ if is_whole => true,
             Role::Host => shard.gateway == Some(self.myself),
             Role::Endpoint => true,
             Role::Member(member) => shard.primary == Some(member),
@@ -184,7 +239,7 @@ impl SlotMap {
     }
 }
 
-fn live_gateway(member: &MemberView) -> Option<SocketAddr> {
+fn live_gateway(member: &MemberView) -> Option<GatewayAddress> {
     match member.gateway {
         Presence::At(gateway) if member.is_up => Some(gateway),
         _ => None,
@@ -192,64 +247,4 @@ fn live_gateway(member: &MemberView) -> Option<SocketAddr> {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const SECOND: Duration = Duration::from_secs(1);
-
-    fn gateway(host: u32) -> SocketAddr {
-        ([10, 0, 0, host as u8], 7000).into()
-    }
-
-    /// Members 1 to 3, each on the host of its number.
-    fn view(primaries: [u32; 2]) -> View {
-        let member = |id| MemberView {
-            id: MemberId(id),
-            address: None,
-            is_up: true,
-            is_leaving: false,
-            gateway: Presence::At(gateway(id)),
-        };
-        let primaries = primaries.map(|id| Some(MemberId(id))).into();
-        View { version: 1, sharding: Sharding::even(2), primaries, members: (1..=3).map(member).collect() }
-    }
-
-    fn map_at(host: u32, view: View) -> SlotMap {
-        let mut map = SlotMap::new(ClusterId(1), Role::Host, gateway(host));
-        map.update(view, Time::ZERO);
-        map
-    }
-
-    #[test]
-    fn a_dead_gateways_slots_are_shown_at_a_live_one() {
-        let mut view = view([1, 2]);
-        view.members[1].gateway = Presence::Absent;
-        let [one, three] = [1, 3].map(|host| map_at(host, view.clone()).topology(false).node_of(16_000));
-        assert!(one == three && [gateway(1), gateway(3)].contains(&one.unwrap()));
-    }
-
-    #[test]
-    fn a_member_that_has_forgotten_the_gateways_changes_nothing() {
-        let (mut map, mut forgetful) = (map_at(1, view([1, 2])), view([1, 2]));
-        forgetful.members.iter_mut().for_each(|member| member.gateway = Presence::Unknown);
-        assert!(!map_at(1, forgetful.clone()).is_ready());
-        map.update(forgetful, SECOND);
-        assert_eq!(map.shown_at(16_000), gateway(2));
-    }
-
-    #[test]
-    fn a_slot_that_has_just_left_is_not_redirected() {
-        let mut map = map_at(2, view([1, 2]));
-        map.update(view([1, 3]), 5 * SECOND);
-        assert!(map.is_elsewhere(0, 5 * SECOND) && !map.is_elsewhere(16_000, 5 * SECOND));
-        assert!(map.is_elsewhere(16_000, 5 * SECOND + SETTLING));
-    }
-
-    #[test]
-    fn the_scanner_is_in_every_map_and_alone_in_scanning() {
-        let maps = [1, 2, 3].map(|host| map_at(host, view([2, 3])));
-        let shown = [0, 1].map(|slot| maps[2].topology(false).node_of(slot).unwrap());
-        assert_eq!(shown, [gateway(1), gateway(2)]);
-        assert_eq!(maps.map(|map| map.scans(ShardId(1), false, SECOND, SECOND)), [true, false, false]);
-    }
-}
+mod tests;

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ebb_protocol::map::GatewayAddress;
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{Lineage, MemberId};
@@ -18,7 +19,7 @@ pub enum Question {
     /// Answered by [`News`], once the member has any that this connection hasn't been sent.
     Map,
     /// The gateway of the member's host is alive, at this address. Answered like `Keys`.
-    CheckIn(SocketAddr, GatewayMetrics),
+    CheckIn(GatewayAddress, GatewayMetrics),
     /// Answered by a `u64`: about how many keys there are in the shards that the member leads.
     Keys,
 }
@@ -81,7 +82,7 @@ pub struct MemberView {
 pub enum Presence {
     Unknown,
     Absent,
-    At(SocketAddr),
+    At(GatewayAddress),
 }
 
 #[cfg(test)]

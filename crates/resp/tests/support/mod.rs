@@ -106,10 +106,6 @@ impl Server for Member {
             (0..).zip(PRIMARIES).map(range),
         ))
     }
-
-    fn scans(&self, shard: ShardId, _continues: bool) -> bool {
-        PRIMARIES[usize::from(shard.0)] == 1
-    }
 }
 
 /// Also holds each request to what it declared: its slot, and whether it writes.

@@ -1,0 +1,21 @@
+# A hash tag's scan at its slot's node missed the keys after a move
+
+**Found by** an independent test of clients and gateways, by a model.
+
+**How it showed.** `SCAN 0 MATCH {tag}*`, sent only to the node that the client's map had for the tag, returned nothing for 53 of 200 tags after a growth.
+A scan of every node with such a pattern gave each key twice, even on a new cluster.
+
+**Cause.** A gateway answered such a pattern only if the slot was there now, or if it was the scanner.
+
+**Fix.** Every gateway sends the page to the slot's primary, which returns nothing only if the slot can't ever have been shown at the one that asks:
+the shard is in its first epoch, and the primary's own gateway has never been absent. A gateway that doesn't know a primary's gateway shows those slots
+at itself, and answers for any slot from then on, as it does after a restart. The page now reads only the slot, and not its whole shard.
+
+**Cost.** Once a slot's shard has had a second epoch, a scan of every node with such a pattern gives its keys once for each node. Some repeats can't be
+avoided: a client with an old map that asks one node, and a client with a new map that asks all, send a former owner the same bytes.
+
+**Attempts that failed**, on paper. A gateway's own record of the slots that it has had would repeat less. But it may skip a view that another gateway has
+shown to a client, and then it misses keys. Only a record kept by the coordinators would be both sound and small.
+
+**Test.** `a_hash_tags_scan_at_the_node_of_an_old_map_misses_no_key`, which fails on 02cd9fd, two tests of the slot map, and the script
+`scan_of_a_hash_tag`.
