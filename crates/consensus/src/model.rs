@@ -48,7 +48,10 @@ fn tear(log: &mut Vec<u8>, appends: &[Write], random: &mut impl Rng) {
 pub fn crash(log: &mut Vec<u8>, unwritten: &[Write], random: &mut impl Rng) -> Option<Vec<u8>> {
     let begun = &unwritten[..random.random_range(0..=unwritten.len())];
     let Some(new_file) = begun.iter().rposition(|write| write.replaces_log) else {
+        let is_damaged = |log: &[u8]| Recovered::read(log, &[]).is_ok_and(|found| found.is_damaged);
+        let was_damaged = is_damaged(log);
         tear(log, begun, random);
+        assert!(was_damaged || !is_damaged(log), "a torn write never passes for damage");
         return None;
     };
     begun[new_file..].iter().for_each(|write| store(log, write));
