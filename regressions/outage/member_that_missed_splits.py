@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A member is down for about a minute, while `shards` is raised from 4 to 4,096. It holds a few megabytes.
 
 When it returns it must be up within 25 s, and take less than 1.5 GiB of memory. It is stopped if it passes either.

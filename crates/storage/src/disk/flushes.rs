@@ -95,6 +95,18 @@ impl DiskStore {
     }
 
     fn start_flush(&mut self, shard: ShardId) {
+        let (subject, plan, input) = self.plan_flush(shard);
+        self.jobs.flush(subject, plan, input);
+    }
+
+    /// Waits for the disk. The replica must then start over, so that any flush which was running is ignored.
+    pub(super) fn flush_now(&mut self, shard: ShardId) {
+        let (subject, plan, input) = self.plan_flush(shard);
+        let flushed = self.jobs.flush_now(&subject, input);
+        self.finish_flush(subject, plan, flushed);
+    }
+
+    fn plan_flush(&mut self, shard: ShardId) -> (Subject, FlushPlan, FlushInput) {
         let started = self.now();
         self.flushes.for_garbage.remove(&shard);
         let replica = self.replicas.change(shard);
@@ -112,7 +124,7 @@ impl DiskStore {
         let plan = FlushPlan { memtables: memtables.len(), cost, applied, committed, started };
         let subject = Subject { shard, ranks: self.sharding.ranks(shard), incarnation: replica.incarnation };
         let older_runs = if replica.treeless { Vec::new() } else { replica.tree.runs.clone() };
-        self.jobs.flush(subject, plan, FlushInput { memtables, older_runs, spilled });
+        (subject, plan, FlushInput { memtables, older_runs, spilled })
     }
 
     pub(super) fn finish_flush(

@@ -181,17 +181,14 @@ impl Jobs {
     pub fn flush(&mut self, subject: Subject, plan: FlushPlan, input: FlushInput) {
         self.start(Lane::Flush, "ebb-flush", move |writer| {
             Purpose::Flush.adopt();
-            let FlushInput { memtables, older_runs, spilled } = input;
-            let flush = || {
-                let shadow = Shadow::cast_by(&memtables, &older_runs);
-                let tables = writer
-                    .write(subject.own(newest_rows(memtable_rows(&memtables, 0))), older_runs.is_empty())?;
-                let spills = writer.write(spilled.into_iter().map(spill_row).map(Ok), false)?;
-                Ok(Flushed { run: Run::new(tables, shadow), spills })
-            };
-            let flushed = flush();
+            let flushed = writer.flush(&subject, input);
             Report::Flushed(subject, plan, flushed)
         });
+    }
+
+    /// On the caller's thread.
+    pub fn flush_now(&self, subject: &Subject, input: FlushInput) -> Result<Flushed, Fault> {
+        self.writer().flush(subject, input)
     }
 
     pub fn merge(&mut self, lane: Lane, subject: Subject, runs: Vec<Run>, plan: MergePlan) {
@@ -260,10 +257,13 @@ impl Jobs {
         });
     }
 
+    fn writer(&self) -> Writer {
+        Writer { table_cache: self.table_cache.clone(), closing: self.closing.clone(), boundary: None }
+    }
+
     fn start(&mut self, lane: Lane, name: &str, job: impl FnOnce(Writer) -> Report + Send + 'static) {
         self.running[lane as usize] += 1;
-        let writer =
-            Writer { table_cache: self.table_cache.clone(), closing: self.closing.clone(), boundary: None };
+        let writer = self.writer();
         let reporter = self.reporter.clone();
         self.threads.push(spawn(name, move || {
             reporter.report(Some(lane), job(writer));
@@ -301,6 +301,15 @@ struct Writer {
 }
 
 impl Writer {
+    fn flush(&self, subject: &Subject, input: FlushInput) -> Result<Flushed, Fault> {
+        let FlushInput { memtables, older_runs, spilled } = input;
+        let shadow = Shadow::cast_by(&memtables, &older_runs);
+        let tables =
+            self.write(subject.own(newest_rows(memtable_rows(&memtables, 0))), older_runs.is_empty())?;
+        let spills = self.write(spilled.into_iter().map(spill_row).map(Ok), false)?;
+        Ok(Flushed { run: Run::new(tables, shadow), spills })
+    }
+
     fn write(
         &self,
         rows: impl Iterator<Item = Result<Row, BadTable>>,

@@ -7,6 +7,9 @@
 //!
 //! Trims are small, because a merge whose output is large starts a new table where the shard would split next.
 //!
+//! Each side logs the recent entries again. A member that has missed many splits would do so a thousand times over, so it
+//! first moves them into files, which all sides share. Only then does a split wait for the disk.
+//!
 //! All that a split logs goes in one frame, so a crash keeps the whole of it or none.
 
 use std::ops::Range;
@@ -23,6 +26,9 @@ use super::replica::Replica;
 use super::shadow::Shadow;
 use super::table::Table;
 use super::tree::{Run, Tree};
+
+/// A replica is flushed before it gets more new shards than this at once.
+const MOST_UNFLUSHED_FORKS: usize = 7;
 
 /// What a run needs to know if its first or last table has rows of other shards.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,7 +102,14 @@ impl Replica {
 
 impl DiskStore {
     pub(super) fn split_replicas(&mut self, sharding: Sharding) {
-        let before = sharding.with_count(std::mem::replace(&mut self.sharding, sharding).count());
+        let before = sharding.with_count(self.sharding.count());
+        for parent in ebb_protocol::store::Store::shards(self) {
+            let forks = sharding.descendants(parent, before.count()).count();
+            if forks > MOST_UNFLUSHED_FORKS && self.replicas[&parent].backlog.first_recent().is_some() {
+                self.flush_now(parent);
+            }
+        }
+        self.sharding = sharding;
         self.log.push(&Record::Split(sharding));
         for parent in ebb_protocol::store::Store::shards(self) {
             let (old, own) = (before.ranks(parent), sharding.ranks(parent));

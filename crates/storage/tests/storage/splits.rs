@@ -155,8 +155,12 @@ fn merged_tables_end_where_the_shard_will_split_and_need_no_trim() {
     running.store.hold_log(FIRST, false);
     // Overwrites, and a shard that is kept compact, leave one merged run.
     running.store.keep_compact([FIRST].into());
-    (0..2).for_each(|_| write(&mut running, 1..=2000));
-    running.until(|store| store.usage(FIRST).backlog_bytes == 0 && store.usage(FIRST).bytes < 250_000);
+    for _ in 0..2 {
+        write(&mut running, 1..=2000);
+        // One flush of both rounds would leave nothing to merge.
+        running.until(|store| store.usage(FIRST).backlog_bytes == 0);
+    }
+    running.until(|store| store.usage(FIRST).bytes < 250_000);
     running.eventually(|| home.files("table").len() <= 2);
 
     let tables = home.files("table");
@@ -236,4 +240,28 @@ fn damage_to_a_shared_table_leaves_holes_in_both_halves() {
     running.store.split(sharding(2));
     assert!(running.store.scan(FIRST, 0, 10).is_err());
     assert!([FIRST, SECOND].iter().all(|&shard| running.store.has_holes(shard)));
+}
+
+#[test]
+fn a_replica_that_splits_many_ways_at_once_does_not_log_its_entries_again_for_each() {
+    let home = Home::in_memory();
+    let mut running = home.open(Limits::default());
+    write(&mut running, 1..=2000);
+    running.store.split(sharding(256));
+    running.sync();
+    let logged: u64 = home.files("log").iter().map(|file| written_bytes(file)).sum();
+    assert!(logged < 2 << 20, "{logged} bytes of log");
+
+    drop(running);
+    let mut running = home.open(Limits::default());
+    for shard in (0..256).map(ShardId) {
+        assert_eq!(running.store.entries(shard, 1, 0).unwrap()[0].position, at(1, 1));
+        assert_eq!(running.store.state(shard).log.last(), at(1, 2000));
+        assert_has(&mut running, shard, 2000);
+    }
+}
+
+/// A segment is longer than its frames.
+fn written_bytes(file: &std::path::Path) -> u64 {
+    std::fs::read(file).unwrap().iter().filter(|byte| **byte != 0).count() as u64
 }
