@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A member drops out, and its shards take more writes without it. Then one of the members that have those writes is
 stopped with its disk intact, and the others lose their disks. `ebb recover` goes on from the old copies.
 

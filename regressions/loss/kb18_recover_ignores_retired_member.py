@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A member is replaced while its agent is stopped, so it is retired but still runs, with its folder
 and full copies. Then all three present replicas of one of its shards lose their disks, and `ebb recover` is run.
 

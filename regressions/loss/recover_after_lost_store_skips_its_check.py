@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """The hosts of all the coordinators are off for a while, with their disks intact, and the orchestrator's store is lost.
 
 With no coordinator's log on a running member, `ebb recover` must be refused until most of the last known coordinators have

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """`ebb recover --dry-run` must say what the real run would do, and must not say that a quorum is lost while it serves.
 
 The orchestrator can't reach the coordinators' leader (a firewall rule drops packets between the two). The other four coordinators

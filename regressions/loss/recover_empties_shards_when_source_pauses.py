@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """The runbook's harmless case of `ebb recover`: two of a shard's three disks are lost, and the third's host has rebooted.
 
 `status`, the dry run and the command itself all say that each shard goes on from the copy on the third member. That

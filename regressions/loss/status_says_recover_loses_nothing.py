@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """When `ebb status` says that "`ebb recover` loses nothing", it must lose nothing.
 
 Every machine reboots. The disks of two coordinators come back empty, which is within "the loss of two zones' disks". One more host,

@@ -161,7 +161,11 @@ impl Core {
         };
         let unlisted = self.labels.extract_if(.., |uid, label| !is_listed(uid, label));
         actions.extend(unlisted.map(|(uid, _)| Action::Release(uid)));
-        let withdrawn = self.deleting.extract_if(.., |uid, _| !objects.tombstones.contains_key(uid));
+        // One that is now to be kept starts over.
+        let stands = |uid: &Uid, volume: &Volume| {
+            objects.tombstones.get(uid).is_some_and(|it| it.is_kept == volume.is_kept)
+        };
+        let withdrawn = self.deleting.extract_if(.., |uid, volume| !stands(uid, volume));
         actions.extend(withdrawn.map(|(_, volume)| Action::Spare(volume)));
         for (&uid, gone) in &objects.tombstones {
             let is_new = gone.host == self.name && !self.deleting.contains_key(&uid);

@@ -59,6 +59,9 @@ pub enum Query {
     Recover {
         cluster: String,
         dry_run: bool,
+        /// Members to go on without, by name.
+        #[serde(default)]
+        give_up: Vec<String>,
         by: String,
     },
     Log {

@@ -134,6 +134,18 @@ pub enum Command {
         reason: String,
         message: String,
     },
+    /// From `ebb recover`, before it goes on without what these members may hold: see [`crate::Volume::is_kept`].
+    KeepVolumes {
+        cluster: String,
+        members: BTreeSet<MemberId>,
+        /// And any volume that the store has yet to learn of.
+        unknown: bool,
+    },
+    /// From `ebb recover`: these members were proved to be spare, but their copies may be needed after all.
+    Recall {
+        cluster: String,
+        members: BTreeSet<MemberId>,
+    },
     /// Keeps the volumes, unless `destroy_data` repeats the cluster's name.
     DeleteCluster {
         cluster: String,

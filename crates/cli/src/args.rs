@@ -208,6 +208,9 @@ pub enum Change {
         /// The cluster's name once more
         #[arg(long, value_name = "NAME", required_unless_present = "dry_run")]
         accept_data_loss: Option<String>,
+        /// Go on without these members, which are away; `unknown` stands for any that a lost store can't name
+        #[arg(long, value_name = "MEMBER,...", value_delimiter = ',')]
+        give_up: Vec<String>,
         #[command(flatten)]
         mode: DryRun,
     },

@@ -62,8 +62,8 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
         Change::Delete(Delete::Cluster { name, destroy_data }) => {
             (Command::DeleteCluster { cluster: name, destroy_data }, FOR_REAL)
         }
-        Change::Recover { name, accept_data_loss, mode } => {
-            return recover(home, &name, accept_data_loss, mode, format).await;
+        Change::Recover { name, accept_data_loss, give_up, mode } => {
+            return recover(home, &name, accept_data_loss, give_up, mode, format).await;
         }
     };
     let client = Client::for_home(home)?;
@@ -119,6 +119,7 @@ async fn recover(
     home: &Home,
     name: &str,
     accepted: Option<String>,
+    give_up: Vec<String>,
     mode: DryRun,
     format: Format,
 ) -> Result<()> {
@@ -126,6 +127,6 @@ async fn recover(
         let message = format!("--accept-data-loss names {other:?}, but the cluster to recover is {name:?}");
         return Err(Error::refused(message).into());
     }
-    let recovery = Client::for_home(home)?.recover(name, mode.dry_run).await?;
+    let recovery = Client::for_home(home)?.recover(name, mode.dry_run, give_up).await?;
     format.print(&recovery, view::change::recovery)
 }

@@ -3,11 +3,12 @@
 mod support;
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ebb_check::{Client, Value};
-use support::{Ebb, PATIENCE, eventually, items, number, shard_of, text};
+use rustix::process::Signal;
+use support::{Ebb, PATIENCE, eventually, items, number, shard_of, signal, text};
 
 #[test]
 fn with_every_coordinators_log_lost_the_map_is_rebuilt_from_what_members_hold() {
@@ -34,6 +35,13 @@ fn with_every_coordinators_log_lost_the_map_is_rebuilt_from_what_members_hold() 
         let said = ebb.run("recover db --dry-run").stdout;
         (said.contains("no running member has their log") && !said.contains("no answer")).then_some(())
     });
+    let shown = ebb.json("recover db --dry-run");
+    assert_eq!(items(&shown["shardsAtRisk"]).len(), 16);
+    for key in &keys {
+        let id = &shard_of(&shards, key)["id"];
+        let row = items(&shown["shardsAtRisk"]).iter().find(|row| row["id"] == *id).unwrap();
+        assert_eq!(text(&row["detail"]).contains("starts again empty"), !survives(key), "{row}");
+    }
     ebb.ok("recover db --accept-data-loss db");
     ebb.wait("db");
     let mut client = connect(&ebb);
@@ -152,4 +160,129 @@ fn an_old_disk_beside_two_empty_ones_answers_nothing_until_a_person_accepts_it()
     ebb.ok("recover db --accept-data-loss db");
     ebb.wait("db");
     assert_eq!(connect(&ebb).call(&["GET", key]), Ok(Value::Bulk("old".into())));
+}
+
+/// Nine members, a key, and the three replicas of its shard, of which none is a coordinator.
+fn a_shard_apart_from_the_coordinators() -> (Ebb, String, [String; 3]) {
+    let ebb = Ebb::up_with("a=3,b=3,c=3");
+    ebb.create("db", "members: 9, coordinators: 3, shards: 32");
+    let keys = fill(&ebb, 200, "latest");
+    let (status, shards) = (ebb.status("db"), ebb.list("shards db"));
+    let holders = |key: &str| items(&shard_of(&shards, key)["replicas"]).iter().map(|it| &it["member"]);
+    let is_apart = |key: &&String| holders(key).all(|it| !items(&status["coordinators"]).contains(it));
+    let key = keys.iter().find(is_apart).unwrap();
+    let trio = Vec::from_iter(holders(key).map(|it| text(it).to_owned()));
+    (ebb, key.clone(), trio.try_into().unwrap())
+}
+
+fn volume_of(ebb: &Ebb, member: &str) -> PathBuf {
+    text(&ebb.list("get volumes").iter().find(|it| it["member"] == member).unwrap()["path"]).into()
+}
+
+#[test]
+fn recover_waits_for_a_member_that_is_away_and_keeps_the_copies_of_one_that_is_given_up() {
+    for returns in [true, false] {
+        let (ebb, key, [away, second, third]) = a_shard_apart_from_the_coordinators();
+        let volume = volume_of(&ebb, &away);
+        ebb.ok(&format!("chaos down {away} {second} {third}"));
+        ebb.ok(&format!("chaos wipe {second} {third}"));
+        ebb.ok(&format!("chaos revive {second} {third}"));
+        eventually("a refusal that names it alone", || {
+            ebb.run("recover db --dry-run").stderr.contains(&format!("`--give-up {away}`")).then_some(())
+        });
+        ebb.fails(3, "recover db --accept-data-loss db");
+        ebb.fails(3, "recover db --accept-data-loss db --give-up other-1");
+
+        let said = ebb.ok(&format!("recover db --accept-data-loss db --give-up {away}"));
+        assert!(said.contains("starts again empty") && said.contains("set-aside"), "{said}");
+        assert_eq!(connect(&ebb).call(&["GET", &key]), Ok(Value::Null));
+        if returns {
+            ebb.ok(&format!("chaos revive {away}"));
+            eventually("its copy to be set aside", || volume.join("set-aside").exists().then_some(()));
+        }
+        ebb.ok(&format!("replace db {away}"));
+        ebb.wait("db");
+        let kept = volume.with_file_name("set-aside").join(volume.file_name().unwrap());
+        eventually("its volume to be kept", || kept.join("data").exists().then_some(()));
+        assert!(!volume.exists());
+    }
+}
+
+#[test]
+fn a_retired_member_that_was_stopped_is_started_again_for_its_copy() {
+    let (ebb, key, [retired, ..]) = a_shard_apart_from_the_coordinators();
+    let host = ebb.pod(&retired)["host"].clone();
+    let agent = || ebb.list("get hosts").into_iter().find(|it| it["name"] == host).unwrap();
+    let pid = number(&agent()["pid"]) as i32;
+    signal(pid, Signal::STOP);
+    eventually("its host to be missed", || (agent()["ready"] == false).then_some(()));
+    ebb.ok(&format!("replace db {retired}"));
+    eventually("its removal", || ebb.stages("db").get(&retired)?.contains(&"destroyed".into()).then_some(()));
+
+    let shards = ebb.list("shards db");
+    let lost = items(&shard_of(&shards, &key)["replicas"]).iter().map(|replica| text(&replica["member"]));
+    let lost = Vec::from_iter(lost).join(" ");
+    for fault in ["down", "wipe", "revive"] {
+        ebb.ok(&format!("chaos {fault} {lost}"));
+    }
+    signal(pid, Signal::CONT);
+    eventually("its agent to stop it", || {
+        ebb.run("recover db --dry-run")
+            .stdout
+            .contains(&format!("retired and stopped: {retired}"))
+            .then_some(())
+    });
+
+    let said = ebb.ok("recover db --accept-data-loss db");
+    assert!(said.contains(&format!("goes on from the copy on {retired}")), "{said}");
+    ebb.wait("db");
+    assert_eq!(connect(&ebb).call(&["GET", &key]), Ok(Value::Bulk("latest".into())));
+    assert_eq!(ebb.list("get volumes").len(), 9);
+}
+
+#[test]
+fn after_a_lost_store_members_that_cannot_be_named_must_be_given_up_too() {
+    let ebb = Ebb::up_with("a=2,b=2,c=2");
+    ebb.create("db", "members: 6, coordinators: 3, shards: 16");
+    fill(&ebb, 100, "latest");
+    let voters =
+        Vec::from_iter(items(&ebb.status("db")["coordinators"]).iter().map(|it| text(it).to_owned()));
+    let volumes = Vec::from_iter(voters.iter().map(|voter| volume_of(&ebb, voter)));
+    let hosts = Vec::from_iter(voters.iter().map(|voter| text(&ebb.pod(voter)["host"]).to_owned())).join(" ");
+    ebb.ok(&format!("chaos down {hosts}"));
+    ebb.ok("chaos kill orchestrator");
+    std::fs::remove_file(ebb.home().join("orchestrator/store.redb")).unwrap();
+    ebb.ok("up");
+    eventually("the other volumes to be adopted", || (ebb.list("get volumes").len() == 3).then_some(()));
+    assert!(ebb.fails(3, "recover db --accept-data-loss db").contains("`--give-up unknown`"));
+
+    ebb.ok("recover db --accept-data-loss db --give-up unknown");
+    ebb.ok(&format!("chaos revive {hosts}"));
+    for volume in volumes {
+        let kept = volume.with_file_name("set-aside").join(volume.file_name().unwrap());
+        eventually("its volume to be kept", || kept.join("data").exists().then_some(()));
+    }
+}
+
+#[test]
+fn status_promises_nothing_of_a_recovery_while_a_member_is_late() {
+    let ebb = Ebb::up_with("a=2,b=2,c=2");
+    ebb.create("db", "members: 6, coordinators: 3, shards: 20");
+    fill(&ebb, 200, "latest");
+    let status = ebb.status("db");
+    let voters = Vec::from_iter(items(&status["coordinators"]).iter().map(text));
+    let late = text(&items(&status["members"]).iter().find(|it| it["coordinator"] == false).unwrap()["name"]);
+    let all = voters.join(" ");
+    for fault in [format!("down {all} {late}"), format!("drop-marks {all}"), format!("wipe {}", voters[0])] {
+        ebb.ok(&format!("chaos {fault}"));
+    }
+    ebb.ok(&format!("chaos revive {all}"));
+    eventually("status to name it", || {
+        let said = ebb.ok("status db");
+        assert!(!said.contains("loses nothing"), "{said}");
+        said.contains(&format!("first bring back {late}")).then_some(())
+    });
+
+    ebb.ok(&format!("chaos revive {late}"));
+    eventually("the assurance", || ebb.ok("status db").contains("loses nothing").then_some(()));
 }

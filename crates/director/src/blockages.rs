@@ -21,8 +21,8 @@ impl Situation<'_> {
     /// Those that the shard misses. Any holder of its data may end an impasse, unless a forced restart caused it.
     fn absent(&self, kind: Hindrance) -> impl Iterator<Item = MemberId> {
         let holders = self.replicas().iter().map(|replica| &replica.member).chain(&self.record.former);
-        let holders = holders.filter(move |_| kind == Hindrance::Impasse);
-        let can_help = kind != Hindrance::Impasse || !self.is_unrecovered() || self.known.forced;
+        let holders = holders.filter(move |_| matches!(kind, Hindrance::Impasse | Hindrance::Damaged));
+        let can_help = kind != Hindrance::Impasse || !self.is_unrecovered() || self.decision.is_some();
         self.home.iter().chain(holders).copied().filter(move |member| can_help && !self.roster.is_up(*member))
     }
 
@@ -43,6 +43,10 @@ impl Situation<'_> {
                 if self.has_sole_witness() { Hindrance::SoleWitness } else { Hindrance::Impasse },
                 impasse,
             ));
+        }
+        if self.active().is_some_and(|epoch| self.is_best_left(epoch.primary)) {
+            let text = "every copy that is up is damaged; keys that none of them can read get an error";
+            return Some((Hindrance::Damaged, text.into()));
         }
         let reads_only = self.active().is_some_and(|epoch| !epoch.takes_writes());
         if let zones @ ..COPIES = self.roster.live_zones()

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use ebb_protocol::admin::{Change, MemberSpec, Refusal};
 use ebb_protocol::map::{Activation, CopyOrder, Epoch, Proposal};
+use ebb_protocol::recovery::Decision;
 use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +49,7 @@ pub(crate) enum Step {
         homes: Vec<(ShardId, Vec<MemberId>)>,
     },
     Shard(ShardId, ShardStep),
-    /// `ebb recover`. `newest_epoch` is the highest in any member's log.
+    /// `Decide`, as earlier releases wrote it.
     Recover {
         newest_epoch: EpochNumber,
         shards: Vec<Salvage>,
@@ -57,6 +58,14 @@ pub(crate) enum Step {
     Split {
         count: u32,
     },
+    /// `ebb recover`. `newest_epoch` is the highest in any member's log. Each shard comes with the epoch that was
+    /// active when the decision was made.
+    Decide {
+        newest_epoch: EpochNumber,
+        shards: Vec<(Salvage, Option<EpochNumber>, Decision)>,
+    },
+    /// `ebb recover` needs the copies of these retired or forgotten members.
+    Reinstate(Vec<MemberSpec>),
 }
 
 /// A shard that goes on without witnesses.

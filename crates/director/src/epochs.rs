@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use ebb_protocol::admin::Standing;
 use ebb_protocol::control::Obstacle;
-use ebb_protocol::map::{Epoch, Proposal, Replica};
+use ebb_protocol::guard::Guard;
+use ebb_protocol::map::{Epoch, Forced, Proposal, Replica};
 use ebb_protocol::{COPIES, MemberId};
 
 use crate::command::ShardStep;
@@ -60,7 +61,7 @@ impl Situation<'_> {
                 || self.has(replica.member, Fault::Unconnected)
         };
         let must_replace =
-            self.is_overdue() || self.is_void(epoch) || (self.known.forced && !proposal.forced);
+            self.is_overdue() || self.is_void(epoch) || proposal.forced == Forced::ByEarlierRelease;
         let is_damaged = self.known.damaged.contains_key(&epoch.primary) && !self.is_best_left(epoch.primary);
         let unfit = self.has(epoch.primary, Fault::Unfit) || is_damaged;
         if !(must_replace || unfit || epoch.replicas.iter().any(failed)) || self.awaits_anyone_in(epoch) {
@@ -97,16 +98,13 @@ impl Situation<'_> {
                 self.roster
                     .is(*member, |member| !member.is_up() && self.now < member.since + WAIT_AT_CREATION)
             };
-            let ready = match self.is_unrecovered() {
-                true => self.known.forced,
-                false => !self.home.is_empty() && !self.home.iter().any(late),
-            };
+            let ready = !self.home.is_empty() && !self.home.iter().any(late);
             return self.best_epoch().filter(|_| ready).map(|epoch| self.propose(epoch));
         };
         if self.awaits_anyone_in(active) {
             return None;
         }
-        let must_replace = self.is_void(active) || self.known.forced;
+        let must_replace = self.is_void(active);
         self.best_epoch()
             .filter(|next| must_replace || !same_processes(next, active))
             .map(|next| self.propose(next))
@@ -127,7 +125,7 @@ impl Situation<'_> {
     }
 
     fn propose(&self, epoch: Epoch) -> ShardStep {
-        ShardStep::Propose(Proposal { epoch, forced: self.known.forced })
+        ShardStep::Propose(Proposal { epoch, forced: self.decision.map_or(Forced::No, Forced::From) })
     }
 
     /// `None` if no member that is up can lead.
@@ -160,7 +158,7 @@ impl Situation<'_> {
     fn involved(&self) -> Vec<MemberId> {
         let mut members: Vec<MemberId> = self.replicas().iter().map(|replica| replica.member).collect();
         members.extend(self.home.iter().chain(&self.record.former).chain(&self.known.filled));
-        if self.known.forced {
+        if self.decision.is_some() {
             members.extend(self.known.holders.keys());
         }
         members.sort_unstable();
@@ -233,11 +231,25 @@ impl Situation<'_> {
     }
 
     pub fn best_primary(&self) -> Option<MemberId> {
+        let Some(decision) = self.decision else {
+            return self.best_holder().filter(|_| !self.is_unrecovered());
+        };
+        match decision.source.filter(|_| Guard::RecoveryKeepsItsWord.holds()) {
+            // Only its copy was agreed to.
+            Some(source) => self.roster.is_up(source).then_some(source),
+            None => {
+                let fit = self.best_holder().filter(|member| !self.has(*member, Fault::Unfit));
+                fit.or_else(|| self.primary_of_empty_shard())
+            }
+        }
+    }
+
+    fn best_holder(&self) -> Option<MemberId> {
         let is_candidate = |member: &MemberId| {
             let learner_on_hold = self.replica(*member).is_none() && self.waits_for_other_copies();
             self.has_tree(*member) && !learner_on_hold
         };
-        let best = self.involved().into_iter().filter(is_candidate).min_by_key(|&member| {
+        self.involved().into_iter().filter(is_candidate).min_by_key(|&member| {
             let presence = &self.roster.members[&member];
             let current = self.is_current(member);
             let log = self.known.holders.get(&member).filter(|_| !current).map(|holder| holder.last);
@@ -253,15 +265,11 @@ impl Situation<'_> {
                 ),
                 (self.home.first() != Some(&member), !leads_now, presence.leads),
             )
-        });
-        best.or_else(|| self.primary_of_empty_shard())
+        })
     }
 
     /// With no full copy left, `ebb recover` starts the shard again on a member that has none of it.
     fn primary_of_empty_shard(&self) -> Option<MemberId> {
-        if !self.known.forced {
-            return None;
-        }
         let members = self.home.iter().copied().chain(self.roster.up_from(self.record.id.0.into()));
         members
             .filter(|member| self.roster.is_up(*member) && !self.is_leaving(*member))

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use ebb_protocol::map::Proposal;
 use ebb_protocol::{MemberId, ShardId, Time};
 
 use crate::health::Health;
@@ -69,11 +70,11 @@ impl Facts {
     pub fn split(&mut self, parent: ShardId, child: ShardId) {
         let known = self.known_mut(parent);
         known.bytes /= 2;
-        let Knowledge { bytes, forced, .. } = *known;
+        let bytes = known.bytes;
         let (holders, damaged, watchers) =
             (known.holders.clone(), known.damaged.clone(), known.watchers.clone());
         let known = self.known_mut(child);
-        (known.bytes, known.forced, known.holders, known.damaged) = (bytes, forced, holders, damaged);
+        (known.bytes, known.holders, known.damaged) = (bytes, holders, damaged);
         // They may all be in the other half. If not, they are reported again.
         known.damaged.retain(|_, harm| *harm != Harm::Holes);
         watchers.into_iter().for_each(|member| self.watch(member, child));
@@ -117,7 +118,8 @@ impl<'a> View<'a> {
     pub fn situation(self, shard: ShardId) -> Situation<'a> {
         let (Self { now, map, roster, health, .. }, known) = (self, self.known(shard));
         let shard = map.shard(shard);
-        Situation { now, map, record: &shard.record, home: &shard.home, known, roster, health }
+        let decision = shard.record.proposed.as_ref().and_then(Proposal::decision);
+        Situation { now, map, record: &shard.record, home: &shard.home, decision, known, roster, health }
     }
 
     /// The size of the shards that the member is a full replica of, or is expected back for.

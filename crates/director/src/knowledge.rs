@@ -30,8 +30,6 @@ pub(crate) struct Knowledge {
     pub leader: Option<MemberId>,
     /// The primary that members have been told of, or soon will be.
     pub routed_to: Option<MemberId>,
-    /// `ebb recover` has given up on finding witnesses.
-    pub forced: bool,
     /// A step for it is proposed and not applied, so its record is about to change.
     pub in_flight: bool,
     /// It takes writes, and when it was last steered it had nothing to do but wait.

@@ -1,12 +1,14 @@
-//! The last resort: going on from the best copies left, when the latest state can't be proved.
+//! Which shards can't go on without a person, and why.
 
-use ebb_protocol::admin::{Refusal, ShardAtRisk};
+use ebb_protocol::admin::Refusal;
 use ebb_protocol::control::Obstacle;
 use ebb_protocol::map::Replica;
-use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId};
+use ebb_protocol::recovery::{Impasse, Impasses};
+use ebb_protocol::{EpochNumber, MemberId};
 
 use crate::facts::View;
 use crate::knowledge::Fault;
+use crate::map::named;
 use crate::observe::list_members;
 use crate::situation::Situation;
 
@@ -32,31 +34,6 @@ impl Situation<'_> {
         self.best_copy().is_some_and(|best| self.epoch_held_by(member) >= self.epoch_held_by(best))
     }
 
-    /// Why acknowledged writes may be missing from the best copy.
-    ///
-    /// An unrecovered shard is always at risk. Former replicas keep logs that agree, and the members that went on
-    /// without them may be down, wiped or unknown to the restarted quorum. Only the lost map could rule that out.
-    fn risk(&self) -> Option<String> {
-        if !self.is_unrecovered() {
-            return self.impasse();
-        }
-        let epochs = || self.known.holders.keys().filter_map(|member| self.epoch_held_by(*member));
-        let newest = epochs().max();
-        let logs = epochs().filter(|epoch| Some(*epoch) == newest).count();
-        Some(match self.best_copy() {
-            None => "no full copy is on a member that is up".into(),
-            Some(best) if self.epoch_held_by(best) < newest => {
-                "no full copy reaches the newest epoch that was found".into()
-            }
-            Some(_) if logs < COPIES => {
-                format!("only {logs} of the {COPIES} copies from its newest known epoch can be reached")
-            }
-            Some(_) => format!(
-                "{logs} logs reach its newest known epoch, but a disk that is down or lost may have later writes"
-            ),
-        })
-    }
-
     /// Whether the primary found too few witnesses, though every replica is up and one has the files and the log.
     pub fn has_sole_witness(&self) -> bool {
         let Some(active) = &self.record.active else { return false };
@@ -71,7 +48,18 @@ impl Situation<'_> {
 
     /// Why the shard can't start a new epoch safely with the members that are up.
     pub fn impasse(&self) -> Option<String> {
-        if self.is_unrecovered() && !self.known.forced {
+        if let Some(decision) = self.decision {
+            let has_failed = self.known.faults(self.now).any(|(_, fault)| fault == Fault::Unfit);
+            return match decision.source {
+                Some(source) if !self.roster.is_up(source) => {
+                    Some(format!("`ebb recover` chose the copy on {}, which is down", named(source)))
+                }
+                _ => (has_failed || self.best_primary().is_none()).then(|| {
+                    "the copy that `ebb recover` chose is out of reach, or a better one has turned up".into()
+                }),
+            };
+        }
+        if self.is_unrecovered() {
             return Some("the coordinators were restarted by force, and can't prove the latest state".into());
         }
         if self.record.active.is_none()
@@ -107,25 +95,24 @@ impl Situation<'_> {
     }
 }
 
-/// The shards that may lose writes by going on, and all those that can't go on otherwise.
-pub(crate) fn assess(view: View) -> Result<(Vec<ShardAtRisk>, Vec<ShardId>), Refusal> {
+pub(crate) fn impasses(view: View) -> Result<Impasses, Refusal> {
     // A restarted quorum doesn't know whom to expect, and any member may hold the best copy.
     let misses_someone =
         view.map.has_unrecovered_shards() && view.roster.may_still_hear_from_someone(view.now);
     if misses_someone || view.roster.registration_deadline().is_some() {
         return Err(Refusal::Waiting("members are still registering; try again".into()));
     }
-    let (mut at_risk, mut stuck) = (Vec::new(), Vec::new());
-    for situation in view.map.records().map(|record| view.situation(record.id)) {
-        let (shard, risk) = (situation.record.id, situation.risk());
-        stuck.extend((risk.is_some() || situation.is_unrecovered()).then_some(shard));
-        let slots = view.map.sharding().slots(shard).into_inner().into();
-        at_risk.extend(risk.map(|reason| ShardAtRisk {
-            shard,
-            slots,
-            best_copy: situation.best_copy(),
-            reason,
-        }));
-    }
-    Ok((at_risk, stuck))
+    let impasse = |situation: Situation| {
+        let holders = view.map.members.iter().filter(|(_, it)| it.held.contains(&situation.record.id));
+        Some(Impasse {
+            reason: situation.impasse()?,
+            record: situation.record.clone(),
+            once_held: (view.map.epoch_floor == 0).then(|| holders.map(|(id, _)| *id).collect()),
+        })
+    };
+    Ok(Impasses {
+        sharding: view.map.sharding(),
+        members: view.map.members.values().map(|member| (member.spec.clone(), member.standing)).collect(),
+        shards: view.map.records().filter_map(|record| impasse(view.situation(record.id))).collect(),
+    })
 }

@@ -1,6 +1,7 @@
 //! One shard's record, home and holders, seen together.
 
 use ebb_protocol::map::{Epoch, Proposal, Replica, ShardRecord};
+use ebb_protocol::recovery::Decision;
 use ebb_protocol::{COPIES, MemberId, Time};
 
 use crate::ClusterMap;
@@ -14,6 +15,8 @@ pub(crate) struct Situation<'a> {
     pub map: &'a ClusterMap,
     pub record: &'a ShardRecord,
     pub home: &'a [MemberId],
+    /// What `ebb recover` has it go on from, until an epoch is activated.
+    pub decision: Option<Decision>,
     pub known: &'a Knowledge,
     pub roster: &'a Roster,
     pub health: &'a Health,
@@ -71,7 +74,7 @@ impl<'a> Situation<'a> {
     /// With no sound primary to confirm that a copy is in, its target's word is taken.
     fn claims_files(&self, member: MemberId) -> bool {
         self.known.holders.get(&member).is_some_and(|holder| holder.full || holder.has_installed)
-            && (self.known.forced || !self.is_serving() || self.has_damaged_primary())
+            && (self.decision.is_some() || !self.is_serving() || self.has_damaged_primary())
     }
 
     /// Whether it has a tree and, as far as is known, a log that reaches into the active epoch.
@@ -157,7 +160,7 @@ impl<'a> Situation<'a> {
         self.active().is_some_and(|it| it.primary != next.epoch.primary && self.is_leaving(it.primary))
             && self.is_fully_replicated()
             && self.replicas().iter().all(is_well)
-            && !(next.forced || self.known.attempt.abandoned)
+            && !(next.decision().is_some() || self.known.attempt.abandoned)
     }
 
     /// Whether `ebb pause` holds its copies. They keep their orders, so that they keep their files.

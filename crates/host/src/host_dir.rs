@@ -4,11 +4,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use ebb_protocol::ClusterId;
+use ebb_protocol::recovery::SET_ASIDE;
 
 /// ```text
 /// agent.json  lock  log
 /// volumes/MEMBER.UID/     a member's state, and label.json, which says whose it is
 /// volumes/.trash-*/       destroyed volumes, while they are being removed
+/// volumes/set-aside/      what is left of destroyed volumes whose copies `ebb recover` passed over
 /// pods/NAME/              pod.json, launch.json, lock and log
 /// clusters/ID.json        where the cluster's members listen
 /// destroyed/ID            a cluster that a person destroyed
@@ -41,6 +43,10 @@ impl HostDir {
 
     pub fn volumes(&self) -> PathBuf {
         self.0.join("volumes")
+    }
+
+    pub fn set_aside(&self) -> PathBuf {
+        self.volumes().join(SET_ASIDE)
     }
 
     /// Where earlier releases put destroyed volumes. What they left there is still removed.

@@ -13,7 +13,7 @@ use ebb_gateway::wire::Forward;
 use ebb_member::core::{Core, Identity, Outputs};
 use ebb_net::frame;
 use ebb_protocol::control::{Order, Report, ShardNews};
-use ebb_protocol::map::{ActiveEpoch, Epoch, MapUpdate, Peer, Proposal, Replica, ShardRecord};
+use ebb_protocol::map::{ActiveEpoch, Epoch, Forced, MapUpdate, Peer, Proposal, Replica, ShardRecord};
 use ebb_protocol::operation::Session;
 use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::Store;
@@ -175,7 +175,7 @@ fn run(folder: &Path, keeps_receipts: bool) {
         full: true,
     };
     let epoch = Epoch { number: 1, primary: PRIMARY, replicas: (0..).zip(&members).map(replica).collect() };
-    let proposed = Some(Proposal { epoch, forced: false });
+    let proposed = Some(Proposal { epoch, forced: Forced::No });
     let record = |id| ShardRecord { id: ShardId(id), proposed: proposed.clone(), ..ShardRecord::default() };
     let mut records: Vec<_> = (0..SHARDS as u16 / 16).map(record).collect();
     let idle_clients = (0..CLIENTS).collect();

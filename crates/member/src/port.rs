@@ -10,8 +10,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Role, Service};
+use ebb_net::leader::PULSE_INTERVAL;
 use ebb_net::{Channel, Handshake, LocalListener, MAGIC, Place, Unauthenticated};
 use ebb_protocol::launch::MemberLaunch;
+use ebb_protocol::recovery::Survey;
 use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpStream, UnixStream};
 use tokio::task::{spawn_local, yield_now};
@@ -118,6 +120,11 @@ impl Port {
             Channel::Copy => copies::serve(member, peer, stream).await,
             Channel::Metrics => metrics::serve(&member, peer, stream).await,
             Channel::Map => drop(map_feed::serve(&member, peer, stream).await),
+            Channel::Survey => {
+                let has_leader = member.control.has_heard_within(8 * PULSE_INTERVAL);
+                let survey = Survey { has_leader, ..Survey::of(member.node.borrow().store()) };
+                let _ = member.endpoint.framed(peer.member, stream).1.send(&survey).await;
+            }
             _ => member.control.accept(peer, stream),
         }
     }

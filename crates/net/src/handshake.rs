@@ -47,10 +47,12 @@ pub enum Channel {
     Map,
     /// Each side sends the highest lineage that it has heard of.
     Lineage,
+    /// The member says which copies it holds, and hangs up.
+    Survey,
 }
 
 impl Channel {
-    const ALL: [Self; 10] = [
+    const ALL: [Self; 11] = [
         Self::Shard,
         Self::Copy,
         Self::Session,
@@ -61,6 +63,7 @@ impl Channel {
         Self::Gateway,
         Self::Map,
         Self::Lineage,
+        Self::Survey,
     ];
 }
 

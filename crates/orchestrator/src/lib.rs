@@ -14,7 +14,7 @@ mod observer;
 mod operator_presence;
 mod probe;
 mod process;
-mod recovery;
+pub mod recovery;
 mod relay;
 pub mod replica;
 mod rollouts;
@@ -29,4 +29,3 @@ pub use crate::core::{
     last_look, select,
 };
 pub use process::{run, start};
-pub use recovery::QuorumRestart;

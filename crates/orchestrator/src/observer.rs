@@ -1,7 +1,7 @@
 //! The orchestrator's own line to each cluster's coordinators, for status, admission and recovery.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
@@ -19,7 +19,7 @@ use ebb_protocol::{
     launch::Directory,
 };
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tokio::{
     sync::Semaphore,
     time::{sleep, timeout},
@@ -30,6 +30,7 @@ use crate::{
     feed::Feed,
     lookup,
     probe::{self, Leaderless},
+    recovery::{Plan, survey},
 };
 
 /// After this the coordinators count as silent.
@@ -57,6 +58,8 @@ pub struct Observer {
     copied: Mutex<BTreeMap<ClusterId, u64>>,
     /// The coordinators that had no leader when they were last probed, since the cluster's last answer.
     leaderless: Mutex<BTreeMap<ClusterId, BTreeMap<MemberId, Leaderless>>>,
+    /// The clusters for which that probe also found that `ebb recover` would lose nothing.
+    lossless: Mutex<BTreeSet<ClusterId>>,
 }
 
 type LastWord = (Arc<Observation>, Hearing);
@@ -95,6 +98,10 @@ struct Contact {
 }
 
 impl Contact {
+    fn endpoint(&self) -> Endpoint {
+        Endpoint::new(self.id, OPERATOR, BootId(rand::random()), &self.peer_key)
+    }
+
     fn client(&self) -> AdminClient {
         AdminClient::new(self.id, &self.peer_key, self.directory.clone())
     }
@@ -115,10 +122,10 @@ pub fn answered(cluster: &str, reply: Result<AdminReply, AdminError>) -> Result<
 
 impl Observer {
     pub fn new(feed: Arc<Feed>) -> Self {
-        let (lines, last_words, copied, leaderless) = Default::default();
+        let (lines, last_words, copied, leaderless, lossless) = Default::default();
         // A search for the leader dials every coordinator.
         let askers = Semaphore::new((open_file_limit() / 128).clamp(1, 256));
-        Observer { feed, askers, lines, last_words, copied, leaderless }
+        Observer { feed, askers, lines, last_words, copied, leaderless, lossless }
     }
 
     pub async fn observe(&self, cluster: &str) -> Option<Arc<Observation>> {
@@ -170,7 +177,7 @@ impl Observer {
     }
 
     async fn keep_probing(&self, cluster: &str, contact: &Contact) -> Infallible {
-        let endpoint = Endpoint::new(contact.id, OPERATOR, BootId(rand::random()), &contact.peer_key);
+        let endpoint = contact.endpoint();
         let probe = async |(member, address)| {
             let answer = timeout(PROBE_INTERVAL, probe::ask(&endpoint, member, address)).await;
             let mut probed = self.probed();
@@ -184,8 +191,30 @@ impl Observer {
             sleep(PROBE_INTERVAL).await;
             let Directory { mut members, coordinators, .. } = self.feed.read().objects.directory(cluster);
             members.retain(|member, _| coordinators.is_empty() || coordinators.contains(member));
-            join_all(members.into_iter().map(&probe)).await;
+            join(join_all(members.into_iter().map(&probe)), self.plan_recovery(cluster, &endpoint)).await;
         }
+    }
+
+    /// Only while the coordinators wait for a person, since it asks every member.
+    async fn plan_recovery(&self, cluster: &str, endpoint: &Endpoint) {
+        let Some(snapshot) = self.feed.read().objects.snapshot(cluster) else { return };
+        let id = snapshot.cluster.id;
+        let loses_nothing = self.suspects_old_disk(id)
+            && Plan::new(&snapshot, &survey(endpoint, &snapshot, PROBE_INTERVAL).await, None).loses_nothing();
+        let mut lossless = self.lossless.lock().expect("a panic ends the process");
+        if loses_nothing {
+            lossless.insert(id)
+        } else {
+            lossless.remove(&id)
+        };
+    }
+
+    pub fn recovery_loses_nothing(&self, cluster: ClusterId) -> bool {
+        self.lossless.lock().expect("a panic ends the process").contains(&cluster)
+    }
+
+    pub fn endpoint(&self, cluster: &str) -> Result<Endpoint> {
+        Ok(self.contact(cluster)?.endpoint())
     }
 
     pub fn leaderless(&self, cluster: ClusterId) -> Vec<MemberId> {

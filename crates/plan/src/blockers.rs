@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_api::words::{count, list};
-use ebb_api::{Harm, OPERATOR_POD};
+use ebb_api::{Harm, OPERATOR_POD, Stage};
 use ebb_protocol::admin::{Blockage, Hindrance, MemberView};
 use ebb_protocol::{MemberId, ShardId};
 
 use crate::drain;
 use crate::names::name_members;
+use crate::status::Hindsight;
 use crate::waits::Wait;
 use crate::world::{Member, World, ids};
 
@@ -33,7 +34,7 @@ pub fn harmful(world: &World) -> Vec<Wait> {
 
 fn harm_of(kind: Hindrance) -> Harm {
     match kind {
-        Hindrance::Impasse | Hindrance::SoleWitness => Harm::Data,
+        Hindrance::Impasse | Hindrance::SoleWitness | Hindrance::Damaged => Harm::Data,
         Hindrance::TooFewZones | Hindrance::CatchingUp | Hindrance::Unresponsive | Hindrance::Full => {
             Harm::Writes
         }
@@ -64,6 +65,7 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
             concerned.first().map(|member| format!("ebb logs {}", world.name(member.id)))
         }
         Hindrance::SoleWitness => Some(format!("ebb recover {name} --dry-run")),
+        Hindrance::Damaged => revive(world, &down),
         Hindrance::TooFewZones => revive(world, &down).or_else(|| Some("ebb get hosts".into())),
         Hindrance::NoRoom => {
             text += "; raise volumeSize, add members or free disk space";
@@ -138,7 +140,7 @@ pub fn absent_operator(world: &World, away: Duration) -> Option<Wait> {
 }
 
 /// Why the coordinators gave no answer.
-pub fn silence(world: &World, is_down: bool, suspects_old_disk: bool) -> Wait {
+pub fn silence(world: &World, is_down: bool, hindsight: Hindsight) -> Wait {
     let name = world.cluster.name();
     let voters = world.voters();
     let mut needed = world.members().filter(|member| voters.is_empty() || voters.contains(&member.id));
@@ -152,22 +154,38 @@ pub fn silence(world: &World, is_down: bool, suspects_old_disk: bool) -> Wait {
         );
         return Wait::on(text).helped_by(format!("ebb delete cluster {name} --destroy-data {name}"));
     }
-    if is_down { database_down(world, suspects_old_disk) } else { unreachable(world) }
+    if is_down { database_down(world, hindsight) } else { unreachable(world) }
 }
 
-fn database_down(world: &World, suspects_old_disk: bool) -> Wait {
+fn database_down(world: &World, hindsight: Hindsight) -> Wait {
     let (name, voters) = (world.cluster.name(), world.voters());
-    let needed = |member: &&Member| voters.is_empty() || voters.contains(&member.id);
-    let stopped = world.members().filter(needed).filter(|it| !it.is_running() || !it.host_is_ready());
-    let stopped: Vec<&Member> = stopped.collect();
+    let is_stopped = |member: &&Member| !member.is_running() || !member.host_is_ready();
     let may_return = |member: &&Member| member.host.is_some_and(|host| !host.forgotten);
-    let needs_a_person = suspects_old_disk && !stopped.iter().any(may_return);
+    let needed = |member: &&Member| voters.is_empty() || voters.contains(&member.id);
+    let stopped: Vec<&Member> = world.members().filter(needed).filter(is_stopped).collect();
+    let needs_a_person = hindsight.suspects_old_disk && !stopped.iter().any(may_return);
+    let too_few_logs = format!(
+        "the database is down: after a reboot, too few of its coordinators ({}) have their logs to prove that none is \
+         out of date",
+        world.list(voters.iter().copied())
+    );
+    let holders = world.members().filter(|member| member.stage != Some(Stage::Verified));
+    let late: Vec<&Member> = holders.filter(is_stopped).filter(may_return).collect();
+    if needs_a_person && !late.is_empty() {
+        let names = world.list(ids(late.iter().copied()));
+        let text =
+            format!("{too_few_logs}; first bring back {names}, which may hold the best copies of shards");
+        return Wait {
+            help: revive(world, &late),
+            members: ids(late),
+            ..Wait::on(text).harming(Harm::Writes)
+        };
+    }
     let text = match voters.len() {
-        _ if needs_a_person => format!(
-            "the database is down: after a reboot, too few of its coordinators ({}) have their logs to prove that \
-             none is out of date; `ebb recover` loses nothing unless one of those disks is an old copy",
-            world.list(voters.iter().copied())
-        ),
+        _ if needs_a_person && hindsight.recovery_loses_nothing => {
+            format!("{too_few_logs}; `ebb recover` loses nothing unless one of those disks is an old copy")
+        }
+        _ if needs_a_person => format!("{too_few_logs}; `ebb recover` goes on without, and may lose writes"),
         0 => "the database is down: none of its members answers for the coordinators".into(),
         seats => format!(
             "the database is down: it needs {} of its coordinators ({}) to answer",

@@ -194,6 +194,7 @@ fn is_held(world: &World) -> bool {
     let holds = [
         Hindrance::Impasse,
         Hindrance::SoleWitness,
+        Hindrance::Damaged,
         Hindrance::TooFewZones,
         Hindrance::NoRoom,
         Hindrance::Paused,

@@ -85,7 +85,7 @@ fn waits(world: &World, plan: &Membership, hindsight: Hindsight, is_down: bool) 
         return waits;
     }
     if world.observation.is_none() && world.state.initialised {
-        waits.insert(0, blockers::silence(world, is_down, hindsight.suspects_old_disk));
+        waits.insert(0, blockers::silence(world, is_down, hindsight));
     }
     for fault in FAULTS.iter().flat_map(|find| find(world)) {
         if waits.iter().all(|wait| wait.text != fault.text) {

@@ -28,6 +28,8 @@ pub struct Hindsight<'a> {
     pub leaderless: &'a [MemberId],
     /// With no observation: a coordinator says that it waits only because a log may be an old copy.
     pub suspects_old_disk: bool,
+    /// And the plan that `ebb recover` would follow finds every write.
+    pub recovery_loses_nothing: bool,
     /// Set if the observation is an old one, shown because the coordinators are slow to answer.
     pub age: Option<Duration>,
     /// The observation rests on heartbeats, not on what the members said when asked.

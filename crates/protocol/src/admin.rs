@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::capacity::DiskSpace;
 use crate::copy::InFlight;
 use crate::map::ShardRecord;
+use crate::recovery::{Impasses, Ruling};
 use crate::{Lineage, MemberConfig, MemberId, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,10 +26,13 @@ pub enum AdminRequest {
         fence: u64,
         change: Change,
     },
-    /// Goes on from the best copies left of the shards that have too few witnesses, which is all of them
-    /// after the quorum was restarted by force.
+    /// The shards that have too few witnesses, which is all of them after the quorum was restarted by force.
+    Impasses,
+    /// Has shards go on without witnesses. Refused with [`Refusal::Conflict`] if one has gone on by itself.
     Recover {
-        dry_run: bool,
+        rulings: Vec<Ruling>,
+        /// The members that they name. Any that are retired or forgotten become leavers again.
+        needed: Vec<MemberSpec>,
     },
     /// Like `Observe`, but members, copies and writable shards count only on what members say after it has arrived.
     Ping,
@@ -112,7 +116,7 @@ pub enum AdminReply {
     Shards(Vec<ShardView>),
     Preview(Preview),
     Proved(Proof),
-    AtRisk(Vec<ShardAtRisk>),
+    Impasses(Impasses),
     Refused(Refusal),
 }
 
@@ -200,6 +204,8 @@ pub enum Hindrance {
     SlowMember,
     /// A shard can't go on without a member that is up, but hung or very slow.
     Unresponsive,
+    /// A shard serves from a damaged copy, since no sound one is up.
+    Damaged,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -221,7 +227,7 @@ pub struct Quorum {
 pub enum Standing {
     Active,
     Excluded,
-    /// Final: it never holds data or votes again.
+    /// It never holds data or votes again, unless `ebb recover` needs its copy.
     Retired,
 }
 
@@ -282,16 +288,6 @@ pub struct Proof {
     pub leavers: Vec<(MemberId, usize)>,
     /// Every member whose replica took part.
     pub replicas: BTreeSet<MemberId>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ShardAtRisk {
-    pub shard: ShardId,
-    /// The first and the last.
-    pub slots: [u16; 2],
-    /// Who holds the best full copy left. With none, the shard starts again empty.
-    pub best_copy: Option<MemberId>,
-    pub reason: String,
 }
 
 /// The fewest shards that `auto` gives a cluster. A member then holds at least 12 to 48 replicas: enough

@@ -49,6 +49,8 @@ pub enum Guard {
     LineageOnlyRises,
     LineagesAreCompared,
     EarlierEpochsEnd,
+    RecoveryWaitsForHolders,
+    RecoveryKeepsItsWord,
     InventoryAtRestart,
     IdsPassedOver,
     Receipts,
@@ -74,7 +76,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 68] = [
+    pub const ALL: [Guard; 70] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::BootIds,
@@ -121,6 +123,8 @@ impl Guard {
         Guard::LineageOnlyRises,
         Guard::LineagesAreCompared,
         Guard::EarlierEpochsEnd,
+        Guard::RecoveryWaitsForHolders,
+        Guard::RecoveryKeepsItsWord,
         Guard::InventoryAtRestart,
         Guard::IdsPassedOver,
         Guard::Receipts,

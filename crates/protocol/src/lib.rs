@@ -15,6 +15,7 @@ pub mod map;
 pub mod metrics;
 pub mod operation;
 mod peers;
+pub mod recovery;
 mod routes;
 pub mod sharding;
 pub mod slots;

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::log::Position;
+use crate::recovery::Decision;
 use crate::sharding::Sharding;
 use crate::{BootId, COPIES, DiskId, EpochNumber, MemberId, ShardId};
 
@@ -45,8 +46,23 @@ impl Epoch {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
     pub epoch: Epoch,
-    /// `ebb recover`: go on from the best full copy among the holders that are up, without witnesses.
-    pub forced: bool,
+    pub forced: Forced,
+}
+
+/// Whether `ebb recover` lets an epoch open without witnesses. Earlier releases stored a `bool`, which reads as one of
+/// the first two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Forced {
+    No,
+    /// Nothing says what the person agreed to lose, so the epoch never opens.
+    ByEarlierRelease,
+    From(Decision),
+}
+
+impl Proposal {
+    pub fn decision(&self) -> Option<Decision> {
+        if let Forced::From(decision) = self.forced { Some(decision) } else { None }
+    }
 }
 
 /// What the new primary found and wrote while it prepared an epoch.

@@ -147,6 +147,8 @@ pub trait Store {
     /// backlog in slices, by `maintain`, with the replica log-only until it is done). Otherwise the log
     /// starts again after that position.
     fn install(&mut self, shard: ShardId, copy: Self::Copy);
+    /// Durably keeps the replica as it is now, out of use, for a person. This waits for the disk, and says if it worked.
+    fn set_aside(&mut self, shard: ShardId) -> bool;
     /// Returns the shard to the default state and frees its space.
     fn discard(&mut self, shard: ShardId);
     /// Whether a full replica's files and the log are really in the volume, and not merely open, with no known hole.

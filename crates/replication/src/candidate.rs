@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use ebb_protocol::control::{Obstacle, ShardNews};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
-use ebb_protocol::map::{ActiveEpoch, Proposal, Replica, ShardRecord};
+use ebb_protocol::map::{ActiveEpoch, Forced, Proposal, Replica, ShardRecord};
+use ebb_protocol::recovery::{self, Decision};
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, MemberId, Time};
 
@@ -66,7 +67,7 @@ impl Candidate {
                 self.testimonies.insert(from, testimony);
             }
             Answer::Fetched { previous, entries } if self.source == Some(from) => {
-                local.adopt(self.term.shard, previous, &entries);
+                local.adopt(self.term, previous, &entries);
                 self.fetching = None;
             }
             _ => {}
@@ -79,7 +80,7 @@ impl Candidate {
             return false;
         }
         let may_hold_more = |member| local.routing.peer(member).is_some_and(|peer| peer.up);
-        if self.proposal.forced && self.silent().any(may_hold_more) {
+        if self.proposal.forced != Forced::No && self.silent().any(may_hold_more) {
             return false;
         }
         let Some(required) = self.required_position(&local.routing) else { return false };
@@ -88,8 +89,9 @@ impl Candidate {
             local.ask(source, self.term, Ask::Fetch { after });
             return false;
         }
-        let last = local.log(self.term.shard).last();
-        required <= last && last.epoch < self.term.epoch
+        let log = local.log(self.term.shard);
+        let keeps_promise = self.decision().is_none_or(|decision| decision.is_reached_by(log));
+        keeps_promise && required <= log.last() && log.last().epoch < self.term.epoch
     }
 
     pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>) {
@@ -120,10 +122,15 @@ impl Candidate {
 
     /// A position that is known to cover every acknowledged write, once there are enough witnesses.
     fn required_position(&self, routing: &Routing) -> Option<Position> {
-        let Some(old) = self.old.as_ref().filter(|_| !self.proposal.forced) else {
-            // With no witness to go by, it must be as good as any other full copy, or leave the shard to that one.
-            let copies = self.testimonies.values().filter(|theirs| theirs.full && self.proposal.forced);
-            return Some(copies.map(|theirs| theirs.log.last()).max().unwrap_or_default());
+        let old = match (self.proposal.forced, &self.old) {
+            (Forced::No, Some(old)) => old,
+            (Forced::No, None) => return Some(Position::default()),
+            (Forced::ByEarlierRelease, _) => return None,
+            // A better full copy that has turned up since the decision calls for a new one.
+            (Forced::From(_), _) => {
+                let copies = self.testimonies.values().filter(|theirs| theirs.full);
+                return Some(copies.map(|theirs| theirs.log.last()).max().unwrap_or_default());
+            }
         };
         let answered = |replica: &Replica| self.testimonies.get(&replica.member);
         let witness = |replica: &Replica| {
@@ -150,19 +157,18 @@ impl Candidate {
         witnesses.iter().map(|witness| witness.log.last()).max().filter(|_| enough)
     }
 
-    /// The best log that is ahead of this member's and connects to it. Taking such logs one after
-    /// another rebuilds a former holder from the stand-ins that followed it.
+    fn decision(&self) -> Option<Decision> {
+        self.proposal.decision().filter(|_| Guard::RecoveryKeepsItsWord.holds())
+    }
+
     fn better_log<S: Store, R>(&self, local: &Local<S, R>) -> Option<(MemberId, Position)> {
         let mine = local.store.state(self.term.shard);
         let others = self.testimonies.iter().filter(|(member, _)| **member != local.me);
-        others
-            .filter(|(_, theirs)| theirs.log.last() > mine.log.last())
-            .filter_map(|(&member, theirs)| {
-                Some((theirs.log.last(), member, mine.log.meeting_point(&theirs.log)?))
-            })
-            .filter(|(_, _, meeting)| meeting.index >= mine.committed)
-            .max()
-            .map(|(_, member, meeting)| (member, meeting))
+        let promised = self.decision().filter(|decision| decision.is_reached_by(&mine.log));
+        let kept = mine.committed.max(promised.map_or(0, |decision| decision.position.index));
+        let better =
+            recovery::better_log(&mine.log, kept, others.map(|(member, theirs)| (*member, &theirs.log)));
+        better.map(|(member, _, meeting)| (member, meeting))
     }
 
     fn seal_the_silent<S: Store, R>(&mut self, local: &mut Local<S, R>) {

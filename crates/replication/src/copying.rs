@@ -21,9 +21,9 @@ use ebb_protocol::log::Position;
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::sharding::Depth;
 use ebb_protocol::store::Store;
-use ebb_protocol::{BootId, MemberId, ShardId, Time};
+use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 
-use crate::local::{CopyStream, Local, Output};
+use crate::local::{CopyStream, Local, Output, Term};
 use crate::message::CopyCall;
 use crate::timing::TICK;
 
@@ -248,7 +248,7 @@ impl Copying {
         local: &mut Local<S, R>,
         finished: CopyRequest,
         result: Result<S::Copy, CopyFailure>,
-        may_install: bool,
+        installs_in: Option<EpochNumber>,
     ) {
         let Step::Shipping { request, call, .. } = self.step else { return };
         if request != finished {
@@ -270,7 +270,11 @@ impl Copying {
         if has_files && S::copy_has_holes(&copy) {
             return self.fail(local.now, CopyFailure::at_source("the source's files are damaged"));
         }
-        if may_install && (supersedes_log || (meets_log && !is_worth_a_pass)) {
+        let keeps_log = state.log.contains(position);
+        if let Some(epoch) = installs_in
+            && (supersedes_log || (meets_log && !is_worth_a_pass))
+            && (keeps_log || local.may_destroy(Term { shard: self.shard, epoch }))
+        {
             local.store.install(self.shard, copy);
             self.step = Step::Applying;
         } else {

@@ -30,7 +30,7 @@ impl Follower {
         if append.may_start_log && has_no_data && append.previous != Position::default() {
             local.store.start_log(shard, append.previous);
         }
-        if !local.adopt(shard, append.previous, &append.entries) {
+        if !local.adopt(self.term, append.previous, &append.entries) {
             return local.answer(self.primary, self.term, Answer::Gap);
         }
         self.matched = self.matched.max(append.previous.index + append.entries.len() as u64);

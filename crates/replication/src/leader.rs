@@ -14,7 +14,7 @@
 use ebb_protocol::control::{Obstacle, ShardNews};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::{Effect, Entry, Position};
-use ebb_protocol::map::{Activation, CopyOrder, Epoch, Proposal, Replica};
+use ebb_protocol::map::{Activation, CopyOrder, Epoch, Forced, Proposal, Replica};
 use ebb_protocol::operation::{Operation, Outcome};
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, MemberId, Time};
@@ -415,7 +415,7 @@ fn can_escort<S: Store, R>(local: &Local<S, R>, old: &Epoch, proposal: &Proposal
             local.routing.peer(replica.member).is_some_and(|peer| peer.up && peer.boot == Some(replica.boot));
         is_up && proposal.epoch.replica(replica.member).is_none_or(|new| new.boot == replica.boot)
     };
-    !proposal.forced
+    proposal.forced == Forced::No
         && old.takes_writes()
         && proposal.epoch.takes_writes()
         && old.replicas.iter().all(has_stayed)

@@ -7,6 +7,7 @@ use ebb_protocol::guard::Guard;
 use ebb_protocol::log::{Entry, LogShape, Position};
 use ebb_protocol::map::{Epoch, Replica};
 use ebb_protocol::operation::Outcome;
+use ebb_protocol::recovery::{predates_recovery, readable_log};
 use ebb_protocol::sharding::Depth;
 use ebb_protocol::store::{Store, SyncId};
 use ebb_protocol::waits::Waits;
@@ -144,8 +145,7 @@ impl<S: Store, Reply> Local<S, Reply> {
 
     pub fn testimony(&self, shard: ShardId, old_boot: Option<BootId>) -> Testimony {
         // So that a candidate turns to another log for what this one can't give.
-        let mut log = self.log(shard).clone();
-        log.trim_up_to(self.store.last_unreadable_entry(shard).max(log.base.index));
+        let log = readable_log(&self.store, shard);
         Testimony {
             disk: self.store.disk_id(),
             log,
@@ -155,9 +155,16 @@ impl<S: Store, Reply> Local<S, Reply> {
         }
     }
 
+    /// Comes before anything that drops the replica's entries for those of `term`. A copy from before a recovery may
+    /// have acknowledged writes that no other has, so it is set aside first.
+    pub fn may_destroy(&mut self, Term { shard, epoch }: Term) -> bool {
+        !predates_recovery(self.log(shard).last(), epoch) || self.store.set_aside(shard)
+    }
+
     /// Makes the log equal to another from `previous` to the end of `entries`. Returns false, and
     /// changes nothing, if they don't connect or if that would replace a committed entry.
-    pub fn adopt(&mut self, shard: ShardId, previous: Position, entries: &[Entry]) -> bool {
+    pub fn adopt(&mut self, term: Term, previous: Position, entries: &[Entry]) -> bool {
+        let shard = term.shard;
         let state = self.store.state(shard);
         let known = entries.iter().take_while(|entry| state.log.contains(entry.position)).count();
         let fresh = &entries[known..];
@@ -165,8 +172,11 @@ impl<S: Store, Reply> Local<S, Reply> {
         if !state.log.contains(previous) || replaces_committed {
             return false;
         }
-        if !fresh.is_empty() {
+        if let Some(first) = fresh.first() {
             let committed = state.committed;
+            if first.position.index <= state.log.last().index && !self.may_destroy(term) {
+                return false;
+            }
             self.store.append(shard, fresh);
             assert!(self.log(shard).last().index > committed, "a committed entry stays in the log");
         }
@@ -175,7 +185,11 @@ impl<S: Store, Reply> Local<S, Reply> {
 
     /// With no full copy left, `ebb recover` starts the shard again: from this log if it reaches back to the first
     /// entry, and otherwise from nothing.
-    pub fn start_again(&mut self, shard: ShardId) {
+    pub fn start_again(&mut self, term: Term) {
+        if !self.may_destroy(term) {
+            return;
+        }
+        let shard = term.shard;
         let (is_whole, last) = (self.log(shard).base.index == 0, self.log(shard).last().index);
         let mut batches = Vec::new();
         let mut next = 1;

@@ -205,8 +205,11 @@ impl<O: Operation> Shard<O> {
             self.promised = number;
             self.waiters.carry_over(number);
         } else if self.promise(local, number) {
-            if proposal.forced && !me.full && !local.is_full(self.id) {
-                local.start_again(self.id);
+            if proposal.decision().is_some_and(|it| it.source.is_none())
+                && !me.full
+                && !local.is_full(self.id)
+            {
+                local.start_again(Term { shard: self.id, epoch: number });
             }
             self.role = Role::Candidate(Box::new(Candidate::start(local, record, proposal)));
         }
@@ -234,7 +237,7 @@ impl<O: Operation> Shard<O> {
         if !self.record.is_settled() || self.record.names(local.me) || is_fenced || !has_data {
             return;
         }
-        if is_staying {
+        if is_staying && local.may_destroy(Term { shard: self.id, epoch: active.epoch.number }) {
             local.store.discard(self.id);
             (self.role, self.copying) = (Role::Bystander, Copying::new(self.id));
         } else {
@@ -341,7 +344,7 @@ impl<O: Operation> Shard<O> {
     ) {
         // A copy that replaces the log would pull it from under an epoch that this member is opening.
         let is_leading = matches!(self.role, Role::Candidate(_) | Role::Leader(_));
-        self.copying.finish(local, request, result, !is_leading);
+        self.copying.finish(local, request, result, (!is_leading).then_some(self.promised));
     }
 
     pub fn is_receiving(&self) -> bool {

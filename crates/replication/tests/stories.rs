@@ -223,6 +223,52 @@ fn a_sole_witness_with_no_mark_waits_for_a_person_and_then_loses_nothing() {
     assert_eq!(cluster.ask(3, Increment), Some(Done(2)));
 }
 
+/// Member 1 is away with the only copy of the second write, and a person goes on from member 3's older one.
+fn recovered_without_member_1() -> Cluster {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    cluster.cut_off.insert(3);
+    assert!(cluster.change_epoch(&[1, 2, 4]));
+    assert_eq!(cluster.ask(1, Increment), Some(Done(2)));
+    (cluster.cut_off, cluster.known_down) = ([1].into(), [1].into());
+    cluster.restart_empty(2);
+    cluster.restart_empty(4);
+    assert!(!cluster.change_epoch(&[3, 2, 4]) && cluster.force_proposal());
+    assert_eq!(cluster.ask(3, Read), Some(Done(1)));
+    cluster.order_copy(2, 3);
+    cluster.order_copy(4, 3);
+    cluster.wait_seconds(1);
+    assert!(cluster.change_epoch(&[3, 2, 4]));
+    cluster
+}
+
+#[test]
+fn a_copy_that_a_recovery_passed_over_is_set_aside_before_it_is_dropped_or_overwritten() {
+    for is_learner in [false, true] {
+        let mut cluster = recovered_without_member_1();
+        let last = cluster.state(1).log.last();
+        if is_learner {
+            cluster.order_copy(1, 3);
+        }
+        (cluster.cut_off, cluster.known_down) = Default::default();
+        cluster.reconnect_all();
+        cluster.order_copy(5, 3);
+        cluster.wait_seconds(5);
+        assert!(!cluster.state(1).log.contains(last));
+        assert_eq!(cluster.store(1).set_aside, [(SHARD, last)]);
+    }
+}
+
+#[test]
+fn a_copy_that_took_part_in_a_recovery_is_dropped_like_any_other() {
+    let mut cluster = recovered_without_member_1();
+    cluster.order_copy(5, 3);
+    cluster.wait_seconds(1);
+    assert!(cluster.change_epoch(&[2, 4, 5]));
+    assert_eq!(cluster.state(3), ReplicaState::default());
+    assert_eq!(cluster.store(3).set_aside, []);
+}
+
 #[test]
 fn one_witness_is_enough_for_an_epoch_that_took_no_writes() {
     let mut cluster = Cluster::new();

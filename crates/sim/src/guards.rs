@@ -111,6 +111,9 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
             unreachable!("old quorums have a plot of their own")
         }
         Guard::SoleWitnessWaits => vec![Fault::Scheme(Scheme::OldSoleWitness)],
+        Guard::RecoveryWaitsForHolders | Guard::RecoveryKeepsItsWord => {
+            vec![Fault::Scheme(Scheme::OldSoleWitness), Fault::Scheme(Scheme::Amnesia)]
+        }
         Guard::SettledDirectory => vec![Fault::Scheme(Scheme::SeedWithRebuiltDirectory)],
         Guard::EveryKnownMember => vec![Fault::Scheme(Scheme::SeedWithPartialDirectory)],
         Guard::NoBootstrapBesideLeader => vec![Fault::Scheme(Scheme::LateBootstrap)],

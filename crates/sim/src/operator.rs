@@ -33,6 +33,8 @@ pub struct Caller {
 }
 
 impl Caller {
+    /// Whoever runs `ebb recover`.
+    pub const PERSON: Caller = Caller { task: 1, ..Caller::NOBODY };
     /// For a request whose answer is not needed.
     pub const NOBODY: Caller =
         Caller { operator: 0, host: HostId { zone: Zone(0), number: 1 }, task: 0, call: 0 };

@@ -1,20 +1,45 @@
-//! `ebb recover`, run once by a person who accepts the loss of data. The cluster must then converge.
+//! `ebb recover`, run by a person who accepts the loss of data. It must lose no more than the members that the person
+//! gave up take with them, and the cluster must then converge.
+//!
+//! Faults go on meanwhile. A shard's source may fall silent before the decision, and the person then waits for it, or
+//! gives it up and sees it come back. It may also pause or crash just after.
+
+use std::time::Duration;
 
 use bytes::Bytes;
+use ebb_api::{Command, Snapshot};
 use ebb_coordinator::quorum::DirectCall;
-use ebb_orchestrator::QuorumRestart;
+use ebb_orchestrator::recovery::{Answer, Answers, GivenUp, Plan, QuorumRestart};
+use ebb_protocol::MemberId;
 use ebb_protocol::admin::{AdminRequest, Standing};
 use ebb_protocol::map::ShardRecord;
+use ebb_protocol::recovery::{Impasses, Survey};
 use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::{ReplicaState, Store};
 use tracing::info;
 
 use crate::clients::Version;
-use crate::environment::Site;
+use crate::environment::{Site, millis};
+use crate::faults::Repair;
 use crate::member::Input;
 use crate::operator::Caller;
 use crate::verdict::{Promise, fail};
-use crate::world::World;
+use crate::world::{Event, World};
+
+pub const LONGEST_SETBACK: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub struct Person {
+    given_up: GivenUp,
+    /// The leader's latest answer, until it is acted on.
+    impasses: Option<Impasses>,
+    has_begun: bool,
+    /// Of the shards in the latest decision.
+    sources: Vec<MemberId>,
+    /// A fault may have put the decision out of reach, or a member that was given up may bring a better copy.
+    pub may_decide_again: bool,
+    has_had_setback: bool,
+}
 
 impl World {
     /// Whether the disks of all but one of the active epoch's replicas are lost, and that one's host has rebooted.
@@ -33,15 +58,19 @@ impl World {
     /// Restarts the quorum, unless it has a leader.
     pub fn recover_quorum(&mut self) {
         self.checks.waive();
+        self.story.person.may_decide_again = false;
         self.take_stock();
         if self.find_leader(Site::Orchestrator, 0).is_some() {
             return;
         }
-        let running = Vec::from_iter(self.members.values().filter_map(|member| Some(member.awake()?.id.0)));
-        let answers = running.into_iter().map(|member| (member, self.take_seat(member).0.core.survivor()));
-        let answers = answers.collect();
         let snapshot = self.orchestrator.snapshot().expect("the faults have stopped");
-        let QuorumRestart { founder, inventory, .. } = QuorumRestart::plan(&snapshot, &answers)
+        let mut answers = self.survey(&snapshot);
+        for (member, answer) in &mut answers {
+            answer.log = self.take_seat(*member).0.core.survivor();
+        }
+        let plan = Plan::new(&snapshot, &answers, None);
+        let given_up = GivenUp { members: plan.away(&GivenUp::default()), unknown: true };
+        let QuorumRestart { founder, inventory, .. } = (plan.check(&given_up).and(plan.quorum_restart()))
             .unwrap_or_else(|error| fail(Promise::Convergence, format!("`ebb recover` is refused: {error}")));
         let log = self.take_seat(founder).0.core.survivor();
         info!("the quorum is restarted on member {founder}, from {log:?}");
@@ -61,16 +90,17 @@ impl World {
         self.story.had_no_log = log.is_none();
     }
 
-    /// The latest version of a key that any whole copy on a running member holds, or that such a copy can reach
+    /// The latest version of a key that any whole copy on a running or paused member holds, or that such a copy can reach
     /// through another member's log. Nothing older may be read after a recovery.
     fn best_left(&mut self, key: &Bytes) -> u64 {
         let sharding = self.checks.sharding;
         let shard_in = |store: &ebb_storage::MemoryStore| {
             sharding.with_count(store.sharding().count()).shard_of(slot_of(key)).expect("there are shards")
         };
-        let (members, retired) = (self.members.iter_mut(), &self.checks.retired);
+        let (snapshot, given_up) = (self.orchestrator.snapshot(), &self.story.person.given_up.members);
+        let counts = |id| snapshot.as_ref().is_some_and(|it| has_folder(it, id)) && !given_up.contains(&id);
         let running =
-            members.filter(|(id, _)| !retired.contains(id)).filter_map(|(_, it)| it.process.as_mut());
+            self.members.iter_mut().filter(|(id, _)| counts(**id)).filter_map(|(_, it)| it.process.as_mut());
         let mut stores = Vec::from_iter(running.map(|process| process.node.store_mut()));
         let (mut count, mut reach) = (0, None);
         for store in stores
@@ -108,11 +138,98 @@ impl World {
         }
     }
 
-    /// Asked again until the leader agrees, as the orchestrator does.
-    pub fn recover_shards(&mut self) {
+    fn survey(&self, snapshot: &Snapshot) -> Answers {
+        let members = self.members.iter().filter(|(id, _)| has_folder(snapshot, **id));
+        let awake = members.filter_map(|(id, member)| Some((*id, member.awake()?)));
+        awake
+            .map(|(id, process)| (id, Answer { survey: Survey::of(process.node.store()), log: None }))
+            .collect()
+    }
+
+    fn ask_leader(&mut self, request: AdminRequest) {
         if let Some(((leader, boot), _)) = self.find_leader(Site::Orchestrator, 0) {
-            let request = AdminRequest::Recover { dry_run: false };
-            self.deliver(leader, Some(boot), Input::Admin(Caller::NOBODY, request));
+            self.deliver(leader, Some(boot), Input::Admin(Caller::PERSON, request));
         }
     }
+
+    /// Asked again until the leader agrees, as the orchestrator does.
+    pub fn recover_shards(&mut self) {
+        let Some(impasses) = self.story.person.impasses.take() else {
+            return self.ask_leader(AdminRequest::Impasses);
+        };
+        if impasses.shards.is_empty() {
+            return self.take_recovery();
+        }
+        let snapshot = self.orchestrator.snapshot().expect("the faults have stopped");
+        self.scrub();
+        let answers = self.survey(&snapshot);
+        let plan = Plan::new(&snapshot, &answers, Some(impasses));
+        self.story.person.sources = plan.shards.iter().filter_map(|shard| shard.best.source).collect();
+        if !std::mem::replace(&mut self.story.person.has_begun, true) && self.env.chance(0.4) {
+            return self.silence_a_source();
+        }
+        let away = plan.away(&self.story.person.given_up).into_iter();
+        let gone =
+            Vec::from_iter(away.filter(|id| self.members.get(id).is_none_or(|it| it.process.is_none())));
+        self.story.person.given_up.members.extend(gone);
+        if let Err(refusal) = plan.check(&self.story.person.given_up) {
+            return info!("`ebb recover` is refused: {refusal}");
+        }
+        let (cluster, members) = (snapshot.cluster.name().to_owned(), plan.recalled());
+        if !members.is_empty() {
+            self.command(Command::Recall { cluster: cluster.clone(), members });
+        }
+        self.command(Command::KeepVolumes { cluster, members: plan.passed_over(), unknown: false });
+        self.take_stock();
+        info!("`ebb recover` shows {:?}", plan.rows());
+        self.ask_leader(plan.request());
+        self.strike_a_source();
+    }
+
+    pub fn take_impasses(&mut self, impasses: Impasses) {
+        self.story.person.impasses = Some(impasses).filter(|_| self.story.is_recovering());
+    }
+
+    fn pause_source(&mut self, source: MemberId, length: Duration) {
+        let now = self.env.now;
+        if let Some(process) = self.process(source) {
+            process.paused.get_or_insert((now, Vec::new()));
+            self.env.after(length, Event::Repair(Repair::Resume(source)));
+        }
+    }
+
+    fn silence_a_source(&mut self) {
+        let Some(source) = self.env.pick(self.story.person.sources.clone()) else { return };
+        // A sole voter would take the quorum with it.
+        if self.checks.voters.contains(&source) {
+            return;
+        }
+        let length = self.env.between(millis(3000), LONGEST_SETBACK);
+        self.pause_source(source, length);
+        if self.env.chance(0.4) {
+            info!("the person gives up member {source}");
+            self.story.person.given_up.members.insert(source);
+            self.story.person.may_decide_again = true;
+        }
+    }
+
+    /// The decision is on its way, so this may strike before or after the new epoch opens.
+    fn strike_a_source(&mut self) {
+        let is_spared =
+            std::mem::replace(&mut self.story.person.has_had_setback, true) || self.env.chance(0.4);
+        let Some(source) = self.env.pick(self.story.person.sources.clone()).filter(|_| !is_spared) else {
+            return;
+        };
+        let length = self.env.up_to(LONGEST_SETBACK);
+        if self.env.chance(0.5) {
+            self.pause_source(source, length);
+        } else {
+            self.crash_member(source, length);
+            self.story.person.may_decide_again = true;
+        }
+    }
+}
+
+fn has_folder(snapshot: &Snapshot, member: MemberId) -> bool {
+    snapshot.volumes.contains_key(&member) || snapshot.tombstones.iter().any(|gone| gone.member == member)
 }

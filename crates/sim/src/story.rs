@@ -15,6 +15,7 @@ use crate::clients::Kind;
 use crate::environment::{Zone, millis};
 use crate::member::End;
 use crate::operator::Caller;
+use crate::recovery::Person;
 use crate::scenario::{Plot, Scenario};
 use crate::sweep::{Effect, Victim};
 use crate::verdict::{Promise, fail};
@@ -24,8 +25,8 @@ use crate::world::{Event, World};
 const PATIENCE: Duration = Duration::from_secs(300);
 /// One that may have lost too much is given up on sooner.
 const SHORT_PATIENCE: Duration = Duration::from_secs(60);
-/// As long as the orchestrator waits.
-const RECOVERY_PATIENCE: Duration = Duration::from_secs(30);
+/// As long as the orchestrator waits, and the longest that a person waits for a member besides.
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(30).saturating_add(crate::recovery::LONGEST_SETBACK);
 /// How long it must then stay converged.
 const STEADY: Duration = millis(1500);
 /// Stops a run that makes no headway on the clock.
@@ -52,6 +53,7 @@ pub struct Story {
     observation: Option<(Time, Observation)>,
     pub retired_in: BTreeSet<Zone>,
     pub had_no_log: bool,
+    pub person: Person,
     last_writes: BTreeMap<Bytes, Ticket>,
     steady_since: Time,
     /// `None` unless they are being counted.
@@ -89,6 +91,7 @@ impl Story {
             observation,
             retired_in,
             had_no_log,
+            person: Person::default(),
             last_writes,
             steady_since,
             effects,
@@ -106,6 +109,10 @@ impl Story {
 
     pub fn is_stormy(&self) -> bool {
         matches!(self.act, Act::Storm { .. })
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.act == Act::Recovery
     }
 
     pub fn has_clients(&self) -> bool {
@@ -239,7 +246,10 @@ impl World {
                     self.story.last_writes.clear();
                     self.story.act = if act == Act::Epilogue { Act::Calm } else { act };
                 }
-                Err(why) if self.waits_for_lost_data() && !self.checks.are_waived => {
+                Err(why)
+                    if self.story.person.may_decide_again
+                        || self.waits_for_lost_data() && !self.checks.are_waived =>
+                {
                     info!("Ebb waits, as it should: {why}");
                     self.recover_quorum();
                     self.story.deadline = now + RECOVERY_PATIENCE;

@@ -177,6 +177,8 @@ impl MemoryDisk {
 
 #[derive(Clone, Debug)]
 pub struct MemoryStore {
+    /// Each replica that this process has set aside, by the end of its log.
+    pub set_aside: Vec<(ShardId, Position)>,
     durable: MemoryDisk,
     visible: MemoryDisk,
     unsynced: VecDeque<(SyncId, ShardId, Change)>,
@@ -209,6 +211,7 @@ impl MemoryStore {
             visible: disk,
             unsynced: VecDeque::new(),
             mark,
+            set_aside: Vec::new(),
             released: BTreeSet::new(),
             held_files: BTreeSet::new(),
             copied_bytes: 0,
@@ -431,6 +434,11 @@ impl Store for MemoryStore {
 
     fn install(&mut self, shard: ShardId, copy: MemoryCopy) {
         self.change(shard, Change::Install(copy));
+    }
+
+    fn set_aside(&mut self, shard: ShardId) -> bool {
+        self.set_aside.push((shard, self.state(shard).log.last()));
+        true
     }
 
     fn discard(&mut self, shard: ShardId) {

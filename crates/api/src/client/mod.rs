@@ -22,7 +22,7 @@ pub use watch::{Touched, Watch};
 use crate::*;
 
 const TIMEOUT: Duration = LONG_POLL.saturating_mul(2);
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// Cheap to clone; clones share their connections.
 #[derive(Clone)]
@@ -214,8 +214,8 @@ impl Client {
     }
 
     /// Lists the shards that too few disks survive for, and unless `dry_run` goes on from their best copies.
-    pub async fn recover(&self, cluster: &str, dry_run: bool) -> Result<Recovery> {
-        self.query(Query::Recover { cluster: cluster.into(), dry_run, by: who_am_i() }).await
+    pub async fn recover(&self, cluster: &str, dry_run: bool, give_up: Vec<String>) -> Result<Recovery> {
+        self.query(Query::Recover { cluster: cluster.into(), dry_run, give_up, by: who_am_i() }).await
     }
 
     /// A piece of a pod's log, from whichever host it is on. To follow, ask again from `next`.

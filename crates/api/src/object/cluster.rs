@@ -98,6 +98,9 @@ pub struct Requests {
     pub adopted: bool,
     /// Adopted from labels that may have missed a pause. The operator asks the coordinators before it does anything.
     pub pause_unchecked: bool,
+    /// `ebb recover` went on without members that it couldn't name, so any volume that turns up is kept.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_found_volumes: bool,
     /// Of the spec, the cluster's labels, `replace` and `deleted`.
     pub spec_history: History,
     /// Of `paused`.

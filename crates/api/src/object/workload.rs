@@ -141,6 +141,9 @@ pub struct Volume {
     /// Of a tombstone: a person destroyed its whole cluster.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cluster_destroyed: bool,
+    /// `ebb recover` went on without a copy that it may hold, so on a proof its folder is set aside and not deleted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_kept: bool,
 }
 
 impl Volume {
@@ -158,6 +161,7 @@ impl Volume {
             new_address: false,
             needs_proof: false,
             cluster_destroyed: false,
+            is_kept: false,
         };
         volume.path = host.volume_root.join(volume.folder_name());
         volume

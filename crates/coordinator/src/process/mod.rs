@@ -102,7 +102,7 @@ impl ControlPlane {
         (Self { shared, reports, service: Arc::new(Mutex::new(service)) }, incoming)
     }
 
-    /// Takes a connection on any channel but `Shard`, `Copy` and `Metrics`.
+    /// Takes a connection on any channel that isn't the member's own.
     pub fn accept(&self, peer: Handshake, stream: TcpStream) {
         match peer.channel {
             Channel::Raft | Channel::Direct => self.pass_to_service(peer, stream),
@@ -111,7 +111,12 @@ impl ControlPlane {
                 let Shared { highest, endpoint, .. } = &*self.shared;
                 tokio::spawn(highest.clone().exchange(endpoint.clone(), peer.member, stream));
             }
-            Channel::Shard | Channel::Copy | Channel::Metrics | Channel::Gateway | Channel::Map => {
+            Channel::Shard
+            | Channel::Copy
+            | Channel::Metrics
+            | Channel::Gateway
+            | Channel::Map
+            | Channel::Survey => {
                 unreachable!("these channels belong to the member")
             }
         }

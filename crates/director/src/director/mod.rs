@@ -17,8 +17,9 @@
 //! | `publisher` | What each member is told of the map, and when |
 //!
 //! Only this module changes the facts or calls one part with another's results: `sessions` for what concerns a member,
-//! and `shards` for what concerns a shard.
+//! `shards` for what concerns a shard, and `recovery` for a person's decisions.
 
+mod recovery;
 mod sessions;
 mod shards;
 
@@ -41,7 +42,7 @@ use crate::proposer::{Proposer, Sequel};
 use crate::publisher::Publisher;
 use crate::room::Rooms;
 use crate::roster::Liveness;
-use crate::{Action, ClusterMap, Event, RequestId, SessionId, Settings};
+use crate::{Action, ClusterMap, Event, RequestId, SessionId, Settings, recover};
 
 /// How often timeouts are checked. Nothing that an event can start waits for this.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(125);
@@ -254,7 +255,13 @@ impl Director {
             AdminRequest::Preview { exclude, add } => {
                 AdminReply::Preview(self.planner(map).preview(&exclude, &add))
             }
-            AdminRequest::Recover { dry_run } => return self.recover(map, id, dry_run),
+            AdminRequest::Impasses => {
+                recover::impasses(self.facts.view(map)).map_or_else(AdminReply::Refused, AdminReply::Impasses)
+            }
+            AdminRequest::Recover { rulings, needed } => {
+                let Err(refusal) = self.recover(map, id, rulings, needed) else { return };
+                AdminReply::Refused(refusal)
+            }
             AdminRequest::Change { fence, change: Change::ProveAndRetire(leavers) } => {
                 let Err(refusal) = self.proofs.begin(self.facts.view(map), id, fence, leavers) else {
                     return;

@@ -2,17 +2,16 @@
 
 use std::time::Duration;
 
-use ebb_protocol::admin::{AdminReply, ShardAtRisk};
 use ebb_protocol::control::{HUNG_DISK, Obstacle, ShardNews};
 use ebb_protocol::map::Epoch;
 use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId};
 
 use super::Director;
-use crate::command::{Salvage, ShardStep, Step};
+use crate::ClusterMap;
+use crate::command::{ShardStep, Step};
 use crate::health::Stall;
 use crate::knowledge::{Attempt, FINDING_LASTS, Fault, Harm};
 use crate::publisher::mentioned;
-use crate::{Action, ClusterMap, RequestId, recover};
 
 impl Director {
     /// Drops what was known about epochs that the record has moved on from.
@@ -27,7 +26,7 @@ impl Director {
             known.attempt = Attempt { since: self.facts.now, ..Attempt::default() };
         }
         if let Some(active) = active.filter(|_| epochs.0 != before.0) {
-            (known.timeouts, known.forced) = (0, false);
+            known.timeouts = 0;
             known.filled.clear();
             known.clear_faults(|member, fault| match fault {
                 Fault::Unfit => true,
@@ -49,7 +48,6 @@ impl Director {
             }
             self.proofs.on_new_epoch(shard);
         }
-        known.forced |= proposed.is_some_and(|proposal| proposal.forced);
         known.filled.retain(|member| record.copies.iter().any(|copy| copy.to == *member));
         if let Some(epoch) = proposed.map(|it| &it.epoch).or(active.map(|it| &it.epoch)) {
             self.facts.count_leader(shard, epoch.primary);
@@ -224,33 +222,5 @@ impl Director {
         }
         known.filled.remove(&culprit);
         known.note_fault(culprit, Fault::Stalled { of: primary }, until);
-    }
-
-    pub(super) fn recover(&mut self, map: &ClusterMap, id: RequestId, dry_run: bool) {
-        let (at_risk, stuck) = match recover::assess(self.facts.view(map)) {
-            Ok(assessment) => assessment,
-            Err(refusal) => {
-                return self.actions.push(Action::Reply { id, reply: AdminReply::Refused(refusal) });
-            }
-        };
-        if dry_run || stuck.is_empty() {
-            return self.actions.push(Action::Reply { id, reply: AdminReply::AtRisk(at_risk) });
-        }
-        for ShardAtRisk { shard, reason, .. } in &at_risk {
-            tracing::warn!(%shard, reason, "recovering from the best copy left");
-        }
-        let holders = self.facts.shards.iter().flat_map(|known| known.holders.values());
-        let newest_epoch = holders.map(|holder| holder.last.epoch).max().unwrap_or(0);
-        let shards = stuck.into_iter().filter_map(|shard| self.force(map, shard)).collect();
-        // Answered once it is committed, so that the next leader carries on with it.
-        self.proposer.push_for(id, Step::Recover { newest_epoch, shards }, AdminReply::AtRisk(at_risk));
-    }
-
-    fn force(&mut self, map: &ClusterMap, shard: ShardId) -> Option<Salvage> {
-        let known = self.facts.known_mut(shard);
-        known.forced = true;
-        known.clear_faults(|_, _| true);
-        let holders = known.holders.keys().copied().collect();
-        Some(Salvage { shard, holders, epoch: self.facts.view(map).situation(shard).best_epoch()? })
     }
 }

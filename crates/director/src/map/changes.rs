@@ -182,6 +182,11 @@ impl ClusterMap {
                 return Err(Refusal::Waiting(format!("shard {shard} lost a full replica during the proof")));
             }
         }
+        self.mark_retired(leavers, outcome);
+        Ok(())
+    }
+
+    fn mark_retired(&mut self, leavers: &BTreeSet<MemberId>, outcome: &mut Outcome) {
         self.forgotten.extend(leavers.iter().filter(|leaver| !self.members.contains_key(leaver)));
         for member in self.members.values_mut().filter(|member| leavers.contains(&member.spec.id)) {
             member.standing = Standing::Retired;
@@ -194,13 +199,19 @@ impl ClusterMap {
                 outcome.records.insert(shard.record.id);
             }
         }
-        Ok(())
     }
 
     fn forget(&mut self, members: &BTreeSet<MemberId>, outcome: &mut Outcome) -> Result<(), Refusal> {
-        if let Some(member) = members.iter().find(|member| self.serving(**member).is_ok()) {
+        // The first release retired members of a recovered cluster on a narrower proof, so a replay of its log may
+        // refuse a retirement that took effect. Its volume is gone by now, and every coordinator must agree on that.
+        let is_spent = |member| self.epoch_floor > 0 && self.check_drained(member).is_ok();
+        if let Some(member) = members.iter().find(|member| self.may_vote(**member) && !is_spent(**member)) {
             return Err(Refusal::Invalid(format!("{} is not retired", named(*member))));
         }
+        self.mark_retired(
+            &members.iter().copied().filter(|member| self.may_vote(*member)).collect(),
+            outcome,
+        );
         for &member in members {
             self.members.remove(&member);
             self.forgotten.insert(member);

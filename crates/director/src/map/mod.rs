@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use ebb_protocol::admin::{MemberSpec, Policy, Refusal, Standing};
-use ebb_protocol::map::ShardRecord;
+use ebb_protocol::map::{Forced, ShardRecord};
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -194,7 +194,20 @@ impl ClusterMap {
                 outcome.records.insert(shard);
             }
             Step::Split { count } => self.split(count as usize, outcome)?,
-            Step::Recover { newest_epoch, shards } => self.recover(newest_epoch, shards, outcome),
+            Step::Recover { newest_epoch, shards } => {
+                let shards = shards.into_iter().map(|salvage| (salvage, Forced::ByEarlierRelease));
+                self.recover(newest_epoch, shards, outcome)
+            }
+            Step::Decide { newest_epoch, shards } => {
+                for (salvage, active, _) in &shards {
+                    self.check_ruling(salvage.shard, *active)?;
+                    self.check_epoch(salvage.shard, &salvage.epoch).map_err(|_| Refusal::Conflict)?;
+                }
+                let shards =
+                    shards.into_iter().map(|(salvage, _, decision)| (salvage, Forced::From(decision)));
+                self.recover(newest_epoch, shards, outcome)
+            }
+            Step::Reinstate(members) => members.into_iter().for_each(|spec| self.reinstate(spec, outcome)),
         }
         Ok(())
     }

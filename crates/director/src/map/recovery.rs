@@ -4,9 +4,10 @@
 //! is. Every shard is then *unrecovered*: its record is blank, so no member drops a copy, and it gets no epoch until
 //! the members have said what they hold and a person's request has picked the best.
 
-use ebb_protocol::admin::Inventory;
+use ebb_protocol::admin::{Inventory, MemberSpec, Refusal, Standing};
 use ebb_protocol::guard::Guard;
-use ebb_protocol::map::Proposal;
+use ebb_protocol::map::{Forced, Proposal};
+use ebb_protocol::recovery::next_era;
 use ebb_protocol::slots::SLOTS;
 use ebb_protocol::{EpochNumber, ShardId};
 
@@ -51,21 +52,52 @@ impl ClusterMap {
         self.epoch_floor > 0 && self.records().any(|record| record.active.is_none())
     }
 
-    pub(super) fn recover(&mut self, newest_epoch: EpochNumber, shards: Vec<Salvage>, outcome: &mut Outcome) {
+    /// A shard that has gone on since a decision was made may have taken writes that the decision would lose.
+    pub(crate) fn check_ruling(&self, shard: ShardId, active: Option<EpochNumber>) -> Result<(), Refusal> {
+        let record = self.shards.get(usize::from(shard.0)).map(|shard| &shard.record);
+        let stands = record.is_some_and(|it| it.active.as_ref().map(|it| it.epoch.number) == active);
+        if stands { Ok(()) } else { Err(Refusal::Conflict) }
+    }
+
+    /// Makes it a leaver again. What it held is no longer known, so its next proof covers every shard.
+    pub(super) fn reinstate(&mut self, spec: MemberSpec, outcome: &mut Outcome) {
+        if self.may_vote(spec.id) {
+            return;
+        }
+        self.forgotten.remove(&spec.id);
+        outcome.members.insert(spec.id);
+        let held = self.records().map(|record| record.id).collect();
+        let member = self.members.entry(spec.id).or_insert_with(|| Member::new(spec));
+        (member.standing, member.held) = (Standing::Excluded, held);
+        self.exclusion_version += 1;
+    }
+
+    pub(super) fn recover(
+        &mut self,
+        newest_epoch: EpochNumber,
+        shards: impl Iterator<Item = (Salvage, Forced)>,
+        outcome: &mut Outcome,
+    ) {
         if self.has_unrecovered_shards() {
             self.leap(newest_epoch);
             // They may have ignored every update so far as too old.
             outcome.members.extend(self.members.keys());
         }
-        for Salvage { shard, mut holders, mut epoch } in shards {
+        for (Salvage { shard, mut holders, mut epoch }, forced) in shards {
             holders.retain(|member| self.may_vote(*member));
             for &holder in &holders {
                 self.members.entry(holder).and_modify(|member| member.held.extend([shard]));
             }
             epoch.number = self.next_epoch(shard);
             let replicas = Vec::from_iter(epoch.replicas.iter().map(|replica| replica.member));
-            // If a replica has restarted meanwhile, the leader proposes another epoch.
-            if self.propose(shard, Proposal { epoch, forced: true }).is_ok() && self.is_unrecovered(shard) {
+            let latest = shards::latest_epoch(&self.shard(shard).record);
+            let is_proposed = self.propose(shard, Proposal { epoch, forced }).is_ok();
+            if let (true, Forced::From(_), Some(proposal)) =
+                (is_proposed, forced, &mut self.shard_mut(shard).record.proposed)
+            {
+                proposal.epoch.number = proposal.epoch.number.max(next_era(latest));
+            }
+            if is_proposed && self.is_unrecovered(shard) {
                 (self.shard_mut(shard).home, self.plan_basis) = (replicas, 0);
                 outcome.homes.push(shard);
             }
@@ -80,7 +112,7 @@ impl ClusterMap {
 #[cfg(test)]
 mod tests {
     use ebb_protocol::MemberId;
-    use ebb_protocol::admin::{Change, MemberSpec, Standing};
+    use ebb_protocol::admin::Change;
     use ebb_protocol::map::{Activation, ActiveEpoch, Epoch};
 
     use super::*;
@@ -103,5 +135,19 @@ mod tests {
         let refusals = map.apply(Command { id: 0, steps }).refusals;
         assert!(format!("{refusals:?}").contains("shard 0 lost a full replica"), "{refusals:?}");
         assert_eq!(map.standing(id), Some(Standing::Excluded));
+
+        // The first release took that step, and went on to this one. A replay must end as it did.
+        let steps = vec![Step::Change { fence: 1, change: Change::Forget([id].into()) }];
+        assert_eq!(map.apply(Command { id: 0, steps }).refusals, []);
+        assert!(map.is_forgotten(id));
+    }
+
+    #[test]
+    fn a_proposal_that_an_earlier_release_stored_is_read_as_it_was_meant() {
+        let epoch = Epoch { number: 3, primary: MemberId(2), replicas: Vec::new() };
+        for (stored, forced) in [(false, Forced::No), (true, Forced::ByEarlierRelease)] {
+            let bytes = postcard::to_stdvec(&(&epoch, stored)).unwrap();
+            assert_eq!(postcard::from_bytes(&bytes), Ok(Proposal { epoch: epoch.clone(), forced }));
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Changes to one shard's record.
 
 use ebb_protocol::admin::{Refusal, Standing};
-use ebb_protocol::map::{Activation, ActiveEpoch, CopyOrder, Proposal, ShardRecord};
+use ebb_protocol::map::{Activation, ActiveEpoch, CopyOrder, Epoch, Proposal, ShardRecord};
 use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId};
 
 use super::{ClusterMap, Shard};
@@ -43,17 +43,22 @@ impl ClusterMap {
     }
 
     pub(super) fn propose(&mut self, id: ShardId, proposal: Proposal) -> Result<(), Refusal> {
-        let epoch = &proposal.epoch;
+        require(proposal.epoch.number == self.next_epoch(id), "another epoch came first")?;
+        let members = self.check_epoch(id, &proposal.epoch)?;
+        self.shard_mut(id).record.proposed = Some(proposal);
+        self.note_held(id, members)
+    }
+
+    /// Returns its members.
+    pub(super) fn check_epoch(&self, id: ShardId, epoch: &Epoch) -> Result<Vec<MemberId>, Refusal> {
         let members: Vec<MemberId> = epoch.replicas.iter().map(|replica| replica.member).collect();
-        require(epoch.number == self.next_epoch(id), "another epoch came first")?;
         require(members.contains(&epoch.primary), "the primary is not a replica")?;
         self.check_home(id, &members)?;
         for replica in &epoch.replicas {
             let boot = self.member(replica.member)?.start.map(|start| start.boot);
             require(boot == Some(replica.boot), "a replica has restarted")?;
         }
-        self.shard_mut(id).record.proposed = Some(proposal);
-        self.note_held(id, members)
+        Ok(members)
     }
 
     fn set_full(

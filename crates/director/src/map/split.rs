@@ -4,7 +4,7 @@
 use ebb_protocol::ShardId;
 use ebb_protocol::admin::Refusal;
 use ebb_protocol::guard::Guard;
-use ebb_protocol::map::Proposal;
+use ebb_protocol::map::{Forced, Proposal};
 use ebb_protocol::sharding::Sharding;
 
 use super::ClusterMap;
@@ -51,7 +51,8 @@ impl ClusterMap {
     /// A fork ends every role, so the shard needs a new epoch. It names the same processes as the latest.
     fn renew_epoch(&mut self, shard: ShardId) {
         let record = &self.shard(shard).record;
-        let active = record.active.as_ref().map(|it| Proposal { epoch: it.epoch.clone(), forced: false });
+        let active =
+            record.active.as_ref().map(|it| Proposal { epoch: it.epoch.clone(), forced: Forced::No });
         if let Some(mut proposal) = record.proposed.clone().or(active) {
             proposal.epoch.number = self.next_epoch(shard);
             // If a replica has restarted, the leader proposes another epoch anyway.

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_director::ClusterMap;
-use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, ShardAtRisk};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, Refusal};
 use ebb_protocol::control::{Report, ShardNews};
+use ebb_protocol::recovery::{Impasse, Impasses, Ruling, Survey, best_copy};
 use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
 
@@ -20,12 +21,38 @@ fn restart_quorum(cluster: &mut Cluster, mut map: ClusterMap) {
     cluster.change_leader();
 }
 
+/// What each shard that is at an impasse would go on from, if the members that are down are given up.
 #[track_caller]
-fn recover(cluster: &mut Cluster, dry_run: bool) -> Vec<ShardAtRisk> {
-    match cluster.request(AdminRequest::Recover { dry_run }) {
-        AdminReply::AtRisk(at_risk) => at_risk,
-        other => panic!("{other:?}"),
+fn plan(cluster: &mut Cluster) -> Vec<Ruling> {
+    let AdminReply::Impasses(Impasses { sharding, shards, .. }) = cluster.request(AdminRequest::Impasses)
+    else {
+        panic!("the leader is not ready")
+    };
+    let running = cluster.members.iter().filter_map(|(id, member)| Some((*id, member.process.as_ref()?)));
+    let surveys = Vec::from_iter(running.map(|(id, process)| (id, Survey::of(process.core.store()))));
+    let ruling = |Impasse { record, .. }| {
+        let copies =
+            surveys.iter().filter_map(|(id, survey)| Some((*id, survey.copy_of(record.id, sharding)?)));
+        let best = best_copy(&Vec::from_iter(copies));
+        let active = record.active.map(|active| active.epoch.number);
+        Ruling { shard: record.id, active, decision: best.decision(), via: best.via }
+    };
+    shards.into_iter().map(ruling).collect()
+}
+
+fn submit(cluster: &mut Cluster, rulings: Vec<Ruling>) -> AdminReply {
+    let sources = rulings.iter().filter_map(|ruling| ruling.decision.source);
+    let needed = sources.map(|source| cluster.members[&source].spec.clone()).collect();
+    cluster.request(AdminRequest::Recover { rulings, needed })
+}
+
+#[track_caller]
+fn recover(cluster: &mut Cluster, dry_run: bool) -> Vec<Ruling> {
+    let rulings = plan(cluster);
+    if !dry_run {
+        assert_eq!(submit(cluster, rulings.clone()), AdminReply::Done);
     }
+    rulings
 }
 
 fn holdings(cluster: &Cluster) -> BTreeMap<MemberId, Vec<ShardId>> {
@@ -52,7 +79,7 @@ fn without_witnesses_only_recover_goes_on() {
     cluster.assert_blocked_by("too few replicas can vouch for the latest writes; waiting for {member:");
 
     let at_risk = recover(&mut cluster, true);
-    assert_eq!(at_risk.iter().filter(|shard| shard.best_copy == Some(MemberId(1))).count(), 16);
+    assert_eq!(at_risk.iter().filter(|shard| shard.decision.source == Some(MemberId(1))).count(), 16);
     cluster.run_for(seconds(5));
     assert_eq!(cluster.observe().shards.writable, 0);
     recover(&mut cluster, false);
@@ -140,11 +167,14 @@ fn a_restarted_quorum_waits_for_members_that_its_log_never_knew() {
     (4..=6).for_each(|member| cluster.kill(MemberId(member)));
     restart_quorum(&mut cluster, old_map);
     cluster.run_for(seconds(5));
-    assert!(matches!(cluster.request(AdminRequest::Recover { dry_run: false }), AdminReply::Refused(_)));
+    assert!(matches!(cluster.request(AdminRequest::Impasses), AdminReply::Refused(_)));
     cluster.start(MemberId(5));
     cluster.run_for(seconds(6));
     let at_risk = recover(&mut cluster, true);
-    assert_eq!(at_risk.iter().filter(|shard| shard.best_copy == Some(MemberId(5))).count(), SHARDS as usize);
+    assert_eq!(
+        at_risk.iter().filter(|shard| shard.decision.source == Some(MemberId(5))).count(),
+        SHARDS as usize
+    );
 }
 
 #[test]
@@ -240,5 +270,84 @@ fn recover_warns_of_every_shard_whose_replicas_are_all_lost_though_its_old_copie
             cluster.run_for(seconds(30));
             assert_eq!(keys_on_primaries(&cluster), 0, "every shard did lose its write");
         }
+    }
+}
+
+/// Each shard has a key, and only member 1 is left of its replicas.
+fn down_to_one_holder() -> Cluster {
+    let mut cluster = Cluster::new(&[1; 3], SHARDS, MIB);
+    for shard in 0..SHARDS as u16 {
+        let slot = *cluster.map.sharding().slots(ShardId(shard)).start();
+        cluster.write_after(slot, millis(0));
+    }
+    cluster.run_for(seconds(1));
+    cluster.ids().into_iter().for_each(|member| cluster.kill(member));
+    cluster.start(MemberId(1));
+    cluster.grow(&[1; 3]);
+    cluster.run_for(seconds(30));
+    cluster
+}
+
+#[test]
+fn a_shard_waits_for_the_source_that_was_decided_on_and_never_starts_empty() {
+    let mut cluster = down_to_one_holder();
+    let rulings = plan(&mut cluster);
+    // It stops before it hears of the decision.
+    cluster.disturb(MemberId(1), |member| member.frozen = true);
+    assert_eq!(submit(&mut cluster, rulings), AdminReply::Done);
+    cluster.kill(MemberId(1));
+    cluster.change_leader();
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.observe().shards.writable, 0);
+    cluster.assert_blocked_by("`ebb recover` chose the copy on {member:1}, which is down");
+
+    cluster.disturb(MemberId(1), |member| member.frozen = false);
+    cluster.start(MemberId(1));
+    cluster.run_until(Cluster::is_whole);
+    assert_eq!(keys_on_primaries(&cluster), u64::from(SHARDS));
+}
+
+#[test]
+fn a_shard_that_falls_short_of_the_decided_position_waits_for_a_new_decision() {
+    let mut cluster = down_to_one_holder();
+    let mut rulings = plan(&mut cluster);
+    rulings.iter_mut().for_each(|ruling| ruling.decision.position.index += 1);
+    assert_eq!(submit(&mut cluster, rulings), AdminReply::Done);
+    cluster.run_for(seconds(60));
+    assert_eq!(cluster.observe().shards.writable, 0);
+    assert_eq!(recover(&mut cluster, false).len(), SHARDS as usize);
+    cluster.run_until(Cluster::is_whole);
+}
+
+#[test]
+fn a_decision_is_void_once_the_shard_has_gone_on_by_itself() {
+    let mut cluster = down_to_one_holder();
+    let rulings = plan(&mut cluster);
+    cluster.start(MemberId(2));
+    cluster.run_until(Cluster::is_whole);
+    assert_eq!(submit(&mut cluster, rulings), AdminReply::Refused(Refusal::Conflict));
+}
+
+#[test]
+fn a_retired_or_forgotten_members_copy_is_used_and_then_needs_a_new_proof() {
+    for is_forgotten in [false, true] {
+        let (mut cluster, _) = moved_cluster();
+        let leavers = BTreeSet::from([MemberId(1)]);
+        let prove = |cluster: &mut Cluster| cluster.try_change(Change::ProveAndRetire(leavers.clone()));
+        assert!(matches!(prove(&mut cluster), AdminReply::Proved(_)));
+        if is_forgotten {
+            assert_eq!(cluster.try_change(Change::Forget(leavers.clone())), AdminReply::Done);
+        }
+        (2..=6).for_each(|member| cluster.wipe(MemberId(member)));
+        (2..=6).for_each(|member| cluster.start(MemberId(member)));
+        cluster.run_for(seconds(30));
+        let rulings = plan(&mut cluster);
+        assert!(rulings.iter().all(|ruling| ruling.decision.source == Some(MemberId(1))));
+        assert!(matches!(submit(&mut cluster, rulings.clone()), AdminReply::Refused(Refusal::Waiting(_))));
+        cluster.run_for(seconds(5));
+        assert!(matches!(prove(&mut cluster), AdminReply::Refused(_)));
+        assert_eq!(submit(&mut cluster, rulings), AdminReply::Done);
+        cluster.settle();
+        assert!(matches!(prove(&mut cluster), AdminReply::Proved(_)));
     }
 }

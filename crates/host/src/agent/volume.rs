@@ -12,6 +12,7 @@ use ebb_agent::{Deletion, Step};
 use ebb_api::{Place, Reply, Request, Volume, VolumeLabel};
 use ebb_protocol::ClusterId;
 use ebb_protocol::launch::{MemberLaunch, TAKEN_OVER};
+use ebb_protocol::recovery::SET_ASIDE;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -138,7 +139,10 @@ pub(super) fn labels(host: &HostDir) -> Vec<VolumeLabel> {
             files::read_json(&folder.join(LABEL)).inspect_err(|error| warn!("{error:#}")).ok()?;
         (file.format == FORMAT && folder.ends_with(file.label.volume.folder_name())).then_some(file.label)
     };
-    children(&host.volumes()).filter(|folder| !super::trash::is_trash(folder)).filter_map(read).collect()
+    children(&host.volumes())
+        .filter(|folder| !super::trash::is_trash(folder) && *folder != host.set_aside())
+        .filter_map(read)
+        .collect()
 }
 
 /// For [`ebb_api::Join::destroyed`].
@@ -203,6 +207,19 @@ fn rename(from: &Path, to: &Path) -> Result<()> {
     }
 }
 
+/// Moves what `ebb recover` passed over out of the way of a deletion.
+fn keep(host: &HostDir, folder: &Path, name: &str) -> Result<()> {
+    if !folder.try_exists().with_context(|| format!("cannot look for {}", folder.display()))? {
+        return Ok(());
+    }
+    // The volumes may be a file system of their own, so it stays among them.
+    let place = host.set_aside().join(name);
+    files::create_private_dir(&host.set_aside())?;
+    rename(folder, &place)?;
+    warn!("kept {}, which may hold writes that `ebb recover` went on without", place.display());
+    sync(&host.set_aside())
+}
+
 /// The folder is moved first, so that a half-removed volume is never taken for a whole one.
 fn discard(agent: &Agent, volume: &Volume, name_is_free: bool) -> Result<()> {
     let Agent { dir, ports, trash, .. } = agent;
@@ -211,6 +228,10 @@ fn discard(agent: &Agent, volume: &Volume, name_is_free: bool) -> Result<()> {
         // A full disk must not keep its own space from being freed.
         let note = dir.destroyed().join(volume.cluster_id.to_string());
         let _ = files::create_private_dir(&dir.destroyed()).and_then(|()| Ok(File::create(note)?));
+    }
+    if !volume.cluster_destroyed {
+        let part = if volume.is_kept { aside(&folder) } else { aside(&folder).join(SET_ASIDE) };
+        keep(dir, &part, &volume.folder_name())?;
     }
     if aside(&folder).exists() {
         rename(&aside(&folder), &trash.place_for(&volume.folder_name()))?;

@@ -197,7 +197,10 @@ impl Transaction<'_> {
             self.put_pod(Pod { host: volume.host.clone(), ..pod.clone() });
         }
         if !volume_known {
-            self.put_volume(volume);
+            self.put_volume(Volume {
+                is_kept: volume.is_kept || cluster.requests.keeps_found_volumes,
+                ..volume
+            });
         }
         if cluster.requests.deleted {
             self.remove_pods_of(cluster.name());

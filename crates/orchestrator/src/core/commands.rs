@@ -64,7 +64,12 @@ impl Transaction<'_> {
         dry_run: bool,
         observed: &Observations,
     ) -> Result<Outcome> {
-        if !dry_run && !matches!(command, Command::DeletePods { .. } | Command::Note { .. }) {
+        if !dry_run
+            && !matches!(
+                command,
+                Command::DeletePods { .. } | Command::Note { .. } | Command::KeepVolumes { .. }
+            )
+        {
             self.check_ready_for_requests()?;
         }
         let by: String = by.chars().filter(|c| !c.is_control()).take(100).collect();
@@ -95,6 +100,10 @@ impl Transaction<'_> {
                 self.warn(Some(&cluster), &reason, format!("{message}, by {by}"));
                 Outcome::default()
             }
+            Command::KeepVolumes { cluster, members, unknown } => {
+                self.keep_volumes(&cluster, &members, unknown)?
+            }
+            Command::Recall { cluster, members } => self.recall(&cluster, &members, by)?,
             Command::DeleteCluster { cluster, destroy_data } => {
                 self.delete_cluster(&cluster, destroy_data, by)?
             }

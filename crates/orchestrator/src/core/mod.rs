@@ -16,6 +16,7 @@ mod fleet;
 mod identity;
 mod invariants;
 mod operate;
+mod recovery;
 mod rollouts;
 mod saved;
 mod specs;

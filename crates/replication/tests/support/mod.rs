@@ -6,8 +6,11 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use ebb_protocol::control::{Order, Report, ShardNews};
 use ebb_protocol::copy::CopyFailure;
-use ebb_protocol::map::{ActiveEpoch, CopyOrder, Epoch, MapUpdate, Peer, Proposal, Replica, ShardRecord};
+use ebb_protocol::map::{
+    ActiveEpoch, CopyOrder, Epoch, Forced, MapUpdate, Peer, Proposal, Replica, ShardRecord,
+};
 use ebb_protocol::operation::{Keys, Operation, Outcome};
+use ebb_protocol::recovery::next_era;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::{Damage, ReplicaState, Store};
 use ebb_protocol::{BootId, DiskId, MemberId, ShardId, Time};
@@ -69,6 +72,8 @@ pub struct Cluster {
     pub cut_off: BTreeSet<u32>,
     /// The coordinators give up for lost any other member that is cut off.
     pub awaited: BTreeSet<u32>,
+    /// Those that the map says are down.
+    pub known_down: BTreeSet<u32>,
     pub without_maps: BTreeSet<u32>,
     pub hung_disks: BTreeSet<u32>,
     /// Of a link that all members share. With none, messages arrive at once.
@@ -155,7 +160,7 @@ impl Cluster {
         };
         let replicas = members.iter().map(replica).collect();
         let epoch = Epoch { number: self.next(), primary: MemberId(members[0]), replicas };
-        self.record.proposed = Some(Proposal { epoch, forced: false });
+        self.record.proposed = Some(Proposal { epoch, forced: Forced::No });
         self.news.clear();
         self.publish();
     }
@@ -190,9 +195,10 @@ impl Cluster {
 
     /// As `ebb recover` does.
     pub fn force_proposal(&mut self) -> bool {
-        let number = self.next();
+        self.counter = next_era(self.counter);
+        let number = self.counter;
         let proposal = self.record.proposed.as_mut().unwrap();
-        (proposal.epoch.number, proposal.forced) = (number, true);
+        (proposal.epoch.number, proposal.forced) = (number, Forced::From(Default::default()));
         self.publish();
         self.activate()
     }
@@ -214,8 +220,8 @@ impl Cluster {
             id: MemberId(id),
             address: Some(address(id)),
             boot: Some(*boot),
-            up: true,
             lost: self.cut_off.contains(&id) && !self.awaited.contains(&id),
+            up: !self.known_down.contains(&id),
             leaving: false,
         });
         let shards = vec![self.record.clone()];

@@ -328,7 +328,12 @@ impl World {
         for record in self.orchestrator.ledger() {
             let last = stages.insert(record.member_id, record.stage);
             let member = record.member_id;
-            require!(DestroyedOnlyOnProof, record.stage.may_follow(last), "member {member} skipped a stage");
+            let is_recalled = self.checks.are_waived && record.stage == Stage::Cancelled;
+            require!(
+                DestroyedOnlyOnProof,
+                record.stage.may_follow(last) || is_recalled,
+                "member {member} skipped a stage"
+            );
         }
     }
 

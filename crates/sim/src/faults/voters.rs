@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ebb_coordinator::quorum::DirectCall;
-use ebb_orchestrator::QuorumRestart;
+use ebb_orchestrator::recovery::inventory;
 use ebb_protocol::MemberId;
 
 use super::Scheme;
@@ -96,8 +96,10 @@ impl World {
         };
         let fit = Vec::from_iter(snapshot.volumes.keys().copied().filter(is_fit));
         let Some(id) = self.env.pick(fit) else { return };
-        let answers = snapshot.volumes.keys().map(|member| (*member, None)).collect();
-        let Ok(QuorumRestart { inventory, .. }) = QuorumRestart::plan(&snapshot, &answers) else { return };
+        if !snapshot.cluster.state.initialised {
+            return;
+        }
+        let inventory = inventory(&snapshot);
         let call =
             match inventory.members.iter().find(|spec| spec.id == id && scheme == Scheme::LateBootstrap) {
                 Some(seed) => DirectCall::Bootstrap { seed: seed.clone(), fence: 0 },

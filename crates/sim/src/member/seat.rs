@@ -254,7 +254,8 @@ impl World {
                         return self.check_answer(id, caller, seen);
                     }
                     AdminReply::Observation(seen) => self.take_observation(seen),
-                    AdminReply::AtRisk(_) => self.take_recovery(),
+                    AdminReply::Impasses(impasses) => self.take_impasses(impasses.clone()),
+                    AdminReply::Done if caller == Caller::PERSON => self.take_recovery(),
                     _ => {}
                 }
                 caller.answer(id, Ok(reply), &mut self.env);

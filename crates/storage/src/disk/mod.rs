@@ -4,6 +4,7 @@
 //! say which tables make up each tree. So one sync orders everything: a table counts only once the entries in
 //! it are durable, and installing or discarding a shard is one record.
 
+mod aside;
 mod backlog;
 mod block;
 mod copy;

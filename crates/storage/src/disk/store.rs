@@ -227,6 +227,12 @@ impl Store for DiskStore {
         self.housekeeping.due = true;
     }
 
+    fn set_aside(&mut self, shard: ShardId) -> bool {
+        let kept = self.copy_aside(shard);
+        kept.inspect_err(|error| tracing::error!(%shard, "a copy can't be set aside, so it stays: {error}"))
+            .is_ok()
+    }
+
     fn discard(&mut self, shard: ShardId) {
         let replica = self.replica(shard);
         let logged_tables = std::mem::take(&mut replica.logged_tables);

@@ -1,6 +1,7 @@
 //! `DiskStore` on real files.
 
 mod against_memory;
+mod aside;
 mod copies;
 mod damage;
 mod device;

@@ -1,0 +1,49 @@
+//! Takes a person's decisions on shards that can't go on, and has them committed.
+
+use ebb_protocol::admin::{AdminReply, MemberSpec, Refusal};
+use ebb_protocol::recovery::Ruling;
+
+use super::Director;
+use crate::command::{Salvage, Step};
+use crate::map::named;
+use crate::situation::Situation;
+use crate::{ClusterMap, RequestId};
+
+impl Director {
+    /// All or none. It is answered once it is committed, so that the next leader carries on with it.
+    pub(super) fn recover(
+        &mut self,
+        map: &ClusterMap,
+        id: RequestId,
+        rulings: Vec<Ruling>,
+        mut needed: Vec<MemberSpec>,
+    ) -> Result<(), Refusal> {
+        rulings.iter().try_for_each(|ruling| map.check_ruling(ruling.shard, ruling.active))?;
+        needed.retain(|spec| !map.may_vote(spec.id));
+        if let Some(retired) = needed.first().map(|spec| spec.id) {
+            self.proposer.push(Step::Reinstate(needed));
+            return Err(Refusal::Waiting(format!("{} is being called back", named(retired))));
+        }
+        let mut shards = Vec::new();
+        for Ruling { shard, active, decision, via } in rulings {
+            let mut givers = decision.source.iter().chain(&via);
+            if let Some(absent) = givers.find(|member| !self.facts.roster.is_up(**member)) {
+                return Err(Refusal::Waiting(format!("{} can't reach the coordinators", named(*absent))));
+            }
+            self.facts.known_mut(shard).clear_faults(|_, _| true);
+            let situation = Situation { decision: Some(decision), ..self.facts.view(map).situation(shard) };
+            let no_primary = || Refusal::Waiting(format!("no member can lead shard {shard}"));
+            let epoch = situation.best_epoch().ok_or_else(no_primary)?;
+            let mut holders = Vec::from_iter(situation.known.holders.keys().copied());
+            holders.extend(via.iter().filter(|member| !situation.known.holders.contains_key(member)));
+            shards.push((Salvage { shard, holders, epoch }, active, decision));
+        }
+        for (Salvage { shard, .. }, _, decision) in &shards {
+            tracing::warn!(%shard, ?decision, "recovering from the best copy left");
+        }
+        let holders = self.facts.shards.iter().flat_map(|known| known.holders.values());
+        let newest_epoch = holders.map(|holder| holder.last.epoch).max().unwrap_or(0);
+        self.proposer.push_for(id, Step::Decide { newest_epoch, shards }, AdminReply::Done);
+        Ok(())
+    }
+}

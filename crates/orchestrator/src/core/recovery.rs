@@ -1,0 +1,53 @@
+//! What `ebb recover` asks of the store: that no folder goes which it needs, or whose copies it passes over.
+
+use std::collections::BTreeSet;
+
+use ebb_api::{Change, Outcome, Record, Result, Stage, Volume};
+use ebb_protocol::MemberId;
+
+use super::Transaction;
+use crate::lookup;
+
+impl Transaction<'_> {
+    pub(super) fn keep_volumes(
+        &mut self,
+        name: &str,
+        members: &BTreeSet<MemberId>,
+        unknown: bool,
+    ) -> Result<Outcome> {
+        let mut cluster = lookup::cluster(self.objects(), name)?.clone();
+        let is_meant = |volume: &&Volume| volume.cluster_id == cluster.id && members.contains(&volume.member);
+        let kept = |volume: &Volume| Volume { is_kept: true, ..volume.clone() };
+        let volumes = Vec::from_iter(self.objects().volumes.values().filter(is_meant).map(kept));
+        let tombstones = Vec::from_iter(self.objects().tombstones.values().filter(is_meant).map(kept));
+        // The coordinators may name members whose hosts have yet to join a new store.
+        cluster.requests.keeps_found_volumes |= unknown || volumes.len() + tombstones.len() < members.len();
+        volumes.into_iter().for_each(|volume| self.put_volume(volume));
+        tombstones.into_iter().for_each(|gone| self.change(Change::Tombstone(gone.metadata.uid, Some(gone))));
+        self.put_cluster(cluster);
+        Ok(Outcome::default())
+    }
+
+    /// The one way back from `verified` or `destroyed`. Each member gets a pod, and leaves again through every stage.
+    pub(super) fn recall(&mut self, name: &str, members: &BTreeSet<MemberId>, by: &str) -> Result<Outcome> {
+        let id = lookup::cluster(self.objects(), name)?.id;
+        let is_meant = |gone: &&Volume| gone.cluster_id == id && members.contains(&gone.member);
+        for gone in Vec::from_iter(self.objects().tombstones.values().filter(is_meant).cloned()) {
+            if !self.objects().volumes.contains_key(&gone.metadata.name) {
+                self.change(Change::Tombstone(gone.metadata.uid, None));
+                self.put_volume(Volume { needs_proof: false, ..gone });
+            }
+        }
+        for &member in members {
+            let last = self.objects().newest_record(id, member).cloned();
+            if let Some(last) = last.filter(|last| matches!(last.stage, Stage::Verified | Stage::Destroyed)) {
+                let (at, reason) = (self.now.wall, "`ebb recover` needs the copies in its folder".into());
+                self.append(
+                    id,
+                    Record { stage: Stage::Cancelled, at, by: by.into(), reason, proof: None, ..last },
+                );
+            }
+        }
+        Ok(Outcome::default())
+    }
+}

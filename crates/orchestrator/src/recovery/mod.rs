@@ -1,0 +1,183 @@
+//! `ebb recover`: asks the leader and the members, and carries out the [`Plan`] that their answers make. A lost quorum
+//! is restarted first, and the shards are then planned afresh.
+
+mod plan;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ebb_api::words::count;
+use ebb_api::{Command, Error, Recovery, Result, Snapshot, Volume, member_name};
+use ebb_net::admin::{AdminClient, AdminError};
+use ebb_net::{Channel, Endpoint, FrameReader};
+use ebb_protocol::MemberId;
+use ebb_protocol::admin::{AdminReply, AdminRequest, Refusal};
+use ebb_protocol::recovery::Impasses;
+use futures::future::{join, join_all};
+use tokio::time::{Instant, sleep, timeout};
+
+pub use self::plan::{Answer, Answers, GivenUp, Plan, QuorumRestart, inventory};
+use crate::{
+    observer::answered,
+    service::{Service, unexpected_reply},
+};
+
+/// For members to register with a new leader, and for retired ones to start.
+const PATIENCE: Duration = Duration::from_secs(30);
+const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// One run of the command.
+struct Run<'a> {
+    service: &'a Service,
+    name: &'a str,
+    by: &'a str,
+    given_up: GivenUp,
+    /// Retired members that it has started again.
+    started: BTreeSet<MemberId>,
+    has_restarted_quorum: bool,
+    deadline: Instant,
+    recovery: Recovery,
+}
+
+impl Service {
+    pub async fn recover(&self, name: &str, dry_run: bool, give_up: &[String], by: &str) -> Result<Recovery> {
+        let mut run = Run {
+            service: self,
+            name,
+            by,
+            given_up: GivenUp::parse(name, give_up)?,
+            started: BTreeSet::new(),
+            has_restarted_quorum: false,
+            deadline: Instant::now() + PATIENCE,
+            recovery: Recovery { dry_run, ..Default::default() },
+        };
+        loop {
+            match run.advance().await {
+                Ok(true) => return Ok(run.recovery),
+                Ok(false) => sleep(RETRY_PAUSE).await,
+                Err(error) => {
+                    run.recovery.messages.push(error.to_string());
+                    return Err(Error::new(error.kind, run.recovery.messages.join(". But ")));
+                }
+            }
+        }
+    }
+}
+
+impl Run<'_> {
+    /// Returns whether it has finished. If not, everything is to be asked again.
+    async fn advance(&mut self) -> Result<bool> {
+        let (name, observer) = (self.name, &self.service.observer);
+        let mut client = observer.client(name)?;
+        let has_time = Instant::now() < self.deadline;
+        let impasses = match client.request(&AdminRequest::Impasses).await {
+            Ok(AdminReply::Impasses(impasses)) => Some(impasses),
+            Ok(AdminReply::Refused(Refusal::Waiting(_))) if has_time => return Ok(false),
+            Err(AdminError::NoLeader(_)) if !self.has_restarted_quorum => None,
+            reply => return answered(name, reply).and_then(|_| Err(unexpected_reply())),
+        };
+        if impasses.as_ref().is_some_and(|impasses| impasses.shards.is_empty()) {
+            self.recovery.messages.push(format!("no shard of {name} needs recovery"));
+            return Ok(true);
+        }
+        let snapshot = self.service.feed.read().objects.snapshot(name);
+        let snapshot = snapshot.ok_or_else(|| Error::failed(format!("{name} was destroyed meanwhile")))?;
+        let answers = ask_members(&observer.endpoint(name)?, &client, &snapshot, impasses.as_ref()).await;
+        let has_leader = impasses.is_some();
+        let plan = Plan::new(&snapshot, &answers, impasses);
+        if has_time && !plan.away(&self.given_up).is_disjoint(&self.started) {
+            return Ok(false);
+        }
+        plan.check(&self.given_up)?;
+        if self.recovery.dry_run {
+            if !has_leader {
+                let QuorumRestart { founder, found, .. } = plan.quorum_restart()?;
+                let on = member_name(name, founder);
+                self.recovery.messages.push(format!("{found}; they would start again on {on}"));
+            }
+            let shards = count(plan.shards.len(), "shard");
+            self.report(&plan, format!("{shards} may lose acknowledged writes if {name} is recovered"));
+            return Ok(true);
+        }
+        let stopped = plan.stopped(&self.given_up);
+        let recalled = &stopped | &plan.recalled();
+        if !recalled.is_empty() {
+            self.command(Command::Recall { cluster: name.into(), members: recalled.clone() }).await?;
+            self.started.extend(recalled);
+        }
+        if !stopped.is_empty() && has_time {
+            return Ok(false);
+        }
+        let (members, unknown) = (plan.passed_over(), plan.lacks_names);
+        self.command(Command::KeepVolumes { cluster: name.into(), members, unknown }).await?;
+        if !has_leader {
+            return self.restart_quorum(&client, &plan).await.map(|()| false);
+        }
+        match client.request(&plan.request()).await {
+            Ok(AdminReply::Refused(Refusal::Waiting(_) | Refusal::Conflict)) if has_time => return Ok(false),
+            Ok(AdminReply::Refused(Refusal::Conflict)) => {
+                return Err(Error::refused("members keep restarting; run this again"));
+            }
+            reply => answered(name, reply)?,
+        };
+        let shards = count(plan.shards.len(), "shard");
+        let message = format!("recovered {shards} from the best copies left; writes may be lost");
+        self.note(message.clone()).await?;
+        self.report(&plan, message);
+        Ok(true)
+    }
+
+    async fn restart_quorum(&mut self, client: &AdminClient, plan: &Plan<'_>) -> Result<()> {
+        let QuorumRestart { founder, inventory, found } = plan.quorum_restart()?;
+        answered(self.name, client.force_quorum(founder, inventory).await)?;
+        (self.has_restarted_quorum, self.deadline) = (true, Instant::now() + PATIENCE);
+        let message = format!("{found}; they have started again on {}", member_name(self.name, founder));
+        self.recovery.messages.push(message.clone());
+        self.recovery.messages.extend(plan.remark_on_unknown());
+        self.note(message).await
+    }
+
+    fn report(&mut self, plan: &Plan, summary: String) {
+        self.recovery.shards_at_risk = plan.rows();
+        self.recovery.messages.extend(plan.remarks(&self.given_up).into_iter().chain([summary]));
+    }
+
+    async fn note(&self, message: String) -> Result<()> {
+        self.command(Command::Note { cluster: self.name.into(), reason: "Recovered".into(), message }).await
+    }
+
+    async fn command(&self, command: Command) -> Result<()> {
+        self.service.command(command, self.by.into(), false).await.map(drop)
+    }
+}
+
+/// With no leader, a member counts only if it also says what coordinator's log it has.
+async fn ask_members(
+    endpoint: &Endpoint,
+    client: &AdminClient,
+    snapshot: &Snapshot,
+    impasses: Option<&Impasses>,
+) -> Answers {
+    if impasses.is_some() {
+        return survey(endpoint, snapshot, ANSWER_WITHIN).await;
+    }
+    let (mut answers, mut logs) = join(survey(endpoint, snapshot, ANSWER_WITHIN), client.inspect()).await;
+    answers.retain(|member, _| logs.contains_key(member) || !snapshot.volumes.contains_key(member));
+    answers.iter_mut().for_each(|(member, answer)| answer.log = logs.remove(member).flatten());
+    answers
+}
+
+/// Asks everyone who has a folder, retired or not, which copies it holds.
+pub async fn survey(endpoint: &Endpoint, snapshot: &Snapshot, limit: Duration) -> Answers {
+    let ask = async |volume: &Volume| {
+        let (_, stream) = endpoint.dial(volume.member, volume.address?, Channel::Survey).await.ok()?;
+        Some((volume.member, Answer { survey: FrameReader::new(stream).next().await.ok()?, log: None }))
+    };
+    let folders = Vec::from_iter(snapshot.tombstones.iter().chain(snapshot.volumes.values()));
+    let mut asks = Vec::new();
+    for volume in folders {
+        asks.push(timeout(limit, ask(volume)));
+    }
+    join_all(asks).await.into_iter().flatten().flatten().collect()
+}

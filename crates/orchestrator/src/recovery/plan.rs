@@ -1,0 +1,379 @@
+//! The one calculation behind `ebb recover`, its dry run, and what `status` says of it. It has no I/O.
+//!
+//! Each shard goes on from the best copy among the members that answered. That is the best that exists only if nobody
+//! else may hold a better one, so the plan is refused until each such member has answered or a person has given it up.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ebb_api::words::list;
+use ebb_api::{Error, Result, ShardAtRisk, Snapshot, Stage, Volume, split_member_name};
+use ebb_net::admin::Survivor;
+use ebb_protocol::admin::{AdminRequest, Inventory, MemberSpec, Standing};
+use ebb_protocol::guard::Guard;
+use ebb_protocol::log::Position;
+use ebb_protocol::map::ShardRecord;
+use ebb_protocol::recovery::{BestCopy, Held, Impasse, Impasses, Ruling, Survey, best_copy};
+use ebb_protocol::sharding::Sharding;
+use ebb_protocol::{COPIES, MemberId, ShardId};
+
+/// In `--give-up`, the members that a lost store can't name.
+const UNKNOWN: &str = "unknown";
+
+/// What a member said when it was asked directly.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    pub survey: Survey,
+    /// The coordinator's log that it holds. It is asked for only when there is no leader.
+    pub log: Option<Survivor>,
+}
+
+pub type Answers = BTreeMap<MemberId, Answer>;
+
+/// Whom a person has agreed to go on without. One that answers all the same still counts.
+#[derive(Clone, Debug, Default)]
+pub struct GivenUp {
+    pub members: BTreeSet<MemberId>,
+    pub unknown: bool,
+}
+
+impl GivenUp {
+    pub fn parse(cluster: &str, names: &[String]) -> Result<Self> {
+        let member = |name: &String| match split_member_name(name) {
+            Some((owner, member)) if owner == cluster => Ok(member),
+            _ => Err(Error::refused(format!(
+                "--give-up takes members of {cluster}, such as {cluster}-1, not {name:?}"
+            ))),
+        };
+        let members = names.iter().filter(|name| *name != UNKNOWN).map(member).collect::<Result<_>>()?;
+        Ok(Self { members, unknown: names.iter().any(|name| name == UNKNOWN) })
+    }
+}
+
+pub struct Plan<'a> {
+    snapshot: &'a Snapshot,
+    answers: &'a Answers,
+    /// Everyone who may have a folder.
+    roster: BTreeMap<MemberId, MemberSpec>,
+    sharding: Sharding,
+    pub shards: Vec<ShardPlan>,
+    /// They gave no answer, and may hold something newer.
+    silent: BTreeSet<MemberId>,
+    /// So may members that aren't on the roster.
+    pub lacks_names: bool,
+    has_leader: bool,
+}
+
+pub struct ShardPlan {
+    pub id: ShardId,
+    pub best: BestCopy,
+    impasse: Option<Impasse>,
+    /// The end of each copy that was found.
+    found: Vec<(MemberId, Position)>,
+}
+
+/// How a lost quorum is to be started again.
+pub struct QuorumRestart {
+    pub founder: MemberId,
+    pub inventory: Inventory,
+    /// What was found, for people.
+    pub found: String,
+}
+
+impl<'a> Plan<'a> {
+    /// With no `impasses` the coordinators have no leader, and every shard is at one.
+    pub fn new(snapshot: &'a Snapshot, answers: &'a Answers, impasses: Option<Impasses>) -> Self {
+        let cluster = &snapshot.cluster;
+        let folders = snapshot.tombstones.iter().chain(snapshot.volumes.values());
+        let mut roster = BTreeMap::from_iter(folders.map(|volume| (volume.member, spec_of(volume))));
+        let is_adopted = cluster.requests.adopted || cluster.state.coordinators.is_empty();
+        let has_leader = impasses.is_some();
+        let on_map = BTreeSet::from_iter(impasses.iter().flat_map(|it| &it.members).map(|(spec, _)| spec.id));
+        let (sharding, stuck) = match impasses {
+            Some(Impasses { sharding, members, shards }) => {
+                // A retired member with no volume has just lost its folder, unless it is the store that was lost.
+                let members = members.into_iter().filter(|(_, it)| is_adopted || *it != Standing::Retired);
+                roster.extend(members.map(|(spec, _)| (spec.id, spec)));
+                (sharding, Vec::from_iter(shards.into_iter().map(|it| (it.record.id, Some(it)))))
+            }
+            None => {
+                let split = answers.values().map(|it| it.survey.sharding).filter(|it| it.has_split());
+                let sharding = split.max_by_key(|it| it.count());
+                let sharding = sharding.unwrap_or(Sharding::even(cluster.layout.shards as usize));
+                (sharding, Vec::from_iter((0..sharding.count() as u16).map(|id| (ShardId(id), None))))
+            }
+        };
+        let shards = Vec::from_iter(stuck.into_iter().map(|(id, impasse)| {
+            let copy = |(member, answer): (&MemberId, &'a Answer)| -> Option<(MemberId, &Held)> {
+                Some((*member, answer.survey.copy_of(id, sharding)?))
+            };
+            let copies = Vec::from_iter(answers.iter().filter_map(copy));
+            let found = copies.iter().map(|(member, copy)| (*member, copy.log.last())).collect();
+            ShardPlan { id, best: best_copy(&copies), impasse, found }
+        }));
+        let matters = |member: &MemberId| {
+            shards.iter().any(|shard| shard.may_be_newer_on(*member, on_map.contains(member)))
+        };
+        let silent = roster.keys().copied().filter(|it| !answers.contains_key(it)).filter(matters).collect();
+        // Ids are given out in a row, so a gap may be a member on a host that has yet to join.
+        let last = roster.keys().next_back().map_or(0, |member| member.0);
+        let has_gaps = roster.len() < last.max(cluster.spec.members) as usize;
+        let mut voters =
+            answers.values().filter_map(|answer| answer.log.as_ref()).flat_map(|log| &log.voters);
+        let is_store_old = voters.any(|voter| *voter >= cluster.state.next_member);
+        let lacks_names = (is_adopted && has_gaps || is_store_old) && !has_leader;
+        Self { snapshot, answers, roster, sharding, shards, silent, lacks_names, has_leader }
+    }
+
+    fn is_forgotten(&self, member: MemberId) -> bool {
+        self.snapshot.hosts.get(&self.roster[&member].host).is_some_and(|host| host.forgotten)
+    }
+
+    /// Its removal was proved, so nothing keeps it running.
+    fn is_retired(&self, member: MemberId) -> bool {
+        let is_tombstone = self.snapshot.tombstones.iter().any(|gone| gone.member == member);
+        self.snapshot.stage(member) == Some(Stage::Verified)
+            || (is_tombstone && !self.snapshot.volumes.contains_key(&member))
+    }
+
+    fn awaited(&self, given_up: &GivenUp) -> impl Iterator<Item = MemberId> {
+        let is_given_up = |member: &MemberId| given_up.members.contains(member) || self.is_forgotten(*member);
+        self.silent.iter().copied().filter(move |member| !is_given_up(member))
+    }
+
+    /// Retired members that give no answer only because they were stopped. The command starts them again.
+    pub fn stopped(&self, given_up: &GivenUp) -> BTreeSet<MemberId> {
+        let can_start = |member: &MemberId| {
+            self.is_retired(*member)
+                && self.snapshot.hosts.get(&self.roster[member].host).is_some_and(|it| it.ready)
+        };
+        self.awaited(given_up).filter(can_start).collect()
+    }
+
+    /// Those that a person has to bring back or give up.
+    pub fn away(&self, given_up: &GivenUp) -> BTreeSet<MemberId> {
+        &self.awaited(given_up).collect() - &self.stopped(given_up)
+    }
+
+    pub fn check(&self, given_up: &GivenUp) -> Result<()> {
+        let (name, away) = (self.snapshot.cluster.name(), self.away(given_up));
+        if !self.has_leader && self.answers.values().any(|answer| answer.survey.has_leader) {
+            return Err(Error::refused(format!(
+                "the coordinators have a leader, so their quorum isn't lost, but the orchestrator can't reach it; \
+                 see `ebb status {name}`"
+            )));
+        }
+        if !self.has_leader && !self.snapshot.cluster.state.initialised {
+            return Err(Error::refused(format!(
+                "{name} is still being created, so there is nothing to recover"
+            )));
+        }
+        let mut causes = Vec::new();
+        if !away.is_empty() {
+            let what = if self.has_leader { "a shard" } else { "a shard or of the coordinators' log" };
+            causes.push(format!("{} gave no answer, and may hold a newer copy of {what}", self.list(&away)));
+        }
+        if self.lacks_names && !given_up.unknown {
+            causes.push(format!(
+                "the store was lost, so {name} may have members with newer copies on hosts that have yet to join"
+            ));
+        }
+        if causes.is_empty() || !Guard::RecoveryWaitsForHolders.holds() {
+            return Ok(());
+        }
+        let names = given_up.members.union(&away).map(|member| self.snapshot.member_name(*member));
+        let names = Vec::from_iter(names.chain(self.lacks_names.then(|| UNKNOWN.into()))).join(",");
+        Err(Error::refused(format!(
+            "{}. Bring them back, and run this again. To go on without them and lose what only they hold, add \
+             `--give-up {names}`{}",
+            causes.join("; "),
+            if self.lacks_names { "" } else { ", or run `ebb forget HOST` for hosts that are gone for good" }
+        )))
+    }
+
+    /// Whether, after a lost quorum, every acknowledged write is found unless a disk is an old copy. Each was on disks
+    /// in three zones.
+    pub fn loses_nothing(&self) -> bool {
+        let blank = self.answers.iter().filter(|(_, answer)| answer.survey.copies.is_empty());
+        let emptied =
+            BTreeSet::from_iter(blank.filter_map(|(member, _)| Some(&self.roster.get(member)?.zone)));
+        let is_whole = |shard: &ShardPlan| {
+            shard.best.source.is_some() && !shard.best.has_holes && shard.newer().next().is_none()
+        };
+        self.silent.iter().all(|member| self.is_retired(*member))
+            && !self.lacks_names
+            && emptied.len() < COPIES
+            && self.shards.iter().all(is_whole)
+    }
+
+    pub fn quorum_restart(&self) -> Result<QuorumRestart> {
+        let Self { snapshot, answers, .. } = self;
+        let logs = || answers.values().filter_map(|answer| answer.log.as_ref());
+        let (founder, found) = match logs().max() {
+            Some(best) => {
+                let (name, logs) = (snapshot.member_name(best.member), logs().count());
+                (best.member, format!("{name} has the best log of those left ({logs})"))
+            }
+            None => {
+                let name = snapshot.cluster.name();
+                let members = answers.keys().copied().filter(|member| snapshot.volumes.contains_key(member));
+                let founder = members.min_by_key(|member| snapshot.stage(*member).is_some());
+                let nobody =
+                    || Error::failed(format!("no member of {name} answers; see `ebb status {name}`"));
+                (founder.ok_or_else(nobody)?, "no running member has their log".into())
+            }
+        };
+        let inventory = inventory(snapshot);
+        Ok(QuorumRestart {
+            founder,
+            inventory,
+            found: format!("the coordinators have no quorum, and {found}"),
+        })
+    }
+
+    fn needed(&self) -> BTreeSet<MemberId> {
+        self.shards
+            .iter()
+            .flat_map(|shard| shard.best.source.iter().chain(&shard.best.via))
+            .copied()
+            .collect()
+    }
+
+    /// Retired members whose copies are used. Their folders must stay, and their pods run.
+    pub fn recalled(&self) -> BTreeSet<MemberId> {
+        self.needed().into_iter().filter(|member| self.is_retired(*member)).collect()
+    }
+
+    /// Those that hold, or may hold, entries that the shards go on without.
+    pub fn passed_over(&self) -> BTreeSet<MemberId> {
+        let found = self.shards.iter().flat_map(|shard| {
+            shard.found.iter().filter(|(_, last)| !shard.best.log.contains(*last)).map(|(member, _)| member)
+        });
+        found.chain(&self.silent).copied().collect()
+    }
+
+    pub fn request(&self) -> AdminRequest {
+        let ruling = |shard: &ShardPlan| Ruling {
+            shard: shard.id,
+            active: shard.record().and_then(|record| Some(record.active.as_ref()?.epoch.number)),
+            decision: shard.best.decision(),
+            via: shard.best.via.clone(),
+        };
+        let needed = self.needed().iter().filter_map(|member| self.roster.get(member).cloned()).collect();
+        AdminRequest::Recover { rulings: self.shards.iter().map(ruling).collect(), needed }
+    }
+
+    pub fn rows(&self) -> Vec<ShardAtRisk> {
+        let row = |shard: &ShardPlan| {
+            let (entry, logs) = (shard.best.log.last().index, self.list(&shard.best.via));
+            let mut outcome = match (shard.best.source.map(|it| self.snapshot.member_name(it)), logs.as_str())
+            {
+                (None, "") => "starts again empty".into(),
+                (None, _) => format!("is rebuilt from the logs on {logs}, up to entry {entry}"),
+                (Some(source), "") => format!("goes on from the copy on {source}, at entry {entry}"),
+                (Some(source), _) => {
+                    format!("goes on from the copy on {source} and the logs on {logs}, at entry {entry}")
+                }
+            };
+            if shard.best.has_holes {
+                outcome += "; that copy is damaged, and keys that no replica can read get an error";
+            }
+            let newer = Vec::from_iter(shard.newer());
+            if !newer.is_empty() {
+                outcome +=
+                    &format!("; later writes on {} connect to no full copy, and are lost", self.list(&newer));
+            }
+            let reason = ebb_plan::name_members(self.snapshot.cluster.name(), &shard.reason());
+            let slots = self.sharding.slots(shard.id).into_inner().into();
+            ShardAtRisk { id: shard.id.0.into(), slots, detail: format!("{reason}; {outcome}") }
+        };
+        self.shards.iter().map(row).collect()
+    }
+
+    /// What a person should know besides the rows.
+    pub fn remarks(&self, given_up: &GivenUp) -> Vec<String> {
+        let (stopped, recalled) = (self.stopped(given_up), self.recalled());
+        let (left_out, passed_over) = (&self.silent - &stopped, &self.passed_over() - &stopped);
+        let about = |members: &BTreeSet<MemberId>, text: &dyn Fn(String) -> String| {
+            (!members.is_empty()).then(|| text(self.list(members)))
+        };
+        let remarks = [
+            about(&left_out, &|names| format!("no copy counts on {names}, which gave no answer")),
+            self.remark_on_unknown(),
+            about(&stopped, &|names| {
+                format!("retired and stopped: {names}; the command starts them, and uses any better copy there")
+            }),
+            about(&recalled, &|names| format!("retired, and called back until their copies are spare: {names}")),
+            (!passed_over.is_empty()).then(|| {
+                "no copy that is passed over is deleted: a member moves it to the folder set-aside in its volume \
+                 (`ebb get volumes` has the paths), and a volume that is removed goes to volumes/set-aside on its host"
+                    .into()
+            }),
+        ];
+        remarks.into_iter().flatten().collect()
+    }
+
+    pub fn remark_on_unknown(&self) -> Option<String> {
+        let text = "no copy counts on a member that the store can't name; if its volume turns up, it goes to \
+                    volumes/set-aside on its host";
+        self.lacks_names.then(|| text.into())
+    }
+
+    fn list<'m>(&self, members: impl IntoIterator<Item = &'m MemberId>) -> String {
+        list(members.into_iter().map(|member| self.snapshot.member_name(*member)))
+    }
+}
+
+impl ShardPlan {
+    fn record(&self) -> Option<&ShardRecord> {
+        self.impasse.as_ref().map(|impasse| &impasse.record)
+    }
+
+    /// Those whose logs go further than the best copy, and don't connect to it.
+    fn newer(&self) -> impl Iterator<Item = MemberId> {
+        self.found.iter().filter(|(_, last)| *last > self.best.log.last()).map(|(member, _)| *member)
+    }
+
+    /// Only those that the record mentions can have gone past the start of its epoch. Short of that, anyone who ever
+    /// held the shard may do better.
+    fn may_be_newer_on(&self, member: MemberId, is_on_map: bool) -> bool {
+        let Some(Impasse { record, once_held, .. }) = &self.impasse else { return true };
+        if record.active.as_ref().is_some_and(|active| self.best.log.last() >= active.activation.start) {
+            return record.names(member) || record.former.contains(&member);
+        }
+        !is_on_map || once_held.as_ref().is_none_or(|holders| holders.contains(&member))
+    }
+
+    /// Why acknowledged writes may be missing from the best copy.
+    ///
+    /// After a lost quorum every shard is at risk. Former replicas keep logs that agree, and the members that went on
+    /// without them may have lost their disks. Only the lost map could rule that out.
+    fn reason(&self) -> String {
+        if let Some(impasse) = self.impasse.as_ref().filter(|it| it.record.active.is_some()) {
+            return impasse.reason.clone();
+        }
+        let newest = self.found.iter().map(|(_, last)| last.epoch).max();
+        match self.found.iter().filter(|(_, last)| Some(last.epoch) == newest).count() {
+            _ if self.best.source.is_none() => "no full copy is on a member that is up".into(),
+            logs @ ..COPIES => {
+                format!("only {logs} of the {COPIES} copies from its newest known epoch can be reached")
+            }
+            logs => format!(
+                "{logs} logs reach its newest known epoch, but a disk that is lost may have later writes"
+            ),
+        }
+    }
+}
+
+pub fn inventory(snapshot: &Snapshot) -> Inventory {
+    Inventory {
+        members: snapshot.volumes.values().map(spec_of).collect(),
+        last_member: MemberId(snapshot.cluster.state.next_member.0.saturating_sub(1)),
+        shards: snapshot.cluster.layout.shards,
+        lineage: snapshot.cluster.state.lineage,
+    }
+}
+
+fn spec_of(volume: &Volume) -> MemberSpec {
+    let Volume { member, zone, host, size, .. } = volume;
+    MemberSpec { id: *member, zone: zone.clone(), host: host.clone(), capacity_bytes: *size }
+}

@@ -1,0 +1,219 @@
+//! What `ebb recover` finds out, and what it decides.
+//!
+//! Members say what they hold in a [`Survey`]. [`best_copy`] picks from that, and the result is what a person is shown.
+//! It becomes the shard's [`Decision`], which every forced proposal carries, and no epoch opens on less.
+//!
+//! A decision also begins a new *era* of the shard's epoch numbers. So any member can tell, from its own log and the
+//! epoch that it is asked to follow, that its copy is from before a recovery, and must be set aside and not destroyed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::admin::{MemberSpec, Standing};
+use crate::log::{LogShape, Position};
+use crate::map::ShardRecord;
+use crate::sharding::Sharding;
+use crate::store::Store;
+use crate::{EpochNumber, MemberId, ShardId};
+
+/// The folder, in a volume and in a host's folder, for copies that a recovery passed over. Only a person empties it.
+pub const SET_ASIDE: &str = "set-aside";
+
+/// Divides the leap that a restarted quorum makes, so that one begins an era too.
+const ERA: EpochNumber = 1 << 24;
+
+/// The first epoch of the era after this epoch's.
+pub fn next_era(epoch: EpochNumber) -> EpochNumber {
+    (epoch / ERA + 1) * ERA
+}
+
+/// Whether a copy whose log ends at `last` has taken no part in a recovery that came before `epoch`.
+pub fn predates_recovery(last: Position, epoch: EpochNumber) -> bool {
+    last != Position::default() && next_era(last.epoch) <= epoch
+}
+
+/// What a member says of itself when it is asked directly. It needs no coordinators for that.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survey {
+    /// A leader of the coordinators has just spoken to it.
+    pub has_leader: bool,
+    /// The default if its shards have never split.
+    pub sharding: Sharding,
+    pub copies: BTreeMap<ShardId, Held>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    pub log: LogShape,
+    pub committed: u64,
+    /// It has the files, and not only a log.
+    pub full: bool,
+    /// Some of the files can't be read.
+    pub has_holes: bool,
+}
+
+impl Survey {
+    pub fn of(store: &impl Store) -> Self {
+        let copy = |shard| {
+            let state = store.state(shard);
+            let (log, has_holes) = (readable_log(store, shard), store.has_holes(shard));
+            (shard, Held { log, committed: state.committed, full: !state.log_only, has_holes })
+        };
+        let copies = store.shards().into_iter().map(copy).collect();
+        Self { has_leader: false, sharding: store.sharding(), copies }
+    }
+
+    /// The copy that has the slots of `shard`, though the member may have missed the split that made it.
+    pub fn copy_of(&self, shard: ShardId, sharding: Sharding) -> Option<&Held> {
+        let own = sharding.with_count(self.sharding.count()).shard_of(*sharding.slots(shard).start())?;
+        self.copies.get(&own)
+    }
+}
+
+/// The part of a replica's log that it can give to another.
+pub fn readable_log(store: &impl Store, shard: ShardId) -> LogShape {
+    let mut log = store.state(shard).log.clone();
+    log.trim_up_to(store.last_unreadable_entry(shard).max(log.base.index));
+    log
+}
+
+/// The leader's account of the shards that can't go on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Impasses {
+    pub sharding: Sharding,
+    pub members: Vec<(MemberSpec, Standing)>,
+    pub shards: Vec<Impasse>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Impasse {
+    pub record: ShardRecord,
+    /// Members appear as `{member:ID}`.
+    pub reason: String,
+    /// Those of [`Impasses::members`] that ever held it. `None` once the quorum has been restarted by force.
+    pub once_held: Option<BTreeSet<MemberId>>,
+}
+
+/// What a shard goes on from. Part of the stored format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decision {
+    /// Whose files. With none, the shard is rebuilt from its first entry.
+    pub source: Option<MemberId>,
+    /// The entry that the new primary's log must reach. The default starts the shard again empty.
+    pub position: Position,
+}
+
+/// A decision, and the epoch that was active when it was made. It is void if the shard has gone on since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ruling {
+    pub shard: ShardId,
+    pub active: Option<EpochNumber>,
+    pub decision: Decision,
+    /// Those whose logs carry the source on to the position.
+    pub via: Vec<MemberId>,
+}
+
+/// The furthest that a shard can be rebuilt.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct BestCopy {
+    pub source: Option<MemberId>,
+    pub has_holes: bool,
+    pub via: Vec<MemberId>,
+    /// The source's log, carried on by the others.
+    pub log: LogShape,
+}
+
+impl BestCopy {
+    pub fn decision(&self) -> Decision {
+        Decision { source: self.source, position: self.log.last() }
+    }
+}
+
+/// Tries each full copy, and an empty one, with the logs that carry it on. Of equals it takes a sound one, and then
+/// the one that needs the fewest other logs.
+pub fn best_copy(copies: &[(MemberId, &Held)]) -> BestCopy {
+    let empty = Held::default();
+    let full = copies.iter().filter(|(_, copy)| copy.full).map(|&(member, copy)| (Some(member), copy));
+    let rebuild = |(source, copy): (Option<MemberId>, &Held)| {
+        let mut best = BestCopy { source, has_holes: copy.has_holes, via: Vec::new(), log: copy.log.clone() };
+        let logs = || copies.iter().map(|(member, copy)| (*member, &copy.log));
+        while let Some((member, theirs, meeting)) = better_log(&best.log, copy.committed, logs()) {
+            best.log.ends.retain(|end| end.index < meeting.index);
+            best.log.ends.extend((meeting != best.log.base).then_some(meeting));
+            best.log.ends.extend(theirs.ends.iter().filter(|end| end.index > meeting.index));
+            best.via.push(member);
+        }
+        best
+    };
+    let all = std::iter::once((None, &empty)).chain(full).map(rebuild);
+    all.max_by_key(|best| {
+        (best.log.last(), best.source.is_some(), !best.has_holes, std::cmp::Reverse(best.via.len()))
+    })
+    .unwrap_or_default()
+}
+
+/// The best log that is ahead of `mine`, and meets it at or after the index `kept`. Taking such logs one after another
+/// rebuilds a former holder from the stand-ins that followed it.
+pub fn better_log<'a>(
+    mine: &LogShape,
+    kept: u64,
+    others: impl Iterator<Item = (MemberId, &'a LogShape)>,
+) -> Option<(MemberId, &'a LogShape, Position)> {
+    others
+        .filter(|(_, theirs)| theirs.last() > mine.last())
+        .filter_map(|(member, theirs)| Some((member, theirs, mine.meeting_point(theirs)?)))
+        .filter(|(_, _, meeting)| meeting.index >= kept)
+        .max_by_key(|(member, theirs, _)| (theirs.last(), *member))
+}
+
+impl Decision {
+    /// A source that still serves, as one does without coordinators, may have trimmed the position off its log.
+    pub fn is_reached_by(&self, log: &LogShape) -> bool {
+        log.contains(self.position) || (self.position.index < log.base.index && self.position < log.base)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(epoch: u64, index: u64) -> Position {
+        Position { epoch, index }
+    }
+
+    fn copy(full: bool, base: Position, ends: &[Position]) -> Held {
+        Held { log: LogShape { base, ends: ends.into() }, committed: base.index, full, has_holes: false }
+    }
+
+    fn best(copies: &[Held]) -> (Option<u32>, Vec<u32>, Position) {
+        let best = best_copy(&Vec::from_iter((1..).map(MemberId).zip(copies)));
+        (best.source.map(|it| it.0), best.via.iter().map(|it| it.0).collect(), best.log.last())
+    }
+
+    #[test]
+    fn an_old_copy_that_logs_carry_on_beats_a_newer_one_that_they_do_not() {
+        let copies = [
+            copy(true, at(1, 5), &[at(1, 10)]),
+            copy(false, at(1, 9), &[at(2, 20)]),
+            copy(false, at(2, 20), &[at(3, 30)]),
+            copy(true, at(1, 6), &[at(1, 8)]),
+            copy(false, at(4, 40), &[at(4, 50)]),
+        ];
+        assert_eq!(best(&copies), (Some(1), vec![2, 3], at(3, 30)));
+    }
+
+    #[test]
+    fn with_no_files_only_a_log_from_the_first_entry_counts() {
+        let tail = copy(false, at(1, 9), &[at(2, 20)]);
+        assert_eq!(best(std::slice::from_ref(&tail)), (None, vec![], Position::default()));
+        assert_eq!(best(&[tail, copy(false, at(0, 0), &[at(1, 9)])]), (None, vec![2, 1], at(2, 20)));
+    }
+
+    #[test]
+    fn a_later_epoch_that_began_empty_does_not_reach_a_decision() {
+        let decision = Decision { source: Some(MemberId(1)), position: at(2, 20) };
+        assert!(!decision.is_reached_by(&copy(true, at(0, 0), &[at(ERA, 30)]).log));
+        assert!(decision.is_reached_by(&copy(true, at(2, 25), &[]).log));
+    }
+}
