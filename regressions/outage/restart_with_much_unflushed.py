@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """After every member is killed under write load, each shard must serve again with nobody's help.
 
 The disks take 20 ms for each sync (strace adds that, and ends with the processes), and clients write values of 256 KiB, so

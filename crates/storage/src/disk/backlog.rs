@@ -55,6 +55,11 @@ impl Backlog {
         (!self.recent.is_empty()).then(|| self.end - self.recent.len() as u64)
     }
 
+    /// Whether the entries from `index` on are all in memory.
+    pub fn is_recent(&self, index: u64) -> bool {
+        self.spills.last().is_none_or(|spill| last_index(spill) < index)
+    }
+
     pub fn reserve(&mut self, entries: usize) {
         self.recent.reserve(entries);
     }
@@ -110,6 +115,9 @@ impl Backlog {
         for dropped in self.recent.drain(places) {
             self.recent_cost -= dropped.cost;
             self.recent_bytes -= dropped.entry.len() as u64;
+        }
+        if self.recent.is_empty() {
+            self.arena = Arena::default();
         }
     }
 }

@@ -41,7 +41,10 @@ impl StoredEntry {
 
 /// Packs one shard's entries together, so that they cost no allocation each and are freed together.
 #[derive(Default)]
-pub struct Arena(BytesMut);
+pub struct Arena {
+    room: BytesMut,
+    packed_bytes: usize,
+}
 
 impl Arena {
     pub fn keep(&mut self, entry: &Entry) -> StoredEntry {
@@ -56,10 +59,12 @@ impl Arena {
         if encoded.len() > LARGEST_PACKED {
             return StoredEntry(Bytes::copy_from_slice(encoded));
         }
-        if self.0.capacity() < encoded.len() {
-            self.0 = BytesMut::with_capacity(ARENA_BYTES);
+        if self.room.capacity() < encoded.len() {
+            // Spare room counts toward no limit, and a member may have thousands of shards.
+            self.room = BytesMut::with_capacity((self.packed_bytes / 4).clamp(encoded.len(), ARENA_BYTES));
         }
-        self.0.extend_from_slice(encoded);
-        StoredEntry(self.0.split().freeze())
+        self.packed_bytes += encoded.len();
+        self.room.extend_from_slice(encoded);
+        StoredEntry(self.room.split().freeze())
     }
 }

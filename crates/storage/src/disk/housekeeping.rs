@@ -53,6 +53,8 @@ pub struct Housekeeping {
     next_tick: Option<Instant>,
     clock_at_last_tick: u64,
     pub activity: Activity,
+    /// Nothing was written between the last two ticks.
+    pub was_idle: bool,
     pub waits_to_retry: bool,
     pressure: f64,
     pub delay: Duration,
@@ -154,6 +156,8 @@ impl DiskStore {
         let behind = self.summaries.catching_up.iter().find(|(_, shard)| may_go_on(&self.replicas[shard]));
         if let Some(&(_, shard)) = behind {
             self.catch_up(shard, slice_bytes);
+            // After a restart or a split, no copy is waiting to see this.
+            self.damage_news.extend((!self.replicas[&shard].state.log_only).then_some(shard));
             self.look_again_soon();
         }
     }
@@ -277,7 +281,8 @@ impl DiskStore {
             return self.log.set_alarm(wait);
         }
         self.housekeeping.next_tick = None;
-        let is_quiet = self.housekeeping.activity != Activity::Writing && self.has_memory_to_give_back();
+        self.housekeeping.was_idle = self.housekeeping.activity != Activity::Writing;
+        let is_quiet = self.housekeeping.was_idle && self.has_memory_to_give_back();
         self.housekeeping.activity = if is_quiet { Activity::Quiet } else { Activity::NoneSinceTick };
         let last_tick = std::mem::replace(&mut self.housekeeping.clock_at_last_tick, self.clock);
         // No sweep has flushed these for a whole tick.

@@ -83,6 +83,10 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
             tracing::error!(%shard, "entries are missing from the log, so the shard's log is cut before them");
             recovered.damaged = true;
         }
+        // However many these are, their rows share their memory. A replica that put them off would register as no copy.
+        if replica.backlog.is_recent(replica.tree.applied + 1) {
+            replica.catch_up(usize::MAX).expect("recent entries are in memory");
+        }
     }
     Ok(recovered)
 }

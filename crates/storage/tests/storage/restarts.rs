@@ -1,10 +1,10 @@
 //! What a start makes of the disk that it finds.
 
 use ebb_protocol::store::Store;
-use ebb_protocol::{ClusterId, MemberId};
+use ebb_protocol::{ClusterId, MemberId, ShardId};
 use ebb_storage::{DiskStore, Limits, Options};
 
-use crate::support::{Home, Running, SHARD, TINY, flip_bit};
+use crate::support::{Home, Running, SHARD, TINY, at, copy, flip_bit, numbered};
 
 #[test]
 fn another_members_volume_is_refused() {
@@ -141,4 +141,35 @@ fn only_a_store_far_larger_than_its_cache_starts_with_its_reads_warmed() {
         running.store.commit(SHARD, u64::MAX);
         running.assert_holds(SHARD, 1..=1000);
     }
+}
+
+#[test]
+fn every_shard_is_full_at_the_start_however_much_was_unflushed() {
+    let (home, shards) = (Home::in_memory(), (0..8).map(ShardId));
+    let mut running = home.open(Limits::default());
+    for shard in shards.clone() {
+        running.write(shard, 1..=200);
+        running.store.append(shard, &[numbered(201)]);
+    }
+    running.sync();
+    drop(running);
+    let mut running = home.open(TINY);
+    shards.for_each(|shard| running.assert_holds(shard, 1..=200));
+}
+
+#[test]
+fn a_replica_that_was_still_applying_its_log_at_the_start_says_when_it_is_full() {
+    let (source_home, home) = (Home::in_memory(), Home::in_memory());
+    let (mut source, mut target) = (source_home.open(TINY), home.open(TINY));
+    source.write(SHARD, 1..=200);
+    target.store.start_log(SHARD, at(1, 100));
+    target.write(SHARD, 101..=12_000);
+    let copy = copy(&mut source, &mut target, SHARD);
+    target.store.install(SHARD, copy);
+    target.sync();
+    drop(target);
+    let mut target = home.open(TINY);
+    assert!(target.store.state(SHARD).log_only);
+    target.until(|store| !store.state(SHARD).log_only);
+    assert_eq!(target.damaged, [SHARD]);
 }
