@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """The space of a large deletion must stop counting within about a minute, and writes must then be taken again.
 
 A cluster holds many small keys, and large values up to its volumeSize, so it refuses writes. Every large value is

@@ -94,6 +94,12 @@ impl Memtable {
         self.find(rank, key).map(|place| self.rows[place].value.clone())
     }
 
+    /// One of the rows with this rank. There is hardly ever a second.
+    pub fn row_at(&self, rank: u64) -> Option<&Row> {
+        let row = |place: &Place| &self.rows[place.row as usize];
+        self.places.find(Place::hash(rank as u32), |place| row(place).rank == rank).map(row)
+    }
+
     /// In order. Only the rows that are taken get sorted.
     pub fn rows_from(&self, rank: u64) -> impl Iterator<Item = Row> {
         let rows = self.rows.iter().enumerate().filter(|(_, row)| row.rank >= rank);
@@ -113,23 +119,28 @@ impl Memtable {
 
 /// So that a stretch of deleted keys or receipts can't make one call slow.
 const MAX_DELETIONS_IN_A_PAGE: usize = 10_000;
+/// Nor can large values, which are read with their keys.
+const MAX_BYTES_FOR_A_PAGE: u64 = 32 << 20;
 
 /// The first page, below the rank `end`, of rows that are in order and name each key once.
 pub fn page<E>(rows: impl Iterator<Item = Result<Row, E>>, end: u64, limit: usize) -> Result<KeyPage, E> {
     let mut page = KeyPage::default();
     let mut last_rank = None;
-    let mut deletions = 0;
+    let (mut deletions, mut bytes) = (0, 0);
     for row in rows {
         let row = row?;
         if row.rank >= end {
             break;
         }
-        let is_full = page.keys.len() >= limit.max(1) || deletions >= MAX_DELETIONS_IN_A_PAGE;
+        let is_full = page.keys.len() >= limit.max(1)
+            || deletions >= MAX_DELETIONS_IN_A_PAGE
+            || bytes >= MAX_BYTES_FOR_A_PAGE;
         if is_full && last_rank != Some(row.rank) {
             page.next_rank = Some(row.rank);
             break;
         }
         last_rank = Some(row.rank);
+        bytes += row.bytes();
         match row.value {
             Some(_) if !row.is_receipt() => page.keys.push(row.key),
             _ => deletions += 1,

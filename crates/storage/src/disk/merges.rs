@@ -36,6 +36,8 @@ pub struct MergePolicy {
     /// A small member under overwrites would otherwise write all its data again after every other flush, to free
     /// less than its log takes.
     lets_garbage_gather: bool,
+    /// Nothing has been written for a while.
+    is_idle: bool,
     /// The member's garbage, while writes pay for it. No tree waits for more, so they never pay with nothing to merge.
     priced_percent: Option<u64>,
 }
@@ -58,6 +60,7 @@ impl DiskStore {
         MergePolicy {
             lets_garbage_gather: self.housekeeping.activity == Activity::Writing
                 && space.garbage < window * 3 / 4,
+            is_idle: self.housekeeping.was_idle && self.housekeeping.activity != Activity::Writing,
             priced_percent: (space.price(window) > 0.0).then(|| (space.garbage_ratio() * 100.0) as u64),
         }
     }
@@ -112,6 +115,8 @@ impl DiskStore {
             let jitter = self.jitter(shard, tree.runs.last().map_or(0, Run::id));
             let priced_ratio = policy.priced_percent.map(|percent| percent as f64 / 100.0);
             let garbage_ratio = match self.housekeeping.kept_compact.contains(&shard) {
+                // Its writes may be refused, and an estimate that is too low would keep them so for good.
+                true if policy.is_idle && tree.tables().any(|table| table.meta.deletions > 0) => 0.0,
                 true => COMPACT_GARBAGE_RATIO,
                 false if tree.has_shrunk() => 0.0,
                 false if policy.lets_garbage_gather => f64::INFINITY,

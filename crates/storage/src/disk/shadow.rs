@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::table::TableKey;
+use super::table::{Table, TableKey};
 use super::tree::{Run, newest_value};
 use crate::memtable::{Memtable, Row};
 
-/// About how many keys are looked up while as much is written as a tree holds, which finds its garbage to within 5%.
+/// About how many keys are looked up while as much is written as a tree holds, which counts its keys to within 5%.
 const SAMPLES_PER_TREE: u64 = 1024;
 /// The fewest and the most for one memtable.
 const SAMPLES: (u64, u64) = (4, 64);
@@ -25,23 +25,7 @@ pub struct Shadow {
 impl Shadow {
     /// Values in holes go uncounted, since a flush mustn't fail for an estimate.
     pub fn cast_by(memtables: &[Arc<Memtable>], runs: &[Run]) -> Self {
-        let mut shadow = Self::default();
-        for (age, memtable) in memtables.iter().enumerate() {
-            let is_in_older =
-                |row: &Row| memtables[age + 1..].iter().any(|it| it.get(row.rank, &row.key).is_some());
-            for (row, weight) in sample(memtable, runs).filter(|(row, _)| !is_in_older(row)) {
-                let tables = runs.iter().map(|run| &run.tables_from(row.rank)[0]);
-                if let Ok(Some(value)) = newest_value(tables, &TableKey::new(row.rank, &row.key)) {
-                    shadow.add(weight, row, value.len());
-                }
-            }
-        }
-        shadow
-    }
-
-    fn add(&mut self, rows: u64, row: &Row, old_value_bytes: usize) {
-        self.rows += if row.is_receipt() { 0 } else { rows };
-        self.bytes += rows * (ROW_OVERHEAD_BYTES + (row.key.len() + old_value_bytes) as u64);
+        Self { rows: hidden_rows(memtables, runs), bytes: hidden_bytes(memtables, runs) }
     }
 
     /// What is left for a merge's output: its inputs' shadows, less the part that fell on each other.
@@ -57,15 +41,48 @@ impl Shadow {
     }
 }
 
-/// Rows, each with how many it stands for. A large row stands for fewer, since one miss would matter more.
-fn sample<'a>(memtable: &'a Memtable, runs: &[Run]) -> impl Iterator<Item = (&'a Row, u64)> {
-    let rows = memtable.rows().len() as u64;
-    let share =
-        |part, size: fn(&Run) -> u64| SAMPLES_PER_TREE * part / runs.iter().map(size).sum::<u64>().max(1);
-    let samples = share(rows, |run| run.values).max(share(memtable.bytes, |run| run.bytes));
-    let samples = samples.clamp(SAMPLES.0, SAMPLES.1);
-    let most = rows.div_ceil(samples);
-    let weight = move |row: &Row| (memtable.bytes / samples / row.bytes().max(1)).clamp(1, most);
-    // Ranks end in a hash, so the sample follows no pattern in the writes.
-    memtable.rows().iter().map(move |row| (row, weight(row))).filter(|(row, weight)| row.rank % weight == 0)
+/// Looks a sample of the new rows up in the runs.
+fn hidden_rows(memtables: &[Arc<Memtable>], runs: &[Run]) -> u64 {
+    let values = runs.iter().map(|run| run.values).sum::<u64>().max(1);
+    let hidden_by = |(age, memtable): (usize, &Arc<Memtable>)| {
+        let rows = memtable.rows().len() as u64;
+        let weight = rows.div_ceil((SAMPLES_PER_TREE * rows / values).clamp(SAMPLES.0, SAMPLES.1));
+        let is_in_older =
+            |row: &Row| memtables[age + 1..].iter().any(|it| it.get(row.rank, &row.key).is_some());
+        // Ranks end in a hash, so the sample follows no pattern in the writes.
+        let sample = memtable.rows().iter().filter(|row| row.rank % weight == 0 && !row.is_receipt());
+        let has_value = |row: &&Row| matches!(newest_value(tables_for(runs, row), &key_of(row)), Ok(Some(_)));
+        weight * sample.filter(|row| !is_in_older(row)).filter(has_value).count() as u64
+    };
+    memtables.iter().enumerate().map(hidden_by).sum()
+}
+
+/// Looks a sample of the runs' bytes up in the new rows. A sample of those would miss the few that hide large values,
+/// since a deletion is tiny whatever it deletes.
+fn hidden_bytes(memtables: &[Arc<Memtable>], runs: &[Run]) -> u64 {
+    let mut bytes = 0;
+    for (age, run) in runs.iter().enumerate() {
+        for table in &run.tables {
+            let is_newly_hidden = |rank: u64| {
+                memtables.iter().find_map(|memtable| memtable.row_at(rank)).is_some_and(|row| {
+                    let key = key_of(row);
+                    tables_for(&runs[..age], row).all(|newer| matches!(newer.get(&key), Ok(None)))
+                        // A deletion counts as garbage already.
+                        && (table.meta.deletions == 0 || matches!(table.get(&key), Ok(Some(Some(_)))))
+                })
+            };
+            let ranks = table.sample_by_size().unwrap_or_default();
+            let hidden = ranks.chunk_by(u64::eq).filter(|same| is_newly_hidden(same[0])).flatten().count();
+            bytes += table.meta.bytes * hidden as u64 / ranks.len().max(1) as u64;
+        }
+    }
+    bytes
+}
+
+fn tables_for<'a>(runs: &'a [Run], row: &Row) -> impl Iterator<Item = &'a Arc<Table>> {
+    runs.iter().map(|run| &run.tables_from(row.rank)[0])
+}
+
+fn key_of(row: &Row) -> TableKey {
+    TableKey::new(row.rank, &row.key)
 }

@@ -5,17 +5,17 @@
 //! entries, ranked by index.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use itertools::Itertools;
 use lsm_tree::table::block::decoder::ParsedItem;
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
-use lsm_tree::table::{Block, DataBlock};
+use lsm_tree::table::{Block, DataBlock, IndexBlock};
 use lsm_tree::{Checksum, CompressionType, DescriptorTable, InternalValue, SeqNo, Slice, ValueType};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,10 @@ use crate::memtable::Row;
 const RANK_BYTES: usize = 8;
 const TAIL_BYTES: u64 = 1024;
 const BLOCK_BYTES: usize = 4096;
+/// A value of this size gets a block of its own, so that its neighbours are read without it.
+const LARGE_VALUE_BYTES: usize = 64 << 10;
+/// How many evenly spaced bytes of a table stand for it in estimates.
+const SAMPLED_BYTES: u64 = 128;
 const SCAN_BYTES: u64 = 256 << 10;
 /// A table's index and filter stay in memory until it is finished, so it ends once they are about this large.
 const MAX_INDEX_BYTES: usize = 6 << 20;
@@ -112,6 +116,7 @@ pub struct Table {
     table_cache: Arc<TableCache>,
     /// How many shards' manifests name it. After a split, there are several.
     names_in_log: AtomicU32,
+    sample: OnceLock<Box<[u64]>>,
 }
 
 impl Drop for Table {
@@ -126,7 +131,7 @@ impl Drop for Table {
 impl Table {
     /// A table that a manifest names. `found` has those that other manifests have named.
     pub fn in_log(table_cache: &Arc<TableCache>, meta: TableMeta, found: &mut TablesByNumber) -> Arc<Self> {
-        let new = || Arc::new(Self { meta, table_cache: table_cache.clone(), names_in_log: 0.into() });
+        let new = || Arc::new(Self::of(table_cache, meta));
         let table = found.entry(meta.number).or_insert_with(new);
         table.add_name();
         table.clone()
@@ -134,11 +139,11 @@ impl Table {
 
     /// A table whose file is still to be made.
     pub fn new(table_cache: &Arc<TableCache>, meta: TableMeta) -> Self {
-        Self {
-            meta: TableMeta { number: rand::random(), ..meta },
-            table_cache: table_cache.clone(),
-            names_in_log: 0.into(),
-        }
+        Self::of(table_cache, TableMeta { number: rand::random(), ..meta })
+    }
+
+    fn of(table_cache: &Arc<TableCache>, meta: TableMeta) -> Self {
+        Self { meta, table_cache: table_cache.clone(), names_in_log: 0.into(), sample: OnceLock::new() }
     }
 
     pub fn add_name(&self) {
@@ -164,12 +169,12 @@ impl Table {
     pub fn get(&self, key: &TableKey) -> Lookup {
         let table = self.open()?;
         let found = table.get(&key.bytes, SeqNo::MAX, key.hash).map_err(|error| self.bad(to_io(error)))?;
-        Ok(found.map(|item| to_row(item).value))
+        Ok(found.map(|item| to_row(item).value.map(detach)))
     }
 
     pub fn rows_from(&self, rank: u64, key: &[u8]) -> impl Iterator<Item = Result<Row, BadTable>> + use<'_> {
         let from = Slice::from(ranked(rank, key));
-        self.rows(self.open().map(|table| table.range(from..)))
+        self.rows(self.open().map(|table| table.range(from..).map_ok(detach_item)))
     }
 
     /// Reads the file from end to end, past the block cache.
@@ -179,7 +184,9 @@ impl Table {
             let mut reader = BufReader::with_capacity(self.meta.bytes.min(SCAN_BYTES) as usize, file);
             let next_block = move |_| {
                 let block = DataBlock::new(Block::from_reader(&mut reader, CompressionType::None)?);
-                Ok(Vec::from_iter(block.iter().map(|item| item.materialize(block.as_slice()))))
+                let items = block.iter().map(|item| item.materialize(block.as_slice()));
+                let is_large = block.as_slice().len() > LARGE_VALUE_BYTES;
+                Ok(Vec::from_iter(items.map(|item| if is_large { detach_item(item) } else { item })))
             };
             Ok((0..table.metadata.data_block_count).map(next_block).flatten_ok())
         }))
@@ -196,6 +203,34 @@ impl Table {
         let rows =
             items.into_iter().flatten().map(|item| item.map(to_row).map_err(|error| self.bad(to_io(error))));
         failure.into_iter().chain(rows)
+    }
+
+    /// The ranks of rows that each stand for an equal part of the table's bytes, so a large row comes several times.
+    ///
+    /// A block ends with the row that fills it, so the index has picked rows by their size already.
+    pub fn sample_by_size(&self) -> Result<&[u64], BadTable> {
+        if let Some(ranks) = self.sample.get() {
+            return Ok(ranks);
+        }
+        let table = self.open()?;
+        let index = table.regions.index.unwrap_or(table.regions.tli);
+        let read = || {
+            let mut file = open_for_small_reads(&self.path())?;
+            file.seek(SeekFrom::Start(*index.offset()))?;
+            let mut blocks = BufReader::with_capacity(SCAN_BYTES as usize, file.take(index.size().into()));
+            let count = SAMPLED_BYTES.min(table.metadata.data_block_count * 4);
+            let (step, mut ranks) = ((*index.offset()).div_ceil(count.max(1)), Vec::new());
+            while !blocks.fill_buf()?.is_empty() {
+                let block = IndexBlock::new(Block::from_reader(&mut blocks, CompressionType::None)?);
+                for handle in block.iter().map(|item| item.materialize(block.as_slice())) {
+                    let passed = (*handle.offset() + u64::from(handle.size()) + step / 2) / step;
+                    ranks.resize(passed as usize, bytes::Buf::get_u64(&mut &handle.end_key()[..]));
+                }
+            }
+            Ok(ranks)
+        };
+        let ranks = read().map_err(|error| self.bad(to_io(error)))?;
+        Ok(self.sample.get_or_init(|| ranks.into()))
     }
 
     pub fn open(&self) -> Result<lsm_tree::Table, BadTable> {
@@ -334,6 +369,17 @@ fn to_row(item: InternalValue) -> Row {
     Row { rank: bytes::Buf::get_u64(&mut key), key, value }
 }
 
+/// A slice keeps its whole block in memory. Only a value that fills a block is sure to be most of it.
+fn detach(value: Bytes) -> Bytes {
+    if value.len() < BLOCK_BYTES { Bytes::copy_from_slice(&value) } else { value }
+}
+
+fn detach_item(mut item: InternalValue) -> InternalValue {
+    item.key.user_key = Slice::from(&item.key.user_key[..]);
+    item.value = detach(item.value.into()).into();
+    item
+}
+
 fn to_io(error: lsm_tree::Error) -> io::Error {
     match error {
         lsm_tree::Error::Io(error) => error,
@@ -353,6 +399,8 @@ pub struct TableWriter {
 
 struct Unfinished {
     writer: lsm_tree::table::Writer,
+    /// The latest row. Whether it ends its block depends on the next.
+    held: Option<InternalValue>,
     file: File,
     table: Table,
     last_rank: u64,
@@ -388,6 +436,9 @@ impl TableWriter {
         if crossed.is_some() {
             self.finish_table()?;
         }
+        if row.value.as_ref().is_some_and(|value| value.len() >= LARGE_VALUE_BYTES) {
+            self.current = self.current.take().map(Unfinished::end_block).transpose()?;
+        }
         let open = match &mut self.current {
             Some(open) => open,
             none => none.insert(Unfinished::start(&self.table_cache, &row, self.has_filled_a_table)?),
@@ -406,7 +457,9 @@ impl TableWriter {
         open.last_rank = row.rank;
         // Which run a row is in decides its age, so every row has sequence number 0.
         let item = InternalValue::from_components(ranked(row.rank, &row.key), value, 0, kind);
-        open.writer.write(item).map_err(to_io)?;
+        if let Some(previous) = open.held.replace(item) {
+            open.writer.write(previous).map_err(to_io)?;
+        }
         if meta.bytes >= open.written_behind + WRITE_BEHIND_BYTES {
             open.written_behind = meta.bytes;
             write_behind(&open.file)?;
@@ -421,7 +474,8 @@ impl TableWriter {
     }
 
     fn finish_table(&mut self) -> io::Result<()> {
-        if let Some(Unfinished { writer, file, mut table, .. }) = self.current.take() {
+        if let Some(open) = self.current.take() {
+            let Unfinished { writer, file, mut table, .. } = open.end_block()?;
             let (_, written) = writer.finish().map_err(to_io)?.expect("a table is started for a row");
             table.meta.bytes = file.metadata()?.len();
             table.meta.tail_checksum = tail_checksum(&file, table.meta.bytes)?;
@@ -450,6 +504,16 @@ fn index_part_bytes(first: &Row, is_in_long_run: bool) -> u32 {
 }
 
 impl Unfinished {
+    /// `lsm-tree` ends a block only after a row that fills it.
+    fn end_block(mut self) -> io::Result<Self> {
+        if let Some(last) = self.held.take() {
+            self.writer = self.writer.use_data_block_size(0);
+            self.writer.write(last).map_err(to_io)?;
+            self.writer = self.writer.use_data_block_size(BLOCK_BYTES as u32);
+        }
+        Ok(self)
+    }
+
     fn start(table_cache: &Arc<TableCache>, first: &Row, is_in_long_run: bool) -> io::Result<Self> {
         let table = Table::new(table_cache, TableMeta { first_rank: first.rank, ..TableMeta::default() });
         let writer = lsm_tree::table::Writer::new(table.path(), 0, 0).map_err(to_io)?;
@@ -457,6 +521,7 @@ impl Unfinished {
         let writer = writer.use_meta_partition_size(index_part_bytes(first, is_in_long_run));
         Ok(Self {
             writer,
+            held: None,
             file: File::open(table.path())?,
             table,
             last_rank: first.rank,

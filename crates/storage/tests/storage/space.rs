@@ -228,3 +228,57 @@ fn a_store_that_is_short_of_room_frees_the_log_of_what_it_flushes() {
         assert_eq!(running.store.get(SHARD, format!("key {index}").as_bytes()).unwrap(), Some(value(index)));
     }
 }
+
+/// Writes or deletes the keys in one batch, and waits for its flush.
+fn write_and_flush(running: &mut Running, rows: impl Iterator<Item = (String, Option<usize>)>) {
+    let first = running.store.state(SHARD).log.last().index + 1;
+    let entry = |((key, bytes), index): ((String, Option<usize>), u64)| {
+        put(at(1, index), key, bytes.map(|bytes| vec![7; bytes].into()))
+    };
+    running.store.hold_log(SHARD, false);
+    running.store.append(SHARD, &rows.zip(first..).map(entry).collect::<Vec<_>>());
+    running.store.commit(SHARD, u64::MAX);
+    running.until(|store| store.usage(SHARD).backlog_bytes == 0);
+}
+
+#[test]
+fn a_few_large_values_that_go_among_many_small_ones_give_their_space_back() {
+    for replacement in [None, Some(10)] {
+        let home = Home::in_memory();
+        let mut running = home.open(Limits { table_bytes: 64 << 20, segment_bytes: 1 << 20, ..TINY });
+        let small = |bytes| (0..5000).map(move |number| (format!("small {number}"), bytes));
+        let large = |bytes| (0..8).map(move |number| (format!("large {number}"), bytes));
+        write_and_flush(&mut running, small(Some(100)).chain(large(Some(1 << 20))));
+        write_and_flush(&mut running, small(replacement).chain(large(replacement)));
+        running.until(|store| store.usage(SHARD).bytes < 1 << 20);
+    }
+}
+
+#[test]
+fn an_idle_shard_that_is_short_of_room_gives_back_even_what_no_estimate_shows() {
+    let home = Home::in_memory();
+    let limits = Limits { table_bytes: 64 << 20, tick: Duration::from_millis(20), ..TINY };
+    let mut running = home.open(limits);
+    let rows = |bytes| (0..2000).map(move |number| (format!("key {number}"), bytes));
+    write_and_flush(&mut running, rows(Some(1000)));
+    let before = running.store.usage(SHARD).bytes;
+    running.store.keep_compact([SHARD].into());
+    write_and_flush(&mut running, rows(None).take(10));
+    running.until(|store| store.usage(SHARD).bytes < before);
+}
+
+#[test]
+fn what_is_read_keeps_no_large_neighbour_in_memory() {
+    let home = Home::in_memory();
+    let mut running = home.open(Limits { table_bytes: 64 << 20, ..TINY });
+    let rows = (0..100).map(|number| (format!("key {number}"), Some([30, 1 << 20][number % 2])));
+    write_and_flush(&mut running, rows);
+    // What is part of a block can't grow in place to the block's size.
+    let is_its_own = |bytes: bytes::Bytes| bytes.try_into_mut().is_ok_and(|it| it.capacity() < 4096);
+    for number in (0..100).step_by(2) {
+        assert!(is_its_own(running.store.get(SHARD, format!("key {number}").as_bytes()).unwrap().unwrap()));
+    }
+    let page = running.store.scan(SHARD, 0, 1000).unwrap();
+    assert!(page.keys.len() < 100 && page.next_rank.is_some(), "a page read all 50 MiB");
+    assert!(page.keys.into_iter().all(is_its_own));
+}
