@@ -120,7 +120,7 @@ impl Member {
     fn carry_out(self: &Rc<Self>, output: Output<Verdict>) {
         match output {
             Output::Reply(..) => unreachable!("the core makes answers of them"),
-            Output::Send(to, message) => self.peers.send(self, to, &message),
+            Output::Send(to, message) => self.peers.send(self, to, message),
             Output::Report(report) => {
                 debug!(?report);
                 self.control.report(report);

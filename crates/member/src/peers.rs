@@ -1,7 +1,7 @@
 //! Connections to other members, made when first needed. Replication resends what a broken one loses.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
@@ -23,14 +23,35 @@ const REDIAL_DELAY: Duration = Duration::from_millis(50);
 /// More than this is queued only for a peer that is cut off, and then it is dropped.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
+const KEPT_MESSAGES: usize = 256;
+/// About how much is encoded for one write.
+const WRITE_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 struct Link {
     /// The process at the other end, or the one being dialled.
     boot: Cell<Option<BootId>>,
-    queued: RefCell<Vec<u8>>,
+    /// Encoded only when their turn comes. Until then they share their entries with the log.
+    queued: RefCell<VecDeque<Message>>,
+    queued_bytes: Cell<usize>,
     has_queued: Notify,
     close: Notify,
+}
+
+impl Link {
+    fn encode_some(&self, buffer: &mut Vec<u8>, most_bytes: usize) {
+        let mut queued = self.queued.borrow_mut();
+        while let Some(message) = queued.pop_front_if(|_| buffer.len() < most_bytes) {
+            self.queued_bytes.update(|bytes| bytes - message.bytes());
+            buffer.reserve(message.bytes());
+            frame::encode(&message, buffer).expect("requests are limited to far less than a frame");
+        }
+        if queued.is_empty() {
+            queued.shrink_to(KEPT_MESSAGES);
+        } else {
+            self.has_queued.notify_one();
+        }
+    }
 }
 
 /// The link that each peer is sent to on.
@@ -38,7 +59,7 @@ struct Link {
 pub struct Peers(RefCell<BTreeMap<MemberId, Rc<Link>>>);
 
 impl Peers {
-    pub fn send(&self, member: &Rc<Member>, to: MemberId, message: &Message) {
+    pub fn send(&self, member: &Rc<Member>, to: MemberId, message: Message) {
         let mut links = self.0.borrow_mut();
         let link = match links.get(&to) {
             Some(link) => link,
@@ -56,8 +77,9 @@ impl Peers {
         if queued.is_empty() {
             link.has_queued.notify_one();
         }
-        if queued.len() < MAX_QUEUED_BYTES {
-            frame::encode(message, &mut queued).expect("requests are limited to far less than a frame");
+        if link.queued_bytes.get() < MAX_QUEUED_BYTES {
+            link.queued_bytes.update(|bytes| bytes + message.bytes());
+            queued.push_back(message);
         }
     }
 
@@ -141,8 +163,9 @@ async fn write_messages(member: &Member, to: MemberId, socket: &LinkSocket, link
     loop {
         link.has_queued.notified().await;
         gate.opened().await;
-        std::mem::swap(&mut sending, &mut link.queued.borrow_mut());
         let delay = gate.delay();
+        // An acted delay is to slow each message, and not to narrow the link.
+        link.encode_some(&mut sending, if delay.is_zero() { WRITE_BYTES } else { usize::MAX });
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }

@@ -19,6 +19,21 @@ pub struct Message {
     pub(crate) body: Body,
 }
 
+impl Message {
+    /// About how much memory it holds.
+    pub fn bytes(&self) -> usize {
+        let carried = match &self.body {
+            Body::Ask(Ask::Append(Append { entries, .. }))
+            | Body::Answer(Answer::Fetched { entries, .. }) => {
+                entries.iter().map(|entry| size_of::<Entry>() + entry.size()).sum()
+            }
+            Body::Answer(Answer::Rows(page)) => page.rows.iter().map(|(_, value)| value.len()).sum(),
+            _ => 0,
+        };
+        size_of::<Self>() + carried
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Ask(Ask),

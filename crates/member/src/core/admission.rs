@@ -19,8 +19,12 @@ use super::{Command, Forwarded, MemberStore, RequestMeter};
 
 /// Past this many bytes of started requests in all, each shard gets only a small share, so that one that is stalled
 /// can't hold up the others.
-const BUSY_BYTES: usize = 64 << 20;
+const BUSY_BYTES: usize = 24 << 20;
 const SHARES: usize = 64;
+/// A share lets in one request of any size, and shards are many. So past this many bytes only small requests start, and
+/// past this many of values read, none does.
+const MOST_BYTES: usize = 32 << 20;
+const SMALL_REQUEST_BYTES: usize = 16 << 10;
 /// How often both are halved for writes, when flushes or merges are as far behind as they may get. Slower syncs alone
 /// would not slow writers who have megabytes on the way.
 const BUSY_HALVINGS: f64 = 12.0;
@@ -39,6 +43,8 @@ pub(super) struct Admission<C> {
     pub meter: RequestMeter,
     started: Slab<Started>,
     started_bytes: usize,
+    /// The part of those that is values read.
+    read_bytes: usize,
     started_bytes_of: FxHashMap<Option<ShardId>, usize>,
     links: FxHashMap<LinkId, Link>,
     lines: FxHashMap<(LinkId, u16), VecDeque<Waiting<C>>>,
@@ -64,6 +70,7 @@ struct Started {
     id: CopyId,
     shard: Option<ShardId>,
     bytes: usize,
+    read_bytes: usize,
     may_write: Option<bool>,
     arrived: Time,
 }
@@ -78,6 +85,7 @@ impl<C> Default for Admission<C> {
             meter,
             started,
             started_bytes,
+            read_bytes: 0,
             started_bytes_of,
             links,
             lines,
@@ -181,6 +189,8 @@ impl<C: Command> Admission<C> {
         let has_share = || {
             let started = self.started_bytes_of.get(&node.routing().shard_of(stamp.slot));
             started.is_none_or(|bytes| *bytes < busy_bytes / SHARES)
+                && self.read_bytes < MOST_BYTES
+                && (self.started_bytes < MOST_BYTES || request.bytes() <= SMALL_REQUEST_BYTES)
         };
         !request.is_cold
             && self.links.get(&link).is_none_or(|link| link.unsent_bytes < LINK_BYTES)
@@ -202,8 +212,10 @@ impl<C: Command> Admission<C> {
         }
         let may_write = command.as_ref().map(C::may_write);
         let place = self.started.vacant_entry();
-        let bytes = bytes + node.request(place.key() as Ticket, Forwarded { stamp, command, lacks_room });
-        place.insert(Started { link, id, shard, bytes, may_write, arrived });
+        let read_bytes = node.request(place.key() as Ticket, Forwarded { stamp, command, lacks_room });
+        let bytes = bytes + read_bytes;
+        place.insert(Started { link, id, shard, bytes, read_bytes, may_write, arrived });
+        self.read_bytes += read_bytes;
         self.started_bytes += bytes;
         *self.started_bytes_of.entry(shard).or_default() += bytes;
     }
@@ -214,7 +226,9 @@ impl<C: Command> Admission<C> {
         ticket: Ticket,
         outcome: Outcome<Verdict>,
     ) {
-        let Started { link, id, shard, bytes, may_write, arrived } = self.started.remove(ticket as usize);
+        let Started { link, id, shard, bytes, read_bytes, may_write, arrived } =
+            self.started.remove(ticket as usize);
+        self.read_bytes -= read_bytes;
         self.started_bytes -= bytes;
         *self.started_bytes_of.get_mut(&shard).expect("it was counted") -= bytes;
         self.meter.note(&outcome, may_write, node.now().saturating_sub(arrived));

@@ -65,18 +65,25 @@ impl Segment {
 
     /// After a failure the call can be repeated.
     pub fn append(&mut self, header: &[u8], records: &[u8]) -> io::Result<()> {
-        let kept = self.tail.len();
+        let before = (self.tail.clone(), self.tail_offset);
         self.tail.extend_from_slice(header);
-        self.tail.extend_from_slice(records);
+        // A large frame isn't copied whole.
+        let mut parts = records.chunks(KEPT_BUFFER_BYTES / 2);
+        let mut written = self.append_part(parts.next().unwrap_or_default(), records.len());
+        written = written.and_then(|()| parts.try_for_each(|part| self.append_part(part, records.len())));
+        written.inspect_err(|_| (self.tail, self.tail_offset) = before)
+    }
+
+    fn append_part(&mut self, part: &[u8], frame_bytes: usize) -> io::Result<()> {
+        self.tail.extend_from_slice(part);
         let used = self.tail.len();
         let growth = (self.length as usize).clamp(MIN_GROWTH, MAX_GROWTH);
         // After a large frame, zeros would cost more than they save.
-        let zeros = if self.offset() > self.length && records.len() < growth / 4 { growth } else { 0 };
-        let written = match self.write_tail(used + zeros) {
+        let zeros = if self.offset() > self.length && frame_bytes < growth / 4 { growth } else { 0 };
+        match self.write_tail(used + zeros) {
             Err(error) if is_full(&error) && zeros > 0 => self.write_tail(used),
             written => written,
-        };
-        written.inspect_err(|_| self.tail.truncate(kept))?;
+        }?;
         let whole_blocks = used - used % BLOCK_BYTES;
         self.tail.copy_within(whole_blocks..used, 0);
         self.tail.truncate(used - whole_blocks);
