@@ -12,7 +12,8 @@ operator took any leader that answered.
 **Fix.** Everyone keeps the highest lineage that they have heard of, and follows no lower one
 ([the table](../../docs/internals/coordinators.md#lineages)). Each leader compares lineages with the members that have no
 session with it. A member that hears of a higher one ends its older epochs at once, so an old primary neither reads nor
-vouches for a proof. A late call to bootstrap starts nothing once there has been a restart.
+vouches for a proof. `ebb recover` stores the new lineage at once, and no volume goes on an earlier quorum's proof.
+A late call to bootstrap starts nothing once there has been a restart.
 
 **Cost.** No shard serves between a restart of the quorum and its recovery; shards with all their replicas used to. A
 leader dials up to 32 absent members a second. Each volume of a recovered cluster gains a small file.

@@ -141,6 +141,11 @@ pub enum Command {
         /// And any volume that the store has yet to learn of.
         unknown: bool,
     },
+    /// From `ebb recover`: the coordinators have started again in this lineage, so earlier ones count no more.
+    RaiseLineage {
+        cluster: String,
+        lineage: ebb_protocol::Lineage,
+    },
     /// From `ebb recover`: these members were proved to be spare, but their copies may be needed after all.
     Recall {
         cluster: String,

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
-use ebb_protocol::ClusterId;
+use ebb_protocol::{ClusterId, Lineage};
 use serde::{Deserialize, Serialize};
 
 use super::{Cluster, Host, Layout, Requests, Secret, Volume};
@@ -32,6 +32,8 @@ pub struct VolumeLabel {
     pub predecessors: Vec<ClusterId>,
     #[serde(default)]
     pub host: Option<Host>,
+    #[serde(default)]
+    pub lineage: Lineage,
 }
 
 impl VolumeLabel {
@@ -70,6 +72,7 @@ impl VolumeLabel {
             annotations: cluster.metadata.annotations.clone(),
             predecessors: cluster.predecessors.clone(),
             host: host.map(lasting),
+            lineage: cluster.state.lineage,
         }
     }
 }

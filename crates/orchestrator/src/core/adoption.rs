@@ -174,6 +174,7 @@ impl Transaction<'_> {
         cluster.state.presumed |= !cluster.state.initialised && !volume_known;
         cluster.state.presumed &= !label.initialised;
         cluster.state.initialised |= label.initialised || !volume_known;
+        cluster.state.lineage = cluster.state.lineage.max(label.lineage);
         let is_news = !volume_known || known.as_ref() != Some(&cluster);
         // The pods in an old store may have been replaced since. Going back to them would restart every member.
         let is_old = is_news || (self.core.has_adopted && cluster.requests.adopted);

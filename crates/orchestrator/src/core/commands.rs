@@ -67,7 +67,10 @@ impl Transaction<'_> {
         if !dry_run
             && !matches!(
                 command,
-                Command::DeletePods { .. } | Command::Note { .. } | Command::KeepVolumes { .. }
+                Command::DeletePods { .. }
+                    | Command::Note { .. }
+                    | Command::KeepVolumes { .. }
+                    | Command::RaiseLineage { .. }
             )
         {
             self.check_ready_for_requests()?;
@@ -103,6 +106,7 @@ impl Transaction<'_> {
             Command::KeepVolumes { cluster, members, unknown } => {
                 self.keep_volumes(&cluster, &members, unknown)?
             }
+            Command::RaiseLineage { cluster, lineage } => self.raise_lineage(&cluster, lineage)?,
             Command::Recall { cluster, members } => self.recall(&cluster, &members, by)?,
             Command::DeleteCluster { cluster, destroy_data } => {
                 self.delete_cluster(&cluster, destroy_data, by)?

@@ -111,6 +111,12 @@ impl Transaction<'_> {
                 "{name} is paused, stopped or being adopted, so no volume goes"
             )));
         }
+        // A lineage's maps are numbered above it.
+        if proof.map_version < cluster.state.lineage {
+            return Err(Error::refused(format!(
+                "the proof is from coordinators that {name} had before a recovery"
+            )));
+        }
         let ticket_age =
             if Guard::Ticket.holds() { self.check_ticket(ticket, proof, seen)? } else { Time::ZERO };
         self.check_store_is_current(name)?;

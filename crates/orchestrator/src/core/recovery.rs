@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ebb_api::{Change, Outcome, Record, Result, Stage, Volume};
-use ebb_protocol::MemberId;
+use ebb_protocol::{Lineage, MemberId};
 
 use super::Transaction;
 use crate::lookup;
@@ -24,6 +24,14 @@ impl Transaction<'_> {
         cluster.requests.keeps_found_volumes |= unknown || volumes.len() + tombstones.len() < members.len();
         volumes.into_iter().for_each(|volume| self.put_volume(volume));
         tombstones.into_iter().for_each(|gone| self.change(Change::Tombstone(gone.metadata.uid, Some(gone))));
+        self.put_cluster(cluster);
+        Ok(Outcome::default())
+    }
+
+    /// The operator may be able to reach only the old coordinators, so it isn't left to find this out.
+    pub(super) fn raise_lineage(&mut self, name: &str, lineage: Lineage) -> Result<Outcome> {
+        let mut cluster = lookup::cluster(self.objects(), name)?.clone();
+        cluster.state.lineage = cluster.state.lineage.max(lineage);
         self.put_cluster(cluster);
         Ok(Outcome::default())
     }

@@ -103,6 +103,14 @@ fn an_operator_paused_between_proof_and_delete_is_refused() {
 }
 
 #[test]
+fn a_proof_by_the_coordinators_from_before_a_recovery_is_refused() {
+    let recover = |story: &mut Story| {
+        story.command(Command::RaiseLineage { cluster: "db".into(), lineage: 1 << 32 }).unwrap();
+    };
+    assert_kept_after(recover, ErrorKind::Refused, "before a recovery");
+}
+
+#[test]
 fn nothing_is_destroyed_while_the_coordinators_are_silent() {
     assert_kept_after(|story| story.observed.clear(), ErrorKind::Refused, "do not answer");
 }

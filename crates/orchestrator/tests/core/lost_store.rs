@@ -35,6 +35,15 @@ fn a_lost_store_is_rebuilt_from_volumes_and_their_pods_keep_running() {
 }
 
 #[test]
+fn the_lineage_outlives_a_lost_store() {
+    let mut before = Story::with_cluster();
+    before.command(Command::RaiseLineage { cluster: "db".into(), lineage: 7 }).unwrap();
+    let mut story = Story::empty();
+    rejoin(&mut story, before.objects());
+    assert_eq!(story.objects().directory("db").lineage, 7);
+}
+
+#[test]
 fn an_old_store_takes_the_newer_spec_and_members_from_the_disks() {
     let mut story = Story::with_cluster();
     let old_copy = story.disk.clone();
