@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use ebb_api::{Client, ErrorKind, Filter, Objects, OperatorLaunch, Snapshot, Touched};
 use ebb_protocol::launch::LAUNCH_FORMAT;
 use tokio::sync::watch;
@@ -44,7 +44,11 @@ async fn serve(launch_file: &Path) -> anyhow::Result<()> {
                 }
             },
             Some(ended) = fleet.tasks.join_next() => match ended {
-                Ok(failure) => bail!("stopping: {failure}"),
+                // No error: an operator whose pod is deleted may hear of it before it is killed.
+                Ok(fenced) => {
+                    tracing::warn!("stopping: {fenced}");
+                    return Ok(());
+                }
                 Err(error) => ensure!(error.is_cancelled(), "stopping: {error}"),
             },
         }
