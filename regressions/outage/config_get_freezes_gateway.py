@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A client of one cluster can't freeze the gateway that other clusters share (S5, S2, C10).
 
 Six connections that are logged in to `other` each send one `CONFIG GET` with three long patterns, which is 24 MiB and within

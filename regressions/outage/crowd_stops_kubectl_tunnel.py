@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """No crowd of callers can stop a process (S5), the tunnel that `kubectl` uses with several controllers included (M26).
 
 With the advised limit of 4,096 open files, 5,000 idle connections with no credentials are made to the tunnel's port on loopback.

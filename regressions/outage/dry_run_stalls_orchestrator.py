@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A dry run answers within about a second, and changes nothing (M8, M13), at any size that a spec may have (V13).
 
 `ebb scale --all --members 10000 --dry-run` is run on two clusters of 5. It must answer within 5 s, no host may be marked

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """No request to the Kubernetes API stops the orchestrator, or makes it take memory without bound (S5, M21).
 
 It sends what `kubectl patch cluster db --type json --dry-run=server -p ...` sends, twice:

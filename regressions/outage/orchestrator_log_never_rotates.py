@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """The orchestrator's log is rotated at 4 MiB while it runs, like every other (S13).
 
 Every event is a line of that log. To make a long life's worth of them quickly, `ebb maintenance` is given a long list of names

@@ -16,7 +16,7 @@ pub fn play(role: Role, path: &Path) -> ExitCode {
     set_priority(matches!(role, Role::Orchestrator | Role::Operator | Role::Agent));
     let run = match role {
         Role::Member => return ebb_member::run(path, start_logging),
-        Role::Orchestrator => ebb_orchestrator::run,
+        Role::Orchestrator => run_orchestrator,
         Role::Operator => ebb_operator::run,
         Role::Agent => ebb_host::run_agent,
         Role::Endpoint => ebb_host::run_endpoint,
@@ -26,6 +26,15 @@ pub fn play(role: Role, path: &Path) -> ExitCode {
     };
     start_logging(Level::INFO);
     run(path)
+}
+
+fn run_orchestrator(home: &Path) -> ExitCode {
+    let bound = || ebb_host::files::keep_log_bounded(ebb_api::Home::new(home)?.orchestrator_log());
+    if let Err(error) = bound() {
+        tracing::error!("{error:#}");
+        return ExitCode::FAILURE;
+    }
+    ebb_orchestrator::run(home)
 }
 
 /// Members give up the priority that they inherit from their agent. A niceness that someone chose is left alone.

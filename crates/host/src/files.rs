@@ -3,7 +3,8 @@
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ebb_files::open_private;
@@ -14,6 +15,7 @@ use crate::limits::explain;
 
 /// A log is moved to `NAME.old` once it is this long.
 const LOG_BYTES: u64 = 4 << 20;
+const LOG_CHECK: Duration = Duration::from_secs(5);
 
 pub fn create_private_dir(path: &Path) -> Result<()> {
     let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
@@ -99,6 +101,17 @@ pub fn bound_log(path: &Path) -> io::Result<()> {
         log.set_len(0)?;
     }
     Ok(())
+}
+
+/// For as long as the process lives.
+pub fn keep_log_bounded(path: PathBuf) -> Result<()> {
+    let tidy = move || {
+        loop {
+            let _ = bound_log(&path);
+            std::thread::sleep(LOG_CHECK);
+        }
+    };
+    std::thread::Builder::new().name("log".into()).spawn(tidy).map(drop).map_err(explain)
 }
 
 /// The last line of a log that says anything, safe to show on a terminal. On a full disk that may be an old line,

@@ -128,7 +128,7 @@ pub(crate) async fn run_on_host(settings_file: &Path) -> Result<()> {
 async fn run(host: Option<String>, folder: PathBuf, ports: Ports, client: Client) -> Result<()> {
     files::create_private_dir(&folder)?;
     let _lock = files::lock_soon(&folder.join("lock"))?.context("it is already running")?;
-    tokio::spawn(keep_bounded(folder.join("log")));
+    files::keep_log_bounded(folder.join("log"))?;
     let remembered =
         files::read_json(&remembered_file(&folder)).ok().filter(|it: &Remembered| it.format == FORMAT);
     let role = if host.is_some() { Role::Host } else { Role::Endpoint };
@@ -152,14 +152,6 @@ fn may_be_quiet(port: u16) -> bool {
 
 fn remembered_file(folder: &Path) -> PathBuf {
     folder.join("served.json")
-}
-
-async fn keep_bounded(log: PathBuf) {
-    loop {
-        let log = log.clone();
-        let _ = off_thread(move || Ok(files::bound_log(&log)?)).await;
-        sleep(TIDY_EVERY).await;
-    }
 }
 
 impl Front {

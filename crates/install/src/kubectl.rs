@@ -14,6 +14,7 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use ebb_api::{Client, Credentials, Home, SERVER_NAME};
 use ebb_host::files;
 use ebb_host::process::{Process, Role};
+use ebb_net::{Place, Unauthenticated};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
@@ -22,6 +23,7 @@ use super::Installation;
 const EXEC_VERSION: &str = "client.authentication.k8s.io/v1";
 /// A client that runs for long asks for its token again before the tunnel can have ended.
 const TOKEN_LASTS: Duration = Duration::from_secs(60);
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_IDLE: Duration = Duration::from_secs(600);
 
 impl Installation {
@@ -62,7 +64,7 @@ impl Installation {
     /// Starts the tunnel unless it runs, and returns the token in the form that `kubectl` takes.
     pub fn kubectl_token(&self) -> Result<Value> {
         let token = Credentials::read(&self.home.token_file())?.token;
-        let (address, log) = (self.tunnel_address()?, self.home.root().join("tunnel.log"));
+        let (address, log) = (self.tunnel_address()?, log_file(&self.home));
         if TcpStream::connect(address).is_err() {
             Process::spawn(Role::Tunnel.daemon(&self.executable, self.home.root(), &log)?)?;
             files::soon(|| Ok(TcpStream::connect(address).ok()))?
@@ -90,6 +92,10 @@ fn address_file(home: &Home) -> PathBuf {
     home.root().join("tunnel.json")
 }
 
+fn log_file(home: &Home) -> PathBuf {
+    home.root().join("tunnel.log")
+}
+
 /// `ebb internal tunnel HOME`. It ends when it has been idle for a while.
 pub fn run_tunnel(home: &Path) -> ExitCode {
     ebb_host::serve(async {
@@ -97,10 +103,21 @@ pub fn run_tunnel(home: &Path) -> ExitCode {
         let address: SocketAddr = files::read_json(&address_file(&home))?;
         let listener = tokio::net::TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
-        let mut connections = JoinSet::new();
+        files::keep_log_bounded(log_file(&home))?;
+        let (mut connections, silent) = (JoinSet::new(), Unauthenticated::default());
         loop {
             tokio::select! {
-                accepted = listener.accept() => drop(connections.spawn(pass_on(home.clone(), accepted?.0))),
+                accepted = listener.accept() => match accepted {
+                    Ok((caller, peer)) => {
+                        connections.spawn(pass_on(home.clone(), caller, silent.enter(peer.ip())));
+                        // A displaced connection closes when its task next runs.
+                        tokio::task::yield_now().await;
+                    }
+                    Err(error) => {
+                        eprintln!("cannot accept a connection: {error}");
+                        tokio::time::sleep(ACCEPT_PAUSE).await;
+                    }
+                },
                 Some(ended) = connections.join_next() => ended?.unwrap_or_else(|error| eprintln!("{error:#}")),
                 () = tokio::time::sleep(LONGEST_IDLE), if connections.is_empty() => return Ok(()),
             }
@@ -108,9 +125,11 @@ pub fn run_tunnel(home: &Path) -> ExitCode {
     })
 }
 
-async fn pass_on(home: Home, mut caller: tokio::net::TcpStream) -> Result<()> {
+async fn pass_on(home: Home, mut caller: tokio::net::TcpStream, place: Place) -> Result<()> {
     // One that sends nothing only wanted to know whether the tunnel runs.
-    if caller.peek(&mut [0]).await? > 0 {
+    if place.hold(caller.peek(&mut [0])).await.transpose()?.is_some_and(|bytes| bytes > 0) {
+        // From here on the leader judges the caller, and closes the connection of a stranger.
+        drop(place);
         Client::for_home(&home)?.splice_to_leader(&mut caller).await?;
     }
     Ok(())

@@ -1,6 +1,6 @@
 //! What a request would do, worked out by the code that will do it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_api::words::bytes;
 use ebb_api::{Cluster, HostPreview, Joiner, Leaver, Preview, Snapshot, ZonePreview, split_member_name};
@@ -82,11 +82,11 @@ pub fn refine_preview(preview: &mut Preview, snapshot: &Snapshot, volume_size: u
     let seconds_a_byte = preview.eta_seconds.map(|eta| eta / preview.bytes_to_move.max(1) as f64);
     preview.eta_seconds = seconds_a_byte.map(|seconds| seconds * placed.bytes_to_move as f64);
     preview.bytes_to_move = placed.bytes_to_move;
+    let joiners = preview.joining.iter().filter_map(|new| Some((id_of(&new.member)?, &new.zone)));
+    let zones =
+        BTreeMap::from_iter(joiners.chain(snapshot.volumes.iter().map(|(id, volume)| (*id, &volume.zone))));
     for zone in &mut preview.zones {
-        let joins =
-            |id| preview.joining.iter().any(|new| new.zone == zone.name && id_of(&new.member) == Some(id));
-        let in_zone =
-            |id| snapshot.volumes.get(&id).map_or_else(|| joins(id), |volume| volume.zone == zone.name);
+        let in_zone = |id| zones.get(&id) == Some(&&zone.name);
         let fullest = placed.bytes_after.iter().filter(|(id, _)| in_zone(*id)).map(|(_, bytes)| *bytes).max();
         zone.fullness_after = fullness(&zone.name, fullest, volume_size, &preview.hosts);
     }

@@ -81,6 +81,9 @@ fn config(subcommand: &[u8], patterns: &[Bytes]) -> Reply {
     if !is(subcommand, "get") || patterns.is_empty() {
         return unknown_subcommand("CONFIG", subcommand);
     }
+    if let Err(refusal) = glob::check_size(patterns.iter().map(|pattern| pattern.len().max(1)).sum()) {
+        return refusal;
+    }
     let wanted = |name: &str| {
         patterns.iter().any(|pattern| is(pattern, name) || glob::matches(pattern, name.as_bytes()))
     };

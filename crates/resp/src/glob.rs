@@ -1,5 +1,17 @@
 //! Redis's glob patterns over raw bytes: `*`, `?`, `[a-c]`, `[^a]` and `\`.
 
+use crate::reply::Reply;
+
+/// For all of one command's patterns together, since nothing else is served while they are matched.
+const MAX_PATTERN_BYTES: usize = 1024;
+
+pub(crate) fn check_size(bytes: usize) -> Result<(), Reply> {
+    if bytes > MAX_PATTERN_BYTES {
+        return Err(Reply::error("ERR pattern is too large: it may have 1 KiB"));
+    }
+    Ok(())
+}
+
 /// Takes at most pattern length times text length steps, whatever the pattern.
 pub(crate) fn matches(mut pattern: &[u8], mut text: &[u8]) -> bool {
     // Only the latest star ever needs to take more text.

@@ -11,9 +11,8 @@ use crate::reply::{NOT_AN_INTEGER, Reply, SYNTAX_ERROR};
 use crate::table::is;
 use crate::{Server, glob};
 
-/// A page is read while the member does nothing else, so `COUNT` is capped, and so is a pattern.
+/// A page is read while the member does nothing else, so `COUNT` is capped.
 const MAX_COUNT: i64 = 1000;
-const MAX_PATTERN_BYTES: usize = 1024;
 
 /// Begins the keys in which an earlier release kept the outcomes of proxied writes. They are none of the user's.
 const OLD_RECEIPTS: &[u8] = b"\0\xffebb-receipt\x01";
@@ -81,9 +80,7 @@ impl Page {
                 _ => return Err(SYNTAX_ERROR),
             }
         }
-        if pattern.as_ref().is_some_and(|pattern| pattern.len() > MAX_PATTERN_BYTES) {
-            return Err(Reply::error("ERR pattern is too large: it may have 1 KiB"));
-        }
+        glob::check_size(pattern.as_ref().map_or(0, Bytes::len))?;
         let slot = slot_of_rank(cursor).filter(|_| wants_strings).ok_or_else(finished)?;
         Ok(Self { slot, cursor, count, pattern, only_if_moved: false, shard_end: 0, cursor_after_shard: 0 })
     }

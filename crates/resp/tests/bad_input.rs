@@ -79,6 +79,13 @@ fn a_value_that_is_named_many_times_is_read_once() {
 }
 
 #[test]
+fn the_patterns_of_one_command_are_capped_together() {
+    let (mut connection, half) = (Connection::logged_in(), [b'*'; 512]);
+    assert!(connection.call(&[b"CONFIG", b"GET", &half, &half]).contains("appendonly"));
+    assert!(connection.call(&[b"CONFIG", b"GET", &half, &half, b"*"]).contains("too large"));
+}
+
+#[test]
 fn short_arguments_are_capped_by_their_number() {
     let mut connection = Connection::logged_in();
     let mset = |pairs| [&[b"MSET".as_slice()], &[b"k".as_slice(), b"v"].repeat(pairs)[..]].concat();

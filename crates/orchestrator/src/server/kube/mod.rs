@@ -2,6 +2,7 @@
 
 mod conditions;
 mod discovery;
+mod patch;
 mod read;
 mod render;
 mod write;

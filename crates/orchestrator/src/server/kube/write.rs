@@ -10,7 +10,7 @@ use ebb_api::{Command, Error, Manifest, PodSelection, Scale};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{Answer, not_found, read, render::Kind};
+use super::{Answer, not_found, patch, read, render::Kind};
 use crate::server::App;
 
 const SET_BY_SERVER: [&str; 4] = ["uid", "resourceVersion", "generation", "creationTimestamp"];
@@ -54,8 +54,7 @@ fn updated(mut object: Value, headers: &HeaderMap, body: &[u8]) -> Answer<Value>
         }
         json_patch::merge(&mut object, &patch);
     } else if content_type.contains("json-patch") {
-        let patch: json_patch::Patch = serde_json::from_slice(body).map_err(invalid)?;
-        json_patch::patch(&mut object, &patch).map_err(invalid)?;
+        patch::apply(&mut object, &serde_json::from_slice(body).map_err(invalid)?)?;
     } else if content_type.contains("merge-patch") {
         json_patch::merge(&mut object, &serde_json::from_slice(body).map_err(invalid)?);
     } else {
