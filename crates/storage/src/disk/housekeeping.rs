@@ -12,6 +12,7 @@ use super::DiskStore;
 use super::garbage::Debt;
 use super::governor::GOVERNOR;
 use super::jobs::{Lane, Report, Subject};
+use super::log::scrub::LogScrub;
 use super::merges::MergePolicy;
 use super::replica::Replica;
 use super::summary::Summary;
@@ -66,6 +67,7 @@ pub struct Housekeeping {
     /// Tables are scrubbed in the order of their numbers.
     pub last_scrubbed: u64,
     scrub_debt: u64,
+    pub log_scrub: LogScrub,
 }
 
 impl DiskStore {
@@ -114,6 +116,7 @@ impl DiskStore {
     fn look_at_replicas(&mut self) {
         self.recheck_suspects();
         self.call_off_needless_mends();
+        self.flush_from_damaged_log();
         for shard in self.replicas.changed().to_vec() {
             self.drop_suspect_entries(shard);
             if self.replicas.change(shard).trim(self.limits.held_log_bytes) {
@@ -183,6 +186,7 @@ impl DiskStore {
             Report::Flushed(subject, plan, flushed) => self.finish_flush(subject, plan, flushed),
             Report::Merged(subject, inputs, merged) => self.finish_merge(subject, &inputs, merged),
             Report::Scrubbed(bad_tables) => bad_tables.iter().for_each(|bad| self.suspect(bad)),
+            Report::LogScrubbed(segment, checked) => self.finish_log_scrub(segment, checked),
             Report::Damaged(bad) => self.suspect(&bad),
             Report::Rechecked(tables) => {
                 tables.into_iter().for_each(|(number, is_sound)| self.finish_recheck(number, is_sound))
@@ -262,8 +266,8 @@ impl DiskStore {
 
     /// An empty store sets no timer.
     fn schedule_tick(&mut self) {
-        let has_tables = self.summaries.replicas_with_tables > 0;
-        if self.housekeeping.next_tick.is_none() && (has_tables || self.has_memory_to_give_back()) {
+        let has_data = self.summaries.replicas_with_tables > 0 || self.summaries.oldest().is_some();
+        if self.housekeeping.next_tick.is_none() && has_data {
             // Members that started together would otherwise all scrub at the same moment.
             let wait = self.limits.tick.mul_f64(rand::random_range(0.5..1.5));
             self.housekeeping.next_tick = Some(Instant::now() + wait);
@@ -291,6 +295,7 @@ impl DiskStore {
         });
         self.flushes.for_garbage.extend(overdue.map(|(shard, _)| *shard));
         self.scrub_some();
+        self.scrub_log();
     }
 
     fn scrub_some(&mut self) {

@@ -11,6 +11,7 @@ use ebb_protocol::store::Place;
 use super::backlog::spill_row;
 use super::entry::StoredEntry;
 use super::governor::Purpose;
+use super::log::scrub;
 use super::mend::{Mended, Mender};
 use super::replica::Stamp;
 use super::shadow::{ROW_OVERHEAD_BYTES, Shadow};
@@ -33,6 +34,7 @@ pub enum Lane {
     /// A merge in its lane would yield to clients, and keep the copy waiting.
     TrimForCopy,
     Scrub,
+    LogScrub,
     /// It has no bound, since a mend may wait for ever.
     Mend,
 }
@@ -92,6 +94,7 @@ pub enum Report {
     /// With the ids of the runs that were merged.
     Merged(Subject, Vec<u64>, Result<Option<Run>, Fault>),
     Scrubbed(Vec<BadTable>),
+    LogScrubbed(u64, std::io::Result<u64>),
     /// Suspect tables, and whether each is sound now.
     Rechecked(Vec<(u64, bool)>),
     /// A mend waits for the rows from this place on.
@@ -124,7 +127,7 @@ pub struct Jobs {
     table_cache: Arc<TableCache>,
     pub reporter: Reporter,
     reports: mpsc::Receiver<(Option<Lane>, Report)>,
-    running: [usize; 6],
+    running: [usize; 7],
     threads: Vec<JoinHandle<()>>,
     closing: Arc<AtomicBool>,
     merged_bytes: Arc<AtomicU64>,
@@ -139,7 +142,7 @@ impl Jobs {
             table_cache,
             reporter,
             reports,
-            running: [0; 6],
+            running: [0; 7],
             threads: Vec::new(),
             closing: Arc::default(),
             merged_bytes: Arc::default(),
@@ -236,6 +239,13 @@ impl Jobs {
         self.start(Lane::Scrub, "ebb-scrub", move |_| {
             give_way();
             Report::Scrubbed(tables.iter().filter_map(|table| table.verify().err()).collect())
+        });
+    }
+
+    pub fn scrub_log(&mut self, segment: u64) {
+        self.start(Lane::LogScrub, "ebb-scrub", move |writer| {
+            give_way();
+            Report::LogScrubbed(segment, scrub::check(&writer.table_cache.volume, segment))
         });
     }
 

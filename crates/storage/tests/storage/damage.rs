@@ -1,6 +1,7 @@
 //! Cut logs and flipped bits.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use ebb_protocol::DiskId;
@@ -201,6 +202,28 @@ fn the_scrub_finds_damage_that_nothing_reads_and_a_restart_remembers_it() {
     let mut running = home.open(TINY);
     assert!(running.store.has_holes(SHARD));
     running.assert_logs(SHARD, 61..=70);
+}
+
+#[test]
+fn the_scrub_finds_damage_in_the_log_and_has_its_entries_written_again() {
+    for entry in [1, 10] {
+        let home = Home::new();
+        let mut running = home.open(Limits { tick: Duration::from_millis(5), ..Limits::default() });
+        (1..=10).for_each(|index| running.write(SHARD, index..=index));
+        let (disk, log) = (running.store.disk_id(), home.files("log").remove(0));
+        let offset = memchr::memmem::find(&fs::read(&log).unwrap(), numbered(entry).encoded()).unwrap();
+        let file = fs::File::options().write(true).open(&log).unwrap();
+        file.write_all_at(b"rot", offset as u64).unwrap();
+        running.eventually(|| !home.files("table").is_empty());
+        while !running.store.is_on_disk(SHARD) {
+            let synced = running.store.synced();
+            running.until(|store| store.synced() > synced);
+        }
+        drop(running);
+        let mut running = home.open(Limits::default());
+        assert_eq!(running.store.disk_id(), disk);
+        running.assert_holds(SHARD, 1..=10);
+    }
 }
 
 #[test]

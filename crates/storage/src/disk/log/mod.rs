@@ -2,6 +2,7 @@
 
 pub mod frame;
 pub mod record;
+pub mod scrub;
 mod segment;
 pub mod segments;
 

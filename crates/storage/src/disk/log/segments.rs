@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -134,7 +134,9 @@ impl Segments {
         while self.live.first().is_some_and(|&oldest| oldest < number) {
             let oldest = self.live.pop_first().expect("there is a first");
             let path = self.volume.path(Kind::Segment, oldest);
+            // One that was set aside has a second name, and mustn't be written over.
             if self.spares.len() < MAX_SPARES
+                && path.metadata().is_ok_and(|file| file.nlink() == 1)
                 && fs::rename(&path, self.volume.path(Kind::Spare, oldest)).is_ok()
             {
                 self.spares.insert(oldest);
