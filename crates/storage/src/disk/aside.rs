@@ -1,7 +1,9 @@
-//! Keeps a replica that a recovery passed over, as a store's folder of its own that holds only that shard.
+//! Keeps files that the store no longer uses, but that may be the last copy of something: a replica that a recovery
+//! passed over, as a store's folder of its own that holds only that shard, and what a damaged log has lost track of.
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::path::Path;
 
 use ebb_protocol::ShardId;
 use ebb_protocol::log::Position;
@@ -10,10 +12,43 @@ use ebb_protocol::recovery::SET_ASIDE;
 use super::DiskStore;
 use super::log::frame::{self, Salt};
 use super::log::record::Record;
-use super::volume::Kind;
+use super::recovery::Recovered;
+use super::replica::Replica;
+use super::volume::{Kind, Volume};
 use crate::mark::Reach;
 
 const SEGMENT: u64 = 1;
+
+/// A start that has lost synced changes goes on from an older state. That lets go of the newer tables, and in time of
+/// the frames after the damage. They keep a second name here.
+pub fn keep_what_the_log_has_lost(volume: &Volume, found: &Recovered) -> io::Result<()> {
+    let mut tables = volume.list(Kind::Table)?;
+    found.replicas.values().flat_map(Replica::tables).for_each(|table| _ = tables.remove(&table.meta.number));
+    if tables.is_empty() && !found.damaged {
+        return Ok(());
+    }
+    let root = volume.dir().with_file_name(SET_ASIDE);
+    let folder = root.join(format!("damaged-log-of-disk-{}", found.disk));
+    fs::create_dir_all(&folder)?;
+    let segments = volume.list(Kind::Segment)?.into_iter().map(|number| volume.path(Kind::Segment, number));
+    let tables = tables.into_iter().map(|number| volume.path(Kind::Table, number));
+    for path in tables.chain(segments).chain([volume.dir().join("identity")]) {
+        link_into(&folder, &path)?;
+    }
+    [&folder.join("identity"), &folder, &root]
+        .into_iter()
+        .try_for_each(|it| ebb_files::sync_folder_of(it))?;
+    tracing::warn!("set aside the log and the tables that it no longer names, in {}", folder.display());
+    Ok(())
+}
+
+fn link_into(folder: &Path, file: &Path) -> io::Result<()> {
+    match fs::hard_link(file, folder.join(file.file_name().unwrap_or_default())) {
+        // The rest is still worth keeping.
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists) => Ok(()),
+        linked => linked,
+    }
+}
 
 impl DiskStore {
     /// The tables are linked, so only the recent entries are written.
@@ -31,13 +66,9 @@ impl DiskStore {
                 fs::remove_dir_all(&unfinished)?;
             }
             fs::create_dir_all(&unfinished)?;
-            let place = |path: &std::path::Path| unfinished.join(path.file_name().unwrap_or_default());
+            let place = |path: &Path| unfinished.join(path.file_name().unwrap_or_default());
             for path in replica.tables().map(|table| table.path()).chain([volume.dir().join("identity")]) {
-                match fs::hard_link(&path, place(&path)) {
-                    // The rest is still worth keeping.
-                    Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists) => {}
-                    linked => linked?,
-                }
+                link_into(&unfinished, &path)?;
             }
             let mut records = Vec::new();
             replica

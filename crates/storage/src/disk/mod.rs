@@ -140,6 +140,7 @@ impl DiskStore {
         let mark = Mark::begin(old_mark, seen, options.boot);
         if mark.disk != disk {
             tracing::error!("synced writes are missing from this disk, so it takes a new id: {}", mark.disk);
+            aside::keep_what_the_log_has_lost(&volume, &found)?;
         }
         let mark_file = MarkFile::create(&options.marks_dir, mark.clone())?;
         let segments = Segments::new(volume, Reach { boot: options.boot, ..reach }, mark_file)?;

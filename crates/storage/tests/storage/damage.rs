@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use ebb_protocol::DiskId;
+use ebb_protocol::recovery::SET_ASIDE;
 use ebb_protocol::store::Store;
 use ebb_storage::{DiskStore, Limits, Unlimited};
 
@@ -153,6 +154,24 @@ fn whatever_is_damaged_the_store_is_right_or_says_what_it_lost() {
         losses += usize::from(is_damaged(&running.store) || log.last().index < LAST);
     }
     assert!(losses > files.len());
+}
+
+#[test]
+fn a_start_on_a_damaged_log_deletes_no_table_and_writes_over_no_frame() {
+    let home = Home::new();
+    drop(flush_one_table(&home, Limits::default()));
+    let (log, table) = (home.files("log").remove(0), home.files("table").remove(0));
+    flip_bit(&log, 50, 0);
+    let files = [&log, &table].map(|file| fs::read(file).unwrap());
+    let mut running = home.open(TINY);
+    assert_eq!(running.store.state(SHARD).log.last().index, 0);
+    running.store.hold_log(SHARD, false);
+    running.write(SHARD, 1..=1000);
+    running.eventually(|| !log.exists() && !table.exists());
+
+    let mut folders = fs::read_dir(home.data().with_file_name(SET_ASIDE)).unwrap();
+    let folder = folders.next().unwrap().unwrap().path();
+    assert!([log, table].map(|file| fs::read(folder.join(file.file_name().unwrap())).unwrap()) == files);
 }
 
 /// Leaves entries 1 to 60 in one table and nowhere else.
