@@ -134,7 +134,16 @@ impl Situation<'_> {
             self.involved().into_iter().filter_map(|member| Some((self.claim(member)?, member))).collect();
         claims.sort_by_key(|&(claim, member)| {
             let is_replica = self.replica(member).is_some();
-            (claim, !self.home.contains(&member), self.is_leaving(member), !is_replica)
+            let turn = self
+                .is_best_left(member)
+                .then(|| scramble(member.0.into(), self.map.next_epoch(self.record.id)));
+            (
+                claim,
+                turn.filter(|_| !is_replica),
+                !self.home.contains(&member),
+                self.is_leaving(member),
+                !is_replica,
+            )
         });
         let (last_resorts, claims): (Vec<_>, Vec<_>) =
             claims.into_iter().partition(|(claim, _)| *claim == Claim::LastResort);
@@ -255,8 +264,10 @@ impl Situation<'_> {
             let log = self.known.holders.get(&member).filter(|_| !current).map(|holder| holder.last);
             let unfit = self.has(member, Fault::Unfit) || self.has(member, Fault::Unconnected);
             let leads_now = self.active().is_some_and(|epoch| epoch.primary == member);
+            // A change of primary would waste its mend, and a fresh copy has less log for others to catch up from.
+            let holes = self.has_holes(member).then_some(!leads_now);
             (
-                (unfit, !current, self.has_stalled(member), self.has_holes(member), Reverse(log)),
+                (unfit, !current, self.has_stalled(member), holes, Reverse(log)),
                 (
                     presence.resting,
                     self.is_sidelined(member),

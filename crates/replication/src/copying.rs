@@ -267,10 +267,11 @@ impl Copying {
         let is_worth_a_pass = passes < MOST_PASSES && self.replay_bytes(local, position) > LONG_REPLAY_BYTES;
         // Its own files may have the last sound copy of what is in those holes.
         let has_files = !state.log_only && state.log.last() != Position::default();
-        if has_files && S::copy_has_holes(&copy) {
+        let (keeps_log, is_outdated) =
+            (state.log.contains(position), supersedes_log && local.is_sound(self.shard));
+        if has_files && S::copy_has_holes(&copy) && !(is_outdated && local.store.set_aside(self.shard)) {
             return self.fail(local.now, CopyFailure::at_source("the source's files are damaged"));
         }
-        let keeps_log = state.log.contains(position);
         if let Some(epoch) = installs_in
             && (supersedes_log || (meets_log && !is_worth_a_pass))
             && (keeps_log || local.may_destroy(Term { shard: self.shard, epoch }))

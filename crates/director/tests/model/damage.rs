@@ -79,7 +79,7 @@ fn a_replica_that_was_away_brings_back_what_the_others_have_lost() {
         cluster.run_for(seconds(1) / 2 * u32::from(has_a_hole_too));
         cluster.kill(members[2]);
         cluster.run_for(seconds(60));
-        assert_eq!(cluster.observe().shards.fully_replicated, 0);
+        cluster.assert_blocked_by("damaged");
         cluster.start(members[2]);
         assert_heals(&mut cluster);
     }
@@ -96,7 +96,7 @@ fn the_last_copy_serves_around_its_hole_and_is_copied_with_it() {
     let epoch_changes = cluster.epoch_changes();
     cluster.run_for(seconds(120));
     assert!(cluster.is_writable() && cluster.epoch_changes() == epoch_changes);
-    assert_eq!(cluster.observe().shards.fully_replicated, 0);
+    cluster.assert_blocked_by("damaged");
     for member in members {
         let store = cluster.store(member);
         assert!(store.get(SHARD, b"lost").is_err() && store.get(SHARD, b"other").is_ok());
