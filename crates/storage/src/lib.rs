@@ -1,7 +1,7 @@
 //! A member's replicas: [`DiskStore`] on a volume, and [`MemoryStore`] for tests and simulation.
 //!
 //! What a sync has reported survives a crash or a loss of power. Everything has a checksum, and nothing that fails
-//! it is served or copied. A store that finds that it has lost something, by damage or by its [`Mark`], takes a new
+//! it is served, or copied as if it were sound. A store that finds that it has lost something, by damage or by its [`Mark`], takes a new
 //! disk id, so that replication no longer counts it as a witness. After a failed sync the process exits.
 //!
 //! Both stores change a replica's state by the same `rules`, and a test compares them call by call. `disk` says how

@@ -5,8 +5,10 @@
 //! prove the latest state. Ebb must then wait, so such a run need not converge. Some runs empty
 //! disks at any time instead, and never put an old one back.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, Time};
 use rand::Rng;
@@ -24,6 +26,10 @@ pub enum DiskFault {
     Empty,
     TwoZonesEmpty,
     DamagedTree,
+    /// Each of a shard's replicas loses some keys, and each key is left on one at least.
+    DamagedEverywhere,
+    /// For a while, no tree can be read on any replica of a shard. This destroys nothing.
+    ReadErrors,
     DamagedLog,
     /// The process stops, and what the sync covered stays only in the host's cache. This destroys nothing.
     FailedSync,
@@ -39,6 +45,7 @@ pub struct Losses {
     /// A loss came while the cluster wasn't whole.
     pub may_be_stuck: bool,
     pub store_was_hit: bool,
+    pub reads_fail_until: BTreeMap<MemberId, Time>,
     pub(super) seed_logs: Option<super::voters::SeedLogs>,
 }
 
@@ -52,9 +59,20 @@ impl World {
     }
 
     /// Brings damage to light that the slow scrub hasn't come to yet.
+    ///
+    /// A key gets errors for ever if it is damaged on every copy, or is sound only on a former holder that the log has
+    /// left behind. So where that may have happened the bits flip back in the end, and every key must be as it was.
     pub fn scrub(&mut self) {
-        let processes = self.members.values_mut().filter_map(|member| member.process.as_mut());
-        processes.for_each(|process| process.node.store_mut().scrub());
+        let has_waited =
+            |wait| !self.story.is_stormy() && self.env.now > self.nemesis.repaired_at + millis(wait);
+        let flips_back = (self.nemesis.losses.may_be_stuck && has_waited(10_000))
+            || (has_waited(120_000) && self.checks.records.iter().any(|record| !record.former.is_empty()));
+        for process in self.members.values_mut().filter_map(|member| member.process.as_mut()) {
+            if flips_back {
+                process.node.store_mut().undo_damage();
+            }
+            process.node.store_mut().scrub();
+        }
     }
 
     /// Three full running replicas of each shard, and every voter running and caught up.
@@ -72,7 +90,13 @@ impl World {
         let membership = &self.checks.membership;
         let may_be_swapping = self.nemesis.losses.last_at.is_some()
             && (membership.is_joint() || !membership.learners.is_empty());
-        self.checks.records.iter().all(|record| self.is_whole(record))
+        let has_holes = |shard, member| {
+            let store =
+                self.members.get(&member).and_then(|it| it.process.as_ref()).map(|it| it.node.store());
+            store.is_some_and(|store| store.has_holes(self.checks.replica_with(shard, store.sharding())))
+        };
+        let is_sound = |shard| !self.replicas_of(shard).into_iter().any(|member| has_holes(shard, member));
+        self.checks.records.iter().all(|record| self.is_whole(record) && is_sound(record.id))
             && self.checks.voters.iter().all(is_current)
             && !may_be_swapping
             && self.story.quorum_was_settled_after(since)
@@ -99,12 +123,16 @@ impl World {
         if fault == DiskFault::FailedSync {
             return self.fail_sync(member, length);
         }
-        if !self.may_lose_disks(fault == DiskFault::TwoZonesEmpty) {
+        if fault == DiskFault::ReadErrors {
+            return self.fail_reads(member, length);
+        }
+        if !self.may_lose_disks(matches!(fault, DiskFault::TwoZonesEmpty | DiskFault::DamagedEverywhere)) {
             return;
         }
         match fault {
             DiskFault::TwoZonesEmpty => self.empty_two_zones(member, length),
             DiskFault::HostDestroyed => self.destroy_host(member),
+            DiskFault::DamagedEverywhere => self.damage_everywhere(),
             DiskFault::DamagedTree => {
                 let Some(process) = self.members.get_mut(&member).and_then(|it| it.process.as_mut()) else {
                     return;
@@ -122,6 +150,30 @@ impl World {
             let end = if self.env.chance(0.7) { End::PowerLost } else { End::Killed };
             self.stop_everything(end, length.max(millis(3000)));
             self.expect_repair_within(millis(3000));
+        }
+    }
+
+    fn fail_reads(&mut self, member: MemberId, length: Duration) {
+        for member in self.within(Reach::Shard, member) {
+            let until = self.env.now + self.env.up_to(length);
+            self.nemesis.losses.reads_fail_until.insert(member, until);
+            self.process(member).into_iter().for_each(|process| process.node.store_mut().fail_reads(true));
+        }
+    }
+
+    fn damage_everywhere(&mut self) {
+        let Some((shard, _)) = self.env.pick(self.clients.keys.clone()) else { return };
+        let (ranks, replicas) = (self.checks.sharding.ranks(shard), self.replicas_of(shard));
+        let mut cuts = Vec::from_iter(self.clients.keys.iter().map(|(_, key)| rank_of(key)));
+        cuts.retain(|rank| ranks.contains(rank));
+        cuts.extend([ranks.start, ranks.end]);
+        cuts.sort_unstable();
+        for part in cuts.windows(2) {
+            let spared = self.env.pick(replicas.iter().copied());
+            for &member in replicas.iter().filter(|&&member| Some(member) != spared) {
+                let Some(process) = self.process(member) else { continue };
+                process.node.store_mut().damage_ranks(shard, part[0]..part[1]);
+            }
         }
     }
 

@@ -111,6 +111,8 @@ impl Fault {
         (Fault::Disk(DiskFault::Empty), 3),
         (Fault::Disk(DiskFault::TwoZonesEmpty), 1),
         (Fault::Disk(DiskFault::DamagedTree), 2),
+        (Fault::Disk(DiskFault::DamagedEverywhere), 2),
+        (Fault::Disk(DiskFault::ReadErrors), 2),
         (Fault::Disk(DiskFault::DamagedLog), 1),
         (Fault::Disk(DiskFault::FailedSync), 3),
         (Fault::Disk(DiskFault::HostDestroyed), 1),

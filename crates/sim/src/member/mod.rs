@@ -307,8 +307,10 @@ impl World {
 
     /// What a real store does in the background.
     fn do_housekeeping(&mut self, id: MemberId) {
+        let fails_reads = self.nemesis.losses.reads_fail_until.get(&id).is_some_and(|it| self.env.now < *it);
         let (process, env) = self.running(id);
         let store = process.node.store_mut();
+        store.fail_reads(fails_reads);
         for shard in store.shards() {
             if env.chance(env.conditions.trim / 20.0) {
                 store.overflow_log(shard);

@@ -103,6 +103,12 @@ impl MemoryStore {
         }
     }
 
+    /// As if every flipped bit had flipped back.
+    pub fn undo_damage(&mut self) {
+        let replicas = self.visible.replicas.values_mut().chain(self.durable.replicas.values_mut());
+        replicas.for_each(|replica| replica.holes = Holes::default());
+    }
+
     /// While set, every read of a tree fails, though no byte has changed.
     pub fn fail_reads(&mut self, fails_reads: bool) {
         self.fails_reads = fails_reads;
