@@ -40,6 +40,7 @@ impl Situation<'_> {
         let is_witness = |replica: &Replica| {
             self.roster.session(replica.member).is_some_and(|session| session.start.disk == replica.disk)
                 && self.is_current(replica.member)
+                && !self.has_holes(replica.member)
         };
         matches!(self.known.attempt.obstacle, Some(Obstacle::NoWitness { .. }))
             && active.epoch.replicas.iter().all(|replica| self.roster.is_up(replica.member))

@@ -10,12 +10,12 @@ use bytes::Bytes;
 use ebb_api::{Command, Snapshot};
 use ebb_coordinator::quorum::DirectCall;
 use ebb_orchestrator::recovery::{Answer, Answers, GivenUp, Plan, QuorumRestart};
-use ebb_protocol::MemberId;
 use ebb_protocol::admin::{AdminRequest, Standing};
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::recovery::{Impasses, Survey};
 use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::{ReplicaState, Store};
+use ebb_protocol::{MemberId, ShardId};
 use tracing::info;
 
 use crate::clients::Version;
@@ -39,6 +39,8 @@ pub struct Person {
     /// A fault may have put the decision out of reach, or a member that was given up may bring a better copy.
     pub may_decide_again: bool,
     has_had_setback: bool,
+    /// Shards whose best copy had holes.
+    damaged: Vec<ShardId>,
 }
 
 impl World {
@@ -180,10 +182,19 @@ impl World {
             self.command(Command::Recall { cluster: cluster.clone(), members });
         }
         self.command(Command::KeepVolumes { cluster, members: plan.passed_over(), unknown: false });
+        self.story.person.damaged.extend(plan.shards.iter().filter(|it| it.best.has_holes).map(|it| it.id));
         self.take_stock();
         info!("`ebb recover` shows {:?}", plan.rows());
         self.ask_leader(plan.request());
         self.strike_a_source();
+    }
+
+    /// Whether every shard serves, and one does so from a copy that was shown as damaged and couldn't be mended.
+    pub fn serves_from_a_damaged_recovery(&self) -> bool {
+        let nodes = || self.members.values().filter_map(|member| Some(&member.awake()?.node));
+        let has_holes = |shard| nodes().any(|node| node.is_serving(shard) && node.store().has_holes(shard));
+        self.checks.records.iter().all(|record| nodes().any(|node| node.is_serving(record.id)))
+            && self.story.person.damaged.iter().copied().any(has_holes)
     }
 
     pub fn take_impasses(&mut self, impasses: Impasses) {

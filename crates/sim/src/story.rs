@@ -255,6 +255,10 @@ impl World {
                     self.story.deadline = now + RECOVERY_PATIENCE;
                     self.enter(Act::Recovery);
                 }
+                Err(why) if self.serves_from_a_damaged_recovery() => {
+                    info!("what no copy can read stays unreadable, as the person was told: {why}");
+                    self.enter(Act::Over);
+                }
                 Err(why) => fail(Promise::Convergence, why),
             },
         }

@@ -351,3 +351,22 @@ fn a_retired_or_forgotten_members_copy_is_used_and_then_needs_a_new_proof() {
         assert!(matches!(prove(&mut cluster), AdminReply::Proved(_)));
     }
 }
+
+#[test]
+fn going_on_from_a_last_copy_is_not_called_harmless_if_it_is_damaged() {
+    let mut cluster = Cluster::new(&[1; 3], 1, MIB);
+    for _ in 0..3 {
+        cluster.write_after(0, millis(0));
+        cluster.run_for(seconds(1));
+    }
+    cluster.ids().into_iter().for_each(|member| cluster.kill(member));
+    (2..=3).for_each(|member| cluster.wipe(MemberId(member)));
+    cluster.ids().into_iter().for_each(|member| cluster.start(member));
+    cluster.run_for(seconds(30));
+    cluster.assert_blocked_by("loses nothing");
+
+    cluster.damage(MemberId(1), ShardId(0));
+    assert!(cluster.store(MemberId(1)).has_holes(ShardId(0)));
+    cluster.run_for(seconds(30));
+    cluster.assert_blocked_by("too few replicas can vouch");
+}
