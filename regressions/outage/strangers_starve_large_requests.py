@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A crowd that hasn't logged in delays only itself (S5, S8, S2).
 
 3,000 connections with no password each send most of a 160 kB command to the endpoint of the cluster `other`, and then one

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Nothing in a pipeline runs behind a refusal on which clients resend (CLUSTERDOWN).
 
 A sender is held up for 7 s after the first command of its pipeline, and reads nothing before it has sent the second.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """With redis-py's default settings, a write takes effect once through a crash (docs/clients.md). No gateway dies.
 
 A gateway must answer, or go on reading, before the library's timeout of 5 s. A caller sends one pipeline of 50,000 SETs

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """docs/clients.md: "A gateway answers MOVED only to a command that is sent alone. It forwards the others itself".
 
 A client sends one GET to a host's gateway that doesn't own the key, and gets MOVED. Later it sends, in one write, a pipeline

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """With redis-py's default settings, a write takes effect once through a crash (docs/clients.md). No gateway dies.
 
 Each caller sends pipelines of a GET and an INCR on different slots, while all members crash and

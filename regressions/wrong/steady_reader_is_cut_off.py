@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A gateway's only client, which reads its replies steadily, gets all of them (C3, C15, S8).
 
 It has read 1,100 small values on its connection. Then it sends one pipeline of 800 `GET`s of values of 1 MiB, and reads the

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use ebb_gateway::forward::{ClientId, Forwarder, PATIENCE, Patience, Reply, Shell, Submission, Tag};
+use ebb_gateway::forward::{ClientId, Forwarder, PATIENCE, Patience, Reply, Shell, Submission, Tag, Unread};
 use ebb_gateway::wire::{Answer, Forward, Verdict};
 use ebb_protocol::operation::{Keys, Operation, Session, TOO_FEW_ZONES};
 use ebb_protocol::store::Damage;
@@ -91,6 +91,7 @@ impl Gateway {
         let submission = |op: Op| Submission {
             tag: 0,
             operation: op,
+            since: self.now,
             is_elsewhere: elsewhere.contains(&op.slot()),
             is_redirectable: client != UNWILLING,
         };
@@ -157,11 +158,11 @@ fn a_write_follows_its_shard_to_another_member_under_the_same_number() {
 }
 
 #[test]
-fn only_a_request_that_stands_alone_and_never_ran_gets_a_refusal_on_which_clients_resend() {
+fn no_request_gets_a_refusal_on_which_clients_resend() {
     let mut gateway = Gateway::new();
     gateway.submit(1, [Op::Set(7, 1)], &[]);
     gateway.refuse_for(PATIENCE);
-    assert_eq!(gateway.replies(), [Reply::ClusterDown("no primary".into())]);
+    assert_eq!(gateway.replies(), [Reply::Dropped("no primary".into())]);
 
     gateway.submit(1, (0..1100).map(|value| Op::Set(7, value)), &[]);
     gateway.refuse_for(PATIENCE);
@@ -183,15 +184,15 @@ fn a_frozen_member_delays_no_reply_past_the_clients_patience() {
         .zip(1..)
         .for_each(|(op, id)| gateway.submit(id, [op], &[]));
     gateway.wait(PATIENCE, |_| {});
-    assert!(matches!(&gateway.replies()[..], [Reply::Uncertain, Reply::ClusterDown(_)]));
+    assert!(matches!(&gateway.replies()[..], [Reply::Uncertain, Reply::Dropped(_)]));
     gateway.wait(PATIENCE, |_| {});
-    assert!(matches!(&gateway.replies()[..], [Reply::ClusterDown(_)]));
+    assert!(matches!(&gateway.replies()[..], [Reply::Dropped(_)]));
 }
 
 #[test]
 fn a_client_may_wait_long_for_a_primary_and_still_hear_soon_of_lost_zones() {
     let mut gateway = Gateway::new();
-    gateway.core.set_patience(1, Patience { usual: 4 * PATIENCE, without_zones: PATIENCE });
+    gateway.core.set_patience(1, Patience { usual: 4 * PATIENCE, ..Patience::of(PATIENCE) });
     gateway.submit(1, [Op::Set(7, 1)], &[]);
     gateway.refuse_for(2 * PATIENCE);
     assert_eq!(gateway.replies(), []);
@@ -204,7 +205,7 @@ fn a_client_may_wait_long_for_a_primary_and_still_hear_soon_of_lost_zones() {
             gateway.answer(Verdict::Unavailable(TOO_FEW_ZONES.into()));
         }
     });
-    assert_eq!(gateway.replies(), [Reply::ClusterDown(TOO_FEW_ZONES.into())]);
+    assert_eq!(gateway.replies(), [Reply::Dropped(TOO_FEW_ZONES.into())]);
 }
 
 #[test]
@@ -296,13 +297,13 @@ fn the_receipt_of_a_large_reply_is_dropped_soon() {
 }
 
 #[test]
-fn a_burst_is_redirected_whole_or_not_at_all() {
+fn a_pipeline_is_forwarded_wherever_its_slots_are() {
     let mut gateway = Gateway::new();
-    gateway.submit(1, [Op::Set(7, 1), Op::Set(8, 1)], &[8]);
-    assert_eq!(gateway.answer(Verdict::Done(OK)).len(), 2);
-    gateway.replies();
-    gateway.submit(1, [Op::Set(7, 1), Op::Set(8, 1)], &[7, 8]);
-    assert_eq!(gateway.replies(), [Reply::Moved { slot: 7 }, Reply::Moved { slot: 8 }]);
+    for elsewhere in [&[8][..], &[7, 8]] {
+        gateway.submit(1, [Op::Set(7, 1), Op::Set(8, 1)], elsewhere);
+        gateway.answer(Verdict::Done(OK));
+        assert_eq!(gateway.replies(), vec![Reply::Done(OK); 2]);
+    }
 }
 
 #[test]
@@ -318,18 +319,17 @@ fn a_slot_is_not_redirected_while_a_write_that_was_left_in_doubt_may_still_run()
 }
 
 #[test]
-fn a_slot_that_comes_back_is_served_only_once_the_client_has_read_its_redirection() {
+fn a_slot_that_comes_back_is_served_but_not_in_the_middle_of_a_pipeline() {
     let mut gateway = Gateway::new();
-    gateway.submit(1, [Op::Set(7, 1), Op::Set(7, 2)], &[7]);
-    gateway.submit(1, [Op::Set(7, 3), Op::Set(7, 4)], &[]);
-    assert_eq!(gateway.replies(), vec![Reply::Moved { slot: 7 }; 4]);
+    gateway.submit(1, [Op::Set(7, 1)], &[7]);
+    for (is_elsewhere, more_follows) in [(true, true), (false, true), (false, false)] {
+        let (operation, since) = (Op::Set(7, 1), gateway.now);
+        let repeat = Submission { tag: 0, operation, since, is_elsewhere, is_redirectable: false };
+        gateway.core.submit(1, &mut vec![repeat], more_follows);
+    }
     gateway.submit(1, [Op::Set(7, 1), Op::Set(7, 2)], &[]);
+    assert_eq!(gateway.replies(), vec![Reply::Moved { slot: 7 }; 4]);
     assert_eq!(gateway.outside.sent.len(), 2);
-
-    // A client that waits for each reply is never sent back.
-    gateway.submit(2, [Op::Get(8)], &[8]);
-    gateway.submit(2, [Op::Set(8, 1), Op::Set(9, 1)], &[]);
-    assert_eq!((gateway.replies().len(), gateway.outside.sent.len()), (1, 4));
 }
 
 #[test]
@@ -344,12 +344,46 @@ fn a_request_behind_a_redirected_one_is_redirected_too() {
 }
 
 #[test]
-fn a_redirected_pipeline_over_many_slots_is_fenced_as_a_whole() {
+fn redirects_on_many_slots_hold_up_no_other_slot() {
     let mut gateway = Gateway::new();
-    let slots = Vec::from_iter(0..1000);
-    gateway.submit(1, slots.iter().map(|slot| Op::Set(*slot, 1)), &slots);
-    gateway.submit(1, [Op::Set(0, 2), Op::Set(1, 2)], &[]);
-    assert_eq!((gateway.replies().len(), gateway.outside.sent.len()), (1002, 0));
-    gateway.submit(1, [Op::Set(0, 2), Op::Set(1, 2)], &[]);
-    assert_eq!(gateway.outside.sent.len(), 2);
+    (1..2000).for_each(|slot| gateway.submit(1, [Op::Get(slot)], &[slot]));
+    gateway.answer(Verdict::Done(OK));
+    gateway.replies();
+    gateway.submit(1, [Op::Get(1), Op::Set(0, 1), Op::Set(0, 2)], &[1]);
+    assert_eq!((gateway.replies(), gateway.outside.sent.len()), (vec![Reply::Moved { slot: 1 }], 2));
+}
+
+#[test]
+fn a_client_with_one_deadline_for_a_pipeline_has_every_reply_by_then() {
+    let mut gateway = Gateway::new();
+    gateway.core.set_patience(1, Patience { is_renewed: false, ..Patience::of(PATIENCE) });
+    gateway.submit(1, [Op::Get(7), Op::Get(8)], &[]);
+    gateway.wait(PATIENCE / 2, |_| {});
+    let (member, first) = gateway.outside.sent.remove(0);
+    gateway.core.receive(member, Answer { id: first.id, verdict: Verdict::Done(OK) });
+    gateway.wait(PATIENCE / 2, |_| {});
+    assert!(matches!(&gateway.replies()[..], [Reply::Done(_), Reply::Dropped(_)]));
+}
+
+#[test]
+fn a_slow_reader_gets_its_large_replies_as_it_has_room_and_before_a_later_write_runs() {
+    const LARGE: usize = 1 << 20;
+    let (mut gateway, large) = (Gateway::new(), Bytes::from(vec![0; LARGE]));
+    gateway.core.set_unread_limit(4 * LARGE);
+    gateway.submit(1, [Op::Get(7); 100], &[]);
+    gateway.submit(1, [Op::Set(7, 1)], &[]);
+    let mut asked = 0;
+    for _ in 0..25 {
+        assert!(gateway.outside.sent.iter().all(|(_, it)| it.operation == Some(Op::Get(7))));
+        asked += gateway.answer(Verdict::Done(large.clone())).len();
+        assert_eq!(gateway.replies(), vec![Reply::Done(large.clone()); 4]);
+        if gateway.outside.sent.is_empty() {
+            gateway.wait(2 * PATIENCE, |_| {});
+            gateway.core.note_unread(1, Unread::default());
+            gateway.flush();
+        }
+    }
+    assert!(asked < 200, "{asked}");
+    assert_eq!(gateway.answer(Verdict::Done(OK))[0].1.operation, Some(Op::Set(7, 1)));
+    assert_eq!(gateway.replies(), [Reply::Done(OK)]);
 }

@@ -194,9 +194,10 @@ fn run(folder: &Path, keeps_receipts: bool) {
     let (mut writes, mut burst) = (writes().into_iter(), Vec::new());
     let (before, start) = (usage(), Instant::now());
     while cluster.answered < WRITES {
-        gateway.set_time(start.elapsed());
+        let since = start.elapsed();
+        gateway.set_time(since);
         for (client, operation) in cluster.idle_clients.drain(..).zip(&mut writes) {
-            burst.push(Submission { tag: 0, operation, is_elsewhere: false, is_redirectable: true });
+            burst.push(Submission { tag: 0, operation, since, is_elsewhere: false, is_redirectable: true });
             gateway.submit(client, &mut burst, false);
         }
         gateway.flush(&mut cluster);

@@ -97,6 +97,14 @@ impl Parser {
         self.arguments_bytes + self.body.len()
     }
 
+    /// Throws away the unfinished request, and the rest of it as that comes. Returns whether there was one.
+    pub fn skip_request(&mut self) -> bool {
+        let is_open = !self.is_between_requests() && !self.discarding;
+        self.discarding |= is_open;
+        (self.arguments, self.arguments_bytes, self.body) = Default::default();
+        is_open
+    }
+
     /// `None` asks for more input.
     pub fn next(
         &mut self,
@@ -174,8 +182,7 @@ impl Parser {
             _ if self.size.is_too_large() => REQUEST_TOO_LARGE,
             _ => return None,
         };
-        self.discarding = true;
-        (self.arguments, self.arguments_bytes) = (Vec::new(), 0);
+        self.skip_request();
         Some(Parsed::TooLarge(reason))
     }
 

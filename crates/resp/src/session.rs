@@ -95,12 +95,22 @@ impl Session {
             Err(ProtocolError(cause)) => Ok(self.close(Reply::error(format!("ERR Protocol error: {cause}")))),
         };
         Some(step.unwrap_or_else(|refusal| {
-            if let Some(transaction) = &mut self.transaction {
-                let crosses_slots = transaction.crosses_slots;
-                *transaction = Transaction { aborted: true, crosses_slots, ..Transaction::default() };
-            }
+            self.abort_transaction();
             self.reply(refusal)
         }))
+    }
+
+    /// Frees what [`Self::held_bytes`] counts. Returns whether that dropped a request, which is then owed an error.
+    pub fn drop_unfinished(&mut self) -> bool {
+        self.abort_transaction();
+        self.parser.skip_request()
+    }
+
+    fn abort_transaction(&mut self) {
+        if let Some(transaction) = &mut self.transaction {
+            let crosses_slots = transaction.crosses_slots;
+            *transaction = Transaction { aborted: true, crosses_slots, ..Transaction::default() };
+        }
     }
 
     /// `Err` is a refusal, which also aborts an open transaction.

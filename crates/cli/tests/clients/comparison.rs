@@ -83,7 +83,7 @@ fn a_pipeline_of_transactions_gets_the_replies_that_redis_gives_wherever_its_key
     let keys = || (0..).map(|number| format!("key{number}"));
     let slot = |key: &String| ebb_protocol::slots::slot_of(key.as_bytes());
     let here = keys().find(|key| u64::from(slot(key)) <= number(&shards[0]["slots"][1])).unwrap();
-    let there = keys().find(|key| ours.exchange(&[format!("GET {key}")])[0].starts_with("-MOVED")).unwrap();
+    let there = keys().find(|key| ours.ask(&format!("GET {key}")).starts_with("-MOVED")).unwrap();
     let (redis, mut ours) = (Redis::start(), Peer::connect(&gateways(&url)[0].to_string()));
     ours.exchange(&[format!("AUTH {}", Endpoint::parse(&url).unwrap().password)]);
     let mut theirs = Peer::connect(&redis.address);
@@ -124,7 +124,7 @@ fn a_transaction_for_another_node_runs_or_is_redirected_as_in_redis() {
         }
     }
 
-    // Sent whole to the endpoint, it gets what Redis says when the slot moves just before `EXEC`.
+    // Behind a redirected command, it gets what Redis says when the slot moves just before `EXEC`.
     let id = Peer::connect(&second.address).exchange(&["CLUSTER MYID".into()]).concat();
     let slot = ebb_protocol::slots::slot_of(b"k");
     let give_away = ["DEL k".into(), format!("CLUSTER SETSLOT {slot} NODE {}", id.lines().nth(1).unwrap())];
@@ -133,7 +133,9 @@ fn a_transaction_for_another_node_runs_or_is_redirected_as_in_redis() {
         (Peer::connect(&first.address).exchange(&give_away)[1] == "+OK\r\n").then_some(())
     });
     expected.extend(theirs.exchange(&commands[4..]));
-    let got = log_in(&endpoint.to_string()).exchange(&commands);
+    let mut ours = log_in(&endpoint.to_string());
+    eventually("a redirect", || ours.ask("GET k").starts_with("-MOVED").then_some(()));
+    let got = ours.exchange(&commands);
     let [got, expected] =
         [&got, &expected].map(|all| Vec::from_iter(all.iter().map(|it| it.split(" 127.").next())));
     assert_eq!(got, expected);

@@ -6,6 +6,7 @@ mod counting;
 mod crowds;
 mod dead_machine;
 mod gateways;
+mod giving_up;
 mod pipelining;
 mod proxy;
 mod scanning;

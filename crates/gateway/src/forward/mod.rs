@@ -12,10 +12,13 @@
 //! `lane.rs` fits reads in between, and `redirects.rs` keeps the order across `MOVED`.
 //!
 //! **Giving up.** A request is answered within its client's patience, since a client that times out sends it again as
-//! a new one. It is refused only if every copy of it was, and is otherwise uncertain. Clients resend a refused request
-//! by themselves, at a time that no server can know, and by then later requests of its pipeline may have run. So only
-//! a request that stands alone gets a refusal of that kind.
+//! a new one. It is refused only if every copy of it was, and is otherwise uncertain. No refusal is of a kind on which
+//! clients resend by themselves. A request that seems to stand alone may be part of a pipeline, whose later requests
+//! would overtake it, and whose uncertain ones at other gateways would be sent again with it.
+//!
+//! **Slow readers.** `credit.rs` bounds the replies that wait for one client.
 
+mod credit;
 mod lane;
 mod link;
 mod redirects;
@@ -31,6 +34,8 @@ use ebb_protocol::{MemberId, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 
+use self::credit::Credit;
+pub use self::credit::Unread;
 use self::lane::Lane;
 use self::link::{Action, Link};
 use self::redirects::Redirects;
@@ -53,11 +58,13 @@ pub struct Patience {
     pub usual: Duration,
     /// For a write that is not in doubt, on a shard that has too few zones.
     pub without_zones: Duration,
+    /// Each reply starts the wait for the next anew.
+    pub is_renewed: bool,
 }
 
 impl Patience {
     pub const fn of(usual: Duration) -> Self {
-        Self { usual, without_zones: usual }
+        Self { usual, without_zones: usual, is_renewed: true }
     }
 }
 
@@ -70,6 +77,8 @@ type RequestId = u64;
 pub struct Submission<O> {
     pub tag: Tag,
     pub operation: O,
+    /// When the client began to wait, which is earlier than now if it was not read at once.
+    pub since: Time,
     /// Its slot belongs to another gateway.
     pub is_elsewhere: bool,
     /// The client would follow a `MOVED` to it. It may get one regardless, behind an earlier one on its slot.
@@ -85,9 +94,9 @@ pub enum Reply {
     Moved {
         slot: u16,
     },
-    /// With the reason. The client may send it again by itself.
+    /// Only with [`Guard::LoneRefusals`] off, since clients send it again by themselves.
     ClusterDown(String),
-    /// The same for part of a pipeline, which needs an error on which no client resends.
+    /// With the reason.
     Dropped(String),
     NoRoom,
     Uncertain,
@@ -130,7 +139,13 @@ struct Work<O> {
 #[derive(Clone, Copy)]
 enum Stage {
     Queued,
-    Read { follows: u64 },
+    Read {
+        follows: u64,
+    },
+    /// A read that has left its stream until its client has room for the reply.
+    Parked {
+        follows: u64,
+    },
     Numbered(u64),
 }
 
@@ -145,8 +160,18 @@ impl<O: Operation> Request<O> {
         };
         let lacks_zones = stream.is_some_and(|stream| stream.trouble.as_deref() == Some(TOO_FEW_ZONES));
         let is_refused = lacks_zones && self.number().is_some() && self.copies_in_doubt == 0;
-        let Patience { usual, without_zones } = client.patience;
-        self.arrived.max(client.served_at) + if is_refused { without_zones } else { usual }
+        let Patience { usual, without_zones, is_renewed } = client.patience;
+        let since = if is_renewed { self.arrived.max(client.served_at) } else { self.arrived };
+        since + if is_refused { without_zones } else { usual }
+    }
+
+    /// Since it was admitted or unparked.
+    fn is_unsent(&self) -> bool {
+        match self.stage {
+            Stage::Queued | Stage::Parked { .. } => false,
+            Stage::Read { .. } => !self.is_under_way,
+            Stage::Numbered(_) => self.copies == 0,
+        }
     }
 
     fn is_in_doubt(&self) -> bool {
@@ -160,8 +185,7 @@ struct Client {
     served_at: Time,
     /// From the oldest open request on. Later ones may be finished.
     requests: VecDeque<RequestId>,
-    /// A request that came when none was open, and after which nothing has come.
-    lone: Option<RequestId>,
+    credit: Credit,
     redirects: Redirects,
 }
 
@@ -182,6 +206,7 @@ pub struct Forwarder<O> {
     releases: BTreeMap<u16, Time>,
     sweep_at: Option<Time>,
     are_routes_stale: bool,
+    unread_limit: usize,
 }
 
 impl<O: Operation + Serialize> Forwarder<O> {
@@ -203,6 +228,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
             releases: BTreeMap::new(),
             sweep_at: None,
             are_routes_stale: false,
+            unread_limit: usize::MAX,
         }
     }
 
@@ -215,7 +241,20 @@ impl<O: Operation + Serialize> Forwarder<O> {
     pub fn set_patience(&mut self, client: ClientId, patience: Patience) {
         let [usual, without_zones] =
             [patience.usual, patience.without_zones].map(|it| it.max(LAST_CALL + HOLD));
-        self.clients.entry(client).or_insert_with(Client::new).patience = Patience { usual, without_zones };
+        self.clients.entry(client).or_insert_with(Client::new).patience =
+            Patience { usual, without_zones, ..patience };
+    }
+
+    /// Sets how many bytes of replies may wait for each client.
+    pub fn set_unread_limit(&mut self, bytes: usize) {
+        self.unread_limit = bytes;
+    }
+
+    /// Due whenever a client's socket has taken replies. Returns whether that calls for a flush.
+    pub fn note_unread(&mut self, client: ClientId, unread: Unread) -> bool {
+        self.clients.entry(client).and_modify(|client| client.credit.unread = unread);
+        self.unpark(client);
+        !self.fresh.is_empty()
     }
 
     /// Takes all the requests that were read from a connection in one go, and leaves `burst` empty. `more_follows`
@@ -225,13 +264,12 @@ impl<O: Operation + Serialize> Forwarder<O> {
         let is_lone = client.requests.is_empty() && burst.len() == 1 && !more_follows;
         // Another gateway's write would not stop a stray one from coming after it.
         let has_stray = |slot| self.streams.get(&slot).is_some_and(|stream| stream.stray.is_some());
-        let is_open = |slot| self.lanes.contains_key(&(client_id, slot)) || has_stray(slot);
-        let redirected = client.redirects.review(burst, is_lone, is_open);
+        let may_redirect = is_lone && !has_stray(burst[0].operation.slot());
+        client.redirects.review(burst, may_redirect, more_follows);
         let first = self.last_request + 1;
-        client.lone = is_lone.then_some(first);
-        for Submission { tag, operation, .. } in burst.drain(..) {
+        for Submission { tag, operation, since, .. } in burst.drain(..) {
             let slot = operation.slot();
-            if redirected.contains(&slot) {
+            if client.redirects.covers(slot) {
                 self.replies.push((client_id, tag, Reply::Moved { slot }));
                 continue;
             }
@@ -239,7 +277,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
             client.requests.push_back(self.last_request);
             self.lanes.entry((client_id, slot)).or_default().push(self.last_request, operation.may_write());
             let work = Work { client: client_id, tag, operation };
-            self.requests.insert(self.last_request, Request::new(Some(work), slot, self.now));
+            self.requests.insert(self.last_request, Request::new(Some(work), slot, since));
         }
         for id in first..=self.last_request {
             self.admit(client_id, self.requests[&id].slot);
@@ -303,7 +341,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 let lane = request.work.as_ref().and_then(|work| self.lanes.get(&(work.client, slot)));
                 if lane.is_some_and(|lane| lane.is_first_read(id)) {
                     stream.note_read();
-                    return self.finish(id, Reply::Done(reply));
+                    return self.finish_read(id, reply);
                 }
             }
             Verdict::NoRoom => return self.finish(id, Reply::NoRoom),
@@ -362,10 +400,14 @@ impl<O: Operation + Serialize> Forwarder<O> {
     fn admit(&mut self, client: ClientId, slot: u16) {
         let Some(lane) = self.lanes.get_mut(&(client, slot)) else { return };
         let stream = stream_of(&mut self.streams, slot, self.session);
+        let mut parked = self.clients.get_mut(&client).map(|it| &mut it.credit.parked);
         while let Some((id, needs_number)) = lane.admit() {
             self.requests.get_mut(&id).expect("a lane holds open requests").stage = if needs_number {
                 lane.last_number = stream.add_numbered(id);
                 Stage::Numbered(lane.last_number)
+            } else if let Some(parked) = parked.as_mut().filter(|parked| !parked.is_empty()) {
+                parked.insert(id);
+                Stage::Parked { follows: lane.last_number }
             } else {
                 stream.add_read(id);
                 Stage::Read { follows: lane.last_number }
@@ -374,10 +416,44 @@ impl<O: Operation + Serialize> Forwarder<O> {
         }
     }
 
+    /// Parks it if its client has no room, and the later reads too, which must not be older than it.
+    fn finish_read(&mut self, id: RequestId, reply: Bytes) {
+        let client_id = self.requests[&id].work.as_ref().expect("a read has a client").client;
+        let Client { requests, credit, .. } =
+            self.clients.get_mut(&client_id).expect("it has an open request");
+        if credit.has_room(reply.len(), requests.front() == Some(&id), self.unread_limit) {
+            return self.finish(id, Reply::Done(reply));
+        }
+        credit.note_dropped(reply.len());
+        for &later in requests.iter().filter(|later| **later >= id) {
+            if let Some(request) = self.requests.get_mut(&later)
+                && let Stage::Read { follows } = request.stage
+            {
+                (request.stage, request.is_under_way) = (Stage::Parked { follows }, false);
+                credit.parked.insert(later);
+                let stream = stream_of(&mut self.streams, request.slot, self.session);
+                stream.remove(later, None);
+                self.retries
+                    .extend(stream.plan_retry(self.now, self.session.id).map(|at| (at, request.slot)));
+            }
+        }
+    }
+
+    fn unpark(&mut self, client: ClientId) {
+        let Some(Client { requests, credit, served_at, .. }) = self.clients.get_mut(&client) else { return };
+        for id in requests.front().map(|first| credit.unpark(*first, self.unread_limit)).unwrap_or_default() {
+            let request = self.requests.get_mut(&id).expect("a parked read is open");
+            let Stage::Parked { follows } = request.stage else { unreachable!("it was parked") };
+            (request.stage, *served_at) = (Stage::Read { follows }, self.now);
+            stream_of(&mut self.streams, request.slot, self.session).add_read(id);
+            self.fresh.push(id);
+        }
+    }
+
     fn send_fresh(&mut self, shell: &mut impl Shell<O>) {
         let mut fresh = std::mem::take(&mut self.fresh);
         for id in fresh.drain(..) {
-            let Some(request) = self.requests.get(&id).filter(|request| request.copies == 0) else {
+            let Some(request) = self.requests.get(&id).filter(|request| request.is_unsent()) else {
                 continue;
             };
             let (slot, is_numbered) = (request.slot, request.number().is_some());
@@ -444,7 +520,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
         }
         let session = Session { generation: request.generation, ..self.session };
         let stamp = match request.stage {
-            Stage::Queued => unreachable!("a request is admitted before it is sent"),
+            Stage::Queued | Stage::Parked { .. } => unreachable!("a request is admitted before it is sent"),
             Stage::Read { follows } => stream.stamp_read(slot, session, follows),
             Stage::Numbered(_)
                 if !is_repeat && self.now + LAST_CALL > request.deadline(&self.clients, Some(stream)) =>
@@ -503,6 +579,15 @@ impl<O: Operation + Serialize> Forwarder<O> {
     /// Ends the requests that are past their deadlines, and has bulky receipts dropped.
     fn sweep(&mut self) {
         let now = self.now;
+        let parking = self.clients.iter().filter(|(_, client)| !client.credit.parked.is_empty());
+        for id in Vec::from_iter(parking.map(|(id, _)| *id)) {
+            self.unpark(id);
+            let client = self.clients.get_mut(&id).expect("it was listed");
+            // A client that has replies to read doesn't time out.
+            if client.credit.waits_for_client(self.unread_limit) {
+                client.served_at = now;
+            }
+        }
         let deadline =
             |request: &Request<O>| request.deadline(&self.clients, self.streams.get(&request.slot));
         let overdue = self.requests.iter().filter(|(_, request)| deadline(request) <= now + SWEEP);
@@ -525,10 +610,9 @@ impl<O: Operation + Serialize> Forwarder<O> {
         let request = &self.requests[&id];
         let reason = self.streams.get(&request.slot).and_then(|stream| stream.trouble.as_deref());
         let reason = reason.unwrap_or(NO_ANSWER);
-        let is_lone = request.work.as_ref().is_some_and(|work| self.clients[&work.client].lone == Some(id));
         let reply = if request.is_in_doubt() && Guard::DoubtIsNoRefusal.holds() {
             Reply::Uncertain
-        } else if is_lone || !Guard::LoneRefusals.holds() {
+        } else if !Guard::LoneRefusals.holds() {
             Reply::ClusterDown(reason.into())
         } else {
             dropped(reason)
@@ -539,7 +623,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
     fn finish(&mut self, id: RequestId, reply: Reply) {
         let Some(request) = self.requests.remove(&id) else { return };
         let slot = request.slot;
-        if !matches!(request.stage, Stage::Queued) {
+        if !matches!(request.stage, Stage::Queued | Stage::Parked { .. }) {
             let stream = stream_of(&mut self.streams, slot, self.session);
             stream.remove(id, request.number());
             // It may have been the only one that was tried.
@@ -555,10 +639,13 @@ impl<O: Operation + Serialize> Forwarder<O> {
             }
         }
         let Some(Work { client, tag, .. }) = request.work else { return };
-        if let Some(Client { requests, served_at, .. }) = self.clients.get_mut(&client) {
-            if requests.front() == Some(&id) && matches!(reply, Reply::Done(_)) {
-                *served_at = self.now;
+        if let Some(Client { requests, served_at, credit, .. }) = self.clients.get_mut(&client) {
+            if let Reply::Done(reply) = &reply {
+                let is_first = requests.front() == Some(&id);
+                credit.note_reply(reply.len(), is_first);
+                *served_at = if is_first { self.now } else { *served_at };
             }
+            credit.parked.remove(&id);
             while requests.pop_front_if(|id| !self.requests.contains_key(id)).is_some() {}
         }
         self.replies.push((client, tag, reply));
@@ -566,6 +653,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
             true => self.admit(client, slot),
             false => drop(self.lanes.remove(&(client, slot))),
         }
+        self.unpark(client);
     }
 }
 
@@ -582,7 +670,7 @@ impl Client {
             patience: Patience::of(PATIENCE),
             served_at: Time::ZERO,
             requests: VecDeque::new(),
-            lone: None,
+            credit: Credit::default(),
             redirects: Redirects::default(),
         }
     }

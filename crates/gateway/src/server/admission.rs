@@ -11,7 +11,7 @@ use ebb_protocol::Time;
 
 use super::Limits;
 
-const IDLE: Duration = Duration::from_secs(3);
+pub const IDLE: Duration = Duration::from_secs(3);
 
 pub struct Admission {
     limits: Limits,

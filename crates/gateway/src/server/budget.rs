@@ -8,13 +8,24 @@ use std::time::Duration;
 
 use ebb_net::open_file_limit;
 use ebb_protocol::Time;
+use rustc_hash::FxHashMap;
+
+use super::ServiceId;
+use super::replies::BACKLOG_BYTES;
 
 /// What a client may hold, and read at once, whatever the others do.
 pub const ALLOWANCE: usize = 4 << 10;
-/// While the budget is exceeded, a client that holds more and moves no bytes for this long is closed.
+/// Any login fits in this. While the budget is exceeded, a caller that holds more before it has logged in is closed.
+pub const STRANGERS_ALLOWANCE: usize = 1 << 10;
+/// While the budget is exceeded, a client that holds more and moves no bytes for this long loses what it holds.
 pub const STALL: Duration = Duration::from_secs(2);
 /// The same for one that takes this long over its turn.
 const LONGEST_TURN: Duration = Duration::from_secs(5);
+
+/// A cluster may have this part of the budget under way whatever the others do, since one of them may be down.
+const SHARES: usize = 64;
+/// The replies that may wait for a client while the budget is exceeded.
+const SCARCE_UNREAD_BYTES: usize = 256 << 10;
 
 const MOST_CONNECTIONS: usize = 65_536;
 const BUFFER_BYTES: usize = 256 << 20;
@@ -26,7 +37,7 @@ pub struct Limits {
     /// To members.
     pub links: usize,
     pub dials: usize,
-    /// Reading slows down at this many, and clients are closed at twice as many.
+    /// Reading slows down at this many, and large replies are dropped at twice as many.
     pub buffer_bytes: usize,
 }
 
@@ -64,29 +75,44 @@ pub struct Charge {
 pub struct Budget {
     limit: usize,
     used: Charge,
+    under_way_of: FxHashMap<ServiceId, usize>,
     waiting: VecDeque<usize>,
     turn: Option<(usize, Time)>,
 }
 
 impl Budget {
     pub fn new(limit: usize) -> Self {
-        Self { limit, used: Charge::default(), waiting: VecDeque::new(), turn: None }
+        let (used, under_way_of, waiting) = Default::default();
+        Self { limit, used, under_way_of, waiting, turn: None }
     }
 
     pub fn used(&self) -> usize {
         self.used.total
     }
 
-    pub fn recharge(&mut self, old: Charge, new: Charge) {
+    pub fn recharge(&mut self, service: ServiceId, old: Charge, new: Charge) {
         self.used.total = self.used.total - old.total + new.total;
         self.used.under_way = self.used.under_way - old.under_way + new.under_way;
+        if old.under_way != new.under_way {
+            let under_way = self.under_way_of.entry(service).or_default();
+            *under_way = *under_way - old.under_way + new.under_way;
+        }
+    }
+
+    pub fn forget(&mut self, service: ServiceId) {
+        self.under_way_of.remove(&service);
+    }
+
+    /// How many bytes of replies may wait for each client.
+    pub fn unread_limit(&self) -> usize {
+        if self.is_exceeded() { SCARCE_UNREAD_BYTES } else { BACKLOG_BYTES }
     }
 
     pub fn is_exceeded(&self) -> bool {
         self.used.total > self.limit
     }
 
-    /// Replies have to be taken as they come, so only closing a client makes room for them.
+    /// Some replies have to be taken as they come, however full the buffers are.
     pub fn is_overrun(&self) -> bool {
         self.used.total > 2 * self.limit
     }
@@ -112,17 +138,35 @@ impl Budget {
         self.turn.is_some_and(|(holder, since)| holder == client && now > since + LONGEST_TURN)
     }
 
-    /// A waiting client that may read now. `can_finish` tells those that only lack the rest of a request.
-    pub fn next_reader(&mut self, now: Time, can_finish: impl Fn(usize) -> bool) -> Option<usize> {
+    /// A waiting client that may read now. `finisher` gives the service of one that only lacks the rest of a request.
+    pub fn next_reader(&mut self, now: Time, finisher: impl Fn(usize) -> Option<ServiceId>) -> Option<usize> {
         if !self.is_exceeded() {
             self.turn = None;
             return self.waiting.pop_front();
         }
-        if self.turn.is_some() || self.used.under_way > self.limit / 4 {
+        if self.turn.is_some() {
             return None;
         }
-        let client = self.waiting.remove(self.waiting.iter().position(|&client| can_finish(client))?)?;
+        let has_room = |service| {
+            self.used.under_way <= self.limit / 4
+                || self.under_way_of.get(&service).is_none_or(|bytes| *bytes < self.limit / SHARES)
+        };
+        let place = self.waiting.iter().position(|&client| finisher(client).is_some_and(has_room))?;
+        let client = self.waiting.remove(place)?;
         self.turn = Some((client, now));
         Some(client)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cluster_that_is_down_takes_no_turn_from_another() {
+        let mut budget = Budget::new(BUFFER_BYTES);
+        budget.recharge(1, Charge::default(), Charge { total: BUFFER_BYTES + 1, under_way: BUFFER_BYTES });
+        [1, 2].into_iter().for_each(|client| budget.wait(client));
+        assert_eq!(budget.next_reader(Time::ZERO, |client| Some(client as ServiceId)), Some(2));
     }
 }

@@ -10,36 +10,25 @@ use ebb_protocol::operation::Operation;
 use ebb_resp::{Request, Session, Step};
 use mio::net::TcpStream;
 
-use super::budget::Charge;
+use super::budget::{ALLOWANCE, Charge};
+use super::hold::Hold;
+use super::library::{Library, Redirects};
 use super::replies::{BACKLOG_BYTES, Replies};
 use super::service::Service;
 use super::slot_map::{Nodes, Viewer};
-use super::{Role, ServiceId};
+use super::{ServiceId, tcp};
 use crate::forward::{ClientId, PATIENCE, Patience, Submission};
 
 /// How many requests a client may start before the others have their turn.
 const STEPS_PER_TURN: usize = 256;
 /// A larger buffer is freed once it is empty, so that idle connections stay small.
 const KEPT_BYTES: usize = 2 << 10;
-
-/// For clients that never give up on a request by themselves.
-const LONG_PATIENCE: Duration = Duration::from_secs(30);
-/// For `redis-cli` and others that give no name. Every stock client whose timeout is over [`PATIENCE`] and that resends
-/// gives one. A person may be waiting, so a refusal that will last comes as soon as ever.
-const NAMELESS_PATIENCE: Patience = Patience { usual: LONG_PATIENCE, without_zones: PATIENCE };
-/// By the name that a library gives with `CLIENT SETINFO`. One that times out sends its request again as a new one,
-/// so it must be answered sooner.
-const PATIENCES: [(&str, Duration); 5] = [
-    ("ioredis", LONG_PATIENCE),
-    ("node-redis", LONG_PATIENCE),
-    ("redis-rs", LONG_PATIENCE),
-    ("go-redis", Duration::from_millis(2700)),
-    ("jedis", Duration::from_millis(1800)),
-];
-
-/// The blocking pipeline of redis-rs fails on a `MOVED`, and its part for one node may be a single command. The other
-/// two reload their map, and close each connection to a node that has left it, with whatever is under way there.
-const NEVER_REDIRECTED: [&str; 3] = ["redis-rs", "node-redis", "ioredis"];
+/// A gateway that takes longer than this to get to a client has stood still.
+pub const PAUSE: Duration = Duration::from_millis(100);
+/// A client that ends its stream later than this after its request has given up, and is not just done sending.
+const HALF_CLOSE_WITHIN: Duration = Duration::from_secs(1);
+/// A reply from the gateway itself that is larger takes more room than a refusal is worth.
+const SHORT_REPLY_BYTES: usize = 256;
 
 pub struct Client {
     pub socket: TcpStream,
@@ -50,20 +39,26 @@ pub struct Client {
     /// Never reused, unlike its key in the event loop.
     pub number: u64,
     pub opened: Time,
-    /// When it last sent or read anything.
-    pub last_heard: Time,
     pub replies: Replies,
     pub charge: Charge,
     pub is_admitted: bool,
     pub is_readable: bool,
     pub is_writable: bool,
-    /// The end of the stream has arrived, so a short read doesn't mean that there is nothing left.
-    pub has_hung_up: bool,
     /// Whether it is on each of the event loop's lists.
     pub is_due: bool,
     pub is_unsent: bool,
     pub is_waiting: bool,
+    /// The end of the stream has arrived, so a short read doesn't mean that there is nothing left.
+    has_hung_up: bool,
+    /// The connection was reset, or its stream ended after a wait.
+    has_left: bool,
+    hold: Hold,
+    last_read: Time,
+    last_written: Time,
     session: Session,
+    /// It was known to have sent more than the last burst.
+    is_in_a_pipeline: bool,
+    has_sent_a_write: bool,
     input: BytesMut,
     /// `input` holds no whole request.
     needs_bytes: bool,
@@ -75,6 +70,8 @@ pub struct Client {
     /// It sent a request on keys without waiting for its login's reply. `redis-benchmark` does that, and it counts a
     /// `MOVED` as a finished request.
     ignores_redirects: bool,
+    library: Library,
+    /// As the forwarder knows it.
     patience: Patience,
 }
 
@@ -87,13 +84,19 @@ impl Client {
             service,
             number,
             opened: now,
-            last_heard: now,
+            last_read: now,
+            last_written: now,
             replies: Replies::default(),
             charge: Charge::default(),
             is_admitted: false,
             is_readable: true,
             is_writable: true,
             has_hung_up: false,
+            has_left: false,
+            hold: Hold::default(),
+            is_in_a_pipeline: false,
+            has_sent_a_write: false,
+            library: Library::NAMELESS,
             is_due: false,
             is_unsent: false,
             is_waiting: false,
@@ -118,22 +121,85 @@ impl Client {
         self.session.is_authenticated() && !self.is_admitted
     }
 
+    /// When it last sent or read anything.
+    pub fn last_heard(&self) -> Time {
+        self.last_read.max(self.last_written)
+    }
+
+    pub fn note_hang_up(&mut self, is_reset: bool, now: Time) {
+        let has_waited = !self.replies.awaits_none() && now > self.last_heard() + HALF_CLOSE_WITHIN;
+        self.has_left |= is_reset || has_waited && !self.has_hung_up;
+        self.has_hung_up = true;
+    }
+
+    /// It may have sent its requests again elsewhere, and others after them, so no more of them may run.
+    pub fn has_given_up(&self, now: Time) -> bool {
+        let was_held = self.hold.since.is_some_and(|since| now > since + HALF_CLOSE_WITHIN);
+        self.has_left || self.has_hung_up && (self.library.times_out || was_held)
+    }
+
+    /// Whether closing it could make its library send a write again. redis-py resends even those that were answered.
+    pub fn may_resend_a_write(&self) -> bool {
+        self.has_sent_a_write && !self.session.library().is_empty()
+    }
+
+    pub fn is_refusing(&self) -> bool {
+        self.hold.is_refusing
+    }
+
+    /// Refuses all that it has sent and that has not started, until the gateway has caught up with it.
+    pub fn refuse(&mut self, now: Time) {
+        self.hold.refuse(now);
+        self.needs_bytes = false;
+    }
+
+    /// Notes whether it is left unread. Returns when to look again, if it would time out.
+    pub fn review_hold(&mut self, has_budget: bool, now: Time) -> Option<Time> {
+        let is_held = !has_budget || self.library.times_out && !self.has_bytes_to_read();
+        if !is_held || !self.is_readable || self.is_ending || self.is_refusing() {
+            return None;
+        }
+        self.hold.note(now);
+        self.end_long_hold(now)
+    }
+
+    fn end_long_hold(&mut self, now: Time) -> Option<Time> {
+        let end = self.hold.ends_at(self.library.patience.usual, now).filter(|_| self.library.times_out)?;
+        if end <= now {
+            self.refuse(now);
+        }
+        (end > now).then_some(end)
+    }
+
     fn has_room(&self) -> bool {
-        self.replies.is_window_open() && !self.replies.is_backed_up(self.taken)
+        match self.is_refusing() {
+            true => self.replies.held_bytes() < 2 * BACKLOG_BYTES,
+            false => self.replies.is_window_open() && !self.replies.is_backed_up(self.taken),
+        }
     }
 
     pub fn has_requests_to_start(&self) -> bool {
         !self.needs_bytes && self.has_room()
     }
 
-    /// Some clients read nothing until they have sent everything, so those that are behind are read from too.
+    /// Some clients read nothing until they have sent everything, and some time their sends. Both are read ahead.
     pub fn has_bytes_to_read(&self) -> bool {
-        let is_behind = self.is_admitted && !self.is_writable && self.input.len() < BACKLOG_BYTES;
-        self.is_readable && !self.is_ending && (is_behind || self.needs_bytes && self.has_room())
+        let is_read_ahead = self.is_admitted && (!self.is_writable || self.library.times_out);
+        let has_backlog_room = is_read_ahead && !self.is_refusing() && self.input.len() < BACKLOG_BYTES;
+        self.is_readable && !self.is_ending && (has_backlog_room || self.needs_bytes && self.has_room())
     }
 
     pub fn is_in_a_request(&self) -> bool {
-        self.needs_bytes && self.has_room() && !(self.session.is_at_rest() && self.input.is_empty())
+        self.needs_bytes && !self.is_refusing() && self.has_room() && !self.has_no_backlog()
+    }
+
+    fn has_no_backlog(&self) -> bool {
+        self.session.is_at_rest() && self.input.is_empty()
+    }
+
+    /// Nothing of it is in the gateway.
+    pub fn is_idle(&self) -> bool {
+        self.has_no_backlog() && self.replies.awaits_none() && self.replies.output.is_empty()
     }
 
     /// It holds its memory because it reads nothing, or sends only part of a request.
@@ -145,13 +211,21 @@ impl Client {
         self.is_ending && self.needs_bytes && self.replies.awaits_none() && self.replies.output.is_empty()
     }
 
-    pub fn read(&mut self, scratch: &mut [u8], now: Time) -> io::Result<()> {
+    /// `may_be_old` says that the gateway may have stood still while the bytes arrived.
+    pub fn read(&mut self, scratch: &mut [u8], may_be_old: bool, now: Time) -> io::Result<()> {
+        // The rest of a patient client's pipeline is left unread on purpose.
+        let matters = self.library.times_out || !self.is_in_a_pipeline;
+        let age = if may_be_old && matters { tcp::silence(&self.socket)? } else { Duration::ZERO };
         match self.socket.read(scratch) {
             Ok(0) => self.is_ending = true,
             Ok(count) => {
                 self.input.extend_from_slice(&scratch[..count]);
-                (self.needs_bytes, self.last_heard) = (false, now);
+                (self.needs_bytes, self.last_read) = (false, now);
                 self.is_readable = count == scratch.len() || self.has_hung_up;
+                if age > PAUSE {
+                    self.hold.note(now.saturating_sub(age));
+                    self.end_long_hold(now);
+                }
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_readable = false,
             Err(error) => return Err(error),
@@ -164,7 +238,7 @@ impl Client {
         while self.is_writable && !output.is_empty() {
             match self.socket.write(output) {
                 Ok(count) => {
-                    (self.has_been_answered, self.last_heard) = (true, now);
+                    (self.has_been_answered, self.last_written) = (true, now);
                     if count == output.len() && count <= KEPT_BYTES {
                         output.clear();
                     } else {
@@ -179,6 +253,7 @@ impl Client {
             self.taken = 0;
             release(output);
         }
+        self.replies.refill_output();
         Ok(())
     }
 
@@ -197,8 +272,11 @@ impl Client {
         burst: &mut Vec<Submission<Request>>,
         now: Time,
     ) {
-        let is_fresh = self.session.is_at_rest();
-        let was_at_rest = is_fresh && self.replies.awaits_none();
+        let was_at_rest = !self.is_in_a_pipeline && self.replies.awaits_none();
+        if was_at_rest {
+            self.replies.begin_pipeline();
+        }
+        let since = self.waits_since(now);
         let mut steps = 0;
         while steps < STEPS_PER_TURN && self.has_requests_to_start() && !self.awaits_admission() {
             let (before, viewer) = (self.input.len(), self.viewer());
@@ -207,43 +285,81 @@ impl Client {
             self.needs_bytes = step.is_none() || self.input.is_empty();
             steps += usize::from(step.is_some());
             match step {
-                None => {}
-                Some(Step::Reply(reply)) => self.replies.push(reply),
+                None => self.drop_refused_part(service),
+                Some(Step::Reply(reply)) if !self.is_refusing() || reply.len() <= SHORT_REPLY_BYTES => {
+                    self.replies.push(reply);
+                }
                 Some(Step::Close(reply)) => {
                     self.replies.push(reply);
                     (self.is_ending, self.needs_bytes, self.input) = (true, true, BytesMut::new());
                 }
+                Some(_) if self.is_refusing() => self.push_refusal(service),
+                Some(Step::Reply(_)) => unreachable!("it was pushed or refused"),
                 Some(Step::CountKeys) => {
-                    service.count_keys(id, self.replies.reserve(0, now), viewer.sees_one_node())
+                    service.count_keys(id, self.replies.reserve(0, false, now), viewer.sees_one_node())
                 }
                 Some(Step::Run(operation)) => {
                     self.ignores_redirects |= !self.has_been_answered;
-                    let tag = self.replies.reserve(operation.bytes(), now);
-                    burst.push(Submission { tag, operation, is_elsewhere: false, is_redirectable: false });
+                    let may_write = operation.may_write();
+                    self.has_sent_a_write |= may_write;
+                    self.hold.has_written |= may_write;
+                    let tag = self.replies.reserve(operation.bytes(), !may_write, now);
+                    burst.push(Submission {
+                        tag,
+                        operation,
+                        since,
+                        is_elsewhere: false,
+                        is_redirectable: false,
+                    });
                 }
             }
         }
         if self.input.is_empty() {
             release(&mut self.input);
         }
+        self.library =
+            Library::named(self.session.library(), self.session.is_proxied() || self.ignores_redirects);
+        let more_follows = self.is_readable && !self.is_ending || !self.has_no_backlog();
+        self.is_in_a_pipeline = more_follows;
+        if !more_follows {
+            self.hold.catch_up();
+        }
         if burst.is_empty() && self.replies.awaits_none() {
             return;
         }
-        let more_follows = self.is_readable || !self.input.is_empty() || !self.session.is_at_rest();
         // A stock client follows the redirect of a lone command. That of a pipeline or a transaction it may not.
-        let is_lone = was_at_rest && steps == 1 && !more_follows && self.follows_redirects();
-        if !self.session.is_proxied() {
+        let is_lone = was_at_rest && steps == 1 && !more_follows;
+        if self.library.redirects != Redirects::Nowhere {
+            let follows = || self.library.redirects == Redirects::Anywhere || !service.map.has_slots_here();
             for Submission { operation, is_elsewhere, is_redirectable, .. } in burst.iter_mut() {
-                // A client that sends `EXEC` by itself would send only that to the other node.
-                *is_redirectable = is_lone || is_fresh && service.role() != Role::Host;
                 *is_elsewhere = !operation.is_scan() && service.map.is_elsewhere(operation.slot(), now);
+                *is_redirectable = is_lone && *is_elsewhere && follows();
             }
         }
-        let patience = self.patience();
+        let patience = self.library.patience;
         if std::mem::replace(&mut self.patience, patience) != patience {
             service.forwarder.set_patience(id, patience);
         }
         service.submit(id, burst, more_follows, now);
+    }
+
+    /// When the timeout began to run for the requests that start now.
+    fn waits_since(&self, now: Time) -> Time {
+        match self.hold.since.filter(|_| self.library.times_out) {
+            held if !self.library.patience.is_renewed => held.unwrap_or(self.last_read),
+            held => held.map_or(now, |since| since.max(self.last_written)),
+        }
+    }
+
+    fn drop_refused_part(&mut self, service: &mut Service) {
+        if self.is_refusing() && self.session.held_bytes() > ALLOWANCE && self.session.drop_unfinished() {
+            self.push_refusal(service);
+        }
+    }
+
+    fn push_refusal(&mut self, service: &mut Service) {
+        service.metrics.cluster_down += 1;
+        self.replies.push_refusal();
     }
 
     fn viewer(&self) -> Viewer {
@@ -254,21 +370,6 @@ impl Client {
             _ => Nodes::All,
         };
         Viewer { port: self.port, nodes }
-    }
-
-    fn follows_redirects(&self) -> bool {
-        !self.ignores_redirects
-            && !NEVER_REDIRECTED.iter().any(|name| self.session.library().starts_with(name.as_bytes()))
-    }
-
-    fn patience(&self) -> Patience {
-        let library = self.session.library();
-        let known = PATIENCES.iter().find(|(name, _)| library.starts_with(name.as_bytes()));
-        match self.session.is_proxied() || self.ignores_redirects {
-            true => Patience::of(LONG_PATIENCE),
-            false if library.is_empty() => NAMELESS_PATIENCE,
-            false => Patience::of(known.map_or(PATIENCE, |(_, patience)| *patience)),
-        }
     }
 }
 

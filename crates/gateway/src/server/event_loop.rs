@@ -19,9 +19,9 @@ use rustix::net::sockopt;
 use slab::Slab;
 use tracing::warn;
 
-use super::admission::{Admission, Login};
-use super::budget::{ALLOWANCE, Budget, Charge, STALL};
-use super::client::Client;
+use super::admission::{Admission, IDLE, Login};
+use super::budget::{ALLOWANCE, Budget, Charge, STALL, STRANGERS_ALLOWANCE};
+use super::client::{Client, PAUSE};
 use super::contacts::Connection;
 use super::contacts::Contacts;
 use super::link::Link;
@@ -44,11 +44,14 @@ const LINK_KEPT_IDLE: Duration = Duration::from_secs(60);
 const SWEEP: Duration = Duration::from_secs(5);
 /// While clients wait for a map, for memory or for a link.
 const URGENT_SWEEP: Duration = Duration::from_millis(250);
+/// A client whose library would resend a write is closed for its unread replies only after this long.
+const WRITERS_STALL: Duration = Duration::from_secs(30);
 /// Each kind of trouble that clients can cause is logged at most this often.
 const LOG_EVERY: Duration = Duration::from_secs(60);
 
 const TOO_MANY: &str = "ERR max number of clients reached";
 const TOO_MUCH: &str = "ERR the gateway's buffers are full, and this connection held too much of them";
+const REPLY_DROPPED: &[u8] = b"-UNCERTAIN it has run, but the gateway has no room for its reply\r\n";
 const NO_LOGIN: &str = "NOAUTH the connection was closed, as it did not log in within a minute";
 
 /// A token is a key, with one of these in its low bits.
@@ -75,6 +78,8 @@ pub struct EventLoop {
     held: Vec<usize>,
     last_client: u64,
     last_sweep: Time,
+    /// Until then, what it reads may have arrived while it stood still.
+    wary_until: Time,
     logged: FxHashMap<&'static str, Time>,
     scratch: Vec<u8>,
     burst: Vec<Submission<Request>>,
@@ -83,6 +88,8 @@ pub struct EventLoop {
 /// A key on a list may have passed to another socket, for which the extra look does no harm.
 struct Sockets {
     now: Time,
+    /// When a client next has been left unread for as long as it may be.
+    hold_ends: Option<Time>,
     budget: Budget,
     pacer: Pacer,
     clients: Slab<Client>,
@@ -99,6 +106,7 @@ impl EventLoop {
         let waker = Waker::new(poll.registry(), token(WAKER, 0))?;
         let sockets = Sockets {
             now: Time::ZERO,
+            hold_ends: None,
             budget: Budget::new(limits.buffer_bytes),
             pacer: Pacer::default(),
             clients: Slab::new(),
@@ -120,6 +128,7 @@ impl EventLoop {
             held: Vec::new(),
             last_client: 0,
             last_sweep: Time::ZERO,
+            wary_until: Time::ZERO,
             logged: FxHashMap::default(),
             scratch: vec![0; LINK_READ_BYTES],
             burst: Vec::new(),
@@ -138,7 +147,10 @@ impl EventLoop {
             if let Err(error) = self.poll.poll(&mut events, timeout) {
                 assert_eq!(error.kind(), ErrorKind::Interrupted, "cannot wait for sockets: {error}");
             }
-            self.sockets.now = self.started.elapsed();
+            let last_turn = std::mem::replace(&mut self.sockets.now, self.started.elapsed());
+            if self.sockets.now > last_turn + PAUSE {
+                self.wary_until = self.sockets.now + URGENT_SWEEP;
+            }
             events.iter().for_each(|event| self.note_readiness(event));
             std::mem::take(&mut self.accepting).into_iter().for_each(|service| self.accept(service));
             self.drain(&mut keys, |sockets| &mut sockets.due_links, Self::read_link);
@@ -149,7 +161,7 @@ impl EventLoop {
             self.flush_forwarders();
             self.drain(&mut keys, |sockets| &mut sockets.unsent_links, Self::write_link);
             self.drain(&mut keys, |sockets| &mut sockets.unsent_clients, Self::write_client);
-            self.keep_to_budget();
+            self.give_turns();
         }
     }
 
@@ -173,11 +185,11 @@ impl EventLoop {
     }
 
     fn next_sweep(&self) -> Option<Time> {
-        let Sockets { budget, links, .. } = &self.sockets;
-        if !self.held.is_empty() || budget.is_exceeded() || self.is_short_of_links() {
-            return Some(self.last_sweep + URGENT_SWEEP);
-        }
-        (self.admission.has_strangers() || !links.is_empty()).then_some(self.last_sweep + SWEEP)
+        let Sockets { budget, links, hold_ends, .. } = &self.sockets;
+        let is_urgent = !self.held.is_empty() || budget.is_exceeded() || self.is_short_of_links();
+        let is_needed = is_urgent || self.admission.has_strangers() || !links.is_empty();
+        let usual = is_needed.then_some(self.last_sweep + if is_urgent { URGENT_SWEEP } else { SWEEP });
+        usual.into_iter().chain(hold_ends.map(|end| end.max(self.last_sweep + PAUSE))).min()
     }
 
     /// The rest of the links may be dials under way.
@@ -193,7 +205,12 @@ impl EventLoop {
         match kind {
             CLIENT => {
                 let Some(client) = sockets.clients.get_mut(key) else { return };
-                client.has_hung_up |= has_hung_up;
+                if has_hung_up {
+                    client.note_hang_up(event.is_error(), sockets.now);
+                }
+                if client.has_given_up(sockets.now) {
+                    return self.close_client(key, None);
+                }
                 client.is_readable |= is_readable;
                 client.is_writable |= event.is_writable() || event.is_error();
                 sockets.review(key);
@@ -236,6 +253,7 @@ impl EventLoop {
                     .for_each(|key| self.close_link(key));
                 self.close_clients(|client| client.service == id, None);
                 self.services.remove(&id);
+                self.sockets.budget.forget(id);
             }
             Event::Client(socket, peer, _turn) => self.add_client(id, TcpStream::from_std(socket), peer),
             Event::News(news) => {
@@ -351,13 +369,18 @@ impl EventLoop {
         client.is_due = false;
         if client.has_bytes_to_read() {
             pacer.note_burst();
-            let room = budget.readable(key, client.charge).min(CLIENT_READ_BYTES);
+            // What is refused takes no room.
+            let room = if client.is_refusing() { usize::MAX } else { budget.readable(key, client.charge) };
+            let room = room.min(CLIENT_READ_BYTES);
             if room == 0 && !std::mem::replace(&mut client.is_waiting, true) {
                 budget.wait(key);
             }
-            if room > 0 && client.read(&mut self.scratch[..room], *now).is_err() {
+            if room > 0 && client.read(&mut self.scratch[..room], *now < self.wary_until, *now).is_err() {
                 return self.close_client(key, None);
             }
+        }
+        if client.has_given_up(*now) {
+            return self.close_client(key, None);
         }
         client.start_requests(key as ClientId, service, &mut self.burst, *now);
         if !client.is_in_a_request() {
@@ -371,8 +394,11 @@ impl EventLoop {
 
     fn admit(&mut self, key: usize) {
         let Sockets { clients, now, .. } = &self.sockets;
-        let idle_since =
-            |other: usize| clients[other].replies.awaits_none().then_some(clients[other].last_heard);
+        let idle_since = |other: usize| {
+            let (other, heard) = (&clients[other], clients[other].last_heard());
+            let is_spared = other.may_resend_a_write() && !(other.is_idle() && *now >= heard + IDLE);
+            (other.replies.awaits_none() && !is_spared).then_some(heard)
+        };
         match self.admission.log_in(key, clients[key].source, *now, idle_since) {
             Login::Admitted => {}
             Login::Displaces(other) => {
@@ -392,17 +418,19 @@ impl EventLoop {
     fn write_client(&mut self, key: usize) {
         let Some(client) = self.sockets.clients.get_mut(key) else { return };
         client.is_unsent = false;
-        match client.write(self.sockets.now) {
-            Ok(()) if !client.is_finished() => self.sockets.review(key),
-            _ => self.close_client(key, None),
+        if client.write(self.sockets.now).is_err() || client.is_finished() {
+            return self.close_client(key, None);
         }
+        let service = self.services.get_mut(&client.service).expect("a service outlives its clients");
+        service.note_unread(key as ClientId, client.replies.unread(), self.sockets.now);
+        self.sockets.review(key);
     }
 
     fn close_client(&mut self, key: usize, farewell: Option<&'static str>) {
         self.metrics_of(key).connections -= 1;
         let mut client = self.sockets.clients.remove(key);
         self.admission.leave(key);
-        self.sockets.budget.recharge(client.charge, Charge::default());
+        self.sockets.budget.recharge(client.service, client.charge, Charge::default());
         self.sockets.budget.end_turn(key);
         if let Some(service) = self.services.get_mut(&client.service) {
             service.forget(key as ClientId, self.sockets.now);
@@ -422,6 +450,7 @@ impl EventLoop {
         let Some(link) = self.sockets.links.get_mut(key).filter(|link| link.is_readable) else { return };
         let service = self.services.get_mut(&link.service).expect("a service outlives its links");
         let (member, forwarder) = (link.member, service.feed(self.sockets.now));
+        forwarder.set_unread_limit(self.sockets.budget.unread_limit());
         match link.read(&mut self.scratch, |answer| forwarder.receive(member, answer)) {
             Ok(()) => self.sockets.due_links.extend(link.is_readable.then_some(key)),
             Err(_) => self.close_link(key),
@@ -434,7 +463,7 @@ impl EventLoop {
             return self.close_link(key);
         }
         let charge = link.current_charge();
-        self.sockets.budget.recharge(std::mem::replace(&mut link.charge, charge), charge);
+        self.sockets.budget.recharge(link.service, std::mem::replace(&mut link.charge, charge), charge);
     }
 
     fn close_link(&mut self, key: usize) {
@@ -454,15 +483,11 @@ impl EventLoop {
         }
     }
 
-    fn keep_to_budget(&mut self) {
-        while self.sockets.budget.is_overrun()
-            && let Some(key) = self.largest_holder(|_, _| true)
-        {
-            self.close_for_memory(key);
-        }
+    fn give_turns(&mut self) {
         let Sockets { clients, budget, now, due_clients, .. } = &mut self.sockets;
-        let can_finish = |clients: &Slab<Client>, key| clients.get(key).is_some_and(Client::is_in_a_request);
-        while let Some(key) = budget.next_reader(*now, |key| can_finish(clients, key)) {
+        let finisher =
+            |client: &Client| (client.is_admitted && client.is_in_a_request()).then_some(client.service);
+        while let Some(key) = budget.next_reader(*now, |key| clients.get(key).and_then(finisher)) {
             if let Some(client) = clients.get_mut(key) {
                 client.is_waiting = false;
                 due_clients.extend((!std::mem::replace(&mut client.is_due, true)).then_some(key));
@@ -477,9 +502,32 @@ impl EventLoop {
         holders.max_by_key(|(_, client)| held(client)).map(|(key, _)| key)
     }
 
-    fn close_for_memory(&mut self, key: usize) {
-        self.metrics_of(key).over_budget += 1;
-        self.close_client(key, Some(TOO_MUCH));
+    /// Takes memory back from those who hold it without moving.
+    fn keep_to_budget(&mut self) {
+        let now = self.sockets.now;
+        if self.sockets.budget.is_exceeded() {
+            let is_greedy =
+                |client: &Client| !client.is_admitted && client.charge.total > STRANGERS_ALLOWANCE;
+            self.close_clients(is_greedy, Some(TOO_MUCH));
+        }
+        let may_close =
+            |client: &Client| !client.may_resend_a_write() || now > client.last_heard() + WRITERS_STALL;
+        while self.sockets.budget.is_exceeded()
+            && let Some(key) = self.largest_holder(|key, client| {
+                let stall = if self.sockets.budget.is_overrun() { URGENT_SWEEP } else { STALL };
+                let is_at_fault = client.is_stalling() && now > client.last_heard() + stall
+                    || self.sockets.budget.has_overstayed(key, now);
+                is_at_fault && (may_close(client) || !client.is_refusing())
+            })
+        {
+            if may_close(&self.sockets.clients[key]) {
+                self.metrics_of(key).over_budget += 1;
+                self.close_client(key, Some(TOO_MUCH));
+            } else {
+                self.sockets.clients[key].refuse(now);
+                self.sockets.review(key);
+            }
+        }
     }
 
     fn sweep(&mut self) {
@@ -490,16 +538,16 @@ impl EventLoop {
             |client| !client.is_admitted && now > client.opened + LOGIN_WITHIN,
             Some(NO_LOGIN),
         );
-        while self.sockets.budget.is_exceeded()
-            && let Some(key) = self.largest_holder(|key, client| {
-                client.is_stalling() && now > client.last_heard + STALL
-                    || self.sockets.budget.has_overstayed(key, now)
-            })
-        {
-            self.close_for_memory(key);
+        if self.sockets.hold_ends.take_if(|end| *end <= now).is_some() {
+            let keys = Vec::from_iter(self.sockets.clients.iter().map(|(key, _)| key));
+            keys.into_iter().for_each(|key| self.sockets.review(key));
         }
+        self.keep_to_budget();
         let kept_idle = if self.is_short_of_links() { URGENT_SWEEP } else { LINK_KEPT_IDLE };
-        let idle = self.sockets.links.iter().filter(|(_, link)| now > link.last_used + kept_idle);
+        let idle = self.sockets.links.iter().filter(|(_, link)| {
+            now > link.last_used + kept_idle
+                && self.services[&link.service].forwarder.is_link_idle(link.member)
+        });
         Vec::from_iter(idle.map(|(key, _)| key)).into_iter().for_each(|key| self.close_link(key));
     }
 
@@ -517,8 +565,10 @@ impl Sockets {
     fn review(&mut self, key: usize) {
         let client = &mut self.clients[key];
         let charge = client.current_charge();
-        self.budget.recharge(std::mem::replace(&mut client.charge, charge), charge);
-        let may_read = !client.is_waiting || self.budget.readable(key, charge) > 0;
+        self.budget.recharge(client.service, std::mem::replace(&mut client.charge, charge), charge);
+        let has_budget = !client.is_waiting || self.budget.readable(key, charge) > 0;
+        self.hold_ends = self.hold_ends.into_iter().chain(client.review_hold(has_budget, self.now)).min();
+        let may_read = has_budget || client.is_refusing();
         if !client.is_due && (client.has_requests_to_start() || client.has_bytes_to_read() && may_read) {
             client.is_due = true;
             self.due_clients.push(key);
@@ -532,6 +582,8 @@ impl Sockets {
     }
 
     fn reply(&mut self, client: ClientId, tag: Tag, reply: Bytes) {
+        let has_room = reply.len() <= ALLOWANCE || !self.budget.is_overrun();
+        let reply = if has_room { reply } else { Bytes::from_static(REPLY_DROPPED) };
         let came = self.clients[client as usize].replies.fill(tag, reply);
         self.pacer.note_reply(self.now - came);
         self.review(client as usize);
@@ -539,7 +591,7 @@ impl Sockets {
 
     fn remove_link(&mut self, key: usize) -> Link {
         let link = self.links.remove(key);
-        self.budget.recharge(link.charge, Charge::default());
+        self.budget.recharge(link.service, link.charge, Charge::default());
         link
     }
 }

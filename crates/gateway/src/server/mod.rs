@@ -11,12 +11,15 @@ mod client;
 mod contacts;
 mod event_loop;
 mod feed;
+mod hold;
+mod library;
 mod link;
 mod pacer;
 mod replies;
 mod scans;
 mod service;
 mod slot_map;
+mod tcp;
 pub mod view;
 
 use std::collections::{BTreeMap, BTreeSet};

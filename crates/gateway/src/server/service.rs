@@ -14,11 +14,11 @@ use ebb_resp::{Duty, Protocol, Request, Server, Topology};
 use mio::net::{TcpListener, TcpStream};
 use rustc_hash::FxHashMap;
 
+use super::Entrance;
 use super::contacts::Contacts;
 use super::slot_map::{SlotMap, Viewer};
 use super::view::News;
-use super::{Entrance, Role};
-use crate::forward::{ClientId, Forwarder, Reply, Submission, Tag};
+use crate::forward::{ClientId, Forwarder, Reply, Submission, Tag, Unread};
 
 pub struct Service {
     pub contacts: Arc<Contacts>,
@@ -74,10 +74,6 @@ impl Service {
             .unwrap_or(Err(ErrorKind::WouldBlock.into()))
     }
 
-    pub fn role(&self) -> Role {
-        self.contacts.role
-    }
-
     /// The forwarder, for a call whose results are to be flushed.
     pub fn feed(&mut self, now: Time) -> &mut Forwarder<Request> {
         self.due = Some(now);
@@ -94,6 +90,14 @@ impl Service {
     ) {
         self.metrics.requests += burst.len() as u64;
         self.feed(now).submit(client, burst, more_follows);
+    }
+
+    /// Tells the forwarder that a client has read replies, which may make room for more.
+    pub fn note_unread(&mut self, client: ClientId, unread: Unread, now: Time) {
+        self.forwarder.set_time(now);
+        if self.forwarder.note_unread(client, unread) {
+            self.due = Some(now);
+        }
     }
 
     pub fn hear(&mut self, news: News, now: Time) {
@@ -200,7 +204,7 @@ pub fn encode(reply: Reply, map: &SlotMap, metrics: &mut GatewayMetrics) -> Byte
         Reply::Uncertain => (Outcome::Uncertain, &mut metrics.uncertain),
         Reply::ClusterDown(reason) => (error(format!("CLUSTERDOWN {reason}")), &mut metrics.cluster_down),
         Reply::Dropped(reason) => {
-            let text = format!("UNCERTAIN not run, though later requests of its pipeline may have: {reason}");
+            let text = format!("UNCERTAIN not run, though later requests may have: {reason}");
             (error(text), &mut metrics.cluster_down)
         }
     };

@@ -204,6 +204,11 @@ impl SlotMap {
         self.topologies[0].node_of(slot).unwrap_or(self.myself.main)
     }
 
+    /// Whether clients' maps name this gateway.
+    pub fn has_slots_here(&self) -> bool {
+        self.shards.iter().any(|shard| shard.gateway == Some(self.myself))
+    }
+
     fn is_here(&self, slot: u16) -> bool {
         self.shard(slot).and_then(|shard| shard.gateway).is_none_or(|gateway| gateway == self.myself)
     }

@@ -101,7 +101,7 @@ impl World {
     pub fn send_through(&mut self, gateway: GatewayId, (shard, key): (ShardId, Bytes), kind: Kind) -> Ticket {
         let (id, steps) = (self.env.new_id(), vec![Step { shard, key, kind, state: State::Due }]);
         self.clients.pipelines.insert(id, Pipeline { gateway, steps, written: 1, resends: MOST_RESENDS });
-        self.write(id, gateway, 0..1, false)
+        self.write(id, gateway, 0..1)
     }
 
     fn start_pipeline(&mut self, gateway: GatewayId, steps: Vec<Step>) {
@@ -125,8 +125,7 @@ impl World {
                 let pause = self.env.between(millis(1), millis(6000));
                 self.env.after(pause, Event::Pipeline(id));
             }
-            // No server could tell a piece of exactly one request from a client that waits for its reply.
-            self.write(id, gateway, first..end, end - first == 1 && end < count);
+            self.write(id, gateway, first..end);
         } else if pipeline.steps.iter().all(|step| !matches!(step.state, State::Sent(..))) {
             let due = pipeline.steps.iter().position(|step| step.state == State::Due);
             let Some(place) = due.filter(|_| pipeline.resends < MOST_RESENDS) else {
@@ -136,24 +135,21 @@ impl World {
             let shard = pipeline.steps[place].shard;
             let Some(host) = self.host_for(shard) else { return self.end_pipeline(id) };
             let gateway = self.gateway_of(host);
-            self.write(id, gateway, place..place + 1, false);
+            self.write(id, gateway, place..place + 1);
         }
     }
 
     /// Returns the last request's ticket.
-    fn write(
-        &mut self,
-        id: PipelineId,
-        to: GatewayId,
-        places: std::ops::Range<usize>,
-        more_follows: bool,
-    ) -> Ticket {
+    fn write(&mut self, id: PipelineId, to: GatewayId, places: std::ops::Range<usize>) -> Ticket {
         self.read_map(to);
         let (pipeline, gateway) =
             (self.clients.pipelines.get_mut(&id).expect("it runs"), &self.gateways.running[&to]);
         let (mut burst, mut ticket) = (Vec::new(), 0);
         let flap = (self.env.now < self.clients.flap_until).then(|| self.env.chance(0.5));
         let is_redirectable = self.env.chance(0.8);
+        // No server could tell a slot's return between the pieces of a pipeline from one between two pipelines.
+        let is_redirected = pipeline.steps[..places.start].iter().any(|step| step.state == State::Due);
+        let since = self.env.now;
         for place in places {
             let step = &mut pipeline.steps[place];
             ticket = self.env.new_id();
@@ -164,10 +160,10 @@ impl World {
             self.checks.history.sent(&operation, (id, place, to));
             let primary = gateway.routes.primary(ebb_protocol::slots::slot_of(&step.key));
             let is_remote = primary.is_some_and(|primary| self.env.hosts[&primary] != gateway.host);
-            let is_elsewhere = flap.unwrap_or(is_remote) && pipeline.resends < MOST_RESENDS;
-            burst.push(Submission { tag: ticket, operation, is_elsewhere, is_redirectable });
+            let is_elsewhere = is_redirected || flap.unwrap_or(is_remote) && pipeline.resends < MOST_RESENDS;
+            burst.push(Submission { tag: ticket, operation, since, is_elsewhere, is_redirectable });
         }
-        self.gateway(to).expect("it runs").core.submit(id, &mut burst, more_follows);
+        self.gateway(to).expect("it runs").core.submit(id, &mut burst, false);
         self.flush_gateway(to);
         ticket
     }

@@ -1,0 +1,119 @@
+//! A live gateway gives no client cause to resend a write, and runs nothing that a client has given up on.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use ebb_check::{Connection, Endpoint, Value};
+
+use crate::support::{eventually, gateways, log_in, log_in_as_proxy};
+
+/// That of redis-py, for each send and each reply.
+const TIMEOUT: Duration = Duration::from_secs(5);
+const MEBIBYTE: usize = 1 << 20;
+
+fn as_redis_py(address: SocketAddr, url: &str, user: &str) -> Connection {
+    let mut connection = Connection::open(address, 4 * TIMEOUT).unwrap();
+    connection.call(&["AUTH", user, &Endpoint::parse(url).unwrap().password]).unwrap();
+    connection.call(&["CLIENT", "SETINFO", "LIB-NAME", "redis-py"]).unwrap();
+    connection
+}
+
+fn is_error(reply: &Value, start: &str) -> bool {
+    matches!(reply, Value::Error(error) if error.starts_with(start))
+}
+
+#[test]
+fn a_gateway_that_wakes_runs_nothing_from_the_connections_that_were_closed_meanwhile() {
+    let (ebb, url) = crate::small_cluster();
+    let all = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
+    let mut witnesses = Vec::from_iter(all.iter().map(|&address| log_in(address, &url)));
+    let both = |&address: &SocketAddr| [as_redis_py(address, &url, "default"), log_in(address, &url)];
+    let mut leavers = Vec::from_iter(all.iter().flat_map(both));
+    let mut other = log_in_as_proxy(&url);
+    ebb.ok("chaos freeze a-1/gateway b-1/gateway c-1/gateway");
+    leavers.iter_mut().for_each(|leaver| leaver.send_bytes(b"SET k old\r\nSET k old\r\n").unwrap());
+    thread::sleep(Duration::from_secs(2));
+    drop(leavers);
+    other.call(&["SET", "k", "new"]).unwrap();
+
+    ebb.ok("chaos heal");
+    for witness in &mut witnesses {
+        witness.call(&["PING"]).unwrap();
+        witness.send_bytes(b"INCR {k}later\r\nGET k\r\n").unwrap();
+        assert_eq!([(); 2].map(|()| witness.receive().unwrap())[1].text(), Some("new"));
+    }
+}
+
+#[test]
+fn a_client_that_ends_its_stream_with_its_requests_gets_their_replies() {
+    let (_ebb, url) = crate::small_cluster();
+    let Endpoint { address, password } = Endpoint::parse(&url).unwrap();
+    let (mut stream, mut replies) = (TcpStream::connect(address).unwrap(), String::new());
+    write!(stream, "AUTH {password}\r\nINCR k\r\nINCR k\r\n").unwrap();
+    stream.shutdown(Shutdown::Write).unwrap();
+    stream.read_to_string(&mut replies).unwrap();
+    assert_eq!(replies, "+OK\r\n:1\r\n:2\r\n");
+}
+
+#[test]
+fn redis_py_is_answered_in_time_and_read_to_the_end_in_an_outage_even_as_the_user_proxy() {
+    let (ebb, url) = crate::small_cluster();
+    let mut connection = as_redis_py(Endpoint::parse(&url).unwrap().address, &url, "proxy");
+    ebb.ok("chaos freeze db-1 db-2 db-3");
+    let began = Instant::now();
+    assert!(is_error(&connection.call(&["INCR", "k"]).unwrap(), "UNCERTAIN"));
+    assert!(began.elapsed() < 2 * TIMEOUT);
+
+    // Far more than a window and the sockets' buffers hold, so that the send ends only if the gateway reads ahead.
+    let began = Instant::now();
+    connection.send_bytes(format!("SET k {}\r\n", "v".repeat(300)).repeat(100_000).as_bytes()).unwrap();
+    assert!(began.elapsed() < TIMEOUT);
+}
+
+#[test]
+fn a_pipeline_that_outgrows_the_backlog_is_refused_from_there_on_and_its_send_ends() {
+    let (_ebb, url) = crate::small_cluster();
+    let (mut connection, value) = (as_redis_py(gateways(&url)[0], &url, "proxy"), "v".repeat(MEBIBYTE));
+    connection.call(&["SET", "{k}in", &value]).unwrap();
+    connection.send_bytes(b"INCR k\r\n").unwrap();
+    connection.send_bytes("GET {k}in\r\n".repeat(100).as_bytes()).unwrap();
+    (0..100).for_each(|_| connection.send(&["SET", "{k}out", &value]).unwrap());
+
+    let replies = Vec::from_iter((0..201).map(|_| connection.receive().unwrap()));
+    assert_eq!(replies[0], Value::Integer(1));
+    assert!(replies.iter().any(|reply| is_error(reply, "UNCERTAIN not run")));
+    assert!(replies.iter().all(|reply| !is_error(reply, "") || is_error(reply, "UNCERTAIN not run")));
+    assert_eq!(connection.call(&["INCR", "k"]).unwrap(), Value::Integer(2));
+}
+
+#[test]
+fn a_slow_reader_gets_more_replies_than_the_gateway_can_hold() {
+    let (_ebb, url) = crate::small_cluster();
+    let (mut connection, value) = (log_in_as_proxy(&url), "v".repeat(MEBIBYTE));
+    connection.call(&["SET", "large", &value]).unwrap();
+    // The small replies open the window.
+    connection.send_bytes(("PING\r\n".repeat(1100) + &"GET large\r\n".repeat(800)).as_bytes()).unwrap();
+    (0..1100).for_each(|_| drop(connection.receive().unwrap()));
+    for place in 0..800 {
+        assert_eq!(connection.receive().unwrap().text().map(str::len), Some(MEBIBYTE));
+        thread::sleep(Duration::from_millis(if place < 50 { 100 } else { 0 }));
+    }
+}
+
+#[test]
+fn redis_py_is_redirected_only_from_a_port_that_is_in_no_map_and_never_in_a_pipeline() {
+    let (_ebb, url) = crate::small_cluster();
+    let all = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
+    let is_moved = |connection: &mut Connection| is_error(&connection.call(&["GET", "k"]).unwrap(), "MOVED");
+    let wrong = eventually("a redirect", || {
+        all.iter().copied().find(|&address| is_moved(&mut log_in(address, &url)))
+    });
+    assert!(!is_moved(&mut as_redis_py(wrong, &url, "default")));
+
+    let mut connection = as_redis_py(Endpoint::parse(&url).unwrap().address, &url, "default");
+    connection.send_bytes(b"INCR a\r\nINCR b\r\n").unwrap();
+    assert_eq!([(); 2].map(|()| connection.receive().unwrap()), [1, 1].map(Value::Integer));
+    eventually("a redirect", || is_moved(&mut connection).then_some(()));
+}
