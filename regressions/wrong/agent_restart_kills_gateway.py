@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Stopping an agent leaves its gateway running, and the next agent takes it over (docs/deploy.md).
 
 There is no fault. Three machines' agents are restarted in turn with `--join` naming another of the three controllers, as

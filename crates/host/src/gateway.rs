@@ -5,6 +5,7 @@
 //! serves on, and starts again on the same ports, while the orchestrator is down.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -98,51 +99,41 @@ pub(crate) async fn run_endpoint(home: &Path) -> Result<()> {
     let home = Home::new(home)?;
     let setup = Setup::read(&home)?.context("this home has never been started; run `ebb up`")?;
     let ports = Ports { ip: setup.ip, range: setup.ports, memory: Memory::of_this_user() };
-    run(None, endpoint_folder(&home), ports, Client::for_home(&home)?).await
+    let (_lock, mut front) = Front::start(None, endpoint_folder(&home), ports)?;
+    front.follow(&Client::for_home(&home)?).await
 }
 
-/// Ends if the agent is given other settings, and the agent then starts it again.
+/// Follows the orchestrator that the agent's settings name, with its connections open throughout. It ends only if the
+/// host is given another address, and the agent then starts it again.
 pub(crate) async fn run_on_host(settings_file: &Path) -> Result<()> {
-    let settings: Settings = files::read_json(settings_file)?;
-    let client = settings.client(settings_file)?;
+    let mut settings: Settings = files::read_json(settings_file)?;
+    let mut client = settings.client(settings_file)?;
     let ports = Ports { ip: settings.ip, range: settings.ports, memory: Memory::of_this_user() };
-    let changed = async {
-        let place = |it: &Settings| (it.ip, it.url.clone(), it.token_file.clone());
-        loop {
-            sleep(TIDY_EVERY).await;
-            let file = settings_file.to_owned();
-            if off_thread(move || files::read_json(&file))
-                .await
-                .is_ok_and(|new| place(&new) != place(&settings))
-            {
-                return info!("the agent's settings have changed");
+    let (_lock, mut front) = Front::start(Some(settings.name.clone()), folder_beside(settings_file), ports)?;
+    while settings.ip == front.ports.ip {
+        (settings, client) = tokio::select! {
+            never = front.follow(&client) => never,
+            changed = next_settings(settings_file, &settings) => changed,
+        };
+        info!("the agent's settings have changed");
+    }
+    Ok(())
+}
+
+async fn next_settings(settings_file: &Path, known: &Settings) -> (Settings, Client) {
+    let place = |it: &Settings| (it.ip, it.url.clone(), it.token_file.clone());
+    loop {
+        sleep(TIDY_EVERY).await;
+        let file = settings_file.to_owned();
+        if let Ok(settings) = off_thread(move || files::read_json(&file)).await
+            && place(&settings) != place(known)
+        {
+            match settings.client(settings_file) {
+                Ok(client) => return (settings, client),
+                Err(error) => warn!("cannot use the agent's new settings: {error:#}"),
             }
         }
-    };
-    tokio::select! {
-        outcome = run(Some(settings.name.clone()), folder_beside(settings_file), ports, client) => outcome,
-        () = changed => Ok(()),
     }
-}
-
-async fn run(host: Option<String>, folder: PathBuf, ports: Ports, client: Client) -> Result<()> {
-    files::create_private_dir(&folder)?;
-    let _lock = files::lock_soon(&folder.join("lock"))?.context("it is already running")?;
-    files::keep_log_bounded(folder.join("log"))?;
-    let remembered =
-        files::read_json(&remembered_file(&folder)).ok().filter(|it: &Remembered| it.format == FORMAT);
-    let role = if host.is_some() { Role::Host } else { Role::Endpoint };
-    let mut front = Front {
-        host,
-        has_peers: false,
-        folder,
-        ports,
-        gateway: Gateway::start(role, Limits::of_process()).context("cannot start a thread")?,
-        clusters: remembered.unwrap_or_default().clusters,
-        services: BTreeMap::new(),
-        saver: Saver::start()?,
-    };
-    front.follow(&client).await
 }
 
 /// A main port that passed to another gateway as a quiet one would give an old map's scans no keys.
@@ -155,6 +146,27 @@ fn remembered_file(folder: &Path) -> PathBuf {
 }
 
 impl Front {
+    /// Also returns the lock that keeps a second one from starting.
+    fn start(host: Option<String>, folder: PathBuf, ports: Ports) -> Result<(File, Self)> {
+        files::create_private_dir(&folder)?;
+        let lock = files::lock_soon(&folder.join("lock"))?.context("it is already running")?;
+        files::keep_log_bounded(folder.join("log"))?;
+        let remembered =
+            files::read_json(&remembered_file(&folder)).ok().filter(|it: &Remembered| it.format == FORMAT);
+        let role = if host.is_some() { Role::Host } else { Role::Endpoint };
+        let front = Self {
+            host,
+            has_peers: false,
+            folder,
+            ports,
+            gateway: Gateway::start(role, Limits::of_process()).context("cannot start a thread")?,
+            clusters: remembered.unwrap_or_default().clusters,
+            services: BTreeMap::new(),
+            saver: Saver::start()?,
+        };
+        Ok((lock, front))
+    }
+
     async fn follow(&mut self, client: &Client) -> ! {
         let mut watch = client.watch(self.host.clone().map_or(Filter::Endpoints, Filter::Host));
         let (mut last_error, mut pause) = (String::new(), FIRST_RETRY);
