@@ -5,7 +5,7 @@ use ebb_protocol::guard::Guard;
 use crate::controllers::{self, ControllerFault};
 use crate::environment::millis;
 pub use crate::faults::ControlScheme;
-use crate::faults::{Fault, GatewayFault, Reach, Scheme, SplitFault, UserRequest};
+use crate::faults::{DiskFault, Fault, GatewayFault, Reach, Scheme, SplitFault, UserRequest};
 use crate::scenario::{Plot, Scenario};
 use crate::world::World;
 use crate::{Broken, Summary, fleet, verdict};
@@ -33,6 +33,13 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
 /// An ordinary seed, but with only this scheme.
 pub fn play(scheme: ControlScheme, seed: u64) -> Result<Summary, Broken> {
     storm(vec![Fault::Control(scheme)], seed)
+}
+
+/// An ordinary seed, but with only damage and read errors, among crashes and splits.
+pub fn damage(seed: u64) -> Result<Summary, Broken> {
+    let damage =
+        [DiskFault::DamagedEverywhere, DiskFault::ReadErrors, DiskFault::DamagedTree].map(Fault::Disk);
+    storm([&damage[..], &[Fault::Crash(Reach::Member), Fault::Split(SplitFault::Sudden)]].concat(), seed)
 }
 
 fn storm(faults: Vec<Fault>, seed: u64) -> Result<Summary, Broken> {
