@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """One spec asks for 7 members instead of 10, and for a cacheSize that no member can start with.
 
 `wait` then says that the generation was rolled back, and the state is `rolledBack`: "The newest change failed and was

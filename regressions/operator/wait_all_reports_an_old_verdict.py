@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """`ebb wait` for several clusters must not succeed, nor print that one has converged, while that one is down.
 
 Two clusters are waited for. `a` is sound at first, and `db` takes a while to shrink. Meanwhile every member of `a` goes down, and

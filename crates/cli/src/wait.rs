@@ -37,11 +37,13 @@ struct Patience {
     since: Instant,
     /// The most that has been seen of each measure of progress.
     best: [u64; 4],
+    /// How often a cluster has had to be asked again.
+    waits: u64,
 }
 
 impl Patience {
     fn new(limit: Option<Duration>) -> Self {
-        Patience { limit, since: Instant::now(), best: [0; 4] }
+        Patience { limit, since: Instant::now(), best: [0; 4], waits: 0 }
     }
 
     fn left(&self) -> Duration {
@@ -81,12 +83,20 @@ pub async fn run(client: &Client, clusters: Selection, limit: Option<Period>, fo
     let (started, mut patience) = (Instant::now(), Patience::new(limit.map(|limit| limit.0)));
     let mut progress = Progress::new();
     let names = follow_rollouts(client, &clusters, &mut patience, &mut progress).await?;
-    let mut statuses = Vec::new();
-    for name in &names {
-        let show = |it: &Status| progress.show(|| view::status::line(it), || view::status::progress(it));
-        patience.best = [0; 4];
-        statuses.push(follow(client, name, &mut patience, show).await?);
-    }
+    let mut bests = vec![[0; 4]; names.len()];
+    let statuses = loop {
+        let (mut statuses, waits) = (Vec::new(), patience.waits);
+        for (name, best) in names.iter().zip(&mut bests) {
+            let show = |it: &Status| progress.show(|| view::status::line(it), || view::status::progress(it));
+            patience.best = *best;
+            statuses.push(follow(client, name, &mut patience, show).await?);
+            *best = patience.best;
+        }
+        // While one cluster was waited for, what the others had said grew old.
+        if names.len() == 1 || patience.waits == waits {
+            break statuses;
+        }
+    };
     drop(progress);
     let waited = units::duration(started.elapsed());
     let text =
@@ -201,6 +211,7 @@ async fn follow(
                 timeout(patience.left(), client.status(name)).await
             }
         };
+        patience.waits += 1;
         let Ok(next) = next else { break };
         (last, is_confirmed) = (outage.ride_out(next)?, false);
     }
@@ -220,7 +231,10 @@ fn verdict(name: &str, last: Option<Status>, patience: &Patience) -> Result<Stat
         bail!("{name} is deleted, so it cannot converge; apply its spec again to bring it back");
     }
     if let Some(rollback) = &status.rollback {
-        bail!("generation {} of {name} was rolled back: {}", rollback.from_generation, rollback.reason);
+        let (generation, reason) = (rollback.from_generation, &rollback.reason);
+        bail!(
+            "the config that generation {generation} gave {name} was rolled back, and any other change in it stands: {reason}"
+        );
     }
     if !status.converged {
         let progress = view::status::progress(&status);

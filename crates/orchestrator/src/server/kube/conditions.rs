@@ -44,7 +44,8 @@ fn conditions(status: &Status) -> Value {
         })
     };
     let undone = status.rollback.as_ref();
-    let undone = undone.map(|it| format!("generation {} was rolled back: {}", it.from_generation, it.reason));
+    let undone = undone
+        .map(|it| format!("the config of generation {} was rolled back: {}", it.from_generation, it.reason));
     let advice = (!status.is_settled()).then(|| format!("`ebb status {}` says why", status.name));
     let is_writable = status.shards.total > 0 && status.shards.writable == status.shards.total;
     json!([
