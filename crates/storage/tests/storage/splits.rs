@@ -237,6 +237,8 @@ fn damage_to_a_shared_table_leaves_holes_in_both_halves() {
         flip_bit(&table, table.metadata().unwrap().len() as usize - 1, 0);
     }
     let mut running = home.open(limits);
+    // If flushes were behind, the start has a long log to apply first.
+    running.until(|store| !store.state(FIRST).log_only);
     running.store.split(sharding(2));
     assert!(running.store.scan(FIRST, 0, 10).is_err());
     assert!([FIRST, SECOND].iter().all(|&shard| running.store.has_holes(shard)));
