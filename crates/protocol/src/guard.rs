@@ -51,7 +51,6 @@ pub enum Guard {
     EarlierEpochsEnd,
     RecoveryWaitsForHolders,
     RecoveryKeepsItsWord,
-    InventoryAtRestart,
     IdsPassedOver,
     Receipts,
     LateCopies,
@@ -76,7 +75,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 70] = [
+    pub const ALL: [Guard; 69] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::BootIds,
@@ -125,7 +124,6 @@ impl Guard {
         Guard::EarlierEpochsEnd,
         Guard::RecoveryWaitsForHolders,
         Guard::RecoveryKeepsItsWord,
-        Guard::InventoryAtRestart,
         Guard::IdsPassedOver,
         Guard::Receipts,
         Guard::LateCopies,

@@ -22,10 +22,7 @@ impl ClusterMap {
     pub fn restart(&mut self, inventory: Inventory) {
         // Past the lineage too, so that no earlier quorum has numbered an epoch as high, wherever its members are.
         self.leap(self.records().map(shards::latest_epoch).fold(inventory.lineage, u64::max));
-        let is_counted = self.members.is_empty() || Guard::InventoryAtRestart.holds();
-        for spec in
-            inventory.members.into_iter().filter(|spec| is_counted && !self.forgotten.contains(&spec.id))
-        {
+        for spec in inventory.members.into_iter().filter(|spec| !self.forgotten.contains(&spec.id)) {
             self.members.entry(spec.id).or_insert_with(|| Member::new(spec));
         }
         let last = self.last_member().max(inventory.last_member);
@@ -117,6 +114,16 @@ mod tests {
 
     use super::*;
     use crate::command::{Command, Step};
+
+    #[test]
+    fn a_restart_from_an_old_log_takes_in_the_members_that_were_added_since() {
+        let spec =
+            |id| MemberSpec { id: MemberId(id), zone: "a".into(), host: "a-1".into(), capacity_bytes: 1 };
+        let mut map = ClusterMap::default();
+        map.members.insert(MemberId(1), Member::new(spec(1)));
+        map.restart(Inventory { members: vec![spec(1), spec(2)], shards: 4, ..Inventory::default() });
+        assert_eq!([1, 2].map(|id| map.standing(MemberId(id))), [Some(Standing::Active); 2]);
+    }
 
     #[test]
     fn after_a_restart_no_member_retires_while_any_shard_is_short_of_replicas() {
