@@ -5,6 +5,7 @@
 pub enum Guard {
     ReserveAtReceiver,
     TwoRestartedWitnesses,
+    ThirdWitnessIsAwaited,
     BootIds,
     ActivationBeforeServing,
     ConfirmingRound,
@@ -75,9 +76,10 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 69] = [
+    pub const ALL: [Guard; 70] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
+        Guard::ThirdWitnessIsAwaited,
         Guard::BootIds,
         Guard::ActivationBeforeServing,
         Guard::ConfirmingRound,

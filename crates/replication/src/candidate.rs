@@ -145,7 +145,7 @@ impl Candidate {
         let is_awaited = |replica: &Replica| {
             answered(replica).is_none() && routing.peer(replica.member).is_some_and(|peer| !peer.lost)
         };
-        let awaits_third = old.epoch.replicas.iter().any(is_awaited);
+        let awaits_third = old.epoch.replicas.iter().any(is_awaited) && Guard::ThirdWitnessIsAwaited.holds();
         // A disk with no mark may be an old copy, so such a witness needs a second. Both may be, so the third is heard
         // too, until it is given up for lost. An epoch that took no writes needs only one: reaching its first entry
         // proves that a log has them all.

@@ -53,6 +53,7 @@ fn storm(faults: Vec<Fault>, seed: u64) -> Result<Summary, Broken> {
 fn faults_for(guard: Guard) -> Vec<Fault> {
     match guard {
         Guard::TwoRestartedWitnesses => vec![Fault::Scheme(Scheme::OldWitness)],
+        Guard::ThirdWitnessIsAwaited => vec![Fault::Scheme(Scheme::TwoOldWitnesses)],
         Guard::WitnessReachesActivation => {
             vec![Fault::Scheme(Scheme::OldAndEmptyWitnesses), Fault::Scheme(Scheme::OldSoleWitness)]
         }

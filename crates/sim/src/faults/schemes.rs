@@ -15,6 +15,9 @@ use crate::world::{Event, World};
 pub enum Scheme {
     /// A replica returns on a slightly old disk while the other two are away.
     OldWitness,
+    /// Two return on old disks with no marks, and the third a few seconds later. Other faults could keep it away until
+    /// it is given up for lost, so this one is played alone.
+    TwoOldWitnesses,
     /// One replica returns on an old disk and one on an empty disk, while the third is away.
     OldAndEmptyWitnesses,
     /// A primary and a follower are cut off. Later the other follower joins them, having forgotten the
@@ -86,6 +89,10 @@ impl World {
             Scheme::OldWitness | Scheme::OldAndEmptyWitnesses | Scheme::OldSoleWitness => {
                 self.env.up_to(millis(800))
             }
+            Scheme::TwoOldWitnesses => {
+                self.members.entry(cast[1]).and_modify(|member| member.backup = Some(member.durable()));
+                self.env.up_to(millis(800))
+            }
             Scheme::FailedReplicaSyncs => {
                 cast.iter().for_each(|member| self.fail_sync(*member, millis(100)));
                 self.env.between(millis(200), millis(2000))
@@ -151,6 +158,15 @@ impl World {
             Scheme::OldWitness | Scheme::ForgetfulVoter if self.may_lose_disks(false) => {
                 self.swap_disk(DiskFault::Old, last, soon);
                 others.iter().for_each(|member| self.crash_member(*member, away));
+            }
+            Scheme::TwoOldWitnesses if self.may_lose_disks(true) => {
+                self.crash_member(cast[0], away);
+                for id in &cast[1..] {
+                    self.crash_member(*id, soon);
+                    let member = self.members.get_mut(id).expect("it exists");
+                    member.disk.data = member.backup.as_ref().unwrap_or(&member.disk).data.clone();
+                    member.marks.data = None;
+                }
             }
             Scheme::OldVoterBesideLostLogs if self.may_lose_disks(false) => self.outvote_with_old_log(&cast),
             Scheme::OldVoterBesideOldSeed if self.may_lose_disks(false) => {
