@@ -234,8 +234,8 @@ impl Client {
     }
 
     pub fn write(&mut self, now: Time) -> io::Result<()> {
-        let output = &mut self.replies.output;
-        while self.is_writable && !output.is_empty() {
+        while self.is_writable && !self.replies.output.is_empty() {
+            let output = &mut self.replies.output;
             match self.socket.write(output) {
                 Ok(count) => {
                     (self.has_been_answered, self.last_written) = (true, now);
@@ -244,16 +244,16 @@ impl Client {
                     } else {
                         output.advance(count);
                     }
+                    self.replies.refill_output();
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_writable = false,
                 Err(error) => return Err(error),
             }
         }
-        if output.is_empty() {
+        if self.replies.output.is_empty() {
             self.taken = 0;
-            release(output);
+            release(&mut self.replies.output);
         }
-        self.replies.refill_output();
         Ok(())
     }
 

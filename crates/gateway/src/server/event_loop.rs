@@ -582,8 +582,6 @@ impl Sockets {
     }
 
     fn reply(&mut self, client: ClientId, tag: Tag, reply: Bytes) {
-        let has_room = reply.len() <= ALLOWANCE || !self.budget.is_overrun();
-        let reply = if has_room { reply } else { Bytes::from_static(REPLY_DROPPED) };
         let came = self.clients[client as usize].replies.fill(tag, reply);
         self.pacer.note_reply(self.now - came);
         self.review(client as usize);
@@ -627,6 +625,11 @@ impl Shell<Request> for Outlet<'_> {
     }
 
     fn reply(&mut self, client: ClientId, tag: Tag, reply: Reply) {
-        self.sockets.reply(client, tag, service::encode(reply, self.map, self.metrics));
+        let mut reply = service::encode(reply, self.map, self.metrics);
+        if reply.len() > ALLOWANCE && self.sockets.budget.is_overrun() {
+            reply = Bytes::from_static(REPLY_DROPPED);
+            self.metrics.uncertain += 1;
+        }
+        self.sockets.reply(client, tag, reply);
     }
 }
