@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A spec that `apply` accepts doesn't keep the agents from joining again (V10, M20, B11, C24).
 
 Four clusters, with 3 members each on every host, have 1.5 MB of annotations each, which is well under the 4 MiB that a

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Three machines in three zones are off, and an admin gives them up with `ebb forget`. Every pod is deleted. Then the machines
 are mended after all, and come back with their disks, which hold the only copies of some shards.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """The disk of one host of ten turns read-only. It is the host whose name sorts first. Every pod is then deleted.
 
 One bad disk must not keep the cluster down: with nobody acting, the pods must be back and writes taken within 75 s.

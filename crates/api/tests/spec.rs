@@ -200,3 +200,12 @@ fn habits_from_kubernetes_are_allowed_where_they_change_nothing() {
     assert_eq!("0".parse(), Ok(ebb_api::Period(std::time::Duration::ZERO)));
     assert!("5".parse::<ebb_api::Period>().is_err());
 }
+
+#[test]
+fn labels_and_annotations_are_limited_together() {
+    let mut manifest = Manifest::new("db", ClusterSpec::new(5));
+    manifest.metadata.annotations.insert("a".into(), "x".repeat((256 << 10) - 1));
+    manifest.validate().unwrap();
+    manifest.metadata.labels.insert("b".into(), String::new());
+    assert!(manifest.validate().unwrap_err().message.contains("within 256KiB"));
+}

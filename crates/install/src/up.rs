@@ -219,7 +219,9 @@ impl Installation {
         let (mut agents, mut zones) = (Vec::new(), std::collections::BTreeSet::new());
         for settings in setup.agents(&self.home) {
             let forgotten = watch.objects().hosts.get(&settings.name).is_some_and(|host| host.forgotten);
-            if !forgotten && let Some(agent) = self.start_agent(&settings, &mut running, &mut report)? {
+            let started = self.start_agent(&settings, &mut running, &mut report);
+            // It may hold the last copies of shards, so it gets its chance. But nothing waits for it.
+            if !forgotten && let Some(agent) = started? {
                 agents.push(agent);
                 zones.insert(settings.zone);
             }

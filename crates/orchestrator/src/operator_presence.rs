@@ -1,4 +1,4 @@
-//! Whether the operator is following changes. One that is frozen still has a pid, but asks for no more of them.
+//! Whether the operator is following changes. One that is frozen, or can't start, asks for none.
 
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -43,16 +43,15 @@ impl Drop for Visit<'_> {
 }
 
 impl Service {
-    /// Deletes the operator's pod whenever one process has run for `limit` without following changes. That also
-    /// takes its lease, so it is harmless if it wakes before its agent has killed it.
+    /// Deletes the operator's pod whenever it has gone for `limit` without following changes, which moves it to
+    /// another host. That also takes its lease, so it is harmless if it wakes before its agent has killed it.
     pub async fn restart_hung_operators(&self, limit: Duration) -> ! {
         let (gap, mut suspect, mut absences) = (limit / CHECKS, None, 0);
         loop {
             // Checks are counted, not time, so that a pause of this process or its machine is not held against it.
             tokio::time::sleep(gap).await;
-            let pod = self.feed.read().objects.pods.get(OPERATOR_POD).cloned();
-            let process = pod.and_then(|pod| Some((pod.metadata.uid, pod.status.pid?)));
-            let absent = process.filter(|_| self.operator.away_for() >= gap);
+            let pod = self.feed.read().objects.pods.get(OPERATOR_POD).map(|pod| pod.metadata.uid);
+            let absent = pod.filter(|_| self.operator.away_for() >= gap);
             absences = u32::from(absent.is_some()) + if absent == suspect { absences } else { 0 };
             suspect = absent;
             if absences >= CHECKS {

@@ -155,6 +155,17 @@ async fn without_tls_there_is_only_the_page_and_only_with_its_key() {
 }
 
 #[tokio::test]
+async fn a_host_joins_however_large_the_labels_on_its_disk_are() {
+    let Running { client, folder: _folder, .. } = Running::with_pods().await;
+    let objects = client.objects().await.unwrap();
+    let mut label =
+        VolumeLabel::new(&objects.volumes["db-1"], &objects.clusters["db"], &objects.secrets["db"], None);
+    label.annotations.insert("runbook".into(), "x".repeat(17 << 20));
+    let reply = client.join(Join { volumes: vec![label], ..Join::new("a", "a") }).await.unwrap();
+    assert!(matches!(reply, Reply::Version(_)), "{reply:?}");
+}
+
+#[tokio::test]
 async fn an_oversized_request_is_refused_and_the_next_is_served() {
     let Running { client, folder: _folder, .. } = Running::start().await;
     let error = client.status(&"x".repeat(17 << 20)).await.unwrap_err();

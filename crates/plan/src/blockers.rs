@@ -85,7 +85,7 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
 
 /// The command that would bring these members back, if there is one.
 pub fn revive(world: &World, members: &[&Member]) -> Option<String> {
-    let on_known_hosts = members.iter().filter(|member| member.host.is_some_and(|host| !host.forgotten));
+    let on_known_hosts = members.iter().filter(|member| member.host.is_some_and(|host| !host.is_gone()));
     let (attended, unattended): (Vec<&Member>, Vec<_>) =
         on_known_hosts.partition(|member| member.host_is_ready());
     if !unattended.is_empty() {
@@ -160,7 +160,7 @@ pub fn silence(world: &World, is_down: bool, hindsight: Hindsight) -> Wait {
 fn database_down(world: &World, hindsight: Hindsight) -> Wait {
     let (name, voters) = (world.cluster.name(), world.voters());
     let is_stopped = |member: &&Member| !member.is_running() || !member.host_is_ready();
-    let may_return = |member: &&Member| member.host.is_some_and(|host| !host.forgotten);
+    let may_return = |member: &&Member| member.host.is_some_and(|host| !host.is_gone());
     let needed = |member: &&Member| voters.is_empty() || voters.contains(&member.id);
     let stopped: Vec<&Member> = world.members().filter(needed).filter(is_stopped).collect();
     let needs_a_person = hindsight.suspects_old_disk && !stopped.iter().any(may_return);
@@ -207,7 +207,7 @@ fn database_down(world: &World, hindsight: Hindsight) -> Wait {
 /// So many coordinators were on hosts that a person has given up on that the rest can't elect a leader.
 pub fn has_lost_its_quorum(world: &World) -> bool {
     let is_gone =
-        |id: &&MemberId| world.members.get(id).and_then(|it| it.host).is_some_and(|it| it.forgotten);
+        |id: &&MemberId| world.members.get(id).and_then(|it| it.host).is_some_and(|it| it.is_gone());
     let voters = world.voters();
     !voters.is_empty() && 2 * voters.iter().filter(is_gone).count() >= voters.len()
 }

@@ -18,7 +18,7 @@ pub fn missing_pods(snapshot: &Snapshot) -> Vec<Write> {
             .is_none_or(|stage| stage < Stage::Verified && Guard::RestartMarkedMembers.holds());
         running
             && !snapshot.pods.contains_key(&member)
-            && snapshot.host_of(member).is_some_and(|host| !host.forgotten)
+            && snapshot.host_of(member).is_some_and(|host| !host.is_gone())
     };
     let members = snapshot.volumes.keys().copied().filter(|&member| needs_a_pod(member));
     members.map(|member| Write::CreatePod { member, config: assigned_config(snapshot, member) }).collect()

@@ -118,7 +118,7 @@ fn create(world: &World, mut draft: Draft) -> Step {
     let seed = world.state.seed.and_then(|seed| world.members.get(&seed));
     // One that has never listened can't have been bootstrapped, so another may take over if its host is out.
     let seed = seed.filter(|seed| match seed.volume.address {
-        Some(_) => seed.host.is_some_and(|host| !host.forgotten),
+        Some(_) => seed.host.is_some_and(|host| !host.is_gone()),
         None => seed.host_is_ready(),
     });
     if seed.is_none() {

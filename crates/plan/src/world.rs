@@ -192,7 +192,7 @@ impl<'a> Member<'a> {
     }
 
     pub fn host_is_ready(&self) -> bool {
-        self.host.is_some_and(|host| host.ready && !host.forgotten)
+        self.host.is_some_and(|host| host.ready)
     }
 
     pub fn host_is_leaving(&self) -> bool {

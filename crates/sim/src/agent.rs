@@ -175,15 +175,14 @@ impl World {
             disk: self.disk_report(id),
             ..Report::default()
         };
-        let is_taken = self.call_orchestrator(Request::Report(report)).is_ok();
-        self.agent(id).removed.retain(|_| !is_taken);
-        is_taken
+        self.call_orchestrator(Request::Report(report)).is_ok()
     }
 
     fn follow_objects(&mut self, id: HostId) {
         let objects = self.orchestrator.objects().expect("the agent has just reached it");
         let agent = self.hosts.get_mut(&id).and_then(|host| host.agent.as_mut()).expect("it runs");
         if agent.version.replace(objects.version) != Some(objects.version) {
+            agent.removed.retain(|uid| objects.tombstones.contains_key(uid));
             let actions = agent.core.sync(objects, &Touched { everything: true, ..Touched::default() });
             self.take_actions(id, actions);
         }
@@ -368,10 +367,9 @@ impl World {
 
     fn note_exit(&mut self, id: HostId, name: &str, code: Option<i32>, restart_after: Duration) {
         let Some(pod) = self.hosts.get_mut(&id).and_then(|host| host.pods.get_mut(name)) else { return };
-        if pod.status.pid.take().is_some() {
+        if pod.status.pid.is_some() {
             let at = wall_clock(self.env.now, self.orchestrator.clock_error);
-            pod.status.restarts += 1;
-            pod.status.last_exit = Some(Exit { at, code, message: "ended".into() });
+            pod.status.note_exit(Exit { at, code, message: "ended".into() });
             self.env.after(restart_after, Event::StartPod(id, name.into(), pod.metadata.uid));
             self.env.wake_soon(id);
         }

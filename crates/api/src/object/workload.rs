@@ -4,6 +4,7 @@ use std::{
     fmt,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     path::PathBuf,
+    time::Duration,
 };
 
 use ebb_protocol::{ClusterId, MemberId, capacity::DiskReport};
@@ -110,6 +111,21 @@ impl Host {
     /// Its members must move elsewhere, and it takes no new ones.
     pub fn is_leaving(&self) -> bool {
         self.retiring || self.forgotten
+    }
+
+    /// Forgotten, and not back. One that returns after all still leaves, but its members run until they are drained.
+    pub fn is_gone(&self) -> bool {
+        self.forgotten && !self.ready
+    }
+
+    /// Why its disk can't be written to.
+    pub fn fault(&self) -> Option<&str> {
+        self.disk.as_ref()?.fault.as_deref()
+    }
+
+    /// Whether it may be given a new member, now or once it is back.
+    pub fn takes_members(&self) -> bool {
+        !self.is_leaving() && self.fault().is_none()
     }
 
     pub fn in_maintenance(&self, now: Timestamp) -> bool {
@@ -235,6 +251,35 @@ pub struct PodStatus {
     pub started_at: Option<Timestamp>,
     pub restarts: u32,
     pub last_exit: Option<Exit>,
+    /// The exits that led up to `last_exit`, each soon after the one before.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub streak: Option<Streak>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Streak {
+    pub since: Timestamp,
+    pub exits: u32,
+}
+
+impl PodStatus {
+    /// A process that lasts for this long has ended its pod's streak of exits.
+    pub const STEADY: Duration = Duration::from_secs(30);
+    const CRASH_LOOP: u32 = 5;
+
+    pub fn note_exit(&mut self, exit: Exit) {
+        let is_recent = |last: &Exit| exit.at.duration_since(last.at).unsigned_abs() < Self::STEADY;
+        let streak = self.streak.filter(|_| self.last_exit.as_ref().is_some_and(is_recent));
+        let Streak { since, exits } = streak.unwrap_or(Streak { since: exit.at, exits: 0 });
+        self.streak = Some(Streak { since, exits: exits + 1 });
+        (self.pid, self.restarts, self.last_exit) = (None, self.restarts + 1, Some(exit));
+    }
+
+    /// How long it had been in a crash loop at its last exit, by its host's clock.
+    pub fn crash_loop(&self) -> Option<Duration> {
+        let streak = self.streak.filter(|streak| streak.exits >= Self::CRASH_LOOP)?;
+        Some(self.last_exit.as_ref()?.at.duration_since(streak.since).unsigned_abs())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -17,6 +17,8 @@ use crate::{Error, Result, validate_name};
 pub const API_VERSION: &str = "ebb/v1";
 pub const MOST_MEMBERS: u32 = 10_000;
 const MOST_SHARDS: u32 = 16_384;
+/// For labels and annotations together, as each volume keeps a copy. Kubernetes allows as much.
+const MOST_METADATA_BYTES: usize = 256 << 10;
 
 /// An Ebb cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -171,6 +173,14 @@ impl Manifest {
         if let Some(namespace) = self.metadata.namespace.as_ref().filter(|name| *name != "default") {
             let message = format!("namespace is {namespace:?}, but clusters have none; leave it out");
             return problem("namespace", message);
+        }
+        let ManifestMetadata { labels, annotations, .. } = &self.metadata;
+        let bytes: usize = labels.iter().chain(annotations).map(|(key, value)| key.len() + value.len()).sum();
+        if bytes > MOST_METADATA_BYTES {
+            let most = Size(MOST_METADATA_BYTES as u64);
+            let message =
+                format!("labels and annotations take {bytes} bytes; keep them within {most} together");
+            return problem(if annotations.is_empty() { "labels" } else { "annotations" }, message);
         }
         match validate_name("cluster", &self.metadata.name) {
             Ok(()) => self.spec.problem(),

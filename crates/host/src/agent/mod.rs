@@ -178,8 +178,7 @@ async fn follow(agent: &Agent, host: &RefCell<Host>) -> ebb_api::Error {
         loop {
             match watch.next().await {
                 Ok(touched) => {
-                    let volumes = watch.objects().volumes.values();
-                    agent.reporter.own_members(volumes.map(|it| (it.cluster_id, it.member)).collect());
+                    agent.reporter.follow(watch.objects());
                     host.borrow_mut().sync(watch.objects(), &touched, watch.cursor());
                 }
                 Err(error) => return error,

@@ -178,10 +178,7 @@ impl Runner {
 
     fn note_exit(&mut self, code: Option<i32>, message: String) {
         warn!("pod {} {message}", self.dir.name());
-        let status = &mut self.plan.pod.status;
-        status.pid = None;
-        status.restarts += 1;
-        status.last_exit = Some(ebb_api::Exit { at: Timestamp::now(), code, message });
+        self.plan.pod.status.note_exit(ebb_api::Exit { at: Timestamp::now(), code, message });
         self.agent.reporter.pod(&self.plan.pod);
     }
 }

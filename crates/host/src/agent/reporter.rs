@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use ebb_api::{Client, Cursor, HEARTBEAT, Pod, PodReport, PodStatus, Report, Uid};
+use ebb_api::{Client, Cursor, HEARTBEAT, Objects, Pod, PodReport, PodStatus, Report, Uid};
 use ebb_protocol::capacity::DiskReport;
 use ebb_storage::Owner;
 use tokio::sync::Notify;
@@ -19,6 +19,7 @@ pub(super) struct Reporter {
 struct State {
     /// Each pod's latest status, and whether it has been sent.
     pods: BTreeMap<Uid, (PodReport, bool)>,
+    /// Repeated until the watch shows that the tombstone is gone, since a report is answered before it is stored.
     removed: Vec<Uid>,
     /// Until it has been sent.
     disk: Option<DiskReport>,
@@ -48,8 +49,11 @@ impl Reporter {
         self.state().pods.remove(&pod);
     }
 
-    pub fn own_members(&self, members: BTreeSet<Owner>) {
-        self.state().own_members = Some(members);
+    /// Takes in what the watch shows.
+    pub fn follow(&self, objects: &Objects) {
+        let mut state = self.state();
+        state.own_members = Some(objects.volumes.values().map(|it| (it.cluster_id, it.member)).collect());
+        state.removed.retain(|uid| objects.tombstones.contains_key(uid));
     }
 
     /// Hosts that share a file system would otherwise each report the members of all.
@@ -90,12 +94,9 @@ impl Reporter {
     pub async fn run(&self, client: &Client, host: &str, fingerprint: &str) -> ebb_api::Error {
         self.state().pods.values_mut().for_each(|(_, sent)| *sent = false);
         loop {
-            let report = self.next_report(host, fingerprint);
-            let removed = report.removed.len();
-            if let Err(error) = client.report(report).await {
+            if let Err(error) = client.report(self.next_report(host, fingerprint)).await {
                 return error;
             }
-            self.state().removed.drain(..removed);
             let _ = timeout(HEARTBEAT * 3 / 4, self.changed.notified()).await;
         }
     }

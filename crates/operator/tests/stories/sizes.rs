@@ -196,6 +196,24 @@ fn the_members_of_a_forgotten_host_leave_through_the_ledger() {
 }
 
 #[test]
+fn a_forgotten_host_that_comes_back_gets_its_pods() {
+    let mut model = Model::cluster("members: 15");
+    let lost = model.members_where(|volume| volume.host == "c-1");
+    model.ask(pause(true));
+    model.dark.insert("c-1".into());
+    model.run_for(6);
+    model.ask(Command::Forget { host: "c-1".into() });
+    model.ask(delete_all_pods());
+    model.run_for(2);
+    assert!(lost.iter().all(|member| !model.snapshot().pods.contains_key(member)));
+    model.dark.clear();
+    model.run_for(2);
+    assert!(lost.iter().all(|&member| model.database.member(member).unwrap().up));
+    model.ask(pause(false));
+    model.run_until("their removal", |model| model.reached(Stage::Destroyed) == lost);
+}
+
+#[test]
 fn a_member_that_never_started_can_be_removed() {
     let mut model = Model::cluster("members: 10");
     model.frozen.insert(MemberId(11));

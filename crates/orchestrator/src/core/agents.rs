@@ -1,10 +1,10 @@
-//! Hosts joining, reporting and falling silent, and the operator's pod that runs on one of them.
+//! Hosts joining, reporting and falling silent.
 
 use std::net::SocketAddr;
 
 use ebb_api::{
-    Change, Error, ErrorKind, Host, Join, OPERATOR_POD, Pod, PodReport, PodStatus, Reply, Report, Result,
-    Role, Volume, validate_name,
+    Change, Error, ErrorKind, Host, Join, Pod, PodReport, PodStatus, Reply, Report, Result, Volume,
+    validate_name,
 };
 
 use ebb_protocol::Time;
@@ -184,36 +184,6 @@ impl Transaction<'_> {
         for name in emptied {
             self.core.heard.remove(&name);
             self.change(Change::Host(name, None));
-        }
-    }
-
-    /// Keeps the operator's pod on a host that is ready and, if there is one, staying.
-    pub(super) fn place_operator(&mut self) {
-        let objects = self.objects();
-        let unfitness = |host: &Host| (!host.ready, host.is_leaving(), host.in_maintenance(self.now.wall));
-        let present =
-            objects.pods.get(OPERATOR_POD).and_then(|pod| objects.hosts.get(&pod.host)).map(unfitness);
-        if present == Some((false, false, false)) {
-            return;
-        }
-        let joined =
-            self.core.heard.keys().filter_map(|name| objects.hosts.get(name)).filter(|host| host.ready);
-        let Some(best) = joined.min_by_key(|host| unfitness(host)) else { return };
-        if present.is_some_and(|present| present <= unfitness(best)) {
-            return;
-        }
-        let (host, zone) = (best.metadata.name.clone(), best.zone.clone());
-        self.remove_operator();
-        self.notice(None, "OperatorPlaced", format!("the operator's pod goes on {host}"));
-        let metadata = self.new_metadata(OPERATOR_POD);
-        self.put_pod(Pod { metadata, host, zone, role: Role::Operator, status: PodStatus::default() });
-    }
-
-    /// Fences the process at once, because its host may be slow to kill it, or unable to.
-    pub(super) fn remove_operator(&mut self) {
-        if self.objects().pods.contains_key(OPERATOR_POD) {
-            self.remove_pod(OPERATOR_POD);
-            self.advance_lease(0);
         }
     }
 }

@@ -271,6 +271,9 @@ impl Transaction<'_> {
     }
 
     fn delete_pods(&mut self, selection: PodSelection, new_addresses: bool, by: &str) -> Result<Outcome> {
+        if selection == PodSelection::Named(vec![OPERATOR_POD.into()]) {
+            self.note_operator_failure();
+        }
         let objects = self.objects();
         let names: BTreeSet<String> = match selection {
             PodSelection::All => objects.pods.keys().cloned().collect(),

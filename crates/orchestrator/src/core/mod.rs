@@ -16,6 +16,7 @@ mod fleet;
 mod identity;
 mod invariants;
 mod operate;
+mod operator_pod;
 mod recovery;
 mod rollouts;
 mod saved;
@@ -65,7 +66,7 @@ pub struct Settings {
     pub ticket_lifetime: Duration,
     /// A host is not ready once its agent has been silent for this long.
     pub host_timeout: Duration,
-    /// The operator is restarted once it has run for this long without following changes.
+    /// The operator is restarted once it has gone for this long without following changes.
     pub operator_timeout: Duration,
 }
 
@@ -101,6 +102,8 @@ pub struct Core {
     contested: BTreeMap<String, Time>,
     /// When each agent that has joined since the start was last heard.
     heard: BTreeMap<String, Time>,
+    /// When the operator last failed on each host.
+    operator_failures: BTreeMap<String, Time>,
     /// Silence before this is the orchestrator's own fault: it was down, or paused.
     listening_since: Time,
     last_tick: Time,
@@ -127,6 +130,7 @@ impl Core {
             settings,
             random,
             heard: BTreeMap::new(),
+            operator_failures: BTreeMap::new(),
             listening_since: now.monotonic,
             last_tick: now.monotonic,
             tickets: BTreeMap::new(),

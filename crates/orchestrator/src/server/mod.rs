@@ -25,7 +25,6 @@ use subtle::ConstantTimeEq;
 
 use crate::{controller::Controller, service::Service};
 
-/// Room for an agent's join with thousands of volumes.
 const LARGEST_BODY: usize = 16 << 20;
 
 /// What a request gets once this controller is known to lead.

@@ -2,7 +2,7 @@
 
 use axum::{
     Extension, Json, Router,
-    extract::rejection::JsonRejection,
+    extract::{DefaultBodyLimit, rejection::JsonRejection},
     response::{IntoResponse, Response},
     routing::post,
 };
@@ -15,7 +15,9 @@ use super::{App, http_status};
 use crate::lookup;
 
 pub fn routes() -> Router {
-    Router::new().route(REQUEST_PATH, post(request)).route(QUERY_PATH, post(query))
+    // A join is as large as the labels on its host's disk, and a host that is refused could never shrink them.
+    let request = post(request).layer(DefaultBodyLimit::disable());
+    Router::new().route(REQUEST_PATH, request).route(QUERY_PATH, post(query))
 }
 
 pub fn failure(error: Error) -> Response {

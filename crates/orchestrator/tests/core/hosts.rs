@@ -1,3 +1,5 @@
+use ebb_protocol::capacity::DiskReport;
+
 use super::*;
 
 fn operator(story: &Story) -> Pod {
@@ -30,6 +32,55 @@ fn the_operator_leaves_a_silent_host() {
     assert_ne!(operator(&story).host, host);
     story.pass(1, &[]);
     assert!(story.objects().hosts[&host].ready);
+}
+
+fn break_disk(story: &mut Story, host: &str) {
+    let disk = DiskReport { fault: Some("read-only".into()), ..Default::default() };
+    story
+        .send(Request::Report(Report { host: host.into(), disk: Some(disk), ..Default::default() }))
+        .unwrap();
+}
+
+fn crash_operator(story: &mut Story) {
+    let Pod { metadata, host, mut status, .. } = operator(story);
+    status.note_exit(Exit { at: story.now.wall, code: None, message: Exit::NOT_STARTED.into() });
+    let pods = vec![PodReport { name: metadata.name, uid: metadata.uid, status }];
+    story.send(Request::Report(Report { host, pods, ..Default::default() })).unwrap();
+}
+
+#[test]
+fn the_operator_keeps_off_a_broken_disk() {
+    let mut story = Story::with_hosts();
+    break_disk(&mut story, "a-1");
+    assert_eq!(operator(&story).host, "b-1");
+    story.command(Command::DeletePods { pods: PodSelection::All, new_addresses: false }).unwrap();
+    assert_eq!(operator(&story).host, "b-1");
+}
+
+#[test]
+fn an_operator_that_fails_is_tried_on_every_host_in_turn() {
+    let mut story = Story::with_hosts();
+    for host in ["a-1", "b-1", "c-1", "d-1", "e-1", "e-1"] {
+        assert_eq!(operator(&story).host, host);
+        story.pass(1, &[]);
+        (0..5).for_each(|_| crash_operator(&mut story));
+    }
+    for host in ["a-1", "b-1", "c-1"] {
+        let pods = PodSelection::Named(vec![OPERATOR_POD.into()]);
+        story.command(Command::DeletePods { pods, new_addresses: false }).unwrap();
+        story.pass(1, &[]);
+        assert_eq!(operator(&story).host, host);
+    }
+}
+
+#[test]
+fn an_operator_that_exits_now_and_then_stays() {
+    let mut story = Story::with_hosts();
+    for _ in 0..10 {
+        crash_operator(&mut story);
+        story.pass(31, &[]);
+    }
+    assert_eq!(operator(&story).host, "a-1");
 }
 
 #[test]
