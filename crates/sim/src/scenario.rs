@@ -46,6 +46,8 @@ pub struct Conditions {
     pub compact_after_bytes: usize,
     /// Large values fill batches and windows.
     pub value_bytes: usize,
+    /// The unsynced bytes in flight to a follower, while faults last. With few, it gets and syncs a log in small pieces.
+    pub window: Option<usize>,
     /// Disks may be emptied or damaged at any time and in any number, but none is put back.
     pub loses_disks_freely: bool,
 }
@@ -60,6 +62,7 @@ impl Conditions {
         trim: 0.3,
         compact_after_bytes: 4000,
         value_bytes: 16,
+        window: None,
         loses_disks_freely: false,
     };
 }
@@ -81,7 +84,7 @@ impl Scenario {
         let coordinators = pick(random, &[3, 5]);
         let members = random.random_range(coordinators.max(zones)..=10);
         let spec = spec(members, coordinators, coordinators.min(zones), pick(random, &[1, 2, 3, 4, 6]));
-        let conditions = Conditions {
+        let mut conditions = Conditions {
             latency: millis(pick(random, &[1, 1, 4, 20])),
             sync: millis(pick(random, &[1, 3, 10, 60])),
             copy: millis(pick(random, &[10, 200, 2000])),
@@ -90,6 +93,7 @@ impl Scenario {
             trim: pick(random, &[0.0, 0.2, 1.0]),
             compact_after_bytes: pick(random, &[200, 4000, 1 << 20]),
             value_bytes: pick(random, &[16, 16, 16, 100_000]),
+            window: None,
             loses_disks_freely: random.random_bool(0.15),
         };
         let kinds = random.random_range(2..=10);
@@ -99,6 +103,7 @@ impl Scenario {
             mean_gap: millis(pick(random, &[150, 500, 1500])),
             during_creation: random.random_bool(0.1),
         };
+        conditions.window = pick(random, &[None, None, Some(1), Some(4 * conditions.value_bytes + 300)]);
         Scenario { seed, zones: zones as u8, spec, conditions, plot }
     }
 

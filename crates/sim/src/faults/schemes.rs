@@ -6,7 +6,7 @@ use ebb_api::{Command, PodSelection};
 use ebb_protocol::{MemberId, ShardId};
 use tracing::info;
 
-use super::{DiskFault, Repair};
+use super::{DiskFault, Fault, Reach, Repair};
 use crate::environment::{Cut, Side, Site, millis};
 use crate::member::End;
 use crate::world::{Event, World};
@@ -25,6 +25,8 @@ pub enum Scheme {
     DeposedPrimary,
     /// A replica hears late that its shard has moved away, and by then the shard has come back to it.
     LateMap,
+    /// A primary is paused until an epoch without it is proposed. That epoch opens, unknown to it, and is superseded by its own.
+    SupersededEpoch,
     /// A bare majority of the coordinators commits. One of them returns on an old disk while the rest are away.
     ForgetfulVoter,
     /// The same, but the rest of that majority return at once, with their logs wiped or damaged.
@@ -116,6 +118,10 @@ impl World {
                 self.isolate(&cast[..2], millis(3000));
                 millis(2999)
             }
+            Scheme::SupersededEpoch => {
+                self.pause(cast[0], millis(3000));
+                Duration::ZERO
+            }
             Scheme::LateMap => {
                 self.hold_orders(cast[2], millis(4000));
                 self.replace(cast[2]);
@@ -150,6 +156,9 @@ impl World {
             scheme != Scheme::Amnesia && !cast.iter().all(|member| self.members.contains_key(member));
         if !self.story.is_stormy() || is_cast_gone {
             return;
+        }
+        if scheme == Scheme::SupersededEpoch {
+            return self.await_successor(Sequel { scheme, shard, cast, old_log });
         }
         info!("FAULT {scheme:?}, its second step, on shard {shard} and {cast:?}");
         let (&last, others) = cast.split_last().expect("a cast has two members or more");
@@ -203,6 +212,30 @@ impl World {
                 self.nemesis.losses.may_be_stuck = true;
             }
             _ => {}
+        }
+    }
+
+    /// Looks again and again, so as to act before the successor's first message.
+    fn await_successor(&mut self, sequel: Sequel) {
+        let (record, old) = (&self.checks.records[usize::from(sequel.shard.0)], sequel.cast[0]);
+        let proposed = record.proposed.as_ref().map(|proposal| proposal.epoch.clone());
+        let Some(epoch) = proposed.filter(|epoch| epoch.replica(old).is_none()) else {
+            if self.members[&old].process.as_ref().is_some_and(|process| process.paused.is_some()) {
+                let pause = self.env.latency();
+                self.env.after(pause, Event::Sequel(sequel));
+            }
+            return;
+        };
+        info!("FAULT SupersededEpoch, its second step, on shard {} and {:?}", sequel.shard, sequel.cast);
+        let length = self.env.between(millis(200), millis(800));
+        let cut = Cut { from: Side::of(&[epoch.primary]), to: Side::of(&[old]), holds: false };
+        self.env.cut(cut);
+        self.env.after(length, Event::Repair(Repair::Heal(cut)));
+        self.repair(Repair::Resume(old));
+        let hangs_until = self.env.now + length + millis(100);
+        self.members.entry(epoch.primary).and_modify(|successor| successor.disk_hangs_until = hangs_until);
+        for newcomer in epoch.replicas.iter().filter(|replica| !sequel.cast.contains(&replica.member)) {
+            self.env.after(length, Event::Strike(Fault::Crash(Reach::Member), newcomer.member));
         }
     }
 
