@@ -17,3 +17,7 @@ written once. An acknowledgement is carried into the next epoch only as far as t
 
 **Tests.** The two stories `a_primary_that_succeeds_itself_...` in `crates/replication/tests/stories.rs`, and
 `regressions/loss/write_committed_before_its_epoch_opens.py`.
+
+The simulator had passed over 100,000 seeds with this bug, since its followers got a whole backlog in one batch, and the loss takes a further crash. It now
+sends in pieces, and checks after every step that no log which lacks a committed entry could win. With `FirstEntryFirst` off, that fails in about one seed
+of 40 that supersede an opened epoch. A first scheme, which crashed a leaver's successor, never found it: the lead leaves a leaver before its data does.

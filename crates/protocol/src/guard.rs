@@ -61,7 +61,8 @@ pub enum Guard {
     ReadsBeforeWrites,
     LoneRefusals,
     RedirectFence,
-    ShortEpochReceipts,
+    ShortEpochsCommitNothing,
+    FirstEntryFirst,
     SplitFence,
     CopiesAtOneDepth,
     HoldingsFollowSplits,
@@ -76,7 +77,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 70] = [
+    pub const ALL: [Guard; 71] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
@@ -135,7 +136,8 @@ impl Guard {
         Guard::ReadsBeforeWrites,
         Guard::LoneRefusals,
         Guard::RedirectFence,
-        Guard::ShortEpochReceipts,
+        Guard::ShortEpochsCommitNothing,
+        Guard::FirstEntryFirst,
         Guard::SplitFence,
         Guard::CopiesAtOneDepth,
         Guard::HoldingsFollowSplits,

@@ -84,6 +84,7 @@ pub trait Store {
     fn sharding(&self) -> Sharding;
     /// Goes on to a sharding with more shards, atomically. Each new shard starts with the state, the log and the rows
     /// of the one that had its slots, and with its log held. From then on each has only the rows of its own slots.
+    /// Unlike other calls, one that makes up for many missed splits may wait for the disk.
     fn split(&mut self, sharding: Sharding);
 
     /// Adds consecutive entries, in place of any at or after the first one's index, which is above

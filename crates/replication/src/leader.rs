@@ -169,7 +169,7 @@ impl Leader {
 
     /// How far to commit, when all who take part have synced up to `durable`.
     fn committable(&self, durable: u64) -> u64 {
-        let has_all_copies = self.epoch.takes_writes() || !Guard::ShortEpochReceipts.holds();
+        let has_all_copies = self.epoch.takes_writes() || !Guard::ShortEpochsCommitNothing.holds();
         if has_all_copies { durable } else { self.known_committed }
     }
 
@@ -317,7 +317,8 @@ impl Leader {
         let limit = self.others.iter().filter_map(|other| other.commit_limit(local.now)).min();
         let durable = self.durable_at(self.voices()).min(limit.unwrap_or(u64::MAX));
         let committable = self.committable(durable);
-        if committable > local.committed(self.term.shard) && self.is_established() {
+        let may_commit = self.is_established() || !Guard::FirstEntryFirst.holds();
+        if committable > local.committed(self.term.shard) && may_commit {
             local.store.commit(self.term.shard, committable);
             self.overlay.release(committable);
         }

@@ -47,6 +47,7 @@ pub use copying::CopyRequest;
 pub use local::{CopyStream, Output, Ticket};
 pub use message::Message;
 pub use node::Node;
+pub use progress::WINDOW;
 pub use receipts::SESSIONS;
 pub use routing::Routing;
 pub use sending::Verdict;

@@ -15,6 +15,7 @@ use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 
 use crate::copying::CopyRequest;
 use crate::message::{Answer, Ask, BATCH_BYTES, Body, Message, Testimony};
+use crate::progress::WINDOW;
 use crate::routing::Routing;
 use crate::split;
 use crate::stopwatch::Stopwatch;
@@ -68,6 +69,8 @@ pub(crate) struct Local<S, Reply> {
     /// Whether `ebb pause` holds the cluster.
     pub is_paused: bool,
     pub value_bytes_read: usize,
+    /// Unsynced bytes that may be in flight to one follower.
+    pub window: usize,
     pub waits: Waits,
     syncing: VecDeque<(SyncId, Durable)>,
     stopwatch: Stopwatch<SyncId>,
@@ -87,6 +90,7 @@ impl<S: Store, Reply> Local<S, Reply> {
             is_sidelined: false,
             is_paused: false,
             value_bytes_read: 0,
+            window: WINDOW,
             waits: Waits::default(),
             syncing: VecDeque::new(),
             stopwatch: Stopwatch::default(),

@@ -131,6 +131,11 @@ impl<S: Store, O: Operation> Node<S, O> {
         self.local.now = now;
     }
 
+    /// A small one lets tests cut a follower's stream anywhere.
+    pub fn set_window(&mut self, bytes: usize) {
+        self.local.window = bytes;
+    }
+
     pub fn now(&self) -> Time {
         self.local.now
     }

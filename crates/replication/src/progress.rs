@@ -13,7 +13,7 @@ use crate::stopwatch::Stopwatch;
 use crate::timing;
 
 /// Unsynced bytes that may be in flight. With less than a replica's, a learner could never catch up with one.
-pub(crate) const WINDOW: usize = 16 << 20;
+pub const WINDOW: usize = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stream {
@@ -225,7 +225,7 @@ impl Progress {
         let round = if self.is_learner() { 0 } else { round };
         let last = local.log(self.term.shard).last().index;
         while let Stream::Flowing { sent, .. } = self.stream {
-            let has_entries = sent.index < last && self.in_flight_bytes < WINDOW;
+            let has_entries = sent.index < last && self.in_flight_bytes < local.window;
             let has_commit = share_commit && self.sent_committed != local.committed(self.term.shard);
             if sent.index == last {
                 self.caught_up_at.get_or_insert(last);
@@ -241,7 +241,7 @@ impl Progress {
             // Unless that one carries more than was logged meanwhile, the other never catches up.
             let most = if self.sent_round == u64::MAX { 8 * BATCH_BYTES } else { BATCH_BYTES };
             let entries = match has_entries {
-                true => local.store.entries(self.term.shard, sent.index + 1, most),
+                true => local.store.entries(self.term.shard, sent.index + 1, most.min(local.window)),
                 false => Ok(Vec::new()),
             };
             // The store reports the damage, which ends this member's role.

@@ -58,6 +58,7 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
             vec![Fault::Scheme(Scheme::OldAndEmptyWitnesses), Fault::Scheme(Scheme::OldSoleWitness)]
         }
         Guard::BootIds | Guard::ConfirmingRound => vec![Fault::Scheme(Scheme::DeposedPrimary)],
+        Guard::FirstEntryFirst => vec![Fault::Scheme(Scheme::SupersededEpoch)],
         Guard::FencedDrop => vec![Fault::Scheme(Scheme::LateMap)],
         Guard::Receipts | Guard::LateCopies | Guard::DoubtIsNoRefusal | Guard::ReadsBeforeWrites => {
             vec![Fault::Gateway(GatewayFault::LateLinks), Fault::Crash(Reach::Member)]
@@ -66,7 +67,7 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::Predecessors | Guard::LoneRefusals => {
             vec![Fault::Crash(Reach::Shard), Fault::Pause(Reach::Member)]
         }
-        Guard::ShortEpochReceipts => vec![Fault::PowerLoss(Reach::Shard), Fault::Crash(Reach::Shard)],
+        Guard::ShortEpochsCommitNothing => vec![Fault::PowerLoss(Reach::Shard), Fault::Crash(Reach::Shard)],
         Guard::RedirectFence => vec![Fault::Gateway(GatewayFault::Flapping)],
         Guard::ReserveAtReceiver => vec![Fault::Request(UserRequest::Scale), Fault::Crash(Reach::Member)],
         Guard::SplitFence => vec![Fault::Split(SplitFault::Unheard)],

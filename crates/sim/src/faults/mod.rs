@@ -122,6 +122,7 @@ impl Fault {
         (Fault::Scheme(Scheme::OldAndEmptyWitnesses), 1),
         (Fault::Scheme(Scheme::DeposedPrimary), 1),
         (Fault::Scheme(Scheme::LateMap), 1),
+        (Fault::Scheme(Scheme::SupersededEpoch), 2),
         (Fault::Scheme(Scheme::ForgetfulVoter), 1),
         (Fault::Scheme(Scheme::OldVoterBesideLostLogs), 1),
         (Fault::Scheme(Scheme::OldVoterBesideOldSeed), 1),

@@ -20,7 +20,7 @@ use ebb_protocol::admin::AdminRequest;
 use ebb_protocol::control::{Order, Report, ShardNews};
 use ebb_protocol::store::{Store, SyncId};
 use ebb_protocol::{BootId, Lineage, MemberConfig, MemberId, ShardId, Time};
-use ebb_replication::{CopyStream, Message, Output};
+use ebb_replication::{CopyStream, Message, Output, WINDOW};
 use ebb_storage::MemoryStore;
 use rand::Rng;
 use tracing::{debug, info, trace};
@@ -308,7 +308,9 @@ impl World {
     /// What a real store does in the background.
     fn do_housekeeping(&mut self, id: MemberId) {
         let fails_reads = self.nemesis.losses.reads_fail_until.get(&id).is_some_and(|it| self.env.now < *it);
+        let is_stormy = self.story.is_stormy();
         let (process, env) = self.running(id);
+        process.node.set_window(env.conditions.window.filter(|_| is_stormy).unwrap_or(WINDOW));
         let store = process.node.store_mut();
         store.fail_reads(fails_reads);
         for shard in store.shards() {
