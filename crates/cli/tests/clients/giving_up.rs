@@ -89,20 +89,6 @@ fn a_pipeline_that_outgrows_the_backlog_is_refused_from_there_on_and_its_send_en
 }
 
 #[test]
-fn many_refusals_leave_without_a_pause() {
-    let (ebb, url) = crate::small_cluster();
-    let mut connection = as_redis_py(Endpoint::parse(&url).unwrap().address, &url, "proxy");
-    connection.call(&["GET", "k"]).unwrap();
-    ebb.ok("chaos freeze db-1 db-2 db-3");
-    let part = format!("SET k {}\r\n", "v".repeat(1000)).repeat(1000);
-    (0..100).for_each(|_| connection.send_bytes(part.as_bytes()).unwrap());
-    assert!(is_error(&connection.receive().unwrap(), "UNCERTAIN"));
-    let began = Instant::now();
-    (1..60_000).for_each(|_| assert!(is_error(&connection.receive().unwrap(), "UNCERTAIN")));
-    assert!(began.elapsed() < TIMEOUT);
-}
-
-#[test]
 fn a_slow_reader_gets_more_replies_than_the_gateway_can_hold() {
     let (_ebb, url) = crate::small_cluster();
     let (mut connection, value) = (log_in_as_proxy(&url), "v".repeat(MEBIBYTE));

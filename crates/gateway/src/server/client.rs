@@ -379,3 +379,21 @@ fn release(buffer: &mut BytesMut) {
         *buffer = BytesMut::new();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The event loop would not come back to it, since no event is due.
+    #[test]
+    fn a_write_leaves_no_refusal_behind_while_the_socket_has_room() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut peer = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (socket, source) = listener.accept().unwrap();
+        std::thread::spawn(move || io::copy(&mut peer, &mut io::sink()));
+        let mut client = Client::new(TcpStream::from_std(socket), source.ip(), 1, 1, Time::ZERO);
+        (0..100_000).for_each(|_| client.replies.push_refusal());
+        client.write(Time::ZERO).unwrap();
+        assert!(client.is_idle());
+    }
+}
