@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Deleted values stop counting within about a minute, even if their gateway dies (K8, K7, C19).
 
 A queue is filled with values of 1 MiB, and emptied with a pipeline of `GETDEL`. Just afterwards the process that served the

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """On a full cluster "reads and deletions go on", and the space comes back within a minute (docs/capacity.md).
 
 Three disks of 512 MiB are filled until SET gets OOM. One client then takes every value out with GETDEL, one command at

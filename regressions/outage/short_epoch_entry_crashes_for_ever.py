@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """The loss of one zone under load stops no member in another, and the cluster comes back with the zone (D3, D20, B9, S10).
 
 A cluster has 3 members in 3 zones. One member freezes. Before that is noticed, one client overwrites a value of 1 MiB, and

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Through the crash of a member each write takes effect once, and the caller sees only a delay (docs/clients.md).
 
 That must hold however many gateways write to one key. Clients log in as `proxy` at each gateway of 90 hosts and raise

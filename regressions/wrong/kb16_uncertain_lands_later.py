@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A write that got UNCERTAIN must not overwrite the same client's later, acknowledged write.
 
 The members are paused for 5 s. The client's first writes get UNCERTAIN, and it sends the next ones to another gateway.

@@ -4,8 +4,8 @@
 //! requests of one slot in the order of their arrival, and answers each once, whenever it is done.
 
 use bytes::Bytes;
-use ebb_protocol::MemberId;
 use ebb_protocol::operation::Stamp;
+use ebb_protocol::{MemberId, Time};
 use serde::{Deserialize, Serialize};
 
 /// Names one copy of a request.
@@ -27,19 +27,30 @@ pub struct Forward<O> {
 pub struct Answer {
     pub id: CopyId,
     pub verdict: Verdict,
+    /// The member's own, from which the lifetimes of later copies on this link are reckoned.
+    pub clock: Time,
 }
 
-/// Unless it is `Done` or `Uncertain`, this copy has had no effect and never will. Other copies may.
+/// Unless it is `Done`, `AsPreviewed` or `Uncertain`, this copy has had no effect and never will. Other copies may.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     /// The reply of the request's one run, encoded for its client.
     Done(Bytes),
+    /// What the reply would be, from a shard with no room to keep it. A copy that names the digest runs.
+    Preview {
+        reply: Bytes,
+        digest: u64,
+    },
+    /// It has run, and its reply was the preview with this digest.
+    AsPreviewed(u64),
     /// With the shard's primary, as far as the member knows.
     Moved(Option<MemberId>),
     /// The shard can't serve now, for this reason.
     Unavailable(String),
     /// The request that it must follow has not run.
     Early,
+    /// Its lifetime is over.
+    Late,
     /// The slot has forgotten the session for good, and knows of none later than this generation.
     Forgotten {
         newest: u64,

@@ -14,6 +14,8 @@ const HERE: MemberId = MemberId(1);
 const THERE: MemberId = MemberId(2);
 /// A client whose requests are carried rather than redirected.
 const UNWILLING: ClientId = 99;
+/// The members' clocks, of the gateway's.
+const AHEAD: Duration = Duration::from_secs(1000);
 const OK: Bytes = Bytes::from_static(b"+OK\r\n");
 
 /// With a slot, and for a write a value.
@@ -103,7 +105,10 @@ impl Gateway {
     fn answer(&mut self, verdict: Verdict) -> Vec<(MemberId, Forward<Op>)> {
         let sent = std::mem::take(&mut self.outside.sent);
         for (member, forward) in &sent {
-            self.core.receive(*member, Answer { id: forward.id, verdict: verdict.clone() });
+            self.core.receive(
+                *member,
+                Answer { id: forward.id, verdict: verdict.clone(), clock: self.now + AHEAD },
+            );
         }
         self.flush();
         sent
@@ -214,7 +219,10 @@ fn a_slow_pipeline_goes_on_for_as_long_as_its_client_gets_replies() {
     gateway.submit(1, (0..5).map(|value| Op::Set(7, value)), &[]);
     for (member, forward) in std::mem::take(&mut gateway.outside.sent) {
         gateway.wait(PATIENCE / 2, |_| {});
-        gateway.core.receive(member, Answer { id: forward.id, verdict: Verdict::Done(OK) });
+        gateway.core.receive(
+            member,
+            Answer { id: forward.id, verdict: Verdict::Done(OK), clock: gateway.now + AHEAD },
+        );
     }
     gateway.flush();
     assert_eq!(gateway.replies(), vec![Reply::Done(OK); 5]);
@@ -239,7 +247,7 @@ fn members_that_redirect_to_each_other_are_asked_little_more_than_once_for_each_
         gateway.wait(Duration::from_millis(3), |gateway| {
             for (member, forward) in std::mem::take(&mut gateway.outside.sent) {
                 let verdict = Verdict::Moved(Some(if member == HERE { THERE } else { HERE }));
-                gateway.core.receive(member, Answer { id: forward.id, verdict });
+                gateway.core.receive(member, Answer { id: forward.id, verdict, clock: gateway.now + AHEAD });
                 forwards += 1;
             }
         });
@@ -360,7 +368,9 @@ fn a_client_with_one_deadline_for_a_pipeline_has_every_reply_by_then() {
     gateway.submit(1, [Op::Get(7), Op::Get(8)], &[]);
     gateway.wait(PATIENCE / 2, |_| {});
     let (member, first) = gateway.outside.sent.remove(0);
-    gateway.core.receive(member, Answer { id: first.id, verdict: Verdict::Done(OK) });
+    gateway
+        .core
+        .receive(member, Answer { id: first.id, verdict: Verdict::Done(OK), clock: gateway.now + AHEAD });
     gateway.wait(PATIENCE / 2, |_| {});
     assert!(matches!(&gateway.replies()[..], [Reply::Done(_), Reply::Dropped(_)]));
 }
@@ -386,4 +396,42 @@ fn a_slow_reader_gets_its_large_replies_as_it_has_room_and_before_a_later_write_
     assert!(asked < 200, "{asked}");
     assert_eq!(gateway.answer(Verdict::Done(OK))[0].1.operation, Some(Op::Set(7, 1)));
     assert_eq!(gateway.replies(), [Reply::Done(OK)]);
+}
+
+#[test]
+fn a_write_is_given_up_only_once_its_copies_have_expired() {
+    let mut gateway = Gateway::new();
+    gateway.core.set_patience(1, Patience::of(4 * PATIENCE));
+    gateway.submit(1, [Op::Set(7, 1)], &[]);
+    let lifetime = |(_, forward): &(MemberId, Forward<Op>)| forward.stamp.turn.unwrap().lifetime;
+    assert_eq!(lifetime(&gateway.answer(Verdict::Late)[0]).expires, Time::ZERO, "the clock was unknown");
+    let expires = lifetime(&gateway.outside.sent[0]).expires - AHEAD;
+    assert!(expires > 3 * PATIENCE);
+    gateway.core.set_patience(1, Patience::of(PATIENCE));
+    gateway.wait(expires, |_| {});
+    assert_eq!(gateway.replies(), []);
+    gateway.wait(PATIENCE, |_| {});
+    assert_eq!(gateway.replies(), [Reply::Uncertain]);
+}
+
+#[test]
+fn a_preview_is_the_reply_only_once_its_request_has_run() {
+    let mut gateway = Gateway::new();
+    gateway.submit(1, [Op::Set(7, 1)], &[]);
+    gateway.answer(Verdict::Preview { reply: "old".into(), digest: 1 });
+    gateway.answer(Verdict::Preview { reply: "new".into(), digest: 2 });
+    assert_eq!(gateway.replies(), []);
+    assert_eq!(gateway.answer(Verdict::AsPreviewed(2))[0].1.stamp.turn.unwrap().previewed, Some(2));
+    assert_eq!(gateway.replies(), [Reply::Done("new".into())]);
+}
+
+#[test]
+fn a_gateway_that_lives_long_keeps_up_with_newer_ones() {
+    let mut gateway = Gateway::new();
+    [1, 3600].into_iter().for_each(|seconds| _ = gateway.wait(Duration::from_secs(seconds), |_| {}));
+    gateway.submit(1, [Op::Set(7, 1)], &[]);
+    assert_eq!(gateway.answer(Verdict::Done(OK))[0].1.stamp.session.generation, 3605);
+    gateway.wait(Duration::from_secs(3600), |_| {});
+    gateway.submit(1, [Op::Set(7, 2)], &[]);
+    assert_eq!(gateway.answer(Verdict::Done(OK))[0].1.stamp.session.generation, 7205);
 }

@@ -37,6 +37,9 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
                 // A timer that is only put off still wakes the thread at its old time.
                 heartbeat_due.set(sleep(HEARTBEAT_INTERVAL + PULSE_GRACE));
                 member.control.report(heartbeat(&member, &mut load));
+                if member.node.borrow_mut().sweep_receipts() {
+                    drop(member.feed());
+                }
                 let mut core = member.node.borrow_mut();
                 member.copies.take_turns(core.pace());
                 allocator.adapt(member.now(), core.data_bytes(), core.store().back_pressure() > 0.0);

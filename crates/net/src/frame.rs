@@ -8,8 +8,9 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use crate::{Gate, NetError};
 
 pub const FRAME_VERSION: u8 = 1;
-/// Frames flow only after the handshake, and a buffer grows only as their bytes arrive.
-pub const MAX_FRAME_BYTES: usize = 256 << 20;
+/// Frames flow only after the handshake, and a buffer grows only as their bytes arrive. Any entry that a log
+/// can hold fits, since an earlier release wrote some of hundreds of megabytes.
+pub const MAX_FRAME_BYTES: usize = u32::MAX as usize - 1;
 
 const LENGTH_BYTES: usize = 4;
 const SMALLEST_READ: usize = 2 << 10;

@@ -56,3 +56,8 @@ async fn a_large_frame_crosses_a_narrow_pipe_and_the_close_is_seen() {
     assert_eq!(received.unwrap(), message);
     assert!(matches!(reader.next::<String>().await, Err(NetError::Closed)));
 }
+
+#[test]
+fn a_frame_takes_the_largest_entries_of_an_earlier_release() {
+    assert_eq!(decode::<u8>(&(1u32 << 30).to_le_bytes()), Ok(None));
+}

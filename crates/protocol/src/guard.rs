@@ -56,6 +56,7 @@ pub enum Guard {
     Receipts,
     LateCopies,
     ForgottenSessions,
+    Lifetimes,
     DoubtIsNoRefusal,
     Predecessors,
     ReadsBeforeWrites,
@@ -77,7 +78,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 71] = [
+    pub const ALL: [Guard; 72] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
@@ -131,6 +132,7 @@ impl Guard {
         Guard::Receipts,
         Guard::LateCopies,
         Guard::ForgottenSessions,
+        Guard::Lifetimes,
         Guard::DoubtIsNoRefusal,
         Guard::Predecessors,
         Guard::ReadsBeforeWrites,

@@ -6,12 +6,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::Time;
 use crate::store::{Damage, KeyPage};
 
 /// How long a member keeps a gateway's request while its shard has no primary. The gateway then sends it again.
 pub const HOLD: Duration = Duration::from_millis(500);
 /// The one reason for a refusal that seldom passes by itself.
 pub const TOO_FEW_ZONES: &str = "writes need replicas in 3 zones, and fewer are available";
+/// A gateway raises its generation on a slot that it uses once that is this old.
+pub const RENEWAL_SECONDS: u64 = 300;
+/// A session's receipts on a slot are bulky if there are more than this, or if a reply is longer than the next.
+pub const MANY_RECEIPTS: usize = 16;
+const SHORT_REPLY_BYTES: usize = 64;
 
 /// One shard's keys as its primary sees them: pending writes and the operation's own are included.
 pub trait Keys {
@@ -32,6 +38,8 @@ pub trait Receipts: Keys {
     /// Records a numbered request that is [`Recall::Due`], atomically with its writes. Nothing may fail after this.
     /// With no receipt, it only drops those that are no longer needed.
     fn keep(&mut self, stamp: &Stamp, turn: Turn, receipt: Option<&Receipt>) -> Result<(), Damage>;
+    /// Takes back all that the operation has written to keys.
+    fn discard(&mut self);
 }
 
 /// What a shard knows of a stamped request.
@@ -43,7 +51,7 @@ pub enum Recall {
     /// The request that it must follow has not run.
     Early,
     /// It must not run, and there is no reply to give. Either a later request has run, so that its gateway no longer
-    /// waits for it, or it has run and is not known to be on 3 disks yet.
+    /// waits for it, or the gateway was silent for so long that the reply was dropped.
     Unknown,
     /// The slot will never take another request of this session, and knows of none past this generation.
     Forgotten {
@@ -55,7 +63,15 @@ pub enum Recall {
 pub enum Receipt {
     /// Encoded for the client.
     Reply(Bytes),
+    /// The digest of a reply that the gateway has already.
+    AsPreviewed(u64),
     NoRoom,
+}
+
+impl Receipt {
+    pub fn is_bulky(&self) -> bool {
+        matches!(self, Self::Reply(reply) if reply.len() > SHORT_REPLY_BYTES)
+    }
 }
 
 /// An atomic request on the keys of one slot. It runs again if an epoch change discards its effects.
@@ -93,10 +109,10 @@ pub enum Outcome<Reply> {
     NoRoom,
 }
 
-/// A gateway process, as a slot knows it. A slot remembers only the highest few, and refuses all below them.
+/// A gateway process, as a slot knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Session {
-    /// A gateway that a slot has forgotten goes on with a higher one.
+    /// Rises by one a second, and further if a slot has forgotten the gateway. No request in doubt changes it.
     pub generation: u64,
     /// Random.
     pub id: u64,
@@ -113,7 +129,7 @@ pub struct Stamp {
     pub turn: Option<Turn>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Turn {
     /// Counts from 1, and may skip.
     pub number: u64,
@@ -121,4 +137,16 @@ pub struct Turn {
     pub oldest_open: u64,
     /// Another copy may have run, or may yet.
     pub is_repeat: bool,
+    pub lifetime: Lifetime,
+    /// The digest of the reply that the gateway holds from a preview.
+    pub previewed: Option<u64>,
+}
+
+/// Of one copy of a request, on the clock of the member that it goes to. By default it is over.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lifetime {
+    /// The clock had come this far when the copy was sent, unless it has stood still.
+    pub sent: Time,
+    /// From then on the copy must not run, since its client may have been told to wait no longer.
+    pub expires: Time,
 }

@@ -29,6 +29,9 @@ use crate::requests::{Request, Waiter, Waiters};
 use crate::timing;
 
 const DAMAGED: &str = "this copy of the shard is damaged, and is being replaced or mended";
+const BUSY: &str = "the shard's primary has too much that waits for its other replicas";
+/// How much the requests that waited for a primary may read in one go. Nothing counted their replies when they started.
+const BURST_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -209,11 +212,16 @@ impl Leader {
         have_holes_lasted: bool,
     ) {
         assert!(self.serving_since.is_some(), "no request runs before the epoch serves");
-        let mut view = View::new(self.term.shard, &mut local.store, &mut self.overlay);
+        if local.value_bytes_read > BURST_BYTES
+            || (request.operation.may_write() && self.overlay.is_stalled(local.now))
+        {
+            return local.reply(request.ticket, Outcome::TryAgain(BUSY));
+        }
+        let mut view = View::new(self.term.shard, local.now, &mut local.store, &mut self.overlay);
         let mut reply = request.operation.run_once(&mut view).ok();
         if reply.is_none() && have_holes_lasted {
             // Nothing that it wrote before it failed may take effect.
-            view = View::new(self.term.shard, &mut local.store, &mut self.overlay);
+            view = View::new(self.term.shard, local.now, &mut local.store, &mut self.overlay);
             reply = request.operation.give_up(&mut view);
         }
         let Some(reply) = reply else {
@@ -230,6 +238,20 @@ impl Leader {
             (self.append(local, effects, None, &receipts), 0)
         };
         waiters.push(self.term.epoch, Waiter { request, reply, index, round, has_scanned });
+    }
+
+    /// Returns whether it added an entry.
+    pub fn sweep_receipts<S: Store, R>(&mut self, local: &mut Local<S, R>, budget: &mut usize) -> bool {
+        if self.serving_since.is_none() || self.stage != Stage::Active || !self.epoch.takes_writes() {
+            return false;
+        }
+        let entry = (self.term.shard, local.log(self.term.shard).last().index + 1);
+        let slots = local.routing.sharding().slots(self.term.shard);
+        let rows = self.overlay.receipts.sweep(&mut local.store, entry, slots, local.now, budget);
+        if !rows.is_empty() {
+            self.append(local, Vec::new(), None, &rows);
+        }
+        !rows.is_empty()
     }
 
     pub fn prove<S: Store, R>(&mut self, local: &mut Local<S, R>, nonce: u64) {

@@ -24,6 +24,8 @@ use crate::timing;
 
 /// The most that the time between two ticks counts against a peer. The rest is this process's own pause or overload.
 const LONGEST_TICK: Time = Time::from_millis(400);
+/// About how many rows one sweep reads, in all shards together.
+const SWEPT_ROWS: usize = 256;
 const NO_MAP: &str = "this member has not heard from the coordinators yet";
 
 /// Nothing leaves a node, and no sync starts, until [`Node::flush`].
@@ -304,6 +306,16 @@ impl<S: Store, O: Operation> Node<S, O> {
         if !reports.is_empty() || had_any.is_some() {
             self.local.outputs.push(Output::Report(Report::Copies(reports)));
         }
+    }
+
+    /// Drops some of the replies that silent gateways have left. Due with each heartbeat. Returns whether to flush.
+    pub fn sweep_receipts(&mut self) -> bool {
+        let (mut budget, mut swept) = (SWEPT_ROWS, Vec::new());
+        for (id, shard) in &mut self.shards.all {
+            swept.extend(shard.sweep_receipts(&mut self.local, &mut budget).then_some(*id));
+        }
+        swept.iter().for_each(|id| _ = self.shards.touch(*id));
+        !swept.is_empty()
     }
 
     /// An idle node needs no ticks.

@@ -4,21 +4,24 @@ use std::collections::hash_map::Entry::Occupied;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use bytes::Bytes;
-use ebb_protocol::ShardId;
 use ebb_protocol::log::Effect;
 use ebb_protocol::operation::{self, Keys, Recall, Receipt, Stamp, Turn};
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{Damage, KeyPage, Store};
+use ebb_protocol::{ShardId, Time};
 
 use crate::message::BATCH_BYTES;
 use crate::receipts::Receipts;
+use crate::timing;
 
 #[derive(Default)]
 pub(crate) struct Overlay {
     /// Each key's latest value, and the index of the entry that wrote it.
     latest: HashMap<Bytes, (u64, Option<Bytes>)>,
     written: VecDeque<(u64, Bytes)>,
-    receipts: Receipts,
+    pub receipts: Receipts,
+    /// The index of each uncommitted entry with a receipt, and when it was made.
+    made: VecDeque<(u64, Time)>,
 }
 
 impl Overlay {
@@ -43,8 +46,14 @@ impl Overlay {
         }
     }
 
+    /// Whether an entry may have outlived its request, so that nothing counts its bytes any more.
+    pub fn is_stalled(&self, now: Time) -> bool {
+        self.made.front().is_some_and(|(_, made)| now.saturating_sub(*made) > timing::FATE - timing::HOLD)
+    }
+
     /// Forgets what the tree now holds.
     pub fn release(&mut self, committed: u64) {
+        while self.made.pop_front_if(|(index, _)| *index <= committed).is_some() {}
         while let Some((index, key)) = self.written.pop_front_if(|(index, _)| *index <= committed) {
             if let Occupied(latest) = self.latest.entry(key)
                 && latest.get().0 == index
@@ -58,6 +67,7 @@ impl Overlay {
 /// One operation's view of a shard. It collects what the operation wrote and what it depends on.
 pub(crate) struct View<'a, S> {
     shard: ShardId,
+    now: Time,
     store: &'a mut S,
     overlay: &'a mut Overlay,
     writes: BTreeMap<Bytes, Option<Bytes>>,
@@ -69,9 +79,10 @@ pub(crate) struct View<'a, S> {
 }
 
 impl<'a, S: Store> View<'a, S> {
-    pub fn new(shard: ShardId, store: &'a mut S, overlay: &'a mut Overlay) -> Self {
+    pub fn new(shard: ShardId, now: Time, store: &'a mut S, overlay: &'a mut Overlay) -> Self {
         Self {
             shard,
+            now,
             store,
             overlay,
             writes: BTreeMap::new(),
@@ -118,7 +129,12 @@ impl<S: Store> operation::Receipts for View<'_, S> {
     fn keep(&mut self, stamp: &Stamp, turn: Turn, receipt: Option<&Receipt>) -> Result<(), Damage> {
         let entry = (self.shard, self.last_index() + 1);
         self.receipts = self.overlay.receipts.keep(self.store, entry, (*stamp, turn), receipt)?;
+        self.overlay.made.push_back((entry.1, self.now));
         Ok(())
+    }
+
+    fn discard(&mut self) {
+        self.writes.clear();
     }
 }
 
@@ -182,7 +198,7 @@ mod tests {
         let (mut store, mut overlay) = with_uncommitted(&keys);
         let (mut found, mut from) = (Vec::new(), Some(0));
         while let Some(rank) = from {
-            let page = View::new(ShardId(0), &mut store, &mut overlay).scan(rank, 10).unwrap();
+            let page = View::new(ShardId(0), Time::ZERO, &mut store, &mut overlay).scan(rank, 10).unwrap();
             assert!(page.keys.len() <= 10, "{}", page.keys.len());
             found.extend(page.keys);
             from = page.next_rank;
@@ -194,7 +210,7 @@ mod tests {
     #[test]
     fn an_uncommitted_value_counts_as_read() {
         let (mut store, mut overlay) = with_uncommitted(&["k".into()]);
-        let mut view = View::new(ShardId(0), &mut store, &mut overlay);
+        let mut view = View::new(ShardId(0), Time::ZERO, &mut store, &mut overlay);
         view.get(b"k").unwrap();
         assert_eq!(view.bytes_read, 100);
     }

@@ -2,60 +2,87 @@
 //!
 //! A receipt holds a request's number and reply. It is a row of the shard's tree that no key can name, and is
 //! written in the request's own entry. So it is wherever the write is: in the log, the files and every copy. Rows
-//! belong to slots, and would go with them if a shard were split.
+//! belong to slots, and go with them when a shard is split.
 //!
-//! Each slot has a row that lists its sessions. A session's receipts are in *cells*, and a new one overwrites a cell
+//! Each slot lists its sessions, each in a *seat*. A seat's receipts are in *cells*, and a new one overwrites a cell
 //! whose answer the gateway has, so there are as many as it ever had requests open on that slot at once.
 //!
-//! A slot keeps only its highest sessions. Once the list is full its lowest entry can only rise, so a session that was
-//! dropped is never taken for a new one, and none of its requests runs again.
+//! A gateway keeps raising its generation, so a seat whose generation is far behind a newcomer's has been unused for
+//! long. The newcomer takes it if the list is long, and otherwise gets a new one. The slot's *floor* then rises above
+//! the generation that left, so none of that session's requests is ever taken for a new one.
+//!
+//! A gateway has its bulky receipts dropped. If it falls silent, the primary drops them. It keeps the last number,
+//! since the gateway may only be frozen.
 //!
 //! A reply from a receipt acknowledges a write, so it waits for the commit like the first reply.
 
-use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
+mod rows;
 
-use bytes::{BufMut, Bytes};
-use ebb_protocol::ShardId;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use bytes::Bytes;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Effect;
-use ebb_protocol::operation::{Recall, Receipt, Session, Stamp, Turn};
+use ebb_protocol::operation::{MANY_RECEIPTS, RENEWAL_SECONDS, Recall, Receipt, Session, Stamp, Turn};
 use ebb_protocol::store::{Damage, Store};
+use ebb_protocol::{ShardId, Time};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
-/// For each slot.
-pub const SESSIONS: usize = 64;
-/// In a key, in place of a session's place in the list.
-const LIST: u8 = u8::MAX;
-/// The reply to most writes, which is stored as one bit.
-const OK: &[u8] = b"+OK\r\n";
+use self::rows::{OK, PAGE_SEATS, Page, cell_key, decode_cell, encode_cell, page_key};
 
-/// Part of the stored format, as are the keys and [`encode`].
-#[derive(Serialize, Deserialize)]
-enum StoredList {
-    V1(Vec<Session>),
-}
+/// A slot with fewer seats gives none of them away.
+pub const SESSIONS: usize = PAGE_SEATS;
+/// A gateway on each of 1,000 hosts, each restarted a few times in a row.
+const MOST_SESSIONS: usize = 4096;
+/// How far a generation is behind when its seat counts as unused.
+const UNUSED_SECONDS: u64 = 3 * RENEWAL_SECONDS;
+/// How long a silent session keeps bulky receipts. A gateway that waits for an answer asks again much sooner.
+const SILENCE: Duration = Duration::from_secs(20);
+/// The most of the time between two sweeps that counts as silence. The rest may be this member's own pause.
+const LONGEST_GAP: Duration = Duration::from_secs(1);
+/// What a sweep pays for a seat's receipts, which may be large, in reads of small rows.
+const SWEPT_SEAT_COST: usize = 8;
 
 /// Includes uncommitted entries, so it must not outlive the primary's log.
 #[derive(Default)]
 pub(crate) struct Receipts {
-    slots: FxHashMap<u16, Vec<Listed>>,
+    slots: FxHashMap<u16, List>,
     inherited: Inherited,
+    /// Each slot with bulky receipts, after a time at or before which all their sessions were last heard.
+    bulky: BTreeSet<(Time, u16)>,
+    /// How many of the shard's slots have been searched for the bulky receipts of earlier epochs.
+    searched: usize,
+    /// How long this primary has listened. Sessions are heard on this clock.
+    listened: Time,
+    swept_at: Time,
 }
 
 /// The rows of the uncommitted entries that an epoch which takes no writes began with.
 #[derive(Default)]
 struct Inherited(FxHashMap<Bytes, Option<Bytes>>);
 
-impl Inherited {
-    fn over(&self, store: &mut impl Store, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, Damage> {
-        self.0.get(key).map_or_else(|| store.receipt(shard, key), |row| Ok(row.clone()))
-    }
+/// One slot's rows, as this primary found them.
+struct Stored<'a, S> {
+    store: &'a mut S,
+    inherited: &'a Inherited,
+    shard: ShardId,
+    slot: u16,
 }
 
-struct Listed {
+#[derive(Default)]
+struct List {
+    floor: u64,
+    seats: Vec<Seat>,
+}
+
+struct Seat {
+    /// With the highest generation that has run here.
     session: Session,
+    is_bulky: bool,
+    heard: Time,
     /// By rising number. `None` until they are needed.
     cells: Option<VecDeque<Cell>>,
 }
@@ -79,10 +106,12 @@ impl Receipts {
         shard: ShardId,
         stamp: &Stamp,
     ) -> Result<Recall, Damage> {
-        let (list, inherited) = self.list(store, shard, stamp.slot)?;
-        let mut last = 0;
-        if let Some(seat) = list.iter().position(|listed| listed.session == stamp.session) {
-            let cells = list[seat].cells(store, inherited, shard, stamp.slot, seat)?;
+        let now = self.listened;
+        let (list, mut stored) = self.open(store, shard, stamp.slot)?;
+        let (known, mut last) = (list.seat_of(stamp.session), 0);
+        if let Some(seat) = known {
+            list.seats[seat].heard = now;
+            let cells = list.cells(&mut stored, seat)?;
             last = cells.back().map_or(0, |cell| cell.number);
             if let Some(Turn { number, .. }) = stamp.turn
                 && number <= last
@@ -91,17 +120,14 @@ impl Receipts {
                 let Ok(found) = cells.binary_search_by_key(&number, |cell| cell.number) else {
                     return Ok(if Guard::LateCopies.holds() { Recall::Unknown } else { Recall::Due });
                 };
-                let Cell { place, index, .. } = cells[found];
-                let stored = read(store, shard, &key(stamp.slot, seat as u8, place), index)?;
-                let (_, receipt) = decode(&stored).ok_or_else(|| malformed(shard))?;
-                return Ok(Recall::Ran(receipt));
+                return Ok(stored.receipt(seat, cells[found])?.map_or(Recall::Unknown, Recall::Ran));
             }
-        } else if stamp.turn.is_some()
-            && list.len() >= SESSIONS
-            && list.iter().all(|listed| listed.session > stamp.session)
-        {
-            let newest = list.iter().map(|listed| listed.session.generation).max();
-            return Ok(Recall::Forgotten { newest: newest.expect("the list is full") });
+        }
+        // A seat with a later generation may be a new one, which knows nothing of what ran in the last.
+        let has_kept_seat = known.is_some_and(|seat| list.seats[seat].session <= stamp.session);
+        if stamp.turn.is_some() && stamp.session.generation < list.floor && !has_kept_seat {
+            let generations = list.seats.iter().map(|seat| seat.session.generation);
+            return Ok(Recall::Forgotten { newest: generations.fold(list.floor, u64::max) });
         }
         Ok(if stamp.after > last && Guard::Predecessors.holds() { Recall::Early } else { Recall::Due })
     }
@@ -115,241 +141,209 @@ impl Receipts {
         (Stamp { slot, session, .. }, turn): (Stamp, Turn),
         receipt: Option<&Receipt>,
     ) -> Result<Vec<Effect>, Damage> {
-        let mut rows = Vec::with_capacity(1);
-        let (list, inherited) = self.list(store, shard, slot)?;
-        let known = list.iter().position(|listed| listed.session == session);
-        let seat = match known {
-            Some(seat) => seat,
-            None if list.len() < SESSIONS => {
-                list.push(Listed { session, cells: Some(VecDeque::new()) });
-                list.len() - 1
-            }
-            None => (0..list.len()).min_by_key(|&seat| list[seat].session).expect("the list is full"),
-        };
-        let cells = list[seat].cells(store, inherited, shard, slot, seat)?;
+        let (mut rows, now) = (Vec::with_capacity(1), self.listened);
+        let (list, mut stored) = self.open(store, shard, slot)?;
+        let known = list.seat_of(session);
+        let seat = known.unwrap_or_else(|| list.seat_for(session));
+        let cells = list.cells(&mut stored, seat)?;
         let is_answered = |cell: &Cell| cell.number < turn.oldest_open;
         if known.is_none() || (receipt.is_none() && cells.back().is_some_and(is_answered)) {
-            let others = cells.drain(..).filter(|cell| cell.place > 0);
-            rows.extend(others.map(|cell| Effect { key: key(slot, seat as u8, cell.place), value: None }));
+            rows.extend(clear(cells, slot, seat));
         }
         let place =
             cells.pop_front_if(|cell| is_answered(cell)).map_or(cells.len() as u32, |cell| cell.place);
         cells.push_back(Cell { place, number: turn.number, index });
-        rows.push(Effect { key: key(slot, seat as u8, place), value: Some(encode(turn.number, receipt)) });
-        if known.is_none() {
-            list[seat].session = session;
-            let stored = StoredList::V1(list.iter().map(|listed| listed.session).collect());
-            let stored = postcard::to_stdvec(&stored).expect("memory takes any list");
-            rows.push(Effect { key: key(slot, LIST, 0), value: Some(stored.into()) });
+        let ok = Receipt::Reply(Bytes::from_static(OK));
+        let receipt = receipt.unwrap_or(&ok);
+        rows.push(Effect {
+            key: cell_key(slot, seat, place),
+            value: Some(encode_cell(turn.number, Some(receipt))),
+        });
+
+        let is_bulky = cells.len() > MANY_RECEIPTS || receipt.is_bulky();
+        let had_bulk = is_bulky && list.first_heard().is_some();
+        let taken = &mut list.seats[seat];
+        if taken.session.id != session.id {
+            list.floor = list.floor.max(taken.session.generation.saturating_add(1));
         }
+        if known.is_none() || taken.session < session || (is_bulky && !taken.is_bulky) {
+            taken.session = if known.is_some() { taken.session.max(session) } else { session };
+            (taken.is_bulky, taken.heard) = (taken.is_bulky || is_bulky, now);
+            rows.push(list.page_row(slot, seat / PAGE_SEATS));
+        }
+        self.bulky.extend((is_bulky && !had_bulk).then_some((now, slot)));
         Ok(rows)
     }
 
-    fn list<S: Store>(
+    /// The rows, if any, that drop some bulky receipts of silent sessions. They must go into the log as entry `index`.
+    /// It spends `budget` on the rows that it reads.
+    pub fn sweep<S: Store>(
         &mut self,
         store: &mut S,
+        (shard, index): (ShardId, u64),
+        slots: RangeInclusive<u16>,
+        now: Time,
+        budget: &mut usize,
+    ) -> Vec<Effect> {
+        self.listened += now.saturating_sub(std::mem::replace(&mut self.swept_at, now)).min(LONGEST_GAP);
+        let (mut rows, now) = (Vec::new(), self.listened);
+        let is_silent = |heard: Time| now.saturating_sub(heard) > SILENCE;
+        while *budget > 0 && is_silent(Time::ZERO) {
+            *budget -= 1;
+            if let Some(&(_, slot)) = self.bulky.first().filter(|(heard, _)| is_silent(*heard)) {
+                self.bulky.pop_first();
+                let Ok((list, mut stored)) = self.open(store, shard, slot) else { continue };
+                let mut pages = BTreeSet::new();
+                for seat in 0..list.seats.len() {
+                    if *budget == 0 || !list.seats[seat].is_bulky || !is_silent(list.seats[seat].heard) {
+                        continue;
+                    }
+                    *budget = budget.saturating_sub(SWEPT_SEAT_COST);
+                    // The store reports damage. The seat is tried again after another silence.
+                    list.seats[seat].heard = now;
+                    let Ok(cells) = list.cells(&mut stored, seat) else { continue };
+                    let number = cells.back().map_or(0, |cell| cell.number);
+                    rows.extend(clear(cells, slot, seat));
+                    cells.push_back(Cell { place: 0, number, index });
+                    rows.push(Effect {
+                        key: cell_key(slot, seat, 0),
+                        value: Some(encode_cell(number, None)),
+                    });
+                    list.seats[seat].is_bulky = false;
+                    pages.insert(seat / PAGE_SEATS);
+                }
+                rows.extend(pages.into_iter().map(|page| list.page_row(slot, page)));
+                let next = list.first_heard();
+                self.bulky.extend(next.map(|heard| (heard, slot)));
+            } else if let Some(slot) = slots.clone().nth(self.searched) {
+                self.searched += 1;
+                if !self.slots.contains_key(&slot)
+                    && self.open(store, shard, slot).is_ok_and(|(list, _)| list.first_heard().is_none())
+                {
+                    self.slots.remove(&slot);
+                }
+            } else {
+                *budget += 1;
+                break;
+            }
+        }
+        rows
+    }
+
+    fn open<'a, S: Store>(
+        &'a mut self,
+        store: &'a mut S,
         shard: ShardId,
         slot: u16,
-    ) -> Result<(&mut Vec<Listed>, &Inherited), Damage> {
-        let unread = match self.slots.entry(slot) {
-            Entry::Occupied(list) => return Ok((list.into_mut(), &self.inherited)),
-            Entry::Vacant(unread) => unread,
+    ) -> Result<(&'a mut List, Stored<'a, S>), Damage> {
+        let mut stored = Stored { store, inherited: &self.inherited, shard, slot };
+        let list = match self.slots.entry(slot) {
+            Entry::Occupied(list) => list.into_mut(),
+            Entry::Vacant(unread) => {
+                let list = unread.insert(stored.list()?);
+                self.bulky.extend(list.first_heard().map(|heard| (heard, slot)));
+                list
+            }
         };
-        let StoredList::V1(sessions) = match self.inherited.over(store, shard, &key(slot, LIST, 0))? {
-            Some(stored) => postcard::from_bytes(&stored).map_err(|_| malformed(shard))?,
-            None => StoredList::V1(Vec::new()),
-        };
-        let list = sessions.into_iter().map(|session| Listed { session, cells: None }).collect();
-        Ok((unread.insert(list), &self.inherited))
+        Ok((list, stored))
     }
 }
 
-impl Listed {
+impl List {
+    fn seat_of(&self, session: Session) -> Option<usize> {
+        self.seats.iter().position(|seat| seat.session.id == session.id)
+    }
+
+    /// A new seat, or one whose session is to leave.
+    fn seat_for(&mut self, newcomer: Session) -> usize {
+        let count = self.seats.len();
+        let lowest = (0..count).min_by_key(|&seat| self.seats[seat].session).filter(|&seat| {
+            let behind = newcomer.generation.saturating_sub(self.seats[seat].session.generation);
+            count >= MOST_SESSIONS || (count >= SESSIONS && behind > UNUSED_SECONDS)
+        });
+        lowest.unwrap_or_else(|| {
+            let cells = Some(VecDeque::new());
+            self.seats.push(Seat { session: newcomer, is_bulky: false, heard: Time::ZERO, cells });
+            count
+        })
+    }
+
+    /// When the most silent session with bulky receipts was heard.
+    fn first_heard(&self) -> Option<Time> {
+        self.seats.iter().filter(|seat| seat.is_bulky).map(|seat| seat.heard).min()
+    }
+
     fn cells<S: Store>(
         &mut self,
-        store: &mut S,
-        inherited: &Inherited,
-        shard: ShardId,
-        slot: u16,
+        stored: &mut Stored<S>,
         seat: usize,
     ) -> Result<&mut VecDeque<Cell>, Damage> {
-        if self.cells.is_none() {
-            let mut cells = Vec::new();
-            while let Some(stored) =
-                inherited.over(store, shard, &key(slot, seat as u8, cells.len() as u32))?
-            {
-                let (number, _) = decode(&stored).ok_or_else(|| malformed(shard))?;
-                cells.push(Cell { place: cells.len() as u32, number, index: 0 });
-            }
-            cells.sort_unstable_by_key(|cell| cell.number);
-            self.cells = Some(cells.into());
+        let cells = &mut self.seats[seat].cells;
+        if cells.is_none() {
+            *cells = Some(stored.cells(seat)?);
         }
-        Ok(self.cells.get_or_insert_default())
+        Ok(cells.get_or_insert_default())
+    }
+
+    fn page_row(&self, slot: u16, page: usize) -> Effect {
+        let seats = self.seats.iter().skip(page * PAGE_SEATS).take(PAGE_SEATS);
+        let seats = seats.map(|seat| (seat.session, seat.is_bulky)).collect();
+        Effect { key: page_key(slot, page), value: Some(Page { floor: self.floor, seats }.encode()) }
     }
 }
 
-/// A row, as entry `index` left it.
-fn read<S: Store>(store: &mut S, shard: ShardId, key: &[u8], index: u64) -> Result<Bytes, Damage> {
-    let stored = if index > store.state(shard).committed {
-        let entries = store.entries(shard, index, 0)?;
-        entries.first().and_then(|entry| entry.receipts().find(|row| row.key == key)?.value)
-    } else {
-        store.receipt(shard, key)?
-    };
-    stored.ok_or_else(|| malformed(shard))
+/// Empties a seat, but for its first cell, which the caller overwrites. That may have been large, and only a deletion
+/// makes a store look for space to give back, so a second cell is deleted even where there is none.
+fn clear(cells: &mut VecDeque<Cell>, slot: u16, seat: usize) -> impl Iterator<Item = Effect> {
+    let count = std::mem::take(cells).len() as u32;
+    let places = 1..count + u32::from(count == 1);
+    places.map(move |place| Effect { key: cell_key(slot, seat, place), value: None })
 }
 
-/// The slot, the session's place in the list, and the cell's place without its leading zeros.
-fn key(slot: u16, seat: u8, place: u32) -> Bytes {
-    let place = &place.to_be_bytes()[place.leading_zeros() as usize / 8..];
-    [&slot.to_be_bytes()[..], &[seat], place].concat().into()
-}
+impl<S: Store> Stored<'_, S> {
+    fn list(&mut self) -> Result<List, Damage> {
+        let (mut list, mut pages) = (List::default(), 0);
+        while list.seats.len() == pages * PAGE_SEATS
+            && let Some(row) = self.row(&page_key(self.slot, pages))?
+        {
+            let Page { floor, seats } = Page::decode(&row).ok_or_else(|| self.malformed())?;
+            let seat = |(session, is_bulky)| Seat { session, is_bulky, heard: Time::ZERO, cells: None };
+            list.seats.extend(seats.into_iter().map(seat));
+            (list.floor, pages) = (list.floor.max(floor), pages + 1);
+        }
+        Ok(list)
+    }
 
-/// One varint, whose two low bits say what follows. The next is ignored, and the rest is the number.
-fn encode(number: u64, receipt: Option<&Receipt>) -> Bytes {
-    let (kind, reply) = match receipt {
-        Some(Receipt::Reply(reply)) if reply != OK => (1, &reply[..]),
-        Some(Receipt::NoRoom) => (2, &[][..]),
-        _ => (0, &[][..]),
-    };
-    let mut head = [0; 10];
-    let head = postcard::to_slice(&(number << 3 | kind), &mut head).expect("it fits any number");
-    let mut stored = Vec::with_capacity(head.len() + reply.len());
-    stored.put_slice(head);
-    stored.put_slice(reply);
-    stored.into()
-}
+    fn cells(&mut self, seat: usize) -> Result<VecDeque<Cell>, Damage> {
+        let mut cells = Vec::new();
+        while let Some(row) = self.row(&cell_key(self.slot, seat, cells.len() as u32))? {
+            let (number, _) = decode_cell(&row).ok_or_else(|| self.malformed())?;
+            cells.push(Cell { place: cells.len() as u32, number, index: 0 });
+        }
+        cells.sort_unstable_by_key(|cell| cell.number);
+        Ok(cells.into())
+    }
 
-fn decode(stored: &Bytes) -> Option<(u64, Receipt)> {
-    let (head, reply) = postcard::take_from_bytes::<u64>(stored).ok()?;
-    let receipt = match head & 3 {
-        0 => Receipt::Reply(Bytes::from_static(OK)),
-        1 => Receipt::Reply(stored.slice_ref(reply)),
-        2 => Receipt::NoRoom,
-        _ => return None,
-    };
-    Some((head >> 3, receipt))
-}
+    /// `None` if it was dropped.
+    fn receipt(&mut self, seat: usize, Cell { place, index, .. }: Cell) -> Result<Option<Receipt>, Damage> {
+        let key = cell_key(self.slot, seat, place);
+        let row = if index > self.store.state(self.shard).committed {
+            let entries = self.store.entries(self.shard, index, 0)?;
+            entries.first().and_then(|entry| entry.receipts().find(|row| row.key == key)?.value)
+        } else {
+            self.row(&key)?
+        };
+        Ok(row.as_ref().and_then(decode_cell).ok_or_else(|| self.malformed())?.1)
+    }
 
-fn malformed(shard: ShardId) -> Damage {
-    Damage { shard, cause: "a receipt is missing or malformed".into() }
+    fn row(&mut self, key: &[u8]) -> Result<Option<Bytes>, Damage> {
+        self.inherited.0.get(key).map_or_else(|| self.store.receipt(self.shard, key), |row| Ok(row.clone()))
+    }
+
+    fn malformed(&self) -> Damage {
+        Damage { shard: self.shard, cause: "a receipt is missing or malformed".into() }
+    }
 }
 
 #[cfg(test)]
-mod tests {
-    use ebb_protocol::log::{Entry, Position};
-    use ebb_protocol::{BootId, DiskId};
-    use ebb_storage::{MemoryDisk, MemoryStore};
-
-    use super::*;
-
-    const SHARD: ShardId = ShardId(0);
-
-    struct Primary {
-        store: MemoryStore,
-        receipts: Receipts,
-    }
-
-    impl Primary {
-        fn new() -> Self {
-            let store = MemoryStore::open(MemoryDisk::empty(DiskId(1)), None, BootId(1));
-            Self { store, receipts: Receipts::default() }
-        }
-
-        fn recall(&mut self, stamp: Stamp) -> Recall {
-            self.receipts.recall(&mut self.store, SHARD, &stamp).unwrap()
-        }
-
-        /// Returns the bytes that the receipt adds to its entry.
-        fn run(&mut self, stamp: Stamp, receipt: Option<Receipt>) -> usize {
-            assert_eq!(self.recall(stamp), Recall::Due);
-            let position = Position { epoch: 1, index: self.store.state(SHARD).log.last().index + 1 };
-            let (entry, request) = ((SHARD, position.index), (stamp, stamp.turn.unwrap()));
-            let rows = self.receipts.keep(&mut self.store, entry, request, receipt.as_ref()).unwrap();
-            let entry = Entry::with_receipts(position, &[], None, &rows);
-            self.store.append(SHARD, std::slice::from_ref(&entry));
-            entry.size() - Entry::new(position, &[], None).size()
-        }
-
-        /// Goes on as another primary would, from the tree alone. Returns the tree's size.
-        fn fail_over(&mut self) -> u64 {
-            self.store.commit(SHARD, u64::MAX);
-            self.receipts = Receipts::default();
-            self.store.usage(SHARD).bytes
-        }
-    }
-
-    fn stamp(generation: u64, number: u64, oldest_open: u64) -> Stamp {
-        let turn = Some(Turn { number, oldest_open, is_repeat: false });
-        Stamp { slot: 9000, session: Session { generation, id: u64::MAX }, after: 0, turn }
-    }
-
-    fn reply(bytes: impl Into<Bytes>) -> Option<Receipt> {
-        Some(Receipt::Reply(bytes.into()))
-    }
-
-    #[test]
-    fn every_open_request_gets_its_own_reply_before_its_commit_and_after_a_failover() {
-        let mut primary = Primary::new();
-        let receipts = [reply(OK), reply(":7\r\n"), Some(Receipt::NoRoom), reply(vec![1; 8 << 20])];
-        let numbered = || (1..).zip(receipts.iter().cycle()).take(300).filter(|(n, _)| n % 4 > 0 || *n < 9);
-        numbered().for_each(|(number, receipt)| _ = primary.run(stamp(1, number, 1), receipt.clone()));
-        for _ in 0..2 {
-            for (number, receipt) in numbered() {
-                assert!(primary.recall(stamp(1, number, 1)) == Recall::Ran(receipt.clone().unwrap()));
-            }
-            // It was given up, and later ones have run.
-            assert_eq!(primary.recall(stamp(1, 12, 1)), Recall::Unknown);
-            primary.fail_over();
-        }
-    }
-
-    #[test]
-    fn a_read_finds_its_predecessor_among_inherited_entries() {
-        let mut primary = Primary::new();
-        primary.run(stamp(1, 1, 1), reply(OK));
-        primary.receipts = Receipts::default();
-        primary.receipts.inherit(primary.store.entries(SHARD, 1, 0).unwrap()[0].receipts());
-        let read_after = |after| Stamp { after, turn: None, ..stamp(1, 0, 0) };
-        assert_eq!([1, 2].map(|after| primary.recall(read_after(after))), [Recall::Due, Recall::Early]);
-    }
-
-    #[test]
-    fn a_plain_write_costs_nine_bytes_of_log_and_none_of_the_tree() {
-        let mut primary = Primary::new();
-        primary.run(stamp(1, 5000, 5000), reply(OK));
-        let size = primary.fail_over();
-        for number in 5001..6000 {
-            assert_eq!(primary.run(stamp(1, number, number), reply(OK)), 9);
-        }
-        assert_eq!(primary.fail_over(), size);
-    }
-
-    #[test]
-    fn large_replies_go_when_their_gateway_says_so() {
-        let mut primary = Primary::new();
-        (1..=20).for_each(|number| _ = primary.run(stamp(1, number, 1), reply(vec![1; 100_000])));
-        assert!(primary.fail_over() > 2_000_000);
-        primary.run(stamp(1, 21, 21), None);
-        assert!(primary.fail_over() < 200);
-        assert_eq!(primary.recall(stamp(1, 3, 1)), Recall::Unknown);
-    }
-
-    #[test]
-    fn a_slot_remembers_only_its_highest_sessions_and_never_takes_a_forgotten_one_back() {
-        let mut primary = Primary::new();
-        let last = 10 * SESSIONS as u64;
-        for generation in 1..=last {
-            (1..=3).for_each(|number| _ = primary.run(stamp(generation, number, 1), reply(OK)));
-        }
-        assert!(primary.fail_over() < 32 * SESSIONS as u64);
-        let oldest = last + 1 - SESSIONS as u64;
-        assert_eq!(primary.recall(stamp(oldest, 2, 1)), Recall::Ran(reply(OK).unwrap()));
-        for number in [1, 4] {
-            assert_eq!(primary.recall(stamp(oldest - 1, number, number)), Recall::Forgotten { newest: last });
-        }
-        primary.run(stamp(last + 1, 1, 1), reply(OK));
-        primary.fail_over();
-        assert_eq!(primary.recall(stamp(last + 1, 2, 1)), Recall::Due);
-    }
-}
+mod tests;

@@ -336,6 +336,12 @@ impl<O: Operation> Shard<O> {
         }
     }
 
+    /// Returns whether it added an entry.
+    pub fn sweep_receipts<S: Store>(&mut self, local: &mut Local<S, O::Reply>, budget: &mut usize) -> bool {
+        let Role::Leader(leader) = &mut self.role else { return false };
+        leader.sweep_receipts(local, budget)
+    }
+
     pub fn copy_finished<S: Store>(
         &mut self,
         local: &mut Local<S, O::Reply>,

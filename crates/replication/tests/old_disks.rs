@@ -1,6 +1,5 @@
 //! Replicas that return on old disks, with no marks to show it.
 
-#[allow(dead_code)]
 mod support;
 
 use ebb_protocol::MemberId;

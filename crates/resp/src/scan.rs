@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use ebb_protocol::operation::Keys;
-use ebb_protocol::slots::{SLOTS, first_rank, hash_tag, slot_of, slot_of_rank};
-use ebb_protocol::store::Damage;
+use ebb_protocol::slots::{SLOTS, first_rank, hash_tag, rank_of, slot_of, slot_of_rank};
+use ebb_protocol::store::{Damage, KeyPage};
 use serde::{Deserialize, Serialize};
 
 use crate::parser::parse_integer;
@@ -13,6 +13,8 @@ use crate::{Server, glob};
 
 /// A page is read while the member does nothing else, so `COUNT` is capped.
 const MAX_COUNT: i64 = 1000;
+/// A page also ends once its keys may take this many steps to match.
+const MAX_MATCH_STEPS: usize = 32 << 20;
 
 /// Begins the keys in which an earlier release kept the outcomes of proxied writes. They are none of the user's.
 const OLD_RECEIPTS: &[u8] = b"\0\xffebb-receipt\x01";
@@ -92,12 +94,26 @@ impl Page {
         let mut found = keys.scan(self.cursor, self.count)?;
         found.keys.retain(|key| !key.starts_with(OLD_RECEIPTS) && first_rank(slot_of(key)) < self.shard_end);
         if let Some(pattern) = &self.pattern {
+            end_within_steps(&mut found, pattern);
             found.keys.retain(|key| glob::matches(pattern, key));
         }
         Ok(reply(
             found.next_rank.filter(|&rank| rank < self.shard_end).unwrap_or(self.cursor_after_shard),
             found.keys,
         ))
+    }
+}
+
+/// It never splits a rank, and so always gets further.
+fn end_within_steps(page: &mut KeyPage, pattern: &[u8]) {
+    let mut steps = 0;
+    let last = page.keys.windows(2).position(|pair| {
+        steps += pattern.len() * pair[0].len();
+        steps > MAX_MATCH_STEPS && rank_of(&pair[0]) < rank_of(&pair[1])
+    });
+    if let Some(last) = last {
+        page.next_rank = Some(rank_of(&page.keys[last + 1]));
+        page.keys.truncate(last + 1);
     }
 }
 

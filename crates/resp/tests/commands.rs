@@ -81,6 +81,16 @@ fn a_scan_returns_every_key_once_and_hides_an_earlier_releases_receipts() {
     assert_eq!(scan(&mut connection, "COUNT 1"), keys);
 }
 
+#[test]
+fn a_page_ends_early_if_its_keys_could_take_long_to_match() {
+    let mut connection = Connection::logged_in();
+    let keys = Vec::from_iter((10..40).map(|number| format!("{{k}}{number}{}", "a".repeat(16_000))));
+    keys.iter().for_each(|key| drop(connection.say(&format!("SET {key} v"))));
+    let options = format!("MATCH {{k}}{}* COUNT 1000", "?".repeat(1000));
+    assert!(connection.say(&format!("SCAN 0 {options}")).matches("{k}").count() <= 3);
+    assert!(scan(&mut connection, &options) == keys);
+}
+
 /// The keys that a whole scan returns, sorted.
 fn scan(connection: &mut Connection, options: &str) -> Vec<String> {
     let (mut cursor, mut found) = ("0".to_owned(), Vec::new());

@@ -53,6 +53,7 @@ pub struct Memtable {
     /// Of the users' keys.
     pub deletions: u64,
     receipts: u64,
+    pub has_deleted_receipts: bool,
 }
 
 impl Memtable {
@@ -69,6 +70,7 @@ impl Memtable {
     pub fn insert(&mut self, rows: impl Iterator<Item = Row>) {
         for row in rows {
             self.bytes += row.bytes();
+            self.has_deleted_receipts |= row.value.is_none() && row.is_receipt();
             self.deletions += u64::from(row.value.is_none() && !row.is_receipt());
             if let Some(place) = self.find(row.rank, &row.key) {
                 let old = std::mem::replace(&mut self.rows[place], row);

@@ -1,8 +1,9 @@
-//! When to dial a member, and when to give up on its connection. All clients share one link to each member.
+//! When to dial a member, when to give up on its connection, and what its clock says. All clients share one link to each member.
 
 use std::time::Duration;
 
 use ebb_protocol::Time;
+use ebb_protocol::operation::Lifetime;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(8);
 const LONGEST_PAUSE: Duration = Duration::from_millis(256);
@@ -23,6 +24,8 @@ pub(super) struct Link {
     state: State,
     /// Dials since the member last answered.
     failures: u32,
+    /// The member's clock in its last answer on this connection, and a time here by which that had arrived.
+    reading: Option<(Time, Option<Time>)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -53,6 +56,7 @@ impl Link {
 
     pub fn opened(&mut self, now: Time) {
         self.state = State::Up { owed: 0, quiet_since: now };
+        self.reading = None;
     }
 
     pub fn closed(&mut self) {
@@ -68,7 +72,26 @@ impl Link {
         }
     }
 
-    pub fn answered(&mut self, now: Time) {
+    /// `now` was read after the answers so far had arrived.
+    pub fn date_reading(&mut self, now: Time) {
+        if let Some((_, arrived)) = &mut self.reading {
+            arrived.get_or_insert(now);
+        }
+    }
+
+    /// For a copy that must not run after `until`. It ends in time even if the member's clock is an eighth slower than
+    /// this one. With no reading, or only an old one, it is over at once, and the refusal brings a new reading.
+    pub fn lifetime(&self, now: Time, until: Time) -> Lifetime {
+        let Some((clock, Some(arrived))) = self.reading else { return Lifetime::default() };
+        let since = |time: Time| time.saturating_sub(arrived);
+        Lifetime {
+            sent: clock.saturating_add(since(now)),
+            expires: clock.saturating_add(since(until) / 8 * 7),
+        }
+    }
+
+    pub fn answered(&mut self, now: Time, clock: Time) {
+        self.reading = Some((clock, None));
         if let State::Up { owed, .. } = self.state {
             (self.state, self.failures) = (State::Up { owed: owed.saturating_sub(1), quiet_since: now }, 0);
         }

@@ -11,6 +11,9 @@
 //! **In order.** A write names the open write before it, and the shard refuses it until that one has run.
 //! `lane.rs` fits reads in between, and `redirects.rs` keeps the order across `MOVED`.
 //!
+//! **In time.** Each copy of a write expires, on its member's own clock, before the gateway gives the write up
+//! (`link.rs`). So a write that was left in doubt can't run after its client's next one, whichever gateway that takes.
+//!
 //! **Giving up.** A request is answered within its client's patience, since a client that times out sends it again as
 //! a new one. It is refused only if every copy of it was, and is otherwise uncertain. No refusal is of a kind on which
 //! clients resend by themselves. A request that seems to stand alone may be part of a pipeline, whose later requests
@@ -29,7 +32,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ebb_protocol::guard::Guard;
-use ebb_protocol::operation::{HOLD, Operation, Session, TOO_FEW_ZONES};
+use ebb_protocol::operation::{HOLD, Operation, RENEWAL_SECONDS, Session, TOO_FEW_ZONES, Turn};
 use ebb_protocol::{MemberId, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
@@ -128,6 +131,10 @@ struct Request<O> {
     copies_in_doubt: u32,
     /// Of the session in which they were sent.
     generation: u64,
+    /// By then all its copies have expired.
+    expired_at: Time,
+    /// The reply that a full shard would give, after its digest.
+    preview: Option<(u64, Bytes)>,
 }
 
 struct Work<O> {
@@ -155,6 +162,11 @@ impl<O: Operation> Request<O> {
     }
 
     fn deadline(&self, clients: &FxHashMap<ClientId, Client>, stream: Option<&Stream>) -> Time {
+        let least = if self.copies_in_doubt > 0 { self.expired_at + SWEEP } else { Time::ZERO };
+        self.end_of_patience(clients, stream).max(least)
+    }
+
+    fn end_of_patience(&self, clients: &FxHashMap<ClientId, Client>, stream: Option<&Stream>) -> Time {
         let Some(client) = self.work.as_ref().and_then(|work| clients.get(&work.client)) else {
             return self.arrived + PATIENCE;
         };
@@ -210,8 +222,8 @@ pub struct Forwarder<O> {
 }
 
 impl<O: Operation + Serialize> Forwarder<O> {
-    /// The session's id must be random. Its generation should be higher than those of earlier processes, as the time
-    /// of day in seconds is: a shard forgets the lowest first. A wrong one costs only a round trip.
+    /// The session's id must be random. Its generation should be the time of day in seconds, by which a shard tells
+    /// whose receipts are no longer in use. A wrong one never makes a request run twice.
     pub fn new(session: Session) -> Self {
         Self {
             session,
@@ -234,6 +246,10 @@ impl<O: Operation + Serialize> Forwarder<O> {
 
     /// Sets the time for the calls that follow.
     pub fn set_time(&mut self, now: Time) {
+        if self.now > Time::ZERO {
+            let seconds = now.as_secs().saturating_sub(self.now.as_secs());
+            self.session.generation = self.session.generation.saturating_add(seconds);
+        }
         self.now = now;
     }
 
@@ -319,11 +335,16 @@ impl<O: Operation + Serialize> Forwarder<O> {
         self.retry_streams(|stream| stream.is_behind && stream.member == Some(member));
     }
 
-    pub fn receive(&mut self, from: MemberId, Answer { id: CopyId { request: id, copy }, verdict }: Answer) {
-        self.links.entry(from).or_default().answered(self.now);
+    pub fn receive(&mut self, from: MemberId, answer: Answer) {
+        let Answer { id: CopyId { request: id, copy }, mut verdict, clock } = answer;
+        self.links.entry(from).or_default().answered(self.now, clock);
         let Some(request) = self.requests.get_mut(&id) else { return };
         let Some(stream) = self.streams.get_mut(&request.slot) else { return };
         let (slot, is_numbered) = (request.slot, request.number().is_some());
+        if let Verdict::AsPreviewed(digest) = verdict {
+            let preview = request.preview.take_if(|(previewed, _)| *previewed == digest);
+            verdict = preview.map_or(Verdict::Uncertain, |(_, reply)| Verdict::Done(reply));
+        }
         let is_latest = copy == request.copies && request.is_under_way;
         if is_numbered && !matches!(verdict, Verdict::Done(_) | Verdict::Uncertain) {
             request.copies_in_doubt = request.copies_in_doubt.saturating_sub(1);
@@ -348,6 +369,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
             Verdict::Forgotten { newest } => {
                 if request.generation == stream.generation {
                     stream.generation = stream.generation.max(newest).saturating_add(1);
+                    self.session.generation = self.session.generation.max(stream.generation);
                 }
                 if request.copies_in_doubt > 0 && Guard::ForgottenSessions.holds() {
                     let reply = if request.is_in_doubt() { Reply::Uncertain } else { dropped(NO_ANSWER) };
@@ -357,15 +379,22 @@ impl<O: Operation + Serialize> Forwarder<O> {
             }
             Verdict::Moved(primary) => stream.hint = primary,
             Verdict::Unavailable(reason) => (stream.hint, stream.trouble) = (None, Some(reason)),
-            Verdict::Early | Verdict::Uncertain => {}
+            Verdict::Preview { reply, digest } => {
+                request.preview = Some((digest, reply));
+                stream.note_progress();
+            }
+            Verdict::Late => stream.note_progress(),
+            Verdict::Early | Verdict::Uncertain | Verdict::AsPreviewed(_) => {}
         }
         (request.is_under_way, stream.is_behind) = (false, true);
         self.retries.extend(stream.plan_retry(self.now, self.session.id).map(|at| (at, slot)));
     }
 
-    /// Ends a batch of calls. Returns when the next flush is due, if nothing happens before.
+    /// Ends a batch of calls. Returns when the next flush is due, if nothing happens before. The time must have been
+    /// read after the batch's answers arrived.
     pub fn flush(&mut self, shell: &mut impl Shell<O>) -> Option<Time> {
         let now = self.now;
+        self.links.values_mut().for_each(|link| link.date_reading(now));
         if self.sweep_at.take_if(|at| *at <= now).is_some() {
             self.sweep();
         }
@@ -514,7 +543,10 @@ impl<O: Operation + Serialize> Forwarder<O> {
     fn send(&mut self, id: RequestId, member: MemberId, shell: &mut impl Shell<O>) {
         let request = self.requests.get_mut(&id).expect("only open requests are sent");
         let (slot, is_repeat) = (request.slot, request.copies_in_doubt > 0);
-        let stream = &self.streams[&slot];
+        let stream = stream_of(&mut self.streams, slot, self.session);
+        if self.session.generation.saturating_sub(stream.generation) >= RENEWAL_SECONDS {
+            stream.generation = self.session.generation;
+        }
         if !is_repeat {
             request.generation = stream.generation;
         }
@@ -529,7 +561,11 @@ impl<O: Operation + Serialize> Forwarder<O> {
             }
             Stage::Numbered(number) => {
                 request.copies_in_doubt += 1;
-                stream.stamp_numbered(slot, session, number, is_repeat)
+                request.expired_at = request.deadline(&self.clients, Some(stream)).saturating_sub(SWEEP);
+                let lifetime = self.links[&member].lifetime(self.now, request.expired_at);
+                let previewed = request.preview.as_ref().map(|(digest, _)| *digest);
+                let turn = Turn { number, is_repeat, lifetime, previewed, ..Turn::default() };
+                stream.stamp_numbered(slot, session, turn)
             }
         };
         (request.copies, request.is_under_way) = (request.copies + 1, true);
@@ -660,7 +696,18 @@ impl<O: Operation + Serialize> Forwarder<O> {
 impl<O> Request<O> {
     fn new(work: Option<Work<O>>, slot: u16, arrived: Time) -> Self {
         let stage = Stage::Queued;
-        Self { work, slot, arrived, stage, copies: 0, is_under_way: false, copies_in_doubt: 0, generation: 0 }
+        Self {
+            work,
+            slot,
+            arrived,
+            stage,
+            copies: 0,
+            is_under_way: false,
+            copies_in_doubt: 0,
+            generation: 0,
+            expired_at: Time::ZERO,
+            preview: None,
+        }
     }
 }
 

@@ -2,15 +2,14 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use ebb_protocol::operation::{Session, Stamp, Turn};
+use ebb_protocol::operation::{MANY_RECEIPTS, Session, Stamp, Turn};
 use ebb_protocol::{MemberId, Time};
 
 use super::RequestId;
 use super::link::next_try;
 
-/// A shard keeps a receipt until its place is needed again. Past these sizes it is told to drop them.
+/// A shard keeps a receipt until its place is needed again. Past this size, or if they are many, it is told to drop them.
 const LARGE_REPLY_BYTES: usize = 1 << 10;
-const MANY_RECEIPTS: usize = 16;
 /// After this many tries in a row, only the first write and the first read are sent, until one gets through.
 const TRIES_OF_ALL: u32 = 3;
 
@@ -74,6 +73,11 @@ impl Stream {
         self.failures = 0;
     }
 
+    /// The shard takes writes, so the next try needn't wait.
+    pub fn note_progress(&mut self) {
+        self.failures = 0;
+    }
+
     /// A shard that serves reads may still refuse writes.
     pub fn note_read(&mut self) {
         self.serves_reads = true;
@@ -113,9 +117,9 @@ impl Stream {
         Stamp { slot, session, after: self.last_open_below(follows + 1), turn: None }
     }
 
-    pub fn stamp_numbered(&self, slot: u16, session: Session, number: u64, is_repeat: bool) -> Stamp {
-        let turn = Turn { number, oldest_open: self.numbered[0].0, is_repeat };
-        Stamp { slot, session, after: self.last_open_below(number), turn: Some(turn) }
+    pub fn stamp_numbered(&self, slot: u16, session: Session, turn: Turn) -> Stamp {
+        let turn = Turn { oldest_open: self.numbered[0].0, ..turn };
+        Stamp { slot, session, after: self.last_open_below(turn.number), turn: Some(turn) }
     }
 
     fn count_below(&self, number: u64) -> usize {

@@ -474,6 +474,7 @@ impl EventLoop {
     }
 
     fn flush_forwarders(&mut self) {
+        self.sockets.now = self.started.elapsed();
         let now = self.sockets.now;
         for service in self.services.values_mut().filter(|service| service.due.is_some_and(|due| due <= now))
         {

@@ -14,6 +14,7 @@ use ebb_replication::{Node, Ticket};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use super::clock::Clock;
 use super::room::Rooms;
 use super::{Command, Forwarded, MemberStore, RequestMeter};
 
@@ -39,6 +40,7 @@ pub type LinkId = u64;
 
 pub(super) struct Admission<C> {
     pub rooms: Rooms,
+    pub clock: Clock,
     pub answers: Vec<(LinkId, Answer)>,
     pub meter: RequestMeter,
     started: Slab<Started>,
@@ -81,6 +83,7 @@ impl<C> Default for Admission<C> {
         let (started_bytes, starts_left) = (0, STARTS_IN_A_BATCH);
         Self {
             rooms,
+            clock: Clock::default(),
             answers,
             meter,
             started,
@@ -103,10 +106,12 @@ impl<C: Command> Admission<C> {
         forward: Forward<C>,
         is_cold: bool,
     ) {
+        self.clock.set(node.now());
+        self.clock.catch_up(forward.stamp.turn.unwrap_or_default().lifetime.sent);
         let slot = forward.stamp.slot;
         if usize::from(slot) >= SLOTS || forward.operation.as_ref().is_some_and(|it| it.slot() != slot) {
             let verdict = Verdict::Unavailable("the gateway named the wrong slot".into());
-            return self.answers.push((link, Answer { id: forward.id, verdict }));
+            return self.answers.push((link, Answer { id: forward.id, verdict, clock: self.clock.now() }));
         }
         let request = Waiting { forward, is_cold, arrived: node.now() };
         if !self.lines.contains_key(&(link, slot)) && self.may_start(node, link, &request) {
@@ -208,11 +213,15 @@ impl<C: Command> Admission<C> {
         // A full disk shouldn't have to log each refusal.
         if lacks_room && stamp.turn.is_none_or(|turn| !turn.is_repeat) {
             self.meter.note(&Outcome::NoRoom, Some(true), Time::ZERO);
-            return self.answers.push((link, Answer { id, verdict: Verdict::NoRoom }));
+            return self
+                .answers
+                .push((link, Answer { id, verdict: Verdict::NoRoom, clock: self.clock.now() }));
         }
         let may_write = command.as_ref().map(C::may_write);
+        let is_shard_full = shard.is_some_and(|shard| self.rooms.is_full(shard));
+        let forwarded = Forwarded { stamp, command, lacks_room, is_shard_full, clock: self.clock.clone() };
         let place = self.started.vacant_entry();
-        let read_bytes = node.request(place.key() as Ticket, Forwarded { stamp, command, lacks_room });
+        let read_bytes = node.request(place.key() as Ticket, forwarded);
         let bytes = bytes + read_bytes;
         place.insert(Started { link, id, shard, bytes, read_bytes, may_write, arrived });
         self.read_bytes += read_bytes;
@@ -243,10 +252,12 @@ impl<C: Command> Admission<C> {
             Outcome::NoRoom => Verdict::NoRoom,
         };
         // Until the caller tells better, so that large answers stop the link's next requests in this very batch.
-        if let (Verdict::Done(reply), Some(link)) = (&verdict, self.links.get_mut(&link)) {
+        if let (Verdict::Done(reply) | Verdict::Preview { reply, .. }, Some(link)) =
+            (&verdict, self.links.get_mut(&link))
+        {
             link.unsent_bytes += reply.len();
         }
-        self.answers.push((link, Answer { id, verdict }));
+        self.answers.push((link, Answer { id, verdict, clock: self.clock.now() }));
     }
 }
 

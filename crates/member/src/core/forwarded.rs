@@ -1,10 +1,22 @@
-//! A gateway's request as a shard runs it: once, and after the request that it must follow.
+//! A gateway's request as a shard runs it: once, in its lifetime, and after the request that it must follow.
+//!
+//! A full shard must not store a value that `GETDEL` takes out a second time, as a receipt. So there a request with a
+//! long reply takes two steps. The first changes nothing and gives the gateway the reply, as a *preview*. The second
+//! takes effect if the reply is still the same, and its receipt has only a digest. Any shard tries that once with a huge
+//! reply, but stores one that has changed meanwhile, which may never stop changing.
 
 use bytes::{Bytes, BytesMut};
 use ebb_gateway::wire::Verdict;
+use ebb_protocol::guard::Guard;
 use ebb_protocol::operation::{Keys, Operation, Outcome, Recall, Receipt, Receipts, Stamp};
 use ebb_protocol::store::Damage;
 use ebb_resp::Reply;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::clock::Clock;
+
+/// More than any one value.
+const HUGE_REPLY_BYTES: usize = ebb_protocol::slots::MAX_VALUE_BYTES + (1 << 20);
 
 /// What a member needs to know of a client's request, beyond what replication does.
 pub trait Command: Operation {
@@ -50,6 +62,8 @@ pub struct Forwarded<C> {
     pub(super) command: Option<C>,
     /// Another copy may have run before the shard was full, or may yet. So a refusal has to be in a receipt.
     pub(super) lacks_room: bool,
+    pub(super) is_shard_full: bool,
+    pub(super) clock: Clock,
 }
 
 impl<C: Command> Operation for Forwarded<C> {
@@ -91,8 +105,22 @@ impl<C: Command> Forwarded<C> {
             Recall::Unknown => return Ok(Verdict::Uncertain),
             Recall::Forgotten { newest } => return Ok(Verdict::Forgotten { newest }),
         }
-        let receipt = outcome(shard)?;
+        if turn.is_some_and(|turn| turn.lifetime.expires <= self.clock.now()) && Guard::Lifetimes.holds() {
+            return Ok(Verdict::Late);
+        }
+        let mut receipt = outcome(shard)?;
         if let Some(turn) = turn {
+            if let Some(whole @ Receipt::Reply(reply)) = &receipt
+                && (self.is_shard_full && whole.is_bulky() || reply.len() > HUGE_REPLY_BYTES)
+            {
+                let digest = xxh3_64(reply);
+                if turn.previewed == Some(digest) {
+                    receipt = Some(Receipt::AsPreviewed(digest));
+                } else if self.is_shard_full || turn.previewed.is_none() {
+                    shard.discard();
+                    return Ok(Verdict::Preview { reply: reply.clone(), digest });
+                }
+            }
             shard.keep(&self.stamp, turn, receipt.as_ref())?;
         }
         Ok(receipt.map_or(Verdict::Done(Bytes::new()), verdict))
@@ -110,6 +138,142 @@ impl<C: Command> Forwarded<C> {
 fn verdict(receipt: Receipt) -> Verdict {
     match receipt {
         Receipt::Reply(reply) => Verdict::Done(reply),
+        Receipt::AsPreviewed(digest) => Verdict::AsPreviewed(digest),
         Receipt::NoRoom => Verdict::NoRoom,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use ebb_protocol::operation::{Lifetime, Session, Turn};
+    use ebb_protocol::store::KeyPage;
+
+    use super::*;
+
+    /// With one key, and no memory of requests.
+    #[derive(Default)]
+    struct Shard {
+        value: Option<Bytes>,
+        is_deleted: bool,
+        kept: Option<Receipt>,
+    }
+
+    impl Keys for Shard {
+        fn get(&mut self, _: &[u8]) -> Result<Option<Bytes>, Damage> {
+            Ok(self.value.clone())
+        }
+
+        fn set(&mut self, _: Bytes, _: Option<Bytes>) {
+            self.is_deleted = true;
+        }
+
+        fn scan(&mut self, _: u64, _: usize) -> Result<KeyPage, Damage> {
+            unreachable!("nothing scans")
+        }
+    }
+
+    impl Receipts for Shard {
+        fn recall(&mut self, _: &Stamp) -> Result<Recall, Damage> {
+            Ok(Recall::Due)
+        }
+
+        fn keep(&mut self, _: &Stamp, _: Turn, receipt: Option<&Receipt>) -> Result<(), Damage> {
+            self.kept = receipt.cloned();
+            Ok(())
+        }
+
+        fn discard(&mut self) {
+            self.is_deleted = false;
+        }
+    }
+
+    struct GetDel;
+
+    impl Operation for GetDel {
+        type Reply = Bytes;
+
+        fn slot(&self) -> u16 {
+            0
+        }
+
+        fn may_write(&self) -> bool {
+            true
+        }
+
+        fn run(&self, keys: &mut dyn Keys) -> Result<Bytes, Damage> {
+            let value = keys.get(b"k")?;
+            keys.set("k".into(), None);
+            Ok(value.unwrap_or_default())
+        }
+    }
+
+    impl Command for GetDel {
+        fn bytes(&self) -> usize {
+            1
+        }
+
+        fn may_add_data(&self) -> bool {
+            false
+        }
+
+        fn encode(&self, reply: Bytes) -> Bytes {
+            reply
+        }
+    }
+
+    const EXPIRES: Duration = Duration::from_secs(4);
+
+    fn on_a_full_shard(previewed: Option<u64>) -> Forwarded<GetDel> {
+        let turn = Turn {
+            previewed,
+            lifetime: Lifetime { expires: EXPIRES, ..Lifetime::default() },
+            ..Turn::default()
+        };
+        let stamp = Stamp { slot: 0, session: Session { generation: 0, id: 0 }, after: 0, turn: Some(turn) };
+        Forwarded {
+            stamp,
+            command: Some(GetDel),
+            lacks_room: false,
+            is_shard_full: true,
+            clock: Clock::default(),
+        }
+    }
+
+    #[test]
+    fn a_full_shard_stores_no_value_again_and_deletes_only_the_one_that_the_gateway_holds() {
+        let (mut shard, mut previewed) = (Shard::default(), None);
+        for value in [1, 2].map(|byte| Bytes::from(vec![byte; 1000])) {
+            shard.value = Some(value.clone());
+            let verdict = on_a_full_shard(previewed).run_once(&mut shard).unwrap();
+            let Verdict::Preview { reply, digest } = verdict else { panic!("{verdict:?}") };
+            assert!(reply == value && !shard.is_deleted && shard.kept.is_none());
+            previewed = Some(digest);
+        }
+        let verdict = on_a_full_shard(previewed).run_once(&mut shard).unwrap();
+        assert_eq!(Some(verdict), previewed.map(Verdict::AsPreviewed));
+        assert!(shard.is_deleted && shard.kept == previewed.map(Receipt::AsPreviewed));
+    }
+
+    #[test]
+    fn a_huge_reply_is_stored_only_if_it_changes_after_its_preview() {
+        let mut shard = Shard { value: Some(vec![1; HUGE_REPLY_BYTES + 1].into()), ..Shard::default() };
+        let mut run =
+            |previewed| Forwarded { is_shard_full: false, ..on_a_full_shard(previewed) }.run_once(&mut shard);
+        let Ok(Verdict::Preview { digest, .. }) = run(None) else { panic!("it is previewed") };
+        assert!(run(Some(digest)) == Ok(Verdict::AsPreviewed(digest)));
+        assert!(matches!(run(Some(!digest)), Ok(Verdict::Done(_))));
+    }
+
+    #[test]
+    fn a_copy_expires_while_it_waits_even_if_only_a_gateway_has_seen_the_time_pass() {
+        let passings: [fn(&Clock); 2] = [|clock| clock.set(EXPIRES), |clock| clock.catch_up(EXPIRES)];
+        for pass in passings {
+            let (mut shard, request) = (Shard::default(), on_a_full_shard(None));
+            pass(&request.clock.clone());
+            assert_eq!(request.run_once(&mut shard), Ok(Verdict::Late));
+            assert!(!shard.is_deleted);
+        }
     }
 }

@@ -3,7 +3,7 @@
 //! A [`Core`] is a replication [`Node`] and the rules around it. The node keeps answers right. The rules add that a
 //! gateway's request runs once and in its order, and that neither clients nor copies can swamp the member. They say:
 //!
-//! - when a gateway's request may start (`admission.rs`), and how it runs once (`forwarded.rs`);
+//! - when a gateway's request may start (`admission.rs`), and how it runs once (`forwarded.rs`) and in time (`clock.rs`);
 //! - what the member tells the coordinators' leader, and how it obeys;
 //! - how much copying it takes on (`pace.rs`);
 //! - when its log syncs (`sync_cycle.rs`);
@@ -12,6 +12,7 @@
 //! Its caller sets the time, feeds it, and calls [`Core::flush`] after each batch and at [`Core::flush_due`].
 
 mod admission;
+mod clock;
 mod forwarded;
 mod meter;
 mod pace;
@@ -223,6 +224,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
     /// rest start in a later batch.
     pub fn flush_while(&mut self, outputs: &mut Outputs, has_time: impl Fn() -> bool) {
         let now = self.node.now();
+        self.admission.clock.set(now);
         if self.ticker.take_due(now).is_some() {
             self.node.tick();
         }

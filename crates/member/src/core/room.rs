@@ -23,6 +23,10 @@ impl Rooms {
         self.shards = shards;
     }
 
+    pub fn is_full(&self, shard: ShardId) -> bool {
+        self.shards.get(&shard) >= Some(&Room::Outsized)
+    }
+
     /// For a write that may add `bytes`, which are counted if it passes.
     pub fn refuses(&mut self, shard: ShardId, slot: u16, bytes: usize) -> bool {
         match self.shards.get(&shard) {

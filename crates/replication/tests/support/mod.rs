@@ -1,5 +1,7 @@
 //! One shard on a few members, with the test playing network, disks and coordinators.
 
+#![allow(dead_code, reason = "each test file uses a different part")]
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
@@ -9,7 +11,7 @@ use ebb_protocol::copy::CopyFailure;
 use ebb_protocol::map::{
     ActiveEpoch, CopyOrder, Epoch, Forced, MapUpdate, Peer, Proposal, Replica, ShardRecord,
 };
-use ebb_protocol::operation::{Keys, Operation, Outcome};
+use ebb_protocol::operation::{Keys, Operation, Outcome, Receipts, Session, Stamp, Turn};
 use ebb_protocol::recovery::next_era;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::{Damage, ReplicaState, Store};
@@ -27,6 +29,10 @@ pub enum Op {
     Bulk(usize),
     /// Counts the keys instead.
     Scan,
+    /// Reads that other key, and replies with 0.
+    ReadBulk,
+    /// A gateway's request with this number, which leaves only a receipt.
+    Numbered(u64),
 }
 
 impl Operation for Op {
@@ -37,10 +43,20 @@ impl Operation for Op {
     }
 
     fn may_write(&self) -> bool {
-        !matches!(self, Op::Read | Op::Scan)
+        !matches!(self, Op::Read | Op::Scan | Op::ReadBulk)
+    }
+
+    fn run_once(&self, shard: &mut dyn Receipts) -> Result<u8, Damage> {
+        let &Op::Numbered(number) = self else { return self.run(shard) };
+        let turn = Turn { number, ..Turn::default() };
+        let stamp = Stamp { slot: 0, session: Session { generation: 1, id: 1 }, after: 0, turn: Some(turn) };
+        shard.keep(&stamp, turn, None).map(|()| 0)
     }
 
     fn run(&self, keys: &mut dyn Keys) -> Result<u8, Damage> {
+        if let Op::ReadBulk = self {
+            return keys.get(b"bulk").map(|_| 0);
+        }
         if let Op::Scan = self {
             return Ok(keys.scan(0, 100)?.keys.len() as u8);
         }

@@ -1,5 +1,5 @@
 //! Promise 3: every answer fits one order of each key's writes that respects real time and each pipeline.
-//! No write counts twice, and none that was refused counts at all.
+//! No write counts twice, none that was refused counts at all, and none that was given up follows a later one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +22,10 @@ pub struct History {
     open: BTreeMap<Ticket, Open>,
     finished: BTreeSet<Ticket>,
     places: BTreeMap<Ticket, Place>,
+    /// For each request that its gateway has left in doubt, the last that had been sent by then.
+    given_up: BTreeMap<Ticket, Ticket>,
+    /// A member can't always tell how long a request has waited then.
+    pub has_clock_stood_still: bool,
     /// What is known of the runs of each pipeline's requests on a key, by their places.
     pipelines: BTreeMap<(PipelineId, Bytes), BTreeMap<usize, Run>>,
     pub acknowledged: u64,
@@ -70,6 +74,7 @@ impl History {
         self.open = before.open.iter().map(carry_over).collect();
         self.places = before.open.keys().map(|ticket| (*ticket, before.places[ticket])).collect();
         (self.left, self.acknowledged) = (before.left.clone(), before.acknowledged);
+        self.has_clock_stood_still = before.has_clock_stood_still;
         self.before = Some(Box::new(before));
     }
 
@@ -77,6 +82,12 @@ impl History {
         let (key, floor) = (access.key.clone(), self.latest(&access.key).0);
         self.places.insert(access.ticket, place);
         self.open.insert(access.ticket, Open { key, floor, answers: Vec::new(), ran_before_recovery: false });
+    }
+
+    /// Its client is told that it may or may not have run, and goes on.
+    pub fn note_given_up(&mut self, ticket: Ticket) {
+        let last = self.places.last_key_value();
+        self.given_up.extend(last.map(|(last, _)| (ticket, *last)));
     }
 
     pub fn note_answer(&mut self, seen: Seen) {
@@ -166,6 +177,18 @@ impl History {
         }
     }
 
+    fn check_given_up(&self, key: &Bytes, count: u64, writer: Ticket) {
+        let earlier = self.writers[key].range(..count).take_while(|_| self.given_up.contains_key(&writer));
+        let later = self.writers[key].range(count + 1..).map(|(_, later)| (writer, *later));
+        for (first, second) in earlier.map(|(_, earlier)| (*earlier, writer)).chain(later) {
+            require!(
+                Linearizable,
+                self.given_up.get(&second).is_none_or(|last| first <= *last),
+                "request {second} ran after {first}, which was sent after it was given up"
+            );
+        }
+    }
+
     fn show(&mut self, key: &Bytes, count: u64, writer: Ticket) {
         if count == 0 {
             return;
@@ -183,6 +206,9 @@ impl History {
             !self.without_effect.contains(&writer),
             "refused request {writer} took effect"
         );
+        if !self.has_clock_stood_still {
+            self.check_given_up(key, count, writer);
+        }
         self.check_order(key, Run { ticket: writer, found: count - 1, wrote: true, is_answered: false });
     }
 }

@@ -50,6 +50,8 @@ pub struct Gateways {
     links: BTreeMap<LinkId, Link>,
     /// Each copy of a request holds a clone, until it is answered or lost.
     copies: Rc<()>,
+    /// The replies that members have previewed, by their digests.
+    pub previews: BTreeMap<u64, bytes::Bytes>,
 }
 
 impl Gateways {
@@ -239,7 +241,12 @@ impl World {
                     trace!("gateway {id} sends member {member} {forward:?}");
                     self.send_on(link, LinkInput::Request(forward, self.gateways.copies.clone()));
                 }
-                Action::Reply(client, tag, reply) => self.take_reply(client, tag, reply),
+                Action::Reply(client, tag, reply) => {
+                    if reply == Reply::Uncertain {
+                        self.checks.history.note_given_up(tag);
+                    }
+                    self.take_reply(client, tag, reply);
+                }
             }
         }
     }

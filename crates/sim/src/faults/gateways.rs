@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ebb_gateway::forward::PATIENCE;
 use ebb_protocol::MemberId;
 use ebb_protocol::control::{Order, Room};
 use ebb_replication::SESSIONS;
@@ -18,6 +19,8 @@ pub enum GatewayFault {
     Impatience,
     /// Its links hold requests or answers back, and then break. The requests still arrive, long after their repeats.
     LateLinks,
+    /// A write is held back until after its gateway has given it up.
+    StuckWrite,
     /// A write's answer is held back while more new gateways write to its slot than a slot remembers.
     Crowd,
     /// Slots leave gateways and come back, between the pieces of a pipeline.
@@ -44,6 +47,13 @@ impl World {
                         Event::Gateway(id, crate::clients::gateways::GatewayInput::Answer(link, None)),
                     );
                 }
+            }
+            GatewayFault::StuckWrite => {
+                let key = self.env.pick(&self.clients.keys).expect("there are keys").clone();
+                links.into_iter().for_each(|link| self.env.congest((link, true), PATIENCE + length));
+                self.send_through(id, key, Kind::Write);
+                // Other clients go on through its successor.
+                self.gateways.of_host.remove(&host);
             }
             GatewayFault::Crowd => {
                 let key = self.env.pick(&self.clients.keys).expect("there are keys").clone();

@@ -100,6 +100,7 @@ impl Fault {
         (Fault::Gateway(GatewayFault::Restart), 1),
         (Fault::Gateway(GatewayFault::Impatience), 1),
         (Fault::Gateway(GatewayFault::LateLinks), 3),
+        (Fault::Gateway(GatewayFault::StuckWrite), 1),
         (Fault::Gateway(GatewayFault::Crowd), 1),
         (Fault::Gateway(GatewayFault::Flapping), 2),
         (Fault::Gateway(GatewayFault::NoRoom), 2),
@@ -422,6 +423,7 @@ impl World {
             Repair::SwitchOn(host) => self.switch_on(host),
             Repair::Resume(member) => {
                 let clock_stood_still = self.env.chance(0.3);
+                self.checks.history.has_clock_stood_still |= clock_stood_still;
                 self.resume_member(member, clock_stood_still);
             }
             Repair::Heal(cut) => self.env.heal(cut),

@@ -49,7 +49,16 @@ impl World {
     pub(super) fn give_answer(&mut self, id: MemberId, link: LinkId, answer: Answer) {
         let owed = self.running(id).0.owed.remove(&(link, answer.id.request, answer.id.copy));
         require!(Invariant, owed.is_some(), "member {id} answers {:?} twice", answer.id);
-        if let Verdict::Done(reply) = &answer.verdict
+        let reply = match &answer.verdict {
+            Verdict::Done(reply) => Some(reply),
+            Verdict::AsPreviewed(digest) => self.gateways.previews.get(digest),
+            Verdict::Preview { reply, digest } => {
+                self.gateways.previews.insert(*digest, reply.clone());
+                None
+            }
+            _ => None,
+        };
+        if let Some(reply) = reply
             && let Some(seen @ Seen { wrote, ticket, .. }) = Seen::decode(reply)
         {
             self.checks.history.note_answer(seen);

@@ -9,7 +9,8 @@ use serde::de::DeserializeOwned;
 /// Covers every file in a volume, and the stream that carries a copy.
 pub const FORMAT: u32 = 1;
 const BLOCK: BlockFormat = BlockFormat { tag: FORMAT.to_le_bytes(), seed: FORMAT as u64 };
-const MAX_BYTES: usize = 32 << 20;
+/// A copy sends each row whole, and a receipt may hold a reply with 64 MiB of values.
+const MAX_BYTES: usize = 128 << 20;
 
 pub fn invalid(message: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message.into())

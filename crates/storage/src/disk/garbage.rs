@@ -53,7 +53,9 @@ impl Tree {
         let row_bytes = largest.bytes / largest.values.max(1);
         self.memtables.iter().any(|memtable| {
             let hidden = (memtable.rows().len() as u64 * row_bytes).saturating_sub(memtable.bytes);
-            memtable.deletions > 0 || hidden as f64 > DELETED_RATIO * largest.bytes as f64
+            memtable.deletions > 0
+                || memtable.has_deleted_receipts
+                || hidden as f64 > DELETED_RATIO * largest.bytes as f64
         })
     }
 }

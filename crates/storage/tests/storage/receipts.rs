@@ -1,8 +1,11 @@
 //! Receipts go wherever a shard's keys do, and are never taken for keys.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use ebb_protocol::log::{Effect, Entry};
 use ebb_protocol::store::Store;
+use ebb_storage::Limits;
 
 use crate::support::{Home, Running, SHARD, TINY, at, copy, numbered, put};
 
@@ -74,4 +77,30 @@ fn a_key_with_the_bytes_of_a_receipts_is_another_row() {
     assert_eq!(running.store.receipt(SHARD, &key).unwrap(), value);
     assert_eq!(running.store.get(SHARD, &key).unwrap(), Some("mine".into()));
     assert_eq!(running.store.scan(SHARD, 0, 10).unwrap().keys, [key]);
+}
+
+#[test]
+fn the_largest_receipt_goes_in_a_copy() {
+    let (source_home, home) = (Home::in_memory(), Home::in_memory());
+    let (mut source, mut target) = (source_home.open(TINY), home.open(TINY));
+    let row = Effect { key: receipt_key(1), value: Some(vec![7; 70 << 20].into()) };
+    write(&mut source, [Entry::with_receipts(at(1, 1), &[], None, std::slice::from_ref(&row))].into_iter());
+    let copy = copy(&mut source, &mut target, SHARD);
+    target.store.install(SHARD, copy);
+    assert!(target.store.receipt(SHARD, &row.key).unwrap() == row.value);
+}
+
+#[test]
+fn a_large_receipt_among_many_keys_gives_its_space_back_once_it_is_dropped() {
+    let home = Home::in_memory();
+    let mut running = home.open(Limits { tick: Duration::from_millis(20), ..TINY });
+    running.store.hold_log(SHARD, false);
+    let row = |slot, value: Option<Vec<u8>>| Effect { key: receipt_key(slot), value: value.map(Bytes::from) };
+    let large = Entry::with_receipts(at(1, 1), &[], None, &[row(1, Some(vec![7; 1 << 20]))]);
+    write(&mut running, [large].into_iter().chain((2..=2000).map(numbered)));
+    running.until(|store| store.state(SHARD).log.base.index > 1000);
+    let before = running.store.usage(SHARD).bytes;
+    let dropped = Entry::with_receipts(at(1, 2001), &[], None, &[row(1, Some(vec![0])), row(2, None)]);
+    write(&mut running, [dropped].into_iter());
+    running.until(|store| store.usage(SHARD).bytes < before - (1 << 19));
 }

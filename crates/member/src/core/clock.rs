@@ -1,0 +1,33 @@
+//! The clock on which gateways' requests expire. It is the member's own, and no other need agree with it.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use ebb_protocol::Time;
+
+/// A clone is the same clock, since a request may run long after it has started.
+#[derive(Clone, Default)]
+pub(super) struct Clock(Rc<Cell<Reading>>);
+
+#[derive(Clone, Copy, Default)]
+struct Reading {
+    process: Time,
+    /// How long the process's clock is known to have stood still, as that of a suspended machine does.
+    lost: Time,
+}
+
+impl Clock {
+    pub fn now(&self) -> Time {
+        let Reading { process, lost } = self.0.get();
+        process.saturating_add(lost)
+    }
+
+    pub fn set(&self, process: Time) {
+        self.0.update(|reading| Reading { process, ..reading });
+    }
+
+    /// A gateway has seen enough time pass for the clock to have reached this.
+    pub fn catch_up(&self, time: Time) {
+        self.0.update(|it| Reading { lost: it.lost.max(time.saturating_sub(it.process)), ..it });
+    }
+}

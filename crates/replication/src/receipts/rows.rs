@@ -1,0 +1,92 @@
+//! How receipts are stored. All of it is part of the stored format.
+
+use bytes::{BufMut, Bytes};
+use ebb_protocol::operation::{Receipt, Session};
+use serde::{Deserialize, Serialize};
+
+/// A slot's list of sessions is cut into pages, so that a change rewrites little of it.
+pub const PAGE_SEATS: usize = 64;
+/// In a key, in place of a seat.
+const LIST: u8 = u8::MAX;
+/// Marks the first of two bytes that name a seat beyond the first page.
+const FAR_SEAT: u16 = 1 << 15;
+/// The reply to most writes, which is stored as one bit.
+pub const OK: &[u8] = b"+OK\r\n";
+
+#[derive(Serialize, Deserialize)]
+enum StoredPage {
+    /// The only page. Once it was full, a newcomer replaced its lowest session.
+    V1(Vec<Session>),
+    V2(Page),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Page {
+    /// Above the generation of every session that had lost its seat when the page was written.
+    pub floor: u64,
+    /// Each with whether its receipts may be bulky.
+    pub seats: Vec<(Session, bool)>,
+}
+
+impl Page {
+    pub fn encode(self) -> Bytes {
+        postcard::to_stdvec(&StoredPage::V2(self)).expect("memory takes any page").into()
+    }
+
+    pub fn decode(stored: &[u8]) -> Option<Self> {
+        Some(match postcard::from_bytes(stored).ok()? {
+            StoredPage::V1(sessions) => {
+                let lowest = sessions.iter().min().filter(|_| sessions.len() >= PAGE_SEATS);
+                let floor = lowest.map_or(0, |lowest| lowest.generation.saturating_add(1));
+                Self { floor, seats: sessions.into_iter().map(|session| (session, true)).collect() }
+            }
+            StoredPage::V2(page) => page,
+        })
+    }
+}
+
+pub fn page_key(slot: u16, page: usize) -> Bytes {
+    key(slot, &[LIST], page as u32)
+}
+
+pub fn cell_key(slot: u16, seat: usize, place: u32) -> Bytes {
+    match seat {
+        ..PAGE_SEATS => key(slot, &[seat as u8], place),
+        _ => key(slot, &(FAR_SEAT | seat as u16).to_be_bytes(), place),
+    }
+}
+
+/// The place goes without its leading zeros.
+fn key(slot: u16, seat: &[u8], place: u32) -> Bytes {
+    let place = &place.to_be_bytes()[place.leading_zeros() as usize / 8..];
+    [&slot.to_be_bytes()[..], seat, place].concat().into()
+}
+
+/// One varint, whose two low bits say what follows. The next is ignored, and the rest is the number.
+pub fn encode_cell(number: u64, receipt: Option<&Receipt>) -> Bytes {
+    let (kind, rest) = match receipt {
+        Some(Receipt::Reply(reply)) if reply == OK => (0, &[][..]),
+        Some(Receipt::Reply(reply)) => (1, &reply[..]),
+        Some(Receipt::NoRoom) => (2, &[][..]),
+        Some(Receipt::AsPreviewed(digest)) => (3, &digest.to_le_bytes()[..]),
+        None => (3, &[][..]),
+    };
+    let mut head = [0; 10];
+    let head = postcard::to_slice(&(number << 3 | kind), &mut head).expect("it fits any number");
+    let mut stored = Vec::with_capacity(head.len() + rest.len());
+    stored.put_slice(head);
+    stored.put_slice(rest);
+    stored.into()
+}
+
+pub fn decode_cell(stored: &Bytes) -> Option<(u64, Option<Receipt>)> {
+    let (head, rest) = postcard::take_from_bytes::<u64>(stored).ok()?;
+    let receipt = match (head & 3, rest) {
+        (0, _) => Some(Receipt::Reply(Bytes::from_static(OK))),
+        (1, _) => Some(Receipt::Reply(stored.slice_ref(rest))),
+        (2, _) => Some(Receipt::NoRoom),
+        (_, []) => None,
+        _ => Some(Receipt::AsPreviewed(u64::from_le_bytes(rest.try_into().ok()?))),
+    };
+    Some((head >> 3, receipt))
+}

@@ -1,0 +1,200 @@
+use ebb_protocol::log::{Entry, Position};
+use ebb_protocol::{BootId, DiskId};
+use ebb_storage::{MemoryDisk, MemoryStore};
+
+use super::*;
+
+const SHARD: ShardId = ShardId(0);
+
+struct Primary {
+    store: MemoryStore,
+    receipts: Receipts,
+    now: Time,
+}
+
+impl Primary {
+    fn new() -> Self {
+        let store = MemoryStore::open(MemoryDisk::empty(DiskId(1)), None, BootId(1));
+
+        Self { store, receipts: Receipts::default(), now: Time::ZERO }
+    }
+
+    fn recall(&mut self, stamp: Stamp) -> Recall {
+        self.receipts.recall(&mut self.store, SHARD, &stamp).unwrap()
+    }
+
+    /// Returns the bytes that the receipt adds to its entry.
+    fn run(&mut self, stamp: Stamp, receipt: Option<Receipt>) -> usize {
+        assert_eq!(self.recall(stamp), Recall::Due);
+        let position = Position { epoch: 1, index: self.store.state(SHARD).log.last().index + 1 };
+        let (entry, request) = ((SHARD, position.index), (stamp, stamp.turn.unwrap()));
+        let rows = self.receipts.keep(&mut self.store, entry, request, receipt.as_ref()).unwrap();
+        let entry = Entry::with_receipts(position, &[], None, &rows);
+        self.store.append(SHARD, std::slice::from_ref(&entry));
+        entry.size() - Entry::new(position, &[], None).size()
+    }
+
+    /// Lets time pass, with all the sweeps that fall in it.
+    fn wait(&mut self, length: Duration) {
+        for _ in 0..200 {
+            self.now += length / 200;
+            let position = Position { epoch: 1, index: self.store.state(SHARD).log.last().index + 1 };
+            let rows =
+                self.receipts.sweep(&mut self.store, (SHARD, position.index), 0..=16_383, self.now, &mut 256);
+            self.store.append(SHARD, &[Entry::with_receipts(position, &[], None, &rows)]);
+        }
+    }
+
+    /// Goes on as another primary would, from the tree alone. Returns the tree's size.
+    fn fail_over(&mut self) -> u64 {
+        self.store.commit(SHARD, u64::MAX);
+        self.receipts = Receipts::default();
+        self.store.usage(SHARD).bytes
+    }
+}
+
+/// Each generation is another gateway's.
+fn stamp(generation: u64, number: u64, oldest_open: u64) -> Stamp {
+    stamp_of(Session { generation, id: u64::MAX - generation }, number, oldest_open)
+}
+
+fn stamp_of(session: Session, number: u64, oldest_open: u64) -> Stamp {
+    Stamp { slot: 9000, session, after: 0, turn: Some(Turn { number, oldest_open, ..Turn::default() }) }
+}
+
+fn reply(bytes: impl Into<Bytes>) -> Option<Receipt> {
+    Some(Receipt::Reply(bytes.into()))
+}
+
+#[test]
+fn every_open_request_gets_its_own_reply_before_its_commit_and_after_a_failover() {
+    let mut primary = Primary::new();
+    let receipts = [reply(OK), reply(":7\r\n"), Some(Receipt::NoRoom), reply(vec![1; 8 << 20])];
+    let numbered = || (1..).zip(receipts.iter().cycle()).take(300).filter(|(n, _)| n % 4 > 0 || *n < 9);
+    numbered().for_each(|(number, receipt)| _ = primary.run(stamp(1, number, 1), receipt.clone()));
+    for _ in 0..2 {
+        for (number, receipt) in numbered() {
+            assert!(primary.recall(stamp(1, number, 1)) == Recall::Ran(receipt.clone().unwrap()));
+        }
+        // It was given up, and later ones have run.
+        assert_eq!(primary.recall(stamp(1, 12, 1)), Recall::Unknown);
+        primary.fail_over();
+    }
+}
+
+#[test]
+fn a_read_finds_its_predecessor_among_inherited_entries() {
+    let mut primary = Primary::new();
+    primary.run(stamp(1, 1, 1), reply(OK));
+    primary.receipts = Receipts::default();
+    primary.receipts.inherit(primary.store.entries(SHARD, 1, 0).unwrap()[0].receipts());
+    let read_after = |after| Stamp { after, turn: None, ..stamp(1, 0, 0) };
+    assert_eq!([1, 2].map(|after| primary.recall(read_after(after))), [Recall::Due, Recall::Early]);
+}
+
+#[test]
+fn a_plain_write_costs_nine_bytes_of_log_and_none_of_the_tree() {
+    let mut primary = Primary::new();
+    primary.run(stamp(1, 5000, 5000), reply(OK));
+    let size = primary.fail_over();
+    for number in 5001..6000 {
+        assert_eq!(primary.run(stamp(1, number, number), reply(OK)), 9);
+    }
+    assert_eq!(primary.fail_over(), size);
+}
+
+#[test]
+fn large_replies_go_when_their_gateway_says_so() {
+    let mut primary = Primary::new();
+    (1..=20).for_each(|number| _ = primary.run(stamp(1, number, 1), reply(vec![1; 100_000])));
+    assert!(primary.fail_over() > 2_000_000);
+    primary.run(stamp(1, 21, 21), None);
+    assert!(primary.fail_over() < 200);
+    assert_eq!(primary.recall(stamp(1, 3, 1)), Recall::Unknown);
+}
+
+#[test]
+fn a_silent_gateways_replies_go_and_its_requests_never_run_again() {
+    for fails_over in [false, true] {
+        let mut primary = Primary::new();
+        for (gateway, number) in (1..=2).flat_map(|gateway| (1..=20).map(move |number| (gateway, number))) {
+            primary.run(stamp(gateway, number, 1), reply(vec![1; 100_000]));
+        }
+        if fails_over {
+            primary.fail_over();
+        }
+        primary.wait(SILENCE * 3 / 4);
+        primary.recall(stamp(2, 1, 1));
+        primary.wait(SILENCE * 3 / 4);
+        assert!((2_000_000..2_001_000).contains(&primary.fail_over()));
+        assert!(matches!(primary.recall(stamp(2, 7, 1)), Recall::Ran(_)));
+        primary.wait(2 * SILENCE);
+        assert!(primary.fail_over() < 200);
+        assert_eq!(
+            [7, 20].map(|number| primary.recall(stamp(1, number, 1))),
+            [Recall::Unknown, Recall::Unknown]
+        );
+        primary.run(Stamp { after: 20, ..stamp(1, 21, 1) }, reply(OK));
+    }
+}
+
+#[test]
+fn a_thousand_live_gateways_keep_their_receipts_among_many_dead_ones() {
+    let mut primary = Primary::new();
+    let (mut dead, mut sizes) = (1000.., Vec::new());
+    for round in 1..=10 {
+        let generation = round * RENEWAL_SECONDS;
+        let live = |id| stamp_of(Session { generation: generation + id % 7, id }, round, round);
+        (0..1000).for_each(|id| _ = primary.run(live(id), reply(format!(":{id}"))));
+        for id in dead.by_ref().take(200) {
+            primary.run(stamp_of(Session { generation: generation + 10, id }, 1, 1), reply(OK));
+        }
+        sizes.push(primary.fail_over());
+        for id in 0..1000 {
+            assert_eq!(primary.recall(live(id)), Recall::Ran(reply(format!(":{id}")).unwrap()));
+        }
+    }
+    assert!(sizes[9] == sizes[7], "{sizes:?}");
+}
+
+#[test]
+fn a_slot_gives_unused_seats_away_and_never_takes_a_forgotten_session_back() {
+    let mut primary = Primary::new();
+    let (generation, last) = (|gateway: u64| gateway * UNUSED_SECONDS, 10 * SESSIONS as u64);
+    for gateway in 1..=last {
+        (1..=3).for_each(|number| _ = primary.run(stamp(generation(gateway), number, 1), reply(OK)));
+    }
+    assert!(primary.fail_over() < 32 * SESSIONS as u64);
+    let oldest = last + 1 - SESSIONS as u64;
+    assert_eq!(primary.recall(stamp(generation(oldest), 2, 1)), Recall::Ran(reply(OK).unwrap()));
+    let forgotten = |number| stamp(generation(oldest - 1), number, number);
+    for number in [1, 4] {
+        assert_eq!(primary.recall(forgotten(number)), Recall::Forgotten { newest: generation(last) });
+    }
+    let renewed = Session { generation: generation(last + 1), ..forgotten(1).session };
+    primary.run(stamp_of(renewed, 1, 1), reply(OK));
+    primary.fail_over();
+    assert_eq!(primary.recall(stamp_of(renewed, 2, 1)), Recall::Due);
+    assert!(matches!(primary.recall(forgotten(3)), Recall::Forgotten { .. }));
+}
+
+#[test]
+fn the_rows_of_the_first_format_are_read_and_swept() {
+    let mut primary = Primary::new();
+    let row = |key: &[u8], value: Vec<u8>| Effect {
+        key: [b"\x23\x28", key].concat().into(),
+        value: Some(value.into()),
+    };
+    let list = [0, 64].into_iter().chain((10..74).flat_map(|session| [session, session])).collect();
+    // Number 5, with a reply, and with the bit that once flagged an epoch of too few replicas.
+    let rows = [row(&[0xff], list), row(&[3], [&[5 << 3 | 4 | 1][..], &[b'x'; 9000]].concat())];
+    primary.store.append(SHARD, &[Entry::with_receipts(Position { epoch: 1, index: 1 }, &[], None, &rows)]);
+    primary.fail_over();
+    let of = |id, number| stamp_of(Session { generation: id, id }, number, 1);
+    assert!(primary.recall(of(13, 5)) == Recall::Ran(reply(vec![b'x'; 9000]).unwrap()));
+    primary.run(of(80, 1), reply(OK));
+    primary.wait(2 * SILENCE);
+    assert!(primary.fail_over() < 2000);
+    let recalls = [of(9, 1), of(13, 5), of(80, 1)].map(|stamp| primary.recall(stamp));
+    assert_eq!(recalls, [Recall::Forgotten { newest: 80 }, Recall::Unknown, Recall::Ran(reply(OK).unwrap())]);
+}
