@@ -10,7 +10,10 @@ Under the same promise, an `MSET` of 300,000 short pairs, 10 MB in all, was refu
 **Fix.** A request writes to a draft, which reaches the shard only if the request ends within its limits. Otherwise the limit's error is the whole
 reply. A request's bytes and its number of arguments have separate limits.
 
-**Cost.** Each write passes through one more small map. The largest request takes 96 MiB of a gateway's memory, where it took 32.
+**Failed first.** With a million arguments allowed, the largest `MSET` kept its primary busy until it was replaced, and stalled others for 3.6 s.
+The limit is 650,000. On an overloaded machine an `MSET` of 300,000 pairs still stalls its members for 1.5 s.
+
+**Cost.** Each write passes through one more small map. The largest request takes 72 MiB of a gateway's memory, where it took 32.
 
 **Tests.** `a_transaction_that_meets_a_limit_changes_nothing` and `short_arguments_are_capped_by_their_number` in the `resp` crate, and
 `regressions/wrong/transaction_with_a_large_reply.py`.

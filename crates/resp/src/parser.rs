@@ -12,7 +12,8 @@ use crate::inline;
 
 /// The most that one request, or all of a transaction, may hold.
 const MAX_REQUEST_BYTES: usize = 32 << 20;
-const MAX_ARGUMENTS: usize = 1 << 20;
+/// Many more keys in one write would keep a primary busy until it is taken for dead.
+const MAX_ARGUMENTS: usize = 650_000;
 /// About the memory that an argument takes beyond its length.
 const ARGUMENT_OVERHEAD: usize = 64;
 /// A request over the cap is read and thrown away, to keep the connection usable, up to this size.
@@ -23,7 +24,7 @@ const MAX_ARGUMENTS_BEFORE_AUTH: usize = 10;
 const MAX_ARGUMENT_BYTES_BEFORE_AUTH: usize = 16 << 10;
 
 pub(crate) const REQUEST_TOO_LARGE: &str =
-    "ERR request is too large: a command or transaction may hold 32 MiB, in 1,048,576 arguments";
+    "ERR request is too large: a command or transaction may hold 32 MiB, in 650,000 arguments";
 const ARGUMENT_TOO_LARGE: &str = "ERR argument is too large: a value may have 8 MiB, and a key 16 KiB";
 
 #[derive(Debug, PartialEq, Eq)]

@@ -90,7 +90,7 @@ fn short_arguments_are_capped_by_their_number() {
     let mut connection = Connection::logged_in();
     let mset = |pairs| [&[b"MSET".as_slice()], &[b"k".as_slice(), b"v"].repeat(pairs)[..]].concat();
     assert_eq!(connection.call(&mset(300_000)), "+OK");
-    assert!(connection.call(&mset(1 << 19)).starts_with("-ERR request is too large"));
+    assert!(connection.call(&mset(325_000)).starts_with("-ERR request is too large"));
 }
 
 #[test]
