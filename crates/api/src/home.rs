@@ -147,6 +147,10 @@ pub struct ControllerList(PathBuf);
 
 const LINEAGE_MARK: &str = ", lineage ";
 
+fn lineage_prefix(credentials: &Credentials) -> String {
+    format!("{LINEAGE_MARK}of {:016x} is ", xxhash_rust::xxh3::xxh3_64(credentials.token.as_bytes()))
+}
+
 impl ControllerList {
     pub fn in_folder(folder: &Path) -> Self {
         ControllerList(folder.join("controller-addresses"))
@@ -156,27 +160,45 @@ impl ControllerList {
         Self::parse(&fs::read_to_string(&self.0).unwrap_or_default())
     }
 
-    /// The highest in which a leader of these controllers has answered. It follows the addresses, unless it is 0.
-    pub fn lineage(&self) -> Lineage {
+    /// The highest in which a leader has answered to this token. Another installation's means nothing here.
+    pub fn lineage(&self, credentials: &Credentials) -> Lineage {
+        let note = self.lineage_note();
+        note.strip_prefix(&lineage_prefix(credentials)).and_then(|it| it.trim().parse().ok()).unwrap_or(0)
+    }
+
+    /// It follows the addresses, once there has been a recovery.
+    fn lineage_note(&self) -> String {
         let text = fs::read_to_string(&self.0).unwrap_or_default();
-        text.split_once(LINEAGE_MARK).and_then(|(_, lineage)| lineage.trim().parse().ok()).unwrap_or(0)
+        text.find(LINEAGE_MARK).map_or(String::new(), |at| text[at..].into())
     }
 
     /// Several processes may call this at once. An empty list removes the file.
     pub fn write(&self, addresses: &[SocketAddr]) -> io::Result<()> {
-        self.write_with(addresses, 0)
+        self.update(addresses, || None)
     }
 
     /// The same, and raises the lineage.
-    pub fn write_with(&self, addresses: &[SocketAddr], lineage: Lineage) -> io::Result<()> {
+    pub fn write_with(
+        &self,
+        addresses: &[SocketAddr],
+        credentials: &Credentials,
+        lineage: Lineage,
+    ) -> io::Result<()> {
+        self.update(addresses, || {
+            (lineage > self.lineage(credentials)).then(|| format!("{}{lineage}", lineage_prefix(credentials)))
+        })
+    }
+
+    fn update(&self, addresses: &[SocketAddr], new_note: impl Fn() -> Option<String>) -> io::Result<()> {
         let folder = fs::File::open(self.0.parent().expect("it is in a folder"))?;
         folder.lock()?;
-        let (kept, list) = (self.lineage(), Self::format(addresses));
-        match (addresses, lineage.max(kept)) {
-            _ if self.read() == addresses && lineage <= kept => Ok(()),
+        match (addresses, new_note()) {
+            (_, None) if self.read() == addresses => Ok(()),
             ([], _) => fs::remove_file(&self.0),
-            (_, 0) => ebb_files::replace(&self.0, list.as_bytes()),
-            (_, lineage) => ebb_files::replace(&self.0, format!("{list}{LINEAGE_MARK}{lineage}").as_bytes()),
+            (_, note) => {
+                let text = Self::format(addresses) + &note.unwrap_or_else(|| self.lineage_note());
+                ebb_files::replace(&self.0, text.as_bytes())
+            }
         }
     }
 

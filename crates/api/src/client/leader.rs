@@ -93,7 +93,7 @@ impl Finder {
     /// Another process of this machine may have learnt more.
     pub fn read_file(&self) {
         self.shared.add(&self.shared.file.iter().flat_map(ControllerList::read).collect::<Vec<_>>());
-        let kept = self.shared.file.as_ref().map_or(0, ControllerList::lineage);
+        let kept = self.shared.file.as_ref().map_or(0, |file| file.lineage(&self.shared.credentials));
         self.shared.knowledge.send_if_modified(|knowledge| knowledge.raise(kept));
     }
 
@@ -202,7 +202,7 @@ impl Shared {
     /// Whether to follow a leader of this lineage. A new one is told to the controllers that it leaves out.
     fn follows(&self, lineage: Lineage, listed: &[SocketAddr]) -> bool {
         if self.knowledge.send_if_modified(|knowledge| knowledge.raise(lineage)) {
-            self.file.iter().for_each(|file| drop(file.write_with(listed, lineage)));
+            self.file.iter().for_each(|file| drop(file.write_with(listed, &self.credentials, lineage)));
             let known = self.knowledge.borrow().controllers.clone();
             let left_out = known.into_iter().filter(|address| !listed.contains(address));
             for link in left_out.flat_map(|address| Link::to(address, &self.credentials)) {

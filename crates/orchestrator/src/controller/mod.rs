@@ -226,7 +226,7 @@ impl Controller {
         let store = self.home.store_file();
         let failed = |error: anyhow::Error| Error::failed(format!("{error:#}"));
         let spare = if store.exists() { Store::open(&store).map_err(failed)?.1 } else { Rows::new() };
-        let highest = highest.max(self.home.controller_list().lineage());
+        let highest = highest.max(self.home.controller_list().lineage(&self.credentials));
         let highest = highest.max(lineage::reached_by(SystemTime::now()));
         self.call(Call::Recover { spare, highest }).await
     }
