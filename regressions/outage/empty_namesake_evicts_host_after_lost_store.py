@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A machine with no volumes has a storage machine's name by mistake, and is refused. Then the orchestrator's store is lost, and
 that machine happens to join a second before the real one.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A cluster is destroyed by mistake, and its home is put back from a file-level backup, over the files that are there.
 
 After `ebb recover` it serves again. Later it is shrunk in the usual way, which leaves some hosts with none of its

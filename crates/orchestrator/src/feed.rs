@@ -142,7 +142,7 @@ impl View {
                 self.objects.drop_records_before(page.cluster, page.end);
                 self.pages.push(page.into());
             }
-            Entry::Grave(_) | Entry::Archived(..) => {}
+            Entry::Grave(_) | Entry::FormerHost(..) | Entry::Archived(..) => {}
         }
     }
 

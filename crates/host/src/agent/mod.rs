@@ -174,12 +174,20 @@ async fn join(agent: &Arc<Agent>, host: &RefCell<Host>) -> ebb_api::Result<(Repl
 async fn follow(agent: &Agent, host: &RefCell<Host>) -> ebb_api::Error {
     let name = &agent.settings.name;
     let mut watch = agent.client.watch(Filter::Host(name.clone()));
+    let dir = agent.dir.clone();
+    let mut destroyed = off_thread(move || Ok(volume::destroyed(&dir))).await.unwrap_or_default();
     let watching = async {
         loop {
             match watch.next().await {
                 Ok(touched) => {
                     agent.reporter.follow(watch.objects());
                     host.borrow_mut().sync(watch.objects(), &touched, watch.cursor());
+                    // The orchestrator has seen the notes, so a cluster that runs all the same was restored.
+                    let running = watch.objects().clusters.values().filter(|it| !it.requests.deleted);
+                    for restored in running.filter(|cluster| destroyed.remove(&cluster.id)) {
+                        let note = agent.dir.destroyed().join(restored.id.to_string());
+                        tokio::task::spawn_blocking(|| std::fs::remove_file(note));
+                    }
                 }
                 Err(error) => return error,
             }

@@ -9,7 +9,7 @@ use ebb_api::{
 
 use ebb_protocol::Time;
 
-use super::Transaction;
+use super::{Entry, Transaction};
 use crate::lookup;
 
 pub(crate) fn not_joined(host: &str) -> Error {
@@ -44,6 +44,7 @@ impl Transaction<'_> {
             self.notice(None, "HostJoined", format!("host {name} joined in zone {zone}"));
         }
         let mut host = Host { zone, ip, pid, volume_root, fingerprint, ready: true, ..before.clone() };
+        self.core.former_hosts.get(&name).inspect(|former| host.history.merge(former));
         if (&host.zone, host.place()) != (&before.zone, before.place()) {
             host.history.note_edit(self.core.run);
         }
@@ -178,10 +179,11 @@ impl Transaction<'_> {
 
     /// Drops forgotten hosts whose last member has left. Their tombstones stay, in case they return.
     pub(super) fn drop_emptied_hosts(&mut self) {
-        let forgotten = self.objects().hosts.iter().filter(|(_, host)| host.forgotten).map(|(name, _)| name);
-        let emptied: Vec<_> =
-            forgotten.filter(|name| self.volumes_on(name).next().is_none()).cloned().collect();
-        for name in emptied {
+        let is_emptied =
+            |host: &&Host| host.forgotten && self.volumes_on(&host.metadata.name).next().is_none();
+        for host in Vec::from_iter(self.objects().hosts.values().filter(is_emptied).cloned()) {
+            let name = host.metadata.name;
+            self.save(Entry::FormerHost(name.clone(), host.history));
             self.core.heard.remove(&name);
             self.change(Change::Host(name, None));
         }

@@ -15,15 +15,31 @@ impl Transaction<'_> {
     /// The newest record of the joining host: the store's, or that in its labels if the store is lost or old.
     pub(super) fn known_host(&self, join: &Join) -> Option<Host> {
         let mut known = self.objects().hosts.get(&join.host).cloned();
-        let labelled = join.volumes.iter().filter_map(|label| label.host.as_ref());
-        for host in labelled.filter(|host| host.metadata.name == join.host) {
-            match &mut known {
-                Some(known) if host.history.partial_cmp(&known.history) != Some(Ordering::Greater) => {
-                    known.history.merge(&host.history);
-                }
-                Some(known) => *known = Host { pid: known.pid, ready: known.ready, ..host.clone() },
-                None => known = Some(host.clone()),
+        let is_stored = known.is_some();
+        // A machine whose volumes have been destroyed has no say about a name that has a holder.
+        let labels = join.volumes.iter().filter(|label| !(is_stored && self.was_destroyed(&label.volume)));
+        // A record that no volume rests on may be that of an empty namesake, which only happened to join first.
+        let mut yields = is_stored && self.volumes_on(&join.host).next().is_none();
+        for host in
+            labels.filter_map(|label| label.host.as_ref()).filter(|host| host.metadata.name == join.host)
+        {
+            let Some(known) = &mut known else {
+                known = Some(host.clone());
+                continue;
+            };
+            let order = host.history.partial_cmp(&known.history);
+            if order == Some(Ordering::Greater)
+                || order.is_none() && yields && !host.place().is_same(&known.place())
+            {
+                *known = Host {
+                    pid: known.pid,
+                    ready: known.ready,
+                    history: known.history.clone(),
+                    ..host.clone()
+                };
+                yields = false;
             }
+            known.history.merge(&host.history);
         }
         known
     }

@@ -32,7 +32,7 @@ pub(crate) use agents::not_joined;
 pub use archive::Page;
 pub use commands::clusters_to_observe;
 pub use destroy::last_look;
-use ebb_api::{Objects, Reply, Request, Result, Uid};
+use ebb_api::{History, Objects, Reply, Request, Result, Uid};
 use ebb_protocol::{ClusterId, MemberId, Time, admin::Observation};
 pub use fleet::select;
 use jiff::Timestamp;
@@ -83,6 +83,7 @@ impl Default for Settings {
 pub struct Core {
     objects: Objects,
     graves: BTreeMap<ClusterId, Grave>,
+    former_hosts: BTreeMap<String, History>,
     /// The members whose `destroyed` records have been archived.
     long_gone: BTreeMap<ClusterId, BTreeSet<MemberId>>,
     last_event: u64,
@@ -125,6 +126,7 @@ impl Core {
             contested: BTreeMap::new(),
             objects: Objects::default(),
             graves: BTreeMap::new(),
+            former_hosts: BTreeMap::new(),
             long_gone: BTreeMap::new(),
             last_event: 0,
             settings,
@@ -192,6 +194,7 @@ impl Core {
         match entry {
             Entry::Version(version) => self.objects.version = *version,
             Entry::Event(event) => self.last_event = self.last_event.max(event.sequence),
+            Entry::FormerHost(name, history) => drop(self.former_hosts.insert(name.clone(), history.clone())),
             Entry::Grave(grave) => drop(self.graves.insert(grave.id, grave.clone())),
             Entry::Page(page) => {
                 self.long_gone.entry(page.cluster).or_default().extend(&page.destroyed);

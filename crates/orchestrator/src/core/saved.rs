@@ -1,6 +1,6 @@
 //! What the core asks to have persisted.
 
-use ebb_api::{Change, Event};
+use ebb_api::{Change, Event, History};
 use ebb_protocol::{ClusterId, MemberId};
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +11,8 @@ pub enum Entry {
     Change(Box<Change>),
     Event(Event),
     Grave(Grave),
+    /// The history of a host that was forgotten, which that of any later host of its name continues.
+    FormerHost(String, History),
     Page(Page),
     /// Removes the record with this index, which a page now holds.
     Archived(ClusterId, usize),
@@ -36,6 +38,7 @@ impl Entry {
             Entry::Version(_) => "version".into(),
             Entry::Event(event) => format!("event/{}", event.sequence % Self::EVENTS_KEPT),
             Entry::Grave(grave) => format!("grave/{}", grave.id),
+            Entry::FormerHost(name, _) => format!("former-host/{name}"),
             Entry::Page(Page { cluster, end, .. }) => format!("archive/{cluster}/{end:012}"),
             Entry::Archived(cluster, index) => record_key(*cluster, *index),
             Entry::Change(change) => match &**change {

@@ -5,6 +5,7 @@ mod capacity;
 mod hosts;
 mod ledger;
 mod lost_store;
+mod namesakes;
 mod random;
 
 use std::{collections::BTreeMap, fmt::Debug, time::Duration};

@@ -1,0 +1,54 @@
+//! Two machines that have had one host's name.
+
+use super::*;
+
+const NAME: &str = "e-1";
+
+/// What the machine that has the name in `disks` says when it joins.
+fn join_with_labels(disks: &Objects) -> Join {
+    let host = &disks.hosts[NAME];
+    let label = |volume| VolumeLabel::new(volume, &disks.clusters["db"], &disks.secrets["db"], Some(host));
+    let volumes = disks.volumes.values().filter(|volume| volume.host == NAME).map(label).collect();
+    Join {
+        ip: host.ip,
+        volume_root: host.volume_root.clone(),
+        fingerprint: host.fingerprint.clone(),
+        volumes,
+        ..join_of("e")
+    }
+}
+
+fn other_machine() -> Join {
+    Join { ip: [10, 0, 0, 9].into(), fingerprint: "other".into(), ..join_of("e") }
+}
+
+fn is_taken(story: &mut Story, join: Join) -> bool {
+    let place = join.place();
+    !matches!(story.send(Request::Join(join)).unwrap(), Reply::Contested { .. })
+        && story.objects().hosts[NAME].place() == place
+}
+
+#[test]
+fn after_a_lost_store_an_empty_machine_yields_to_the_one_with_the_volumes() {
+    let mut disks = Story::with_cluster().objects().clone();
+    disks.hosts.get_mut(NAME).unwrap().history.note_edit(Uid(1));
+    let mut story = Story::empty();
+    assert!(is_taken(&mut story, other_machine()));
+    assert!(is_taken(&mut story, join_with_labels(&disks)));
+    assert!(!is_taken(&mut story, other_machine()));
+}
+
+#[test]
+fn a_forgotten_hosts_successor_is_the_later_one_to_any_store() {
+    let mut story = Story::with_hosts();
+    story.send(Request::Join(Join::new("e-2", "e"))).unwrap();
+    for undo in [false, true] {
+        story.command(Command::Retire { hosts: vec![NAME.into()], undo }).unwrap();
+    }
+    let first = story.objects().hosts[NAME].history.clone();
+    story.pass(6, &[NAME]);
+    story.command(Command::Forget { host: NAME.into() }).unwrap();
+    story.restart();
+    assert!(is_taken(&mut story, other_machine()));
+    assert!(story.objects().hosts[NAME].history > first);
+}
