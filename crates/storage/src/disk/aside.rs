@@ -78,7 +78,7 @@ impl DiskStore {
             Record::Checkpoint(self.mark.disk, self.sharding, vec![(shard, replica.manifest())])
                 .encode(&mut records);
             let reach = Reach { syncs: 1, ..Reach::default() };
-            let header = frame::header(Salt::new(volume.first_disk_id, SEGMENT), 0, reach, &records);
+            let header = frame::header(Salt::new(volume.first_disk_id, SEGMENT), 0, reach, &[&records]);
             ebb_files::replace(&place(&volume.path(Kind::Segment, SEGMENT)), &[header, records].concat())?;
             fs::rename(&unfinished, &folder)?;
         }

@@ -17,6 +17,8 @@ use super::table::Fault;
 const SWEEP_PERCENT: (u64, u64) = (50, 75);
 const FIRST_SWEEP_PERCENT: (u64, u64) = (12, 75);
 const SWEEP_LENGTH_PERCENT: u64 = 20;
+/// A member keeps about 6 KiB for each replica, so this many take what a window may at its fullest.
+const REPLICAS_IN_A_WINDOW: u64 = 20_000;
 /// A shard that is short of room is flushed this often, since only a flush finds garbage.
 const COMPACT_FLUSH_GAP: Duration = Duration::from_secs(2);
 
@@ -44,6 +46,22 @@ impl DiskStore {
         self.log.set_alarm(*flushes.next_for_compact_shards.get_or_insert(now + COMPACT_FLUSH_GAP) - now);
     }
 
+    /// What the replicas' own state leaves of the window.
+    pub(super) fn window_bytes(&self) -> u64 {
+        let whole = self.limits.window_bytes;
+        whole - whole * (self.replicas.len() as u64).min(REPLICAS_IN_A_WINDOW * 3 / 4) / REPLICAS_IN_A_WINDOW
+    }
+
+    /// Syncs slow down from the window on, and stop here.
+    pub(super) fn most_unflushed_bytes(&self) -> u64 {
+        self.window_bytes() * 3 / 2
+    }
+
+    /// Whether memory is full, so that no sync may start. Other members send more with each, however slow it is.
+    pub(super) fn must_wait_for_flush(&self) -> bool {
+        self.summaries.memory >= self.most_unflushed_bytes() && self.jobs.is_running(Lane::Flush)
+    }
+
     pub(super) fn start_flushes(&mut self) {
         self.start_sweep_if_due();
         while self.jobs.has_room(Lane::Flush) {
@@ -58,7 +76,7 @@ impl DiskStore {
     }
 
     fn next_for_memory(&self) -> Option<ShardId> {
-        let (&(memory, shard), window) = (self.summaries.flushable.last()?, self.limits.window_bytes);
+        let (&(memory, shard), window) = (self.summaries.flushable.last()?, self.window_bytes());
         let is_quiet = self.housekeeping.activity == Activity::Quiet;
         (is_quiet || self.summaries.memory >= window || memory >= window / 3).then_some(shard)
     }
@@ -66,7 +84,7 @@ impl DiskStore {
     /// Flushes all shards, one soon after another, once the log is long. If each had a period of its own, the
     /// log would always be that long, and a restart would read twice as much.
     fn start_sweep_if_due(&mut self) {
-        let (began, window) = (self.flushes.sweep_began, self.limits.window_bytes);
+        let (began, window) = (self.flushes.sweep_began, self.window_bytes());
         let Some(oldest) = self.summaries.oldest().filter(|oldest| oldest.clock >= began) else { return };
         let (least, most) = if began == 0 { FIRST_SWEEP_PERCENT } else { SWEEP_PERCENT };
         let hundredths = least * 100 + (most - least) * self.jitter(ShardId(0), began);
@@ -112,7 +130,7 @@ impl DiskStore {
         let replica = self.replicas.change(shard);
         let committed = replica.state.committed;
         for entry in replica.backlog.recent(committed, u64::MAX) {
-            self.log.push(&Record::Repeat(shard, &entry.0));
+            self.log.push_entry(Record::Repeat, shard, &entry.0);
         }
         let spilled_up_to = if replica.keeps_flushed_entries() { committed } else { 0 };
         let spilled = replica.backlog.recent(0, spilled_up_to).cloned().collect();

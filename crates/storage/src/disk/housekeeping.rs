@@ -149,15 +149,15 @@ impl DiskStore {
 
     fn continue_catching_up(&mut self, slice_bytes: usize) {
         // One that has filled its memtable waits for the flush, whose report brings us back here.
-        let limit = self.limits.window_bytes / 3;
-        let has_room = self.summaries.memory < self.limits.window_bytes;
+        let limit = self.window_bytes() / 3;
+        let has_room = self.summaries.memory < self.window_bytes();
         let may_go_on = |replica: &Replica| {
             replica.unflushed_cost < limit
                 && (has_room || replica.unflushed_cost == 0)
                 && self.suspects.last_entry(replica) <= replica.tree.applied
         };
         let behind = self.summaries.catching_up.iter().find(|(_, shard)| may_go_on(&self.replicas[shard]));
-        if let Some(&(_, shard)) = behind {
+        if let Some(&(_, shard)) = behind.filter(|_| !self.must_wait_for_flush()) {
             self.catch_up(shard, slice_bytes);
             // After a restart or a split, no copy is waiting to see this.
             self.damage_news.extend((!self.replicas[&shard].state.log_only).then_some(shard));
@@ -257,7 +257,7 @@ impl DiskStore {
         // Uncommitted entries can't be flushed, and only a sync gets them committed.
         let is_flushing = self.jobs.is_running(Lane::Flush) || self.housekeeping.waits_to_retry;
         let memory = if is_flushing { self.summaries.memory } else { 0 };
-        let pressure = excess(memory, (window, window * 7 / 4))
+        let pressure = excess(memory, (self.window_bytes(), self.most_unflushed_bytes()))
             .max(excess(runs, CROWDED_RUNS))
             .max(excess(self.housekeeping.debt.bytes, (window * DEBT_WINDOWS.0, window * DEBT_WINDOWS.1)));
         GOVERNOR.note_behind(pressure > 0.0);

@@ -88,7 +88,7 @@ impl Store for DiskStore {
         for entry in entries {
             rules::append(&mut replica.state, entry.position);
             let stored = replica.backlog.arena.keep(entry);
-            self.log.push(&Record::Append(shard, &stored.0));
+            self.log.push_entry(Record::Append, shard, &stored.0);
             self.clock += replica.backlog.push(stored);
             replica.oldest.get_or_insert(now);
         }
@@ -272,7 +272,7 @@ impl Store for DiskStore {
             table.remove_name();
         }
         self.keep_up();
-        if self.log.has_records() || self.housekeeping.early_rolls > 0 {
+        if (self.log.has_records() || self.housekeeping.early_rolls > 0) && !self.must_wait_for_flush() {
             self.submit();
         }
         std::mem::take(&mut self.damage_news)

@@ -37,6 +37,7 @@ pub struct Device {
     /// Power may also be lost during a sync, which then keeps any subset of its sectors.
     pub tears_writes: AtomicBool,
     pub stalls_merges: AtomicBool,
+    pub stalls_flushes: AtomicBool,
     /// The next table to be synced first has a bit flipped at this offset.
     pub flips_new_table_at: Mutex<Option<usize>>,
     /// How much the test has been told is durable.
@@ -115,7 +116,9 @@ impl Device {
 
     /// Returns whether it succeeded.
     fn sync(&self, open_file: &Path) -> bool {
-        while self.stalls_merges.load(SeqCst) && std::thread::current().name() == Some("ebb-merge") {
+        let stalls =
+            |flag: &AtomicBool, name| flag.load(SeqCst) && std::thread::current().name() == Some(name);
+        while stalls(&self.stalls_merges, "ebb-merge") || stalls(&self.stalls_flushes, "ebb-flush") {
             std::thread::sleep(std::time::Duration::from_millis(1));
         }
         let is_table = fs::read_link(open_file).is_ok_and(|path| path.extension() == Some("table".as_ref()));

@@ -164,6 +164,9 @@ fn a_replica_that_was_still_applying_its_log_at_the_start_says_when_it_is_full()
     source.write(SHARD, 1..=200);
     target.store.start_log(SHARD, at(1, 100));
     target.write(SHARD, 101..=12_000);
+    drop(target);
+    // With this much memory, it flushes nothing of what it applies.
+    let mut target = home.open(Limits::default());
     let copy = copy(&mut source, &mut target, SHARD);
     target.store.install(SHARD, copy);
     target.sync();

@@ -247,7 +247,7 @@ fn a_few_large_values_that_go_among_many_small_ones_give_their_space_back() {
         let home = Home::in_memory();
         let mut running = home.open(Limits { table_bytes: 64 << 20, segment_bytes: 1 << 20, ..TINY });
         let small = |bytes| (0..5000).map(move |number| (format!("small {number}"), bytes));
-        let large = |bytes| (0..8).map(move |number| (format!("large {number}"), bytes));
+        let large = |bytes| (0..8).map(move |number| (format!("photo {number}"), bytes));
         write_and_flush(&mut running, small(Some(100)).chain(large(Some(1 << 20))));
         write_and_flush(&mut running, small(replacement).chain(large(replacement)));
         running.until(|store| store.usage(SHARD).bytes < 1 << 20);
@@ -281,4 +281,33 @@ fn what_is_read_keeps_no_large_neighbour_in_memory() {
     let page = running.store.scan(SHARD, 0, 1000).unwrap();
     assert!(page.keys.len() < 100 && page.next_rank.is_some(), "a page read all 50 MiB");
     assert!(page.keys.into_iter().all(is_its_own));
+}
+
+#[test]
+fn no_write_is_synced_while_memory_is_full_and_a_flush_is_under_way() {
+    let home = Home::in_memory();
+    let device = Device::under(home.data());
+    device.stalls_flushes.store(true, SeqCst);
+    let mut running = home.open(TINY);
+    running.store.append(SHARD, &(1..=1000).map(numbered).collect::<Vec<_>>());
+    running.store.commit(SHARD, u64::MAX);
+    for _ in 0..50 {
+        running.store.maintain();
+        std::thread::sleep(Duration::from_millis(2));
+    }
+    let has_waited = running.store.synced() < running.store.pending_sync();
+    device.stalls_flushes.store(false, SeqCst);
+    assert!(has_waited);
+    running.sync();
+}
+
+#[test]
+fn a_member_with_many_replicas_keeps_less_unflushed() {
+    let home = Home::in_memory();
+    let mut running = home.open(Limits { window_bytes: 32 << 20, ..Limits::default() });
+    (0..16_384).for_each(|shard| running.store.hold_log(ShardId(shard), false));
+    running.store.append(SHARD, &[put(at(1, 1), "key", Some(vec![0; 3 << 20].into()))]);
+    running.store.commit(SHARD, 1);
+    running.store.maintain();
+    assert!(running.store.is_flushing(SHARD));
 }

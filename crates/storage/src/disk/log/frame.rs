@@ -18,7 +18,7 @@
 use std::io::Read;
 
 use ebb_protocol::{BootId, DiskId};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
 
 use crate::disk::block::read_array;
 use crate::mark::Reach;
@@ -54,14 +54,16 @@ impl Frame<'_> {
     }
 }
 
-/// What comes before `records` in a frame at `offset`.
-pub fn header(salt: Salt, offset: u64, reach: Reach, records: &[u8]) -> Vec<u8> {
+/// What comes before the records, which are given in pieces, in a frame at `offset`.
+pub fn header(salt: Salt, offset: u64, reach: Reach, records: &[&[u8]]) -> Vec<u8> {
+    let (length, mut hasher) = (records.iter().map(|piece| piece.len()).sum::<usize>(), Xxh3Default::new());
+    records.iter().for_each(|piece| hasher.update(piece));
     let mut header = Vec::with_capacity(HEADER_BYTES);
     header.extend(MAGIC);
-    header.extend(u32::try_from(records.len()).expect("a sync takes under 4 GiB").to_le_bytes());
+    header.extend(u32::try_from(length).expect("a sync takes under 4 GiB").to_le_bytes());
     header.extend(reach.boot.0.to_le_bytes());
     header.extend(reach.syncs.to_le_bytes());
-    header.extend(xxh3_64(records).to_le_bytes());
+    header.extend(hasher.digest().to_le_bytes());
     header.extend(salt.checksum(&header, offset));
     header
 }

@@ -13,6 +13,8 @@ use std::sync::{Arc, Condvar, Mutex};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+use ebb_protocol::ShardId;
 use ebb_protocol::store::SyncId;
 
 use self::record::Record;
@@ -22,11 +24,13 @@ use super::governor::GOVERNOR;
 use super::volume::{is_full, spawn, stop};
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
+/// An entry of this size is written from where it is, and not copied into its batch.
+const SHARED_ENTRY_BYTES: usize = 64 << 10;
 
 struct Batch {
     sync: SyncId,
     segment: u64,
-    records: Vec<u8>,
+    pieces: Vec<Bytes>,
     orders: Orders,
 }
 
@@ -63,6 +67,8 @@ struct Shared {
 pub struct Log {
     shared: Arc<Shared>,
     thread: Option<JoinHandle<()>>,
+    /// What hasn't been submitted is these, and then `records`.
+    pieces: Vec<Bytes>,
     records: Vec<u8>,
     submitted: SyncId,
     pub segment: u64,
@@ -77,7 +83,7 @@ impl Log {
         records: &[u8],
         wake: Arc<dyn Fn() + Send + Sync>,
     ) -> io::Result<Self> {
-        segments.write(segment, records)?;
+        segments.write(segment, &[records])?;
         let shared = Arc::new(Shared::default());
         shared.queue.lock().unwrap().current_file = Some(segments.sync()?.clone());
         let syncer = Syncer { shared: shared.clone(), segments, segment, wake };
@@ -85,6 +91,7 @@ impl Log {
         Ok(Self {
             shared,
             thread,
+            pieces: Vec::new(),
             records: Vec::new(),
             submitted: 0,
             segment,
@@ -99,8 +106,22 @@ impl Log {
         (self.records.len() - before) as u64
     }
 
+    /// `record` is `Record::Append` or `Record::Repeat`.
+    pub fn push_entry<'a>(
+        &mut self,
+        record: fn(ShardId, &'a [u8]) -> Record<'a>,
+        shard: ShardId,
+        entry: &'a Bytes,
+    ) {
+        if entry.len() < SHARED_ENTRY_BYTES {
+            return record(shard, entry).encode(&mut self.records);
+        }
+        Record::encode_head(record, shard, entry.len(), &mut self.records);
+        self.pieces.extend([std::mem::take(&mut self.records).into(), entry.clone()]);
+    }
+
     pub fn has_records(&self) -> bool {
-        !self.records.is_empty()
+        !self.records.is_empty() || !self.pieces.is_empty()
     }
 
     pub fn pending(&self) -> SyncId {
@@ -128,15 +149,16 @@ impl Log {
 
     pub fn submit(&mut self, orders: Orders) {
         self.submitted += 1;
-        let bytes = (frame::HEADER_BYTES + self.records.len()) as u64;
-        self.segment_bytes = Some(self.segment_bytes.map_or(0, |earlier| earlier + bytes));
         let next_records = Vec::with_capacity(self.records.len().min(64 << 10));
-        let records = std::mem::replace(&mut self.records, next_records);
-        let batch = Batch { sync: self.submitted, segment: self.segment, records, orders };
+        self.pieces.push(std::mem::replace(&mut self.records, next_records).into());
+        let pieces = std::mem::take(&mut self.pieces);
+        let bytes = (frame::HEADER_BYTES + pieces.iter().map(Bytes::len).sum::<usize>()) as u64;
+        self.segment_bytes = Some(self.segment_bytes.map_or(0, |earlier| earlier + bytes));
+        let batch = Batch { sync: self.submitted, segment: self.segment, pieces, orders };
         let mut queue = self.shared.queue.lock().unwrap();
         match queue.batches.back_mut() {
             Some(waiting) if waiting.segment == batch.segment => {
-                waiting.records.extend_from_slice(&batch.records);
+                waiting.pieces.extend(batch.pieces);
                 (waiting.sync, waiting.orders) = (batch.sync, orders);
             }
             _ => {
@@ -210,7 +232,8 @@ impl Syncer {
     /// Waits for space if there is none. Returns false if the log was closed meanwhile.
     fn write(&mut self, batch: &Batch) -> bool {
         let mut warned = false;
-        while let Err(error) = self.segments.write(batch.segment, &batch.records) {
+        let records = Vec::from_iter(batch.pieces.iter().map(|piece| &piece[..]));
+        while let Err(error) = self.segments.write(batch.segment, &records) {
             if !is_full(&error) {
                 stop("the log can't be written", error);
             }

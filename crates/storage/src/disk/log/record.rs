@@ -66,9 +66,21 @@ fn in_one_piece<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::
     serializer.serialize_bytes(bytes)
 }
 
-impl Record<'_> {
+impl<'a> Record<'a> {
     pub fn encode(&self, buffer: &mut Vec<u8>) {
         postcard::to_io(self, buffer).expect("memory takes any record");
+    }
+
+    /// Encodes all but the entry that ends an `Append` or a `Repeat`.
+    pub fn encode_head(
+        of: fn(ShardId, &'a [u8]) -> Self,
+        shard: ShardId,
+        entry_bytes: usize,
+        buffer: &mut Vec<u8>,
+    ) {
+        of(shard, &[]).encode(buffer);
+        buffer.pop();
+        postcard::to_io(&entry_bytes, buffer).expect("memory takes any length");
     }
 }
 
@@ -146,7 +158,7 @@ mod tests {
         fn a_frame_counts_only_in_its_own_segment_at_its_own_offset(entries in entries(), shift in 1..100usize) {
             let salt = |segment| Salt::new(DiskId(1), segment);
             let records = encode(&entries);
-            let bytes = [frame::header(salt(1), 0, Reach::default(), &records), records].concat();
+            let bytes = [frame::header(salt(1), 0, Reach::default(), &[&records]), records].concat();
             prop_assert_eq!(frame::sound_frames(salt(1), &bytes).count(), 1);
             prop_assert_eq!(frame::sound_frames(salt(2), &bytes).count(), 0);
             prop_assert_eq!(frame::sound_frames(salt(1), &[vec![0; shift], bytes].concat()).count(), 0);

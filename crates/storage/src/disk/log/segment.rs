@@ -17,6 +17,7 @@ const MAX_GROWTH: usize = 512 << 10;
 /// The kernel caches a file in pieces as large as the writes that made it, and a sync goes through each that it touches.
 const PIECE_BYTES: usize = 16 << 10;
 const KEPT_BUFFER_BYTES: usize = 1 << 20;
+const PART_BYTES: usize = KEPT_BUFFER_BYTES / 2;
 
 /// Which file a path led to when it was opened.
 #[derive(Clone, PartialEq, Eq)]
@@ -64,18 +65,20 @@ impl Segment {
     }
 
     /// After a failure the call can be repeated.
-    pub fn append(&mut self, header: &[u8], records: &[u8]) -> io::Result<()> {
+    pub fn append(&mut self, header: &[u8], records: &[&[u8]]) -> io::Result<()> {
         let before = (self.tail.clone(), self.tail_offset);
+        let frame_bytes = records.iter().map(|piece| piece.len()).sum();
         self.tail.extend_from_slice(header);
         // A large frame isn't copied whole.
-        let mut parts = records.chunks(KEPT_BUFFER_BYTES / 2);
-        let mut written = self.append_part(parts.next().unwrap_or_default(), records.len());
-        written = written.and_then(|()| parts.try_for_each(|part| self.append_part(part, records.len())));
+        let written = records.iter().flat_map(|piece| piece.chunks(PART_BYTES)).try_for_each(|part| {
+            self.tail.extend_from_slice(part);
+            if self.tail.len() < PART_BYTES { Ok(()) } else { self.write_part(frame_bytes) }
+        });
+        let written = written.and_then(|()| self.write_part(frame_bytes));
         written.inspect_err(|_| (self.tail, self.tail_offset) = before)
     }
 
-    fn append_part(&mut self, part: &[u8], frame_bytes: usize) -> io::Result<()> {
-        self.tail.extend_from_slice(part);
+    fn write_part(&mut self, frame_bytes: usize) -> io::Result<()> {
         let used = self.tail.len();
         let growth = (self.length as usize).clamp(MIN_GROWTH, MAX_GROWTH);
         // After a large frame, zeros would cost more than they save.

@@ -91,7 +91,7 @@ impl Segments {
 
     /// Adds a frame to segment `number`, which is the current one or a new one. If the disk is full,
     /// nothing has changed and the call can be repeated.
-    pub fn write(&mut self, number: u64, records: &[u8]) -> io::Result<()> {
+    pub fn write(&mut self, number: u64, records: &[&[u8]]) -> io::Result<()> {
         if self.current.as_ref().is_none_or(|segment| segment.number != number) {
             self.start(number)?;
         }
