@@ -147,6 +147,8 @@ pub struct ReplicaSize {
 pub enum ShardNews {
     /// Every replica of the proposed epoch holds the best log durably. `full` is who said so of itself.
     Prepared { activation: Activation, full: Vec<MemberId> },
+    /// The proposed primary is taking a long log from another member, and is getting further.
+    Rebuilding,
     /// The proposed epoch can't be prepared as things stand. The primary keeps trying.
     Stuck(Obstacle),
     /// A replica of the proposed or active epoch hasn't answered or synced for too long. It can be the

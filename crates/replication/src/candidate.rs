@@ -1,5 +1,8 @@
 //! A proposed primary finding the shard's latest state: it seals the old replicas until it has enough
 //! witnesses, then makes its own log the best one.
+//!
+//! That log may be of any length, as when a former holder is rebuilt from a stand-in's. So a *rebuild* commits as it
+//! goes, which lets the store flush, syncs each batch before it asks for the next, and takes turns with other shards'.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,13 +11,37 @@ use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
 use ebb_protocol::map::{ActiveEpoch, Forced, Proposal, Replica, ShardRecord};
 use ebb_protocol::recovery::{self, Decision};
-use ebb_protocol::store::Store;
-use ebb_protocol::{BootId, MemberId, Time};
+use ebb_protocol::store::{Store, SyncId};
+use ebb_protocol::{BootId, MemberId, ShardId, Time};
 
 use crate::local::{Local, Term};
 use crate::message::{Answer, Ask, Testimony};
 use crate::routing::Routing;
 use crate::timing;
+
+const REBUILDS_AT_ONCE: usize = 8;
+
+/// The shards whose turn it is to be rebuilt on this member.
+#[derive(Default)]
+pub(crate) struct Rebuilds {
+    /// When each last used its turn. A candidate may be dropped at any moment, so turns lapse.
+    turns: BTreeMap<ShardId, Time>,
+    /// When any last got further.
+    advanced: Time,
+}
+
+impl Rebuilds {
+    fn take_turn(&mut self, shard: ShardId, now: Time) -> bool {
+        self.turns.retain(|other, used| *other != shard && now < *used + timing::SILENCE);
+        self.turns.len() < REBUILDS_AT_ONCE && self.turns.insert(shard, now).is_none()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pause {
+    ForTurn,
+    ForSync(SyncId),
+}
 
 pub(crate) struct Candidate {
     pub term: Term,
@@ -28,7 +55,11 @@ pub(crate) struct Candidate {
     source: Option<MemberId>,
     /// Since when that answer has been awaited, until it is given up for lost.
     fetching: Option<Time>,
-    started: Time,
+    /// It may lack more than the last primary had under way.
+    is_rebuilding: bool,
+    pause: Option<Pause>,
+    /// When it started, or its rebuild last got further.
+    advanced: Time,
     asked: Time,
 }
 
@@ -44,7 +75,9 @@ impl Candidate {
             holders: replicas.chain(record.former.iter().copied()).collect(),
             source: None,
             fetching: None,
-            started: local.now,
+            is_rebuilding: false,
+            pause: None,
+            advanced: local.now,
             asked: local.now,
         };
         candidate.testimonies.insert(local.me, local.testimony(record.id, candidate.old_boot(local.me)));
@@ -67,8 +100,15 @@ impl Candidate {
                 self.testimonies.insert(from, testimony);
             }
             Answer::Fetched { previous, entries } if self.source == Some(from) => {
+                let before = local.log(self.term.shard).last();
                 local.adopt(self.term, previous, &entries);
                 self.fetching = None;
+                if self.is_rebuilding && local.log(self.term.shard).last() != before {
+                    (self.advanced, local.rebuilds.advanced) = (local.now, local.now);
+                    self.pause = Some(Pause::ForSync(local.store.pending_sync()));
+                    // Only to be woken. No role hears of it, since this one lasts until then.
+                    local.await_sync(self.term, 0);
+                }
             }
             _ => {}
         }
@@ -76,6 +116,11 @@ impl Candidate {
 
     /// Fetches what there is to fetch. True once this member's log holds every acknowledged write.
     pub fn advance<S: Store, R>(&mut self, local: &mut Local<S, R>) -> bool {
+        if matches!(self.pause, Some(Pause::ForSync(sync)) if local.store.synced() < sync) {
+            local.rebuilds.take_turn(self.term.shard, local.now);
+            return false;
+        }
+        self.pause = None;
         if self.fetching.is_some() || self.silent_new_replica().is_some() || !local.is_full(self.term.shard) {
             return false;
         }
@@ -85,13 +130,27 @@ impl Candidate {
         }
         let Some(required) = self.required_position(&local.routing) else { return false };
         if let Some((source, after)) = self.better_log(local) {
-            (self.source, self.fetching) = (Some(source), Some(local.now));
-            local.ask(source, self.term, Ask::Fetch { after });
+            self.fetch(local, source, after);
             return false;
         }
+        local.rebuilds.turns.remove(&self.term.shard);
         let log = local.log(self.term.shard);
         let keeps_promise = self.decision().is_none_or(|decision| decision.is_reached_by(log));
         keeps_promise && required <= log.last() && log.last().epoch < self.term.epoch
+    }
+
+    fn fetch<S: Store, R>(&mut self, local: &mut Local<S, R>, source: MemberId, after: Position) {
+        let shard = self.term.shard;
+        // The two logs are one as far as `after`, and no better log that is known parts from this one sooner.
+        local.store.commit(shard, self.testimonies[&source].committed.min(after.index));
+        let was_left_out = self.old.as_ref().is_none_or(|old| after < old.activation.start);
+        self.is_rebuilding |= was_left_out || self.source.is_some();
+        if self.is_rebuilding && !local.rebuilds.take_turn(shard, local.now) {
+            (self.pause, self.advanced) = (Some(Pause::ForTurn), self.advanced.max(local.rebuilds.advanced));
+            return;
+        }
+        (self.source, self.fetching) = (Some(source), Some(local.now));
+        local.ask(source, self.term, Ask::Fetch { after });
     }
 
     pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>) {
@@ -104,14 +163,15 @@ impl Candidate {
         }
     }
 
-    /// Why the epoch can't be opened, once that is clear.
+    /// That a rebuild is getting further, or why the epoch can't be opened, once that is clear.
     pub fn trouble<S: Store, R>(&self, local: &Local<S, R>) -> Option<ShardNews> {
         if !local.is_full(self.term.shard) {
             return Some(ShardNews::Stuck(Obstacle::PrimaryUnfit));
         }
         let silent: Vec<MemberId> = self.silent().collect();
-        if self.fetching.is_some() || (!silent.is_empty() && local.since(self.started) < timing::SILENCE) {
-            return None;
+        let is_recent = local.since(self.advanced) < timing::SILENCE;
+        if self.fetching.is_some() || self.pause.is_some() || (!silent.is_empty() && is_recent) {
+            return (self.is_rebuilding && is_recent).then_some(ShardNews::Rebuilding);
         }
         Some(match (self.silent_new_replica(), self.required_position(&local.routing)) {
             (Some(member), _) => ShardNews::Stalled(member),

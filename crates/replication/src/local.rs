@@ -13,6 +13,7 @@ use ebb_protocol::store::{Store, SyncId};
 use ebb_protocol::waits::Waits;
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 
+use crate::candidate::Rebuilds;
 use crate::copying::CopyRequest;
 use crate::message::{Answer, Ask, BATCH_BYTES, Body, Message, Testimony};
 use crate::progress::WINDOW;
@@ -72,6 +73,7 @@ pub(crate) struct Local<S, Reply> {
     /// Unsynced bytes that may be in flight to one follower.
     pub window: usize,
     pub waits: Waits,
+    pub rebuilds: Rebuilds,
     syncing: VecDeque<(SyncId, Durable)>,
     stopwatch: Stopwatch<SyncId>,
 }
@@ -92,6 +94,7 @@ impl<S: Store, Reply> Local<S, Reply> {
             value_bytes_read: 0,
             window: WINDOW,
             waits: Waits::default(),
+            rebuilds: Rebuilds::default(),
             syncing: VecDeque::new(),
             stopwatch: Stopwatch::default(),
         }

@@ -519,3 +519,33 @@ fn a_learner_can_join_a_shard_that_has_never_committed() {
     cluster.order_copy(4, 2);
     assert!(is_filled(&cluster, 4));
 }
+
+#[test]
+fn a_rebuild_from_a_long_log_commits_as_it_goes_and_keeps_pace_with_its_disk() {
+    let mut cluster = Cluster::new();
+    cluster.cut_off.insert(3);
+    assert!(cluster.change_epoch(&[1, 2, 4]));
+    (0..40).for_each(|_| _ = cluster.ask(1, Bulk(512 << 10)));
+    cluster.ask(1, Increment);
+    [1, 2].into_iter().for_each(|member| cluster.restart_empty(member));
+    cluster.reconnect_all();
+    cluster.hung_disks.insert(3);
+    cluster.propose(&[3, 4, 5]);
+    assert!(cluster.state(3).log.last().index < 6, "it took more than a batch without a sync");
+
+    // Each batch takes longer than a message is waited for.
+    cluster.bytes_per_second = Some(3 << 20);
+    cluster.hung_disks.clear();
+    for _ in 0..4 {
+        cluster.news.clear();
+        cluster.wait_seconds(1);
+        let state = cluster.state(3);
+        assert!(state.log.last().index - state.committed <= 4, "{state:?}");
+        assert!(!cluster.news.is_empty() && cluster.news.iter().all(|it| *it == ShardNews::Rebuilding));
+    }
+    cluster.wait_seconds(20);
+    assert!(cluster.activate());
+    let read = cluster.send(3, Read);
+    cluster.wait_seconds(1);
+    assert_eq!(cluster.reply(read), Some(Done(1)));
+}

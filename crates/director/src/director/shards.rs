@@ -145,6 +145,10 @@ impl Director {
                 }
                 known.attempt.prepared = Some((activation, full));
             }
+            ShardNews::Rebuilding if proposed.is_some() => {
+                (known.attempt.since, known.attempt.obstacle) = (now, None);
+                known.clear_faults(|member, fault| (member, fault) == (from, Fault::Unfit));
+            }
             ShardNews::Stuck(obstacle) if proposed.is_some() => {
                 match obstacle {
                     Obstacle::PrimaryUnfit => known.note_fault(from, Fault::Unfit, now + FINDING_LASTS),
