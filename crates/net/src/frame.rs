@@ -8,7 +8,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use crate::{Gate, NetError};
 
 pub const FRAME_VERSION: u8 = 1;
-/// Frames flow only after the handshake, and a buffer grows only as their bytes arrive. Any entry that a log
+/// Frames flow only after the handshake, and a buffer takes memory only as their bytes arrive. Any entry that a log
 /// can hold fits, since an earlier release wrote some of hundreds of megabytes.
 pub const MAX_FRAME_BYTES: usize = u32::MAX as usize - 1;
 
@@ -17,6 +17,8 @@ const SMALLEST_READ: usize = 2 << 10;
 const LARGEST_READ: usize = 256 << 10;
 /// An emptied buffer larger than this is freed, so that idle connections stay small.
 const KEPT_BUFFER: usize = 2 * LARGEST_READ;
+/// These frames get a buffer of their own size. Doubling would take up to three times that, and keep it for later ones.
+const SIZED_EXACTLY: std::ops::Range<usize> = KEPT_BUFFER..128 << 20;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FrameError {
@@ -95,7 +97,15 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 
     async fn fill(&mut self) -> Result<(), NetError> {
-        self.buffer.reserve(self.read_size);
+        let length = self.buffer.first_chunk().map(|length| u32::from_le_bytes(*length) as usize);
+        match length.map(|length| LENGTH_BYTES + length).filter(|bytes| SIZED_EXACTLY.contains(bytes)) {
+            Some(frame_bytes) if frame_bytes > self.buffer.capacity() => {
+                let arrived = std::mem::replace(&mut self.buffer, BytesMut::with_capacity(frame_bytes));
+                self.buffer.extend_from_slice(&arrived);
+            }
+            Some(_) => {}
+            None => self.buffer.reserve(self.read_size),
+        }
         match self.source.read_buf(&mut self.buffer).await? {
             0 => return Err(NetError::Closed),
             read if read >= self.read_size => self.read_size = LARGEST_READ.min(self.read_size * 2),
