@@ -8,6 +8,7 @@ must not send anyone to `ebb recover`.
 With --control the stand-ins log only 20 MiB, and the same disks are lost. With --keep-disks the two zones only crash.
 --roomy gives the disks no limit. The bug takes about 7 GiB of memory.
 """
+
 from harness import *
 
 own_mounts()
@@ -64,7 +65,14 @@ with Lab() as lab:
     lab.figure = f"{status['shards']['writable']} of 60 shards take writes after {time.monotonic() - began:.0f} s, a member took {most} MiB"
     if not lab.expect(status["converged"], "the shards are rebuilt within 75 s"):
         lab.show()
-        print(subprocess.run(f"df -h {lab.home}/hosts/*/volumes; tail -qn2 {lab.home}/hosts/*/pods/db-*/log", shell=True, capture_output=True, text=True).stdout)
+        print(
+            subprocess.run(
+                f"df -h {lab.home}/hosts/*/volumes; tail -qn2 {lab.home}/hosts/*/pods/db-*/log",
+                shell=True,
+                capture_output=True,
+                text=True,
+            ).stdout
+        )
     lab.expect(most <= 320, f"members stay within 320 MiB ({most})")
     lab.expect(not advice, f"status doesn't say that the copies are gone ({advice})")
     lab.writers.append(Writer(lab.url, "w"))
