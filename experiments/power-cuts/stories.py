@@ -26,7 +26,7 @@ STEPS = [
     "leave-joint",
     "hand-over",
     "drained",
-    "retired",
+    "proved",
 ]
 STEPS += ["verified", "proved-again", "destroyed"]
 STORIES = [*STEPS, "copying", "recovering"]

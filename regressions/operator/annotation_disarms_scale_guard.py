@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """docs/spec.md: "`apply` refuses a file that would put back a value which a scale has replaced."
 
 A cluster is created from a file with 10 members, and scaled to 25. The file is then refused. It must still be refused after an

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Requests become much slower as a new config spreads, so it stops with `the new config goes no further`.
 A person then makes a request that has nothing to do with the config: `ebb scale db --drain-rate 50MiB`.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A shrink is cancelled while its leavers are `drained` and their first proof is under way. Syncs take 600 ms, which
 makes that moment long enough to aim at.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A rollout that shrinks two clusters is cancelled while the second still waits its turn. The orchestrator's store is then put
 back from a backup made before the cancel, and the orchestrator crashes once, a second after its start.
 

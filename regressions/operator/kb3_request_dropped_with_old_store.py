@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A running shrink is paused while only one host's agent is able to save the request. The command succeeds with no warning.
 That host then goes away, and the orchestrator's store goes back to a copy from before the pause.
 

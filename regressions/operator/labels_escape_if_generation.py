@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """docs/spec.md: "Each accepted change raises the cluster's generation ... so you can't overwrite someone else's change."
 
 Two people read generation 1. One changes the labels, by which `-l` chooses clusters. The other's `apply --if-generation 1`, which

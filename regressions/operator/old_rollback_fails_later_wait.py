@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A config that members can't start with is rolled back. Later a host is retired, as in the runbook.
 
 The retirement works, so `ebb wait --all` must exit 0, as it does after a later `scale` or `replace`.

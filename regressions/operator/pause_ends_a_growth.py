@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A growth from 5 to 10 members is paused while the new members are being filled, and then cancelled.
 
 The runbook says to hold a running change with `ebb pause`, and to undo it with `ebb cancel`.

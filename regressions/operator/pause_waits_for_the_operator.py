@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A shrink is paused while the operator hangs.
 
 `ebb pause` says that the cluster is paused, and in a pause no move advances. So either no more than a moment's worth

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """During a pause, `ebb retire` names a host whose agent is stopped for a moment. Then the orchestrator's store is lost.
 
 Either the command must warn that no host has saved the request, or the host must still be retiring afterwards. With `--control`

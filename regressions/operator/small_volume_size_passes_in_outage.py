@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A cluster is stopped, and started again with a spec that its data doesn't fit: 5 members with a volumeSize of 4MiB,
 where 10 members hold 9 MiB each. (An `ebb scale` just after `ebb delete pods --all` does the same.)
 

@@ -193,3 +193,32 @@ fn a_folder_on_a_host_that_was_away_goes_only_on_a_new_proof() {
     assert_eq!(ebb.list("ledger db"), records);
     check(load);
 }
+
+#[test]
+fn a_pause_holds_without_the_operator_and_says_how_far_it_was_saved() {
+    let ebb = Ebb::up_with("a=2,b=2,c=2");
+    ebb.create("db", &format!("{SIX}, drainRate: 8KiB"));
+    check(ebb.load("db", 1));
+    ebb.ok("scale db --members 3");
+    let moved = || support::number(&ebb.status("db")["drain"]["bytesMoved"]);
+    eventually("some data to move", || (moved() > 0).then_some(()));
+    ebb.ok("chaos freeze operator");
+    let pods = field(ebb.list("get pods"), "pid");
+    let hosts = ebb.list("get hosts");
+    let signal_agents = |signal| {
+        let others = hosts.iter().filter(|host| host["zone"] != "a");
+        others.for_each(|host| support::signal(support::number(&host["pid"]) as i32, signal));
+    };
+    signal_agents(rustix::process::Signal::STOP);
+    let warnings = ebb.run("pause db").stderr;
+    signal_agents(rustix::process::Signal::CONT);
+    assert!(warnings.contains("saved this"), "{warnings}");
+    eventually("the moves to stop", || {
+        let before = moved();
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        (moved() == before).then_some(())
+    });
+    assert!(support::number(&ebb.status("db")["drain"]["bytesLeft"]) > 0);
+    assert_eq!(field(ebb.list("get pods"), "pid"), pods, "it took a new operator");
+    ebb.ok("chaos heal");
+}

@@ -100,7 +100,7 @@ crashes! {
     a_crash_within_the_joint_change: "leave-joint",
     a_crash_before_the_old_coordinator_is_dropped: "remove-learner",
     a_crash_once_a_leaver_is_drained: "drained",
-    a_crash_after_a_retirement_that_the_ledger_never_saw: "retired",
+    a_crash_after_a_proof_that_the_ledger_never_saw: "proved",
     a_crash_once_a_leaver_is_verified: "verified",
     a_crash_with_a_ticket_in_hand: "ticket-taken",
     a_crash_between_the_last_proof_and_the_deletion: "proved-again",

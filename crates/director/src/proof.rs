@@ -37,6 +37,7 @@ struct Round {
     fence: u64,
     nonce: u64,
     leavers: BTreeSet<MemberId>,
+    retires: bool,
     deadline: Time,
     repeat_at: Time,
     /// The shards still to answer, each with the epoch whose primary was asked.
@@ -71,6 +72,7 @@ impl Proofs {
         request: RequestId,
         fence: u64,
         leavers: BTreeSet<MemberId>,
+        retires: bool,
     ) -> Result<(), Refusal> {
         view.map.check_fence(fence)?;
         let mut leavers = sift(view.map, leavers, |shard| is_provable(view, shard), TOO_FEW_REPLICAS)?;
@@ -89,6 +91,7 @@ impl Proofs {
             fence,
             nonce: self.last_nonce,
             leavers,
+            retires,
             deadline: view.now + TIME_LIMIT,
             repeat_at: view.now,
             open: shards.into_iter().map(|shard| (shard, None)).collect(),
@@ -153,7 +156,9 @@ impl Proofs {
             leavers: leavers.iter().map(|leaver| (*leaver, count(*leaver))).collect(),
             replicas: replicas.map(|replica| replica.member).collect(),
         };
-        let step = Step::Change { fence: round.fence, change: Change::ProveAndRetire(leavers) };
+        // A step that retires nobody still shows that this leader and that operator are the present ones.
+        let retired = if round.retires { leavers } else { BTreeSet::new() };
+        let step = Step::Change { fence: round.fence, change: Change::ProveAndRetire(retired) };
         proposer.push_for(round.request, step, AdminReply::Proved(proof));
         Ok(())
     }

@@ -141,6 +141,13 @@ async fn ask(database: &mut impl Database, request: AdminRequest) -> Result<Admi
     }
 }
 
+fn proof_in(reply: AdminReply) -> Result<Proof, Failure> {
+    match reply {
+        AdminReply::Proved(proof) => Ok(proof),
+        _ => Err(wrong_reply()),
+    }
+}
+
 fn wrong_reply() -> Failure {
     Failure::Unanswered("the wrong kind of reply came; is everything the same version of ebb?".into())
 }
@@ -210,22 +217,20 @@ impl<O: Orchestrator, D: Database> Pass<'_, O, D> {
         if !orders.verify.is_empty() {
             note(self.verify(orders.verify).await)?;
         }
+        if !orders.retire.is_empty() {
+            note(self.change(Change::ProveAndRetire(orders.retire)).await.map(drop))?;
+        }
         if !orders.destroy.is_empty() {
             note(self.destroy(orders.destroy).await)?;
         }
         refused
     }
 
-    async fn prove(&mut self, members: &BTreeSet<MemberId>) -> Result<Proof, Failure> {
-        match self.change(Change::ProveAndRetire(members.clone())).await? {
-            AdminReply::Proved(proof) => Ok(proof),
-            _ => Err(wrong_reply()),
-        }
-    }
-
+    /// The record is the point of no return, and is refused if a person has asked for something since the plan.
     async fn verify(&mut self, members: BTreeSet<MemberId>) -> Result<(), Failure> {
-        let proof = self.prove(&members).await?;
-        reach("retired");
+        let prove = AdminRequest::Prove { fence: self.lease, leavers: members.clone() };
+        let proof = proof_in(ask(self.database, prove).await?)?;
+        reach("proved");
         let writes = ebb_plan::record_verified(self.snapshot, &members, &proof);
         if writes.is_empty() { Ok(()) } else { self.write(writes).await }
     }
@@ -239,7 +244,7 @@ impl<O: Orchestrator, D: Database> Pass<'_, O, D> {
         let Reply::Ticket(ticket) = self.orchestrator.request(take).await? else { return Err(wrong_reply()) };
         reach("ticket-taken");
         let proof = if Guard::FreshProof.holds() {
-            self.prove(&members).await?
+            proof_in(self.change(Change::ProveAndRetire(members.clone())).await?)?
         } else {
             unproved(self.snapshot, &members)
         };

@@ -8,20 +8,25 @@ use std::{
 
 use ebb_api::{
     Action, Change, Command, Cursor, Delta, Error, ErrorKind, Event, Filter, LONG_POLL, LogChunk,
-    LogPosition, Outcome, Preview, ReplicaRow, Reply, Request, Resize, Result, ShardRow, Size, Status,
-    member_name,
+    LogPosition, Objects, Outcome, Preview, ReplicaRow, Reply, Request, Resize, Result, ShardRow, Size,
+    Status, member_name,
 };
 use ebb_protocol::{
+    COPIES,
     admin::{AdminReply, AdminRequest, Observation, ShardView},
     sharding::Sharding,
 };
-use futures::future::{join_all, select_all};
+use futures::{
+    StreamExt,
+    future::{join_all, select_all},
+    stream::FuturesUnordered,
+};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::{
     Evidence, Observations, clusters_to_observe,
     collector::Collector,
-    core::not_joined,
+    core::{not_joined, select},
     feed::{Feed, host_of},
     last_look, lookup,
     observer::Observer,
@@ -34,6 +39,10 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(10);
 const REJOIN_POLL: Duration = Duration::from_millis(50);
 const LABEL_PATIENCE: Duration = Duration::from_secs(2);
+/// An operator that runs passes a request on to the coordinators well within this.
+const OPERATOR_PATIENCE: Duration = Duration::from_millis(300);
+const POLICY_PATIENCE: Duration = Duration::from_secs(3);
+const POLICY_POLL: Duration = Duration::from_millis(20);
 const SILENCE_PATIENCE: Duration = Duration::from_secs(6);
 /// `ebb status` and a dry run answer within a second, so the coordinators get this long. Their own followers give a
 /// leader no longer.
@@ -113,6 +122,7 @@ impl Service {
             }
         }
         let clusters = clusters_to_observe(&self.feed.read().objects, &command);
+        let pausing = clusters_to_pause(&self.feed.read().objects, &command);
         let is_rollout = command.pace().is_some();
         let volume_sizes = match command.inner() {
             Command::Apply { manifests, .. } => manifests
@@ -139,6 +149,10 @@ impl Service {
         }
         if !dry_run && version > before {
             outcome.warnings.extend(self.await_labels(version).await);
+        }
+        if !dry_run {
+            let policies = answering.union(&pausing).map(|name| self.await_policy(name));
+            outcome.warnings.extend(join_all(policies).await.into_iter().flatten());
         }
         if kills {
             outcome.warnings.extend(self.await_kills(version).await);
@@ -180,24 +194,68 @@ impl Service {
         }
     }
 
-    /// Waits until each cluster that the transaction changed has it in some volume's label, so that a request
+    /// Waits until each cluster that the transaction changed has it in labels in [`COPIES`] zones, so that a request
     /// which was acknowledged outlives the store. Returns a warning for each that hasn't.
     async fn await_labels(&self, version: u64) -> Vec<String> {
-        let holders: BTreeMap<String, BTreeSet<String>> = {
+        let holders: BTreeMap<String, BTreeMap<String, BTreeSet<String>>> = {
             let view = self.feed.read();
             let changes = view.since(version.saturating_sub(1)).into_iter().flatten();
             let changed =
                 changes.filter(|it| it.version == version && matches!(it.change, Change::Cluster(..)));
-            let hosts = |name| view.objects.volumes_of(name).map(|(_, volume)| volume.host.clone()).collect();
-            changed.filter_map(|it| it.change.cluster()).map(|name| (name.into(), hosts(name))).collect()
+            let zones = |name| {
+                let mut zones: BTreeMap<String, BTreeSet<String>> = BTreeMap::new();
+                for (_, volume) in view.objects.volumes_of(name) {
+                    zones.entry(volume.zone.clone()).or_default().insert(volume.host.clone());
+                }
+                zones
+            };
+            changed.filter_map(|it| it.change.cluster()).map(|name| (name.into(), zones(name))).collect()
         };
-        let confirm = async |(name, hosts): (String, BTreeSet<String>)| {
-            let saves = hosts.iter().map(|host| Box::pin(self.relay.until_labelled(host, version)));
-            let is_saved = hosts.is_empty() || timeout(LABEL_PATIENCE, select_all(saves)).await.is_ok();
-            (!is_saved)
-                .then(|| format!("no host of {name} has saved this yet, so only the orchestrator has it"))
+        let confirm = async |(name, zones): (String, BTreeMap<String, BTreeSet<String>>)| {
+            let saves = |hosts: &BTreeSet<String>| {
+                let hosts = hosts.clone().into_iter();
+                select_all(
+                    hosts
+                        .map(|host| Box::pin(async move { self.relay.until_labelled(&host, version).await })),
+                )
+            };
+            let saves = FuturesUnordered::from_iter(zones.values().map(saves));
+            let needed = zones.len().min(COPIES);
+            match saves.take(needed).take_until(sleep(LABEL_PATIENCE)).count().await {
+                saved if saved == needed => None,
+                0 => Some(format!("no host of {name} has saved this yet, so only the orchestrator has it")),
+                saved => Some(format!(
+                    "hosts of {name} have saved this in only {saved} of the {needed} zones that it takes to outlive \
+                     the orchestrator's store"
+                )),
+            }
         };
         join_all(holders.into_iter().map(confirm)).await.into_iter().flatten().collect()
+    }
+
+    /// Sees to it that the coordinators hold what the request holds, even if the operator hangs. Returns a warning if
+    /// they may not know of a pause.
+    async fn await_policy(&self, name: &str) -> Option<String> {
+        let heard = async {
+            let operators_turn = Instant::now() + OPERATOR_PATIENCE;
+            loop {
+                let seen = self.observer.observe(name).await?;
+                let snapshot = self.feed.read().objects.snapshot(name)?;
+                let Some(change) = ebb_plan::urgent_policy(&snapshot, &seen, jiff::Timestamp::now()) else {
+                    return Some(());
+                };
+                if Instant::now() >= operators_turn {
+                    let _ =
+                        self.observer.ask(name, &AdminRequest::Change { fence: seen.fence, change }).await;
+                }
+                sleep(POLICY_POLL).await;
+            }
+        };
+        let has_heard = timeout(POLICY_PATIENCE, heard).await.is_ok_and(|heard| heard.is_some());
+        let is_paused = self.feed.read().objects.clusters.get(name).is_some_and(|it| it.requests.paused);
+        (is_paused && !has_heard).then(|| {
+            format!("the coordinators of {name} have not confirmed the pause, so data may move until they hear of it")
+        })
     }
 
     /// Waits for the agents whose pods the transaction deleted, and returns a warning for each that is silent.
@@ -280,7 +338,15 @@ impl Service {
             (objects.snapshot_with(lookup::cluster(objects, name)?.clone()), objects.version)
         };
         let last_seen = self.observer.last_seen(snapshot.cluster.id);
-        let awaited = snapshot.hosts.iter().find(|(name, host)| host.ready && !self.relay.has_joined(name));
+        let unseen = || snapshot.hosts.iter().filter(|(name, _)| !self.relay.has_joined(name));
+        let holds_removals = || {
+            let holders = snapshot.volumes.values().filter_map(|it| snapshot.hosts.get_key_value(&it.host));
+            let unseen = holders.filter(|(name, host)| !host.forgotten && !self.relay.has_joined(name));
+            let by_zone = BTreeMap::from_iter(unseen.map(|(name, host)| (&host.zone, (name, host))));
+            let is_removing = snapshot.volumes.keys().any(|&member| snapshot.stage(member).is_some());
+            by_zone.values().next().copied().filter(|_| is_removing && by_zone.len() >= COPIES)
+        };
+        let awaited = unseen().find(|(_, host)| host.ready).or_else(holds_removals);
         let hindsight = ebb_plan::Hindsight {
             awaited_host: awaited.map(|(name, _)| name.as_str()),
             last_seen: last_seen.as_deref(),
@@ -384,6 +450,17 @@ impl Service {
         };
         self.relay.ask_log(&host, pod, from).await
     }
+}
+
+/// Those that have coordinators to tell.
+fn clusters_to_pause(objects: &Objects, command: &Command) -> BTreeSet<String> {
+    let names = match command.inner() {
+        Command::Pause { cluster, paused: true } => vec![cluster.clone()],
+        Command::Each { clusters, action: Action::Pause } => select(objects, clusters).unwrap_or_default(),
+        _ => Vec::new(),
+    };
+    let runs = |name: &String| lookup::running_cluster(objects, name).is_ok_and(|it| it.state.initialised);
+    names.into_iter().filter(runs).collect()
 }
 
 pub fn unexpected_reply() -> Error {

@@ -24,7 +24,7 @@ pub(crate) fn check_min_members(cluster: &Cluster, spec: &ClusterSpec) -> Result
     }
 }
 
-/// Refuses a spec that would put back a value which `ebb scale` has replaced since the last apply.
+/// Refuses a spec that would put back a value which `ebb scale` has replaced.
 pub fn check_keeps_scale(cluster: &Cluster, admission: &Admission) -> Result<()> {
     let (file, now) = (&admission.spec, &cluster.spec);
     let was = |same: &dyn Fn(&ClusterSpec) -> bool| cluster.requests.scaled_away.iter().any(same);
@@ -65,6 +65,35 @@ pub fn check_keeps_scale(cluster: &Cluster, admission: &Admission) -> Result<()>
         cluster.name(),
         undone.join(", ")
     )))
+}
+
+/// What is left of [`ebb_api::Requests::scaled_away`] once a spec is applied. Only a file that changes a key takes that
+/// key over from `ebb scale`. An edit of the live object, which counts as forced, brings no file up to date.
+pub fn scaled_away_after(cluster: &Cluster, admission: &Admission, is_forced: bool) -> Vec<ClusterSpec> {
+    fn follow<T: PartialEq + Clone>(old: &mut T, now: &T, new: &T, is_forced: bool) {
+        if new != now && (!is_forced || old == now) {
+            old.clone_from(new);
+        }
+    }
+    let (now, new) = (&cluster.spec, &admission.spec);
+    let size = |spec: &ClusterSpec| (spec.members, spec.zones.clone());
+    let mut left = cluster.requests.scaled_away.clone();
+    for old in &mut left {
+        let mut old_size = size(old);
+        follow(
+            &mut old_size,
+            &size(now),
+            &size(new),
+            is_forced || admission.layout.zones == cluster.layout.zones,
+        );
+        (old.members, old.zones) = old_size;
+        follow(&mut old.coordinator_zones, &now.coordinator_zones, &new.coordinator_zones, is_forced);
+        follow(&mut old.drain_rate, &now.drain_rate, &new.drain_rate, is_forced);
+        follow(&mut old.volume_size, &now.volume_size, &new.volume_size, is_forced);
+    }
+    let scaled = |spec: &ClusterSpec| (size(spec), spec.coordinator_zones, spec.drain_rate, spec.volume_size);
+    left.retain(|old| scaled(old) != scaled(new));
+    left
 }
 
 /// Judges a snapshot in which `hosts` have just been put in maintenance. Their replicas are not rebuilt while they

@@ -38,9 +38,9 @@ mod world;
 mod zones;
 
 pub use admission::{apply, cancel, check_hosts, replace, scale};
-pub use guards::{check_keeps_scale, check_maintenance};
+pub use guards::{check_keeps_scale, check_maintenance, scaled_away_after};
 pub use names::name_members;
 pub use pods::{directory, missing_pods};
 pub use preview::{placement_question, refine_preview};
 pub use status::{Hindsight, status, status_with};
-pub use step::{Orders, Step, next_step, record_verified};
+pub use step::{Orders, Step, next_step, record_verified, urgent_policy};

@@ -97,11 +97,17 @@ impl<'a> Membership<'a> {
         for (zone, members) in zones {
             plan.size_zone(world, &disks, zone, members);
         }
-        if plan.obstacle.is_none() && plan.leavers.values().any(|cause| matches!(cause, Cause::Surplus)) {
+        if plan.obstacle.is_none() && plan.gives_up_room(world) {
             // The request may have been admitted while the size of the data was unknown.
             plan.obstacle = Forecast::new(world, &plan, Goal::NoWorse(Limit::Move)).problem(world);
         }
         plan
+    }
+
+    /// Whether the cluster is to have fewer members, or smaller volumes.
+    pub fn gives_up_room(&self, world: &World) -> bool {
+        self.leavers.values().any(|cause| *cause == Cause::Surplus)
+            || world.staying().any(|member| member.volume.size > world.cluster.spec.volume_size.0)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -118,7 +124,7 @@ impl<'a> Membership<'a> {
     }
 
     fn replace_the_dead(&mut self, world: &World) {
-        // A verified leaver's pod is stopped, and it may be waiting for these very replacements.
+        // A verified leaver's pod is not recreated, and it may be waiting for these very replacements.
         let is_draining = |member: &&Member| member.stage.is_some_and(|stage| stage < Stage::Verified);
         let under_way = world.members().filter(is_draining).filter(|member| is_dead(world, member)).count();
         // With its whole zone out there is nowhere to put a replacement.

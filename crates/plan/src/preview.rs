@@ -163,7 +163,8 @@ fn copy_rate(world: &World, plan: &Membership) -> u64 {
 
 fn warnings(world: &World, plan: &Membership) -> Vec<String> {
     let mut warnings: Vec<String> = plan.obstacle.iter().cloned().collect();
-    if world.observation.is_none() && !plan.leavers.is_empty() {
+    let is_unmeasured = world.observation.is_none_or(Observation::is_registering);
+    if is_unmeasured && (!plan.leavers.is_empty() || plan.gives_up_room(world)) {
         warnings.push("the database did not answer, so room for the data is checked when it does".into());
     }
     if world.cluster.requests.paused {

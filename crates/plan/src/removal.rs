@@ -9,7 +9,8 @@
 //! | wanted back | wait | record `cancelled` | include | include | as above |
 //!
 //! The ledger grants nothing: every cell acts on what was just observed, and `verify` and `destroy` each need a
-//! proof of their own. Retirement is the point of no return, and the coordinators say whether it has passed.
+//! proof of their own. The record `verified` is the point of no return, so that a cancel is either before it or after
+//! it. The coordinators retire a member only at the second proof, but a store that was lost may have missed all that.
 
 use ebb_api::Stage;
 use ebb_protocol::admin::Standing;
@@ -33,9 +34,9 @@ pub enum Next {
     /// Lift the exclusion. `cancelled` is recorded only once that is seen to have worked.
     Include,
     Record(Stage),
-    /// Prove and retire, then record `verified`.
+    /// Prove, then record `verified`.
     Verify,
-    /// Take a ticket, prove again, and delete the volume.
+    /// Take a ticket, prove again and retire, and delete the volume.
     Destroy,
 }
 

@@ -192,3 +192,8 @@ fn quorum_survives(world: &World, batch: &BTreeSet<MemberId>) -> bool {
         None => 2 * quorum.voters.iter().filter(left).count() > quorum.voters.len(),
     }
 }
+
+/// Some member has been given a config that has yet to be settled, so the present latency may be its doing.
+pub fn has_begun_a_trial(world: &World) -> bool {
+    world.state.settled_config.is_some_and(|settled| world.staying().any(|member| member.assigned != settled))
+}

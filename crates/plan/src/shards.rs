@@ -24,7 +24,8 @@ fn first_sharding(world: &World) -> Sharding {
 
 /// As far as is known.
 pub fn present(world: &World) -> usize {
-    first_sharding(world).with_count(world.observation.map_or(0, |seen| seen.shards.total)).count()
+    let total = world.observation.map_or(world.state.shards, |seen| seen.shards.total);
+    first_sharding(world).with_count(total).count()
 }
 
 /// The number that the cluster is created with, if the spec's can be met.

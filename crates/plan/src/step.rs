@@ -43,8 +43,10 @@ pub enum Step {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Orders {
     pub changes: Vec<Change>,
-    /// To prove and retire, and then record with [`record_verified`].
+    /// To prove, and then record with [`record_verified`].
     pub verify: BTreeSet<MemberId>,
+    /// To prove and retire. They have no volume, and so no place in the ledger.
+    pub retire: BTreeSet<MemberId>,
     /// To take a ticket for, prove again and delete. Some may be tombstones whose proof has lapsed.
     pub destroy: BTreeSet<MemberId>,
 }
@@ -72,18 +74,23 @@ pub fn next_step(snapshot: &Snapshot, observation: Option<&Observation>, lease: 
     }
 }
 
-/// Records the leavers of a proof as verified, and stops their pods.
+/// Records the leavers of a proof as verified.
 pub fn record_verified(snapshot: &Snapshot, members: &BTreeSet<MemberId>, proof: &Proof) -> Vec<Write> {
     let proved = proof.leavers.iter().map(|(member, _)| *member);
     let due =
         proved.filter(|member| members.contains(member) && snapshot.stage(*member) == Some(Stage::Drained));
-    let writes = |member| {
-        [
-            record(snapshot, member, Stage::Verified, Some(ProofSummary::of(proof, member))),
-            Write::DeletePod { member },
-        ]
-    };
-    due.flat_map(writes).collect()
+    due.map(|member| record(snapshot, member, Stage::Verified, Some(ProofSummary::of(proof, member))))
+        .collect()
+}
+
+/// The policy that the coordinators must have before a person is told that a pause, a cap or maintenance is in force,
+/// if they lack it. It needs no lease, since it lifts no pause and the operator would send the same.
+pub fn urgent_policy(snapshot: &Snapshot, seen: &Observation, now: Timestamp) -> Option<Change> {
+    let (wanted, had) = (policy(&World::new(snapshot, Some(seen), now)), &seen.policy);
+    let wanted = Policy { paused: wanted.paused || had.paused, ..wanted };
+    let is_met = (wanted.paused, wanted.drain_rate) == (had.paused, had.drain_rate)
+        && wanted.resting.is_subset(&had.resting);
+    (!is_met).then_some(Change::SetPolicy(wanted))
 }
 
 /// Writes that are being gathered into one batch.
@@ -177,8 +184,11 @@ fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> S
     take_up_request(world, &mut draft);
     keep_books(world, &mut draft);
     announce_sidelined(world, seen, &mut draft);
+    // Sizes aren't known while members register, so it may only seem that the data fits.
+    let awaits_sizes = seen.is_registering() && plan.gives_up_room(world);
+    resize_volumes(world, plan.obstacle.is_none() && !awaits_sizes, &mut draft);
     if !paused {
-        if !crate::shards::splits_are_due(world, seen) {
+        if !crate::shards::splits_are_due(world, seen) && !awaits_sizes {
             mark_leavers(world, &plan, &mut draft);
             add_joiners(world, &plan, &mut draft);
         }
@@ -225,7 +235,8 @@ fn begin_operation(world: &World, draft: &mut Draft, what: &str, by: &str) {
     let request = world.cluster.requests.latest.number;
     let id = world.state.operation.as_ref().map_or(1, |last| last.id + 1).max(request);
     let base = world.running_operation().cloned().unwrap_or(fresh);
-    let usual_micros = gate::usual_micros(world.observation);
+    let before_the_trial = base.usual_micros.filter(|_| rollout::has_begun_a_trial(world));
+    let usual_micros = before_the_trial.or_else(|| gate::usual_micros(world.observation));
     draft.state.operation =
         Some(Operation { id, request, usual_micros, what: what.into(), by: by.into(), ..base });
 }
@@ -265,6 +276,7 @@ fn keep_books(world: &World, draft: &mut Draft) {
         draft.state.coordinators = voters;
     }
     draft.state.presumed = false;
+    draft.state.shards = crate::shards::present(world);
     draft.state.lineage = draft.state.lineage.max(world.observation.map_or(0, |seen| seen.quorum.lineage));
     if let Some((operation, milestone)) = draft.state.operation.as_mut().zip(drain::next_milestone(world)) {
         operation.milestone = Some(milestone);
@@ -272,8 +284,12 @@ fn keep_books(world: &World, draft: &mut Draft) {
     }
     draft.state.configs = world.members().map(|member| (member.id, member.assigned)).collect();
     draft.state.displaced.retain(|&member| world.snapshot.stage(member).is_some());
+}
+
+/// A smaller size waits with the rest of its request until the data is known to fit.
+fn resize_volumes(world: &World, may_shrink: bool, draft: &mut Draft) {
     let size = world.cluster.spec.volume_size.0;
-    let resized = world.staying().filter(|member| member.volume.size != size);
+    let resized = world.staying().filter(|it| it.volume.size < size || (it.volume.size > size && may_shrink));
     draft.writes.extend(resized.map(|member| Write::ResizeVolume { member: member.id, size }));
 }
 
@@ -319,7 +335,9 @@ fn advance_ledger(world: &World, removals: &BTreeMap<MemberId, Next>, draft: &mu
         // Coordinators that were recovered from old disks can need a verified member again.
         let needed = !matches!(Seen::of(member), Seen::Drained | Seen::Retired) && member.host_is_ready();
         match (member.stage, member.pod) {
-            (Some(Stage::Verified), Some(_)) if !needed => draft.writes.push(Write::DeletePod { member: id }),
+            (Some(Stage::Verified), Some(_)) if member.is_retired() => {
+                draft.writes.push(Write::DeletePod { member: id })
+            }
             (Some(Stage::Verified), None) if needed => draft.restart_pod(id, member.assigned),
             _ => {}
         }
@@ -382,7 +400,8 @@ fn orders(
     let late = world.snapshot.tombstones.iter().filter(is_late).map(|gone| gone.member);
     Orders {
         changes,
-        verify: at(Next::Verify).chain(drained_strays.into_iter().filter(|_| !requests.paused)).collect(),
+        verify: at(Next::Verify).collect(),
+        retire: drained_strays.into_iter().filter(|_| !requests.paused).collect(),
         destroy: at(Next::Destroy).chain(late.filter(|_| !requests.hold_removals())).collect(),
     }
 }

@@ -137,7 +137,7 @@ impl<'a> World<'a> {
 
     /// A growth isn't over until the new members have their share. Any other rebalancing goes on after convergence.
     pub fn is_filling_newcomers(&self) -> bool {
-        let moving = self.observation.is_some_and(|seen| !seen.balanced) && !self.cluster.requests.paused;
+        let moving = self.observation.is_some_and(|seen| !seen.balanced);
         moving && self.staying().any(|member| self.is_newcomer(member))
     }
 

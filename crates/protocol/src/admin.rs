@@ -36,6 +36,11 @@ pub enum AdminRequest {
     },
     /// Like `Observe`, but members, copies and writable shards count only on what members say after it has arrived.
     Ping,
+    /// Like [`Change::ProveAndRetire`], but those that pass can still be called back.
+    Prove {
+        fence: u64,
+        leavers: BTreeSet<MemberId>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use ebb_protocol::{ClusterId, MemberId};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{History, Metadata, OperatorState};
+use super::{History, Metadata, OperatorState, Uid};
 use crate::ClusterSpec;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,7 +79,10 @@ pub struct Requests {
     /// Retiring hosts that it doesn't leave until a rollout comes to it.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub stays_on: BTreeSet<String>,
-    /// The specs that `ebb scale` has replaced since the last apply, oldest first. A file may still hold any of them.
+    /// What people last asked of the hosts of its volumes, so that more labels than a host's own hold it.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub hosts: BTreeMap<Uid, HostRequests>,
+    /// The specs that `ebb scale` has replaced, oldest first. A file may still hold any of them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub scaled_away: Vec<ClusterSpec>,
     /// The spec that the running operation started from. Set when a change is accepted, and cleared by
@@ -96,7 +99,7 @@ pub struct Requests {
     /// incomplete. Pods are kept running, but no member is added or removed until a spec is applied or the
     /// operator has accounted for every member.
     pub adopted: bool,
-    /// Adopted from labels that may have missed a pause. The operator asks the coordinators before it does anything.
+    /// The store and the labels may have missed a pause. The operator asks the coordinators before it does anything.
     pub pause_unchecked: bool,
     /// `ebb recover` went on without members that it couldn't name, so any volume that turns up is kept.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -105,6 +108,16 @@ pub struct Requests {
     pub spec_history: History,
     /// Of `paused`.
     pub pause_history: History,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", default)]
+pub struct HostRequests {
+    pub retiring: bool,
+    pub forgotten: bool,
+    pub maintenance_until: Option<Timestamp>,
+    /// The host's own, just after the request.
+    pub history: History,
 }
 
 impl Requests {

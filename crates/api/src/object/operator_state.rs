@@ -25,6 +25,8 @@ pub struct OperatorState {
     pub coordinators: Vec<MemberId>,
     /// The highest that the coordinators have had. The orchestrator never lets it fall.
     pub lineage: Lineage,
+    /// The number of shards as last observed, for requests that come while the database doesn't answer.
+    pub shards: usize,
     /// The config that each member's next pod gets.
     pub configs: BTreeMap<MemberId, Config>,
     pub operation: Option<Operation>,
@@ -51,6 +53,7 @@ impl Default for OperatorState {
             presumed: false,
             coordinators: Vec::new(),
             lineage: 0,
+            shards: 0,
             configs: BTreeMap::new(),
             operation: None,
             rollback: None,
@@ -98,7 +101,8 @@ pub struct Operation {
     /// Members from this id on were created for it.
     pub first_member: MemberId,
     pub milestone: Option<Milestone>,
-    /// The mean time of a client's request just before the newest request that it covers, if there were any.
+    /// The mean time of a client's request just before the newest request that it covers, if there were any, or
+    /// before the config that is on trial.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub usual_micros: Option<u64>,
 }

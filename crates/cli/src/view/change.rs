@@ -23,12 +23,17 @@ pub fn plan(outcome: &Outcome) -> String {
 
 fn preview(preview: &Preview, dry_run: bool) -> String {
     let effect = match preview.effect {
-        Effect::Unchanged => "spec unchanged",
+        Effect::Unchanged if preview.changes.is_empty() => "spec unchanged",
+        Effect::Unchanged => "relabelled",
         Effect::Created => "created",
         Effect::Changed => "changed",
         Effect::Restored => "restored on its kept volumes",
     };
-    let would_be = if dry_run && preview.effect != Effect::Unchanged { "would be " } else { "" };
+    let would_be = if dry_run && (preview.effect != Effect::Unchanged || !preview.changes.is_empty()) {
+        "would be "
+    } else {
+        ""
+    };
     let mut text = format!("{}: {would_be}{effect} (generation {})\n", preview.name, preview.generation);
     text += &summary(preview).indented();
     if dry_run {

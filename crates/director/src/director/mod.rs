@@ -263,7 +263,13 @@ impl Director {
                 AdminReply::Refused(refusal)
             }
             AdminRequest::Change { fence, change: Change::ProveAndRetire(leavers) } => {
-                let Err(refusal) = self.proofs.begin(self.facts.view(map), id, fence, leavers) else {
+                let Err(refusal) = self.proofs.begin(self.facts.view(map), id, fence, leavers, true) else {
+                    return;
+                };
+                AdminReply::Refused(refusal)
+            }
+            AdminRequest::Prove { fence, leavers } => {
+                let Err(refusal) = self.proofs.begin(self.facts.view(map), id, fence, leavers, false) else {
                     return;
                 };
                 AdminReply::Refused(refusal)

@@ -54,7 +54,7 @@ fn a_file_that_would_undo_a_scale_is_refused_unless_forced() {
     assert!(model.command(apply("members: 12, drainRate: 9MiB"), true).is_ok());
     assert!(model.command(Command::Forced(stale.clone().into()), true).is_ok());
 
-    model.ask(apply("members: 15, drainRate: 9MiB"));
+    model.ask(apply("members: 12, drainRate: 8MiB"));
     model.ask(stale);
 }
 
@@ -137,6 +137,8 @@ fn a_waiting_change_gives_way_to_a_later_request_and_waits_after_an_old_store() 
     model.ask(cancel());
     model.run_for(1);
     model.restore_store(before_the_cancel);
+    // The labels are no news to the orchestrator that follows.
+    model.restore_store(model.saved.len());
     model.run_for(20);
     assert_eq!((model.snapshot().cluster.spec.members, rollout(&model).state), (10, RolloutState::Halted));
 }

@@ -57,13 +57,13 @@ fn a_cancel_brings_back_every_leaver_that_is_not_retired() {
 fn a_cancel_that_comes_after_retirement_fills_the_gap_with_new_members() {
     let mut model = Model::cluster("members: 15");
     model.ask(scale(14));
-    model.run_until_stage(Stage::Drained);
-    // The coordinators retire the leavers, and the operator dies before the ledger hears of it.
-    model.crash = Some(Crash { at_effect: model.effects, after_it: true, everything: false });
+    model.run_until_stage(Stage::Verified);
+    // The operator takes a ticket, has the coordinators retire the leavers, and dies.
+    model.crash = Some(Crash { at_effect: model.effects + 1, after_it: true, everything: false });
     model.step();
     let retired = model.database.seen.members.iter().filter(|view| view.standing == Standing::Retired);
     let retired: BTreeSet<_> = retired.map(|view| view.spec.id).collect();
-    assert!(!retired.is_empty() && model.reached(Stage::Verified).is_empty());
+    assert!(!retired.is_empty() && model.reached(Stage::Destroyed).is_empty());
 
     model.ask(cancel());
     model.converge();

@@ -10,7 +10,7 @@ use ebb_api::{
     Change, Cluster, Error, ErrorKind, Host, Metadata, Pod, Result, SetAside, Stage, Volume, VolumeLabel,
     member_name, validate_name,
 };
-use ebb_protocol::{ClusterId, guard::Guard};
+use ebb_protocol::{COPIES, ClusterId, guard::Guard};
 
 use super::{Entry, Grave, Transaction};
 
@@ -38,11 +38,14 @@ impl Transaction<'_> {
                     self.warn(Some(cluster), "StrayVolume", message);
                 }
                 set_aside.push(folder);
-            } else if self.adopt_volume(&label, volume, running) {
+            } else if self.adopt_volume(&label, volume, running) | self.adopt_host_requests(&label) {
                 clusters.insert(label.volume.cluster);
             }
         }
-        self.core.has_adopted |= !clusters.is_empty();
+        // In this very transaction, since the labels are no news to the store after it.
+        if !clusters.is_empty() && !std::mem::replace(&mut self.core.has_adopted, true) {
+            self.halt_rollouts_of_old_store();
+        }
         for cluster in clusters {
             let message =
                 format!("the store was lost or old; rebuilt from the volumes on {}", host.metadata.name);
@@ -90,10 +93,28 @@ impl Transaction<'_> {
     /// After a start the store may be an old copy, which only the agents can reveal. So nothing is decided from it
     /// until each has joined or has been given up on.
     fn awaited_host(&self) -> Option<String> {
-        let may_be_old = !self.core.is_current || self.core.has_adopted;
+        let is_rebuilding = self.objects().clusters.values().any(|cluster| cluster.requests.adopted);
+        let may_be_old = !self.core.is_current || self.core.has_adopted || is_rebuilding;
         let host =
             self.objects().hosts.values().find(|host| may_be_old && host.ready && self.must_rejoin(host))?;
         Some(format!("host {} has yet to rejoin after the restart", host.metadata.name))
+    }
+
+    /// A host that has been given up on may have the only label with a pause, so the coordinators are asked instead.
+    pub(super) fn end_roll_call(&mut self) {
+        if self.core.has_called_the_roll || self.core.is_current || self.awaited_host().is_some() {
+            return;
+        }
+        self.core.has_called_the_roll = true;
+        let is_in_doubt = |cluster: &&Cluster| {
+            cluster.state.initialised
+                && !cluster.requests.paused
+                && self.hosts_of(cluster.name()).any(|host| !host.forgotten && self.must_rejoin(host))
+        };
+        for mut cluster in Vec::from_iter(self.objects().clusters.values().filter(is_in_doubt).cloned()) {
+            cluster.requests.pause_unchecked = true;
+            self.put_cluster(cluster);
+        }
     }
 
     /// Before a person's request. A store that has proved to be old may not know every host, so it gives those a
@@ -108,10 +129,7 @@ impl Transaction<'_> {
     /// Before a decision of the operator's, which also needs some label of the cluster to have been seen.
     pub(super) fn check_store_is_current(&self, cluster: &str) -> Result<()> {
         let objects = self.objects();
-        let hosts = || {
-            let hosts = objects.volumes_of(cluster).filter_map(|(_, volume)| objects.hosts.get(&volume.host));
-            hosts.filter(|host| !host.forgotten)
-        };
+        let hosts = || self.hosts_of(cluster).filter(|host| !host.forgotten);
         let is_unseen = objects.clusters.get(cluster).is_some_and(|cluster| cluster.state.initialised)
             && hosts().next().is_some()
             && hosts().all(|host| self.must_rejoin(host));
@@ -120,6 +138,26 @@ impl Transaction<'_> {
             .or(unseen)
             .filter(|_| Guard::HostsRejoinFirst.holds())
             .map_or(Ok(()), |why| Err(Error::conflict(why)))
+    }
+
+    /// Before a step of a removal that can't be taken back. A request counts as saved once hosts in [`COPIES`] zones have
+    /// it, so it can't have been missed if those that have yet to show their labels are in fewer.
+    pub(super) fn check_no_request_is_missed(&self, cluster: &str) -> Result<()> {
+        let unseen = self.hosts_of(cluster).filter(|host| !host.forgotten && self.must_rejoin(host));
+        if BTreeSet::from_iter(unseen.map(|host| &host.zone)).len() < COPIES
+            || !Guard::HostsRejoinFirst.holds()
+        {
+            return Ok(());
+        }
+        Err(Error::conflict(format!(
+            "hosts of {cluster} in {COPIES} zones have yet to rejoin after the restart, and may know of a later request"
+        )))
+    }
+
+    /// One for each of its volumes.
+    pub(super) fn hosts_of<'s>(&'s self, cluster: &'s str) -> impl Iterator<Item = &'s Host> {
+        let objects = self.objects();
+        objects.volumes_of(cluster).filter_map(|(_, volume)| objects.hosts.get(&volume.host))
     }
 
     pub(super) fn was_destroyed(&self, volume: &Volume) -> bool {

@@ -152,6 +152,7 @@ impl Transaction<'_> {
             host.history.note_edit(self.core.run);
             self.put_host(host);
         }
+        self.note_host_requests(names);
         self.void_plans();
         Ok(())
     }
@@ -309,9 +310,8 @@ impl Transaction<'_> {
             format!("destroyed {name} and its {} volumes", self.destroy_cluster(&cluster, &repeated)?)
         } else {
             self.remove_pods_of(name);
-            (cluster.requests.deleted, cluster.requests.paused) = (true, false);
+            cluster.requests.deleted = true;
             cluster.requests.spec_history.note_edit(self.core.run);
-            cluster.requests.pause_history.note_edit(self.core.run);
             self.put_cluster(cluster);
             let kept = self.objects().volumes_of(name).count();
             format!(

@@ -120,6 +120,7 @@ impl Transaction<'_> {
         let ticket_age =
             if Guard::Ticket.holds() { self.check_ticket(ticket, proof, seen)? } else { Time::ZERO };
         self.check_store_is_current(name)?;
+        self.check_no_request_is_missed(name)?;
         self.check_witnesses(name, proof)?;
         let (mut volumes, mut renewed) = (BTreeSet::new(), 0);
         for &member in members {

@@ -13,6 +13,7 @@ mod commands;
 mod destroy;
 mod disks;
 mod fleet;
+mod host_requests;
 mod identity;
 mod invariants;
 mod operate;
@@ -99,6 +100,8 @@ pub struct Core {
     is_current: bool,
     /// The store has proved to be lost or old.
     has_adopted: bool,
+    /// Every host has joined or been given up on since the start.
+    has_called_the_roll: bool,
     /// When each host's name was last claimed by an agent that was refused.
     contested: BTreeMap<String, Time>,
     /// When each agent that has joined since the start was last heard.
@@ -123,6 +126,7 @@ impl Core {
             restored_version: 0,
             is_current: false,
             has_adopted: false,
+            has_called_the_roll: false,
             contested: BTreeMap::new(),
             objects: Objects::default(),
             graves: BTreeMap::new(),

@@ -178,6 +178,9 @@ impl Transaction<'_> {
                 "`destroyed` is recorded only together with the deletion, on a proof",
             ));
         }
+        if *stage == Stage::Verified {
+            self.check_no_request_is_missed(working.cluster.name())?;
+        }
         let last = self.objects().newest_record(working.cluster.id, *member_id).map(|last| last.stage);
         if !stage.may_follow(last) {
             let last = last.map_or("not in the ledger".into(), |last| last.to_string());

@@ -71,16 +71,6 @@ impl Transaction<'_> {
         self.check_ready_for_requests()?;
         for stored in Vec::from_iter(self.objects().rollouts.values().filter(|it| it.is_open()).cloned()) {
             let mut rollout = stored.clone();
-            let is_old =
-                self.core.has_adopted && rollout.metadata.resource_version <= self.core.restored_version;
-            if is_old && Guard::OldStoreHaltsRollout.holds() {
-                let first = stored.open_steps().next().expect("it is open");
-                self.halt(
-                    &mut rollout,
-                    &first.cluster,
-                    "the store was put back, and may have missed a cancel".into(),
-                );
-            }
             if self.follow_steps(&mut rollout, observed) || !Guard::RolloutWaitsOutTrouble.holds() {
                 self.start_steps(&mut rollout, observed);
             }
@@ -89,6 +79,15 @@ impl Transaction<'_> {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn halt_rollouts_of_old_store(&mut self) {
+        let is_open = |rollout: &&Rollout| rollout.is_open() && Guard::OldStoreHaltsRollout.holds();
+        for mut rollout in Vec::from_iter(self.objects().rollouts.values().filter(is_open).cloned()) {
+            let first = rollout.open_steps().next().expect("it is open").cluster.clone();
+            self.halt(&mut rollout, &first, "the store was put back, and may have missed a cancel".into());
+            self.save_rollout(rollout);
+        }
     }
 
     /// Returns whether none of the steps under way is in trouble.

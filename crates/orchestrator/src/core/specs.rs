@@ -1,11 +1,11 @@
 //! Requests that change what a cluster should be. The planner judges each inside the transaction, so a refusal is
 //! immediate and whole whether or not an operator is running.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_api::{
-    Admission, Asked, Change, Cluster, ClusterSpec, Effect, Error, Manifest, Preview, Result, Revision,
-    Scale, Secret, Snapshot, member_name,
+    Admission, Asked, Change, Cluster, ClusterSpec, Effect, Error, Manifest, Metadata, Preview, Result,
+    Revision, Scale, Secret, Snapshot, member_name,
 };
 use ebb_protocol::{ClusterId, MemberId, admin::Observation};
 use rand::{Rng, distr::SampleString};
@@ -14,6 +14,8 @@ use super::{Observations, Transaction};
 use crate::lookup;
 
 const SCALED_SPECS_KEPT: usize = 8;
+/// Where `kubectl apply` keeps a copy of its file. No person sets it.
+const LAST_APPLIED: &str = "kubectl.kubernetes.io/last-applied-configuration";
 
 /// Who is asking, and what the databases looked like a moment ago.
 #[derive(Clone, Copy)]
@@ -44,7 +46,8 @@ impl Transaction<'_> {
         if !asker.is_forced {
             ebb_plan::check_keeps_scale(&snapshot.cluster, &admission)?;
         }
-        snapshot.cluster.requests.scaled_away.clear();
+        snapshot.cluster.requests.scaled_away =
+            ebb_plan::scaled_away_after(&snapshot.cluster, &admission, asker.is_forced);
         let what =
             if generation == 0 { format!("create with {} members", spec.members) } else { "apply".into() };
         Ok(self.accept(snapshot.cluster, admission, what, asker))
@@ -110,22 +113,30 @@ impl Transaction<'_> {
     }
 
     fn accept(&mut self, mut cluster: Cluster, admission: Admission, what: String, asker: Asker) -> Preview {
-        let Admission { spec, layout, replace, claims, preview } = admission;
+        let Admission { spec, layout, replace, claims, mut preview } = admission;
         let revised = spec != cluster.spec || layout != cluster.layout;
+        let known = self.objects().clusters.get(cluster.name());
+        let relabelled =
+            known.map(|known| relabelling(&known.metadata, &cluster.metadata)).unwrap_or_default();
+        // Such a request says nothing of the spec, so it doesn't confirm an adopted one.
+        let is_only_relabelled = !relabelled.is_empty() && !revised && !cluster.requests.deleted;
         let effect = match cluster.metadata.generation {
             0 => Effect::Created,
             _ if cluster.requests.deleted => Effect::Restored,
+            _ if is_only_relabelled => Effect::Unchanged,
             _ if revised || replace != cluster.requests.replace || cluster.requests.adopted => {
                 Effect::Changed
             }
             _ => Effect::Unchanged,
         };
         let before = cluster.revision();
-        if revised || matches!(effect, Effect::Created | Effect::Restored) {
+        if revised || is_only_relabelled || matches!(effect, Effect::Created | Effect::Restored) {
             cluster.metadata.generation += 1;
         }
         (cluster.spec, cluster.layout, cluster.requests.replace) = (spec, layout, replace);
-        (cluster.requests.deleted, cluster.requests.adopted) = (false, false);
+        preview.changes.extend(relabelled);
+        cluster.requests.deleted = false;
+        cluster.requests.adopted &= is_only_relabelled;
         // Asking for the restored spec accepts the rollback, which `wait` would otherwise go on reporting.
         cluster.state.rollback = None;
         let (name, generation) = (cluster.name().to_owned(), cluster.metadata.generation);
@@ -155,8 +166,20 @@ impl Transaction<'_> {
         by: &str,
     ) {
         cluster.requests.origin.get_or_insert(origin);
+        cluster.state.rollback = None;
         self.notice(Some(cluster.name()), "Requested", format!("{what}, by {by}"));
         let number = cluster.requests.latest.number + 1;
         cluster.requests.latest = Asked { number, what, by: by.into(), at: self.now.wall };
     }
+}
+
+/// The changes of labels and annotations, for a preview.
+fn relabelling(before: &Metadata, after: &Metadata) -> Vec<String> {
+    let changes = |what: &str, before: &BTreeMap<String, String>, after: &BTreeMap<String, String>| {
+        let differs = |key: &&String| *key != LAST_APPLIED && before.get(*key) != after.get(*key);
+        let keys = BTreeSet::from_iter(before.keys().chain(after.keys()).filter(differs));
+        (!keys.is_empty()).then(|| format!("{what}: {} changed", ebb_api::words::list(keys)))
+    };
+    let labels = changes("labels", &before.labels, &after.labels);
+    labels.into_iter().chain(changes("annotations", &before.annotations, &after.annotations)).collect()
 }

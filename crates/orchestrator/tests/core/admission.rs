@@ -128,3 +128,28 @@ fn a_cluster_whose_name_extends_another_keeps_to_its_own_members() {
     story.command(delete(Some("db"))).unwrap();
     assert_eq!(Vec::from_iter(story.objects().volumes.keys()), ["db-1-1"]);
 }
+
+#[test]
+fn labels_and_annotations_raise_the_generation_and_begin_no_operation() {
+    let mut story = Story::with_cluster();
+    let mut manifest = Manifest::new("db", ClusterSpec::new(10));
+    let mut apply = |manifest: &Manifest, generation| {
+        story.command(Command::Apply { manifests: vec![manifest.clone()], if_generation: Some(generation) })
+    };
+    manifest.metadata.labels.insert("tier".into(), "gold".into());
+    assert_eq!(apply(&manifest, 1).unwrap().clusters[0].changes, ["labels: tier changed"]);
+    manifest.metadata.annotations.insert("note".into(), "peak".into());
+    assert_fails(apply(&manifest, 1), ErrorKind::Conflict, "generation 2");
+    assert_eq!(apply(&manifest, 2).unwrap().clusters[0].generation, 3);
+    assert!(story.cluster().requests.origin.is_none());
+}
+
+#[test]
+fn a_retirement_is_not_blamed_for_an_earlier_rollback() {
+    let mut story = Story::with_cluster();
+    let Revision { spec, layout, .. } = story.cluster().revision();
+    story.write([Write::RollBack { spec, layout, reason: "no start".into() }]).unwrap();
+    story.send(Request::Join(Join::new("a-2", "a"))).unwrap();
+    story.command(Command::Retire { hosts: vec!["a-1".into()], undo: false }).unwrap();
+    assert_eq!(story.cluster().state.rollback, None);
+}

@@ -208,3 +208,54 @@ fn labels_from_the_first_release_are_ordered_by_generation() {
         assert_eq!((story.cluster().metadata.generation, story.cluster().spec.members), (2, 7));
     }
 }
+
+#[test]
+fn no_volume_goes_while_hosts_in_three_zones_may_know_of_a_later_request() {
+    let mut story = Story::with_verified_leaver();
+    let disks = story.objects().clone();
+    story.restart();
+    ["b", "c"].iter().for_each(|zone| rejoin_zone(&mut story, zone, &disks));
+    story.pass(7, &["a-1", "d-1", "e-1"]);
+    story.take_lease();
+    let ticket = story.ticket(LEAVER);
+    assert_fails(story.destroy(ticket, proof(2)), ErrorKind::Conflict, "may know of a later request");
+    rejoin_zone(&mut story, "d", &disks);
+    let ticket = story.ticket(LEAVER);
+    story.destroy(ticket, proof(2)).unwrap();
+}
+
+#[test]
+fn a_request_about_a_host_that_is_away_is_adopted_from_the_other_hosts() {
+    for (undo, is_lost) in [(false, false), (false, true), (true, false), (true, true)] {
+        let retire = |undo| Command::Retire { hosts: vec!["a-1".into()], undo };
+        let mut story = Story::with_cluster();
+        story.send(Request::Join(Join::new("a-2", "a"))).unwrap();
+        story.command(retire(!undo)).unwrap();
+        let (old_copy, stale) = (story.disk.clone(), story.objects().clone());
+        story.command(retire(undo)).unwrap();
+        let disks = story.objects().clone();
+        for order in [["a", "b"], ["b", "a"]] {
+            story.disk = if is_lost { BTreeMap::new() } else { old_copy.clone() };
+            story.restart();
+            for zone in order {
+                rejoin_zone(&mut story, zone, if zone == "a" { &stale } else { &disks });
+            }
+            assert_eq!(story.objects().hosts["a-1"].retiring, !undo);
+        }
+    }
+}
+
+#[test]
+fn the_coordinators_are_asked_about_a_pause_if_a_host_never_shows_its_labels() {
+    let mut story = Story::with_cluster();
+    let state = OperatorState { initialised: true, ..story.cluster().state.clone() };
+    story.write([Write::SetState(state.into())]).unwrap();
+    let disks = story.objects().clone();
+    story.restart();
+    rejoin(&mut story, &disks);
+    assert!(!story.cluster().requests.hold_removals());
+    story.restart();
+    ZONES[1..].iter().for_each(|zone| rejoin_zone(&mut story, zone, &disks));
+    story.pass(7, &["a-1"]);
+    assert!(story.cluster().requests.pause_unchecked);
+}

@@ -84,17 +84,27 @@ impl ToyDatabase {
                 self.observe()?;
                 self.change(fence, change).unwrap_or_else(AdminReply::Refused)
             }
+            AdminRequest::Prove { fence, leavers } => {
+                self.observe()?;
+                let proof = self.pass_fence(fence).and_then(|()| self.prove(&leavers));
+                proof.map_or_else(AdminReply::Refused, AdminReply::Proved)
+            }
             _ => AdminReply::Observation(Box::new(self.observe()?)),
         };
         self.summarise();
         Some(reply)
     }
 
-    fn change(&mut self, fence: u64, change: Change) -> Result<AdminReply, Refusal> {
+    fn pass_fence(&mut self, fence: u64) -> Result<(), Refusal> {
         if fence < self.seen.fence {
             return Err(Refusal::Fenced { fence: self.seen.fence });
         }
         self.seen.fence = fence;
+        Ok(())
+    }
+
+    fn change(&mut self, fence: u64, change: Change) -> Result<AdminReply, Refusal> {
+        self.pass_fence(fence)?;
         match change {
             Change::Admit(specs) => specs.into_iter().for_each(|spec| self.admit(spec)),
             Change::CreateShards { count } if self.seen.shards.total == 0 => {
@@ -125,7 +135,13 @@ impl ToyDatabase {
                 self.seen.quorum.target = (voters != self.seen.quorum.voters).then_some(voters);
             }
             Change::SetPolicy(policy) => self.seen.policy = policy,
-            Change::ProveAndRetire(members) => return self.prove(members).map(AdminReply::Proved),
+            Change::ProveAndRetire(members) => {
+                let proof = self.prove(&members)?;
+                for view in self.seen.members.iter_mut().filter(|view| members.contains(&view.spec.id)) {
+                    view.standing = Standing::Retired;
+                }
+                return Ok(AdminReply::Proved(proof));
+            }
             Change::Forget(ids) => self.seen.members.retain(|view| !ids.contains(&view.spec.id)),
             Change::CreateShards { .. } | Change::Bootstrap { .. } => {}
         }
@@ -156,19 +172,16 @@ impl ToyDatabase {
         });
     }
 
-    fn prove(&mut self, members: BTreeSet<MemberId>) -> Result<Proof, Refusal> {
+    fn prove(&mut self, members: &BTreeSet<MemberId>) -> Result<Proof, Refusal> {
         let whole = self.seen.shards.fully_replicated == self.seen.shards.total;
         if !whole || members.iter().any(|&id| self.member(id).is_some_and(|view| !view.drained)) {
             return Err(Refusal::Waiting("not yet".into()));
-        }
-        for view in self.seen.members.iter_mut().filter(|view| members.contains(&view.spec.id)) {
-            view.standing = Standing::Retired;
         }
         self.nonce += 1;
         let holders =
             self.seen.members.iter().filter(|view| view.replicas > 0 && view.standing == Standing::Active);
         let replicas: BTreeSet<_> = holders.map(|view| view.spec.id).collect();
-        let leavers = members.into_iter().map(|id| (id, self.seen.shards.total)).collect();
+        let leavers = members.iter().map(|&id| (id, self.seen.shards.total)).collect();
         Ok(Proof { nonce: self.nonce, map_version: 0, leavers, replicas })
     }
 
