@@ -19,7 +19,7 @@ Three more cases of the kind:
   reads neither tables nor segments itself, which would take minutes.
 
 **Cost.** An empty `*.suspect` file, which earlier releases ignore, remembers the table across restarts. A member with any data wakes about every 15 s, and reads 1 MiB
-of its log each time on average. A member whose log has an unreadable sector no longer starts, and must be replaced.
+of its log each time on average.
 
 **Tests.** `a_table_that_is_away_for_a_while_costs_nothing` in `crates/storage/tests/storage/holes.rs`, those of spill files and the log in `damage.rs` beside it,
 `crates/director/tests/model/damage.rs`, the simulator's `ReadErrors`, and `regressions/loss/passing_read_errors.py`.

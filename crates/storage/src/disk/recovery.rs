@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -14,6 +14,7 @@ use ebb_protocol::{DiskId, ShardId};
 use super::backlog;
 use super::block::invalid;
 use super::entry::{Arena, Head, StoredEntry};
+use super::log::bad_sectors;
 use super::log::frame::{Salt, sound_frames};
 use super::log::record::{self, Manifest, Record};
 use super::replica::{Replica, Stamp};
@@ -50,7 +51,7 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
     let mut buffer = Vec::with_capacity(lengths.map(|file| file.len() as usize).max().unwrap_or(0));
     let mut buffered = None;
     for &number in segments.iter().rev() {
-        read_segment(volume, number, &mut buffer)?;
+        recovered.damaged |= !read_segment(volume, number, &mut buffer)?;
         buffered = Some(number);
         if let Some(manifests) =
             replay(Salt::new(volume.first_disk_id, number), number, &buffer, &mut recovered)?
@@ -110,10 +111,9 @@ pub fn make_durable(volume: &Volume, found: &Recovered, rewrites_last_frame: boo
     }
 }
 
-/// A read that fails says nothing of what the segment holds, so the start fails and is tried again.
-fn read_segment(volume: &Volume, number: u64, buffer: &mut Vec<u8>) -> io::Result<()> {
-    buffer.clear();
-    File::open(volume.path(Kind::Segment, number))?.read_to_end(buffer).map(drop)
+/// Returns false if it has bad sectors.
+fn read_segment(volume: &Volume, number: u64, buffer: &mut Vec<u8>) -> io::Result<bool> {
+    bad_sectors::read(&File::open(volume.path(Kind::Segment, number))?, buffer)
 }
 
 fn unreadable(error: postcard::Error) -> io::Error {

@@ -1,5 +1,6 @@
 //! The process's one log. The event loop fills batches, and one thread syncs all that are waiting at once.
 
+pub mod bad_sectors;
 pub mod frame;
 pub mod record;
 pub mod scrub;
