@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A coordinator's disk hangs. Its replicas are rebuilt elsewhere, and its zone has a sound member that could vote.
 
 If `status` then says that the cluster survives the loss of 2 zones, it must: two other zones are stopped, and the

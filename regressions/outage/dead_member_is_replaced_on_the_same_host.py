@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A member that can't start on its host must be replaced on another host of the zone, so that the cluster converges.
 
 Host b-2 has no port left (as it might have no memory or threads left), and b-1 has plenty. The cluster grows, and one new member is

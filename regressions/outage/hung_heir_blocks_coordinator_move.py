@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Zone b has three members: a coordinator, one whose disk hangs, and a sound one. The coordinator's host is retired.
 
 The hung member's replicas have been rebuilt elsewhere, and a sound member can take the seat, so the retirement must

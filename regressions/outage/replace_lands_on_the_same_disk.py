@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """`ebb replace`, the remedy for a slow or suspect disk, must put the new member on another host when the zone has one.
 
 The syncs of everything that runs on host b-1 take 120 ms (strace delays them). Its member is sidelined, and the runbook says

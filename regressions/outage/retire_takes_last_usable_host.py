@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Zone b has two hosts, and `status` says that the disk of one can't be written to. The other is retired.
 
 `retire` never takes a zone's last usable host, so that must be refused with exit 3. In any case, a member of

@@ -10,6 +10,7 @@ use crate::log::LogPosition;
 use crate::membership::{NodeId, member_of, members_of};
 use crate::message::Body;
 use crate::node::Node;
+use crate::stalls::Stalls;
 use crate::store::encode;
 use crate::voters::{Situation, Step};
 use crate::{Machine, Round};
@@ -48,6 +49,7 @@ pub(crate) struct Leadership<M: Machine> {
     heard: BTreeMap<NodeId, Time>,
     asked: BTreeMap<MemberId, Time>,
     pub is_settled: bool,
+    pub stalls: Stalls,
     /// Each asker's nonce, and the entry proposed for it.
     vouching: BTreeMap<MemberId, (u64, LogPosition)>,
     /// A committed index that the own disk lacked, and when.
@@ -75,6 +77,7 @@ impl<M: Machine> Leadership<M> {
             heard: BTreeMap::new(),
             asked: BTreeMap::new(),
             is_settled: false,
+            stalls: Stalls::default(),
             vouching: BTreeMap::new(),
             trailing: None,
             uncommitted: None,
@@ -167,6 +170,11 @@ impl<M: Machine> Leadership<M> {
     fn steer(&mut self, now: Time, node: &mut Node<M>) {
         let (membership, keeping_up) = (node.membership(), self.keeping_up(now, node));
         let target = node.machine().voter_target().cloned().unwrap_or_else(|| members_of(&membership.voters));
+        let mut matched = BTreeMap::from_iter(target.iter().map(|&member| (member, 0)));
+        for (id, index) in node.raft.matched() {
+            matched.entry(member_of(id)).and_modify(|best| *best = index.max(*best)).or_insert(index);
+        }
+        self.stalls.note(now, node.raft.indexes().committed, matched);
         let situation = Situation {
             leader: node.id(),
             membership,

@@ -27,6 +27,7 @@ mod message;
 pub mod model;
 mod node;
 mod rejoin;
+mod stalls;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -344,6 +345,11 @@ impl<M: Machine> Quorum<M> {
     /// This node leads, and the voters are the ones that the machine asks for.
     pub fn is_settled(&self) -> bool {
         self.leadership.as_ref().is_some_and(|leadership| leadership.is_settled)
+    }
+
+    /// How long the log of each member that is behind has stood still, if this node leads.
+    pub fn stalls(&self) -> impl Iterator<Item = (MemberId, std::time::Duration)> {
+        self.leadership.iter().flat_map(|leadership| leadership.stalls.lengths())
     }
 
     /// It has waited for a while, only because one of the logs that are left may be an old copy.

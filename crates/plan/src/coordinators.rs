@@ -22,7 +22,11 @@ pub enum Merit {
     Incumbent,
     /// Up and staying.
     Ready,
-    /// A voter that has been down for long. It keeps its seat if nobody else can take it.
+    /// Up and staying, but sidelined as slow.
+    Slow,
+    /// Staying, but in a crash loop, or it has just failed to take the log when it was offered a seat.
+    Doubtful,
+    /// A voter that has been down or stalled for long. It keeps its seat if nobody else can take it.
     Dead,
     /// A voter that is leaving. It too keeps its seat until somebody else can take it.
     Leaving,

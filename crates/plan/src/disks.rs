@@ -19,8 +19,8 @@ const ADD_A_HOST: &str = "ebb agent --join URL --token-file FILE --zone ZONE";
 /// Beyond a thousand times its size, a larger volume is no advice.
 const MOST_DOUBLINGS: u32 = 10;
 
-pub fn fault_of(host: &Host) -> Option<&str> {
-    host.disk.as_ref()?.fault.as_deref()
+pub fn add_a_host(zone: &str) -> String {
+    ADD_A_HOST.replace("ZONE", zone)
 }
 
 /// What these members can still take before writes are refused. A disk that they share counts once.
@@ -103,14 +103,14 @@ pub fn remedy(world: &World) -> String {
 pub fn failed(world: &World) -> Vec<Wait> {
     let mut by_host: BTreeMap<&str, (&Host, &str, Vec<&Member>)> = BTreeMap::new();
     for member in world.staying() {
-        if let Some((host, fault)) = member.host.and_then(|host| Some((host, fault_of(host)?))) {
+        if let Some((host, fault)) = member.host.and_then(|host| Some((host, host.fault()?))) {
             by_host.entry(&host.metadata.name).or_insert((host, fault, Vec::new())).2.push(member);
         }
     }
     let wait = |(name, (host, fault, members)): (&str, (&Host, &str, Vec<&Member>))| {
         let help = match hosts_in(world, &host.zone).next() {
             Some(_) => format!("ebb retire {name}"),
-            None => ADD_A_HOST.replace("ZONE", &host.zone),
+            None => add_a_host(&host.zone),
         };
         let text =
             |names| format!("the disk of host {name}, which holds {names}, can't be written to: {fault}");
@@ -123,7 +123,7 @@ pub fn warnings(world: &World) -> Vec<String> {
     let holds_members = BTreeSet::from_iter(world.staying().map(|member| member.volume.host.as_str()));
     let (mut warnings, mut nearly_full) = (Vec::new(), Vec::new());
     for (name, host) in world.snapshot.hosts.iter().filter(|(_, host)| !host.forgotten) {
-        match (&host.disk, fault_of(host), holds_members.contains(name.as_str())) {
+        match (&host.disk, host.fault(), holds_members.contains(name.as_str())) {
             (_, Some(fault), false) if world.cluster.layout.zones.contains_key(&host.zone) => warnings.push(format!(
                 "the disk of host {name} can't be written to, so it gets no new member and keeps its old folders: {fault}"
             )),

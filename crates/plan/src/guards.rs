@@ -116,7 +116,7 @@ pub fn check_maintenance(
 
     let voters = world.voters();
     let is_left = |id: &&MemberId| {
-        world.members.get(id).is_some_and(|it| !it.in_maintenance && (it.is_up() || seen.is_none()))
+        world.members.get(id).is_some_and(|it| !it.in_maintenance && (it.can_vote() || seen.is_none()))
     };
     let takes_a_voter = world.members().any(|it| is_new(it) && voters.contains(&it.id) && !was_out(it));
     let left = voters.iter().filter(is_left).count();

@@ -164,7 +164,7 @@ fn survivable_zone_losses(world: &World, seen: &Observation) -> u32 {
 
 fn keeps_a_majority(world: &World, voters: &BTreeSet<MemberId>, lost_zones: usize) -> bool {
     let mut up_by_zone: BTreeMap<&str, usize> = BTreeMap::new();
-    for voter in voters.iter().filter_map(|id| world.members.get(id)).filter(|voter| voter.is_up()) {
+    for voter in voters.iter().filter_map(|id| world.members.get(id)).filter(|voter| voter.can_vote()) {
         *up_by_zone.entry(voter.zone()).or_default() += 1;
     }
     let mut counts = Vec::from_iter(up_by_zone.into_values());

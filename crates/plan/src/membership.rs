@@ -15,7 +15,6 @@ use ebb_protocol::capacity::Limit;
 use ebb_protocol::{COPIES, MemberId};
 
 use crate::capacity::{Disks, Forecast, Goal};
-use crate::disks::fault_of;
 use crate::world::{Member, World};
 use crate::zones::{ZoneCounts, tally};
 
@@ -43,6 +42,11 @@ impl Cause {
         matches!(self, Cause::HostRetiring | Cause::Replaced)
     }
 
+    /// It may be its host's fault.
+    pub fn is_failure(self) -> bool {
+        matches!(self, Cause::Dead | Cause::Replaced)
+    }
+
     pub fn explain(self, world: &World, member: &Member) -> String {
         let (host, zone) = (&member.volume.host, member.zone());
         let wanted = world.cluster.layout.zones.get(zone).copied().unwrap_or(0);
@@ -51,6 +55,9 @@ impl Cause {
             Cause::HostForgotten => format!("host {host} is gone for good"),
             Cause::HostRetiring => format!("host {host} is retiring"),
             Cause::Replaced => "its replacement was requested".into(),
+            Cause::Dead if member.crash_loop.is_some() => {
+                format!("it has kept stopping for over {}", world.cluster.spec.replace_after)
+            }
             Cause::Dead => format!("it has been down for over {}", world.cluster.spec.replace_after),
             _ if wanted == 0 => format!("zone {zone} is being emptied"),
             Cause::SurplusDown => format!("zone {zone} shrinks to {wanted}, and it is down"),
@@ -61,21 +68,24 @@ impl Cause {
     }
 }
 
+#[derive(Clone, Copy)]
 pub struct Joiner<'a> {
     pub id: MemberId,
     pub host: &'a Host,
 }
 
 /// The changes to the roster that are still to be made.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Membership<'a> {
     /// Not marked yet.
     pub leavers: BTreeMap<MemberId, Cause>,
     /// Marked, and wanted back.
     pub recalled: BTreeSet<MemberId>,
     pub joiners: Vec<Joiner<'a>>,
-    /// Why none of the leavers and joiners can be acted on.
+    /// Why only [`Membership::feasible`] can be acted on.
     pub obstacle: Option<String>,
+    /// The zone that is the obstacle, if it needs new members and no host can take them.
+    pub lacks_a_host: Option<String>,
 }
 
 impl<'a> Membership<'a> {
@@ -108,6 +118,23 @@ impl<'a> Membership<'a> {
     pub fn gives_up_room(&self, world: &World) -> bool {
         self.leavers.values().any(|cause| *cause == Cause::Surplus)
             || world.staying().any(|member| member.volume.size > world.cluster.spec.volume_size.0)
+    }
+
+    /// What can be done now. An obstacle holds all that was asked for, but not the replacement of lost members.
+    pub fn feasible(&self, world: &World) -> Self {
+        let mut plan = Membership { obstacle: None, lacks_a_host: None, ..self.clone() };
+        if self.obstacle.is_some() {
+            let zone = |id: &MemberId| world.members[id].zone();
+            plan.leavers.retain(|id, cause| {
+                matches!(cause, Cause::Dead | Cause::HostForgotten)
+                    && hosts_in(world, zone(id)).next().is_some()
+            });
+            let mut vacancies = tally(plan.leavers.keys().map(zone));
+            plan.joiners.retain(|new| {
+                vacancies.get_mut(&new.host.zone).filter(|left| **left > 0).map(|left| *left -= 1).is_some()
+            });
+        }
+        plan
     }
 
     pub fn is_empty(&self) -> bool {
@@ -180,11 +207,17 @@ impl<'a> Membership<'a> {
 
     /// Puts new members where the accepted change has claimed room, or else spreads them over the hosts that have
     /// room. Fullness alone won't do: a new cluster has no size yet, and would all go to the emptiest host.
+    /// Hosts and disks on which members are failing come after the others.
     fn add_joiners(&mut self, world: &World<'a>, mut tenancy: Tenancy<'_, 'a>, zone: &str, count: usize) {
         let own = tally(world.members().map(|member| member.volume.host.as_str()));
         let mut hosts: Vec<(&Host, u32)> = hosts_in(world, zone)
             .map(|host| (host, own.get(&host.metadata.name).copied().unwrap_or(0)))
             .collect();
+        let (on_host, mut on_disk) = (self.failures(world), BTreeMap::<usize, u32>::new());
+        for (host, _) in &hosts {
+            let name = &host.metadata.name;
+            *on_disk.entry(tenancy.disks.index(name)).or_default() += on_host.get(name).unwrap_or(&0);
+        }
         // An old store may not know of every id that was used.
         let admitted = world.observation.map_or(0, |seen| seen.last_member.0);
         let first = world.state.next_member.0.max(admitted + 1);
@@ -196,17 +229,40 @@ impl<'a> Membership<'a> {
                     (host.metadata.name.as_str(), (!host.ready, host.in_maintenance(world.now)));
                 let fullness = tenancy.fullness(name, 1);
                 let lack_of_room = fullness.checked_sub(Disks::FULLNESS_AT_LIMIT);
-                (is_away, claimed != Some(name), lack_of_room, *own, fullness, tenancy.members(name))
+                let failures = (on_host.get(name), on_disk[&tenancy.disks.index(name)]);
+                (
+                    is_away,
+                    claimed != Some(name),
+                    lack_of_room,
+                    failures,
+                    *own,
+                    fullness,
+                    tenancy.members(name),
+                )
             });
             let Some((host, own)) = best else {
                 self.obstacle =
                     Some(format!("zone {zone} needs new members, and has no host that can take one"));
+                self.lacks_a_host = Some(zone.into());
                 return;
             };
             *own += 1;
             tenancy.change(&host.metadata.name, 1);
             self.joiners.push(Joiner { id, host });
         }
+    }
+
+    /// By host: the members that the running operation has given up on, those that it is about to, and slow ones.
+    fn failures(&self, world: &World) -> BTreeMap<String, u32> {
+        let mut failures = world.running_operation().map(|it| it.failures.clone()).unwrap_or_default();
+        let is_failing = |member: &&Member| {
+            self.leavers.get(&member.id).is_some_and(|cause| cause.is_failure())
+                || world.reported(Hindrance::Sidelined, member.id).is_some()
+        };
+        for member in world.staying().filter(is_failing) {
+            *failures.entry(member.volume.host.clone()).or_default() += 1;
+        }
+        failures
     }
 }
 
@@ -297,14 +353,15 @@ fn displacement(world: &World, member: &Member) -> Option<Cause> {
 
 /// A replacement would reject the same config, so that is not a reason for one.
 fn is_dead(world: &World, member: &Member) -> bool {
-    let too_long = member.down_for() > world.cluster.spec.replace_after.0;
+    let too_long =
+        member.down_for().max(member.crash_loop.unwrap_or_default()) > world.cluster.spec.replace_after.0;
     too_long && !member.in_maintenance && !member.rejects_its_config()
 }
 
-/// Down, and not just for a moment.
+/// Down, and not just for a moment; or up only for moments.
 fn is_out(member: &Member) -> bool {
     let suspect = member.down_for() > SHORT_OUTAGE || !member.host_is_ready();
-    !member.is_up() && suspect && !member.in_maintenance
+    (!member.is_up() && suspect || member.crash_loop.is_some()) && !member.in_maintenance
 }
 
 fn may_return(world: &World, member: &Member) -> bool {
@@ -321,7 +378,7 @@ fn fitness(world: &World, member: &Member) -> [bool; 7] {
         .into_iter()
         .any(|kind| world.reported(kind, member.id).is_some());
     let included = member.standing != Some(Standing::Excluded);
-    let has_sound_disk = member.host.and_then(fault_of).is_none();
+    let has_sound_disk = member.host.and_then(Host::fault).is_none();
     let is_claimed = world.cluster.requests.claims.contains_key(&member.id);
     [undone, included, !is_out(member), has_sound_disk, !is_slow, !newcomer, is_claimed]
 }
@@ -332,9 +389,5 @@ fn cost_to_move(member: &Member, voters: &BTreeSet<MemberId>) -> impl Ord + use<
 
 /// The zone's hosts that may take new members.
 pub fn hosts_in<'a>(world: &World<'a>, zone: &str) -> impl Iterator<Item = &'a Host> {
-    world
-        .snapshot
-        .hosts
-        .values()
-        .filter(move |host| host.zone == zone && !host.is_leaving() && fault_of(host).is_none())
+    world.snapshot.hosts.values().filter(move |host| host.zone == zone && host.takes_members())
 }

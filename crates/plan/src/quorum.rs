@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use ebb_api::Host;
 use ebb_protocol::MemberId;
-use ebb_protocol::admin::Standing;
+use ebb_protocol::admin::{Hindrance, Standing};
 
 use crate::coordinators::{Candidate, Merit, choose};
 use crate::membership::Membership;
@@ -12,6 +13,7 @@ use crate::target::spread_of;
 use crate::world::{Member, World, down_for};
 
 /// A voter keeps its seat through an outage this long, so one that restarts again and again causes no churn.
+/// Whoever has or is offered a seat keeps it through a stall of its log that is as long.
 const PATIENCE: Duration = Duration::from_secs(15);
 /// A member that is still joining holds up the whole change while it is down, so it gets less.
 const PATIENCE_WITH_A_LEARNER: Duration = Duration::from_secs(2);
@@ -70,24 +72,36 @@ fn candidates<'a>(
     let (voters, seated) = (world.voters(), seated(world));
     // A smaller set can ill afford a voter that is down, and there are live ones to choose from.
     let has_seats_to_spare = seated.len() > world.cluster.spec.coordinators as usize;
-    let merit = |id, staying: bool, ready: bool, down_for: Duration| {
+    // `as_heir` is its merit for a seat that it doesn't keep as an incumbent, if it can take one.
+    let merit = |id, staying: bool, as_heir: Option<Merit>, down_for: Duration| {
         let patience =
             if voters.contains(&id) && !has_seats_to_spare { PATIENCE } else { PATIENCE_WITH_A_LEARNER };
         if staying && seated.contains(&id) && down_for < patience {
-            Some(Merit::Incumbent)
-        } else if staying && ready {
-            Some(Merit::Ready)
-        } else {
-            voters.contains(&id).then_some(if staying { Merit::Dead } else { Merit::Leaving })
+            return Some(Merit::Incumbent);
         }
+        let as_voter = voters.contains(&id).then_some(if staying { Merit::Dead } else { Merit::Leaving });
+        as_heir.filter(|_| staying).or(as_voter)
     };
     let members = world.members().filter_map(|member| {
-        let down_for = if member.in_maintenance { Duration::ZERO } else { member.down_for() };
-        let merit = merit(member.id, staying(member), up(member) && !member.in_maintenance, down_for)?;
+        let is_hung = member.stalled_for >= PATIENCE;
+        let down_for = match () {
+            _ if member.in_maintenance => Duration::ZERO,
+            _ if is_hung => Duration::MAX,
+            _ => member.down_for(),
+        };
+        let has_failed =
+            member.host.and_then(Host::fault).is_some() || (is_hung && voters.contains(&member.id));
+        let as_heir = match () {
+            _ if !up(member) || member.in_maintenance || has_failed => None,
+            _ if is_hung || member.crash_loop.is_some() => Some(Merit::Doubtful),
+            _ if world.reported(Hindrance::Sidelined, member.id).is_some() => Some(Merit::Slow),
+            _ => Some(Merit::Ready),
+        };
+        let merit = merit(member.id, staying(member), as_heir, down_for)?;
         Some(Candidate { id: member.id, zone: member.zone(), merit })
     });
     let strays = world.strays.iter().filter_map(|stray| {
-        let merit = merit(stray.spec.id, stray.standing == Standing::Active, false, down_for(stray))?;
+        let merit = merit(stray.spec.id, stray.standing == Standing::Active, None, down_for(stray))?;
         Some(Candidate { id: stray.spec.id, zone: &stray.spec.zone, merit })
     });
     members.chain(strays).collect()

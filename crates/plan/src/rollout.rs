@@ -186,7 +186,7 @@ fn have_handed_off(world: &World, members: &[&Member]) -> bool {
 fn quorum_survives(world: &World, batch: &BTreeSet<MemberId>) -> bool {
     let Some(seen) = world.observation else { return false };
     let quorum = &seen.quorum;
-    let left = |id: &&MemberId| !batch.contains(id) && world.members.get(id).is_some_and(Member::is_up);
+    let left = |id: &&MemberId| !batch.contains(id) && world.members.get(id).is_some_and(Member::can_vote);
     match &quorum.target {
         Some(target) => batch.is_disjoint(target) && batch.is_disjoint(&quorum.voters),
         None => 2 * quorum.voters.iter().filter(left).count() > quorum.voters.len(),

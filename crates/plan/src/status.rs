@@ -158,7 +158,8 @@ fn shard_counts(seen: &Observation) -> ShardCounts {
 }
 
 fn coordinator_health(world: &World, is_up: impl Fn(&Member) -> bool) -> CoordinatorHealth {
-    let up = world.voters().into_iter().filter(|id| world.members.get(id).is_some_and(&is_up));
+    let counts = |member: &Member| is_up(member) && !member.is_stalled();
+    let up = world.voters().into_iter().filter(|id| world.members.get(id).is_some_and(counts));
     CoordinatorHealth {
         leader: world.observation.map(|seen| world.name(seen.quorum.leader)),
         desired: world.cluster.spec.coordinators,

@@ -189,8 +189,9 @@ fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> S
     resize_volumes(world, plan.obstacle.is_none() && !awaits_sizes, &mut draft);
     if !paused {
         if !crate::shards::splits_are_due(world, seen) && !awaits_sizes {
-            mark_leavers(world, &plan, &mut draft);
-            add_joiners(world, &plan, &mut draft);
+            let feasible = plan.feasible(world);
+            mark_leavers(world, &feasible, &mut draft);
+            add_joiners(world, &feasible, &mut draft);
         }
         let accounted_for = world.strays.iter().all(|stray| stray.standing == Standing::Retired);
         draft
@@ -295,7 +296,7 @@ fn resize_volumes(world: &World, may_shrink: bool, draft: &mut Draft) {
 
 /// All in one batch, so that a request is never half applied.
 fn mark_leavers(world: &World, plan: &Membership, draft: &mut Draft) {
-    if plan.leavers.is_empty() || plan.obstacle.is_some() {
+    if plan.leavers.is_empty() {
         return;
     }
     if draft.state.operation.as_ref().is_none_or(|operation| operation.finished_at.is_some()) {
@@ -308,6 +309,9 @@ fn mark_leavers(world: &World, plan: &Membership, draft: &mut Draft) {
         let by = if *cause == Cause::Dead { OPERATOR.into() } else { by.clone() };
         draft.writes.push(Write::Record { member, stage: Stage::Marked, operation, by, reason, proof: None });
         draft.state.displaced.extend(cause.is_displacement().then_some(member));
+        if let Some(operation) = draft.state.operation.as_mut().filter(|_| cause.is_failure()) {
+            *operation.failures.entry(world.members[&member].volume.host.clone()).or_default() += 1;
+        }
     }
     draft.event("Marked", format!("marked {} for removal", world.list(plan.leavers.keys().copied())));
 }

@@ -9,7 +9,7 @@ use ebb_protocol::{COPIES, MemberId};
 
 use crate::capacity::{Forecast, Goal};
 use crate::coordinators::Spread;
-use crate::membership::Membership;
+use crate::membership::{Membership, hosts_in};
 use crate::world::World;
 use crate::zones::{self, ZoneCounts};
 
@@ -27,7 +27,7 @@ pub fn spread_of(spec: &ClusterSpec) -> Spread {
     Spread { coordinators: spec.coordinators as usize, zones: spec.required_coordinator_zones() as usize }
 }
 
-/// The zones that have a host which may take members.
+/// The zones that have a host which is staying. A failed disk doesn't count here, or it would change the layout.
 pub fn usable_zones<'a>(world: &World<'a>) -> BTreeSet<&'a str> {
     world.snapshot.hosts.values().filter(|host| !host.is_leaving()).map(|host| host.zone.as_str()).collect()
 }
@@ -51,7 +51,19 @@ impl Target {
     }
 
     pub fn problem(&self, world: &World) -> Option<String> {
-        self.host_problem(world).or_else(|| self.spread_problem()).or_else(|| self.room_problem(world))
+        let problem = self.host_problem(world).or_else(|| self.disk_problem(world));
+        problem.or_else(|| self.spread_problem()).or_else(|| self.room_problem(world))
+    }
+
+    /// A zone whose disks have all failed keeps its members, but can't get new ones.
+    fn disk_problem(&self, world: &World) -> Option<String> {
+        if self.moves_nothing(world) || self.zones.keys().all(|zone| hosts_in(world, zone).next().is_some()) {
+            return None;
+        }
+        let zone = self.as_if_accepted(world, |after| Membership::plan(after).lacks_a_host)?;
+        Some(format!(
+            "zone {zone} would need new members, but has no staying host whose disk can be written to"
+        ))
     }
 
     pub fn host_problem(&self, world: &World) -> Option<String> {
@@ -108,6 +120,10 @@ impl Target {
     }
 
     fn forecast<T>(&self, world: &World, goal: Goal, read: impl FnOnce(&World, Forecast) -> T) -> T {
+        self.as_if_accepted(world, |after| read(after, Forecast::new(after, &Membership::plan(after), goal)))
+    }
+
+    fn as_if_accepted<T>(&self, world: &World, read: impl FnOnce(&World) -> T) -> T {
         let mut after = world.snapshot.clone();
         let (spec, requests) = (&mut after.cluster.spec, &mut after.cluster.requests);
         (spec.members, spec.volume_size) = (self.members(), Size(self.volume_size));
@@ -116,8 +132,7 @@ impl Target {
             requests.claims.clear();
         }
         after.cluster.layout.zones.clone_from(&self.zones);
-        let after = World::new(&after, world.observation, world.now);
-        read(&after, Forecast::new(&after, &Membership::plan(&after), goal))
+        read(&World::new(&after, world.observation, world.now))
     }
 
     /// Adds members where they bring the most room, until the data fits.

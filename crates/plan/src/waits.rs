@@ -86,9 +86,9 @@ fn roster(world: &World, plan: &Membership) -> Vec<Wait> {
     let name = world.cluster.name();
     let mut waits = Vec::new();
     if let Some(obstacle) = &plan.obstacle {
-        waits.push(
-            Wait::on(format!("the change can't start: {obstacle}")).helped_by(format!("ebb cancel {name}")),
-        );
+        let help =
+            plan.lacks_a_host.as_deref().map_or_else(|| format!("ebb cancel {name}"), disks::add_a_host);
+        waits.push(Wait::on(format!("the change can't start: {obstacle}")).helped_by(help));
     }
     let leavers = plan.leavers.keys().copied().collect();
     waits.extend(Wait::about(world, leavers, |names| format!("{names} to be marked for removal")));
@@ -128,7 +128,7 @@ fn removals(world: &World, seen: &Observation, plan: &Membership) -> Vec<Wait> {
             count(short, "shard")
         ),
     });
-    let can_remove = |host: &ebb_api::Host| host.ready && !host.forgotten && disks::fault_of(host).is_none();
+    let can_remove = |host: &ebb_api::Host| host.ready && !host.forgotten && host.fault().is_none();
     let on_a_ready_host = |host| world.snapshot.hosts.get(host).is_some_and(can_remove);
     let folders = world.snapshot.tombstones.iter().filter(|gone| on_a_ready_host(&gone.host));
     let (late, folders): (Vec<_>, Vec<_>) = folders.partition(|gone| gone.needs_proof);

@@ -4,11 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_api::words;
-use ebb_api::{Cluster, Config, Exit, Host, Operation, OperatorState, Pod, Snapshot, Stage, Volume};
+use ebb_api::{
+    Cluster, Config, Exit, Host, Operation, OperatorState, Pod, PodStatus, Snapshot, Stage, Volume,
+};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::{Blockage, Hindrance, MemberSpec, MemberView, Observation, Standing};
 use ebb_protocol::launch::BAD_CONFIG_EXIT_CODE;
 use jiff::Timestamp;
+
+/// A coordinator whose log has stood still for longer is not counted on for a majority.
+const SHORT_STALL: Duration = Duration::from_secs(2);
 
 pub struct World<'a> {
     pub snapshot: &'a Snapshot,
@@ -38,6 +43,10 @@ pub struct Member<'a> {
     pub in_maintenance: bool,
     /// Its host is retiring, but a rollout has yet to come to its cluster.
     pub awaits_its_turn: bool,
+    /// How long it has been up without taking the coordinators' log that it was sent. For ever if its disk has failed.
+    pub stalled_for: Duration,
+    /// How long its process has kept ending, if it still does. The coordinators see it up between the exits.
+    pub crash_loop: Option<Duration>,
 }
 
 impl<'a> World<'a> {
@@ -51,6 +60,12 @@ impl<'a> World<'a> {
             // The coordinators forget only retired members, so this volume comes from an old store. But a new
             // cluster's seed is admitted first, whatever its id.
             let forgotten = observation.is_some_and(|seen| id <= seen.last_member && seen.shards.total > 0);
+            let steady_for = Duration::from_millis(view.map_or(0, |view| view.steady_millis));
+            let stall = observation.and_then(|seen| seen.quorum.stalls.get(&id)).copied().unwrap_or_default();
+            let has_just_ended = |pod: &&Pod| {
+                let is_recent = |exit: &Exit| now.duration_since(exit.at).unsigned_abs() < PodStatus::STEADY;
+                steady_for < PodStatus::STEADY && pod.status.last_exit.as_ref().is_some_and(is_recent)
+            };
             let member = Member {
                 id,
                 volume,
@@ -61,6 +76,8 @@ impl<'a> World<'a> {
                 standing: view.map(|view| view.standing).or(forgotten.then_some(Standing::Retired)),
                 assigned: assigned_config(snapshot, id),
                 in_maintenance: host.is_some_and(|host| host.in_maintenance(now)),
+                stalled_for: host.and_then(Host::fault).map_or(stall.min(steady_for), |_| Duration::MAX),
+                crash_loop: pod.filter(has_just_ended).and_then(|pod| pod.status.crash_loop()),
                 awaits_its_turn: host.is_some_and(|host| host.retiring && !host.forgotten)
                     && cluster.requests.stays_on.contains(&volume.host),
             };
@@ -170,6 +187,15 @@ impl<'a> Member<'a> {
 
     pub fn is_up(&self) -> bool {
         self.view.is_some_and(|view| view.up)
+    }
+
+    /// Whether a majority of the coordinators can count on it, if it is one of them.
+    pub fn can_vote(&self) -> bool {
+        self.is_up() && !self.is_stalled()
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.stalled_for > SHORT_STALL
     }
 
     /// Its agent last reported a process for it.

@@ -226,6 +226,8 @@ pub struct Quorum {
     pub learners: BTreeSet<MemberId>,
     /// The set being moved to, while a change is under way.
     pub target: Option<BTreeSet<MemberId>>,
+    /// How long the log of each that is behind has stood still. It includes those that lately lost their place.
+    pub stalls: BTreeMap<MemberId, std::time::Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -105,6 +105,9 @@ pub struct Operation {
     /// before the config that is on trial.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub usual_micros: Option<u64>,
+    /// How many members it has given up on each host, as dead or on request. New ones go elsewhere first.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub failures: BTreeMap<String, u32>,
 }
 
 /// How far a long drain had come a few seconds ago, for `status` to go by after a restart.

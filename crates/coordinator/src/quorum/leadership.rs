@@ -73,6 +73,7 @@ impl Leadership {
                         seen.quorum.lineage = quorum.lineage();
                         seen.quorum.incoming = members_of(&quorum.membership().voters);
                         seen.quorum.outgoing = members_of(&quorum.membership().outgoing);
+                        seen.quorum.stalls = quorum.stalls().collect();
                     }
                     outputs.push(Output::Reply { id, reply });
                 }

@@ -5,6 +5,7 @@ mod config;
 mod coordinators;
 mod crashes;
 mod guards;
+mod hosts;
 mod requests;
 mod sizes;
 mod status;

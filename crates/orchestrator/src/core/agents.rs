@@ -67,14 +67,14 @@ impl Transaction<'_> {
         Ok(None)
     }
 
-    fn check_zone_keeps_a_host(&self, zone: &str, leaver: &str) -> Result<()> {
+    pub(super) fn check_zone_keeps_a_host(&self, zone: &str, leaver: &str) -> Result<()> {
         let objects = self.objects();
-        let has_host = objects.hosts.values().any(|host| host.zone == zone && !host.is_leaving());
+        let has_host = objects.hosts.values().any(|host| host.zone == zone && host.takes_members());
         let mut running = objects.clusters.values().filter(|cluster| !cluster.requests.deleted);
         match running.find(|cluster| !has_host && cluster.layout.zones.contains_key(zone)) {
             Some(cluster) => Err(Error::refused(format!(
-                "{leaver} is the last host in zone {zone}, where {} is to have members; keep its zone, or empty \
-                 the zone first",
+                "{leaver} is the last host in zone {zone} that {} can use; add a host with a sound disk there, or \
+                 empty the zone first",
                 cluster.name()
             ))),
             None => Ok(()),

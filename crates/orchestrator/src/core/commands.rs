@@ -188,6 +188,13 @@ impl Transaction<'_> {
             }
             outcome.clusters.push(self.begin_move(snapshot.cluster, judged, what, asker));
         }
+        for name in hosts.iter().filter(|_| retiring) {
+            let host = &self.objects().hosts[name];
+            // An empty host with a failed disk is no loss to its zone.
+            if host.fault().is_none() || self.volumes_on(name).next().is_some() {
+                self.check_zone_keeps_a_host(&host.zone, name)?;
+            }
+        }
         Ok(outcome)
     }
 

@@ -1,6 +1,7 @@
 //! A toy database that keeps the coordinators' side of the admin protocol. Data is a count of replicas a member.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ebb_protocol::admin::*;
 use ebb_protocol::{COPIES, MemberConfig, MemberId};
@@ -30,6 +31,8 @@ pub struct ToyDatabase {
     pub seen: Observation,
     pub bootstrapped: BTreeSet<MemberId>,
     pub voter_changes: usize,
+    /// Members that are up, but never sync the coordinators' log.
+    pub hung: BTreeSet<MemberId>,
     /// One copy of all the data, in place of a fixed size for each replica.
     pub data_bytes: Option<u64>,
     /// The processes that are running and can be heard.
@@ -197,18 +200,21 @@ impl ToyDatabase {
             view.primaries = usize::from(!resting.contains(&view.spec.id));
         }
         if self.observe().is_some() && self.trouble != Some(Trouble::Blocked) {
-            self.change_voters();
+            self.change_voters(Duration::from_millis(millis));
             let givers: Vec<_> = (0..self.seen.members.len()).filter(|&at| self.must_give(at)).collect();
             givers.into_iter().for_each(|at| self.hand_over(at));
         }
         self.summarise();
     }
 
-    fn change_voters(&mut self) {
-        let Quorum { voters, target, .. } = &mut self.seen.quorum;
-        if let Some(new) =
-            target.take_if(|new| new.difference(voters).all(|id| self.running.contains_key(id)))
-        {
+    fn change_voters(&mut self, passed: Duration) {
+        let Quorum { voters, target, stalls, .. } = &mut self.seen.quorum;
+        let is_seated = |id: &&MemberId| voters.contains(id) || target.iter().any(|new| new.contains(id));
+        self.hung.iter().filter(is_seated).for_each(|&id| *stalls.entry(id).or_default() += passed);
+        stalls.retain(|id, _| self.hung.contains(id));
+        if let Some(new) = target.take_if(|new| {
+            new.difference(voters).all(|id| self.running.contains_key(id) && !self.hung.contains(id))
+        }) {
             *voters = new;
             self.voter_changes += 1;
         }

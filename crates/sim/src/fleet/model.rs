@@ -7,6 +7,7 @@ use std::time::Duration;
 use ebb_api::*;
 use ebb_orchestrator::{Core, Entry, Now, Observations, Settings};
 use ebb_protocol::admin::Standing;
+use ebb_protocol::capacity::DiskReport;
 use ebb_protocol::launch::BAD_CONFIG_EXIT_CODE;
 use ebb_protocol::{MemberConfig, MemberId};
 use futures::executor::block_on;
@@ -218,6 +219,25 @@ impl Model {
     /// As if its agent had never got round to making it.
     pub fn lose_folder(&mut self, member: MemberId) {
         self.folders.retain(|_, label| label.volume.member != member);
+    }
+
+    pub fn break_disk(&mut self, host: &str) {
+        let disk = Some(DiskReport { fault: Some("read-only".into()), ..Default::default() });
+        self.handle(Request::Report(Report { host: host.into(), disk, ..Default::default() })).unwrap();
+    }
+
+    /// Its process ends and starts again, and the coordinators miss it for one step.
+    pub fn crash_member(&mut self, member: MemberId) {
+        let Some(Pod { metadata, host, mut status, .. }) = self.snapshot().pods.remove(&member) else {
+            return;
+        };
+        status.note_exit(Exit { at: clock(self.elapsed).wall, code: None, message: "aborted".into() });
+        for pid in [None, Some(1)] {
+            let (name, status) = (metadata.name.clone(), PodStatus { pid, ..status.clone() });
+            let pods = vec![PodReport { name, uid: metadata.uid, status }];
+            self.handle(Request::Report(Report { host: host.clone(), pods, ..Default::default() })).unwrap();
+            self.step();
+        }
     }
 
     pub fn kill_operator(&mut self) {

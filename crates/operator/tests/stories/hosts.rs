@@ -1,0 +1,109 @@
+//! Hosts and members that can't be used, and choices that have just failed.
+
+use std::time::Duration;
+
+use ebb_api::{Command, Stage};
+use ebb_protocol::MemberId;
+
+use crate::model::*;
+
+fn member_on(model: &Model, host: &str) -> MemberId {
+    *model.members_where(|volume| volume.host == host).first().unwrap()
+}
+
+#[test]
+fn a_replacement_goes_on_another_host() {
+    let mut model = Model::cluster("members: 15");
+    model.ask(replace([member_on(&model, "b-1")]));
+    model.converge();
+    assert!(model.members_where(|volume| volume.host == "b-1").is_empty());
+}
+
+#[test]
+fn each_host_is_tried_before_one_is_tried_again() {
+    let mut model = Model::cluster("members: 15, replaceAfter: 20s");
+    model.ask(scale(20));
+    for _ in 0..900 {
+        model.frozen = model.members_where(|it| it.member.0 > 15 && it.zone == "b" && it.host != "b-3");
+        model.step();
+    }
+    model.converge();
+    assert_eq!((model.reached(Stage::Marked).len(), &*model.host_of(MemberId(22))), (2, "b-3"));
+}
+
+#[test]
+fn a_member_in_a_crash_loop_is_replaced_unless_the_loop_has_ended() {
+    let mut model = Model::cluster("members: 10, replaceAfter: 20s");
+    for (member, crashes) in [(MemberId(6), 8), (MemberId(7), 15)] {
+        for _ in 0..crashes {
+            model.crash_member(member);
+            model.run_for(2);
+        }
+    }
+    model.converge();
+    assert_eq!(model.reached(Stage::Marked), [MemberId(7)].into());
+}
+
+#[test]
+fn no_request_is_accepted_that_needs_a_host_where_every_disk_has_failed() {
+    let mut model = Model::cluster("members: 5");
+    ["b-2", "b-3"].into_iter().for_each(|host| model.break_disk(host));
+    assert!(model.refused(retire(&["b-1".into()], false)).contains("zone b"));
+    model.ask(retire(&["b-3".into()], false));
+    model.break_disk("b-1");
+    assert!(model.refused(scale(10)).contains("zone b"));
+    assert!(model.refused(replace([member_on(&model, "b-1")])).contains("zone b"));
+    model.ask(apply("members: 5, drainRate: 1MiB"));
+}
+
+#[test]
+fn the_dead_are_replaced_while_a_change_is_held() {
+    let mut model = Model::cluster("members: 5, replaceAfter: 5s");
+    let dead = member_on(&model, "d-1");
+    model.ask(retire(&["b-1".into()], false));
+    ["b-2", "b-3"].into_iter().for_each(|host| model.break_disk(host));
+    model.frozen.insert(dead);
+    model.run_for(30);
+    model.assert_waits_on("the change can't start");
+    assert_eq!(model.reached(Stage::Marked), [dead].into());
+    assert_eq!((model.reached(Stage::Destroyed), model.members().len()), ([dead].into(), 5));
+}
+
+#[test]
+fn a_seat_passes_over_heirs_that_never_take_the_log() {
+    let mut model = Model::cluster("members: 20");
+    let in_zone = model.members_where(|volume| volume.zone == "b");
+    let [seat, first, second, sound] = Vec::from_iter(in_zone)[..] else { panic!() };
+    model.database.hung = [first, second].into();
+    model.ask(replace([seat]));
+    model.converge();
+    assert!(model.voters().contains(&sound));
+}
+
+#[test]
+fn a_hung_coordinator_counts_for_nothing_and_loses_its_seat() {
+    let mut model = Model::cluster("members: 10");
+    let hung = *model.voters().last().unwrap();
+    model.database.hung.insert(hung);
+    model.run_for(5);
+    let status = model.status();
+    assert_eq!((status.coordinator_health.up, status.survives_zone_losses), (4, 1));
+    let hosts = model.voters().into_iter().take(2).map(|voter| model.host_of(voter)).collect();
+    let maintenance = Command::Maintenance { hosts, duration: Duration::from_secs(60) };
+    assert!(model.refused(maintenance).contains("no majority"));
+    model.run_for(15);
+    assert!(!model.voters().contains(&hung));
+    assert_eq!(model.status().survives_zone_losses, 2);
+}
+
+#[test]
+fn no_batch_restarts_on_the_strength_of_hung_coordinators() {
+    let mut model = Model::cluster("members: 5");
+    model.database.hung = [MemberId(4), MemberId(5)].into();
+    model.run_for(3);
+    let pods = |model: &Model| Vec::from_iter(model.snapshot().pods.into_values().take(3));
+    let before = pods(&model);
+    model.ask(apply("members: 5, config: {logLevel: debug}"));
+    model.run_for(10);
+    assert_eq!(pods(&model), before);
+}
