@@ -13,7 +13,8 @@ names one main port, and quiet ports otherwise. No state, timer or agreement is 
 before the upgrade gives repeats and no miss. Quiet ports are odd and new main ports even, so that a port which passes to another gateway keeps its
 kind. A member's own port answers for the whole cluster too.
 
-**Cost.** One more port for each cluster on each host. When the scanner changes, two nodes of the map change their port; both ports go on serving.
+**Cost.** One more port for each cluster on each host. A gateway does without it while the range has fewer than 10 free, since at first it left a narrow
+range with none for a new member. When the scanner changes, two nodes of the map change their port; both ports go on serving.
 
 **Attempts that failed**, on paper. Gateways that answer for ever once they have been the scanner repeat keys by a current map. A fixed scanner in every
 map takes its slots down with it. Each gateway answering for every slot that it has had repeats more with every move.

@@ -28,6 +28,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(50);
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
 /// Changes that come closer together than this are handled as one.
 const BATCH: Duration = Duration::from_millis(5);
+/// A gateway can do without its quiet port, and a member can't without its own.
+const PORTS_LEFT_FOR_MEMBERS: usize = 10;
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 
 pub fn endpoint_folder(home: &Home) -> PathBuf {
@@ -306,10 +308,12 @@ impl Front {
             return Ok(None);
         }
         let Served { port: main, quiet_port, .. } = self.clusters[cluster];
-        let is_wanted = |port| may_be_quiet(port) && Some(port) != main;
-        let listener = self.keep_or_choose(&self.port_owner(cluster), quiet_port, is_wanted)?;
+        let owner = self.port_owner(cluster);
+        let has_room = self.ports.has_more_than(PORTS_LEFT_FOR_MEMBERS, &owner);
+        let is_wanted = |port| has_room && may_be_quiet(port) && Some(port) != main;
+        let listener = self.keep_or_choose(&owner, quiet_port, is_wanted)?;
         if listener.is_none() {
-            warn!("{} has no odd port left for {cluster}, so scans repeat keys", self.ports.range);
+            warn!("{} has no odd port to spare for {cluster}, so scans repeat keys", self.ports.range);
         }
         Ok(listener)
     }
