@@ -188,7 +188,7 @@ impl Transaction<'_> {
             }
             outcome.clusters.push(self.begin_move(snapshot.cluster, judged, what, asker));
         }
-        for name in hosts.iter().filter(|_| retiring) {
+        for name in hosts.iter().filter(|_| retiring && Guard::EmptyHostsAreJudged.holds()) {
             let host = &self.objects().hosts[name];
             // An empty host with a failed disk is no loss to its zone.
             if host.fault().is_none() || self.volumes_on(name).next().is_some() {
