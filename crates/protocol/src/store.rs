@@ -99,9 +99,11 @@ pub trait Store {
     /// Makes a shard in the default state a stand-in, whose log begins after `base`.
     fn start_log(&mut self, shard: ShardId, base: Position);
     /// While held, a full replica keeps entries that its files already cover, for a replica that is
-    /// absent or being copied, up to a cap. Every shard starts out held. A log-only replica keeps its
+    /// absent or being copied. Every shard starts out held. A log-only replica keeps its
     /// whole log regardless. A log's base moves only inside `commit`, `install`, `discard` and `maintain`.
     fn hold_log(&mut self, shard: ShardId, hold: bool);
+    /// While capped, a held log keeps no more than [`held_log_room`]. Every shard starts out with no cap.
+    fn cap_log(&mut self, shard: ShardId, cap: bool);
 
     /// Says that the replica is kept only in case it is needed again, so its files needn't be cached.
     fn let_cool(&mut self, _shard: ShardId) {}

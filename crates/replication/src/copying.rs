@@ -19,6 +19,7 @@ use ebb_protocol::capacity::Purpose;
 use ebb_protocol::copy::{CopyFailure, CopyProgress, CopyReport, CopyStage, FilesWanted};
 use ebb_protocol::log::Position;
 use ebb_protocol::map::ShardRecord;
+use ebb_protocol::recovery::predates_recovery;
 use ebb_protocol::sharding::Depth;
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
@@ -265,11 +266,11 @@ impl Copying {
         let supersedes_log = call.replacing == Some(state.log.last());
         let meets_log = !local.is_sound(self.shard) && position.index >= state.log.base.index;
         let is_worth_a_pass = passes < MOST_PASSES && self.replay_bytes(local, position) > LONG_REPLAY_BYTES;
-        // Its own files may have the last sound copy of what is in those holes.
+        // Its own files may have the last sound copy of what is in those holes. Only `ebb recover` gives that up.
         let has_files = !state.log_only && state.log.last() != Position::default();
-        let (keeps_log, is_outdated) =
-            (state.log.contains(position), supersedes_log && local.is_sound(self.shard));
-        if has_files && S::copy_has_holes(&copy) && !(is_outdated && local.store.set_aside(self.shard)) {
+        let keeps_log = state.log.contains(position);
+        let is_given_up = supersedes_log && !keeps_log && predates_recovery(state.log.last(), position.epoch);
+        if has_files && S::copy_has_holes(&copy) && !is_given_up {
             return self.fail(local.now, CopyFailure::at_source("the source's files are damaged"));
         }
         if let Some(epoch) = installs_in

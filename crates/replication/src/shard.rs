@@ -163,6 +163,9 @@ impl<O: Operation> Shard<O> {
     ) {
         let at_work = copies_at_work(local, record);
         local.store.hold_log(record.id, !record.is_settled() || !at_work.is_empty());
+        // The last copy may have a bad block, found or not. Then a former holder has the only sound one, and needs the log.
+        let has_spare_copy = record.active.as_ref().is_some_and(|active| active.epoch.full_copies() > 1);
+        local.store.cap_log(record.id, has_spare_copy || record.former.is_empty());
         let source = record.copies.iter().find(|order| order.to == local.me).map(|order| order.from);
         copying.follow_order(local, source, source.is_some() && at_work.is_empty());
     }

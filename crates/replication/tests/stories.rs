@@ -321,6 +321,39 @@ fn a_damaged_primary_refuses_and_reports() {
 }
 
 #[test]
+fn the_last_copy_keeps_its_log_for_former_holders_before_it_knows_of_a_hole() {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    cluster.cut_off.extend([2, 3]);
+    assert!(cluster.change_epoch(&[1, 4, 5]));
+    cluster.ask(1, Bulk(1));
+    cluster.store(1).overflow_log(SHARD);
+    cluster.store(1).damage(SHARD);
+    cluster.store(1).scrub();
+    cluster.reconnect_all();
+    cluster.order_copy(2, 1);
+    assert!(is_filled(&cluster, 2) && cluster.change_epoch(&[2, 1, 4]));
+    assert_eq!(cluster.ask(2, Read), Some(Done(1)));
+}
+
+#[test]
+fn a_copy_with_holes_replaces_no_sound_tree_however_old() {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    cluster.cut_off.insert(3);
+    assert!(cluster.change_epoch(&[1, 2, 4]));
+    cluster.ask(1, Bulk(1));
+    cluster.store(1).overflow_log(SHARD);
+    cluster.store(1).damage(SHARD);
+    cluster.store(1).scrub();
+    cluster.reconnect_all();
+    cluster.order_copy(3, 1);
+    cluster.wait_seconds(5);
+    assert!(cluster.copies_made > 0);
+    assert_eq!(cluster.store(3).get(SHARD, b"counter"), Ok(Some(vec![1].into())));
+}
+
+#[test]
 fn a_follower_that_is_damaged_while_its_shard_is_idle_gets_a_copy() {
     let mut cluster = Cluster::new();
     cluster.ask(1, Increment);

@@ -185,6 +185,7 @@ pub struct MemoryStore {
     mark: Mark,
 
     released: BTreeSet<ShardId>,
+    capped: BTreeSet<ShardId>,
     held_files: BTreeSet<ShardId>,
     copied_bytes: u64,
     fails_reads: bool,
@@ -213,6 +214,7 @@ impl MemoryStore {
             mark,
             set_aside: Vec::new(),
             released: BTreeSet::new(),
+            capped: BTreeSet::new(),
             held_files: BTreeSet::new(),
             copied_bytes: 0,
             fails_reads: false,
@@ -278,8 +280,11 @@ impl MemoryStore {
         }
     }
 
-    /// As [`Self::flush`], for a log that has passed its cap, and so is trimmed even if it is held.
+    /// As [`Self::flush`], for a long log, which is trimmed even if it is held, unless it has no cap.
     pub fn overflow_log(&mut self, shard: ShardId) {
+        if !self.released.contains(&shard) && !self.capped.contains(&shard) {
+            return;
+        }
         let state = self.state(shard);
         if !state.log_only && state.committed > state.log.base.index {
             self.change(shard, Change::Trim(state.committed));
@@ -356,6 +361,14 @@ impl Store for MemoryStore {
             self.released.remove(&shard);
         } else {
             self.released.insert(shard);
+        }
+    }
+
+    fn cap_log(&mut self, shard: ShardId, cap: bool) {
+        if cap {
+            self.capped.insert(shard);
+        } else {
+            self.capped.remove(&shard);
         }
     }
 
@@ -443,6 +456,7 @@ impl Store for MemoryStore {
 
     fn discard(&mut self, shard: ShardId) {
         self.released.remove(&shard);
+        self.capped.remove(&shard);
         self.change(shard, Change::Discard);
     }
 

@@ -34,6 +34,7 @@ pub struct Replica {
     /// The cost of the entries in the memtables.
     pub unflushed_cost: u64,
     pub released: bool,
+    pub is_capped: bool,
     pub holds_files: bool,
     pub flushing: bool,
     /// A copy waits for it, or a segment that may have held recent entries has gone from the folder.
@@ -182,7 +183,7 @@ impl Replica {
             let mut kept = 0;
             let newest_over_cap = self.backlog.spills.iter().rev().find(|spill| {
                 kept += spill.meta.bytes;
-                kept > cap
+                self.is_capped && kept > cap
             });
             up_to = up_to.min(newest_over_cap.map_or(0, |spill| backlog::last_index(spill)));
         }

@@ -121,6 +121,11 @@ impl Store for DiskStore {
         self.housekeeping.due |= !hold && !was_released;
     }
 
+    fn cap_log(&mut self, shard: ShardId, cap: bool) {
+        let was_capped = std::mem::replace(&mut self.replica(shard).is_capped, cap);
+        self.housekeeping.due |= cap && !was_capped;
+    }
+
     fn let_cool(&mut self, shard: ShardId) {
         let tables: Vec<_> = self.replica(shard).tables().cloned().collect();
         if !tables.is_empty() {

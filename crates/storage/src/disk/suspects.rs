@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use ebb_protocol::ShardId;
-use ebb_protocol::store::Damage;
+use ebb_protocol::store::{Damage, Store};
 
 use super::jobs::Lane;
 use super::replica::Replica;
@@ -101,12 +101,13 @@ impl DiskStore {
     }
 
     /// A full replica needs no entries that its tree has, and whoever would catch up from them can take a copy.
+    /// That isn't so of a copy with holes.
     pub(super) fn drop_suspect_entries(&mut self, shard: ShardId) {
         let index = self.suspects.last_entry(&self.replicas[&shard]);
-        let replica = self.replicas.change(shard);
-        if index == 0 || replica.state.log_only {
+        if index == 0 || self.replicas[&shard].state.log_only || self.has_holes(shard) {
             return;
         }
+        let replica = self.replicas.change(shard);
         if index > replica.tree.flushed {
             replica.must_flush |= !replica.flushing;
         } else {

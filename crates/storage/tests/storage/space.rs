@@ -52,6 +52,8 @@ fn a_held_log_is_capped_and_a_released_one_is_trimmed() {
         running.store.commit(SHARD, index);
         running.sync();
     }
+    assert_eq!(running.store.state(SHARD).log.base.index, 0, "it starts out with no cap");
+    running.store.cap_log(SHARD, true);
     running.until(|store| store.usage(SHARD).backlog_bytes < 64 << 10);
     let base = running.store.state(SHARD).log.base.index;
     assert!((1..2900).contains(&base), "{base}");
