@@ -11,6 +11,7 @@ use std::time::Duration;
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, Time};
+use ebb_storage::MemoryDisk;
 use rand::Rng;
 use tracing::info;
 
@@ -60,17 +61,20 @@ impl World {
 
     /// Brings damage to light that the slow scrub hasn't come to yet.
     ///
-    /// A key gets errors for ever if it is damaged on every copy, or is sound only on a former holder that the log has
-    /// left behind. So where that may have happened the bits flip back in the end, and every key must be as it was.
+    /// A key that is damaged on every disk, former holders' too, gets errors for ever. So its bits, and no others, flip
+    /// back in the end, and it must then be as it was.
     pub fn scrub(&mut self) {
-        let has_waited =
-            |wait| !self.story.is_stormy() && self.env.now > self.nemesis.repaired_at + millis(wait);
-        let flips_back = (self.nemesis.losses.may_be_stuck && has_waited(10_000))
-            || (has_waited(120_000) && self.checks.records.iter().any(|record| !record.former.is_empty()));
+        let is_late = !self.story.is_stormy() && self.env.now > self.nemesis.repaired_at + millis(10_000);
+        let flips_back = is_late && self.nemesis.losses.may_be_stuck;
+        let mut lost = Vec::new();
+        for shard in self.checks.records.iter().map(|record| record.id).filter(|_| flips_back) {
+            let members = self.members.iter().filter(|(id, _)| !self.hosts[&self.env.hosts[id]].is_destroyed);
+            let disks = members.map(|(_, member)| member.durable_data());
+            let replicas = disks.map(|disk| (disk, self.checks.replica_with(shard, disk.sharding())));
+            lost.extend(MemoryDisk::bad_on_all(replicas, self.checks.sharding.ranks(shard)));
+        }
         for process in self.members.values_mut().filter_map(|member| member.process.as_mut()) {
-            if flips_back {
-                process.node.store_mut().undo_damage();
-            }
+            lost.iter().for_each(|places| process.node.store_mut().undo_damage(places));
             process.node.store_mut().scrub();
         }
     }

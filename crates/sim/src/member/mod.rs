@@ -137,8 +137,12 @@ impl Member {
 
     /// What a power cut now would be sure to leave.
     pub fn durable(&self) -> Disk {
-        let data = self.process.as_ref().map_or(&self.disk.data, |process| process.node.store().disk());
-        Disk { data: data.clone(), quorum_log: self.disk.quorum_log.clone(), lineage: self.disk.lineage }
+        let data = self.durable_data().clone();
+        Disk { data, quorum_log: self.disk.quorum_log.clone(), lineage: self.disk.lineage }
+    }
+
+    pub fn durable_data(&self) -> &ebb_storage::MemoryDisk {
+        self.process.as_ref().map_or(&self.disk.data, |process| process.node.store().disk())
     }
 
     fn sync_time(&self, id: MemberId, env: &mut Environment) -> Time {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ebb_protocol::ShardId;
 use ebb_protocol::store::{Damage, Place, RowPage, Store};
 
-use super::{Change, MemoryStore, Replica};
+use super::{Change, MemoryDisk, MemoryStore, Replica};
 use crate::memtable::{self, Memtable, Row};
 use crate::rules;
 
@@ -86,6 +86,24 @@ impl Replica {
     }
 }
 
+impl MemoryDisk {
+    /// The places among `ranks` that none of these replicas can read, in a tree of any age.
+    pub fn bad_on_all<'a>(
+        replicas: impl Iterator<Item = (&'a Self, ShardId)>,
+        ranks: Range<u64>,
+    ) -> Vec<Range<Place>> {
+        let all = Holes(Vec::from_iter([first_place(ranks.start)..first_place(ranks.end)]));
+        let mut bad = all.clone();
+        let replicas = replicas.filter_map(|(disk, shard)| disk.replicas.get(&shard));
+        for replica in replicas.filter(|it| !it.state.log_only && it.state.committed > 0) {
+            let mut sound = all.clone();
+            replica.holes.0.iter().for_each(|hole| sound.remove(hole));
+            sound.0.iter().for_each(|places| bad.remove(places));
+        }
+        bad.0
+    }
+}
+
 impl MemoryStore {
     /// Damages all of a full replica's files. The next read, export or [`Self::scrub`] finds it.
     pub fn damage(&mut self, shard: ShardId) {
@@ -103,10 +121,10 @@ impl MemoryStore {
         }
     }
 
-    /// As if every flipped bit had flipped back.
-    pub fn undo_damage(&mut self) {
+    /// As if the flipped bits in these places had flipped back.
+    pub fn undo_damage(&mut self, places: &Range<Place>) {
         let replicas = self.visible.replicas.values_mut().chain(self.durable.replicas.values_mut());
-        replicas.for_each(|replica| replica.holes = Holes::default());
+        replicas.for_each(|replica| replica.holes.remove(places));
     }
 
     /// While set, every read of a tree fails, though no byte has changed.
