@@ -6,6 +6,7 @@ keys (300 MiB of overwrites, more than the held log). The two return. The key mu
 
 --control flips no bit. --few-writes writes 8 MiB.
 """
+
 from harness import *
 
 with Lab() as lab:
@@ -47,5 +48,7 @@ with Lab() as lab:
         done = lab.ebb("recover", "db", "--accept-data-loss", "db", check=False)
         lab.say(f"ebb recover: exit {done.returncode}: {done.stdout}{done.stderr}")
     seen = get(victim)
-    lab.figure = f"GET gives {'its value' if seen == value else repr(seen)}; members with the value in their data: {holders()}"
+    lab.figure = (
+        f"GET gives {'its value' if seen == value else repr(seen)}; members with the value in their data: {holders()}"
+    )
     lab.expect(seen == value, "the key reads back")
