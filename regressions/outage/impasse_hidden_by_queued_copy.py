@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Two of a shard's disks are lost, and the repair finds that the third copy has a flipped bit.
 
-The shard then waits for a person. For as long as it does, `status` must say why, and point to `ebb recover`.
+The shard then serves around its hole, with no sound copy. For as long as it does, a blocker in `status` must say so, and
+none may blame a sound member.
 
-With --control the third disk is lost too, in place of the flipped bit.
+With --control the third disk is lost too, in place of the flipped bit. The shard then waits for `ebb recover`.
 """
 
 from harness import *
@@ -29,8 +29,9 @@ with Lab() as lab:
     for _ in range(6):
         time.sleep(10)
         blockers = lab.status()["blockers"]
-        told.append(any("ebb recover" in (blocker["help"] or "") for blocker in blockers))
+        cause, advice = ("no full copy", "ebb recover") if CONTROL else ("is damaged", f"ebb logs {last}")
+        told.append(bool(blockers) and all(cause in it["cause"] and advice in it["help"] for it in blockers))
         lab.say(str([(blocker["cause"], blocker["help"]) for blocker in blockers]))
-    lab.expect(lab.status()["shards"]["writable"] == 0, "the shard still waits")
-    lab.expect(all(told), "every status points to `ebb recover`")
+    lab.expect(lab.status()["shards"]["byCopies"][0] == 1, "the shard still has no sound copy")
+    lab.expect(all(told), "every status names the cause, and no other")
     lab.figure = f"{sum(told)} of {len(told)} statuses said why the shard waits"

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A shrink from 10 to 7 is paused, and one of its leavers then restarts on an empty disk.
 
 A pause holds moves, and no repair: every shard must have 3 full copies again without `ebb resume`.

@@ -26,6 +26,11 @@ impl Situation<'_> {
         self.home.iter().chain(holders).copied().filter(move |member| can_help && !self.roster.is_up(*member))
     }
 
+    fn absent_sources(&self) -> impl Iterator<Item = MemberId> {
+        let running = self.record.copies.iter().filter(|copy| self.is_running(copy) && !self.is_paused());
+        running.map(|copy| copy.from).filter(|source| !self.roster.is_up(*source))
+    }
+
     /// Full replicas that are up, but have let a write or an epoch change time out. Their copies may well be sound.
     fn unresponsive(&self) -> impl Iterator<Item = MemberId> {
         let timed_out = self.known.timeouts > 0 && self.known.attempt.obstacle.is_none();
@@ -65,6 +70,11 @@ impl Situation<'_> {
             (Hindrance::NoRoom, "a replica is missing, and no live member in a third zone has room for it")
         } else if !absent.is_empty() {
             (Hindrance::MemberDown, "a member is down; its replicas are rebuilt elsewhere if it stays away")
+        } else if self.absent_sources().next().is_some() {
+            (
+                Hindrance::MemberDown,
+                "a copy's source is down; it starts again from another if that one stays away",
+            )
         } else {
             return None;
         };
@@ -88,11 +98,14 @@ impl Observer<'_> {
 
     fn blocked_shards(&self) -> Vec<Blockage> {
         let mut by_cause: BTreeMap<(Hindrance, String), Blockage> = BTreeMap::new();
-        let may_be_blocked =
-            |shard: &&ShardId| !self.planning.is_outdated() && !self.copies.is_queued(**shard);
-        for &shard in self.view.unfinished.iter().filter(may_be_blocked) {
+        // The plan that is on its way may end any other.
+        let stands = |(kind, _): &(Hindrance, String)| {
+            use Hindrance::{Damaged, Impasse, SoleWitness, Unresponsive};
+            !self.planning.is_outdated() || matches!(kind, Impasse | SoleWitness | Unresponsive | Damaged)
+        };
+        for &shard in self.view.unfinished {
             let situation = self.view.situation(shard);
-            let Some(mut cause) = situation.hindrance() else { continue };
+            let Some(mut cause) = situation.hindrance().filter(stands) else { continue };
             // Only an impasse names members in its text, so only it has many texts.
             if cause.0 == Hindrance::Impasse
                 && by_cause.len() >= CAUSES_AT_MOST
@@ -104,6 +117,12 @@ impl Observer<'_> {
             entry.shards.push(shard);
             match entry.kind {
                 Hindrance::Unresponsive => entry.members.extend(situation.unresponsive()),
+                Hindrance::Damaged => {
+                    entry.members.extend(situation.absent(entry.kind).chain(situation.senders()))
+                }
+                Hindrance::MemberDown => {
+                    entry.members.extend(situation.absent(entry.kind).chain(situation.absent_sources()));
+                }
                 kind => entry.members.extend(situation.absent(kind)),
             }
         }

@@ -104,13 +104,17 @@ impl Planning {
         self.is_stale = false;
     }
 
-    /// A stand-in may have been adopted, or a member retired, under a plan that was on its way.
+    /// A stand-in may have been adopted, or a member retired, under a plan that was on its way. Or a leaver has lost
+    /// its files since.
     fn has_stranded_home(&self, planner: Planner, candidates: &Candidates) -> bool {
         let view = planner.view;
-        let stranded = |home: &[MemberId]| {
-            home.len() < COPIES || home.iter().any(|member| !candidates.index.contains_key(member))
+        let stranded = |it: Situation| {
+            let is_no_use =
+                |member: &MemberId| !candidates.index.contains_key(member) || it.is_dead_end(*member);
+            it.home.len() < COPIES || it.home.iter().any(is_no_use)
         };
-        view.now >= self.planned_at + RETRY_INTERVAL && view.map.shards.iter().any(|it| stranded(&it.home))
+        view.now >= self.planned_at + RETRY_INTERVAL
+            && view.map.records().any(|record| stranded(view.situation(record.id)))
     }
 
     fn is_time_to_retry(&mut self, planner: Planner) -> bool {
@@ -201,6 +205,7 @@ impl Planner<'_> {
     /// A replica that has nowhere to go stays where it is, or was.
     fn keep_unplaced(&self, situation: Situation, home: &mut Vec<MemberId>) {
         let mut former = situation.record.former.clone();
+        former.retain(|member| !situation.is_dead_end(*member));
         former.sort_by_key(|member| !situation.home.contains(member));
         for member in situation.full_replicas().chain(former) {
             let zone = |member: MemberId| self.view.roster.get(member).map(|member| member.zone);
@@ -260,7 +265,10 @@ impl Planner<'_> {
         let claims = [
             (Tie::Held, at_home(&|member| situation.is_full_replica(member))),
             (Tie::Pinned, returning.filter(|_| situation.live_copies() < COPIES).collect()),
-            (Tie::Pinned, at_home(&|member| under_way(member) && works(member))),
+            (
+                Tie::Pinned,
+                at_home(&|member| under_way(member) && works(member) && !situation.is_dead_end(member)),
+            ),
             (Tie::Held, situation.full_replicas().collect()),
         ];
         let mut slots: Vec<Slot> = Vec::new();

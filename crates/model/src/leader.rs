@@ -76,6 +76,13 @@ impl<H: Hardware> World<H> {
         *seen
     }
 
+    /// As `observe`, but takes no time and disturbs nothing. `None` while no leader runs.
+    pub fn peek(&self) -> Option<Observation> {
+        let director = self.leader.director.as_ref().filter(|_| !self.leader_paused)?;
+        let AdminReply::Observation(seen) = director.peek(&self.map) else { unreachable!() };
+        Some(*seen)
+    }
+
     /// A new term, at once.
     pub fn change_leader(&mut self) {
         self.end_term();

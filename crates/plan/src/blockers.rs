@@ -65,7 +65,11 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
             concerned.first().map(|member| format!("ebb logs {}", world.name(member.id)))
         }
         Hindrance::SoleWitness => Some(format!("ebb recover {name} --dry-run")),
-        Hindrance::Damaged => revive(world, &down),
+        // The log names the file.
+        Hindrance::Damaged => revive(world, &down).or_else(|| {
+            let holder = concerned.iter().find(|member| member.is_up())?;
+            Some(format!("ebb logs {}", world.name(holder.id)))
+        }),
         Hindrance::TooFewZones => revive(world, &down).or_else(|| Some("ebb get hosts".into())),
         Hindrance::NoRoom => {
             text += "; raise volumeSize, add members or free disk space";

@@ -13,6 +13,7 @@ pub mod lineage;
 pub mod log;
 pub mod map;
 pub mod metrics;
+pub mod neglect;
 pub mod operation;
 mod peers;
 pub mod recovery;

@@ -144,7 +144,8 @@ impl Copies {
         let unchanged = orders.len() == copies.len() && orders.iter().all(|order| copies.contains(order));
         let running: Vec<CopyOrder> =
             orders.iter().copied().filter(|copy| situation.is_running(copy)).collect();
-        targets.retain(|target| unchanged && !situation.is_ordered(*target) && view.roster.is_up(*target));
+        let can_start = unchanged && situation.senders().next().is_some();
+        targets.retain(|target| can_start && !situation.is_ordered(*target) && view.roster.is_up(*target));
         let waiting = situation.rank(targets, &running);
         self.queue.set_running(shard, running);
         self.queue.set_waiting(shard, waiting);

@@ -78,9 +78,7 @@ impl Situation<'_> {
     /// Members that should be made full, whether or not they are up.
     pub(super) fn copy_targets(&self) -> Vec<MemberId> {
         let mut targets: Vec<MemberId> = self.owed().collect();
-        targets.retain(|member| {
-            !self.is_leaving(*member) || self.is_returning(*member) || self.is_ordered(*member)
-        });
+        targets.retain(|member| self.may_be_filled(*member));
         let unplanned = self.record.former.iter().filter(|member| !targets.contains(member));
         targets.extend(unplanned.copied().filter(|member| self.can_repair(*member)).collect::<Vec<_>>());
         let home_can_help =
@@ -97,6 +95,16 @@ impl Situation<'_> {
         // It gains nothing by taking the primary's holes for its own.
         targets.retain(|member| !self.is_best_left(*member));
         targets
+    }
+
+    /// No new copy goes to a leaver, though it may take the log that it missed.
+    fn may_be_filled(&self, member: MemberId) -> bool {
+        !self.is_leaving(member) || self.is_returning(member) || self.is_ordered(member)
+    }
+
+    /// Whether a place in the home would stay empty with this member in it. One that is down may yet bring its files.
+    pub fn is_dead_end(&self, member: MemberId) -> bool {
+        self.roster.is_up(member) && !self.is_full_replica(member) && !self.may_be_filled(member)
     }
 
     /// A member whose data doesn't connect can't stand in. If the shard takes no writes for want of its zone, it is given a

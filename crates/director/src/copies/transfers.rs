@@ -161,18 +161,22 @@ impl Running {
         };
         let has_nothing_to_lose =
             report.is_some_and(|it| it.stage == CopyStage::Waiting && it.held_bytes == 0);
+        // With nobody to send, another receiver would do no better.
+        let has_tried_all = |failed: &BTreeSet<MemberId>| {
+            situation.senders().next().is_some() && situation.senders().all(|source| failed.contains(&source))
+        };
         match failure {
             Some((failure, count)) if failure.end == End::Receiver => {
                 (*count >= OWN_FAILURES && idle >= WAIT_WITH_ONE_COPY).then(|| failure.cause.clone())
             }
             _ if is_source_away && (has_nothing_to_lose || idle >= patience) => {
                 self.failed_sources.insert(self.from);
-                (idle >= patience + STUCK_AFTER).then(|| "no source is left to try".into())
+                (idle >= patience + STUCK_AFTER && has_tried_all(&self.failed_sources))
+                    .then(|| "no source is left to try".into())
             }
             Some((failure, _)) if idle >= patience => {
                 self.failed_sources.insert(self.from);
-                let has_tried_all = situation.senders().all(|source| self.failed_sources.contains(&source));
-                has_tried_all.then(|| format!("no source gets through ({failure})"))
+                has_tried_all(&self.failed_sources).then(|| format!("no source gets through ({failure})"))
             }
             None if idle >= STUCK_AFTER && !is_source_away => {
                 Some(format!("nothing arrived for {STUCK_AFTER:?}"))

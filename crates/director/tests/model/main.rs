@@ -9,6 +9,7 @@ mod random;
 mod rebalancing;
 mod recovery;
 mod removal;
+mod repairs;
 mod scale;
 mod slow;
 mod support;

@@ -12,6 +12,7 @@ use ebb_coordinator::quorum::{Membership, NodeId, member_of};
 use ebb_plan::Hindsight;
 use ebb_protocol::admin::{AdminRequest, Observation};
 use ebb_protocol::map::{Epoch, ShardRecord};
+use ebb_protocol::neglect::Neglect;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, COPIES, MemberConfig, MemberId, ShardId, Time};
@@ -19,7 +20,7 @@ use ebb_protocol::{BootId, COPIES, MemberConfig, MemberId, ShardId, Time};
 use crate::environment::{HostId, Site, Zone, millis};
 use crate::member::Input;
 use crate::operator::Caller;
-use crate::verdict::require;
+use crate::verdict::{Promise, fail, require};
 use crate::world::{Event, World};
 
 /// Longer than it takes to miss an agent, under the worst conditions that are simulated.
@@ -35,6 +36,7 @@ pub struct Reports {
     last_awake: BTreeMap<MemberId, Time>,
     untrue_since: BTreeMap<&'static str, Time>,
     converged_at: Option<Time>,
+    neglect: Neglect,
 }
 
 impl Reports {
@@ -150,6 +152,10 @@ impl World {
             self.checks.reports.last = Some((truth.asked_at, Some(seen.clone())));
             self.check_fresh_claims(&truth, seen);
             self.check_lagging_claims(Some(seen));
+            let records = Vec::from_iter(&self.checks.records);
+            if let Err(neglect) = self.checks.reports.neglect.check(self.env.now, seen, &records) {
+                fail(Promise::Convergence, neglect);
+            }
         }
     }
 

@@ -12,6 +12,7 @@ use ebb_director::Settings;
 pub use ebb_model::Totals;
 use ebb_model::{Delays, Flow, Hardware, Stream, World};
 use ebb_protocol::control::Heartbeat;
+use ebb_protocol::neglect::Neglect;
 use ebb_protocol::waits::Load;
 use ebb_protocol::{BootId, MemberId};
 use rand::Rng;
@@ -35,6 +36,7 @@ pub struct Plain {
     pub timing: Option<Timing>,
     /// Where members that start from now on listen.
     pub on_one_machine: bool,
+    neglect: Neglect,
 }
 
 impl Cluster {
@@ -45,6 +47,7 @@ impl Cluster {
             pace_percent: 100,
             timing: None,
             on_one_machine: true,
+            neglect: Neglect::default(),
         };
         Self(World::new(seed, settings, hardware))
     }
@@ -103,7 +106,18 @@ impl Hardware for Plain {
         for id in Vec::from_iter(unlinked.map(|(id, _)| *id)) {
             world.heartbeat_after(id, Duration::ZERO);
         }
+        check_repairs(world);
         flows(world)
+    }
+}
+
+/// Once a second, in every story.
+fn check_repairs(world: &mut World<Plain>) {
+    if world.now.subsec_nanos() == 0
+        && let Some(seen) = world.peek()
+    {
+        let records = Vec::from_iter(world.map.records());
+        world.hardware.neglect.check(world.now, &seen, &records).unwrap();
     }
 }
 
