@@ -17,5 +17,9 @@ avoided: a client with an old map that asks one node, and a client with a new ma
 **Attempts that failed**, on paper. A gateway's own record of the slots that it has had would repeat less. But it may skip a view that another gateway has
 shown to a client, and then it misses keys. Only a record kept by the coordinators would be both sound and small.
 
+The first form of the fix had the other gateways say at once that they had no keys. An independent test of the fixes, by a model, broke that: when the slot's own
+gateway stopped, redis-py retried with a new map but kept the replies that it had, so the stand-in was never asked again. They now give an empty first page, and
+decide on the second, when the client's first round is over. The script `tag_scan_misses_when_a_gateway_stops` shows it.
+
 **Test.** `a_hash_tags_scan_at_the_node_of_an_old_map_misses_no_key`, which fails on 02cd9fd, two tests of the slot map, and the script
 `scan_of_a_hash_tag`.

@@ -16,6 +16,10 @@ const MAX_COUNT: i64 = 1000;
 /// A page also ends once its keys may take this many steps to match.
 const MAX_MATCH_STEPS: usize = 32 << 20;
 
+/// Stands for the start, and is no key's rank. A client may get another node's first page only by retrying with a new
+/// map, and then skips the nodes that have answered. So this one says whether it has keys only after that round.
+const SECOND_ROUND: u64 = 1 << 52;
+
 /// Begins the keys in which an earlier release kept the outcomes of proxied writes. They are none of the user's.
 const OLD_RECEIPTS: &[u8] = b"\0\xffebb-receipt\x01";
 
@@ -37,7 +41,8 @@ pub(crate) struct Page {
     count: usize,
     pattern: Option<Bytes>,
     pub only_if_moved: bool,
-    /// Where the shard's ranks end, or those of the pattern's slot. The member may know it as wider or narrower, having heard of other splits.
+    /// Where the shard's ranks end, or those of the pattern's slot. The member may know the shard as wider or
+    /// narrower, having heard of other splits.
     shard_end: u64,
     /// Where the next shard of the scan begins, or 0 after the last.
     cursor_after_shard: u64,
@@ -49,6 +54,9 @@ impl Page {
         let (page, sharding) = (Self::parse(arguments)?, server.topology().sharding()?);
         let pinned = page.pattern.as_deref().and_then(slot_of_pattern);
         let duty = if page.cursor == 0 { server.scan_duty(pinned) } else { Duty::Answer };
+        if duty == Duty::AnswerIfMoved && parse_cursor(&arguments[0])? != SECOND_ROUND {
+            return Err(reply(SECOND_ROUND, Vec::new()));
+        }
         if duty == Duty::Skip || pinned.is_some_and(|slot| slot < page.slot) {
             return Err(finished());
         }
@@ -69,7 +77,7 @@ impl Page {
     }
 
     fn parse(arguments: &[Bytes]) -> Result<Self, Reply> {
-        let cursor = parse_cursor(&arguments[0])?;
+        let cursor = Some(parse_cursor(&arguments[0])?).filter(|&it| it != SECOND_ROUND).unwrap_or(0);
         let (mut count, mut pattern, mut wants_strings) = (10, None, true);
         for option in arguments[1..].chunks(2) {
             match option {

@@ -19,7 +19,7 @@ const UNREAD_BYTES: usize = 256 << 10;
 /// The most that waits in either direction, for a client that sends a whole pipeline before it reads.
 pub const BACKLOG_BYTES: usize = 64 << 20;
 const REFUSAL: &[u8] =
-    b"-UNCERTAIN not run: the gateway has no room for it; send shorter pipelines, or fewer at once\r\n";
+    b"-UNCERTAIN not run, though later requests may have: the gateway has no room for it; send shorter pipelines, or fewer at once\r\n";
 
 enum Place {
     Awaited {
