@@ -26,7 +26,7 @@ use crate::operator::Caller;
 use crate::verdict::{Promise, fail};
 use crate::world::{Event, World};
 
-pub const LONGEST_SETBACK: Duration = Duration::from_secs(15);
+const LONGEST_SETBACK: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct Person {
@@ -39,6 +39,8 @@ pub struct Person {
     /// A fault may have put the decision out of reach, or a member that was given up may bring a better copy.
     pub may_decide_again: bool,
     has_had_setback: bool,
+    /// Members that were called back from `verified` or `destroyed`.
+    pub recalled: Vec<MemberId>,
     /// Shards whose best copy had holes.
     damaged: Vec<ShardId>,
 }
@@ -179,6 +181,7 @@ impl World {
         }
         let (cluster, members) = (snapshot.cluster.name().to_owned(), plan.recalled());
         if !members.is_empty() {
+            self.story.person.recalled.extend(&members);
             self.command(Command::Recall { cluster: cluster.clone(), members });
         }
         self.command(Command::KeepVolumes { cluster, members: plan.passed_over(), unknown: false });
@@ -193,8 +196,12 @@ impl World {
     pub fn serves_from_a_damaged_recovery(&self) -> bool {
         let nodes = || self.members.values().filter_map(|member| Some(&member.awake()?.node));
         let has_holes = |shard| nodes().any(|node| node.is_serving(shard) && node.store().has_holes(shard));
+        self.serves_every_shard() && self.story.person.damaged.iter().copied().any(has_holes)
+    }
+
+    pub fn serves_every_shard(&self) -> bool {
+        let nodes = || self.members.values().filter_map(|member| Some(&member.awake()?.node));
         self.checks.records.iter().all(|record| nodes().any(|node| node.is_serving(record.id)))
-            && self.story.person.damaged.iter().copied().any(has_holes)
     }
 
     pub fn take_impasses(&mut self, impasses: Impasses) {
@@ -216,6 +223,7 @@ impl World {
             return;
         }
         let length = self.env.between(millis(3000), LONGEST_SETBACK);
+        self.story.wait_longer(length);
         self.pause_source(source, length);
         if self.env.chance(0.4) {
             info!("the person gives up member {source}");
@@ -232,6 +240,7 @@ impl World {
             return;
         };
         let length = self.env.up_to(LONGEST_SETBACK);
+        self.story.wait_longer(length);
         if self.env.chance(0.5) {
             self.pause_source(source, length);
         } else {

@@ -25,8 +25,8 @@ use crate::world::{Event, World};
 const PATIENCE: Duration = Duration::from_secs(300);
 /// One that may have lost too much is given up on sooner.
 const SHORT_PATIENCE: Duration = Duration::from_secs(60);
-/// As long as the orchestrator waits, and the longest that a person waits for a member besides.
-const RECOVERY_PATIENCE: Duration = Duration::from_secs(30).saturating_add(crate::recovery::LONGEST_SETBACK);
+/// As long as the orchestrator waits.
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(30);
 /// How long it must then stay converged.
 const STEADY: Duration = millis(1500);
 /// Stops a run that makes no headway on the clock.
@@ -109,6 +109,11 @@ impl Story {
 
     pub fn is_stormy(&self) -> bool {
         matches!(self.act, Act::Storm { .. })
+    }
+
+    /// For as long as a fault keeps a recovery's source away.
+    pub fn wait_longer(&mut self, setback: Duration) {
+        self.deadline += setback;
     }
 
     pub fn is_recovering(&self) -> bool {
@@ -247,7 +252,7 @@ impl World {
                     self.story.act = if act == Act::Epilogue { Act::Calm } else { act };
                 }
                 Err(why)
-                    if self.story.person.may_decide_again
+                    if self.story.person.may_decide_again && !self.serves_every_shard()
                         || self.waits_for_lost_data() && !self.checks.are_waived =>
                 {
                     info!("Ebb waits, as it should: {why}");

@@ -104,6 +104,9 @@ pub struct Requests {
     /// `ebb recover` went on without members that it couldn't name, so any volume that turns up is kept.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub keeps_found_volumes: bool,
+    /// Members whose copies `ebb recover` passed over. Every label has them, since their own hosts may be away.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub kept: BTreeSet<MemberId>,
     /// Of the spec, the cluster's labels, `replace` and `deleted`.
     pub spec_history: History,
     /// Of `paused`.

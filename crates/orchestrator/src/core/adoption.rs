@@ -24,6 +24,10 @@ impl Transaction<'_> {
             volume.path = host.volume_root.join(volume.folder_name());
             if self.was_destroyed(&volume) {
                 if !self.objects().tombstones.contains_key(&volume.metadata.uid) {
+                    let cluster = self.objects().clusters.get(&volume.cluster);
+                    volume.is_kept |= cluster.is_some_and(|it| {
+                        it.id == volume.cluster_id && it.requests.kept.contains(&volume.member)
+                    });
                     self.change(Change::Tombstone(volume.metadata.uid, Some(volume)));
                 }
                 continue;
@@ -213,6 +217,8 @@ impl Transaction<'_> {
         cluster.state.presumed &= !label.initialised;
         cluster.state.initialised |= label.initialised || !volume_known;
         cluster.state.lineage = cluster.state.lineage.max(label.lineage);
+        cluster.requests.kept.extend(&label.requests.kept);
+        cluster.requests.keeps_found_volumes |= label.requests.keeps_found_volumes;
         let is_news = !volume_known || known.as_ref() != Some(&cluster);
         // The pods in an old store may have been replaced since. Going back to them would restart every member.
         let is_old = is_news || (self.core.has_adopted && cluster.requests.adopted);
@@ -241,6 +247,7 @@ impl Transaction<'_> {
                 ..volume
             });
         }
+        self.mark_kept_volumes(&cluster);
         if cluster.requests.deleted {
             self.remove_pods_of(cluster.name());
         }

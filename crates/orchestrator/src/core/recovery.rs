@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ebb_api::{Change, Outcome, Record, Result, Stage, Volume};
+use ebb_api::{Change, Cluster, Outcome, Record, Result, Stage, Volume};
 use ebb_protocol::{Lineage, MemberId};
 
 use super::Transaction;
@@ -16,16 +16,27 @@ impl Transaction<'_> {
         unknown: bool,
     ) -> Result<Outcome> {
         let mut cluster = lookup::cluster(self.objects(), name)?.clone();
-        let is_meant = |volume: &&Volume| volume.cluster_id == cluster.id && members.contains(&volume.member);
-        let kept = |volume: &Volume| Volume { is_kept: true, ..volume.clone() };
-        let volumes = Vec::from_iter(self.objects().volumes.values().filter(is_meant).map(kept));
-        let tombstones = Vec::from_iter(self.objects().tombstones.values().filter(is_meant).map(kept));
+        cluster.requests.kept.extend(members);
+        let known = self.mark_kept_volumes(&cluster);
         // The coordinators may name members whose hosts have yet to join a new store.
-        cluster.requests.keeps_found_volumes |= unknown || volumes.len() + tombstones.len() < members.len();
-        volumes.into_iter().for_each(|volume| self.put_volume(volume));
-        tombstones.into_iter().for_each(|gone| self.change(Change::Tombstone(gone.metadata.uid, Some(gone))));
+        cluster.requests.keeps_found_volumes |= unknown || !members.is_subset(&known);
         self.put_cluster(cluster);
         Ok(Outcome::default())
+    }
+
+    /// Returns the kept members that have a volume or a tombstone.
+    pub(super) fn mark_kept_volumes(&mut self, cluster: &Cluster) -> BTreeSet<MemberId> {
+        let is_meant =
+            |it: &&Volume| it.cluster_id == cluster.id && cluster.requests.kept.contains(&it.member);
+        let volumes = Vec::from_iter(self.objects().volumes.values().filter(is_meant).cloned());
+        let tombstones = Vec::from_iter(self.objects().tombstones.values().filter(is_meant).cloned());
+        let known = volumes.iter().chain(&tombstones).map(|volume| volume.member).collect();
+        let mark = |volume: Volume| (!volume.is_kept).then_some(Volume { is_kept: true, ..volume });
+        volumes.into_iter().filter_map(mark).for_each(|volume| self.put_volume(volume));
+        for gone in tombstones.into_iter().filter_map(mark) {
+            self.change(Change::Tombstone(gone.metadata.uid, Some(gone)));
+        }
+        known
     }
 
     /// The operator may be able to reach only the old coordinators, so it isn't left to find this out.

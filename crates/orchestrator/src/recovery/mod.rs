@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ebb_api::words::count;
-use ebb_api::{Command, Error, Recovery, Result, Snapshot, Volume, member_name};
+use ebb_api::{Command, Error, Recovery, Result, Snapshot, Stage, Volume, member_name};
 use ebb_net::admin::{AdminClient, AdminError};
 use ebb_net::{Channel, Endpoint, FrameReader};
 use ebb_protocol::MemberId;
@@ -71,7 +71,7 @@ impl Run<'_> {
         let (name, observer) = (self.name, &self.service.observer);
         let mut client = observer.client(name)?;
         let has_time = Instant::now() < self.deadline;
-        let impasses = match client.request(&AdminRequest::Impasses).await {
+        let mut impasses = match client.request(&AdminRequest::Impasses).await {
             Ok(AdminReply::Impasses(impasses)) => Some(impasses),
             Ok(AdminReply::Refused(Refusal::Waiting(_))) if has_time => return Ok(false),
             Err(AdminError::NoLeader(_)) if !self.has_restarted_quorum => None,
@@ -83,6 +83,12 @@ impl Run<'_> {
         }
         let snapshot = self.service.feed.read().objects.snapshot(name);
         let snapshot = snapshot.ok_or_else(|| Error::failed(format!("{name} was destroyed meanwhile")))?;
+        if let Some(impasses) = &mut impasses {
+            // An old log brings back members that have left since. One whose folder remains has a tombstone.
+            let objects = &self.service.feed.read().objects;
+            let stage = |member| objects.newest_record(snapshot.cluster.id, member).map(|it| it.stage);
+            impasses.members.retain(|(spec, _)| stage(spec.id) != Some(Stage::Destroyed));
+        }
         let answers = ask_members(&observer.endpoint(name)?, &client, &snapshot, impasses.as_ref()).await;
         let has_leader = impasses.is_some();
         let plan = Plan::new(&snapshot, &answers, impasses);

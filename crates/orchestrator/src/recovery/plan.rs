@@ -124,8 +124,12 @@ impl<'a> Plan<'a> {
         Self { snapshot, answers, roster, sharding, shards, silent, lacks_names, has_leader }
     }
 
+    /// A forgotten host leaves the store with its last member, and only its tombstones stay.
     fn is_forgotten(&self, member: MemberId) -> bool {
-        self.snapshot.hosts.get(&self.roster[&member].host).is_some_and(|host| host.forgotten)
+        match self.snapshot.hosts.get(&self.roster[&member].host) {
+            Some(host) => host.forgotten,
+            None => self.snapshot.tombstones.iter().any(|gone| gone.member == member),
+        }
     }
 
     /// Its removal was proved, so nothing keeps it running.
@@ -196,8 +200,12 @@ impl<'a> Plan<'a> {
         let blank = self.answers.iter().filter(|(_, answer)| answer.survey.copies.is_empty());
         let emptied =
             BTreeSet::from_iter(blank.filter_map(|(member, _)| Some(&self.roster.get(member)?.zone)));
+        // A replica that has other shards and lacks this one may have left it, or lost a later epoch of it.
         let is_whole = |shard: &ShardPlan| {
-            shard.best.source.is_some() && !shard.best.has_holes && shard.newer().next().is_none()
+            shard.best.source.is_some()
+                && !shard.best.has_holes
+                && shard.newer().next().is_none()
+                && shard.logs_of_newest_epoch() + emptied.len() >= COPIES
         };
         self.silent.iter().all(|member| self.is_retired(*member))
             && !self.lacks_names
@@ -333,6 +341,11 @@ impl ShardPlan {
         self.found.iter().filter(|(_, last)| *last > self.best.log.last()).map(|(member, _)| *member)
     }
 
+    fn logs_of_newest_epoch(&self) -> usize {
+        let newest = self.found.iter().map(|(_, last)| last.epoch).max();
+        self.found.iter().filter(|(_, last)| Some(last.epoch) == newest).count()
+    }
+
     /// Only those that the record mentions can have gone past the start of its epoch. Short of that, anyone who ever
     /// held the shard may do better.
     fn may_be_newer_on(&self, member: MemberId, is_on_map: bool) -> bool {
@@ -351,8 +364,7 @@ impl ShardPlan {
         if let Some(impasse) = self.impasse.as_ref().filter(|it| it.record.active.is_some()) {
             return impasse.reason.clone();
         }
-        let newest = self.found.iter().map(|(_, last)| last.epoch).max();
-        match self.found.iter().filter(|(_, last)| Some(last.epoch) == newest).count() {
+        match self.logs_of_newest_epoch() {
             _ if self.best.source.is_none() => "no full copy is on a member that is up".into(),
             logs @ ..COPIES => {
                 format!("only {logs} of the {COPIES} copies from its newest known epoch can be reached")
