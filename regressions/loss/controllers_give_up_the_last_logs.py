@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Three controllers on three machines. Two are off, so the admin runs `ebb up --recover-controllers` on the first. Before another
 has joined, that machine is lost for good. The two others come back with their logs whole.
 

@@ -46,6 +46,20 @@ impl Disk {
         Ok((Self { log: log.transpose()?, log_path, mark_path, mark: None }, found))
     }
 
+    /// The logs that gave way to a later lineage.
+    pub fn read_set_aside(log_path: &Path) -> io::Result<Vec<Recovered>> {
+        let mut logs = Vec::new();
+        let folder = log_path.parent().expect("the log has a folder of its own");
+        for entry in unless_missing(fs::read_dir(folder).map(Vec::from_iter))? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|it| it.to_string_lossy().starts_with("before-")) {
+                let unreadable = |error| io::Error::other(format!("{}: {error}", path.display()));
+                logs.push(Recovered::read(&fs::read(&path)?, &[]).map_err(unreadable)?);
+            }
+        }
+        Ok(logs)
+    }
+
     /// Runs until the sender is dropped.
     pub fn serve(mut self, writes: &Receiver<Write>, mut done: impl FnMut(WriteId)) -> io::Result<()> {
         let mut held = None;

@@ -17,6 +17,7 @@ use std::{
 
 use anyhow::Context;
 use ebb_api::{ControllerLog, ControllerPlace, ControllerRow, Credentials, Error, Home, Link, Result};
+use ebb_consensus::io::Disk;
 use ebb_protocol::{Lineage, lineage};
 use runner::{Job, Runner};
 pub use term::Term;
@@ -24,7 +25,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::{
     Settings,
-    replica::{Amendment, Call, Rows, name_of, not_leader},
+    replica::{Amendment, Call, Replica, Rows, Salvage, name_of, not_leader},
     store::Store,
 };
 
@@ -168,12 +169,29 @@ impl Controller {
     }
 
     /// Waits until the log has been read.
-    pub async fn log(&self) -> ControllerLog {
+    pub async fn log(&self) -> Result<ControllerLog> {
         if self.is_alone() {
-            return ControllerLog { has_leader: true, ..ControllerLog::default() };
+            return Ok(ControllerLog { has_leader: true, ..ControllerLog::default() });
         }
         self.until(|standing| standing.log != ControllerLog::default()).await;
-        self.standing().log
+        let log = self.standing().log;
+        Ok(ControllerLog { last: log.last.or(self.salvage()?.map(|it| it.last)), ..log })
+    }
+
+    /// The best log that it has set aside, if it has none now. The lineage that it gave way to may have been lost
+    /// before it gave this controller another.
+    fn salvage(&self) -> Result<Option<Salvage>> {
+        if self.standing().log.last.is_some() {
+            return Ok(None);
+        }
+        let read = || -> anyhow::Result<_> {
+            let mut logs = Vec::new();
+            for found in Disk::read_set_aside(&self.home.raft_log())? {
+                logs.extend(Replica::salvage(self.place, found)?);
+            }
+            Ok(logs.into_iter().max_by_key(|log| log.last))
+        };
+        read().map_err(|error| Error::failed(format!("cannot read a log that was set aside: {error:#}")))
     }
 
     pub async fn receive(&self, body: &[u8]) -> Result<()> {
@@ -225,7 +243,11 @@ impl Controller {
         }
         let store = self.home.store_file();
         let failed = |error: anyhow::Error| Error::failed(format!("{error:#}"));
-        let spare = if store.exists() { Store::open(&store).map_err(failed)?.1 } else { Rows::new() };
+        let spare = match self.salvage()? {
+            Some(log) => log.rows,
+            None if store.exists() => Store::open(&store).map_err(failed)?.1,
+            None => Rows::new(),
+        };
         let highest = highest.max(self.home.controller_list().lineage(&self.credentials));
         let highest = highest.max(lineage::reached_by(SystemTime::now()));
         self.call(Call::Recover { spare, highest }).await

@@ -106,6 +106,12 @@ pub fn not_leader() -> Error {
     Error::new(ErrorKind::NotLeader, "this controller doesn't lead")
 }
 
+pub struct Salvage {
+    /// As in [`ControllerLog`].
+    pub last: (Lineage, u64, u64),
+    pub rows: Rows,
+}
+
 struct Lead {
     /// Raft's lineage and term.
     key: (u64, u64),
@@ -153,6 +159,14 @@ impl Replica {
             recovering: Vec::new(),
             outputs: Vec::new(),
         })
+    }
+
+    /// The last position and the rows of a log that was set aside, with its uncommitted entries, as a recovery takes it.
+    pub fn salvage(place: ControllerPlace, found: Recovered) -> Result<Option<Salvage>, LogError> {
+        let mut replica = Self::new(Time::ZERO, place, 0, 0, found, &[])?;
+        let (last, mut rows) = (replica.log().last, Rows::new());
+        replica.quorum.restart_by_force(Time::ZERO, 0, |state, _| rows = std::mem::take(&mut state.rows));
+        Ok(last.map(|last| Salvage { last, rows }))
     }
 
     /// Only for the lone controller that stored these rows, when a second is added.

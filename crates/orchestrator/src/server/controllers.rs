@@ -55,7 +55,7 @@ async fn answer(front: &Front, call: ControllerCall) -> Result<Response> {
         ControllerCall::Identity => json(&front.shared_identity),
         ControllerCall::Add(place) => json(controller.change(Amendment::Add(place)).await?),
         ControllerCall::Forget(name) => json(controller.change(Amendment::Forget(name)).await?),
-        ControllerCall::Inspect => json(controller.log().await),
+        ControllerCall::Inspect => json(controller.log().await?),
         ControllerCall::Recover { highest } => json(controller.recover(highest).await?),
     })
 }
