@@ -5,6 +5,7 @@ has joined, that machine is lost for good. The two others come back with their l
 Their logs are the best that exist, so the ledger must be whole, if need be after `--recover-controllers` on one of them. With
 `--control` the first machine is lost without having been recovered.
 """
+
 from harness import *
 
 control = "--control" in sys.argv

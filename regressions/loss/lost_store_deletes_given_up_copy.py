@@ -4,6 +4,7 @@ that is passed over is deleted. Later the orchestrator's store is lost and rebui
 
 The values that only it held must still be on its disk, in `volumes/set-aside`. With `--control` the store isn't lost.
 """
+
 from harness import *
 
 control = "--control" in sys.argv
@@ -17,7 +18,9 @@ with Lab() as lab:
     value = os.urandom(32).hex().encode()
     assert Client(lab.url).call("SET", key, value) == "OK"
     volume = lab.get("volumes")[away]
-    holders = lambda: [str(f) for f in pathlib.Path(volume["path"]).parent.rglob("*") if f.is_file() and value in f.read_bytes()]
+    holders = lambda: [
+        str(f) for f in pathlib.Path(volume["path"]).parent.rglob("*") if f.is_file() and value in f.read_bytes()
+    ]
     lab.stop_unnoticed(volume["host"])
     for fault in "down", "wipe", "revive":
         lab.ebb("chaos", fault, *lost)

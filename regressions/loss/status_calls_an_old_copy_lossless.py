@@ -5,6 +5,7 @@ returns, so the shard waits for `ebb recover`. Before anyone runs it the power f
 No disk is an old copy of itself. `status` may say that `ebb recover` loses nothing only if that is so. With `--control` one of the
 three disks survives.
 """
+
 from harness import *
 
 control = "--control" in sys.argv
@@ -43,5 +44,8 @@ with Lab() as lab:
     lab.ebb("recover", "db", "--accept-data-loss", "db")
     lab.converges(30)
     seen = Client(lab.url).insist([("GET", key)], time.monotonic() + 10)[0]
-    lab.expect(not promised or seen == b"new", f"`status` says `loses nothing` ({promised}) only if {key} is still `new` ({seen})")
+    lab.expect(
+        not promised or seen == b"new",
+        f"`status` says `loses nothing` ({promised}) only if {key} is still `new` ({seen})",
+    )
     lab.figure = f"promised: {promised}; {key} is {seen}"

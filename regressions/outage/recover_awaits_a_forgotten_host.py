@@ -3,6 +3,7 @@
 
 `ebb forget` gets a person past `recover`'s refusal, so the command must not wait for that member. With `--control` no host dies.
 """
+
 from harness import *
 
 with Lab() as lab:

@@ -5,6 +5,7 @@ coordinator's, from before the shrink. Every member is up, and the shards still 
 
 `ebb recover` must then succeed, or be refused with nothing changed. With `--control` there is no shrink.
 """
+
 from harness import *
 
 control = "--control" in sys.argv

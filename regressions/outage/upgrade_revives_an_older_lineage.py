@@ -5,6 +5,7 @@ is down. That member returns, and the cluster is converged and serves. Then it i
 
 It must come up as it was. With `--control` it is only restarted, on the earlier release.
 """
+
 import harness
 from harness import *
 
