@@ -177,6 +177,8 @@ impl World {
             Vec::from_iter(away.filter(|id| self.members.get(id).is_none_or(|it| it.process.is_none())));
         self.story.person.given_up.members.extend(gone);
         if let Err(refusal) = plan.check(&self.story.person.given_up) {
+            // While the member is away the leader may see no impasse, which ends this attempt with no decision.
+            self.story.person.may_decide_again = true;
             return info!("`ebb recover` is refused: {refusal}");
         }
         let (cluster, members) = (snapshot.cluster.name().to_owned(), plan.recalled());
