@@ -65,6 +65,16 @@ pub struct RowPage {
     pub next: Option<Place>,
 }
 
+/// The last write of each key that the entries `after + 1..=through` wrote, from one place up to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Layer {
+    pub after: u64,
+    pub through: u64,
+    pub page: RowPage,
+    /// Some may be missing if `after` is 0, and some may lie outside the page.
+    pub deleted: Vec<Place>,
+}
+
 /// Counts a process's syncs, from 1.
 pub type SyncId = u64;
 
@@ -126,6 +136,12 @@ pub trait Store {
     fn mend(&mut self, shard: ShardId) -> Option<Place>;
     /// Takes such rows, unless they are older than the tree's files or newer than its commit point.
     fn fill_hole(&mut self, shard: ShardId, page: RowPage);
+    /// What a tree that has no [`Self::rows`] at `from` can still read there, above and below its bad files.
+    fn layers(&self, _shard: ShardId, _from: &Place, _max_bytes: usize) -> Vec<Layer> {
+        Vec::new()
+    }
+    /// Keeps another replica's layer, and fills the hole once the layers leave out no entry.
+    fn add_layer(&mut self, _shard: ShardId, _layer: Layer) {}
 
     /// While held, the files that a replica has now, or later offers in a copy, aren't merged away.
     fn hold_files(&mut self, shard: ShardId, hold: bool);

@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
-use ebb_protocol::Time;
 use ebb_protocol::store::{Place, Store};
+use ebb_protocol::{MemberId, Time};
 
 use crate::leader::Leader;
-use crate::local::Local;
-use crate::message::Ask;
+use crate::local::{Local, Term};
+use crate::message::{Answer, Ask, BATCH_BYTES};
 use crate::timing;
 
 /// A mend writes the whole shard again, which is wasted if the error passes or a sound replica takes over.
@@ -46,5 +46,14 @@ impl Mending {
             }
             self.asked = Some((from, local.now));
         }
+    }
+}
+
+pub(crate) fn give_rows<S: Store, R>(local: &mut Local<S, R>, to: MemberId, term: Term, from: &Place) {
+    if let Ok(page) = local.store.rows(term.shard, from, BATCH_BYTES) {
+        return local.answer(to, term, Answer::Rows(page));
+    }
+    for layer in local.store.layers(term.shard, from, BATCH_BYTES) {
+        local.answer(to, term, Answer::Layer(Box::new(layer)));
     }
 }

@@ -3,7 +3,7 @@
 use ebb_protocol::log::{Entry, LogShape, Position};
 use ebb_protocol::map::Activation;
 use ebb_protocol::sharding::Depth;
-use ebb_protocol::store::{Place, RowPage};
+use ebb_protocol::store::{Layer, Place, RowPage};
 use ebb_protocol::{BootId, DiskId, EpochNumber, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,7 @@ impl Message {
                 entries.iter().map(|entry| size_of::<Entry>() + entry.size()).sum()
             }
             Body::Answer(Answer::Rows(page)) => page.rows.iter().map(|(_, value)| value.len()).sum(),
+            Body::Answer(Answer::Layer(it)) => it.page.rows.iter().map(|(_, value)| value.len()).sum(),
             _ => 0,
         };
         size_of::<Self>() + carried
@@ -54,7 +55,7 @@ pub(crate) enum Ask {
     Copy(CopyCall),
     /// To the old primary: this epoch serves already, escorted, and here is what it kept.
     HandOver(Activation),
-    /// For a hole in the primary's tree. A replica that can't read them either says nothing.
+    /// For a hole in the primary's tree. A replica that can't read them either gives the layers that it can.
     Rows {
         from: Place,
     },
@@ -75,6 +76,7 @@ pub(crate) enum Answer {
     /// An append didn't connect to the log.
     Gap,
     Rows(RowPage),
+    Layer(Box<Layer>),
     Vouched {
         nonce: u64,
     },

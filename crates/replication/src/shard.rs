@@ -16,7 +16,7 @@ use crate::copying::{CopyRequest, Copying};
 use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::local::{Durable, Local, Term};
-use crate::mending::Mending;
+use crate::mending::{self, Mending};
 use crate::message::{Answer, Ask, BATCH_BYTES};
 use crate::requests::{Request, Waiters, take_from};
 use crate::sending::{self, Verdict};
@@ -290,10 +290,8 @@ impl<O: Operation> Shard<O> {
                 local.routing.redirect(self.id, from);
             }
             Ask::Rows { from: place } => {
-                if matches!(self.role, Role::Follower(_))
-                    && let Ok(page) = local.store.rows(self.id, &place, BATCH_BYTES)
-                {
-                    local.answer(from, term, Answer::Rows(page));
+                if matches!(self.role, Role::Follower(_)) {
+                    mending::give_rows(local, from, term, &place);
                 }
             }
             Ask::Vouch { nonce, index } => {
@@ -317,6 +315,7 @@ impl<O: Operation> Shard<O> {
             }
             Role::Leader(leader) if leader.term == term => match answer {
                 Answer::Rows(page) => local.store.fill_hole(self.id, page),
+                Answer::Layer(layer) => local.store.add_layer(self.id, *layer),
                 answer => leader.receive(local, from, boot, answer),
             },
             _ => {}

@@ -142,7 +142,7 @@ impl DiskStore {
         let plan = FlushPlan { memtables: memtables.len(), cost, applied, committed, started };
         let subject = Subject { shard, ranks: self.sharding.ranks(shard), incarnation: replica.incarnation };
         let older_runs = if replica.treeless { Vec::new() } else { replica.tree.runs.clone() };
-        (subject, plan, FlushInput { memtables, older_runs, spilled })
+        (subject, plan, FlushInput { memtables, applied, older_runs, spilled })
     }
 
     pub(super) fn finish_flush(

@@ -80,6 +80,7 @@ pub struct MergePlan {
 
 pub struct FlushInput {
     pub memtables: Vec<Arc<Memtable>>,
+    pub applied: u64,
     pub older_runs: Vec<Run>,
     pub spilled: Vec<StoredEntry>,
 }
@@ -202,8 +203,11 @@ impl Jobs {
                 give_way();
             }
             let sources = runs.iter().map(|run| counted(run.all_rows(), &merged_bytes));
-            let merged =
-                Writer { boundary, ..writer }.write(subject.own(newest_rows(sources.collect())), is_oldest);
+            let merged = Writer { boundary, ..writer }.write(
+                subject.own(newest_rows(sources.collect())),
+                is_oldest,
+                runs[0].last_entry(),
+            );
             let output = merged.map(|tables| {
                 let mut run = Run::new(tables, Shadow::default())?;
                 if !is_oldest {
@@ -223,7 +227,11 @@ impl Jobs {
                 give_way();
             }
             let trimmed = run.tables_to_trim().into_iter().map(|(table, is_shared)| match is_shared {
-                true => writer.write(subject.own(counted(Box::new(table.all_rows()), &trimmed_bytes)), false),
+                true => writer.write(
+                    subject.own(counted(Box::new(table.all_rows()), &trimmed_bytes)),
+                    false,
+                    run.last_entry(),
+                ),
                 false => Ok(vec![table.clone()]),
             });
             let tables = trimmed.collect::<Result<Vec<_>, _>>();
@@ -312,11 +320,14 @@ struct Writer {
 
 impl Writer {
     fn flush(&self, subject: &Subject, input: FlushInput) -> Result<Flushed, Fault> {
-        let FlushInput { memtables, older_runs, spilled } = input;
+        let FlushInput { memtables, applied, older_runs, spilled } = input;
         let shadow = Shadow::cast_by(&memtables, &older_runs);
-        let tables =
-            self.write(subject.own(newest_rows(memtable_rows(&memtables, 0))), older_runs.is_empty())?;
-        let spills = self.write(spilled.into_iter().map(spill_row).map(Ok), false)?;
+        let tables = self.write(
+            subject.own(newest_rows(memtable_rows(&memtables, 0))),
+            older_runs.is_empty(),
+            Some(applied),
+        )?;
+        let spills = self.write(spilled.into_iter().map(spill_row).map(Ok), false, None)?;
         Ok(Flushed { run: Run::new(tables, shadow), spills })
     }
 
@@ -324,8 +335,10 @@ impl Writer {
         &self,
         rows: impl Iterator<Item = Result<Row, BadTable>>,
         drop_deletions: bool,
+        last_entry: Option<u64>,
     ) -> Result<Vec<Arc<Table>>, Fault> {
-        let mut writer = TableWriter::new(&self.table_cache).divided_at(self.boundary);
+        let mut writer =
+            TableWriter::new(&self.table_cache).divided_at(self.boundary).up_to_entry(last_entry);
         for row in rows {
             let row = row.map_err(Fault::Input)?;
             if self.closing.load(Ordering::Relaxed) {

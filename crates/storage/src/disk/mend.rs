@@ -10,10 +10,11 @@ use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use ebb_protocol::ShardId;
-use ebb_protocol::store::{Place, RowPage, Store};
+use ebb_protocol::store::{Layer, Place, RowPage, Store};
 
 use super::DiskStore;
 use super::jobs::{Report, Reporter, Subject};
+use super::layers;
 use super::shadow::Shadow;
 use super::table::{Fault, TableCache, TableWriter};
 use super::tree::{Run, Tree};
@@ -26,6 +27,8 @@ pub struct Mend {
     /// The last entry in the runs.
     flushed: u64,
     wanted: Option<Place>,
+    /// Other replicas' layers that start there.
+    layers: Vec<Layer>,
     /// Dropping it ends the job at its next hole.
     pages: mpsc::Sender<RowPage>,
 }
@@ -49,7 +52,7 @@ impl Mender {
         reporter: &Reporter,
         is_closing: impl Fn() -> bool,
     ) -> Mended {
-        let mut writer = TableWriter::new(table_cache);
+        let mut writer = TableWriter::new(table_cache).up_to_entry(Some(self.tree.flushed));
         let mut next = Some((self.subject.ranks.start, Bytes::new()));
         while let Some(from) = next {
             let page = self.tree.rows(&from, self.subject.ranks.end, PAGE_BYTES).or_else(|_| {
@@ -77,7 +80,8 @@ impl DiskStore {
         replica.tree.runs.iter_mut().for_each(|run| run.merging = true);
         let (incarnation, flushed) = (replica.incarnation, replica.tree.flushed);
         let (sender, pages) = mpsc::channel();
-        self.mends.insert(shard, Mend { incarnation, flushed, wanted: None, pages: sender });
+        self.mends
+            .insert(shard, Mend { incarnation, flushed, wanted: None, layers: Vec::new(), pages: sender });
         let subject = Subject { shard, ranks: self.sharding.ranks(shard), incarnation };
         self.jobs.mend(Mender { subject, tree: Tree::new(replica.tree.runs.clone(), flushed), pages });
     }
@@ -93,7 +97,7 @@ impl DiskStore {
 
     pub(super) fn reached_hole(&mut self, subject: Subject, from: Place) {
         if let Some(mend) = self.mend_of(subject.shard).filter(|it| it.incarnation == subject.incarnation) {
-            mend.wanted = Some(from);
+            (mend.wanted, mend.layers) = (Some(from), Vec::new());
             self.damage_news.push(subject.shard);
         }
     }
@@ -106,6 +110,22 @@ impl DiskStore {
         {
             // A job that has failed is about to say so.
             let _ = mend.pages.send(page);
+        }
+    }
+
+    pub(super) fn give_layer_to_mend(&mut self, shard: ShardId, layer: Layer) {
+        let Some(from) = self.wanted_by_mend(shard).filter(|wanted| *wanted == layer.page.from) else {
+            return;
+        };
+        if layer.page.index > self.state(shard).committed {
+            return;
+        }
+        let own = self.layers(shard, &from, PAGE_BYTES);
+        let Some(mend) = self.mend_of(shard) else { return };
+        mend.layers.retain(|kept| kept.after < layer.after || kept.through > layer.through);
+        mend.layers.push(layer);
+        if let Some(page) = layers::stack(own.iter().chain(&mend.layers), mend.flushed) {
+            self.give_to_mend(shard, page);
         }
     }
 

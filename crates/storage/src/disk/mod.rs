@@ -16,6 +16,7 @@ mod governor;
 mod housekeeping;
 mod import;
 mod jobs;
+mod layers;
 mod log;
 mod mend;
 mod merges;

@@ -5,7 +5,9 @@ use ebb_protocol::copy::{CopyProgress, FilesWanted};
 use ebb_protocol::log::{Entry, Position, receipt_rank};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
-use ebb_protocol::store::{Damage, KeyPage, Place, ReplicaState, ReplicaUsage, RowPage, Store, SyncId};
+use ebb_protocol::store::{
+    Damage, KeyPage, Layer, Place, ReplicaState, ReplicaUsage, RowPage, Store, SyncId,
+};
 use ebb_protocol::{BootId, DiskId, ShardId};
 
 use super::entry::StoredEntry;
@@ -170,6 +172,17 @@ impl Store for DiskStore {
 
     fn fill_hole(&mut self, shard: ShardId, page: RowPage) {
         self.give_to_mend(shard, page);
+    }
+
+    fn layers(&self, shard: ShardId, from: &Place, max_bytes: usize) -> Vec<Layer> {
+        let full = self.replicas.get(&shard).filter(|replica| !replica.state.log_only);
+        full.map_or(Vec::new(), |replica| {
+            replica.tree.layers(from, self.sharding.ranks(shard).end, max_bytes)
+        })
+    }
+
+    fn add_layer(&mut self, shard: ShardId, layer: Layer) {
+        self.give_layer_to_mend(shard, layer);
     }
 
     fn hold_files(&mut self, shard: ShardId, hold: bool) {

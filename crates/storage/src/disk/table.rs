@@ -2,7 +2,8 @@
 //!
 //! A table has uncompressed blocks with a checksum each, a two-level index and Bloom filters. A key is stored after
 //! its 8-byte big-endian rank (slot, then hash), which is the order of `SCAN`. A *spill file* is a table of encoded
-//! entries, ranked by index.
+//! entries, ranked by index. The sequence number of a table's first row is the last entry in its run, or 0 if that isn't
+//! known, as in the tables of earlier releases.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
@@ -394,6 +395,7 @@ pub struct TableWriter {
     finished: Vec<Arc<Table>>,
     current: Option<Unfinished>,
     boundary: Option<u64>,
+    last_entry: Option<u64>,
     has_filled_a_table: bool,
 }
 
@@ -415,6 +417,7 @@ impl TableWriter {
             finished: Vec::new(),
             current: None,
             boundary: None,
+            last_entry: None,
             has_filled_a_table: false,
         }
     }
@@ -422,6 +425,10 @@ impl TableWriter {
     /// Starts a new table at this rank.
     pub fn divided_at(self, boundary: Option<u64>) -> Self {
         Self { boundary, ..self }
+    }
+
+    pub fn up_to_entry(self, last_entry: Option<u64>) -> Self {
+        Self { last_entry, ..self }
     }
 
     pub fn push(&mut self, row: Row) -> io::Result<()> {
@@ -439,6 +446,8 @@ impl TableWriter {
         if row.value.as_ref().is_some_and(|value| value.len() >= LARGE_VALUE_BYTES) {
             self.current = self.current.take().map(Unfinished::end_block).transpose()?;
         }
+        // Which run a row is in decides its age, so no read depends on this.
+        let sequence = self.last_entry.filter(|_| self.current.is_none()).unwrap_or(0);
         let open = match &mut self.current {
             Some(open) => open,
             none => none.insert(Unfinished::start(&self.table_cache, &row, self.has_filled_a_table)?),
@@ -455,8 +464,7 @@ impl TableWriter {
         let value = row.value.unwrap_or_default();
         meta.bytes += (RANK_BYTES + row.key.len() + value.len()) as u64;
         open.last_rank = row.rank;
-        // Which run a row is in decides its age, so every row has sequence number 0.
-        let item = InternalValue::from_components(ranked(row.rank, &row.key), value, 0, kind);
+        let item = InternalValue::from_components(ranked(row.rank, &row.key), value, sequence, kind);
         if let Some(previous) = open.held.replace(item) {
             open.writer.write(previous).map_err(to_io)?;
         }

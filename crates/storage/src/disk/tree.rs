@@ -99,6 +99,16 @@ impl Run {
         Box::new(self.tables.iter().flat_map(|table| table.all_rows()))
     }
 
+    pub fn rows_from<'a>(&'a self, rank: u64, key: &'a [u8]) -> Rows<'a> {
+        Box::new(self.tables_from(rank).iter().flat_map(move |table| table.rows_from(rank, key)))
+    }
+
+    /// It has the writes up to this entry, and newer runs have all later ones.
+    pub fn last_entry(&self) -> Option<u64> {
+        let table = self.tables.iter().find_map(|table| table.open().ok())?;
+        Some(table.get_highest_seqno()).filter(|entry| *entry > 0)
+    }
+
     /// The first is the one that could hold `rank`.
     pub fn tables_from(&self, rank: u64) -> &[Arc<Table>] {
         &self.tables[self.tables.partition_point(|table| table.meta.first_rank <= rank).saturating_sub(1)..]
@@ -157,10 +167,7 @@ impl Tree {
     /// Memtables give all their rows of that rank.
     fn rows_from<'a>(&'a self, rank: u64, key: &'a [u8]) -> impl Iterator<Item = Result<Row, BadTable>> {
         let mut sources = memtable_rows(&self.memtables, rank);
-        for run in &self.runs {
-            let tables = run.tables_from(rank).iter();
-            sources.push(Box::new(tables.flat_map(move |table| table.rows_from(rank, key))));
-        }
+        sources.extend(self.runs.iter().map(|run| run.rows_from(rank, key)));
         newest_rows(sources)
     }
 

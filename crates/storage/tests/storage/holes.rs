@@ -198,3 +198,63 @@ fn a_mend_takes_no_rows_from_before_its_files_and_undoes_no_later_write() {
     }
     assert_eq!(running.store.scan(SHARD, 0, 1000).unwrap().keys.len() as u64, KEYS - 1);
 }
+
+/// Small rows, so that a block spans much of the shard. Each later round deletes some keys and overwrites others.
+fn round_of_rows(round: u64) -> Vec<(String, Option<Bytes>)> {
+    let row = |number: u64| {
+        let is_deleted = round > 0 && number % 5 == round;
+        (key(number), (!is_deleted).then(|| format!("<{number} round {round}>").into()))
+    };
+    (0..KEYS + 5 * round).filter(|number| number % (round + 1) == 0).map(row).collect()
+}
+
+/// Has a run for each of three rounds, and a flipped bit in one of them.
+fn damaged_in_round(home: &Home, bad_round: u64) -> Running {
+    let mut running = home.open(LIMITS);
+    running.store.hold_files(SHARD, true);
+    for round in 0..3 {
+        write(&mut running, SHARD, round_of_rows(round));
+        drop(running.store.export(SHARD, 0));
+    }
+    drop(running);
+    let wanted = format!(" round {bad_round}>");
+    for table in home.files("table") {
+        if let Some(offset) = memchr::memmem::find(&fs::read(&table).unwrap(), wanted.as_bytes()) {
+            flip_bit(&table, offset, 0);
+        }
+    }
+    let mut running = home.open(LIMITS);
+    assert!(running.store.scan(SHARD, 0, 1000).is_err());
+    running
+}
+
+#[test]
+fn a_tree_is_mended_from_one_whose_hole_spans_the_same_keys_in_another_run() {
+    let expected = std::collections::BTreeMap::from_iter((0..3).flat_map(round_of_rows));
+    for (mine, theirs) in itertools::iproduct!(0..3, 0..3) {
+        let (home, other_home) = (Home::in_memory(), Home::in_memory());
+        let (mut running, mut other) = (damaged_in_round(&home, mine), damaged_in_round(&other_home, theirs));
+        while let Some(from) = wanted(&mut running) {
+            if let Ok(page) = other.store.rows(SHARD, &from, 1) {
+                running.store.fill_hole(SHARD, page);
+            } else {
+                other
+                    .store
+                    .layers(SHARD, &from, 1)
+                    .into_iter()
+                    .for_each(|it| running.store.add_layer(SHARD, it));
+            }
+            if running.store.mend(SHARD) == Some(from) {
+                break;
+            }
+        }
+        assert_eq!(running.store.has_holes(SHARD), mine == theirs, "holes in rounds {mine} and {theirs}");
+        for (key, value) in expected.iter().filter(|_| mine != theirs) {
+            assert_eq!(
+                running.store.get(SHARD, key.as_bytes()).as_ref(),
+                Ok(value),
+                "{key}, {mine}, {theirs}"
+            );
+        }
+    }
+}
