@@ -213,7 +213,9 @@ fn damaged_in_round(home: &Home, bad_round: u64) -> Running {
     let mut running = home.open(LIMITS);
     running.store.hold_files(SHARD, true);
     for round in 0..3 {
-        write(&mut running, SHARD, round_of_rows(round));
+        // Enough log for a flush, which the round then overwrites.
+        let filler = (0..KEYS).map(|_| (key(0), Some(value(0, 0))));
+        write(&mut running, SHARD, filler.chain(round_of_rows(round)));
         drop(running.store.export(SHARD, 0));
     }
     drop(running);
