@@ -1,5 +1,6 @@
 //! Shards that have no sound copy left, for a while or for good.
 
+use ebb_protocol::control::{Report, ShardNews};
 use ebb_protocol::slots::{first_rank, rank_of};
 use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
@@ -80,6 +81,7 @@ fn a_replica_that_was_away_brings_back_what_the_others_have_lost() {
         cluster.kill(members[2]);
         cluster.run_for(seconds(60));
         cluster.assert_blocked_by("damaged");
+        assert_eq!(cluster.observe().shards.fully_replicated, 0);
         cluster.start(members[2]);
         assert_heals(&mut cluster);
     }
@@ -97,6 +99,7 @@ fn the_last_copy_serves_around_its_hole_and_is_copied_with_it() {
     cluster.run_for(seconds(120));
     assert!(cluster.is_writable() && cluster.epoch_changes() == epoch_changes);
     cluster.assert_blocked_by("damaged");
+    assert_eq!(cluster.observe().shards.fully_replicated, 0);
     for member in members {
         let store = cluster.store(member);
         assert!(store.get(SHARD, b"lost").is_err() && store.get(SHARD, b"other").is_ok());
@@ -112,4 +115,19 @@ fn copies_that_arrive_after_their_source_has_found_damage_take_over() {
     cluster.run_until(|cluster| cluster.totals.copied_bytes > 0);
     cluster.damage(members[0], SHARD);
     assert_heals(&mut cluster);
+}
+
+#[test]
+fn a_primary_without_a_tree_hands_over_and_is_refilled() {
+    let mut cluster = Cluster::new(&[2; 3], 1, MIB);
+    let primary = cluster.epochs().next().unwrap().primary;
+    // As earlier releases left a damaged replica: with its log, and no tree.
+    let store = cluster.store(primary);
+    let last = store.state(SHARD).log.last();
+    store.discard(SHARD);
+    store.start_log(SHARD, last);
+    cluster.report(primary, Report::Shard { shard: SHARD, epoch: 1, news: ShardNews::Damaged });
+    cluster.run_until(|cluster| cluster.epochs().next().unwrap().primary != primary);
+    cluster.settle();
+    assert_eq!(cluster.totals.copied_bytes, cluster.sizes[0]);
 }
