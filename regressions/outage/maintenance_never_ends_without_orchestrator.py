@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A host gets 5 s of maintenance, and the orchestrator is then lost. Long after the 5 s, the host dies.
 
 The database repairs itself without the orchestrator, and maintenance holds rebuilds back only for its time. So 50 s

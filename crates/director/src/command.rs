@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use ebb_protocol::admin::{Change, MemberSpec, Refusal};
 use ebb_protocol::map::{Activation, CopyOrder, Epoch, Proposal};
@@ -66,6 +67,8 @@ pub(crate) enum Step {
     },
     /// `ebb recover` needs the copies of these retired or forgotten members.
     Reinstate(Vec<MemberSpec>),
+    /// This much of every rest has gone by.
+    Rested(Duration),
 }
 
 /// A shard that goes on without witnesses.

@@ -124,6 +124,7 @@ impl Observer<'_> {
             exclusion_version: self.view.map.exclusion_version,
             last_member: self.view.map.last_member(),
             policy: self.view.map.policy.clone(),
+            rest_limits: self.view.map.rest_limits.clone(),
             quorum: self.quorum(),
             members: self.view.map.members.values().map(|member| self.member_view(member, silent)).collect(),
             shards,

@@ -28,6 +28,7 @@ mod pods;
 mod preview;
 mod quorum;
 pub mod removal;
+mod rests;
 mod rollout;
 mod shards;
 mod status;

@@ -15,7 +15,7 @@ use crate::membership::{Cause, Membership};
 use crate::names::name_members;
 use crate::removal::{self, Next, Seen};
 use crate::world::{Member, World, ids};
-use crate::{drain, gate, quorum, rollout, waits};
+use crate::{drain, gate, quorum, rests, rollout, waits};
 
 /// How long placement waits for a new member to start before it goes on without it.
 const START_LIMIT: Duration = Duration::from_secs(30);
@@ -369,6 +369,7 @@ fn orders(
     let mut changes = Vec::new();
     let policy = policy(world);
     let awaits_nobody = policy.awaited.is_empty();
+    changes.extend(rests::renewal(world, seen, &policy.resting));
     // Any change shuts out older operators, so a new one sends this one even if it says nothing new.
     if policy != seen.policy || seen.fence < lease {
         changes.push(Change::SetPolicy(policy));

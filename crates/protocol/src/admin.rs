@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +79,9 @@ pub enum Change {
     SplitShards {
         count: u32,
     },
+    /// How much longer each member may be in [`Policy::resting`]. The leader counts down, so that a rest ends though no
+    /// operator runs. Replaces all earlier limits.
+    LimitRests(BTreeMap<MemberId, Duration>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,6 +152,8 @@ pub struct Observation {
     /// The highest id ever admitted or passed over, forgotten ones included.
     pub last_member: MemberId,
     pub policy: Policy,
+    /// What is left of [`Change::LimitRests`].
+    pub rest_limits: BTreeMap<MemberId, Duration>,
     pub quorum: Quorum,
     pub members: Vec<MemberView>,
     pub shards: ShardCounts,

@@ -52,11 +52,14 @@ const SWEEPS_WHILE_QUEUED: u16 = 16;
 const WAITING_SHARDS_PER_SWEEP: usize = 1024;
 /// A leader that goes this long without running was paused or starved.
 const OWN_PAUSE: Duration = Duration::from_millis(300);
+/// The time that members have rested is committed this often, so that the next leader counts on from there.
+const COUNT_RESTS_EVERY: Duration = Duration::from_secs(2);
 
 pub struct Director {
     facts: Facts,
     next_sweep: Time,
     sweeps: u16,
+    rests_counted_at: Time,
     /// Of the leader, at the last sweep.
     is_only_slow_voter: bool,
     sessions: BTreeMap<SessionId, MemberId>,
@@ -80,6 +83,7 @@ impl Director {
             facts: Facts::new(now, map, leader, settings),
             next_sweep: now,
             sweeps: 0,
+            rests_counted_at: now,
             is_only_slow_voter: false,
             sessions: BTreeMap::new(),
             contenders: BTreeMap::new(),
@@ -162,6 +166,11 @@ impl Director {
         (!self.is_only_slow_voter).then(|| self.facts.health.patience())
     }
 
+    /// What `AdminRequest::Observe` would be answered with.
+    pub fn peek(&self, map: &ClusterMap) -> AdminReply {
+        self.observe(map, None)
+    }
+
     pub fn has_clients(&self) -> bool {
         self.copies.traffic().requests_per_second >= 1.0
     }
@@ -188,6 +197,7 @@ impl Director {
         }
         if self.proposer.has_room() {
             self.give_up_on_absent_members(map);
+            self.count_rests_down(map);
         }
         let review = self.copies.review(self.facts.view(map), &mut self.actions);
         if review.barred_have_changed {
@@ -213,6 +223,16 @@ impl Director {
             }
         };
         self.dirty.extend(self.facts.unfinished.iter().filter(is_due));
+    }
+
+    fn count_rests_down(&mut self, map: &ClusterMap) {
+        let time = self.facts.now.saturating_sub(self.rests_counted_at);
+        if time >= COUNT_RESTS_EVERY {
+            self.rests_counted_at = self.facts.now;
+            if map.resting().iter().any(|member| map.rest_limits.contains_key(member)) {
+                self.proposer.push(Step::Rested(time));
+            }
+        }
     }
 
     fn start_copies(&mut self, map: &ClusterMap) {

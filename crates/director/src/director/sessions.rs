@@ -200,11 +200,6 @@ impl Director {
         }
     }
 
-    /// What `AdminRequest::Observe` would be answered with.
-    pub fn peek(&self, map: &ClusterMap) -> ebb_protocol::admin::AdminReply {
-        self.observe(map, None)
-    }
-
     fn come_up(&mut self, member: MemberId) {
         self.set_liveness(member, Liveness::Up);
         self.publisher.note_newcomer(member);

@@ -33,6 +33,10 @@ impl ClusterMap {
                 self.policy = policy;
                 Ok(())
             }
+            Change::LimitRests(limits) => {
+                self.rest_limits = limits;
+                Ok(())
+            }
             Change::ProveAndRetire(leavers) => self.retire(&leavers, outcome),
             Change::Forget(members) => self.forget(&members, outcome),
         }

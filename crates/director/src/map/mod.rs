@@ -8,6 +8,7 @@ mod split;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use ebb_protocol::admin::{MemberSpec, Policy, Refusal, Standing};
 use ebb_protocol::map::{Forced, ShardRecord};
@@ -40,6 +41,8 @@ pub struct ClusterMap {
     unused_leads: BTreeMap<SocketAddr, BTreeSet<ShardId>>,
     /// How many of the shards were made by splits.
     splits: u32,
+    /// How much longer each may rest.
+    pub(crate) rest_limits: BTreeMap<MemberId, Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,9 +85,9 @@ impl Shard {
 }
 
 impl ClusterMap {
-    /// Reads a map that this build or an earlier one encoded. Theirs end before `unused_leads`, or after it.
+    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last three fields, or some of them.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let map: Self = postcard::from_bytes(&[bytes, &[0, 0]].concat())?;
+        let map: Self = postcard::from_bytes(&[bytes, &[0, 0, 0]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), ..map })
     }
 
@@ -207,9 +210,19 @@ impl ClusterMap {
                     shards.into_iter().map(|(salvage, _, decision)| (salvage, Forced::From(decision)));
                 self.recover(newest_epoch, shards, outcome)
             }
+            Step::Rested(time) => self.count_rests_down(time, outcome),
             Step::Reinstate(members) => members.into_iter().for_each(|spec| self.reinstate(spec, outcome)),
         }
         Ok(())
+    }
+
+    fn count_rests_down(&mut self, time: Duration, outcome: &mut Outcome) {
+        for (member, left) in &mut self.rest_limits {
+            *left = left.saturating_sub(time);
+            if left.is_zero() && self.policy.resting.remove(member) {
+                outcome.members.insert(*member);
+            }
+        }
     }
 
     fn register(&mut self, member: MemberId, start: Start) -> Result<(), Refusal> {
@@ -271,8 +284,7 @@ mod tests {
         let unused_leads = [(([127, 0, 0, 1], 7001).into(), [ShardId(3)].into())].into();
         let with_leads = postcard::to_stdvec(&ClusterMap { unused_leads, ..map.clone() }).unwrap();
         let own = postcard::to_stdvec(&map).unwrap();
-        for bytes in [&with_leads, &own, own.strip_suffix(&[0]).unwrap(), own.strip_suffix(&[0, 0]).unwrap()]
-        {
+        for bytes in (0..=3).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
             assert_eq!(ClusterMap::decode(bytes), Ok(map.clone()));
         }
     }

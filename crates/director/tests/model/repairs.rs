@@ -69,6 +69,22 @@ fn a_shard_with_no_source_keeps_saying_so_and_blames_no_receiver() {
     }
 }
 
+#[test]
+fn a_rest_ends_on_time_with_no_operator_though_leaders_change() {
+    let mut cluster = Cluster::new(&[2; 5], 32, MIB);
+    let resting = cluster.in_zone('b')[0];
+    cluster.change(Change::LimitRests([(resting, seconds(60))].into()));
+    cluster.set_policy(Policy { resting: [resting].into(), ..Policy::default() });
+    cluster.kill(resting);
+    // Each term is long enough to give the member up, were it not resting.
+    for _ in 0..2 {
+        cluster.run_for(seconds(27));
+        cluster.change_leader();
+    }
+    assert_eq!(cluster.totals.copied_bytes, 0);
+    assert!(cluster.settle() < seconds(15));
+}
+
 /// Unlike in `random`, faults last, and shards may lose every copy. `SEEDS=FIRST..END` picks the runs.
 #[test]
 fn no_run_of_lasting_faults_leaves_a_shard_neglected() {

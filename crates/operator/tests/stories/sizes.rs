@@ -177,6 +177,7 @@ fn maintenance_holds_back_replacement_until_its_time_is_up() {
     model.ask(Command::Maintenance { hosts: vec![host.clone()], duration: Duration::from_secs(40) });
     model.dark.insert(host);
     model.run_for(39);
+    assert!(model.database.seen.rest_limits[&MemberId(1)] < Duration::from_secs(10));
     assert_eq!(model.database.seen.policy.resting, [MemberId(1)].into());
     assert_eq!((model.voters(), model.ledger().len()), (voters, 0));
 

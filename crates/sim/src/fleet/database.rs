@@ -138,6 +138,7 @@ impl ToyDatabase {
                 self.seen.quorum.target = (voters != self.seen.quorum.voters).then_some(voters);
             }
             Change::SetPolicy(policy) => self.seen.policy = policy,
+            Change::LimitRests(limits) => self.seen.rest_limits = limits,
             Change::ProveAndRetire(members) => {
                 let proof = self.prove(&members)?;
                 for view in self.seen.members.iter_mut().filter(|view| members.contains(&view.spec.id)) {
@@ -191,6 +192,10 @@ impl ToyDatabase {
     /// Each member that must give up its replicas hands over one.
     pub fn tick(&mut self, millis: u64, running: BTreeMap<MemberId, MemberConfig>) {
         self.running = running;
+        for (member, left) in &mut self.seen.rest_limits {
+            *left = left.saturating_sub(std::time::Duration::from_millis(millis));
+            self.seen.policy.resting.retain(|resting| resting != member || !left.is_zero());
+        }
         let resting = self.seen.policy.resting.clone();
         for view in &mut self.seen.members {
             view.config = self.running.get(&view.spec.id).copied();
