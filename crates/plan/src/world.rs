@@ -54,6 +54,9 @@ impl<'a> World<'a> {
         let cluster = &snapshot.cluster;
         let mut views: BTreeMap<MemberId, &MemberView> =
             observation.iter().flat_map(|seen| &seen.members).map(|view| (view.spec.id, view)).collect();
+        // Like time down, a crash loop counts only as far as this leader has seen it. In an outage, all of them loop.
+        let watched = views.values().map(|view| Duration::from_millis(view.steady_millis)).max();
+        let watched = watched.filter(|watched| *watched >= PodStatus::STEADY);
         let members = snapshot.volumes.iter().map(|(&id, volume)| {
             let (host, pod, view) =
                 (snapshot.hosts.get(&volume.host), snapshot.pods.get(&id), views.remove(&id));
@@ -77,7 +80,9 @@ impl<'a> World<'a> {
                 assigned: assigned_config(snapshot, id),
                 in_maintenance: host.is_some_and(|host| host.in_maintenance(now)),
                 stalled_for: host.and_then(Host::fault).map_or(stall.min(steady_for), |_| Duration::MAX),
-                crash_loop: pod.filter(has_just_ended).and_then(|pod| pod.status.crash_loop()),
+                crash_loop: pod
+                    .filter(has_just_ended)
+                    .and_then(|pod| Some(pod.status.crash_loop()?.min(watched?))),
                 awaits_its_turn: host.is_some_and(|host| host.retiring && !host.forgotten)
                     && cluster.requests.stays_on.contains(&volume.host),
             };

@@ -148,7 +148,8 @@ impl Transaction<'_> {
     /// it, so it can't have been missed if those that have yet to show their labels are in fewer.
     pub(super) fn check_no_request_is_missed(&self, cluster: &str) -> Result<()> {
         let unseen = self.hosts_of(cluster).filter(|host| !host.forgotten && self.must_rejoin(host));
-        if BTreeSet::from_iter(unseen.map(|host| &host.zone)).len() < COPIES
+        if self.core.is_current && !self.core.has_adopted
+            || BTreeSet::from_iter(unseen.map(|host| &host.zone)).len() < COPIES
             || !Guard::HostsRejoinFirst.holds()
         {
             return Ok(());
