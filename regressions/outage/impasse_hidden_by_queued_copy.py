@@ -33,5 +33,6 @@ with Lab() as lab:
         told.append(bool(blockers) and all(cause in it["cause"] and advice in it["help"] for it in blockers))
         lab.say(str([(blocker["cause"], blocker["help"]) for blocker in blockers]))
     lab.expect(lab.status()["shards"]["byCopies"][0] == 1, "the shard still has no sound copy")
+    lab.expect(lab.status()["shards"]["writable"] == (0 if CONTROL else 1), "it serves only around a hole")
     lab.expect(all(told), "every status names the cause, and no other")
     lab.figure = f"{sum(told)} of {len(told)} statuses said why the shard waits"
