@@ -15,6 +15,7 @@ use crate::allocator::Allocator;
 use crate::core::Measured;
 use crate::load::LoadMeter;
 use crate::member::Member;
+use crate::turns::TURN;
 
 /// A heartbeat waits this much longer for the leader's pulse, so that the two fall into step. The runtime wakes up to
 /// 64 ms before a timer is due, and with less grace would often do so before the pulse.
@@ -37,7 +38,8 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
                 // A timer that is only put off still wakes the thread at its old time.
                 heartbeat_due.set(sleep(HEARTBEAT_INTERVAL + PULSE_GRACE));
                 member.control.report(heartbeat(&member, &mut load));
-                if member.node.borrow_mut().sweep_receipts() {
+                let until = member.now() + TURN;
+                if member.node.borrow_mut().sweep_receipts(|| member.now() < until) {
                     drop(member.feed());
                 }
                 let mut core = member.node.borrow_mut();

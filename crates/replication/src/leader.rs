@@ -25,6 +25,7 @@ use crate::message::{Answer, Ask, Testimony};
 use crate::overlay::{Overlay, View};
 use crate::progress::{Part, Progress};
 use crate::proof::Proof;
+use crate::receipts::Budget;
 use crate::requests::{Request, Waiter, Waiters};
 use crate::timing;
 
@@ -241,7 +242,7 @@ impl Leader {
     }
 
     /// Returns whether it added an entry.
-    pub fn sweep_receipts<S: Store, R>(&mut self, local: &mut Local<S, R>, budget: &mut usize) -> bool {
+    pub fn sweep_receipts<S: Store, R>(&mut self, local: &mut Local<S, R>, budget: &mut Budget) -> bool {
         if self.serving_since.is_none() || self.stage != Stage::Active || !self.epoch.takes_writes() {
             return false;
         }

@@ -15,6 +15,7 @@ use ebb_protocol::{BootId, EpochNumber, Lineage, MemberId, ShardId, Time};
 use crate::copying::CopyRequest;
 use crate::local::{Local, Output, Term, Ticket};
 use crate::message::{Body, Message};
+use crate::receipts::Budget;
 use crate::requests::Request;
 use crate::routing::Routing;
 use crate::sending::Verdict;
@@ -24,8 +25,6 @@ use crate::timing;
 
 /// The most that the time between two ticks counts against a peer. The rest is this process's own pause or overload.
 const LONGEST_TICK: Time = Time::from_millis(400);
-/// About how many rows one sweep reads, in all shards together.
-const SWEPT_ROWS: usize = 256;
 const NO_MAP: &str = "this member has not heard from the coordinators yet";
 
 /// Nothing leaves a node, and no sync starts, until [`Node::flush`].
@@ -309,8 +308,8 @@ impl<S: Store, O: Operation> Node<S, O> {
     }
 
     /// Drops some of the replies that silent gateways have left. Due with each heartbeat. Returns whether to flush.
-    pub fn sweep_receipts(&mut self) -> bool {
-        let (mut budget, mut swept) = (SWEPT_ROWS, Vec::new());
+    pub fn sweep_receipts(&mut self, has_time: impl Fn() -> bool) -> bool {
+        let (mut budget, mut swept) = (Budget::new(&has_time), Vec::new());
         for (id, shard) in &mut self.shards.all {
             swept.extend(shard.sweep_receipts(&mut self.local, &mut budget).then_some(*id));
         }

@@ -43,6 +43,8 @@ const UNUSED_SECONDS: u64 = 3 * RENEWAL_SECONDS;
 const SILENCE: Duration = Duration::from_secs(20);
 /// The most of the time between two sweeps that counts as silence. The rest may be this member's own pause.
 const LONGEST_GAP: Duration = Duration::from_secs(1);
+/// About how many rows one sweep reads, in all shards together.
+const SWEPT_ROWS: usize = 256;
 /// What a sweep pays for a seat's receipts, which may be large, in reads of small rows.
 const SWEPT_SEAT_COST: usize = 8;
 
@@ -58,6 +60,26 @@ pub(crate) struct Receipts {
     /// How long this primary has listened. Sessions are heard on this clock.
     listened: Time,
     swept_at: Time,
+}
+
+/// What is left of one sweep, in all shards together. Any read may wait for the disk, and holds up the whole member,
+/// so a count of rows is not enough.
+pub(crate) struct Budget<'a> {
+    rows: usize,
+    has_time: &'a dyn Fn() -> bool,
+}
+
+impl<'a> Budget<'a> {
+    pub fn new(has_time: &'a dyn Fn() -> bool) -> Self {
+        Self { rows: SWEPT_ROWS, has_time }
+    }
+
+    /// Returns whether it allows the reads.
+    fn spend(&mut self, rows: usize) -> bool {
+        let is_left = self.rows > 0 && (self.has_time)();
+        self.rows = self.rows.saturating_sub(rows);
+        is_left
+    }
 }
 
 /// The rows of the uncommitted entries that an epoch which takes no writes began with.
@@ -183,22 +205,24 @@ impl Receipts {
         (shard, index): (ShardId, u64),
         slots: RangeInclusive<u16>,
         now: Time,
-        budget: &mut usize,
+        budget: &mut Budget,
     ) -> Vec<Effect> {
         self.listened += now.saturating_sub(std::mem::replace(&mut self.swept_at, now)).min(LONGEST_GAP);
         let (mut rows, now) = (Vec::new(), self.listened);
         let is_silent = |heard: Time| now.saturating_sub(heard) > SILENCE;
-        while *budget > 0 && is_silent(Time::ZERO) {
-            *budget -= 1;
+        while is_silent(Time::ZERO) {
             if let Some(&(_, slot)) = self.bulky.first().filter(|(heard, _)| is_silent(*heard)) {
+                if !budget.spend(1) {
+                    break;
+                }
                 self.bulky.pop_first();
                 let Ok((list, mut stored)) = self.open(store, shard, slot) else { continue };
                 let mut pages = BTreeSet::new();
                 for seat in 0..list.seats.len() {
-                    if *budget == 0 || !list.seats[seat].is_bulky || !is_silent(list.seats[seat].heard) {
+                    let is_due = list.seats[seat].is_bulky && is_silent(list.seats[seat].heard);
+                    if !is_due || !budget.spend(SWEPT_SEAT_COST) {
                         continue;
                     }
-                    *budget = budget.saturating_sub(SWEPT_SEAT_COST);
                     // The store reports damage. The seat is tried again after another silence.
                     list.seats[seat].heard = now;
                     let Ok(cells) = list.cells(&mut stored, seat) else { continue };
@@ -215,7 +239,7 @@ impl Receipts {
                 rows.extend(pages.into_iter().map(|page| list.page_row(slot, page)));
                 let next = list.first_heard();
                 self.bulky.extend(next.map(|heard| (heard, slot)));
-            } else if let Some(slot) = slots.clone().nth(self.searched) {
+            } else if let Some(slot) = slots.clone().nth(self.searched).filter(|_| budget.spend(1)) {
                 self.searched += 1;
                 if !self.slots.contains_key(&slot)
                     && self.open(store, shard, slot).is_ok_and(|(list, _)| list.first_heard().is_none())
@@ -223,7 +247,6 @@ impl Receipts {
                     self.slots.remove(&slot);
                 }
             } else {
-                *budget += 1;
                 break;
             }
         }

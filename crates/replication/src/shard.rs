@@ -18,6 +18,7 @@ use crate::leader::Leader;
 use crate::local::{Durable, Local, Term};
 use crate::mending::{self, Mending};
 use crate::message::{Answer, Ask, BATCH_BYTES};
+use crate::receipts::Budget;
 use crate::requests::{Request, Waiters, take_from};
 use crate::sending::{self, Verdict};
 use crate::timing;
@@ -339,7 +340,7 @@ impl<O: Operation> Shard<O> {
     }
 
     /// Returns whether it added an entry.
-    pub fn sweep_receipts<S: Store>(&mut self, local: &mut Local<S, O::Reply>, budget: &mut usize) -> bool {
+    pub fn sweep_receipts<S: Store>(&mut self, local: &mut Local<S, O::Reply>, budget: &mut Budget) -> bool {
         let Role::Leader(leader) = &mut self.role else { return false };
         leader.sweep_receipts(local, budget)
     }

@@ -38,11 +38,15 @@ impl Primary {
     fn wait(&mut self, length: Duration) {
         for _ in 0..200 {
             self.now += length / 200;
-            let position = Position { epoch: 1, index: self.store.state(SHARD).log.last().index + 1 };
-            let rows =
-                self.receipts.sweep(&mut self.store, (SHARD, position.index), 0..=16_383, self.now, &mut 256);
-            self.store.append(SHARD, &[Entry::with_receipts(position, &[], None, &rows)]);
+            self.sweep(&|| true);
         }
+    }
+
+    fn sweep(&mut self, has_time: &dyn Fn() -> bool) {
+        let position = Position { epoch: 1, index: self.store.state(SHARD).log.last().index + 1 };
+        let (entry, budget) = ((SHARD, position.index), &mut Budget::new(has_time));
+        let rows = self.receipts.sweep(&mut self.store, entry, 0..=16_383, self.now, budget);
+        self.store.append(SHARD, &[Entry::with_receipts(position, &[], None, &rows)]);
     }
 
     /// Goes on as another primary would, from the tree alone. Returns the tree's size.
@@ -136,6 +140,20 @@ fn a_silent_gateways_replies_go_and_its_requests_never_run_again() {
         );
         primary.run(Stamp { after: 20, ..stamp(1, 21, 1) }, reply(OK));
     }
+}
+
+#[test]
+fn a_sweep_on_a_slow_disk_stops_when_its_time_is_up_and_the_next_goes_on() {
+    let mut primary = Primary::new();
+    primary.run(stamp(1, 1, 1), reply(vec![1; 100_000]));
+    primary.fail_over();
+    primary.receipts.listened = 2 * SILENCE;
+    for sweeps in 1..=5000 {
+        let steps = std::cell::Cell::new(0);
+        primary.sweep(&|| steps.replace(steps.get() + 1) < 2);
+        assert!(primary.receipts.searched <= 2 * sweeps);
+    }
+    assert!(primary.fail_over() < 200);
 }
 
 #[test]

@@ -125,7 +125,7 @@ impl World {
         let (process, env) = self.running(id);
         env.remind(process.id, HEARTBEAT_INTERVAL, Input::Heartbeat);
         process.send_heartbeat(env);
-        process.node.sweep_receipts();
+        process.node.sweep_receipts(|| true);
         let (link, now) = (process.link, env.now);
         let leaders_seat = link.and_then(|link| self.pulsing_seat(id, link));
         let counted = leaders_seat.map(|seat| seat.core.coordinators());
