@@ -124,7 +124,7 @@ class Changes:
 
     def maintain_host(self) -> None:
         host = self.rng.choice(self.home.view("get hosts"))["name"]
-        self.ask(f"maintenance {host} --for 3s")
+        self.ask(f"maintenance {host} --for 3s --force")
 
     def ask_the_impossible(self) -> None:
         line = self.rng.choice(

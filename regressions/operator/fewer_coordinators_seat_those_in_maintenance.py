@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Two of 5 coordinators are on hosts in maintenance, which Ebb allows without `--force`. The spec then goes to 3
 coordinators, and the two hosts are stopped, as their maintenance said that they would be.
 

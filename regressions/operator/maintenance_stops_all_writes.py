@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """`ebb maintenance` must not accept, without --force or a warning, hosts whose absence stops every write.
 
 Its --force is for "even if stopping these hosts would leave shards or the coordinators without service". A cluster spans 4 zones,

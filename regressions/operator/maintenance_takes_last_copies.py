@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A host dies, and its replicas are being rebuilt, slowly. Maintenance is asked for on the two hosts, in two other
 zones, that have the only two copies of some of its shards.
 

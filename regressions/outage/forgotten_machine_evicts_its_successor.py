@@ -19,7 +19,7 @@ with Lab() as lab:
         host = f"box-{zone}"
         lab.agent(f"spare-{zone}", f"spare-{zone}", zone, "127.0.0.3")
         if not control:
-            lab.ebb("maintenance", host, "--for", "1s")
+            lab.ebb("maintenance", host, "--for", "1s", "--force")
         lab.ebb("down", home=old[zone].home)
         lab.until(lambda: not lab.get("hosts")[host]["ready"], 15)
         lab.ebb("forget", host)

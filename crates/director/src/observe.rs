@@ -95,7 +95,7 @@ impl Observer<'_> {
     /// After a round of pings, it claims no more than that has confirmed.
     pub fn observe(&self, confirmed: Option<&Confirmed>) -> Observation {
         let silent = &confirmed.map(|it| it.silent.clone()).unwrap_or_default();
-        let mut short_shards = BTreeMap::new();
+        let (mut short_shards, mut last_copies) = (BTreeMap::new(), BTreeMap::new());
         let mut shards = ShardCounts { total: self.view.map.shards.len(), ..ShardCounts::default() };
         let (mut bytes_left, mut moving) = (0, self.planning.is_outdated());
         let blocked = self.blocked();
@@ -109,6 +109,10 @@ impl Observer<'_> {
                 let misses = |member: &MemberId| silent.contains(member) || !self.view.roster.is_up(*member);
                 short_shards
                     .insert(situation.record.id, situation.home.iter().copied().filter(misses).collect());
+            }
+            if believed.copies < COPIES {
+                let holders = situation.sources().filter(|member| !silent.contains(member));
+                last_copies.insert(situation.record.id, holders.collect());
             }
             shards.writable += usize::from(writable && !full.contains(&situation.record.id));
             shards.fully_replicated += usize::from(writable && copies == COPIES);
@@ -136,6 +140,7 @@ impl Observer<'_> {
             requests_per_second: self.copies.traffic().requests_per_second as u64,
             mean_request_micros: self.copies.traffic().mean_request_micros as u64,
             short_shards,
+            last_copies,
             blocked,
         }
     }

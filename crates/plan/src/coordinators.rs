@@ -24,6 +24,8 @@ pub enum Merit {
     Ready,
     /// Up and staying, but sidelined as slow.
     Slow,
+    /// A voter in maintenance, while seats are being cut. Fewer coordinators can spare fewer of their number.
+    Resting,
     /// Staying, but in a crash loop, or it has just failed to take the log when it was offered a seat.
     Doubtful,
     /// A voter that has been down or stalled for long. It keeps its seat if nobody else can take it.

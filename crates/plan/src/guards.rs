@@ -1,14 +1,7 @@
 //! Requests that could be carried out, but are more likely mistakes than wishes.
 
-use std::collections::BTreeSet;
+use ebb_api::{Admission, Cluster, ClusterSpec, Error, Result};
 
-use ebb_api::words::list;
-use ebb_api::{Admission, Cluster, ClusterSpec, Error, Result, Snapshot};
-use ebb_protocol::admin::Observation;
-use ebb_protocol::{COPIES, MemberId};
-use jiff::Timestamp;
-
-use crate::world::{Member, World};
 use crate::zones;
 
 /// A spec that just leaves `minMembers` out is still held to it, this once.
@@ -94,41 +87,4 @@ pub fn scaled_away_after(cluster: &Cluster, admission: &Admission, is_forced: bo
     let scaled = |spec: &ClusterSpec| (size(spec), spec.coordinator_zones, spec.drain_rate, spec.volume_size);
     left.retain(|old| scaled(old) != scaled(new));
     left
-}
-
-/// Judges a snapshot in which `hosts` have just been put in maintenance. Their replicas are not rebuilt while they
-/// are away, so stopping them all must leave a copy of every shard and a majority of the coordinators.
-pub fn check_maintenance(
-    snapshot: &Snapshot,
-    seen: Option<&Observation>,
-    hosts: &[String],
-    now: Timestamp,
-) -> Result<()> {
-    let world = World::new(snapshot, seen, now);
-    let missed = BTreeSet::from_iter(seen.iter().flat_map(|seen| seen.short_shards.values().flatten()));
-    let is_new = |member: &Member| hosts.contains(&member.volume.host);
-    let is_out = |member: &Member| member.in_maintenance || missed.contains(&member.id);
-    let was_out = |member: &Member| missed.contains(&member.id) || (member.in_maintenance && !is_new(member));
-    let zones = |out: &dyn Fn(&Member) -> bool| {
-        BTreeSet::from_iter(world.members().filter(|it| out(it)).map(Member::zone))
-    };
-    let (before, after) = (zones(&was_out), zones(&is_out));
-
-    let voters = world.voters();
-    let is_left = |id: &&MemberId| {
-        world.members.get(id).is_some_and(|it| !it.in_maintenance && (it.can_vote() || seen.is_none()))
-    };
-    let takes_a_voter = world.members().any(|it| is_new(it) && voters.contains(&it.id) && !was_out(it));
-    let left = voters.iter().filter(is_left).count();
-    let problem = if after.len() >= COPIES && after.len() > before.len() {
-        format!("members in zones {} would be out at once, and a shard has only {COPIES} copies", list(after))
-    } else if takes_a_voter && 2 * left <= voters.len() {
-        format!("only {left} of its {} coordinators would be left, which is no majority", voters.len())
-    } else {
-        return Ok(());
-    };
-    Err(Error::refused(format!(
-        "{}: {problem}; take one zone at a time, end other maintenance with `--for 0s`, or use `--force`",
-        world.cluster.name()
-    )))
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use ebb_api::words::{bytes, list};
 use ebb_api::{Harm, Rollback, Safety, State};
-use ebb_protocol::admin::{Observation, Quorum};
+use ebb_protocol::admin::Observation;
 use ebb_protocol::{COPIES, MemberId};
 
 use crate::blockers;
@@ -154,11 +154,8 @@ pub fn lacks_a_quorum(world: &World, leaderless: &[MemberId]) -> bool {
 /// Whichever zones are lost, each shard must keep a copy and the coordinators a majority, or a person is needed.
 fn survivable_zone_losses(world: &World, seen: &Observation) -> u32 {
     let fewest_copies = seen.shards.by_copies.iter().position(|&shards| shards > 0).unwrap_or(0);
-    let Quorum { voters, outgoing, incoming, target, .. } = &seen.quorum;
-    let halves = [outgoing, incoming].into_iter().chain(target).filter(|half| !half.is_empty());
-    let groups = halves.chain([voters]);
     let keeps_majorities =
-        |losses: &usize| groups.clone().all(|voters| keeps_a_majority(world, voters, *losses));
+        |losses: &usize| seen.quorum.groups().all(|voters| keeps_a_majority(world, voters, *losses));
     (1..fewest_copies.min(COPIES)).take_while(keeps_majorities).count() as u32
 }
 

@@ -22,6 +22,7 @@ mod drain;
 pub mod gate;
 mod guards;
 mod judgement;
+mod maintenance;
 mod membership;
 mod names;
 mod pods;
@@ -39,7 +40,8 @@ mod world;
 mod zones;
 
 pub use admission::{apply, cancel, check_hosts, replace, scale};
-pub use guards::{check_keeps_scale, check_maintenance, scaled_away_after};
+pub use guards::{check_keeps_scale, scaled_away_after};
+pub use maintenance::check_maintenance;
 pub use names::name_members;
 pub use pods::{directory, missing_pods};
 pub use preview::{placement_question, refine_preview};

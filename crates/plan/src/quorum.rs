@@ -98,6 +98,8 @@ fn candidates<'a>(
             _ => Some(Merit::Ready),
         };
         let merit = merit(member.id, staying(member), as_heir, down_for)?;
+        let gives_way = merit == Merit::Incumbent && member.in_maintenance && has_seats_to_spare;
+        let merit = if gives_way { Merit::Resting } else { merit };
         Some(Candidate { id: member.id, zone: member.zone(), merit })
     });
     let strays = world.strays.iter().filter_map(|stray| {

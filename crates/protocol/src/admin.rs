@@ -171,6 +171,8 @@ pub struct Observation {
     pub mean_request_micros: u64,
     /// The shards that aren't fully replicated, each with the members that it misses.
     pub short_shards: BTreeMap<ShardId, Vec<MemberId>>,
+    /// The shards with fewer than 3 full live replicas, each with the members that have those.
+    pub last_copies: BTreeMap<ShardId, Vec<MemberId>>,
     pub blocked: Vec<Blockage>,
 }
 
@@ -234,6 +236,14 @@ pub struct Quorum {
     pub target: Option<BTreeSet<MemberId>>,
     /// How long the log of each that is behind has stood still. It includes those that lately lost their place.
     pub stalls: BTreeMap<MemberId, std::time::Duration>,
+}
+
+impl Quorum {
+    /// Each set that needs a majority of its own, now or once the change under way is made.
+    pub fn groups(&self) -> impl Iterator<Item = &BTreeSet<MemberId>> + Clone {
+        let halves = [&self.outgoing, &self.incoming].into_iter().chain(&self.target);
+        halves.filter(|half| !half.is_empty()).chain([&self.voters])
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ebb_api::{Action, Command, Period, Resize, RolloutPace, RolloutState, RolloutSummary, Selection, State};
+use ebb_protocol::ShardId;
 
 use crate::model::*;
 
@@ -70,6 +71,46 @@ fn maintenance_leaves_a_copy_of_every_shard_and_most_coordinators() {
     let mut model = Model::cluster("members: 15, coordinators: 3");
     let hosts = Vec::from_iter(model.voters().into_iter().map(|voter| model.host_of(voter)));
     assert!(model.refused(maintenance(&[&hosts[0], &hosts[1]])).contains("only 1 of its 3 coordinators"));
+}
+
+#[test]
+fn maintenance_goes_by_where_the_live_copies_are() {
+    let mut model = Model::cluster("members: 15");
+    let holders = model.members_where(|volume| volume.host == "a-3" || volume.host == "b-3");
+    model.database.seen.last_copies = [(ShardId(7), Vec::from_iter(holders))].into();
+    assert!(model.refused(maintenance(&["a-3", "b-3"])).contains("1 shard would have no full live copy"));
+    model.ask(maintenance(&["a-3", "b-2"]));
+    assert!(model.refused(maintenance(&["b-3"])).contains("no full live copy"));
+
+    model.frozen = model.voters();
+    model.step();
+    assert!(model.refused(maintenance(&["a-2"])).contains("don't answer"));
+}
+
+#[test]
+fn maintenance_leaves_three_zones_to_write_in() {
+    let mut model = Model::cluster("members: 8, zones: {a: 2, b: 2, c: 2, d: 2}, coordinatorZones: 4");
+    let hosts_in = |model: &Model, zone: &str| {
+        Vec::from_iter(model.members_where(|it| it.zone == zone).into_iter().map(|it| model.host_of(it)))
+    };
+    let (c, d) = (hosts_in(&model, "c"), hosts_in(&model, "d"));
+    model.ask(maintenance(&[&c[0], &c[1], &d[0]]));
+    assert!(model.refused(maintenance(&[&d[1]])).contains("live members in 2 zones"));
+}
+
+#[test]
+fn maintenance_leaves_a_majority_of_the_coordinators_to_come() {
+    let mut model = Model::cluster("members: 15");
+    let voters = Vec::from_iter(model.voters());
+    let hosts = [model.host_of(voters[0]), model.host_of(voters[1])];
+    model.database.seen.quorum.target = Some(voters[..3].iter().copied().collect());
+    assert!(model.refused(maintenance(&[&hosts[0], &hosts[1]])).contains("only 1 of its 3"));
+
+    model.database.seen.quorum.target = None;
+    model.ask(maintenance(&[&hosts[0], &hosts[1]]));
+    model.ask(apply("members: 15, coordinators: 3"));
+    model.converge();
+    assert_eq!(Vec::from_iter(model.voters()), voters[2..]);
 }
 
 #[test]

@@ -267,7 +267,7 @@ impl Transaction<'_> {
         {
             if let Ok(cluster) = lookup::running_cluster(self.objects(), name) {
                 let (snapshot, observed) = self.view(cluster.clone(), asker);
-                ebb_plan::check_maintenance(&snapshot, observed, hosts, self.now.wall)?;
+                ebb_plan::check_maintenance(&snapshot, observed, self.now.wall)?;
             }
         }
         let message = match duration {

@@ -109,7 +109,8 @@ impl World {
             UserRequest::Cancel => return self.cancel(),
             UserRequest::Pause => Command::Pause { cluster, paused: !snapshot.cluster.requests.paused },
             UserRequest::Maintenance => {
-                Command::Maintenance { hosts: vec![host.to_string()], duration: millis(5000) }
+                let command = Command::Maintenance { hosts: vec![host.to_string()], duration: millis(5000) };
+                Command::Forced(command.into())
             }
             UserRequest::DeletePods => {
                 let pods =

@@ -1,0 +1,68 @@
+//! Whether a cluster can do without its hosts in maintenance.
+
+use std::collections::BTreeSet;
+
+use ebb_api::words::{count, list};
+use ebb_api::{Error, Result, Snapshot};
+use ebb_protocol::admin::Observation;
+use ebb_protocol::{COPIES, MemberId};
+use jiff::Timestamp;
+
+use crate::world::{Member, World};
+
+/// Judges a snapshot in which hosts have just been put in maintenance. Nothing is rebuilt for them, so with all of
+/// them stopped every shard must have a full live copy and zones to write in, and the coordinators a majority.
+pub fn check_maintenance(snapshot: &Snapshot, seen: Option<&Observation>, now: Timestamp) -> Result<()> {
+    let world = World::new(snapshot, seen, now);
+    let problem = match seen {
+        Some(seen) => lacks_copies(&world, seen)
+            .or_else(|| lacks_a_majority(&world, seen))
+            .or_else(|| lacks_zones(&world)),
+        None if world.state.initialised => {
+            Some("its coordinators don't answer, so nobody knows where its live copies are".into())
+        }
+        None => None,
+    };
+    problem.map_or(Ok(()), |problem| {
+        Err(Error::refused(format!(
+            "{}: {problem}; take fewer hosts, wait for repairs, end other maintenance with `--for 0s`, or use \
+             `--force`",
+            world.cluster.name()
+        )))
+    })
+}
+
+fn lacks_copies(world: &World, seen: &Observation) -> Option<String> {
+    // Replicas move, so a whole shard is safe only if one of any 3 zones is left alone.
+    let missed = BTreeSet::from_iter(seen.short_shards.values().flatten());
+    let out = world.members().filter(|it| it.in_maintenance || missed.contains(&it.id));
+    let zones = BTreeSet::from_iter(out.map(Member::zone));
+    if zones.len() >= COPIES {
+        let zones = list(zones);
+        return Some(format!(
+            "members in zones {zones} would be out at once, and a shard has only {COPIES} copies"
+        ));
+    }
+    let rests = |id: &MemberId| world.members.get(id).is_some_and(|it| it.in_maintenance);
+    let bare = seen.last_copies.values().filter(|holders| holders.iter().all(rests)).count();
+    (bare > 0).then(|| format!("{} would have no full live copy", count(bare, "shard")))
+}
+
+fn lacks_a_majority(world: &World, seen: &Observation) -> Option<String> {
+    let is_left =
+        |id: &&MemberId| world.members.get(id).is_some_and(|it| !it.in_maintenance && it.can_vote());
+    seen.quorum.groups().find_map(|voters| {
+        let (left, all) = (voters.iter().filter(is_left).count(), voters.len());
+        (2 * left <= all)
+            .then(|| format!("only {left} of its {all} coordinators would be left, which is no majority"))
+    })
+}
+
+/// A leaver doesn't count, since it may be gone before the maintenance ends.
+fn lacks_zones(world: &World) -> Option<String> {
+    let is_left = |it: &&Member| !it.in_maintenance && it.is_up() && !it.is_stalled();
+    let zones = BTreeSet::from_iter(world.staying().filter(is_left).map(Member::zone)).len();
+    (zones < COPIES).then(|| {
+        format!("it would have live members in {}, and a write needs {COPIES}", count(zones, "zone"))
+    })
+}
