@@ -23,6 +23,8 @@ struct Round {
     lightest: i64,
     /// Sites, each with a zone to which none of its items can move.
     closed: BTreeSet<(usize, usize)>,
+    /// Sites that have given up a replica that was in place, in any round. A copy to one would only make up for that.
+    givers: BTreeSet<usize>,
 }
 
 impl Layout<'_> {
@@ -43,11 +45,12 @@ impl Layout<'_> {
     fn level(&mut self, movable: Tie, is_uneven: impl Fn(Load) -> bool) {
         let mut uneven = Vec::new();
         let lightest = self.items.iter().map(Item::weight).min().unwrap_or(0);
+        let round = &mut Round { movable, lightest, closed: BTreeSet::new(), givers: BTreeSet::new() };
         loop {
             uneven.extend(self.uneven_sites(&is_uneven));
             uneven.sort_by_key(|site| (-self.excess[*site].abs(), *site));
             uneven.dedup();
-            let round = &mut Round { movable, lightest, closed: BTreeSet::new() };
+            round.closed.clear();
             // Whole runs first, so that a site gains few new peers. Single shards settle the rest.
             let mut moves: usize = uneven.iter().map(|site| self.trade(*site, round, true)).sum();
             // A site that has no trade left sits out the rest of the round, so that its search isn't repeated.
@@ -87,7 +90,7 @@ impl Layout<'_> {
             if self.heaviest_move(from, to, in_runs) < lightest {
                 break;
             }
-            if round.closed.contains(&(from, self.sites[to].zone)) {
+            if round.givers.contains(&to) || round.closed.contains(&(from, self.sites[to].zone)) {
                 continue;
             }
             let could_go = |&(_, item): &(i64, usize)| {
@@ -98,13 +101,14 @@ impl Layout<'_> {
                 continue;
             }
             let mut offers = self.offers(from, to, movable, in_runs);
-            while let Some(Reverse((.., item))) = offers.pop() {
+            while let Some(Reverse((tie, .., item))) = offers.pop() {
                 if !self.helps(item, from, to, in_runs) {
                     continue;
                 }
                 if sign * self.excess[site] < self.items[item].weight() / 2 {
                     return moves;
                 }
+                round.givers.extend((tie == Tie::Held).then_some(from));
                 self.remove(from, item);
                 self.add(to, item);
                 moves += 1;

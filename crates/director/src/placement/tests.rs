@@ -99,3 +99,27 @@ fn time_to_plan() {
         }
     }
 }
+
+#[test]
+fn a_growth_copies_nothing_to_members_that_give_data_away() {
+    let sites = Vec::from_iter((0..10).map(|index| site(index % 5, 0, 60_000)));
+    let mut wasted = Vec::new();
+    for seed in 0..1000 {
+        // Five shards that were each split in eight, with sizes that their members only estimate.
+        let items = Vec::from_iter((0..40).map(|shard| Item {
+            bytes: (4600 + crate::scramble(seed, shard % 5) % 600 + crate::scramble(seed, 9 + shard) % 400)
+                << 10,
+            base_weight: EMPTY_CLUSTER_WEIGHT / 40,
+            ..item(0, &[0, 1, 2].map(|offset| (shard as usize + offset) % 5))
+        }));
+        let homes = place(&sites, items.clone(), GOALS);
+        let is_new = |(item, home): (&Item, &Vec<usize>)| {
+            home.iter().any(|&site| site < 5 && item.tie_to(site).is_none())
+        };
+        wasted.extend(items.iter().zip(&homes).any(is_new).then_some(seed));
+        assert!(
+            (0..10).all(|site| (10..=14).contains(&homes.iter().filter(|it| it.contains(&site)).count()))
+        );
+    }
+    assert_eq!(wasted, [0u64; 0]);
+}
