@@ -1,12 +1,16 @@
 # A shard that was recovered empty in two zones never took writes
 
-**Found by** the simulator, at ee7cc04: seed 72009623, and by its last status 72011136 too. **It is open**, and has not been shown on real processes.
+**Found by** the simulator, at ee7cc04: seeds 72009623 and 72011136.
 
-**How it shows.** In three zones, `ebb recover` starts the shards empty while one member is down. It returns with its old files, and copies to it arrive for ever
+**How it showed.** In three zones, `ebb recover` starts the shards empty while one member is down. It returns with its old files, and copies to it arrive for ever
 without making it a replica.
 
-**Cause**, not confirmed. An epoch of two replicas commits nothing, so the copy stands at entry 0, and may not pass for later than the member's own log.
+**Cause.** An epoch of two replicas commits nothing, so every copy of the shard stands at the entry that the recovery went on from. The member's log has that entry too,
+so installing the copy kept the log, with the committed entries that the recovery had passed over. The primary could never connect to it. A recovery from an older
+copy did the same.
 
-Six more of about 16,000 fresh seeds at that commit ended with every copy of one shard damaged. They were not traced. None of the seeds broke a promise of safety.
+**Fix.** A receiver whose log is from before the recovery, doesn't connect, and has commits past the copy sets its replica aside and starts with nothing.
 
-**Test.** None yet, since a seed means another run after any change to the simulator.
+**Cost.** One more pass of that copy.
+
+**Test.** `a_copy_that_was_passed_over_catches_up_with_a_recovered_shard_that_can_commit_nothing` in the replication's stories fails without the fix. Both seeds hold.

@@ -269,6 +269,21 @@ impl Copying {
         // Its own files may have the last sound copy of what is in those holes. Only `ebb recover` gives that up.
         let has_files = !state.log_only && state.log.last() != Position::default();
         let keeps_log = state.log.contains(position);
+        // A shard that was recovered in two zones commits nothing, so no copy of it ever gets past the entries that
+        // were passed over. They have to go first.
+        if let Some(epoch) = installs_in
+            && supersedes_log
+            && keeps_log
+            && state.committed > position.index
+            && predates_recovery(state.log.last(), epoch)
+            && !S::copy_has_holes(&copy)
+        {
+            if local.may_destroy(Term { shard: self.shard, epoch }) {
+                local.store.discard(self.shard);
+            }
+            (self.step, self.call) = (Step::Waiting { until: local.now }, None);
+            return;
+        }
         let is_given_up = supersedes_log && !keeps_log && predates_recovery(state.log.last(), position.epoch);
         if has_files && S::copy_has_holes(&copy) && !is_given_up {
             return self.fail(local.now, CopyFailure::at_source("the source's files are damaged"));

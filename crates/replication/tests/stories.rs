@@ -260,6 +260,30 @@ fn a_copy_that_a_recovery_passed_over_is_set_aside_before_it_is_dropped_or_overw
 }
 
 #[test]
+fn a_copy_that_was_passed_over_catches_up_with_a_recovered_shard_that_can_commit_nothing() {
+    for starts_empty in [true, false] {
+        let mut cluster = Cluster::new();
+        cluster.ask(1, Increment);
+        cluster.cut_off.insert(3);
+        assert!(cluster.change_epoch(&[1, 2, 4]));
+        assert_eq!(cluster.ask(1, Increment), Some(Done(2)));
+        let last = cluster.state(1).log.last();
+        (cluster.cut_off, cluster.known_down) = ([1].into(), [1].into());
+        [2, 4].into_iter().chain(starts_empty.then_some(3)).for_each(|id| cluster.restart_empty(id));
+        assert!(!cluster.change_epoch(&[3, 2]) && cluster.force_proposal());
+
+        (cluster.cut_off, cluster.known_down) = Default::default();
+        cluster.reconnect_all();
+        cluster.order_copy(1, 3);
+        cluster.wait_seconds(5);
+        assert_eq!(cluster.state(1).log.last(), cluster.state(3).log.last());
+        assert_eq!(cluster.store(1).set_aside, [(SHARD, last)]);
+        assert!(cluster.change_epoch(&[3, 2, 1]));
+        assert_eq!(cluster.ask(3, Increment), Some(Done(if starts_empty { 1 } else { 2 })));
+    }
+}
+
+#[test]
 fn a_copy_that_took_part_in_a_recovery_is_dropped_like_any_other() {
     let mut cluster = recovered_without_member_1();
     cluster.order_copy(5, 3);
