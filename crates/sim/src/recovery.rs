@@ -4,6 +4,7 @@
 //! Faults go on meanwhile. A shard's source may fall silent before the decision, and the person then waits for it, or
 //! gives it up and sees it come back. It may also pause or crash just after.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,7 +24,7 @@ use crate::environment::{Site, millis};
 use crate::faults::Repair;
 use crate::member::Input;
 use crate::operator::Caller;
-use crate::verdict::{Promise, fail};
+use crate::verdict::{Promise, fail, require};
 use crate::world::{Event, World};
 
 const LONGEST_SETBACK: Duration = Duration::from_secs(15);
@@ -36,13 +37,25 @@ pub struct Person {
     has_begun: bool,
     /// Of the shards in the latest decision.
     sources: Vec<MemberId>,
-    /// A fault may have put the decision out of reach, or a member that was given up may bring a better copy.
-    pub may_decide_again: bool,
+    /// The command was refused, and no decision has been sent since.
+    was_refused: bool,
+    /// A crash may have put the decision out of reach, or a member that was given up may bring a better copy.
+    may_be_overturned: bool,
+    /// The command is being run again, which only a shard at an impasse excuses.
+    expects_impasse: bool,
+    /// Those that were given up when stock was last taken.
+    left_out: BTreeSet<MemberId>,
     has_had_setback: bool,
     /// Members that were called back from `verified` or `destroyed`.
     pub recalled: Vec<MemberId>,
     /// Shards whose best copy had holes.
     damaged: Vec<ShardId>,
+}
+
+impl Person {
+    pub fn may_decide_again(&self) -> bool {
+        self.was_refused || self.may_be_overturned
+    }
 }
 
 impl World {
@@ -61,12 +74,16 @@ impl World {
 
     /// Restarts the quorum, unless it has a leader.
     pub fn recover_quorum(&mut self) {
+        let person = &mut self.story.person;
+        let is_repeat = person.may_decide_again();
+        person.expects_impasse = is_repeat;
+        (person.was_refused, person.may_be_overturned) = (false, false);
         self.checks.waive();
-        self.story.person.may_decide_again = false;
         self.take_stock();
         if self.find_leader(Site::Orchestrator, 0).is_some() {
             return;
         }
+        require!(Convergence, !is_repeat, "the quorum was lost after `ebb recover`");
         let snapshot = self.orchestrator.snapshot().expect("the faults have stopped");
         let mut answers = self.survey(&snapshot);
         for (member, answer) in &mut answers {
@@ -133,12 +150,18 @@ impl World {
         count
     }
 
-    /// Notes what the recovery must keep, before anything acts on it.
+    /// Notes what the recovery must keep, before anything acts on it. That falls only when another member is given up.
     fn take_stock(&mut self) {
         self.scrub();
+        let person = &mut self.story.person;
+        if person.left_out != person.given_up.members {
+            person.left_out = person.given_up.members.clone();
+            self.checks.history.left.clear();
+        }
         for (_, key) in self.clients.keys.clone() {
             let count = self.best_left(&key);
-            self.checks.history.left.insert(key, count);
+            let floor = self.checks.history.left.entry(key).or_default();
+            *floor = count.max(*floor);
         }
     }
 
@@ -161,7 +184,9 @@ impl World {
         let Some(impasses) = self.story.person.impasses.take() else {
             return self.ask_leader(AdminRequest::Impasses);
         };
+        let expects_impasse = std::mem::take(&mut self.story.person.expects_impasse);
         if impasses.shards.is_empty() {
+            require!(Convergence, !expects_impasse, "a shard doesn't serve, and `ebb recover` lists none");
             return self.take_recovery();
         }
         let snapshot = self.orchestrator.snapshot().expect("the faults have stopped");
@@ -178,7 +203,7 @@ impl World {
         self.story.person.given_up.members.extend(gone);
         if let Err(refusal) = plan.check(&self.story.person.given_up) {
             // While the member is away the leader may see no impasse, which ends this attempt with no decision.
-            self.story.person.may_decide_again = true;
+            self.story.person.was_refused = true;
             return info!("`ebb recover` is refused: {refusal}");
         }
         let (cluster, members) = (snapshot.cluster.name().to_owned(), plan.recalled());
@@ -190,6 +215,7 @@ impl World {
         self.story.person.damaged.extend(plan.shards.iter().filter(|it| it.best.has_holes).map(|it| it.id));
         self.take_stock();
         info!("`ebb recover` shows {:?}", plan.rows());
+        self.story.person.was_refused = false;
         self.ask_leader(plan.request());
         self.strike_a_source();
     }
@@ -230,7 +256,7 @@ impl World {
         if self.env.chance(0.4) {
             info!("the person gives up member {source}");
             self.story.person.given_up.members.insert(source);
-            self.story.person.may_decide_again = true;
+            self.story.person.may_be_overturned = true;
         }
     }
 
@@ -247,7 +273,7 @@ impl World {
             self.pause_source(source, length);
         } else {
             self.crash_member(source, length);
-            self.story.person.may_decide_again = true;
+            self.story.person.may_be_overturned = true;
         }
     }
 }

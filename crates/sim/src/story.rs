@@ -252,7 +252,7 @@ impl World {
                     self.story.act = if act == Act::Epilogue { Act::Calm } else { act };
                 }
                 Err(why)
-                    if self.story.person.may_decide_again && !self.serves_every_shard()
+                    if self.story.person.may_decide_again() && !self.serves_every_shard()
                         || self.waits_for_lost_data() && !self.checks.are_waived =>
                 {
                     info!("Ebb waits, as it should: {why}");
