@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A cluster is destroyed by mistake and its spec is applied again, which gives an empty one. Ebb is stopped, and its home is put back
 from a file-level backup, over the files that are there.
 

@@ -107,6 +107,9 @@ pub struct Requests {
     /// Members whose copies `ebb recover` passed over. Every label has them, since their own hosts may be away.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub kept: BTreeSet<MemberId>,
+    /// A person has brought it back from a backup after destroying it, so no later cluster of its name displaces it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub restored: bool,
     /// Of the spec, the cluster's labels, `replace` and `deleted`.
     pub spec_history: History,
     /// Of `paused`.

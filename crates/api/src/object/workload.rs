@@ -157,7 +157,8 @@ pub struct Volume {
     /// Of a tombstone: a person destroyed its whole cluster.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cluster_destroyed: bool,
-    /// `ebb recover` went on without a copy that it may hold, so on a proof its folder is set aside and not deleted.
+    /// Its folder is set aside and not deleted. `ebb recover` went on without a copy that it may hold, or it may be a
+    /// backup of a cluster that was destroyed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_kept: bool,
 }

@@ -207,16 +207,19 @@ fn rename(from: &Path, to: &Path) -> Result<()> {
     }
 }
 
-/// Moves what `ebb recover` passed over out of the way of a deletion.
+/// Moves what may be the last copy of something out of the way of a deletion.
 fn keep(host: &HostDir, folder: &Path, name: &str) -> Result<()> {
     if !folder.try_exists().with_context(|| format!("cannot look for {}", folder.display()))? {
         return Ok(());
     }
     // The volumes may be a file system of their own, so it stays among them.
-    let place = host.set_aside().join(name);
+    let mut place = host.set_aside().join(name);
+    while place.exists() {
+        place.add_extension("again");
+    }
     files::create_private_dir(&host.set_aside())?;
     rename(folder, &place)?;
-    warn!("kept {}, which may hold writes that `ebb recover` went on without", place.display());
+    warn!("kept {}, which may hold writes that are nowhere else", place.display());
     sync(&host.set_aside())
 }
 
@@ -229,9 +232,10 @@ fn discard(agent: &Agent, volume: &Volume, name_is_free: bool) -> Result<()> {
         let note = dir.destroyed().join(volume.cluster_id.to_string());
         let _ = files::create_private_dir(&dir.destroyed()).and_then(|()| Ok(File::create(note)?));
     }
-    if !volume.cluster_destroyed {
-        let part = if volume.is_kept { aside(&folder) } else { aside(&folder).join(SET_ASIDE) };
-        keep(dir, &part, &volume.folder_name())?;
+    if volume.is_kept {
+        keep(dir, &aside(&folder), &volume.folder_name())?;
+    } else if !volume.cluster_destroyed {
+        keep(dir, &aside(&folder).join(SET_ASIDE), &volume.folder_name())?;
     }
     if aside(&folder).exists() {
         rename(&aside(&folder), &trash.place_for(&volume.folder_name()))?;

@@ -10,7 +10,7 @@ use ebb_api::{
     Change, Cluster, Error, ErrorKind, Host, Metadata, Pod, Result, SetAside, Stage, Volume, VolumeLabel,
     member_name, validate_name,
 };
-use ebb_protocol::{COPIES, ClusterId, guard::Guard};
+use ebb_protocol::{COPIES, ClusterId, guard::Guard, recovery::SET_ASIDE};
 
 use super::{Entry, Grave, Transaction};
 
@@ -22,14 +22,20 @@ impl Transaction<'_> {
             let mut volume = label.volume.clone();
             (volume.host, volume.zone) = (host.metadata.name.clone(), host.zone.clone());
             volume.path = host.volume_root.join(volume.folder_name());
-            if self.was_destroyed(&volume) {
-                if !self.objects().tombstones.contains_key(&volume.metadata.uid) {
-                    let cluster = self.objects().clusters.get(&volume.cluster);
-                    volume.is_kept |= cluster.is_some_and(|it| {
+            if self.objects().tombstones.contains_key(&volume.metadata.uid) {
+                continue;
+            }
+            let is_buried = self.is_buried(&volume);
+            if self.has_left(&volume) || is_buried && !label.requests.restored {
+                // Nobody has asked for this folder to go since it turned up, so it may be a backup.
+                volume.is_kept |= is_buried
+                    || self.objects().clusters.get(&volume.cluster).is_some_and(|it| {
                         it.id == volume.cluster_id && it.requests.kept.contains(&volume.member)
                     });
-                    self.change(Change::Tombstone(volume.metadata.uid, Some(volume)));
+                if is_buried {
+                    self.note_set_aside(&volume);
                 }
+                self.change(Change::Tombstone(volume.metadata.uid, Some(volume)));
                 continue;
             }
             self.drop_predecessor(&label);
@@ -58,20 +64,30 @@ impl Transaction<'_> {
         set_aside
     }
 
-    /// An old store would start a destroyed cluster again on empty folders. It is only stopped, and a host that has
-    /// its folders is not believed, because a person may be restoring it from a backup.
+    fn note_set_aside(&mut self, volume: &Volume) {
+        let Volume { metadata, cluster, host, .. } = volume;
+        let message = format!(
+            "{} belongs to a {cluster} that was destroyed; any folder that it has on {host} goes to volumes/{SET_ASIDE}",
+            metadata.name
+        );
+        self.warn(Some(cluster), "StrayVolume", message);
+    }
+
+    /// An old store would start a destroyed cluster again on empty folders, so it is stopped. If the host has its
+    /// folders again, a person has restored it from a backup.
     pub(super) fn stop_destroyed(
         &mut self,
         host: &str,
         destroyed: &BTreeSet<ClusterId>,
         labels: &[VolumeLabel],
     ) {
-        let is_gone = |cluster: &&Cluster| {
-            destroyed.contains(&cluster.id)
-                && !cluster.requests.deleted
-                && labels.iter().all(|label| label.volume.cluster_id != cluster.id)
-        };
+        let is_gone = |cluster: &&Cluster| destroyed.contains(&cluster.id) && !cluster.requests.deleted;
         for mut cluster in Vec::from_iter(self.objects().clusters.values().filter(is_gone).cloned()) {
+            if labels.iter().any(|label| label.volume.cluster_id == cluster.id) {
+                cluster.requests.restored = true;
+                self.put_cluster(cluster);
+                continue;
+            }
             let name = cluster.name().to_owned();
             let message = format!(
                 "{host} has seen {name} destroyed, so the store is old and {name} stays stopped; \
@@ -166,11 +182,24 @@ impl Transaction<'_> {
     }
 
     pub(super) fn was_destroyed(&self, volume: &Volume) -> bool {
-        let newest = self.objects().newest_record(volume.cluster_id, volume.member);
+        self.is_buried(volume) || self.has_left(volume)
+    }
+
+    /// Its whole cluster was destroyed.
+    fn is_buried(&self, volume: &Volume) -> bool {
         let successor = self.objects().clusters.get(&volume.cluster);
-        self.core.graves.contains_key(&volume.cluster_id)
+        self.has_grave(volume.cluster_id)
             || successor.is_some_and(|cluster| cluster.predecessors.contains(&volume.cluster_id))
-            || newest.is_some_and(|record| record.stage == Stage::Destroyed)
+    }
+
+    /// A grave doesn't count once its cluster has been restored.
+    pub(super) fn has_grave(&self, cluster: ClusterId) -> bool {
+        self.core.graves.contains_key(&cluster) && self.objects().clusters.values().all(|it| it.id != cluster)
+    }
+
+    fn has_left(&self, volume: &Volume) -> bool {
+        let newest = self.objects().newest_record(volume.cluster_id, volume.member);
+        newest.is_some_and(|record| record.stage == Stage::Destroyed)
             || self.core.long_gone.get(&volume.cluster_id).is_some_and(|gone| gone.contains(&volume.member))
     }
 
@@ -178,10 +207,14 @@ impl Transaction<'_> {
     fn drop_predecessor(&mut self, label: &VolumeLabel) {
         let name = &label.volume.cluster;
         let known = self.objects().clusters.get(name).filter(|_| Guard::LaterNamesakeWins.holds());
-        if let Some(earlier) = known.filter(|known| label.predecessors.contains(&known.id)).cloned() {
-            self.remove_cluster(&earlier);
-            let message =
-                format!("the store held an earlier {name}, which was destroyed; it has been dropped");
+        let is_earlier =
+            |known: &&Cluster| label.predecessors.contains(&known.id) && !known.requests.restored;
+        if let Some(earlier) = known.filter(is_earlier).cloned() {
+            self.remove_cluster(&earlier, true);
+            let message = format!(
+                "the store held an earlier {name}, which was destroyed; it has been dropped, and any folders that it \
+                 has go to volumes/{SET_ASIDE} on their hosts"
+            );
             self.warn(Some(name), "Superseded", message);
         }
     }
@@ -217,7 +250,12 @@ impl Transaction<'_> {
         cluster.state.presumed |= !cluster.state.initialised && !volume_known;
         cluster.state.presumed &= !label.initialised;
         cluster.state.initialised |= label.initialised || !volume_known;
+        // It was away when the quorum was restarted, and the store couldn't name it then.
+        if !volume_known && label.lineage < cluster.state.lineage {
+            cluster.requests.kept.insert(volume.member);
+        }
         cluster.state.lineage = cluster.state.lineage.max(label.lineage);
+        cluster.requests.restored |= label.requests.restored;
         cluster.requests.kept.extend(&label.requests.kept);
         cluster.requests.keeps_found_volumes |= label.requests.keeps_found_volumes;
         let is_news = !volume_known || known.as_ref() != Some(&cluster);

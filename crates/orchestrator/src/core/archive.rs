@@ -71,9 +71,7 @@ impl Transaction<'_> {
     /// The last record of a live cluster stays, since its index says where the next one goes.
     fn archivable<'l>(&self, cluster: ClusterId, ledger: &'l Ledger) -> &'l [Record] {
         let records = ledger.records();
-        if self.core.graves.contains_key(&cluster)
-            && self.objects().clusters.values().all(|it| it.id != cluster)
-        {
+        if self.has_grave(cluster) {
             return records;
         }
         let is_needed = |(index, record): &(usize, &Record)| {

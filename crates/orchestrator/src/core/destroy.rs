@@ -182,7 +182,7 @@ impl Transaction<'_> {
         else {
             return Ok(false);
         };
-        if self.core.graves.contains_key(&gone.cluster_id) || !Guard::LateDeletionNeedsProof.holds() {
+        if self.has_grave(gone.cluster_id) || !Guard::LateDeletionNeedsProof.holds() {
             return Ok(true);
         }
         let cluster = self.objects().clusters.get(&gone.cluster).filter(|it| it.id == gone.cluster_id);
@@ -279,16 +279,17 @@ impl Transaction<'_> {
                 "to destroy the data of {name}, repeat its name, not {repeated:?}"
             )));
         }
-        Ok(self.remove_cluster(cluster))
+        Ok(self.remove_cluster(cluster, false))
     }
 
-    /// For a cluster that a person has destroyed. Returns how many volumes it had.
-    pub(super) fn remove_cluster(&mut self, cluster: &Cluster) -> usize {
+    /// For a cluster that a person has destroyed. Returns how many volumes it had. Unless that request is this one, they
+    /// are kept, since they may have been restored.
+    pub(super) fn remove_cluster(&mut self, cluster: &Cluster, is_kept: bool) -> usize {
         let name = cluster.name();
         let warrants: Vec<_> = self
             .objects()
             .volumes_of(name)
-            .map(|(_, volume)| Warrant(Volume { cluster_destroyed: true, ..volume.clone() }))
+            .map(|(_, volume)| Warrant(Volume { cluster_destroyed: true, is_kept, ..volume.clone() }))
             .collect();
         let destroyed = warrants.len();
         warrants.into_iter().for_each(|warrant| self.delete_volume(warrant));

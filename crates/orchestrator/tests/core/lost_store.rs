@@ -140,6 +140,72 @@ fn a_new_cluster_leaves_the_volumes_of_an_unknown_namesake_alone() {
     assert!(story.objects().volumes.is_empty() && story.objects().tombstones.is_empty());
 }
 
+/// Returns the store and the disks from before `db` was destroyed, and the disks after it was created again.
+fn destroy_and_create_again(story: &mut Story) -> (Story, Objects, Objects) {
+    let (mut backup, first) = (Story::empty(), story.objects().clone());
+    backup.disk = story.disk.clone();
+    backup.restart();
+    story.command(Command::DeleteCluster { cluster: "db".into(), destroy_data: Some("db".into()) }).unwrap();
+    for gone in story.objects().tombstones.clone().into_values() {
+        assert!(!gone.is_kept);
+        let report = Report { host: gone.host, removed: vec![gone.metadata.uid], ..Default::default() };
+        story.send(Request::Report(report)).unwrap();
+    }
+    story.apply("db", ClusterSpec::new(10)).unwrap();
+    (11..=15).for_each(|member| story.add_member(member));
+    (backup, first, story.objects().clone())
+}
+
+#[test]
+fn the_folders_of_a_destroyed_cluster_that_turn_up_again_are_kept() {
+    let mut current = Story::with_cluster();
+    let (mut old, first, second) = destroy_and_create_again(&mut current);
+    rejoin(&mut current, &first);
+    rejoin(&mut old, &second);
+    for story in [current, old] {
+        assert_eq!(story.cluster().id, second.clusters["db"].id);
+        let kept = story.objects().tombstones.values().filter(|gone| gone.is_kept);
+        assert_eq!(kept.count(), first.volumes.len());
+    }
+}
+
+#[test]
+fn a_restored_cluster_keeps_its_name_against_its_successor_and_its_folders_after_a_lost_store() {
+    let (mut story, first, second) = destroy_and_create_again(&mut Story::with_cluster());
+    let cluster = &first.clusters["db"];
+    let label = |volume| VolumeLabel::new(volume, cluster, &first.secrets["db"], first.hosts.get("a-1"));
+    let volumes = first.volumes.values().filter(|volume| volume.zone == "a").map(label).collect();
+    story.send(Request::Join(Join { destroyed: [cluster.id].into(), volumes, ..join_of("a") })).unwrap();
+    rejoin(&mut story, &second);
+    assert_eq!((story.cluster().id, story.objects().tombstones.len()), (cluster.id, 0));
+
+    let mut rebuilt = Story::empty();
+    rejoin(&mut rebuilt, &second);
+    rejoin(&mut rebuilt, story.objects());
+    assert!(rebuilt.objects().tombstones.is_empty());
+    rebuilt.pass(10, &[]);
+    rebuilt
+        .command(Command::DeleteCluster { cluster: "db".into(), destroy_data: Some("db".into()) })
+        .unwrap();
+    rejoin(&mut rebuilt, story.objects());
+    assert_eq!((rebuilt.cluster().id, rebuilt.objects().volumes.len()), (cluster.id, first.volumes.len()));
+}
+
+#[test]
+fn a_volume_that_an_old_store_could_not_name_when_the_quorum_was_restarted_is_kept() {
+    let mut story = Story::with_cluster();
+    let old_copy = story.disk.clone();
+    story.add_member(11);
+    let disks = story.objects().clone();
+    story.disk = old_copy;
+    story.restart();
+    story.rejoin();
+    story.command(Command::RaiseLineage { cluster: "db".into(), lineage: 7 }).unwrap();
+    rejoin(&mut story, &disks);
+    let kept = story.objects().volumes.values().filter(|volume| volume.is_kept);
+    assert_eq!(Vec::from_iter(kept.map(|volume| volume.member)), [MemberId(11)]);
+}
+
 fn pause(paused: bool) -> Command {
     Command::Pause { cluster: "db".into(), paused }
 }
