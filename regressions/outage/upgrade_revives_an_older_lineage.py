@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """The earlier release (EBB_OLD) recovers a cluster's coordinators twice, the last time from no log and while a former coordinator
 is down. That member returns, and the cluster is converged and serves. Then it is upgraded.
 

@@ -18,6 +18,7 @@ use crate::{Error, ErrorKind, Result};
 /// remote                  only after `ebb connect`: the URL of an orchestrator on another machine
 /// viewer-key              opens the web page and metrics, and nothing else
 /// controller-addresses    only if the orchestrator is replicated: where its controllers were last known to be
+/// recover-NAME.json       what the last dry run of `ebb recover` showed, until the command has run
 /// orchestrator/
 ///     address             where the API listens, kept across restarts
 ///     advertise           the IP address that other machines use for this one
@@ -63,6 +64,10 @@ impl Home {
 
     pub fn orchestrator_pid(&self) -> PathBuf {
         self.root.join("orchestrator.pid")
+    }
+
+    pub fn shown_recovery(&self, cluster: &str) -> PathBuf {
+        self.root.join(format!("recover-{cluster}.json"))
     }
 
     pub fn token_file(&self) -> PathBuf {

@@ -62,6 +62,9 @@ pub enum Query {
         /// Members to go on without, by name.
         #[serde(default)]
         give_up: Vec<String>,
+        /// The command is refused if it would lose more.
+        #[serde(default)]
+        shown: Option<crate::Shown>,
         by: String,
     },
     Log {

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf};
 
+use ebb_protocol::{ClusterId, EpochNumber, log::Position};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -265,6 +266,26 @@ pub struct Recovery {
     pub dry_run: bool,
     pub shards_at_risk: Vec<ShardAtRisk>,
     pub messages: Vec<String>,
+    /// Of a dry run that lists shards. The caller hands it back with the command.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shown: Option<Shown>,
+}
+
+/// The loss that a dry run of `ebb recover` showed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shown {
+    pub cluster: ClusterId,
+    pub shards: Vec<ShownShard>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct ShownShard {
+    pub slots: [u16; 2],
+    /// The epoch that it was stuck in. In a later one it may have taken more writes.
+    pub active: Option<EpochNumber>,
+    pub position: Position,
+    pub has_holes: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

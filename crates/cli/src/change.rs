@@ -4,10 +4,13 @@ use std::fs::File;
 use std::io::{IsTerminal, Read, stderr, stdin};
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use ebb_api::{
-    Action, Client, Command, Error, Home, Manifest, Outcome, PodSelection, Preview, Resize, parse_manifests,
+    Action, Client, Command, Error, Home, Manifest, Outcome, PodSelection, Preview, Resize, Shown,
+    parse_manifests, validate_name,
 };
+use ebb_host::files;
+use serde::{Deserialize, Serialize};
 
 use crate::args::{Change, Delete, DryRun};
 use crate::output::{self, Format};
@@ -127,6 +130,25 @@ async fn recover(
         let message = format!("--accept-data-loss names {other:?}, but the cluster to recover is {name:?}");
         return Err(Error::refused(message).into());
     }
-    let recovery = Client::for_home(home)?.recover(name, mode.dry_run, give_up).await?;
-    format.print(&recovery, view::change::recovery)
+    validate_name("cluster", name)?;
+    // It is kept here because it is this person's, and must outlive the orchestrator.
+    let path = home.shown_recovery(name);
+    let is_bound = !mode.dry_run && path.try_exists()?;
+    let again = || format!("run `ebb recover {name} --dry-run` again");
+    let last = is_bound.then(|| files::read_json::<ShownFile>(&path)).transpose().with_context(again)?;
+    let client = Client::for_home(home)?;
+    let mut recovery = client.recover(name, mode.dry_run, give_up, last.map(|file| file.shown)).await?;
+    let shown = recovery.shown.take();
+    format.print(&recovery, view::change::recovery)?;
+    if (mode.dry_run || !recovery.shards_at_risk.is_empty()) && path.try_exists()? {
+        std::fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+    }
+    let saved = shown.map_or(Ok(()), |shown| files::save_json(&path, &ShownFile { format: 1, shown }));
+    saved.context("the command won't be held to this dry run")
+}
+
+#[derive(Serialize, Deserialize)]
+struct ShownFile {
+    format: u32,
+    shown: Shown,
 }

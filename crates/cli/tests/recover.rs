@@ -209,6 +209,36 @@ fn recover_waits_for_a_member_that_is_away_and_keeps_the_copies_of_one_that_is_g
 }
 
 #[test]
+fn recover_loses_no_more_than_its_dry_run_showed() {
+    let (ebb, key, [last, second, third]) = a_shard_apart_from_the_coordinators();
+    ebb.ok(&format!("chaos down {last} {second} {third}"));
+    ebb.ok(&format!("chaos wipe {second} {third}"));
+    ebb.ok(&format!("chaos drop-marks {last}"));
+    ebb.ok(&format!("chaos revive {last} {second} {third}"));
+    eventually("the dry run to name the copy", || {
+        ebb.run("recover db --dry-run").stdout.contains(&format!("from the copy on {last}")).then_some(())
+    });
+
+    for fault in ["down", "wipe", "revive"] {
+        ebb.ok(&format!("chaos {fault} {last}"));
+    }
+    ebb.ok("chaos kill orchestrator");
+    ebb.ok("up");
+    eventually("the refusal", || {
+        let done = ebb.run("recover db --accept-data-loss db");
+        assert!(!done.stdout.contains("recovered"), "{}", done.stdout);
+        done.stderr.contains("lose more than the last dry run showed").then_some(())
+    });
+    ebb.fails(3, "recover db --accept-data-loss db");
+
+    assert!(ebb.ok("recover db --dry-run").contains("starts again empty"));
+    ebb.ok("recover db --accept-data-loss db");
+    ebb.wait("db");
+    assert_eq!(connect(&ebb).call(&["GET", &key]), Ok(Value::Null));
+    assert!(!ebb.home().join("recover-db.json").exists());
+}
+
+#[test]
 fn a_retired_member_that_was_stopped_is_started_again_for_its_copy() {
     let (ebb, key, [retired, ..]) = a_shard_apart_from_the_coordinators();
     let host = ebb.pod(&retired)["host"].clone();

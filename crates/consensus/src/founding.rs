@@ -25,19 +25,33 @@ impl<M: Machine> Quorum<M> {
     /// told, is above this node's and `highest`.
     pub fn restart_by_force(&mut self, now: Time, highest: Lineage, amend: impl FnOnce(&mut M, Lineage)) {
         self.advance(|_, _| {});
-        let mut machine = std::mem::take(&mut self.node.raft.store_mut().machine);
-        for entry in self.node.store().unapplied().iter().filter(|entry| !entry.changes_membership) {
-            apply_commands(&mut machine, &entry.data, |_, _| {});
-        }
+        let mut machine = self.last_machine();
         let highest = if Guard::LineageOnlyRises.holds() { highest } else { 0 };
         let lineage = lineage::after(highest.max(self.node.lineage), self.random.random());
         amend(&mut machine, lineage);
         self.become_sole_voter(now, machine, lineage);
     }
 
-    /// If the lineage is higher than this node's, it sets its log aside and waits for a leader to call it.
+    /// What a restart from this log would go on from.
+    pub fn last_machine(&self) -> M {
+        let store = self.node.store();
+        let mut machine = M::decode(&store.machine.encode()).expect("a machine reads its own snapshot");
+        for entry in store.unapplied().iter().filter(|entry| !entry.changes_membership) {
+            apply_commands(&mut machine, &entry.data, |_, _| {});
+        }
+        machine
+    }
+
+    /// Whether its lineage says nothing of the working quorum's, since it is only that of a log with no vote.
+    pub fn has_idle_lineage(&self) -> bool {
+        lineage::is_unordered(self.node.lineage) && !self.membership().votes(self.node.id())
+    }
+
+    /// If the lineage prevails over this node's, it sets its log aside and waits for a leader to call it.
     pub fn hear_of(&mut self, now: Time, lineage: Lineage) {
-        if lineage > self.node.lineage {
+        if lineage > self.node.lineage
+            || self.has_idle_lineage() && ![0, self.node.lineage].contains(&lineage)
+        {
             let promises = Promises { node: self.draw_node_id(), lineage, ..Promises::default() };
             self.start_over(now, Record { promises, ..Record::default() });
         }

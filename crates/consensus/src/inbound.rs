@@ -12,10 +12,10 @@ use crate::{Machine, Quorum, summary};
 
 impl<M: Machine> Quorum<M> {
     pub(crate) fn receive(&mut self, now: Time, from: MemberId, message: PeerMessage) {
+        self.hear_of(now, message.lineage);
         if message.lineage < self.node.lineage {
             return self.node.tell(from, Body::IAm(self.node.id()));
         }
-        self.hear_of(now, message.lineage);
         match &message.body {
             Body::LogSummary { summary, .. } => self.compare_with_commit(summary.applied),
             Body::Checkpoint(checkpoint) => self.compare_with_commit(checkpoint.at),

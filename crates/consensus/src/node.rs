@@ -90,7 +90,7 @@ impl<M: Machine> Node<M> {
         let fresh = Self::new(state, 0, self.compaction.least_bytes).expect("the state was just built");
         let (outputs, last_write, last_checksum) =
             (std::mem::take(&mut self.outputs), self.last_write, self.last_checksum);
-        let has_earlier_log = fresh.lineage > self.lineage && self.last().index > 0;
+        let has_earlier_log = fresh.lineage != self.lineage && self.last().index > 0;
         *self = Self { outputs, last_write, last_checksum, integrity, has_earlier_log, ..fresh };
         self.write(Vec::new());
     }

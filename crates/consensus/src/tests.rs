@@ -116,6 +116,28 @@ fn a_sole_voter_grows_to_three_and_a_dead_one_is_replaced() {
 }
 
 #[test]
+fn a_former_voters_log_of_an_earlier_releases_lineage_deposes_nobody() {
+    let mut group = Group::new();
+    let now = group.now;
+    // As the released versions numbered them: the later restart was from no log, and so has the lower lineage.
+    let mut found = |member, count: u64, voter| {
+        let node = group.node(member);
+        let (id, at) = (membership::node_id(MemberId(member), 7), LogPosition { term: 1, index: 1 });
+        let membership = Membership::sole(membership::node_id(MemberId(voter), 7));
+        let state = Sum { total: count, target: None }.encode().into();
+        let promises = log::Promises { node: id, lineage: count << 32, term: 1, vote: 0, last: at };
+        let checkpoint = Some(log::Checkpoint { at, membership, state });
+        node.start_over(now, log::Record { promises, commit: 1, checkpoint, ..Default::default() });
+    };
+    found(2, 3, 4);
+    found(1, 1, 1);
+    group.run();
+    assert!(group.node(2).has_idle_lineage() && !group.node(1).has_idle_lineage());
+    group.ask_for([1, 2, 3]);
+    assert_eq!((group.node(2).lineage(), group.node(2).machine().total), (1 << 32, 2));
+}
+
+#[test]
 fn a_leader_without_a_majority_confirms_no_round() {
     let mut group = Group::new();
     group.ask_for([1, 2, 3]);

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::{Duration, SystemTime};
 
-use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, MemberSpec, Refusal};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, MemberSpec, Refusal, Standing};
 use ebb_protocol::launch::Directory;
+use ebb_protocol::map::ShardRecord;
 use ebb_protocol::{BootId, ClusterId, Lineage, MemberId, lineage};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
@@ -40,6 +41,7 @@ pub enum DirectCall {
     Bootstrap { seed: MemberSpec, fence: u64 },
     Inspect,
     ForceQuorum(Inventory),
+    ReadMap,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,13 +51,22 @@ pub enum DirectReply {
     Refused(Refusal),
     /// With the highest lineage that the member has heard of.
     Inspected(Option<Survivor>, Lineage),
+    Map(LastMap),
+}
+
+/// The map as of the last entry in a coordinator's log, committed or not.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastMap {
+    pub members: Vec<(MemberSpec, Standing)>,
+    /// In order of id.
+    pub records: Vec<ShardRecord>,
 }
 
 impl From<DirectReply> for AdminReply {
     fn from(reply: DirectReply) -> Self {
         match reply {
             DirectReply::Refused(refusal) => Self::Refused(refusal),
-            DirectReply::Founded(_) | DirectReply::Inspected(..) => Self::Done,
+            DirectReply::Founded(_) | DirectReply::Inspected(..) | DirectReply::Map(_) => Self::Done,
         }
     }
 }
@@ -196,6 +207,15 @@ impl AdminClient {
             _ => None,
         });
         found.collect()
+    }
+
+    /// Needs no leader.
+    pub async fn read_map(&self, member: MemberId) -> Option<LastMap> {
+        if let Ok(DirectReply::Map(map)) = self.call(member, DirectCall::ReadMap).await {
+            Some(map)
+        } else {
+            None
+        }
     }
 
     /// Whether each of these members answers that it holds no coordinator's log.

@@ -30,7 +30,7 @@ use crate::{
     feed::Feed,
     lookup,
     probe::{self, Leaderless},
-    recovery::{Plan, survey},
+    recovery::{Plan, survey_with_logs},
 };
 
 /// After this the coordinators count as silent.
@@ -191,16 +191,20 @@ impl Observer {
             sleep(PROBE_INTERVAL).await;
             let Directory { mut members, coordinators, .. } = self.feed.read().objects.directory(cluster);
             members.retain(|member, _| coordinators.is_empty() || coordinators.contains(member));
-            join(join_all(members.into_iter().map(&probe)), self.plan_recovery(cluster, &endpoint)).await;
+            join(join_all(members.into_iter().map(&probe)), self.plan_recovery(cluster, contact)).await;
         }
     }
 
     /// Only while the coordinators wait for a person, since it asks every member.
-    async fn plan_recovery(&self, cluster: &str, endpoint: &Endpoint) {
+    async fn plan_recovery(&self, cluster: &str, contact: &Contact) {
         let Some(snapshot) = self.feed.read().objects.snapshot(cluster) else { return };
         let id = snapshot.cluster.id;
-        let loses_nothing = self.suspects_old_disk(id)
-            && Plan::new(&snapshot, &survey(endpoint, &snapshot, PROBE_INTERVAL).await, None).loses_nothing();
+        let loses_nothing = self.suspects_old_disk(id) && {
+            let mut client = contact.client();
+            client.set_timeout(PROBE_INTERVAL / 2);
+            let answers = survey_with_logs(&contact.endpoint(), &client, &snapshot, PROBE_INTERVAL).await;
+            Plan::new(&snapshot, &answers, None).loses_nothing()
+        };
         let mut lossless = self.lossless.lock().expect("a panic ends the process");
         if loses_nothing {
             lossless.insert(id)

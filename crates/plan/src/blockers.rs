@@ -189,7 +189,9 @@ fn database_down(world: &World, hindsight: Hindsight) -> Wait {
         _ if needs_a_person && hindsight.recovery_loses_nothing => {
             format!("{too_few_logs}; `ebb recover` loses nothing unless one of those disks is an old copy")
         }
-        _ if needs_a_person => format!("{too_few_logs}; `ebb recover` goes on without, and may lose writes"),
+        _ if needs_a_person => format!(
+            "{too_few_logs}; `ebb recover` goes on without, and may lose writes: nothing left can show whether it does"
+        ),
         0 => "the database is down: none of its members answers for the coordinators".into(),
         seats => format!(
             "the database is down: it needs {} of its coordinators ({}) to answer",

@@ -20,6 +20,12 @@ pub fn after(highest: Lineage, random: u32) -> Lineage {
     (highest / ONE + LEAST_STEP) * ONE + u64::from(random)
 }
 
+/// Whether the first two releases began it. Theirs started from 1 again after a restart from no log, so a later one can
+/// be the lower.
+pub fn is_unordered(lineage: Lineage) -> bool {
+    (1..LEAST_STEP).contains(&(lineage / ONE))
+}
+
 /// Stands for the restarts before this time that nobody at hand has heard of.
 pub fn reached_by(now: SystemTime) -> Lineage {
     let age = now.duration_since(SystemTime::UNIX_EPOCH + CLOCK_START).unwrap_or_default();

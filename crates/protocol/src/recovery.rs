@@ -15,7 +15,7 @@ use crate::log::{LogShape, Position};
 use crate::map::ShardRecord;
 use crate::sharding::Sharding;
 use crate::store::Store;
-use crate::{EpochNumber, MemberId, ShardId};
+use crate::{DiskId, EpochNumber, MemberId, ShardId};
 
 /// The folder, in a volume and in a host's folder, for copies that a recovery passed over. Only a person empties it.
 pub const SET_ASIDE: &str = "set-aside";
@@ -38,6 +38,7 @@ pub fn predates_recovery(last: Position, epoch: EpochNumber) -> bool {
 pub struct Survey {
     /// A leader of the coordinators has just spoken to it.
     pub has_leader: bool,
+    pub disk: DiskId,
     /// The default if its shards have never split.
     pub sharding: Sharding,
     pub copies: BTreeMap<ShardId, Held>,
@@ -61,7 +62,7 @@ impl Survey {
             (shard, Held { log, committed: state.committed, full: !state.log_only, has_holes })
         };
         let copies = store.shards().into_iter().map(copy).collect();
-        Self { has_leader: false, sharding: store.sharding(), copies }
+        Self { has_leader: false, disk: store.disk_id(), sharding: store.sharding(), copies }
     }
 
     /// The copy that has the slots of `shard`, though the member may have missed the split that made it.

@@ -169,7 +169,9 @@ impl World {
         let members = self.members.iter().filter(|(id, _)| has_folder(snapshot, **id));
         let awake = members.filter_map(|(id, member)| Some((*id, member.awake()?)));
         awake
-            .map(|(id, process)| (id, Answer { survey: Survey::of(process.node.store()), log: None }))
+            .map(|(id, process)| {
+                (id, Answer { survey: Survey::of(process.node.store()), log: None, map: None })
+            })
             .collect()
     }
 

@@ -214,8 +214,14 @@ impl Client {
     }
 
     /// Lists the shards that too few disks survive for, and unless `dry_run` goes on from their best copies.
-    pub async fn recover(&self, cluster: &str, dry_run: bool, give_up: Vec<String>) -> Result<Recovery> {
-        self.query(Query::Recover { cluster: cluster.into(), dry_run, give_up, by: who_am_i() }).await
+    pub async fn recover(
+        &self,
+        cluster: &str,
+        dry_run: bool,
+        give_up: Vec<String>,
+        shown: Option<crate::Shown>,
+    ) -> Result<Recovery> {
+        self.query(Query::Recover { cluster: cluster.into(), dry_run, give_up, shown, by: who_am_i() }).await
     }
 
     /// A piece of a pod's log, from whichever host it is on. To follow, ask again from `next`.

@@ -3,7 +3,7 @@
 //! Either kind of start makes this member a sole voter, so it must never happen beside a working quorum.
 
 use ebb_director::{ClusterMap, Command, RequestId};
-use ebb_net::admin::{DirectCall, DirectReply, Survivor};
+use ebb_net::admin::{DirectCall, DirectReply, LastMap, Survivor};
 use ebb_protocol::admin::{Inventory, Refusal};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::{Lineage, Time};
@@ -18,6 +18,7 @@ impl Coordinator {
         let has_leader = has_session || self.leader().is_some();
         let reply = match call {
             DirectCall::Inspect => DirectReply::Inspected(self.survivor(), self.quorum.lineage()),
+            DirectCall::ReadMap => DirectReply::Map(self.last_map()),
             DirectCall::Bootstrap { seed, .. } if seed.id != self.member => {
                 refusal("only the seed itself can start the coordinators")
             }
@@ -58,9 +59,16 @@ impl Coordinator {
         self.notice_lost_lead();
     }
 
-    /// For its host to keep and to tell others. `None` while a crash could still undo the restart that began it.
+    /// For its host to keep and to tell others. `None` while a crash could still undo the restart that began it, or if
+    /// it may be an earlier quorum's.
     pub fn lineage(&self) -> Option<Lineage> {
-        (self.founders.is_empty() || self.serving_term().is_some()).then(|| self.quorum.lineage())
+        let is_durable = self.founders.is_empty() || self.serving_term().is_some();
+        (is_durable && !self.quorum.has_idle_lineage()).then(|| self.quorum.lineage())
+    }
+
+    pub fn last_map(&self) -> LastMap {
+        let Map(map) = self.quorum.last_machine();
+        LastMap { members: map.standings(), records: map.records().cloned().collect() }
     }
 
     /// What this member could contribute to restarting a lost quorum. `None` if it has no log.

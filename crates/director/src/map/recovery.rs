@@ -41,6 +41,10 @@ impl ClusterMap {
         self.version = self.epoch_floor;
     }
 
+    pub fn standings(&self) -> Vec<(MemberSpec, Standing)> {
+        self.members.values().map(|member| (member.spec.clone(), member.standing)).collect()
+    }
+
     pub(crate) fn is_unrecovered(&self, shard: ShardId) -> bool {
         self.epoch_floor > 0 && self.shard(shard).record.active.is_none()
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ebb_api::words::count;
-use ebb_api::{Command, Error, Recovery, Result, Snapshot, Stage, Volume, member_name};
+use ebb_api::{Command, Error, Recovery, Result, Shown, Snapshot, Stage, Volume, member_name};
 use ebb_net::admin::{AdminClient, AdminError};
 use ebb_net::{Channel, Endpoint, FrameReader};
 use ebb_protocol::MemberId;
@@ -25,6 +25,9 @@ use crate::{
 /// For members to register with a new leader, and for retired ones to start.
 const PATIENCE: Duration = Duration::from_secs(30);
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+/// For shards that are still trying to go on by themselves. The command would be refused if they got stuck just after
+/// its dry run.
+const SETTLE_WITHIN: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// One run of the command.
@@ -33,22 +36,33 @@ struct Run<'a> {
     name: &'a str,
     by: &'a str,
     given_up: GivenUp,
+    shown: Option<Shown>,
     /// Retired members that it has started again.
     started: BTreeSet<MemberId>,
     has_restarted_quorum: bool,
+    began: Instant,
     deadline: Instant,
     recovery: Recovery,
 }
 
 impl Service {
-    pub async fn recover(&self, name: &str, dry_run: bool, give_up: &[String], by: &str) -> Result<Recovery> {
+    pub async fn recover(
+        &self,
+        name: &str,
+        dry_run: bool,
+        give_up: &[String],
+        shown: Option<Shown>,
+        by: &str,
+    ) -> Result<Recovery> {
         let mut run = Run {
             service: self,
             name,
             by,
             given_up: GivenUp::parse(name, give_up)?,
+            shown,
             started: BTreeSet::new(),
             has_restarted_quorum: false,
+            began: Instant::now(),
             deadline: Instant::now() + PATIENCE,
             recovery: Recovery { dry_run, ..Default::default() },
         };
@@ -83,13 +97,21 @@ impl Run<'_> {
         }
         let snapshot = self.service.feed.read().objects.snapshot(name);
         let snapshot = snapshot.ok_or_else(|| Error::failed(format!("{name} was destroyed meanwhile")))?;
-        if let Some(impasses) = &mut impasses {
+        let endpoint = observer.endpoint(name)?;
+        let mut answers = match &impasses {
+            Some(impasses) if self.recovery.dry_run && self.may_list_more(impasses).await => {
+                return Ok(false);
+            }
+            Some(_) => survey(&endpoint, &snapshot, ANSWER_WITHIN).await,
+            None => survey_with_logs(&endpoint, &client, &snapshot, ANSWER_WITHIN).await,
+        };
+        let maps = answers.values_mut().filter_map(|answer| Some(&mut answer.map.as_mut()?.members));
+        for members in maps.chain(impasses.as_mut().map(|it| &mut it.members)) {
             // An old log brings back members that have left since. One whose folder remains has a tombstone.
             let objects = &self.service.feed.read().objects;
             let stage = |member| objects.newest_record(snapshot.cluster.id, member).map(|it| it.stage);
-            impasses.members.retain(|(spec, _)| stage(spec.id) != Some(Stage::Destroyed));
+            members.retain(|(spec, _)| stage(spec.id) != Some(Stage::Destroyed));
         }
-        let answers = ask_members(&observer.endpoint(name)?, &client, &snapshot, impasses.as_ref()).await;
         let has_leader = impasses.is_some();
         let plan = Plan::new(&snapshot, &answers, impasses);
         if has_time && !plan.away(&self.given_up).is_disjoint(&self.started) {
@@ -103,6 +125,7 @@ impl Run<'_> {
                 self.recovery.messages.push(format!("{found}; they would start again on {on}"));
             }
             let shards = count(plan.shards.len(), "shard");
+            self.recovery.shown = Some(plan.shown());
             self.report(&plan, format!("{shards} may lose acknowledged writes if {name} is recovered"));
             return Ok(true);
         }
@@ -115,8 +138,12 @@ impl Run<'_> {
         if !stopped.is_empty() && has_time {
             return Ok(false);
         }
+        self.shown.as_ref().map_or(Ok(()), |shown| plan.check_shown(shown))?;
         let (members, unknown) = (plan.passed_over(), plan.lacks_names);
-        self.command(Command::KeepVolumes { cluster: name.into(), members, unknown }).await?;
+        let keep = Command::KeepVolumes { cluster: name.into(), members, unknown };
+        let kept = self.service.command(keep, self.by.into(), false).await?;
+        let about_the_mark = |warning| format!("of the order to keep what is passed over: {warning}");
+        self.recovery.messages.extend(kept.warnings.iter().map(about_the_mark));
         if !has_leader {
             return self.restart_quorum(&client, &plan).await.map(|()| false);
         }
@@ -132,6 +159,12 @@ impl Run<'_> {
         self.note(message.clone()).await?;
         self.report(&plan, message);
         Ok(true)
+    }
+
+    async fn may_list_more(&self, impasses: &Impasses) -> bool {
+        let stuck = impasses.shards.iter().filter(|it| it.record.proposed.is_some()).count();
+        self.began.elapsed() < SETTLE_WITHIN
+            && self.service.observer.observe(self.name).await.is_some_and(|seen| seen.shards.changing > stuck)
     }
 
     async fn restart_quorum(&mut self, client: &AdminClient, plan: &Plan<'_>) -> Result<()> {
@@ -160,26 +193,30 @@ impl Run<'_> {
 }
 
 /// With no leader, a member counts only if it also says what coordinator's log it has.
-async fn ask_members(
+pub async fn survey_with_logs(
     endpoint: &Endpoint,
     client: &AdminClient,
     snapshot: &Snapshot,
-    impasses: Option<&Impasses>,
+    limit: Duration,
 ) -> Answers {
-    if impasses.is_some() {
-        return survey(endpoint, snapshot, ANSWER_WITHIN).await;
-    }
-    let (mut answers, mut logs) = join(survey(endpoint, snapshot, ANSWER_WITHIN), client.inspect()).await;
+    let (mut answers, mut logs) = join(survey(endpoint, snapshot, limit), client.inspect()).await;
     answers.retain(|member, _| logs.contains_key(member) || !snapshot.volumes.contains_key(member));
     answers.iter_mut().for_each(|(member, answer)| answer.log = logs.remove(member).flatten());
+    let holders = answers.iter_mut().filter(|(_, answer)| answer.log.is_some());
+    if let Some((member, best)) = holders.max_by(|(_, one), (_, other)| one.log.cmp(&other.log)) {
+        best.map = client.read_map(*member).await;
+    }
     answers
 }
 
 /// Asks everyone who has a folder, retired or not, which copies it holds.
-pub async fn survey(endpoint: &Endpoint, snapshot: &Snapshot, limit: Duration) -> Answers {
+async fn survey(endpoint: &Endpoint, snapshot: &Snapshot, limit: Duration) -> Answers {
     let ask = async |volume: &Volume| {
         let (_, stream) = endpoint.dial(volume.member, volume.address?, Channel::Survey).await.ok()?;
-        Some((volume.member, Answer { survey: FrameReader::new(stream).next().await.ok()?, log: None }))
+        Some((
+            volume.member,
+            Answer { survey: FrameReader::new(stream).next().await.ok()?, log: None, map: None },
+        ))
     };
     let folders = Vec::from_iter(snapshot.tombstones.iter().chain(snapshot.volumes.values()));
     let mut asks = Vec::new();

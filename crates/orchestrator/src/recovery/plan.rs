@@ -2,19 +2,20 @@
 //!
 //! Each shard goes on from the best copy among the members that answered. That is the best that exists only if nobody
 //! else may hold a better one, so the plan is refused until each such member has answered or a person has given it up.
+//! The command is also refused if it would lose more than its dry run showed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_api::words::list;
-use ebb_api::{Error, Result, ShardAtRisk, Snapshot, Stage, Volume, split_member_name};
-use ebb_net::admin::Survivor;
+use ebb_api::words::{count, list};
+use ebb_api::{Error, Result, ShardAtRisk, Shown, ShownShard, Snapshot, Stage, Volume, split_member_name};
+use ebb_net::admin::{LastMap, Survivor};
 use ebb_protocol::admin::{AdminRequest, Inventory, MemberSpec, Standing};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
-use ebb_protocol::map::ShardRecord;
-use ebb_protocol::recovery::{BestCopy, Held, Impasse, Impasses, Ruling, Survey, best_copy};
+use ebb_protocol::map::{Replica, ShardRecord};
+use ebb_protocol::recovery::{BestCopy, Decision, Held, Impasse, Impasses, Ruling, Survey, best_copy};
 use ebb_protocol::sharding::Sharding;
-use ebb_protocol::{COPIES, MemberId, ShardId};
+use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId};
 
 /// In `--give-up`, the members that a lost store can't name.
 const UNKNOWN: &str = "unknown";
@@ -25,6 +26,8 @@ pub struct Answer {
     pub survey: Survey,
     /// The coordinator's log that it holds. It is asked for only when there is no leader.
     pub log: Option<Survivor>,
+    /// Only of the best log.
+    pub map: Option<LastMap>,
 }
 
 pub type Answers = BTreeMap<MemberId, Answer>;
@@ -69,6 +72,8 @@ pub struct ShardPlan {
     impasse: Option<Impasse>,
     /// The end of each copy that was found.
     found: Vec<(MemberId, Position)>,
+    /// With no leader: the best copy has every acknowledged write, unless a disk is an old copy.
+    is_whole: bool,
 }
 
 /// How a lost quorum is to be started again.
@@ -87,12 +92,18 @@ impl<'a> Plan<'a> {
         let mut roster = BTreeMap::from_iter(folders.map(|volume| (volume.member, spec_of(volume))));
         let is_adopted = cluster.requests.adopted || cluster.state.coordinators.is_empty();
         let has_leader = impasses.is_some();
-        let on_map = BTreeSet::from_iter(impasses.iter().flat_map(|it| &it.members).map(|(spec, _)| spec.id));
+        // Ids are given out in a row, so a gap may be a member on a host that has yet to join.
+        let last = roster.keys().next_back().map_or(0, |member| member.0);
+        let has_gaps = roster.len() < last.max(cluster.spec.members) as usize;
+        let last_map = answers.values().find_map(|answer| answer.map.as_ref());
+        let named = impasses.as_ref().map(|it| &it.members).or(last_map.map(|it| &it.members));
+        let named = || named.into_iter().flatten();
+        let on_map = BTreeSet::from_iter(named().map(|(spec, _)| spec.id));
+        // A retired member with no volume has just lost its folder, unless it is the store that was lost.
+        let members = named().filter(|(_, it)| is_adopted || *it != Standing::Retired);
+        roster.extend(members.map(|(spec, _)| (spec.id, spec.clone())));
         let (sharding, stuck) = match impasses {
-            Some(Impasses { sharding, members, shards }) => {
-                // A retired member with no volume has just lost its folder, unless it is the store that was lost.
-                let members = members.into_iter().filter(|(_, it)| is_adopted || *it != Standing::Retired);
-                roster.extend(members.map(|(spec, _)| (spec.id, spec)));
+            Some(Impasses { sharding, shards, .. }) => {
                 (sharding, Vec::from_iter(shards.into_iter().map(|it| (it.record.id, Some(it)))))
             }
             None => {
@@ -102,21 +113,22 @@ impl<'a> Plan<'a> {
                 (sharding, Vec::from_iter((0..sharding.count() as u16).map(|id| (ShardId(id), None))))
             }
         };
+        let latest =
+            last_map.filter(|map| map.records.len() == sharding.count() && has_every_commit(answers));
         let shards = Vec::from_iter(stuck.into_iter().map(|(id, impasse)| {
             let copy = |(member, answer): (&MemberId, &'a Answer)| -> Option<(MemberId, &Held)> {
                 Some((*member, answer.survey.copy_of(id, sharding)?))
             };
             let copies = Vec::from_iter(answers.iter().filter_map(copy));
             let found = copies.iter().map(|(member, copy)| (*member, copy.log.last())).collect();
-            ShardPlan { id, best: best_copy(&copies), impasse, found }
+            let plan = ShardPlan { id, best: best_copy(&copies), impasse, found, is_whole: false };
+            let record = latest.and_then(|map| map.records.get(usize::from(id.0)));
+            ShardPlan { is_whole: record.is_some_and(|record| plan.has_witness(record, answers)), ..plan }
         }));
         let matters = |member: &MemberId| {
             shards.iter().any(|shard| shard.may_be_newer_on(*member, on_map.contains(member)))
         };
         let silent = roster.keys().copied().filter(|it| !answers.contains_key(it)).filter(matters).collect();
-        // Ids are given out in a row, so a gap may be a member on a host that has yet to join.
-        let last = roster.keys().next_back().map_or(0, |member| member.0);
-        let has_gaps = roster.len() < last.max(cluster.spec.members) as usize;
         let mut voters =
             answers.values().filter_map(|answer| answer.log.as_ref()).flat_map(|log| &log.voters);
         let is_store_old = voters.any(|voter| *voter >= cluster.state.next_member);
@@ -194,23 +206,46 @@ impl<'a> Plan<'a> {
         )))
     }
 
-    /// Whether, after a lost quorum, every acknowledged write is found unless a disk is an old copy. Each was on disks
-    /// in three zones.
-    pub fn loses_nothing(&self) -> bool {
-        let blank = self.answers.iter().filter(|(_, answer)| answer.survey.copies.is_empty());
-        let emptied =
-            BTreeSet::from_iter(blank.filter_map(|(member, _)| Some(&self.roster.get(member)?.zone)));
-        // A replica that has other shards and lacks this one may have left it, or lost a later epoch of it.
-        let is_whole = |shard: &ShardPlan| {
-            shard.best.source.is_some()
-                && !shard.best.has_holes
-                && shard.newer().next().is_none()
-                && shard.logs_of_newest_epoch() + emptied.len() >= COPIES
+    pub fn shown(&self) -> Shown {
+        let shown = |shard: &ShardPlan| ShownShard {
+            slots: self.slots(shard),
+            active: shard.active(),
+            position: shard.best.log.last(),
+            has_holes: shard.best.has_holes,
         };
+        Shown { cluster: self.snapshot.cluster.id, shards: self.shards.iter().map(shown).collect() }
+    }
+
+    /// What was shown of an earlier cluster of this name binds nothing.
+    pub fn check_shown(&self, shown: &Shown) -> Result<()> {
+        let by_slots = BTreeMap::from_iter(shown.shards.iter().map(|shard| (shard.slots, shard)));
+        let is_covered = |shard: &&ShardPlan| {
+            by_slots.get(&self.slots(shard)).is_some_and(|then| {
+                then.active == shard.active()
+                    && Decision { source: None, position: then.position }.is_reached_by(&shard.best.log)
+                    && (then.has_holes || !shard.best.has_holes)
+            })
+        };
+        let worse = self.shards.iter().filter(|shard| !is_covered(shard)).count();
+        if worse == 0 || shown.cluster != self.snapshot.cluster.id {
+            return Ok(());
+        }
+        Err(Error::refused(format!(
+            "{} may now lose more than the last dry run showed; run `ebb recover {} --dry-run` again",
+            count(worse, "shard"),
+            self.snapshot.cluster.name()
+        )))
+    }
+
+    /// Whether, after a lost quorum, it is proved that every acknowledged write is found unless a disk is an old copy.
+    pub fn loses_nothing(&self) -> bool {
         self.silent.iter().all(|member| self.is_retired(*member))
             && !self.lacks_names
-            && emptied.len() < COPIES
-            && self.shards.iter().all(is_whole)
+            && self.shards.iter().all(|shard| shard.is_whole)
+    }
+
+    fn slots(&self, shard: &ShardPlan) -> [u16; 2] {
+        self.sharding.slots(shard.id).into_inner().into()
     }
 
     pub fn quorum_restart(&self) -> Result<QuorumRestart> {
@@ -262,7 +297,7 @@ impl<'a> Plan<'a> {
     pub fn request(&self) -> AdminRequest {
         let ruling = |shard: &ShardPlan| Ruling {
             shard: shard.id,
-            active: shard.record().and_then(|record| Some(record.active.as_ref()?.epoch.number)),
+            active: shard.active(),
             decision: shard.best.decision(),
             via: shard.best.via.clone(),
         };
@@ -291,8 +326,11 @@ impl<'a> Plan<'a> {
                     &format!("; later writes on {} connect to no full copy, and are lost", self.list(&newer));
             }
             let reason = ebb_plan::name_members(self.snapshot.cluster.name(), &shard.reason());
-            let slots = self.sharding.slots(shard.id).into_inner().into();
-            ShardAtRisk { id: shard.id.0.into(), slots, detail: format!("{reason}; {outcome}") }
+            ShardAtRisk {
+                id: shard.id.0.into(),
+                slots: self.slots(shard),
+                detail: format!("{reason}; {outcome}"),
+            }
         };
         self.shards.iter().map(row).collect()
     }
@@ -332,8 +370,25 @@ impl<'a> Plan<'a> {
 }
 
 impl ShardPlan {
-    fn record(&self) -> Option<&ShardRecord> {
-        self.impasse.as_ref().map(|impasse| &impasse.record)
+    fn active(&self) -> Option<EpochNumber> {
+        Some(self.impasse.as_ref()?.record.active.as_ref()?.epoch.number)
+    }
+
+    /// Every replica of the latest active epoch has synced every acknowledged write, so one that still has its disk
+    /// shows how far they go.
+    fn has_witness(&self, latest: &ShardRecord, answers: &Answers) -> bool {
+        let Some(active) = &latest.active else { return false };
+        let is_witness = |replica: &Replica| {
+            answers.get(&replica.member).is_some_and(|answer| answer.survey.disk == replica.disk)
+                && self
+                    .found
+                    .iter()
+                    .any(|(it, last)| *it == replica.member && *last >= active.activation.start)
+        };
+        active.epoch.replicas.iter().any(is_witness)
+            && latest.proposed.as_ref().is_none_or(|proposal| proposal.decision().is_none())
+            && self.newer().next().is_none()
+            && !self.best.has_holes
     }
 
     /// Those whose logs go further than the best copy, and don't connect to it.
@@ -359,12 +414,13 @@ impl ShardPlan {
     /// Why acknowledged writes may be missing from the best copy.
     ///
     /// After a lost quorum every shard is at risk. Former replicas keep logs that agree, and the members that went on
-    /// without them may have lost their disks. Only the lost map could rule that out.
+    /// without them may have lost their disks. Only the latest map rules that out.
     fn reason(&self) -> String {
         if let Some(impasse) = self.impasse.as_ref().filter(|it| it.record.active.is_some()) {
             return impasse.reason.clone();
         }
         match self.logs_of_newest_epoch() {
+            _ if self.is_whole => "it loses nothing unless a disk is an old copy".into(),
             _ if self.best.source.is_none() => "no full copy is on a member that is up".into(),
             logs @ ..COPIES => {
                 format!("only {logs} of the {COPIES} copies from its newest known epoch can be reached")
@@ -374,6 +430,16 @@ impl ShardPlan {
             ),
         }
     }
+}
+
+/// Whether the best log that was found has all that the coordinators ever committed, unless a disk is an old copy.
+/// Then enough of its voters have their logs to meet every majority, and one of them has found those logs sound.
+fn has_every_commit(answers: &Answers) -> bool {
+    let logs = || answers.values().filter_map(|answer| answer.log.as_ref());
+    logs().max().is_some_and(|best| {
+        let voters = || logs().filter(|log| log.lineage == best.lineage && best.voters.contains(&log.member));
+        voters().count() >= best.voters.len().div_ceil(2) && voters().any(|log| log.suspects_old_disk)
+    })
 }
 
 pub fn inventory(snapshot: &Snapshot) -> Inventory {

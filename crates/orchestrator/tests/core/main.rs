@@ -7,6 +7,7 @@ mod ledger;
 mod lost_store;
 mod namesakes;
 mod random;
+mod recovery;
 
 use std::{collections::BTreeMap, fmt::Debug, time::Duration};
 

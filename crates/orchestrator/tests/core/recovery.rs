@@ -1,0 +1,93 @@
+//! What the plan of `ebb recover` promises after a lost quorum.
+
+use ebb_net::admin::{LastMap, Survivor};
+use ebb_orchestrator::recovery::{Answer, Answers, GivenUp, Plan};
+use ebb_protocol::admin::{MemberSpec, Standing};
+use ebb_protocol::log::{LogShape, Position};
+use ebb_protocol::map::{Activation, ActiveEpoch, Epoch, Replica, ShardRecord};
+use ebb_protocol::recovery::{Held, Survey};
+use ebb_protocol::{BootId, DiskId, ShardId};
+
+use super::*;
+
+const FORMER: Position = Position { epoch: 1, index: 10 };
+const LATEST: Position = Position { epoch: 2, index: 20 };
+
+/// One shard, which has moved from members 1 to 3 to members 4 to 6. Of the voters 8 to 10, the first two have logs.
+fn after_a_move() -> (Snapshot, Answers) {
+    let mut snapshot = Story::with_cluster().objects().snapshot("db").unwrap();
+    (snapshot.cluster.layout.shards, snapshot.cluster.state.initialised) = (1, true);
+    snapshot.cluster.state.coordinators = [8, 9, 10].map(MemberId).into();
+    let answer = |id: u32| {
+        let last = if id <= 3 { FORMER } else { LATEST };
+        let held = Held {
+            log: LogShape::starting_after(last),
+            committed: last.index,
+            full: true,
+            ..Held::default()
+        };
+        let copies = (id <= 6).then_some((ShardId(0), held)).into_iter().collect();
+        let (member, voters) = (MemberId(id), [8, 9, 10].map(MemberId).into());
+        let log = Survivor { lineage: 0, term: 1, index: 1, member, voters, suspects_old_disk: true };
+        let survey = Survey { disk: DiskId(id.into()), copies, ..Survey::default() };
+        (member, Answer { survey, log: [8, 9].contains(&id).then_some(log), map: None })
+    };
+    let mut answers = Answers::from_iter((1..=10).map(answer));
+    let replica =
+        |id: u32| Replica { member: MemberId(id), boot: BootId(1), disk: DiskId(id.into()), full: true };
+    let epoch = Epoch { number: 2, primary: MemberId(4), replicas: [4, 5, 6].map(replica).into() };
+    let activation = Activation { start: Position { epoch: 2, index: 11 }, inherited: None };
+    let record = ShardRecord { active: Some(ActiveEpoch { epoch, activation }), ..ShardRecord::default() };
+    answer_of(&mut answers, 9).map = Some(LastMap { members: Vec::new(), records: vec![record] });
+    (snapshot, answers)
+}
+
+fn answer_of(answers: &mut Answers, id: u32) -> &mut Answer {
+    answers.get_mut(&MemberId(id)).unwrap()
+}
+
+/// It gets another disk, with some other shard on it.
+fn wipe(answers: &mut Answers, id: u32) {
+    let copies = [(ShardId(7), Held::default())].into();
+    answer_of(answers, id).survey = Survey { disk: DiskId(99), copies, ..Survey::default() };
+}
+
+#[test]
+fn nothing_is_lost_only_while_a_replica_of_the_latest_epoch_has_its_disk() {
+    let (snapshot, mut answers) = after_a_move();
+    let promises = [4, 5, 6].map(|id| {
+        wipe(&mut answers, id);
+        Plan::new(&snapshot, &answers, None).loses_nothing()
+    });
+    assert_eq!(promises, [true, true, false]);
+}
+
+#[test]
+fn too_few_logs_do_not_show_which_epoch_is_the_latest() {
+    let (snapshot, mut answers) = after_a_move();
+    answer_of(&mut answers, 8).log = None;
+    assert!(!Plan::new(&snapshot, &answers, None).loses_nothing());
+}
+
+#[test]
+fn a_member_that_only_the_map_names_is_awaited_before_the_quorum_is_restarted() {
+    let (snapshot, mut answers) = after_a_move();
+    let spec = MemberSpec { id: MemberId(11), zone: "a".into(), host: "a-2".into(), capacity_bytes: 1 };
+    answer_of(&mut answers, 9).map.as_mut().unwrap().members.push((spec, Standing::Active));
+    let plan = Plan::new(&snapshot, &answers, None);
+    assert_fails(plan.check(&GivenUp::default()), ErrorKind::Refused, "--give-up db-11");
+}
+
+#[test]
+fn a_copy_that_is_lost_or_damaged_after_the_dry_run_is_not_covered_by_it() {
+    let (snapshot, mut answers) = after_a_move();
+    let shown = Plan::new(&snapshot, &answers, None).shown();
+    let is_covered = |answers: &Answers| Plan::new(&snapshot, answers, None).check_shown(&shown).is_ok();
+    wipe(&mut answers, 4);
+    wipe(&mut answers, 5);
+    assert!(is_covered(&answers));
+    answer_of(&mut answers, 6).survey.copies.get_mut(&ShardId(0)).unwrap().has_holes = true;
+    assert!(!is_covered(&answers));
+    wipe(&mut answers, 6);
+    assert!(!is_covered(&answers));
+}
