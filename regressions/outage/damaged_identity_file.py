@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """One bit flips in a member's `identity` file. It must start again, and the cluster converge, within a minute.
 
 With --control it only restarts.

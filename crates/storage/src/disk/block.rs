@@ -6,9 +6,8 @@ use ebb_files::{BlockFormat, Broken};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Covers every file in a volume, and the stream that carries a copy.
+/// Of marks, and of the stream that carries a copy.
 pub const FORMAT: u32 = 1;
-const BLOCK: BlockFormat = BlockFormat { tag: FORMAT.to_le_bytes(), seed: FORMAT as u64 };
 /// A copy sends each row whole, and a receipt may hold a reply with 64 MiB of values.
 const MAX_BYTES: usize = 128 << 20;
 
@@ -16,16 +15,28 @@ pub fn invalid(message: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message.into())
 }
 
+fn block_of(format: u32) -> BlockFormat {
+    BlockFormat { tag: format.to_le_bytes(), seed: format.into() }
+}
+
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    BLOCK.encode(value)
+    encode_as(FORMAT, value)
+}
+
+pub fn encode_as(format: u32, value: &impl Serialize) -> Vec<u8> {
+    block_of(format).encode(value)
 }
 
 pub fn read<T: DeserializeOwned>(input: &mut impl Read) -> io::Result<T> {
-    let body = BLOCK.read_body(input, MAX_BYTES).map_err(|broken| match broken {
+    read_as(FORMAT, input)
+}
+
+pub fn read_as<T: DeserializeOwned>(format: u32, input: &mut impl Read) -> io::Result<T> {
+    let body = block_of(format).read_body(input, MAX_BYTES).map_err(|broken| match broken {
         Broken::Io(error) => error,
         Broken::Tag(tag) => {
-            let format = u32::from_le_bytes(tag);
-            invalid(format!("it is in storage format {format}, and this build reads format {FORMAT}"))
+            let found = u32::from_le_bytes(tag);
+            invalid(format!("it is in storage format {found}, and this build reads format {format}"))
         }
         other => invalid(other.to_string()),
     })?;

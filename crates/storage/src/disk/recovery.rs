@@ -138,11 +138,12 @@ fn replay(
             recovered.damaged = true;
             break;
         }
+        // An earlier release takes a trailer for a frame, and appends after it.
+        end = frame.end();
         let is_trailer = frame.reach == recovered.reach;
         if is_trailer {
             continue;
         }
-        end = frame.end();
         recovered.reach = frame.reach;
         recovered.end = Some((number, frame.offset as u64..end as u64));
         for record in record::decode(frame.records) {
@@ -293,4 +294,24 @@ fn fill(replica: &mut Replica, Wanted { mut entries, oldest, .. }: Wanted) -> bo
     state.log = LogShape { base: state.log.base, ends };
     state.committed = state.committed.min(last);
     false
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::log::frame;
+
+    #[test]
+    fn a_frame_that_an_earlier_release_put_after_a_trailer_is_no_damage() {
+        let (salt, mut checkpoint, mut segment) = (Salt::new(DiskId(1), 1), Vec::new(), Vec::new());
+        Record::Checkpoint(DiskId(1), Sharding::default(), Vec::new()).encode(&mut checkpoint);
+        for (syncs, records) in [(1, &checkpoint[..]), (1, &[]), (2, &checkpoint)] {
+            let header =
+                frame::header(salt, segment.len() as u64, Reach { syncs, ..Reach::default() }, &[records]);
+            segment.extend([&header, records].concat());
+        }
+        let mut recovered = Recovered::default();
+        replay(salt, 1, &segment, &mut recovered).unwrap();
+        assert_eq!((recovered.damaged, recovered.reach.syncs), (false, 2));
+    }
 }

@@ -56,6 +56,13 @@ impl Kind {
     }
 }
 
+/// The identity's format covers every file in the volume. It is raised before anything else is written, so that an
+/// earlier release refuses the volume.
+const FORMAT: u32 = 2;
+const FORMAT_WITHOUT_TRAILERS: u32 = 1;
+/// They are equal. No log can be read without the disk id in them, so either one makes good the loss of the other.
+const IDENTITY_FILES: [&str; 2] = ["identity", "identity.spare"];
+
 #[derive(Serialize, Deserialize)]
 struct Identity {
     cluster: ClusterId,
@@ -79,13 +86,17 @@ impl Volume {
         }
         let mut volume =
             Self { folder: File::open(&dir)?, dir, first_disk_id: DiskId(0), trash: Trash::default() };
-        let path = volume.dir.join("identity");
-        let identity = match File::open(&path) {
-            Ok(mut file) => block::read(&mut file).map_err(|error| {
-                block::invalid(format!("can't read the identity file: {error}. Replace this member"))
-            })?,
+        let paths = IDENTITY_FILES.map(|name| volume.dir.join(name));
+        let read = |path, format| block::read_as::<Identity>(format, &mut File::open(path)?);
+        let others = || read(&paths[0], FORMAT_WITHOUT_TRAILERS).or_else(|_| read(&paths[1], FORMAT));
+        let identity = match read(&paths[0], FORMAT).or_else(|error| others().map_err(|_| error)) {
+            Ok(identity) => identity,
             Err(error) if error.kind() == io::ErrorKind::NotFound => volume.new_identity(options)?,
-            Err(error) => return Err(error),
+            Err(error) => {
+                return Err(block::invalid(format!(
+                    "can't read the identity file: {error}. Replace this member"
+                )));
+            }
         };
         if (identity.cluster, identity.member) != (options.cluster, options.member) {
             return Err(block::invalid(format!(
@@ -94,9 +105,14 @@ impl Volume {
             )));
         }
         // A log is begun only once the identity is durable. Until there is one, an earlier sync may have failed.
-        if volume.list(Kind::Segment)?.is_empty() {
-            ebb_files::replace(&path, &block::encode(&identity))?;
+        let bytes = block::encode_as(FORMAT, &identity);
+        let differs = |path| !fs::read(path).is_ok_and(|found| found == bytes);
+        if differs(&paths[0]) || volume.list(Kind::Segment)?.is_empty() {
+            ebb_files::replace(&paths[0], &bytes)?;
             ebb_files::sync_folder_of(&volume.dir)?;
+        }
+        if differs(&paths[1]) {
+            ebb_files::replace(&paths[1], &bytes)?;
         }
         volume.first_disk_id = identity.disk;
         Ok(volume)

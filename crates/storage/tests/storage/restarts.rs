@@ -23,12 +23,29 @@ fn another_members_volume_is_refused() {
 fn data_without_a_sound_identity_is_refused_and_left_alone() {
     let home = Home::new();
     home.open(TINY).write(SHARD, 1..=10);
-    let identity = home.data().join("identity");
-    flip_bit(&identity, 20, 0);
+    let identities = ["identity", "identity.spare"].map(|name| home.data().join(name));
+    identities.iter().for_each(|identity| flip_bit(identity, 20, 0));
     assert!(DiskStore::open(home.options()).err().unwrap().to_string().contains("fails its checksum"));
-    std::fs::remove_file(identity).unwrap();
+    identities.iter().for_each(|identity| std::fs::remove_file(identity).unwrap());
     assert!(DiskStore::open(home.options()).err().unwrap().to_string().contains("no identity file"));
     assert_eq!(home.files("log").len(), 1);
+}
+
+#[test]
+fn either_identity_file_makes_good_the_other() {
+    let home = Home::new();
+    home.open(TINY).write(SHARD, 1..=10);
+    let disk = home.open(TINY).store.disk_id();
+    for (name, is_lost) in itertools::iproduct!(["identity", "identity.spare", "identity"], [false, true]) {
+        let file = home.data().join(name);
+        if is_lost {
+            std::fs::remove_file(file).unwrap()
+        } else {
+            flip_bit(&file, 20, 0)
+        }
+        let running = home.open(TINY);
+        assert_eq!((running.store.disk_id(), running.store.state(SHARD).log.last().index), (disk, 10));
+    }
 }
 
 #[test]
@@ -175,4 +192,17 @@ fn a_replica_that_was_still_applying_its_log_at_the_start_says_when_it_is_full()
     assert!(target.store.state(SHARD).log_only);
     target.until(|store| !store.state(SHARD).log_only);
     assert_eq!(target.damaged, [SHARD]);
+}
+
+#[test]
+fn an_earlier_releases_identity_is_taken_and_raised_so_that_it_refuses_the_volume() {
+    let home = Home::new();
+    home.open(TINY).write(SHARD, 1..=10);
+    let identity = home.data().join("identity");
+    let new = std::fs::read(&identity).unwrap();
+    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&new[16..], 1).to_le_bytes();
+    std::fs::write(&identity, [&[1, 0, 0, 0], &new[4..8], &checksum, &new[16..]].concat()).unwrap();
+    std::fs::remove_file(identity.with_extension("spare")).unwrap();
+    assert_eq!(home.open(TINY).store.state(SHARD).log.last().index, 10);
+    assert_eq!(std::fs::read(&identity).unwrap()[..4], [2, 0, 0, 0]);
 }

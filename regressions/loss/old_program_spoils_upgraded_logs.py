@@ -1,0 +1,40 @@
+#!/usr/bin/env python3
+"""An upgrade is begun and called off. The new program runs for a moment on the hosts that have no coordinator, and then the
+earlier release (EBB_OLD) is started again. It opens every volume without a word, converges, and takes writes. Later the home is upgraded.
+
+Either the old program must refuse those volumes, as the changelog says it does, or its writes must be kept. With `--control` the first
+attempt is left out. With `--whole` the first attempt covers every host, so the old program serves nothing; the new one must then come up.
+"""
+
+import harness
+from harness import *
+
+control, whole, new, old = "--control" in sys.argv, "--whole" in sys.argv, harness.EBB, os.environ["EBB_OLD"]
+harness.EBB = old
+with Lab() as lab:
+
+    def switch(program):
+        lab.ebb("down")
+        harness.EBB = program
+        lab.ebb("up", check=False)
+
+    lab.start("--hosts", "a=2,b=2,c=2,d=2,e=2", mib=1, members=10, coordinators=3)
+    later = [] if whole else [lab.members()[name]["host"] for name in lab.status()["coordinators"]]
+    if not control:
+        if later:
+            lab.ebb("chaos", "down", *later)
+        switch(new)
+        time.sleep(4)
+        switch(old)
+        lab.ebb("chaos", "heal")
+    serves = lab.ebb("wait", "db", "--timeout", "10s", check=False).returncode == 0
+    lab.say(f"the old program {'converges' if serves else 'does not converge'}")
+    if serves:
+        lab.fill(2, "after", size=1024)
+    switch(new)
+    lab.ebb("chaos", "heal")
+    is_up = lab.converges(15)
+    if not is_up:
+        lab.say(lab.recover().stdout.splitlines()[-1])
+        lab.converges(20)
+    lab.figure = "the upgrade came up" if is_up else "the upgrade needed `ebb recover`"
