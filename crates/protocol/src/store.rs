@@ -1,5 +1,7 @@
 //! What replication needs from a disk.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +56,50 @@ pub struct KeyPage {
 /// A rank and a key, which give a row its place in a tree.
 pub type Place = (u64, Bytes);
 
+/// The first rank that has nothing before this place.
+pub fn end_rank((rank, key): &Place) -> u64 {
+    rank + u64::from(!key.is_empty())
+}
+
+/// Ranges in order, which neither overlap nor touch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ranks(Vec<Range<u64>>);
+
+impl FromIterator<Range<u64>> for Ranks {
+    fn from_iter<I: IntoIterator<Item = Range<u64>>>(ranges: I) -> Self {
+        let mut ranges = Vec::from_iter(ranges.into_iter().filter(|range| !range.is_empty()));
+        ranges.sort_by_key(|range| range.start);
+        ranges.dedup_by(|next, kept| {
+            let touches = next.start <= kept.end;
+            kept.end = if touches { kept.end.max(next.end) } else { kept.end };
+            touches
+        });
+        Self(ranges)
+    }
+}
+
+impl Ranks {
+    pub fn ranges(&self) -> &[Range<u64>] {
+        &self.0
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn cover(&self, ranks: &Range<u64>) -> bool {
+        self.0.iter().any(|own| own.start <= ranks.start && ranks.end <= own.end)
+    }
+
+    pub fn shared_with(&self, other: &Self) -> Self {
+        let overlaps = |own: &Range<u64>| {
+            let (start, end) = (own.start, own.end);
+            other.0.iter().map(move |theirs| start.max(theirs.start)..end.min(theirs.end))
+        };
+        self.0.iter().flat_map(overlaps).collect()
+    }
+}
+
 /// Every live row of a tree, receipts too, from one place up to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RowPage {
@@ -73,6 +119,16 @@ pub struct Layer {
     pub page: RowPage,
     /// Some may be missing if `after` is 0, and some may lie outside the page.
     pub deleted: Vec<Place>,
+}
+
+/// How far [`Store::salvage`] has got.
+pub enum Salvage<Copy> {
+    Writing,
+    /// It waits for [`Store::fill_hole`].
+    Needs(Place),
+    Ready(Copy),
+    /// The disk has no room for it, or fails.
+    Impossible,
 }
 
 /// Counts a process's syncs, from 1.
@@ -134,7 +190,8 @@ pub trait Store {
     fn rows(&mut self, shard: ShardId, from: &Place, max_bytes: usize) -> Result<RowPage, Damage>;
     /// Starts or goes on mending a tree that has holes. Returns from where it needs another replica's rows, if it does.
     fn mend(&mut self, shard: ShardId) -> Option<Place>;
-    /// Takes such rows, unless they are older than the tree's files or newer than its commit point.
+    /// Takes such rows, unless they are newer than the commit point. Rows that are older than the tree's files count
+    /// as a layer.
     fn fill_hole(&mut self, shard: ShardId, page: RowPage);
     /// What a tree that has no [`Self::rows`] at `from` can still read there, above and below its bad files.
     fn layers(&self, _shard: ShardId, _from: &Place, _max_bytes: usize) -> Vec<Layer> {
@@ -142,6 +199,13 @@ pub trait Store {
     }
     /// Keeps another replica's layer, and fills the hole once the layers leave out no entry.
     fn add_layer(&mut self, _shard: ShardId, _layer: Layer) {}
+    /// The ranks at which [`Self::rows`] fails, as far as a second check has confirmed. They may overlap.
+    fn holes(&self, shard: ShardId) -> Vec<Range<u64>>;
+    /// The rows that [`Self::get`] can read, from a place in a hole up to that hole's end at most.
+    fn rows_in_hole(&self, shard: ShardId, from: &Place, max_bytes: usize) -> Option<RowPage>;
+    /// Starts or goes on with a mend of the whole committed tree that leaves the replica as it is. The result is a copy
+    /// at `position`. A commit starts it again, and [`Self::mend`] calls it off.
+    fn salvage(&mut self, shard: ShardId, position: Position) -> Salvage<Self::Copy>;
 
     /// While held, the files that a replica has now, or later offers in a copy, aren't merged away.
     fn hold_files(&mut self, shard: ShardId, hold: bool);
@@ -170,7 +234,8 @@ pub trait Store {
     fn set_aside(&mut self, shard: ShardId) -> bool;
     /// Returns the shard to the default state and frees its space.
     fn discard(&mut self, shard: ShardId);
-    /// Whether a full replica's files and the log are really in the volume, and not merely open, with no known hole.
+    /// Whether a full replica's files and the log are really in the volume, and not merely open, and have been read
+    /// back from it. Reading goes on in the background, so a first call may fail where a later one passes.
     fn is_on_disk(&mut self, shard: ShardId) -> bool;
     /// Whether the disk is known to hold all that `boot` ever synced: it is this boot, or each start since
     /// then found the disk matching its mark.

@@ -5,13 +5,16 @@ mod copies;
 mod holes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use bytes::Bytes;
 use ebb_protocol::copy::{CopyProgress, FilesWanted};
 use ebb_protocol::log::{Entry, Position, receipt_rank};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
-use ebb_protocol::store::{Damage, KeyPage, Place, ReplicaState, ReplicaUsage, RowPage, Store, SyncId};
+use ebb_protocol::store::{
+    Damage, KeyPage, Place, ReplicaState, ReplicaUsage, RowPage, Salvage, Store, SyncId,
+};
 use ebb_protocol::{BootId, DiskId, ShardId};
 
 use self::copies::FilesName;
@@ -187,6 +190,8 @@ pub struct MemoryStore {
     released: BTreeSet<ShardId>,
     capped: BTreeSet<ShardId>,
     held_files: BTreeSet<ShardId>,
+    /// The trees that salvages are filling.
+    salvages: BTreeMap<ShardId, Replica>,
     copied_bytes: u64,
     fails_reads: bool,
     damage_news: Vec<ShardId>,
@@ -216,6 +221,7 @@ impl MemoryStore {
             released: BTreeSet::new(),
             capped: BTreeSet::new(),
             held_files: BTreeSet::new(),
+            salvages: BTreeMap::new(),
             copied_bytes: 0,
             fails_reads: false,
             damage_news: Vec::new(),
@@ -299,6 +305,7 @@ impl MemoryStore {
 
     fn change(&mut self, shard: ShardId, change: Change) {
         self.visible.change(shard, &change);
+        self.salvages.retain(|id, _| *id != shard && !matches!(change, Change::Split(_)));
         if !matches!(change, Change::Commit(_)) {
             self.pending = self.started + 1;
         }
@@ -401,14 +408,38 @@ impl Store for MemoryStore {
     }
 
     fn mend(&mut self, shard: ShardId) -> Option<Place> {
+        self.salvages.remove(&shard);
         self.visible.replicas.get(&shard)?.holes.first()
     }
 
     fn fill_hole(&mut self, shard: ShardId, page: RowPage) {
         let state = self.state(shard);
         let is_in_log = (state.log.base.index..=state.committed).contains(&page.index);
-        if is_in_log && self.mend(shard).is_some_and(|wanted| wanted == page.from) {
-            self.change(shard, Change::Fill(page));
+        let replica = self.salvages.get(&shard).or(self.visible.replicas.get(&shard));
+        if is_in_log && replica.and_then(|it| it.holes.first()).is_some_and(|wanted| wanted == page.from) {
+            match self.salvages.get_mut(&shard) {
+                Some(salvage) => salvage.fill(&page),
+                None => self.change(shard, Change::Fill(page)),
+            }
+        }
+    }
+
+    fn holes(&self, shard: ShardId) -> Vec<Range<u64>> {
+        let suspect = self.visible.replicas.get(&shard).filter(|replica| replica.is_suspect);
+        suspect.map_or(Vec::new(), |replica| replica.holes.ranks())
+    }
+
+    fn rows_in_hole(&self, shard: ShardId, from: &Place, _: usize) -> Option<RowPage> {
+        let replica = self.visible.replicas.get(&shard)?;
+        let next = Some(replica.holes.end_of(from)?).filter(|end| end.0 < self.sharding().ranks(shard).end);
+        Some(RowPage { index: replica.state.committed, from: from.clone(), rows: Vec::new(), next })
+    }
+
+    fn salvage(&mut self, shard: ShardId, position: Position) -> Salvage<MemoryCopy> {
+        let salvage = self.salvages.entry(shard).or_insert_with(|| self.visible.replicas[&shard].clone());
+        match salvage.holes.first() {
+            Some(place) => Salvage::Needs(place),
+            None => Salvage::Ready(salvage.copy(position, self.durable.id)),
         }
     }
 

@@ -4,10 +4,12 @@
 //! memtables as rows, and the missing ends of the tables as they are, oldest first, since those change least.
 //!
 //! A suspect table goes with its damage, under the checksum that it has now, and is suspect at the receiver too.
+//! Zeros go in place of what can't be read at all.
 //!
 //! The offer or a refusal, the receiver's answer and each lot of rows are checksummed blocks, and an empty lot ends the
 //! rows. The receiver answers each table with one byte: 1 if it is sound, and 2 if it fails its checksum.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::net::TcpStream;
@@ -98,9 +100,17 @@ impl Export {
             rustix::net::sockopt::set_socket_send_buffer_size(&*stream, BYTES_IN_FLIGHT / 2)?;
         }
         let (mut runs, mut damaged) = (Vec::from_iter(self.runs.iter().map(Run::meta)), Vec::new());
+        let mut parts = BTreeMap::new();
         for meta in runs.iter_mut().flat_map(|run| &mut run.tables) {
             if let Some(table) = self.suspects.iter().find(|table| table.meta == *meta) {
-                *meta = table.meta_as_it_is().map_err(|bad| self.damaged(bad))?;
+                *meta = match table.meta_as_it_is() {
+                    Ok(meta) => meta,
+                    Err(_) => {
+                        let part = parts.entry(meta.number).or_insert(table.readable_part()?);
+                        let found = part.meta_as_it_is().map_err(|bad| invalid(bad.cause))?;
+                        TableMeta { number: meta.number, ..found }
+                    }
+                };
                 damaged.extend((*meta != table.meta).then_some(table.meta));
             }
         }
@@ -114,7 +124,8 @@ impl Export {
         let tables = self.runs.iter().rev().flat_map(|run| &run.tables);
         let missing = held.into_iter().zip(lengths).map(|(held, length)| held..length);
         for (table, missing) in tables.zip(missing).filter(|(_, missing)| !missing.is_empty()) {
-            let file = open_for_small_reads(&table.path()).map_err(|error| self.damaged(table.bad(error)))?;
+            let path = parts.get(&table.meta.number).unwrap_or(table).path();
+            let file = open_for_small_reads(&path).map_err(|error| self.damaged(table.bad(error)))?;
             if let Err(error) = send_file(&file, missing, stream, admission) {
                 // The table is at fault only if it also fails when read here.
                 let is_local =

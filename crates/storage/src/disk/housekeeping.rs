@@ -187,9 +187,10 @@ impl DiskStore {
             Report::Merged(subject, inputs, merged) => self.finish_merge(subject, &inputs, merged),
             Report::Scrubbed(bad_tables) => bad_tables.iter().for_each(|bad| self.suspect(bad)),
             Report::LogScrubbed(segment, checked) => self.finish_log_scrub(segment, checked),
+            Report::ReadBack(findings) => self.finish_reading_back(findings),
             Report::Damaged(bad) => self.suspect(&bad),
             Report::Rechecked(tables) => {
-                tables.into_iter().for_each(|(number, is_sound)| self.finish_recheck(number, is_sound))
+                tables.into_iter().for_each(|(number, checked)| self.finish_recheck(number, checked))
             }
             Report::ReachedHole(subject, from) => self.reached_hole(subject, from),
             Report::Mended(subject, runs, mended) => self.finish_mend(subject, runs, mended),

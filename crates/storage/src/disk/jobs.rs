@@ -1,5 +1,6 @@
 //! Work that waits for the disk. Each job has a thread of its own, so an idle store has none.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
@@ -13,8 +14,10 @@ use super::entry::StoredEntry;
 use super::governor::Purpose;
 use super::log::scrub;
 use super::mend::{Mended, Mender};
+use super::read_back::Findings;
 use super::replica::Stamp;
 use super::shadow::{ROW_OVERHEAD_BYTES, Shadow};
+use super::suspects::Rechecked;
 use super::table::{BadTable, Fault, Table, TableCache, TableWriter};
 use super::tree::{Rows, Run, memtable_rows, newest_rows};
 use super::volume::spawn;
@@ -35,6 +38,7 @@ pub enum Lane {
     TrimForCopy,
     Scrub,
     LogScrub,
+    ReadBack,
     /// It has no bound, since a mend may wait for ever.
     Mend,
 }
@@ -96,8 +100,9 @@ pub enum Report {
     Merged(Subject, Vec<u64>, Result<Option<Run>, Fault>),
     Scrubbed(Vec<BadTable>),
     LogScrubbed(u64, std::io::Result<u64>),
+    ReadBack(Findings),
     /// Suspect tables, and whether each is sound now.
-    Rechecked(Vec<(u64, bool)>),
+    Rechecked(Vec<(u64, Rechecked)>),
     /// A mend waits for the rows from this place on.
     ReachedHole(Subject, Place),
     /// With the number of runs that it had.
@@ -128,7 +133,7 @@ pub struct Jobs {
     table_cache: Arc<TableCache>,
     pub reporter: Reporter,
     reports: mpsc::Receiver<(Option<Lane>, Report)>,
-    running: [usize; 7],
+    running: [usize; 8],
     threads: Vec<JoinHandle<()>>,
     closing: Arc<AtomicBool>,
     merged_bytes: Arc<AtomicU64>,
@@ -143,7 +148,7 @@ impl Jobs {
             table_cache,
             reporter,
             reports,
-            running: [0; 7],
+            running: [0; 8],
             threads: Vec::new(),
             closing: Arc::default(),
             merged_bytes: Arc::default(),
@@ -257,12 +262,25 @@ impl Jobs {
         });
     }
 
+    /// A removal waits for it, so it doesn't give way.
+    pub fn read_back(&mut self, tables: Vec<Arc<Table>>, segments: BTreeSet<u64>) {
+        self.start(Lane::ReadBack, "ebb-scrub", move |writer| {
+            let volume = &writer.table_cache.volume;
+            Report::ReadBack(Findings {
+                tables: tables.iter().map(|table| (table.meta.number, table.verify())).collect(),
+                segments: segments.into_iter().map(|number| (number, scrub::check(volume, number))).collect(),
+            })
+        });
+    }
+
     pub fn recheck(&mut self, tables: Vec<Arc<Table>>) {
         self.start(Lane::Scrub, "ebb-scrub", move |writer| {
             let volume = &writer.table_cache.volume;
             // The disk may be failing this too, and then the next check tries again.
             let _ = tables.iter().try_for_each(|table| volume.note_suspicion(table.meta.number));
-            Report::Rechecked(tables.iter().map(|it| (it.meta.number, it.recheck().is_ok())).collect())
+            let check =
+                |table: &Arc<Table>| (table.meta.number, table.recheck().map_err(|_| table.bad_ranks()));
+            Report::Rechecked(tables.iter().map(check).collect())
         });
     }
 

@@ -4,27 +4,34 @@
 //! Every key that changed in between is in a newer run or a memtable, which hides what the mend writes for it.
 //!
 //! The old runs stay in use until the new one is whole. So a mend that waits for rows which nobody has costs nothing.
+//!
+//! A *salvage* is a mend of the memtables too, whose result is handed out as a copy. Its caller may leave keys out of it.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use ebb_protocol::ShardId;
-use ebb_protocol::store::{Layer, Place, RowPage, Store};
+use ebb_protocol::log::Position;
+use ebb_protocol::store::{Layer, Place, RowPage, Salvage, Store};
 
-use super::DiskStore;
 use super::jobs::{Report, Reporter, Subject};
 use super::layers;
+use super::replica::Replica;
 use super::shadow::Shadow;
 use super::table::{Fault, TableCache, TableWriter};
 use super::tree::{Run, Tree};
+use super::{DiskCopy, DiskStore};
 use crate::memtable::Row;
 
 const PAGE_BYTES: usize = 1 << 20;
 
 pub struct Mend {
     incarnation: u64,
-    /// The last entry in the runs.
+    is_salvage: bool,
+    /// A salvage's end.
+    result: Option<Result<Option<Run>, ()>>,
+    /// The last entry in what it rewrites.
     flushed: u64,
     wanted: Option<Place>,
     /// Other replicas' layers that start there.
@@ -55,7 +62,8 @@ impl Mender {
         let mut writer = TableWriter::new(table_cache).up_to_entry(Some(self.tree.flushed));
         let mut next = Some((self.subject.ranks.start, Bytes::new()));
         while let Some(from) = next {
-            let page = self.tree.rows(&from, self.subject.ranks.end, PAGE_BYTES).or_else(|_| {
+            let page = self.tree.rows(&from, self.subject.ranks.end, PAGE_BYTES).or_else(|bad| {
+                reporter.report(None, Report::Damaged(bad));
                 reporter.report(None, Report::ReachedHole(self.subject.clone(), from));
                 self.pages.recv()
             });
@@ -70,20 +78,53 @@ impl Mender {
 }
 
 impl DiskStore {
-    pub(super) fn start_mend(&mut self, shard: ShardId) {
-        let tree = &self.replicas[&shard].tree;
-        let must_wait = tree.runs.iter().any(|run| run.merging) || self.housekeeping.waits_to_retry;
-        if must_wait || tree.space().live > self.table_cache.volume.room() {
+    pub(super) fn go_on_mending(&mut self, shard: ShardId) -> Option<Place> {
+        self.mends.retain(|id, mend| *id != shard || !mend.is_salvage);
+        if self.has_holes(shard) && !self.housekeeping.waits_to_retry && self.has_room_to_mend(shard) {
+            self.start_mend(shard, false);
+        }
+        self.wanted_by_mend(shard)
+    }
+
+    pub(super) fn go_on_salvaging(&mut self, shard: ShardId, position: Position) -> Salvage<DiskCopy> {
+        let applied = self.replicas[&shard].tree.applied;
+        let Some(mend) = self.mend_of(shard).filter(|mend| mend.is_salvage && mend.flushed == applied) else {
+            self.mends.remove(&shard);
+            if !self.has_room_to_mend(shard) {
+                return Salvage::Impossible;
+            }
+            self.start_mend(shard, true);
+            return Salvage::Writing;
+        };
+        let Some(result) = mend.result.take() else {
+            return mend.wanted.clone().map_or(Salvage::Writing, Salvage::Needs);
+        };
+        self.mends.remove(&shard);
+        let copy = |run| DiskCopy { shard, position, runs: Vec::from_iter(run), bad_tables: Vec::new() };
+        result.map(copy).map_or(Salvage::Impossible, Salvage::Ready)
+    }
+
+    fn has_room_to_mend(&self, shard: ShardId) -> bool {
+        self.replicas[&shard].tree.space().live <= self.table_cache.volume.room()
+    }
+
+    /// Unless a merge or an earlier mend is still at work on a run.
+    fn start_mend(&mut self, shard: ShardId, is_salvage: bool) {
+        if self.replicas[&shard].tree.runs.iter().any(|run| run.merging) {
             return;
         }
-        let replica = self.replicas.change(shard);
-        replica.tree.runs.iter_mut().for_each(|run| run.merging = true);
-        let (incarnation, flushed) = (replica.incarnation, replica.tree.flushed);
-        let (sender, pages) = mpsc::channel();
-        self.mends
-            .insert(shard, Mend { incarnation, flushed, wanted: None, layers: Vec::new(), pages: sender });
+        let Replica { tree: own, incarnation, .. } = self.replicas.change(shard);
+        own.runs.iter_mut().for_each(|run| run.merging = true);
+        let tree = match is_salvage {
+            true => Tree { memtables: own.memtables.clone(), ..Tree::new(own.runs.clone(), own.applied) },
+            false => Tree::new(own.runs.clone(), own.flushed),
+        };
+        let (incarnation, flushed, (pages, taken)) = (*incarnation, tree.flushed, mpsc::channel());
+        let mend =
+            Mend { incarnation, is_salvage, result: None, flushed, wanted: None, layers: Vec::new(), pages };
+        self.mends.insert(shard, mend);
         let subject = Subject { shard, ranks: self.sharding.ranks(shard), incarnation };
-        self.jobs.mend(Mender { subject, tree: Tree::new(replica.tree.runs.clone(), flushed), pages });
+        self.jobs.mend(Mender { subject, tree, pages: taken });
     }
 
     /// The mend of the tree that the shard has now.
@@ -91,7 +132,7 @@ impl DiskStore {
         self.mends.get_mut(&shard).filter(|mend| mend.incarnation == self.replicas[&shard].incarnation)
     }
 
-    pub(super) fn wanted_by_mend(&mut self, shard: ShardId) -> Option<Place> {
+    fn wanted_by_mend(&mut self, shard: ShardId) -> Option<Place> {
         self.mend_of(shard)?.wanted.clone()
     }
 
@@ -104,10 +145,14 @@ impl DiskStore {
 
     pub(super) fn give_to_mend(&mut self, shard: ShardId, page: RowPage) {
         let committed = self.state(shard).committed;
-        if let Some(mend) =
-            self.mend_of(shard).filter(|mend| (mend.flushed..=committed).contains(&page.index))
-            && mend.wanted.take_if(|wanted| *wanted == page.from).is_some()
-        {
+        let Some(mend) = self.mend_of(shard).filter(|_| page.index <= committed) else { return };
+        if page.index < mend.flushed {
+            // The runs above the bad one may have all that has changed since.
+            self.give_layer_to_mend(
+                shard,
+                Layer { after: 0, through: page.index, page, deleted: Vec::new() },
+            );
+        } else if mend.wanted.take_if(|wanted| *wanted == page.from).is_some() {
             // A job that has failed is about to say so.
             let _ = mend.pages.send(page);
         }
@@ -142,16 +187,18 @@ impl DiskStore {
         let (shard, Some(replica)) = (subject.shard, self.unchanged(&subject)) else { return };
         let inputs = replica.tree.runs.len() - runs..;
         replica.tree.runs[inputs.clone()].iter_mut().for_each(|run| run.merging = false);
-        match mended {
-            Ok(Some(run)) => {
-                replica.tree.runs.splice(inputs, run);
+        self.damage_news.push(shard);
+        let result = mended.map_err(|fault| self.take_fault(fault)).transpose();
+        match (self.mends.remove(&shard), result) {
+            (Some(mend), result @ Some(_)) if mend.is_salvage => {
+                self.mends.insert(shard, Mend { result, ..mend });
+            }
+            (Some(_), Some(Ok(run))) => {
+                self.replicas.change(shard).tree.runs.splice(inputs, run);
                 self.log_manifest(shard);
                 tracing::info!(%shard, "mended the shard's damaged tables");
             }
-            Ok(None) => {}
-            Err(fault) => self.take_fault(fault),
+            _ => {}
         }
-        self.mends.remove(&shard);
-        self.damage_news.push(shard);
     }
 }

@@ -13,6 +13,7 @@ mod entry;
 mod flushes;
 mod garbage;
 mod governor;
+mod holes;
 mod housekeeping;
 mod import;
 mod jobs;
@@ -23,6 +24,7 @@ mod merges;
 mod open_tables;
 mod options;
 mod parts;
+mod read_back;
 mod recovery;
 mod replica;
 mod replicas;
@@ -58,6 +60,7 @@ use self::log::{Log, Orders};
 use self::mend::Mends;
 pub use self::options::{Limits, Options};
 use self::parts::PartialCopies;
+use self::read_back::ReadBack;
 use self::recovery::Recovered;
 use self::replica::{Replica, Stamp};
 use self::replicas::Replicas;
@@ -103,6 +106,7 @@ pub struct DiskStore {
     /// Tables that can go once a sync has finished.
     replaced_tables: VecDeque<(SyncId, Arc<Table>)>,
     suspects: Suspects,
+    read_back: ReadBack,
     /// For `maintain` to return.
     damage_news: Vec<ShardId>,
     housekeeping: Housekeeping,
@@ -171,6 +175,7 @@ impl DiskStore {
             unlogged_commits: BTreeSet::new(),
             replaced_tables: VecDeque::new(),
             suspects: Suspects::default(),
+            read_back: ReadBack::default(),
             damage_news: Vec::new(),
             housekeeping,
         })

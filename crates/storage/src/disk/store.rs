@@ -1,12 +1,14 @@
 //! What replication calls.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use ebb_protocol::copy::{CopyProgress, FilesWanted};
 use ebb_protocol::log::{Entry, Position, receipt_rank};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{
-    Damage, KeyPage, Layer, Place, ReplicaState, ReplicaUsage, RowPage, Store, SyncId,
+    Damage, KeyPage, Layer, Place, ReplicaState, ReplicaUsage, RowPage, Salvage, Store, SyncId,
 };
 use ebb_protocol::{BootId, DiskId, ShardId};
 
@@ -164,10 +166,7 @@ impl Store for DiskStore {
     }
 
     fn mend(&mut self, shard: ShardId) -> Option<Place> {
-        if self.has_holes(shard) {
-            self.start_mend(shard);
-        }
-        self.wanted_by_mend(shard)
+        self.go_on_mending(shard)
     }
 
     fn fill_hole(&mut self, shard: ShardId, page: RowPage) {
@@ -183,6 +182,23 @@ impl Store for DiskStore {
 
     fn add_layer(&mut self, shard: ShardId, layer: Layer) {
         self.give_layer_to_mend(shard, layer);
+    }
+
+    fn holes(&self, shard: ShardId) -> Vec<Range<u64>> {
+        let full = self.replicas.get(&shard).filter(|replica| !replica.state.log_only);
+        full.iter()
+            .flat_map(|replica| &replica.tree.runs)
+            .flat_map(|run| self.suspects.holes_in(run))
+            .collect()
+    }
+
+    fn rows_in_hole(&self, shard: ShardId, from: &Place, max_bytes: usize) -> Option<RowPage> {
+        let full = self.replicas.get(&shard).filter(|replica| !replica.state.log_only);
+        full?.tree.rows_in_hole(from, self.sharding.ranks(shard).end, max_bytes)
+    }
+
+    fn salvage(&mut self, shard: ShardId, position: Position) -> Salvage<DiskCopy> {
+        self.go_on_salvaging(shard, position)
     }
 
     fn hold_files(&mut self, shard: ShardId, hold: bool) {
@@ -262,7 +278,8 @@ impl Store for DiskStore {
 
     fn is_on_disk(&mut self, shard: ShardId) -> bool {
         let presence = self.read(shard, |tree, _| tree.tables().try_for_each(|table| table.check_presence()));
-        presence.is_ok() && !self.has_holes(shard) && self.log.is_on_disk() && self.check_segments(shard)
+        let is_there = presence.is_ok() && self.log.is_on_disk() && self.check_segments(shard);
+        is_there && !self.has_holes(shard) && self.has_read_back(shard)
     }
 
     fn is_unbroken_since(&self, boot: BootId) -> bool {

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -22,11 +23,16 @@ use super::{DiskStore, backlog};
 /// Between these, a table waits for its next check a quarter of the time that it has been suspect.
 const RECHECK_GAPS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(60));
 
+/// A table that fails gives its bad ranks.
+pub type Rechecked = Result<(), Vec<Range<u64>>>;
+
 struct Suspect {
     table: Weak<Table>,
     since: Instant,
     /// `None` while it is being checked.
     next_check: Option<Instant>,
+    /// As the last check found them.
+    bad_ranks: Vec<Range<u64>>,
 }
 
 /// By their tables' numbers.
@@ -40,6 +46,16 @@ impl Suspects {
 
     pub fn are_in(&self, run: &Run) -> bool {
         !self.0.is_empty() && run.tables.iter().any(|table| self.contains(table))
+    }
+
+    pub fn holes_in(&self, run: &Run) -> Vec<Range<u64>> {
+        let mut holes = Vec::new();
+        for (index, table) in run.tables.iter().enumerate() {
+            let Some(suspect) = self.0.get(&table.meta.number) else { continue };
+            let own = run.ranks_of(index);
+            holes.extend(suspect.bad_ranks.iter().map(|bad| bad.start.max(own.start)..bad.end.min(own.end)));
+        }
+        holes
     }
 
     /// The last entry in the replica's suspect spill files, or 0.
@@ -80,7 +96,8 @@ impl DiskStore {
         let found = self.replicas.values().flat_map(Replica::tables_in_use).find(is_it).map(Arc::downgrade);
         let Some(table) = found else { return };
         let since = Instant::now();
-        let suspect = Suspect { table, since, next_check: Some(since + RECHECK_GAPS.0) };
+        let suspect =
+            Suspect { table, since, next_check: Some(since + RECHECK_GAPS.0), bad_ranks: Vec::new() };
         self.suspects.0.insert(bad.number, suspect);
         // Each check tries again. If a loss of power takes the note, the damage is only found anew.
         let _ = self.table_cache.volume.note_suspicion(bad.number);
@@ -135,16 +152,16 @@ impl DiskStore {
         }
     }
 
-    pub(super) fn finish_recheck(&mut self, number: u64, is_sound: bool) {
-        if is_sound {
+    pub(super) fn finish_recheck(&mut self, number: u64, checked: Rechecked) {
+        if checked.is_ok() {
             self.suspects.0.remove(&number);
             self.table_cache.volume.clear_suspicion(number);
             for shard in self.tell_users_of(number) {
                 tracing::info!(%shard, "table {number:016x} can be read again, and is sound");
             }
-        } else if let Some(suspect) = self.suspects.0.get_mut(&number) {
+        } else if let (Some(suspect), Err(bad_ranks)) = (self.suspects.0.get_mut(&number), checked) {
             let gap = (suspect.since.elapsed() / 4).clamp(RECHECK_GAPS.0, RECHECK_GAPS.1);
-            suspect.next_check = Some(Instant::now() + gap);
+            (suspect.next_check, suspect.bad_ranks) = (Some(Instant::now() + gap), bad_ranks);
         }
     }
 }

@@ -295,6 +295,20 @@ impl Table {
         measure().map_err(|error| self.bad(error))
     }
 
+    /// A new file with as much of this one as can be read, and zeros for the rest. It is never empty.
+    pub fn readable_part(&self) -> io::Result<Self> {
+        let (file, part) = (open_for_small_reads(&self.path()).ok(), Self::new(&self.table_cache, self.meta));
+        let output = File::create(part.path())?;
+        output.set_len(1)?;
+        for offset in (0..self.meta.bytes).step_by(BLOCK_BYTES) {
+            let mut block = [0; BLOCK_BYTES];
+            if let Some(Ok(bytes)) = file.as_ref().map(|file| file.read_at(&mut block, offset)) {
+                output.write_all_at(&block[..bytes], offset)?;
+            }
+        }
+        Ok(part)
+    }
+
     fn compare(&self, prepare: fn(&File)) -> Result<(), BadTable> {
         let file = open_for_small_reads(&self.path()).inspect(prepare);
         match file.and_then(|file| checksum(file, || GOVERNOR.wait_for_turn())) {

@@ -7,7 +7,7 @@ use ebb_protocol::log::Position;
 use ebb_protocol::store::Store;
 use ebb_protocol::{DiskId, ShardId};
 
-use super::{Change, Holes, MemoryStore};
+use super::{Change, Holes, MemoryStore, Replica};
 use crate::memtable::Memtable;
 use crate::rules;
 
@@ -29,6 +29,13 @@ impl MemoryCopy {
     }
 }
 
+impl Replica {
+    pub(super) fn copy(&self, position: Position, disk: DiskId) -> MemoryCopy {
+        let (tree, holes) = (self.tree.clone(), self.holes.clone());
+        MemoryCopy { position, tree, holes, padding_bytes: self.padding_bytes, files: (disk, self.merges) }
+    }
+}
+
 impl MemoryStore {
     /// Makes a full replica, and every copy of it, this much larger than its keys.
     pub fn pad(&mut self, shard: ShardId, bytes: u64) {
@@ -46,13 +53,9 @@ impl MemoryStore {
     pub fn export(&mut self, shard: ShardId, min_index: u64) -> io::Result<MemoryCopy> {
         let position = rules::export_position(self.state(shard), min_index)?;
         // Damage that nothing had found fails the copy's checksum.
-        let read = |it: &super::Replica| {
-            (it.is_suspect || it.holes.is_empty()).then(|| (it.tree.clone(), it.holes.clone()))
-        };
-        let (tree, holes) = self.read(shard, read).map_err(io::Error::other)?;
-        let replica = &self.visible.replicas[&shard];
-        let files = (self.disk_id(), replica.merges);
-        Ok(MemoryCopy { position, tree, holes, padding_bytes: replica.padding_bytes, files })
+        let disk = self.disk_id();
+        let read = |it: &Replica| (it.is_suspect || it.holes.is_empty()).then(|| it.copy(position, disk));
+        self.read(shard, read).map_err(io::Error::other)
     }
 
     /// A copy's source has said that it is still at work on the files.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ebb_protocol::ShardId;
-use ebb_protocol::store::{Damage, Place, RowPage, Store};
+use ebb_protocol::store::{Damage, Place, RowPage, Store, end_rank};
 
 use super::{Change, MemoryDisk, MemoryStore, Replica};
 use crate::memtable::{self, Memtable, Row};
@@ -29,6 +29,15 @@ impl Holes {
     /// The first place at or after `from` that is in a hole.
     fn first_from(&self, from: &Place) -> Option<Place> {
         self.0.iter().filter(|hole| hole.end > *from).map(|hole| (&hole.start).max(from)).min().cloned()
+    }
+
+    /// Of a hole that `place` is in.
+    pub fn end_of(&self, place: &Place) -> Option<Place> {
+        self.0.iter().find(|hole| hole.contains(place)).map(|hole| hole.end.clone())
+    }
+
+    pub fn ranks(&self) -> Vec<Range<u64>> {
+        self.0.iter().map(|hole| hole.start.0..end_rank(&hole.end)).collect()
     }
 
     pub fn within(&self, ranks: &Range<u64>) -> Self {

@@ -234,10 +234,7 @@ fn the_scrub_finds_damage_in_the_log_and_has_its_entries_written_again() {
         let file = fs::File::options().write(true).open(&log).unwrap();
         file.write_all_at(b"rot", offset as u64).unwrap();
         running.eventually(|| !home.files("table").is_empty());
-        while !running.store.is_on_disk(SHARD) {
-            let synced = running.store.synced();
-            running.until(|store| store.synced() > synced);
-        }
+        assert!(running.vouches(SHARD));
         drop(running);
         let mut running = home.open(Limits::default());
         assert_eq!(running.store.disk_id(), disk);
@@ -259,10 +256,33 @@ fn a_damaged_table_is_not_copied_and_the_source_finds_out() {
 }
 
 #[test]
+fn a_proof_finds_a_flipped_bit_in_a_table_that_nothing_has_read() {
+    let home = Home::new();
+    let mut running = flush_one_table(&home, Limits { tick: Duration::from_secs(3600), ..TINY });
+    flip_bit(&home.files("table")[0], 100, 0);
+    assert!(!running.vouches(SHARD));
+}
+
+#[test]
+fn a_proof_has_a_damaged_log_written_again_before_it_passes() {
+    let home = Home::new();
+    let mut running = home.open(Limits { tick: Duration::from_secs(3600), ..Limits::default() });
+    (1..=10).for_each(|index| running.write(SHARD, index..=index));
+    let (disk, log) = (running.store.disk_id(), home.files("log").remove(0));
+    let offset = memchr::memmem::find(&fs::read(&log).unwrap(), numbered(1).encoded()).unwrap();
+    fs::File::options().write(true).open(&log).unwrap().write_all_at(b"rot", offset as u64).unwrap();
+    assert!(running.vouches(SHARD));
+    drop(running);
+    let mut running = home.open(Limits::default());
+    assert_eq!(running.store.disk_id(), disk);
+    running.assert_holds(SHARD, 1..=10);
+}
+
+#[test]
 fn a_removed_table_fails_the_proof_though_it_is_still_open() {
     let home = Home::new();
     let mut running = flush_one_table(&home, TINY);
-    assert!(running.store.is_on_disk(SHARD));
+    assert!(running.vouches(SHARD));
     fs::remove_file(&home.files("table")[0]).unwrap();
     assert!(!running.store.is_on_disk(SHARD));
     assert_eq!(running.store.maintain(), [SHARD]);
@@ -316,14 +336,11 @@ fn a_removed_segment_fails_the_proof_until_its_entries_are_written_again() {
     let limits = Limits { window_bytes: 1 << 20, ..TINY };
     let mut running = home.open(limits);
     running.write(SHARD, 1..=200);
-    assert!(running.store.is_on_disk(SHARD));
+    assert!(running.vouches(SHARD));
     fs::remove_file(&home.files("log")[0]).unwrap();
     assert!(!running.store.is_on_disk(SHARD));
 
-    while !running.store.is_on_disk(SHARD) {
-        let synced = running.store.synced();
-        running.until(|store| store.synced() > synced);
-    }
+    assert!(running.vouches(SHARD));
     drop(running);
     home.open(limits).assert_holds(SHARD, 1..=200);
 }

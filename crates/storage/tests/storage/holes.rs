@@ -7,7 +7,7 @@ use bytes::Bytes;
 use ebb_protocol::ShardId;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::slot_of;
-use ebb_protocol::store::{Place, Store};
+use ebb_protocol::store::{Place, Ranks, Salvage, Store, end_rank};
 use ebb_storage::{DiskStore, Limits};
 
 use crate::support::{Home, Running, SHARD, TINY, at, copy, flip_bit, put};
@@ -147,7 +147,7 @@ fn a_table_that_is_away_for_a_while_costs_nothing() {
         fs::rename(table.with_extension("away"), &table).unwrap();
         running.until(|store| !store.has_holes(SHARD));
         assert_eq!(unreadable(&mut running.store, |_| SHARD), []);
-        assert!(running.store.is_on_disk(SHARD));
+        assert!(running.vouches(SHARD));
         drop(running);
         assert!(!home.open(LIMITS).store.has_holes(SHARD));
     }
@@ -172,14 +172,13 @@ fn a_tree_is_mended_from_one_whose_hole_is_in_any_other_block() {
 }
 
 #[test]
-fn a_mend_takes_no_rows_from_before_its_files_and_undoes_no_later_write() {
+fn a_mend_from_rows_that_are_older_than_its_files_undoes_no_later_write() {
     let (home, other_home) = (Home::in_memory(), Home::in_memory());
     let (mut running, mut other) = (damaged(&home, SHARD, 7), filled(&other_home, SHARD));
     let deletion = || other_rows(0).chain([(key(7), None)]);
     write(&mut running, SHARD, deletion());
     let from = wanted(&mut running).unwrap();
     running.store.fill_hole(SHARD, other.store.rows(SHARD, &from, 1 << 20).unwrap());
-    assert_eq!(running.store.mend(SHARD), Some(from));
 
     write(&mut other, SHARD, deletion());
     write(
@@ -257,6 +256,101 @@ fn a_tree_is_mended_from_one_whose_hole_spans_the_same_keys_in_another_run() {
                 Ok(value),
                 "{key}, {mine}, {theirs}"
             );
+        }
+    }
+}
+
+#[test]
+fn a_tree_with_a_missing_table_is_copied_with_that_hole() {
+    let (home, target_home) = (Home::in_memory(), Home::in_memory());
+    drop(filled(&home, SHARD));
+    fs::remove_file(place_of(&home, 7).0).unwrap();
+    let (mut running, mut target) = (home.open(LIMITS), target_home.open(LIMITS));
+    write(&mut running, SHARD, other_rows(0));
+    let copy = copy(&mut running, &mut target, SHARD);
+    assert!(DiskStore::copy_has_holes(&copy));
+    target.store.install(SHARD, copy);
+    target.sync();
+    drop(target);
+    let mut target = target_home.open(LIMITS);
+    assert_eq!(unreadable(&mut target.store, |_| SHARD).len() as u64, KEYS);
+    assert!(other_rows(0).all(|(key, value)| target.store.get(SHARD, key.as_bytes()) == Ok(value)));
+}
+
+#[test]
+fn a_tree_that_is_far_behind_mends_a_run_that_is_no_newer_than_itself() {
+    for has_the_bad_run in [true, false] {
+        let (home, other_home) = (Home::in_memory(), Home::in_memory());
+        let mut running = damaged(&home, SHARD, 7);
+        let mut other = if has_the_bad_run { filled(&other_home, SHARD) } else { other_home.open(LIMITS) };
+        if !has_the_bad_run {
+            write(&mut other, SHARD, (0..KEYS).map(|number| (key(number), Some(value(number, 1)))));
+        }
+        let later = |number| (key(number), (number % 2 == 0).then(|| value(number, 3)));
+        write(&mut running, SHARD, other_rows(0).chain((0..KEYS).filter(|number| *number != 7).map(later)));
+        while let Some(from) = wanted(&mut running) {
+            running.store.fill_hole(SHARD, other.store.rows(SHARD, &from, 1 << 20).unwrap());
+            if running.store.mend(SHARD) == Some(from) {
+                break;
+            }
+        }
+        let found = running.store.get(SHARD, key(7).as_bytes()).ok();
+        assert_eq!(found, has_the_bad_run.then(|| Some(value(7, 2))));
+        for (key, value) in (0..KEYS).filter(|number| *number != 7).map(later) {
+            assert_eq!(running.store.get(SHARD, key.as_bytes()), Ok(value), "{key}");
+        }
+    }
+}
+
+/// Gives up all that it can't read, which must lie in the holes that it has shown.
+fn salvage(running: &mut Running) {
+    running.until(|store| !store.holes(SHARD).is_empty());
+    let shown = Ranks::from_iter(running.store.holes(SHARD));
+    let position = at(2, running.store.state(SHARD).committed + 1);
+    loop {
+        match running.store.salvage(SHARD, position) {
+            Salvage::Needs(from) => {
+                let page = running.store.rows_in_hole(SHARD, &from, 1).unwrap();
+                let end = page.next.as_ref().map_or(running.store.sharding().ranks(SHARD).end, end_rank);
+                assert!(shown.cover(&(from.0..end)), "{from:?} to {end} isn't in {shown:?}");
+                running.store.fill_hole(SHARD, page);
+            }
+            Salvage::Writing => drop(running.store.maintain()),
+            Salvage::Ready(copy) => break running.store.install(SHARD, copy),
+            Salvage::Impossible => panic!("the disk has room"),
+        }
+    }
+    running.sync();
+}
+
+#[test]
+fn a_salvage_loses_the_keys_that_gave_an_error_and_shows_no_older_value() {
+    let keys = || (0..KEYS + 10).map(key).chain(["in memory".into()]);
+    for case in 0..7 {
+        let home = Home::in_memory();
+        let mut running = match case {
+            0..3 => damaged_in_round(&home, case),
+            3..6 => damaged(&home, SHARD, case),
+            _ => {
+                drop(filled(&home, SHARD));
+                fs::remove_file(place_of(&home, 7).0).unwrap();
+                home.open(LIMITS)
+            }
+        };
+        // An ordinary mend is stuck at the hole.
+        assert!(wanted(&mut running).is_some());
+        let last = running.store.state(SHARD).committed + 1;
+        running.store.append(SHARD, &[put(at(1, last), "in memory".to_owned(), Some("kept".into()))]);
+        running.store.commit(SHARD, last);
+        let before = Vec::from_iter(keys().map(|key| running.store.get(SHARD, key.as_bytes())));
+        assert!(before.iter().any(Result::is_err));
+
+        salvage(&mut running);
+        drop(running);
+        let mut running = home.open(LIMITS);
+        assert!(!running.store.has_holes(SHARD) && running.store.scan(SHARD, 0, 1000).is_ok());
+        for (key, before) in keys().zip(before) {
+            assert_eq!(running.store.get(SHARD, key.as_bytes()), Ok(before.unwrap_or(None)), "{key}, {case}");
         }
     }
 }

@@ -139,6 +139,18 @@ impl Running {
         }
     }
 
+    /// Asks as a proof does, until the replica vouches for its files or has found a hole in them.
+    #[track_caller]
+    pub fn vouches(&mut self, shard: ShardId) -> bool {
+        while !self.store.is_on_disk(shard) && !self.store.has_holes(shard) {
+            self.damaged.extend(self.store.maintain());
+            if !self.store.is_on_disk(shard) && !self.store.has_holes(shard) {
+                self.wakes.recv_timeout(Duration::from_secs(60)).expect("the store went quiet");
+            }
+        }
+        !self.store.has_holes(shard)
+    }
+
     /// Appends, syncs and commits the entries that `numbered` makes, ten at a time.
     pub fn write(&mut self, shard: ShardId, indexes: std::ops::RangeInclusive<u64>) {
         for entries in indexes.map(numbered).collect::<Vec<_>>().chunks(10) {
