@@ -11,12 +11,17 @@ Found by an independent test of clients and gateways, by a model.
 it must not run, and never gives the write up before then. The clocks needn't agree, and the member's may be an eighth slower. A copy also says how far
 that clock must have come, so a member whose machine was suspended learns of the lost time from the later write itself.
 
-**Not covered.** A member's clock stands still, the member isn't replaced meanwhile, and the earlier write is held up in the network until after a later
-one whose gateway first heard from the member afterwards. The simulator waives its check once a clock has stood still. A rule with no clock would refuse a
-write whenever another gateway had written since the sender last heard from the primary. It wasn't built: slow gateways would starve on a hot key.
-A client that hangs up gets no `UNCERTAIN`, and its write may still run until it expires.
+That failed if the member's clock stood still and the later write's gateway first heard from it afterwards, and the simulator waived its check then.
+So a fence that needs no clock was added (`replication/src/overlay/fences.rs`). A copy runs only if its gateway still wanted it after every write of other gateways
+that has run on its slot had arrived. Otherwise it is refused, and a gateway that still waits sends it again. Alone, that rule would starve a distant gateway on a
+hot key, so a refusal also makes writes that arrive later wait for the next copy, for a second at most.
 
-**Cost.** The first write on a new link, or on one that was idle for over 30 s, takes one more round trip. Messages are about 20 bytes longer.
+**What still needs a running clock.** Only the order against later writes to *other* slots, which the lifetime gives. Another shard's primary hears nothing of the
+later write, so only time can tell it that the earlier one is stale.
 
-**Tests.** The simulator's fault `StuckWrite` and guard `Lifetimes`, `a_write_is_given_up_only_once_its_copies_have_expired` in the gateway,
+**Cost.** One more round trip for the first write on a new link or one that was idle for over 30 s, for the first write in an epoch, and for a write that races with another
+gateway's on its slot. The last also waits for one more commit. A gateway that dies just then holds that slot's writes up for a second. Messages are about 30 bytes longer.
+
+**Tests.** The simulator's fault `StuckWrite`, which now suspends every member too, with no waiver: 16 of 200 seeds fail with the guard `WriteFences` off, and 5 of 800 with
+`Lifetimes` off. The tests in `fences.rs`, `a_write_is_given_up_only_once_its_copies_have_expired` and `a_copy_names_only_serials_...` in the gateway,
 `a_copy_expires_while_it_waits_even_if_only_a_gateway_has_seen_the_time_pass` in the member, and `regressions/wrong/kb16_uncertain_lands_later.py`.

@@ -4,7 +4,7 @@
 //! requests of one slot in the order of their arrival, and answers each once, whenever it is done.
 
 use bytes::Bytes;
-use ebb_protocol::operation::Stamp;
+use ebb_protocol::operation::{Serials, Stamp};
 use ebb_protocol::{MemberId, Time};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,8 @@ pub struct Answer {
     pub verdict: Verdict,
     /// The member's own, from which the lifetimes of later copies on this link are reckoned.
     pub clock: Time,
+    /// For the next copy of this request on this link.
+    pub serials: Serials,
 }
 
 /// Unless it is `Done`, `AsPreviewed` or `Uncertain`, this copy has had no effect and never will. Other copies may.
@@ -47,9 +49,9 @@ pub enum Verdict {
     Moved(Option<MemberId>),
     /// The shard can't serve now, for this reason.
     Unavailable(String),
-    /// The request that it must follow has not run.
+    /// A request that it must follow has not run.
     Early,
-    /// Its lifetime is over.
+    /// Its gateway may have given it up. A new copy shows that it hasn't.
     Late,
     /// The slot has forgotten the session for good, and knows of none later than this generation.
     Forgotten {

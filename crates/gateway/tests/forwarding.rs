@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ebb_gateway::forward::{ClientId, Forwarder, PATIENCE, Patience, Reply, Shell, Submission, Tag, Unread};
 use ebb_gateway::wire::{Answer, Forward, Verdict};
-use ebb_protocol::operation::{Keys, Operation, Session, TOO_FEW_ZONES};
+use ebb_protocol::operation::{Keys, Operation, Serials, Session, TOO_FEW_ZONES};
 use ebb_protocol::store::Damage;
 use ebb_protocol::{MemberId, Time};
 use serde::Serialize;
@@ -70,6 +70,12 @@ impl Shell<Op> for Outside {
     }
 }
 
+/// With serials that rise with the request's number.
+fn answer_to(forward: &Forward<Op>, verdict: Verdict, now: Time) -> Answer {
+    let serials = Serials { arrived: 10 * forward.id.request, wanted: 10 * forward.id.request + 1 };
+    Answer { id: forward.id, verdict, clock: now + AHEAD, serials }
+}
+
 struct Gateway {
     core: Forwarder<Op>,
     outside: Outside,
@@ -105,10 +111,7 @@ impl Gateway {
     fn answer(&mut self, verdict: Verdict) -> Vec<(MemberId, Forward<Op>)> {
         let sent = std::mem::take(&mut self.outside.sent);
         for (member, forward) in &sent {
-            self.core.receive(
-                *member,
-                Answer { id: forward.id, verdict: verdict.clone(), clock: self.now + AHEAD },
-            );
+            self.core.receive(*member, answer_to(forward, verdict.clone(), self.now));
         }
         self.flush();
         sent
@@ -219,10 +222,7 @@ fn a_slow_pipeline_goes_on_for_as_long_as_its_client_gets_replies() {
     gateway.submit(1, (0..5).map(|value| Op::Set(7, value)), &[]);
     for (member, forward) in std::mem::take(&mut gateway.outside.sent) {
         gateway.wait(PATIENCE / 2, |_| {});
-        gateway.core.receive(
-            member,
-            Answer { id: forward.id, verdict: Verdict::Done(OK), clock: gateway.now + AHEAD },
-        );
+        gateway.core.receive(member, answer_to(&forward, Verdict::Done(OK), gateway.now));
     }
     gateway.flush();
     assert_eq!(gateway.replies(), vec![Reply::Done(OK); 5]);
@@ -247,7 +247,7 @@ fn members_that_redirect_to_each_other_are_asked_little_more_than_once_for_each_
         gateway.wait(Duration::from_millis(3), |gateway| {
             for (member, forward) in std::mem::take(&mut gateway.outside.sent) {
                 let verdict = Verdict::Moved(Some(if member == HERE { THERE } else { HERE }));
-                gateway.core.receive(member, Answer { id: forward.id, verdict, clock: gateway.now + AHEAD });
+                gateway.core.receive(member, answer_to(&forward, verdict, gateway.now));
                 forwards += 1;
             }
         });
@@ -368,9 +368,7 @@ fn a_client_with_one_deadline_for_a_pipeline_has_every_reply_by_then() {
     gateway.submit(1, [Op::Get(7), Op::Get(8)], &[]);
     gateway.wait(PATIENCE / 2, |_| {});
     let (member, first) = gateway.outside.sent.remove(0);
-    gateway
-        .core
-        .receive(member, Answer { id: first.id, verdict: Verdict::Done(OK), clock: gateway.now + AHEAD });
+    gateway.core.receive(member, answer_to(&first, Verdict::Done(OK), gateway.now));
     gateway.wait(PATIENCE / 2, |_| {});
     assert!(matches!(&gateway.replies()[..], [Reply::Done(_), Reply::Dropped(_)]));
 }
@@ -434,4 +432,22 @@ fn a_gateway_that_lives_long_keeps_up_with_newer_ones() {
     gateway.wait(Duration::from_secs(3600), |_| {});
     gateway.submit(1, [Op::Set(7, 2)], &[]);
     assert_eq!(gateway.answer(Verdict::Done(OK))[0].1.stamp.session.generation, 7205);
+}
+
+#[test]
+fn a_copy_names_only_serials_of_the_connection_that_it_goes_on() {
+    let mut gateway = Gateway::new();
+    let serials = |gateway: &Gateway| gateway.outside.sent.last().unwrap().1.stamp.turn.unwrap().serials;
+    gateway.submit(1, [Op::Set(7, 1)], &[]);
+    gateway.answer(Verdict::Late);
+    assert_eq!(serials(&gateway), Serials { arrived: 10, wanted: 11 });
+    gateway.core.link_closed(HERE);
+    gateway.core.link_opened(HERE);
+    gateway.flush();
+    assert_eq!(serials(&gateway), Serials::default());
+    gateway.answer(Verdict::Late);
+    gateway.outside.primary = THERE;
+    gateway.core.routes_changed();
+    gateway.flush();
+    assert_eq!(serials(&gateway), Serials::default());
 }

@@ -57,6 +57,7 @@ pub enum Guard {
     LateCopies,
     ForgottenSessions,
     Lifetimes,
+    WriteFences,
     DoubtIsNoRefusal,
     Predecessors,
     ReadsBeforeWrites,
@@ -78,7 +79,7 @@ pub enum Guard {
 }
 
 impl Guard {
-    pub const ALL: [Guard; 72] = [
+    pub const ALL: [Guard; 73] = [
         Guard::ReserveAtReceiver,
         Guard::TwoRestartedWitnesses,
         Guard::ThirdWitnessIsAwaited,
@@ -133,6 +134,7 @@ impl Guard {
         Guard::LateCopies,
         Guard::ForgottenSessions,
         Guard::Lifetimes,
+        Guard::WriteFences,
         Guard::DoubtIsNoRefusal,
         Guard::Predecessors,
         Guard::ReadsBeforeWrites,

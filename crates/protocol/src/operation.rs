@@ -38,6 +38,8 @@ pub trait Receipts: Keys {
     /// Records a numbered request that is [`Recall::Due`], atomically with its writes. Nothing may fail after this.
     /// With no receipt, it only drops those that are no longer needed.
     fn keep(&mut self, stamp: &Stamp, turn: Turn, receipt: Option<&Receipt>) -> Result<(), Damage>;
+    /// Whether a write that is [`Recall::Due`] may follow those of other gateways. `serial` is a new one.
+    fn pass_fence(&mut self, stamp: &Stamp, copy: Serials, serial: u64) -> Result<(), Fenced>;
     /// Takes back all that the operation has written to keys.
     fn discard(&mut self);
 }
@@ -57,6 +59,14 @@ pub enum Recall {
     Forgotten {
         newest: u64,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fenced {
+    /// A write has run that may have been sent after this one was given up. A new copy may pass.
+    Overtaken,
+    /// Another gateway's write, which was overtaken, goes first.
+    Waits,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -138,8 +148,18 @@ pub struct Turn {
     /// Another copy may have run, or may yet.
     pub is_repeat: bool,
     pub lifetime: Lifetime,
+    pub serials: Serials,
     /// The digest of the reply that the gateway holds from a preview.
     pub previewed: Option<u64>,
+}
+
+/// Of one copy of a request, in the count that its member keeps of what it hears and says. That starts at 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Serials {
+    /// An earlier copy had arrived by then. With 0, the member puts in this copy's arrival.
+    pub arrived: u64,
+    /// The gateway had an answer with this serial before it sent the copy, and so had not given the request up by then.
+    pub wanted: u64,
 }
 
 /// Of one copy of a request, on the clock of the member that it goes to. By default it is over.

@@ -1,15 +1,18 @@
 //! A primary's uncommitted writes, layered over its tree so that a hot key still pipelines.
 
+mod fences;
+
 use std::collections::hash_map::Entry::Occupied;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use bytes::Bytes;
 use ebb_protocol::log::Effect;
-use ebb_protocol::operation::{self, Keys, Recall, Receipt, Stamp, Turn};
+use ebb_protocol::operation::{self, Fenced, Keys, Recall, Receipt, Serials, Stamp, Turn};
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{Damage, KeyPage, Store};
 use ebb_protocol::{ShardId, Time};
 
+use self::fences::Fences;
 use crate::message::BATCH_BYTES;
 use crate::receipts::Receipts;
 use crate::timing;
@@ -20,6 +23,7 @@ pub(crate) struct Overlay {
     latest: HashMap<Bytes, (u64, Option<Bytes>)>,
     written: VecDeque<(u64, Bytes)>,
     pub receipts: Receipts,
+    fences: Fences,
     /// The index of each uncommitted entry with a receipt, and when it was made.
     made: VecDeque<(u64, Time)>,
 }
@@ -131,6 +135,10 @@ impl<S: Store> operation::Receipts for View<'_, S> {
         self.receipts = self.overlay.receipts.keep(self.store, entry, (*stamp, turn), receipt)?;
         self.overlay.made.push_back((entry.1, self.now));
         Ok(())
+    }
+
+    fn pass_fence(&mut self, stamp: &Stamp, copy: Serials, serial: u64) -> Result<(), Fenced> {
+        self.overlay.fences.pass(stamp, copy, serial, self.now)
     }
 
     fn discard(&mut self) {

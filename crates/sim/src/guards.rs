@@ -63,7 +63,7 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::Receipts | Guard::LateCopies | Guard::DoubtIsNoRefusal | Guard::ReadsBeforeWrites => {
             vec![Fault::Gateway(GatewayFault::LateLinks), Fault::Crash(Reach::Member)]
         }
-        Guard::Lifetimes => vec![Fault::Gateway(GatewayFault::StuckWrite)],
+        Guard::Lifetimes | Guard::WriteFences => vec![Fault::Gateway(GatewayFault::StuckWrite)],
         Guard::ForgottenSessions => vec![Fault::Gateway(GatewayFault::Crowd)],
         Guard::Predecessors | Guard::LoneRefusals => {
             vec![Fault::Crash(Reach::Shard), Fault::Pause(Reach::Member)]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ebb_protocol::Time;
-use ebb_protocol::operation::Lifetime;
+use ebb_protocol::operation::{Lifetime, Serials};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(8);
 const LONGEST_PAUSE: Duration = Duration::from_millis(256);
@@ -26,6 +26,17 @@ pub(super) struct Link {
     failures: u32,
     /// The member's clock in its last answer on this connection, and a time here by which that had arrived.
     reading: Option<(Time, Option<Time>)>,
+    /// Of that answer.
+    serial: u64,
+    /// Counts its connections, since another process may answer on the next.
+    connection: u64,
+}
+
+/// When a request first arrived at a member, in the serials of one connection.
+#[derive(Clone, Copy)]
+pub(super) struct Arrival {
+    connection: u64,
+    serial: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -56,7 +67,7 @@ impl Link {
 
     pub fn opened(&mut self, now: Time) {
         self.state = State::Up { owed: 0, quiet_since: now };
-        self.reading = None;
+        (self.reading, self.serial, self.connection) = (None, 0, self.connection + 1);
     }
 
     pub fn closed(&mut self) {
@@ -90,11 +101,18 @@ impl Link {
         }
     }
 
-    pub fn answered(&mut self, now: Time, clock: Time) {
-        self.reading = Some((clock, None));
+    /// For a copy that is sent now.
+    pub fn serials(&self, arrival: Option<Arrival>) -> Serials {
+        let arrival = arrival.filter(|arrival| arrival.connection == self.connection);
+        Serials { arrived: arrival.map_or(0, |arrival| arrival.serial), wanted: self.serial }
+    }
+
+    pub fn answered(&mut self, now: Time, clock: Time, serials: Serials) -> Arrival {
+        (self.reading, self.serial) = (Some((clock, None)), serials.wanted);
         if let State::Up { owed, .. } = self.state {
             (self.state, self.failures) = (State::Up { owed: owed.saturating_sub(1), quiet_since: now }, 0);
         }
+        Arrival { connection: self.connection, serial: serials.arrived }
     }
 
     pub fn due(&self) -> Option<Time> {

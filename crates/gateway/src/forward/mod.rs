@@ -12,7 +12,9 @@
 //! `lane.rs` fits reads in between, and `redirects.rs` keeps the order across `MOVED`.
 //!
 //! **In time.** Each copy of a write expires, on its member's own clock, before the gateway gives the write up
-//! (`link.rs`). So a write that was left in doubt can't run after its client's next one, whichever gateway that takes.
+//! (`link.rs`). It also names the member's latest answer, by which the shard fences it off from later writes on its
+//! slot even if clocks stand still. So a write that was left in doubt can't run after its client's next one, whichever
+//! gateway that takes.
 //!
 //! **Giving up.** A request is answered within its client's patience, since a client that times out sends it again as
 //! a new one. It is refused only if every copy of it was, and is otherwise uncertain. No refusal is of a kind on which
@@ -40,7 +42,7 @@ use serde::Serialize;
 use self::credit::Credit;
 pub use self::credit::Unread;
 use self::lane::Lane;
-use self::link::{Action, Link};
+use self::link::{Action, Arrival, Link};
 use self::redirects::Redirects;
 use self::stream::Stream;
 use crate::wire::{Answer, CopyId, Forward, Verdict};
@@ -133,6 +135,7 @@ struct Request<O> {
     generation: u64,
     /// By then all its copies have expired.
     expired_at: Time,
+    arrival: Option<(MemberId, Arrival)>,
     /// The reply that a full shard would give, after its digest.
     preview: Option<(u64, Bytes)>,
 }
@@ -336,10 +339,11 @@ impl<O: Operation + Serialize> Forwarder<O> {
     }
 
     pub fn receive(&mut self, from: MemberId, answer: Answer) {
-        let Answer { id: CopyId { request: id, copy }, mut verdict, clock } = answer;
-        self.links.entry(from).or_default().answered(self.now, clock);
+        let Answer { id: CopyId { request: id, copy }, mut verdict, clock, serials } = answer;
+        let arrival = self.links.entry(from).or_default().answered(self.now, clock, serials);
         let Some(request) = self.requests.get_mut(&id) else { return };
         let Some(stream) = self.streams.get_mut(&request.slot) else { return };
+        request.arrival = Some((from, arrival));
         let (slot, is_numbered) = (request.slot, request.number().is_some());
         if let Verdict::AsPreviewed(digest) = verdict {
             let preview = request.preview.take_if(|(previewed, _)| *previewed == digest);
@@ -564,7 +568,9 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 request.expired_at = request.deadline(&self.clients, Some(stream)).saturating_sub(SWEEP);
                 let lifetime = self.links[&member].lifetime(self.now, request.expired_at);
                 let previewed = request.preview.as_ref().map(|(digest, _)| *digest);
-                let turn = Turn { number, is_repeat, lifetime, previewed, ..Turn::default() };
+                let arrival = request.arrival.filter(|(at, _)| *at == member).map(|(_, arrival)| arrival);
+                let serials = self.links[&member].serials(arrival);
+                let turn = Turn { number, is_repeat, lifetime, serials, previewed, ..Turn::default() };
                 stream.stamp_numbered(slot, session, turn)
             }
         };
@@ -706,6 +712,7 @@ impl<O> Request<O> {
             copies_in_doubt: 0,
             generation: 0,
             expired_at: Time::ZERO,
+            arrival: None,
             preview: None,
         }
     }

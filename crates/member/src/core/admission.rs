@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use ebb_gateway::wire::{Answer, CopyId, Forward, Verdict};
-use ebb_protocol::operation::Outcome;
+use ebb_protocol::operation::{Outcome, Serials};
 use ebb_protocol::slots::SLOTS;
 use ebb_protocol::{ShardId, Time};
 use ebb_replication::{Node, Ticket};
@@ -75,6 +75,7 @@ struct Started {
     read_bytes: usize,
     may_write: Option<bool>,
     arrived: Time,
+    arrival: u64,
 }
 
 impl<C> Default for Admission<C> {
@@ -103,15 +104,18 @@ impl<C: Command> Admission<C> {
         &mut self,
         node: &mut Node<S, Forwarded<C>>,
         link: LinkId,
-        forward: Forward<C>,
+        mut forward: Forward<C>,
         is_cold: bool,
     ) {
         self.clock.set(node.now());
         self.clock.catch_up(forward.stamp.turn.unwrap_or_default().lifetime.sent);
+        if let Some(turn) = forward.stamp.turn.as_mut().filter(|turn| turn.serials.arrived == 0) {
+            turn.serials.arrived = self.clock.next_serial();
+        }
         let slot = forward.stamp.slot;
         if usize::from(slot) >= SLOTS || forward.operation.as_ref().is_some_and(|it| it.slot() != slot) {
             let verdict = Verdict::Unavailable("the gateway named the wrong slot".into());
-            return self.answers.push((link, Answer { id: forward.id, verdict, clock: self.clock.now() }));
+            return self.give(link, forward.id, 0, verdict);
         }
         let request = Waiting { forward, is_cold, arrived: node.now() };
         if !self.lines.contains_key(&(link, slot)) && self.may_start(node, link, &request) {
@@ -213,9 +217,7 @@ impl<C: Command> Admission<C> {
         // A full disk shouldn't have to log each refusal.
         if lacks_room && stamp.turn.is_none_or(|turn| !turn.is_repeat) {
             self.meter.note(&Outcome::NoRoom, Some(true), Time::ZERO);
-            return self
-                .answers
-                .push((link, Answer { id, verdict: Verdict::NoRoom, clock: self.clock.now() }));
+            return self.give(link, id, 0, Verdict::NoRoom);
         }
         let may_write = command.as_ref().map(C::may_write);
         let is_shard_full = shard.is_some_and(|shard| self.rooms.is_full(shard));
@@ -223,7 +225,8 @@ impl<C: Command> Admission<C> {
         let place = self.started.vacant_entry();
         let read_bytes = node.request(place.key() as Ticket, forwarded);
         let bytes = bytes + read_bytes;
-        place.insert(Started { link, id, shard, bytes, read_bytes, may_write, arrived });
+        let arrival = stamp.turn.unwrap_or_default().serials.arrived;
+        place.insert(Started { link, id, shard, bytes, read_bytes, may_write, arrived, arrival });
         self.read_bytes += read_bytes;
         self.started_bytes += bytes;
         *self.started_bytes_of.entry(shard).or_default() += bytes;
@@ -235,7 +238,7 @@ impl<C: Command> Admission<C> {
         ticket: Ticket,
         outcome: Outcome<Verdict>,
     ) {
-        let Started { link, id, shard, bytes, read_bytes, may_write, arrived } =
+        let Started { link, id, shard, bytes, read_bytes, may_write, arrived, arrival } =
             self.started.remove(ticket as usize);
         self.read_bytes -= read_bytes;
         self.started_bytes -= bytes;
@@ -257,7 +260,12 @@ impl<C: Command> Admission<C> {
         {
             link.unsent_bytes += reply.len();
         }
-        self.answers.push((link, Answer { id, verdict, clock: self.clock.now() }));
+        self.give(link, id, arrival, verdict);
+    }
+
+    fn give(&mut self, link: LinkId, id: CopyId, arrived: u64, verdict: Verdict) {
+        let serials = Serials { arrived, wanted: self.clock.next_serial() };
+        self.answers.push((link, Answer { id, verdict, clock: self.clock.now(), serials }));
     }
 }
 

@@ -1,4 +1,5 @@
 //! The clock on which gateways' requests expire. It is the member's own, and no other need agree with it.
+//! It also gives out the serials by which writes are fenced.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -14,12 +15,18 @@ struct Reading {
     process: Time,
     /// How long the process's clock is known to have stood still, as that of a suspended machine does.
     lost: Time,
+    serial: u64,
 }
 
 impl Clock {
     pub fn now(&self) -> Time {
-        let Reading { process, lost } = self.0.get();
+        let Reading { process, lost, .. } = self.0.get();
         process.saturating_add(lost)
+    }
+
+    pub fn next_serial(&self) -> u64 {
+        self.0.update(|it| Reading { serial: it.serial + 1, ..it });
+        self.0.get().serial
     }
 
     pub fn set(&self, process: Time) {

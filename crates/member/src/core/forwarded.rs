@@ -8,7 +8,7 @@
 use bytes::{Bytes, BytesMut};
 use ebb_gateway::wire::Verdict;
 use ebb_protocol::guard::Guard;
-use ebb_protocol::operation::{Keys, Operation, Outcome, Recall, Receipt, Receipts, Stamp};
+use ebb_protocol::operation::{Fenced, Keys, Operation, Outcome, Recall, Receipt, Receipts, Stamp};
 use ebb_protocol::store::Damage;
 use ebb_resp::Reply;
 use xxhash_rust::xxh3::xxh3_64;
@@ -108,6 +108,12 @@ impl<C: Command> Forwarded<C> {
         if turn.is_some_and(|turn| turn.lifetime.expires <= self.clock.now()) && Guard::Lifetimes.holds() {
             return Ok(Verdict::Late);
         }
+        if let Some(turn) = turn.filter(|_| self.command.as_ref().is_some_and(C::may_write))
+            && Guard::WriteFences.holds()
+            && let Err(fenced) = shard.pass_fence(&self.stamp, turn.serials, self.clock.next_serial())
+        {
+            return Ok(if fenced == Fenced::Waits { Verdict::Early } else { Verdict::Late });
+        }
         let mut receipt = outcome(shard)?;
         if let Some(turn) = turn {
             if let Some(whole @ Receipt::Reply(reply)) = &receipt
@@ -147,7 +153,7 @@ fn verdict(receipt: Receipt) -> Verdict {
 mod tests {
     use std::time::Duration;
 
-    use ebb_protocol::operation::{Lifetime, Session, Turn};
+    use ebb_protocol::operation::{Lifetime, Serials, Session, Turn};
     use ebb_protocol::store::KeyPage;
 
     use super::*;
@@ -181,6 +187,10 @@ mod tests {
 
         fn keep(&mut self, _: &Stamp, _: Turn, receipt: Option<&Receipt>) -> Result<(), Damage> {
             self.kept = receipt.cloned();
+            Ok(())
+        }
+
+        fn pass_fence(&mut self, _: &Stamp, _: Serials, _: u64) -> Result<(), Fenced> {
             Ok(())
         }
 

@@ -24,7 +24,9 @@ pub struct History {
     places: BTreeMap<Ticket, Place>,
     /// For each request that its gateway has left in doubt, the last that had been sent by then.
     given_up: BTreeMap<Ticket, Ticket>,
-    /// A member can't always tell how long a request has waited then.
+    /// Those of them that had not run by then.
+    strays: BTreeSet<Ticket>,
+    /// A stray may run then, though never after a later write of its key.
     pub has_clock_stood_still: bool,
     /// What is known of the runs of each pipeline's requests on a key, by their places.
     pipelines: BTreeMap<(PipelineId, Bytes), BTreeMap<usize, Run>>,
@@ -85,7 +87,8 @@ impl History {
     }
 
     /// Its client is told that it may or may not have run, and goes on.
-    pub fn note_given_up(&mut self, ticket: Ticket) {
+    pub fn note_given_up(&mut self, ticket: Ticket, has_run: bool) {
+        self.strays.extend((!has_run).then_some(ticket));
         let last = self.places.last_key_value();
         self.given_up.extend(last.map(|(last, _)| (ticket, *last)));
     }
@@ -206,9 +209,12 @@ impl History {
             !self.without_effect.contains(&writer),
             "refused request {writer} took effect"
         );
-        if !self.has_clock_stood_still {
-            self.check_given_up(key, count, writer);
-        }
+        self.check_given_up(key, count, writer);
+        require!(
+            Linearizable,
+            self.has_clock_stood_still || !self.strays.contains(&writer),
+            "request {writer} ran after it was given up"
+        );
         self.check_order(key, Run { ticket: writer, found: count - 1, wrote: true, is_answered: false });
     }
 }

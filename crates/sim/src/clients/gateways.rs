@@ -243,7 +243,9 @@ impl World {
                 }
                 Action::Reply(client, tag, reply) => {
                     if reply == Reply::Uncertain {
-                        self.checks.history.note_given_up(tag);
+                        // Logs aren't watched after a recovery.
+                        let may_have_run = self.checks.are_waived || self.checks.logs.has_run(tag);
+                        self.checks.history.note_given_up(tag, may_have_run);
                     }
                     self.take_reply(client, tag, reply);
                 }

@@ -7,6 +7,7 @@ use ebb_protocol::MemberId;
 use ebb_protocol::control::{Order, Room};
 use ebb_replication::SESSIONS;
 
+use super::Reach;
 use crate::clients::Kind;
 use crate::environment::millis;
 use crate::member::Input;
@@ -19,7 +20,7 @@ pub enum GatewayFault {
     Impatience,
     /// Its links hold requests or answers back, and then break. The requests still arrive, long after their repeats.
     LateLinks,
-    /// A write is held back until after its gateway has given it up.
+    /// A write is held back until after its gateway has given it up. Every member may be suspended meanwhile.
     StuckWrite,
     /// A write's answer is held back while more new gateways write to its slot than a slot remembers.
     Crowd,
@@ -50,10 +51,22 @@ impl World {
             }
             GatewayFault::StuckWrite => {
                 let key = self.env.pick(&self.clients.keys).expect("there are keys").clone();
-                links.into_iter().for_each(|link| self.env.congest((link, true), PATIENCE + length));
+                let is_suspended = self.env.chance(0.5);
+                let around_the_end = PATIENCE - millis(500) + self.env.up_to(millis(1500));
+                let delay = if is_suspended { around_the_end } else { PATIENCE + length };
+                links.into_iter().for_each(|link| self.env.congest((link, true), delay));
                 self.send_through(id, key, Kind::Write);
                 // Other clients go on through its successor.
                 self.gateways.of_host.remove(&host);
+                if is_suspended {
+                    // They could tell the members how much time has passed.
+                    Vec::from_iter(self.gateways.of_host.values().copied())
+                        .into_iter()
+                        .for_each(|other| self.stop_gateway(other));
+                    self.within(Reach::Everything, member)
+                        .into_iter()
+                        .for_each(|it| self.pause(it, PATIENCE));
+                }
             }
             GatewayFault::Crowd => {
                 let key = self.env.pick(&self.clients.keys).expect("there are keys").clone();
