@@ -1,12 +1,14 @@
-# After a reboot, a cut link stops a shard for as long as it lasts
+# After a reboot, a cut link stopped a shard for as long as it lasted
 
-**Found by** an independent test of the fixes to storage, by a model. **It is open.**
+**Found by** an independent test of the fixes to storage, by a model.
 
-**How it shows.** A shard's replicas restart with no marks, and one reaches the coordinators but not the other two. The shard serves nothing until the link is back.
+**How it showed.** A shard's replicas restarted with no marks, and one reached the coordinators but not the other two. The shard served nothing until the link was back.
 
-**Cause.** Two witnesses with no marks wait for the third until it is given up for lost, and a member that has a session never is.
+**Cause.** Since the [fix for two old disks](two-old-disks.md), two witnesses with no marks wait for the third, and the primary could only ask it directly.
 
-**Why it stands.** Going on after a while would lose writes if both were old disks, beside a third that is alive and has them. The sound way is for the coordinators
-to pass on the third's last position, which they have from its registration. That has not been tried.
+**Fix.** When a primary reports too few witnesses, the coordinators' leader seals the silent ones for it, and passes on how far their logs go. If the third's goes
+further, the primary is unfit and another is tried, until the third leads.
 
-**Test.** The script of this name, which is expected to fail.
+**Cost.** None. The shard still waits while the only log with the last entry is a stand-in's that no full copy can reach, since that entry may have been acknowledged.
+
+**Tests.** `a_third_that_only_the_coordinators_can_reach_...` in `crates/director/tests/model/reboots.rs`, and the script of this name.

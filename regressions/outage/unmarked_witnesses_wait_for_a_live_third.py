@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A cut link must not stop a shard for as long as it lasts, just because its replicas' machines have rebooted.
 
 A shard's three replicas reboot (no marks), with sound disks. One of them can then reach the coordinators' leader, but not
-the two others. Nine of ten members, all five zones and the coordinators are well. The shard must serve again within 75 s:
-a third replica that is dead or frozen is given up after 15 s, and 02cd9fd serves after 5 s.
+the two others. Nine of ten members, all five zones and the coordinators are well. The shard must serve again within 75 s.
+02cd9fd serves after 5 s.
 
 --control keeps the marks.
 """

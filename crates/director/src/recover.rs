@@ -47,6 +47,17 @@ impl Situation<'_> {
             && active.epoch.replicas.iter().filter(|replica| is_witness(replica)).count() == 1
     }
 
+    /// The one replica that is away, if the other two are witnesses that only a reboot has left in doubt.
+    fn awaited_third(&self) -> Option<MemberId> {
+        let start = self.record.active.as_ref()?.activation.start;
+        let is_witness = |replica: &&Replica| {
+            self.roster.session(replica.member).is_some_and(|session| session.start.disk == replica.disk)
+                && self.known.holders.get(&replica.member).is_some_and(|holder| holder.last >= start)
+        };
+        let mut others = self.replicas().iter().filter(|it| !is_witness(it)).map(|it| it.member);
+        others.next().filter(|third| others.next().is_none() && !self.roster.is_up(*third))
+    }
+
     /// Why the shard can't start a new epoch safely with the members that are up.
     pub fn impasse(&self) -> Option<String> {
         if let Some(decision) = self.decision {
@@ -85,7 +96,15 @@ impl Situation<'_> {
                             .into(),
                     );
                 }
-                return Some(format!("too few replicas can vouch for the latest writes; {}", needs(silent)));
+                let lacks = "too few replicas can vouch for the latest writes";
+                let Some(third) = self.awaited_third().and_then(|third| self.map.members.get(&third)) else {
+                    return Some(format!("{lacks}; {}", needs(silent)));
+                };
+                let (name, host) = (named(third.spec.id), &third.spec.host);
+                return Some(format!(
+                    "{lacks} after a reboot; waiting for {name}. If its host is gone for good, `ebb forget {host}` goes \
+                     on from the other two, which is safe unless both their disks are old copies"
+                ));
             }
             (Some(primary), _) if self.has(primary, Fault::Unfit) => {
                 "no full copy connects to the latest log"

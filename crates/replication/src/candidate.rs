@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_protocol::control::{Obstacle, ShardNews};
+use ebb_protocol::control::{Obstacle, ShardNews, Witness};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
 use ebb_protocol::map::{ActiveEpoch, Forced, Proposal, Replica, ShardRecord};
@@ -49,6 +49,8 @@ pub(crate) struct Candidate {
     /// The epoch being replaced.
     pub old: Option<ActiveEpoch>,
     pub testimonies: BTreeMap<MemberId, Testimony>,
+    /// From replicas that only the coordinators can reach. These show how far the log must go, but can't supply it.
+    pub relayed: BTreeMap<MemberId, Witness>,
     /// Old and new replicas, and former holders.
     holders: BTreeSet<MemberId>,
     /// Whose log was last asked for. Its answer is taken however late, or a slow link would never deliver one.
@@ -72,6 +74,7 @@ impl Candidate {
             proposal: proposal.clone(),
             old: record.active.clone(),
             testimonies: BTreeMap::new(),
+            relayed: BTreeMap::new(),
             holders: replicas.chain(record.former.iter().copied()).collect(),
             source: None,
             fetching: None,
@@ -168,7 +171,7 @@ impl Candidate {
         if !local.is_full(self.term.shard) {
             return Some(ShardNews::Stuck(Obstacle::PrimaryUnfit));
         }
-        let silent: Vec<MemberId> = self.silent().collect();
+        let silent = Vec::from_iter(self.silent().filter(|member| !self.relayed.contains_key(member)));
         let is_recent = local.since(self.advanced) < timing::SILENCE;
         if self.fetching.is_some() || self.pause.is_some() || (!silent.is_empty() && is_recent) {
             return (self.is_rebuilding && is_recent).then_some(ShardNews::Rebuilding);
@@ -192,29 +195,30 @@ impl Candidate {
                 return Some(copies.map(|theirs| theirs.log.last()).max().unwrap_or_default());
             }
         };
-        let answered = |replica: &Replica| self.testimonies.get(&replica.member);
+        let answered = |Replica { member, .. }: &Replica| {
+            self.testimonies.get(member).map(Testimony::witness).or(self.relayed.get(member).copied())
+        };
         let witness = |replica: &Replica| {
-            answered(replica).filter(|testimony| {
-                let took_part =
-                    testimony.disk == replica.disk && testimony.log.last() >= old.activation.start;
+            answered(replica).filter(|witness| {
+                let took_part = witness.disk == replica.disk && witness.last >= old.activation.start;
                 took_part || !Guard::WitnessReachesActivation.holds()
             })
         };
         let have_all_answered = old.epoch.replicas.iter().all(|replica| answered(replica).is_some());
-        let witnesses: Vec<&Testimony> = old.epoch.replicas.iter().filter_map(witness).collect();
+        let witnesses: Vec<Witness> = old.epoch.replicas.iter().filter_map(witness).collect();
         let is_awaited = |replica: &Replica| {
             answered(replica).is_none() && routing.peer(replica.member).is_some_and(|peer| !peer.lost)
         };
         let awaits_third = old.epoch.replicas.iter().any(is_awaited) && Guard::ThirdWitnessIsAwaited.holds();
         // A disk with no mark may be an old copy, so such a witness needs a second. Both may be, so the third is heard
-        // too, until it is given up for lost. An epoch that took no writes needs only one: reaching its first entry
+        // too, unless a person gives it up. An epoch that took no writes needs only one: reaching its first entry
         // proves that a log has them all.
         let enough = witnesses.iter().any(|witness| witness.unbroken)
             || (witnesses.len() >= 2 && !awaits_third)
             || !old.epoch.takes_writes()
             || (have_all_answered && !Guard::SoleWitnessWaits.holds())
             || !Guard::TwoRestartedWitnesses.holds();
-        witnesses.iter().map(|witness| witness.log.last()).max().filter(|_| enough)
+        witnesses.iter().map(|witness| witness.last).max().filter(|_| enough)
     }
 
     fn decision(&self) -> Option<Decision> {

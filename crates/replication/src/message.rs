@@ -1,5 +1,6 @@
 //! What the holders of a shard say to each other.
 
+use ebb_protocol::control::Witness;
 use ebb_protocol::log::{Entry, LogShape, Position};
 use ebb_protocol::map::Activation;
 use ebb_protocol::sharding::Depth;
@@ -128,6 +129,10 @@ pub(crate) struct Testimony {
 }
 
 impl Testimony {
+    pub fn witness(&self) -> Witness {
+        Witness { disk: self.disk, last: self.log.last(), unbroken: self.unbroken }
+    }
+
     pub fn has_no_data(&self) -> bool {
         self.log.last() == Position::default()
     }

@@ -213,6 +213,10 @@ impl<S: Store, O: Operation> Node<S, O> {
                     self.shards.touch(shard).prove(&mut self.local, epoch, nonce);
                 }
             }
+            Order::Seal { shard, epoch } => self.shards.touch(shard).seal(&mut self.local, epoch),
+            Order::Sealed { shard, epoch, member, witness } => {
+                self.shards.touch(shard).hear_witness(epoch, member, witness)
+            }
             Order::Ping { round } => self.local.outputs.push(Output::Report(Report::Pong(self.pong(round)))),
             Order::Pace(pace) if pace.is_paused != self.local.is_paused => {
                 self.local.is_paused = pace.is_paused;

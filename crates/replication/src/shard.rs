@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use ebb_protocol::control::ShardNews;
+use ebb_protocol::control::{ShardNews, Witness};
 use ebb_protocol::copy::{CopyFailure, CopyReport, FilesWanted};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
@@ -320,6 +320,24 @@ impl<O: Operation> Shard<O> {
                 answer => leader.receive(local, from, boot, answer),
             },
             _ => {}
+        }
+    }
+
+    /// For a proposed primary that can reach this replica only through the coordinators.
+    pub fn seal<S: Store>(&mut self, local: &mut Local<S, O::Reply>, epoch: EpochNumber) {
+        let is_proposed = self.record.proposed.as_ref().is_some_and(|it| it.epoch.number == epoch);
+        let me = self.record.active.as_ref().and_then(|active| active.epoch.replica(local.me)).copied();
+        if let Some(me) = me.filter(|_| is_proposed && self.promise(local, epoch)) {
+            let witness = local.testimony(self.id, Some(me.boot)).witness();
+            local.report(Term { shard: self.id, epoch }, ShardNews::Sealed(witness));
+        }
+    }
+
+    pub fn hear_witness(&mut self, epoch: EpochNumber, member: MemberId, witness: Witness) {
+        if let Role::Candidate(candidate) = &mut self.role
+            && candidate.term.epoch == epoch
+        {
+            candidate.relayed.insert(member, witness);
         }
     }
 

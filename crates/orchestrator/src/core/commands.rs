@@ -7,7 +7,7 @@ use ebb_api::{
     Preview, Result, Volume,
 };
 
-use ebb_protocol::{capacity::Claims, guard::Guard};
+use ebb_protocol::{MemberId, capacity::Claims, guard::Guard};
 
 use super::{Observations, Transaction, specs::Asker};
 use crate::lookup;
@@ -251,11 +251,34 @@ impl Transaction<'_> {
         }
         let hosts = std::slice::from_ref(&name);
         self.edit_hosts(hosts, |host| host.forgotten = true)?;
-        let outcome = self.replan(hosts, &format!("forget {name}"), asker)?;
+        let mut outcome = self.replan(hosts, &format!("forget {name}"), asker)?;
+        outcome.warnings.extend(self.keep_needed_volumes(&name, asker)?);
         self.drop_emptied_hosts();
         self.warn(None, "HostForgotten", format!("host {name}, by {}", asker.by));
         let verb = if dry_run { "would forget" } else { "forgot" };
         Ok(Outcome { messages: vec![format!("{verb} {name}")], ..outcome })
+    }
+
+    /// A shard that still names a member of a forgotten host goes on without its word, so that member may be the only
+    /// one with the latest writes.
+    fn keep_needed_volumes(&mut self, host: &str, asker: Asker) -> Result<Vec<String>> {
+        let mut warnings = Vec::new();
+        for cluster in clusters_on(self.objects(), &[host.to_owned()]) {
+            let is_needed = |member: &MemberId| {
+                let seen = asker.observed.get(&cluster);
+                seen.is_none_or(|seen| seen.members.iter().any(|it| it.spec.id == *member && it.replicas > 0))
+            };
+            let volumes = self.volumes_on(host).filter(|volume| volume.cluster == cluster);
+            let members = BTreeSet::from_iter(volumes.map(|volume| volume.member).filter(is_needed));
+            if !members.is_empty() && lookup::cluster(self.objects(), &cluster).is_ok() {
+                self.keep_volumes(&cluster, &members, false)?;
+                warnings.push(format!(
+                    "shards of {cluster} that wait for {host} go on from their other two replicas, which loses writes \
+                     if both disks are old copies; if the host returns, its volumes are set aside, not deleted"
+                ));
+            }
+        }
+        Ok(warnings)
     }
 
     fn maintain(&mut self, hosts: &[String], duration: Duration, asker: Asker) -> Result<Outcome> {
