@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A rollout of `retire c-1` is cancelled before it comes to `db`. Later, another rollout is to resize `db` and one more.
 
 That rollout has nothing to do with c-1. It must end, or else halt and name the cause, as it does for a cluster that

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A rollout is to shrink `first` and then `db`. While `db` waits for its turn, a person grows it. The rollout is
 then cancelled.
 

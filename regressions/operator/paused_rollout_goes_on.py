@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A rollout changes `db` and is then to create `second`. It is paused while `db` soaks.
 
 docs/rollouts.md: `ebb pause rollout-1` holds everything. So `second` must not be created before a resume.

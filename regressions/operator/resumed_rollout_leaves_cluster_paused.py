@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A rollout shrinks `db` and then `second`. It is paused while `db` soaks, and resumed after the soak has run out.
 
 docs/rollouts.md: `ebb pause rollout-1` holds everything, and `ebb resume rollout-1` goes on. So after the resume no

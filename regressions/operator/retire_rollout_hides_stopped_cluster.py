@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Three hosts in three zones are retired by a rollout, while a stopped cluster has volumes on them.
 
 After `ebb retire` and `ebb wait --all` no volume may be left on the hosts, or else one of the two must name the

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A rollout is to shrink three clusters, with `--drain-rate auto`. While two of them wait for their turn, a person
 caps the drain rate of `db`, and asks that `kept` stay at its present size.
 

@@ -36,6 +36,12 @@ pub struct Resize {
     pub volume_size: Option<Size>,
 }
 
+impl From<Scale> for Resize {
+    fn from(Scale { members, zones, coordinator_zones, drain_rate, volume_size }: Scale) -> Self {
+        Resize { members: Some(members), zones, coordinator_zones, drain_rate, volume_size }
+    }
+}
+
 impl Resize {
     /// The number of members that it asks for, if it does.
     pub fn size(&self) -> Option<u32> {

@@ -242,9 +242,7 @@ impl Objects {
                 .volumes_of(name)
                 .filter_map(|(id, _)| Some((id, self.newest_record(cluster.id, id)?.clone())))
                 .collect(),
-            turn: self
-                .step_of(name)
-                .map(|(rollout, step)| Turn { rollout: self.summary_of(rollout), stage: step.stage }),
+            turn: self.step_of(name).map(|(rollout, step)| step.turn(self.summary_of(rollout))),
             cluster,
         }
     }

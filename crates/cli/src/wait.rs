@@ -4,7 +4,9 @@ use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use ebb_api::{Client, Period, RolloutRow, RolloutState, RolloutSummary, Selection, Status, StepStage};
+use ebb_api::{
+    Client, Period, RolloutRow, RolloutState, RolloutSummary, Selection, Status, StepStage, VolumeRow,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::output::{Format, Progress};
@@ -114,7 +116,22 @@ pub async fn run(client: &Client, clusters: Selection, limit: Option<Period>, fo
     );
     // A failure says more than a wait that ran out of time.
     failures.sort_by_key(|failure| failure.is::<TimedOut>());
-    failures.into_iter().next().map_or(printed, Err)
+    failures.into_iter().next().map_or(printed, Err)?;
+    if clusters == Selection::All { check_stopped_clusters(client).await } else { Ok(()) }
+}
+
+/// People switch retired hosts off once `wait --all` has returned, and nothing moves a stopped cluster's volumes.
+async fn check_stopped_clusters(client: &Client) -> Result<()> {
+    let (running, hosts) = (client.select(Selection::All).await?, client.hosts().await?);
+    let is_left_behind = |volume: &&VolumeRow| {
+        !running.contains(&volume.cluster) && hosts.iter().any(|it| it.name == volume.host && it.retiring)
+    };
+    if let Some(VolumeRow { cluster, host, .. }) = client.volumes().await?.iter().find(is_left_behind) {
+        bail!(
+            "{cluster} is stopped, so its volumes can't leave {host}, which is retiring; apply its spec to move them"
+        );
+    }
+    Ok(())
 }
 
 /// Waits until no rollout has work left on the selected clusters, and returns their names. A cluster that is named

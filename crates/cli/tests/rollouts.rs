@@ -138,6 +138,15 @@ fn the_printed_specs_change_nothing_and_a_stale_file_is_refused() {
 }
 
 #[test]
+fn a_stopped_clusters_volumes_on_a_retiring_host_fail_the_wait() {
+    let ebb = fleet(&["c1", "archive"]);
+    ebb.ok("delete cluster archive");
+    ebb.ok("wait --all --timeout 120s");
+    ebb.ok("retire a-1 --at-once 1");
+    assert!(ebb.fails(1, "wait --all --timeout 120s").contains("archive is stopped"));
+}
+
+#[test]
 fn at_a_terminal_removing_over_half_of_a_cluster_needs_a_yes() {
     let ebb = Ebb::up_with("a=1,b=1,c=1");
     ebb.create("db", "members: 9, coordinators: 3, shards: 4");

@@ -357,6 +357,7 @@ impl Service {
             leaderless: &self.observer.leaderless(snapshot.cluster.id),
             is_unconfirmed: evidence == Evidence::Heartbeats,
             age,
+            overlooks_retiring_hosts: false,
         };
         let status = ebb_plan::status_with(&snapshot, observed, hindsight, jiff::Timestamp::now());
         Ok(Status { version, ..status })

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use ebb_api::{Admission, ClusterSpec, Error, Layout, Preview, Result, Scale, Snapshot};
+use ebb_api::{Admission, ClusterSpec, Error, Layout, Preview, Result, Revision, Scale, Snapshot};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::Observation;
 use ebb_protocol::capacity::Claims;
@@ -87,15 +87,20 @@ pub fn replace(
     admit(&world, cluster.spec.clone(), (cluster.layout.zones.clone(), None), replace, Wording::ScaleCommand)
 }
 
-/// `None` if no operation is running.
-pub fn cancel(snapshot: &Snapshot, seen: Option<&Observation>, now: Timestamp) -> Result<Option<Admission>> {
+/// Returns to an earlier spec, with these members still to be replaced.
+pub fn go_back(
+    snapshot: &Snapshot,
+    seen: Option<&Observation>,
+    origin: Revision,
+    replace: BTreeSet<MemberId>,
+    now: Timestamp,
+) -> Result<Admission> {
     let world = World::new(snapshot, seen, now);
-    let Some(origin) = world.cluster.requests.origin.clone() else { return Ok(None) };
     let mut admission = admit(
         &world,
         ClusterSpec { shards: crate::shards::after_cancel(&world, origin.spec.shards), ..origin.spec },
         (origin.layout.zones, origin.layout.scaled_from),
-        BTreeSet::new(),
+        replace,
         Wording::ScaleCommand,
     )?;
     let retiring = world.members().filter_map(|member| member.host).filter(|host| host.retiring);
@@ -107,7 +112,7 @@ pub fn cancel(snapshot: &Snapshot, seen: Option<&Observation>, now: Timestamp) -
             .warnings
             .push(format!("a cancel doesn't lift a retirement; `ebb retire --undo {hosts}` does"));
     }
-    Ok(Some(admission))
+    Ok(admission)
 }
 
 /// Judges a snapshot in which hosts have just been retired, forgotten or brought back. Only a retirement

@@ -54,7 +54,8 @@ pub fn judge(
     usual_micros: Option<u64>,
     now: Timestamp,
 ) -> (Verdict, Drain) {
-    let status = crate::status(snapshot, seen, now);
+    let hindsight = crate::Hindsight { overlooks_retiring_hosts: true, ..Default::default() };
+    let status = crate::status_with(snapshot, seen, hindsight, now);
     let is_restarting = snapshot.cluster.state.restart.is_some();
     let harm = seen.and_then(|seen| harm(seen, usual_micros, is_restarting));
     let cause = || status.foremost_wait().cloned().unwrap_or_default();

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_api::words::{bytes, list};
-use ebb_api::{Harm, Rollback, Safety, State};
+use ebb_api::{Harm, Rollback, Safety, State, StepStage};
 use ebb_protocol::admin::Observation;
 use ebb_protocol::{COPIES, MemberId};
 
@@ -24,7 +24,7 @@ use crate::waits::{self, Wait};
 use crate::world::World;
 
 /// Troubles that keep a cluster from being called converged, though its spec is met and no operation waits for them.
-const FAULTS: &[fn(&World) -> Vec<Wait>] = &[crate::disks::failed, retiring_hosts, blockers::harmful];
+const FAULTS: &[fn(&World) -> Vec<Wait>] = &[crate::disks::failed, blockers::harmful];
 
 pub struct Judgement {
     pub state: State,
@@ -92,6 +92,9 @@ fn waits(world: &World, plan: &Membership, hindsight: Hindsight, is_down: bool) 
             waits.push(fault);
         }
     }
+    if !hindsight.overlooks_retiring_hosts {
+        waits.extend(retiring_hosts(world));
+    }
     if waits.is_empty() {
         waits.extend(open_operation(world));
     }
@@ -121,16 +124,18 @@ fn open_operation(world: &World) -> Option<Wait> {
 }
 
 fn retiring_hosts(world: &World) -> Vec<Wait> {
-    let hosts = BTreeSet::from_iter(
-        world.members().filter(|it| it.awaits_its_turn).map(|it| it.volume.host.as_str()),
-    );
-    let (names, command) = (list(&hosts), format!("ebb retire {}", Vec::from_iter(hosts.clone()).join(" ")));
-    let wait = match &world.snapshot.turn {
-        Some(turn) => Wait::on(format!("its turn in {} to leave {names}", turn.rollout.name)),
-        None => Wait::on(format!("a new request to leave {names}, since its rollout has ended"))
-            .helped_by(command),
-    };
-    Vec::from_iter((!hosts.is_empty()).then_some(wait))
+    let turn = world.snapshot.turn.as_ref().filter(|turn| turn.stage == StepStage::Waiting);
+    let hosts = world.members().filter(|it| it.awaits_its_turn).map(|it| it.volume.host.clone());
+    let (due, stranded): (BTreeSet<_>, BTreeSet<_>) =
+        hosts.partition(|host| turn.is_some_and(|turn| turn.leaves.contains(host)));
+    let due = turn
+        .filter(|_| !due.is_empty())
+        .map(|turn| Wait::on(format!("its turn in {} to leave {}", turn.rollout.name, list(&due))));
+    let stranded = (!stranded.is_empty()).then(|| {
+        Wait::on(format!("a new request to leave {}, since its rollout has ended", list(&stranded)))
+            .helped_by(format!("ebb retire {}", Vec::from_iter(stranded).join(" ")))
+    });
+    due.into_iter().chain(stranded).collect()
 }
 
 fn old_figures(age: Duration) -> Wait {

@@ -4,7 +4,7 @@ use ebb_protocol::ClusterId;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::Metadata;
+use super::{Metadata, Revision};
 use crate::{ClusterSpec, Manifest, Period, Resize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,6 +21,9 @@ pub struct Rollout {
     pub steps: Vec<RolloutStep>,
     /// While this is set, no step starts.
     pub halt: Option<Halt>,
+    /// By a person. No step starts or ends.
+    #[serde(default)]
+    pub paused: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,6 +49,15 @@ pub struct RolloutStep {
     /// The cluster as it was when the rollout was admitted. `None` if it wasn't running.
     pub before: Option<Admitted>,
     pub stage: StepStage,
+    /// A person has asked for something else while it waited.
+    #[serde(default)]
+    pub is_overtaken: bool,
+    /// The rollout's pause has paused its cluster, and no person has since.
+    #[serde(default)]
+    pub holds_cluster: bool,
+    /// What a cancel of the rollout goes back to: the spec before the change, with what people have changed since.
+    #[serde(default)]
+    pub origin: Option<Revision>,
     pub started_at: Option<Timestamp>,
     /// The mean time of a request just before the change, if there were any.
     pub usual_micros: Option<u64>,
@@ -81,8 +93,12 @@ pub enum StepStage {
     Changing,
     Soaking,
     Done,
-    /// Cancelled, or overtaken by a later request.
+    /// Cancelled, but it keeps its place while its change is undone.
+    Undoing,
+    /// Cancelled.
     Dropped,
+    /// It gave way to a later request.
+    Skipped,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,7 +108,7 @@ pub enum RolloutState {
     Paused,
     Halted,
     Done,
-    /// It is over, and some of its clusters were left out.
+    /// It is over, and some of its steps were cancelled.
     Cancelled,
 }
 
@@ -104,7 +120,7 @@ pub struct RolloutSummary {
     pub by: String,
     pub started_at: Timestamp,
     pub state: RolloutState,
-    /// Why it is halted or paused.
+    /// Why it is halted or paused, or done without some clusters.
     pub reason: Option<String>,
     #[serde(flatten)]
     pub pace: RolloutPace,
@@ -134,16 +150,26 @@ pub struct Turn {
     #[serde(flatten)]
     pub rollout: RolloutSummary,
     pub stage: StepStage,
+    /// The retiring hosts that its step is to leave.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leaves: Vec<String>,
 }
 
 impl StepStage {
     pub fn is_open(self) -> bool {
-        !matches!(self, StepStage::Done | StepStage::Dropped)
+        !matches!(self, StepStage::Done | StepStage::Dropped | StepStage::Skipped)
     }
 
     /// It takes up one of the rollout's `at_once` places.
     pub fn is_active(self) -> bool {
-        matches!(self, StepStage::Changing | StepStage::Soaking)
+        matches!(self, StepStage::Changing | StepStage::Soaking | StepStage::Undoing)
+    }
+}
+
+impl RolloutStep {
+    pub fn turn(&self, rollout: RolloutSummary) -> Turn {
+        let leaves = if let StepChange::Vacate(hosts) = &self.change { hosts.clone() } else { Vec::new() };
+        Turn { rollout, stage: self.stage, leaves }
     }
 }
 
@@ -166,12 +192,17 @@ impl Rollout {
 
     /// `paused` is one of its open steps' clusters that is paused, if there is any.
     pub fn summary(&self, paused: Option<&str>) -> RolloutSummary {
+        let skipped = self.steps.iter().filter(|step| step.stage == StepStage::Skipped);
+        let skipped = Some(crate::words::list(skipped.map(|step| &step.cluster)))
+            .filter(|_| self.count(StepStage::Skipped) > 0)
+            .map(|names| format!("later requests stand for {names}"));
         let (state, reason) = match (&self.halt, paused) {
             _ if !self.is_open() && self.count(StepStage::Dropped) > 0 => (RolloutState::Cancelled, None),
-            _ if !self.is_open() => (RolloutState::Done, None),
+            _ if !self.is_open() => (RolloutState::Done, skipped),
             (Some(Halt { cluster, reason }), _) => {
                 (RolloutState::Halted, Some(format!("{cluster}: {reason}")))
             }
+            _ if self.paused => (RolloutState::Paused, Some(format!("until `ebb resume {}`", self.name()))),
             (None, Some(cluster)) => (RolloutState::Paused, Some(format!("{cluster} is paused"))),
             (None, None) => (RolloutState::Running, None),
         };
@@ -211,8 +242,8 @@ impl Rollout {
 
     /// Steps that have started tell more than the estimate at admission did.
     fn expected_seconds(&self, step: &RolloutStep) -> f64 {
-        let started =
-            || self.steps.iter().filter(|it| it.started_at.is_some() && it.stage != StepStage::Dropped);
+        let is_cancelled = |step: &RolloutStep| matches!(step.stage, StepStage::Undoing | StepStage::Dropped);
+        let started = || self.steps.iter().filter(|it| it.started_at.is_some() && !is_cancelled(it));
         let seconds: f64 = started().map(|it| it.seconds).sum();
         match (started().count(), started().map(|it| it.bytes).sum::<u64>()) {
             (0, _) => step.seconds,

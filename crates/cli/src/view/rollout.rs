@@ -47,6 +47,7 @@ pub fn turn(turn: &Turn) -> Vec<String> {
     let place = match turn.stage {
         StepStage::Waiting => "this cluster waits for its turn",
         StepStage::Soaking => "this cluster is being watched before the next one starts",
+        StepStage::Undoing => "this cluster's change is being undone before the next one starts",
         _ => "it is this cluster's turn",
     };
     vec![line(&turn.rollout), place.into()]

@@ -171,7 +171,7 @@ fn a_waiting_change_gives_way_to_a_later_request_and_waits_after_an_old_store() 
     let mut model = waiting();
     model.ask(scale(12));
     model.converge();
-    assert_eq!((model.members().len(), rollout(&model).state), (12, RolloutState::Cancelled));
+    assert_eq!((model.members().len(), rollout(&model).state), (12, RolloutState::Done));
 
     let mut model = waiting();
     let before_the_cancel = model.saved.len();

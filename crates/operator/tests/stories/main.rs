@@ -7,6 +7,7 @@ mod crashes;
 mod guards;
 mod hosts;
 mod requests;
+mod rollouts;
 mod sizes;
 mod status;
 

@@ -48,11 +48,11 @@ fn clusters_near(objects: &Objects, hosts: &[String]) -> BTreeSet<String> {
     needing.chain(clusters_on(objects, hosts)).collect()
 }
 
-fn judged(clusters: Vec<Preview>) -> Outcome {
+pub(super) fn judged(clusters: Vec<Preview>) -> Outcome {
     Outcome { clusters, ..Default::default() }
 }
 
-fn said(message: String) -> Outcome {
+pub(super) fn said(message: String) -> Outcome {
     Outcome { messages: vec![message], ..Default::default() }
 }
 
@@ -76,7 +76,8 @@ impl Transaction<'_> {
             self.check_ready_for_requests()?;
         }
         let by: String = by.chars().filter(|c| !c.is_control()).take(100).collect();
-        let outcome = self.obey(command, dry_run, Asker { by: &by, observed, is_forced: false })?;
+        let outcome =
+            self.obey(command, dry_run, Asker { by: &by, observed, is_forced: false, is_rollout: false })?;
         Ok(Outcome { dry_run, ..outcome })
     }
 
@@ -91,7 +92,7 @@ impl Transaction<'_> {
                     manifests.into_iter().map(|manifest| self.apply(manifest, if_generation, asker));
                 judged(applied.collect::<Result<_>>()?)
             }
-            Command::Scale { cluster, scale } => judged(vec![self.scale(&cluster, &scale, asker)?]),
+            Command::Scale { cluster, scale } => judged(vec![self.scale(&cluster, &scale.into(), asker)?]),
             Command::Replace { cluster, members } => judged(vec![self.replace(&cluster, &members, asker)?]),
             Command::Cancel { cluster } => self.cancel_everything(&cluster, asker)?,
             Command::Pause { cluster, paused } => self.pause(&cluster, paused, by)?,
@@ -114,18 +115,8 @@ impl Transaction<'_> {
         })
     }
 
-    /// To resume a cluster also lifts the halt of its rollout, and of its change of config.
-    pub(super) fn pause(&mut self, name: &str, paused: bool, by: &str) -> Result<Outcome> {
-        let mut messages = Vec::from_iter(if paused { None } else { self.resume_rollout(name, by) });
-        // A rollout may have yet to create it.
-        if lookup::running_cluster(self.objects(), name).is_ok() || self.objects().step_of(name).is_none() {
-            messages.extend(self.set_paused(name, paused, by)?.messages);
-        }
-        Ok(Outcome { messages, ..Default::default() })
-    }
-
-    fn set_paused(&mut self, name: &str, paused: bool, by: &str) -> Result<Outcome> {
-        let mut cluster = lookup::running_cluster(self.objects(), name)?.clone();
+    pub(super) fn set_paused(&mut self, name: &str, paused: bool, by: &str) -> Result<String> {
+        let mut cluster = lookup::cluster(self.objects(), name)?.clone();
         let (reason, state) = if paused { ("Paused", "paused") } else { ("Resumed", "running") };
         cluster.requests.pause_unchecked = false;
         if std::mem::replace(&mut cluster.requests.paused, paused) == paused {
@@ -134,12 +125,12 @@ impl Transaction<'_> {
             if self.objects().clusters[name] != cluster {
                 self.put_cluster(cluster);
             }
-            return Ok(said(format!("{name} is already {state}")));
+            return Ok(format!("{name} is already {state}"));
         }
         cluster.requests.pause_history.note_edit(self.core.run);
         self.notice(Some(name), reason, format!("by {by}"));
         self.put_cluster(cluster);
-        Ok(said(format!("{name} is {state}")))
+        Ok(format!("{name} is {state}"))
     }
 
     pub(super) fn edit_hosts(&mut self, names: &[String], edit: impl Fn(&mut Host)) -> Result<()> {
@@ -222,6 +213,7 @@ impl Transaction<'_> {
         asker: Asker,
     ) -> Result<Outcome> {
         self.edit_hosts(hosts, |host| host.retiring = !undo)?;
+        self.note_retired(hosts);
         let waits = |cluster: &&Cluster| hosts.iter().any(|host| cluster.requests.stays_on.contains(host));
         for mut cluster in Vec::from_iter(self.objects().clusters.values().filter(waits).cloned()) {
             cluster.requests.stays_on.retain(|host| !hosts.contains(host));
@@ -348,6 +340,7 @@ impl Transaction<'_> {
                 "stopped {name} and kept its {kept} volumes; applying its spec again brings the data back"
             )
         };
+        self.note_deleted(name);
         self.warn(Some(name), "ClusterDeleted", format!("{message} (by {by})"));
         Ok(said(message))
     }

@@ -6,10 +6,11 @@
 use std::collections::BTreeMap;
 
 use ebb_api::{
-    Action, Admitted, Change, Command, Effect, Error, HostPreview, Objects, Outcome, Preview, Resize, Result,
+    Action, Admitted, Change, Command, Effect, Error, HostPreview, Objects, Outcome, Preview, Result,
     Rollout, RolloutPace, RolloutPreview, RolloutStep, Selection, StepChange, StepStage,
 };
 
+use super::commands::{judged, said};
 use super::{Transaction, specs::Asker};
 use crate::lookup;
 
@@ -23,7 +24,7 @@ pub fn select(objects: &Objects, selection: &Selection) -> Result<Vec<String>> {
     match selection {
         Selection::Named(given) => {
             for name in given {
-                match objects.rollouts.get(name).filter(|_| !objects.clusters.contains_key(name)) {
+                match rollout_named(objects, name) {
                     Some(rollout) => names.extend(rollout.open_steps().map(|step| step.cluster.clone())),
                     None if objects.step_of(name).is_some() => names.push(name.clone()),
                     None => names.push(lookup::cluster(objects, name)?.name().into()),
@@ -48,6 +49,10 @@ pub fn select(objects: &Objects, selection: &Selection) -> Result<Vec<String>> {
     let mut seen = std::collections::BTreeSet::new();
     names.retain(|name| seen.insert(name.clone()));
     Ok(names)
+}
+
+fn rollout_named<'a>(objects: &'a Objects, name: &str) -> Option<&'a Rollout> {
+    objects.rollouts.get(name).filter(|_| !objects.clusters.contains_key(name))
 }
 
 /// A term that isn't understood is an error, since ignoring it would select too much.
@@ -77,17 +82,44 @@ impl Transaction<'_> {
         action: &Action,
         asker: Asker,
     ) -> Result<Outcome> {
-        let mut all = Outcome::default();
-        for name in select(self.objects(), clusters)? {
-            let outcome = match action {
-                Action::Cancel => self.cancel_everything(&name, asker)?,
-                Action::Scale(resize) => {
-                    Outcome { clusters: vec![self.resize(&name, resize, asker)?], ..Default::default() }
-                }
-                Action::Pause | Action::Resume => self.pause(&name, *action == Action::Pause, asker.by)?,
+        let (mut outcomes, mut clusters) = (Vec::new(), clusters.clone());
+        let steered = match &mut clusters {
+            _ if matches!(action, Action::Scale(_)) => Vec::new(),
+            Selection::Named(given) => {
+                given.extract_if(.., |name| rollout_named(self.objects(), name).is_some()).collect()
+            }
+            Selection::All => self.objects().rollouts.keys().cloned().collect(),
+            Selection::Labelled(_) => Vec::new(),
+        };
+        let (names, is_all) = (select(self.objects(), &clusters)?, clusters == Selection::All);
+        for name in steered {
+            let Some(rollout) = self.objects().rollouts.get(&name).filter(|it| it.is_open()).cloned() else {
+                continue;
             };
+            outcomes.push(match action {
+                // With `--all` the person acts on each cluster too, so those pauses aren't the rollout's.
+                Action::Pause if is_all => said(self.hold_rollout(rollout, asker.by)),
+                Action::Resume if is_all => {
+                    Outcome { warnings: Vec::new(), ..self.resume_rollout(rollout, asker.by)? }
+                }
+                _ if is_all => continue,
+                Action::Pause => self.pause_rollout(rollout, asker.by)?,
+                Action::Resume => self.resume_rollout(rollout, asker.by)?,
+                _ => self.cancel_rollout(rollout, asker)?,
+            });
+        }
+        for name in names {
+            outcomes.push(match action {
+                Action::Cancel => self.cancel_everything(&name, asker)?,
+                Action::Scale(resize) => judged(vec![self.scale(&name, resize, asker)?]),
+                Action::Pause | Action::Resume => self.pause(&name, *action == Action::Pause, asker.by)?,
+            });
+        }
+        let mut all = Outcome::default();
+        for outcome in outcomes {
             all.clusters.extend(outcome.clusters);
             all.messages.extend(outcome.messages);
+            all.warnings.extend(outcome.warnings);
         }
         if all == Outcome::default() {
             all.messages.push("no cluster is selected, so there is nothing to do".into());
@@ -95,16 +127,11 @@ impl Transaction<'_> {
         Ok(all)
     }
 
-    fn resize(&mut self, name: &str, resize: &Resize, asker: Asker) -> Result<Preview> {
-        let scale = resize.of(&lookup::running_cluster(self.objects(), name)?.spec);
-        self.scale(name, &scale, asker)
-    }
-
     /// Makes one step's change.
     pub(super) fn carry_out(&mut self, name: &str, change: &StepChange, asker: Asker) -> Result<Preview> {
         match change {
             StepChange::Apply(manifest) => self.apply((**manifest).clone(), None, asker),
-            StepChange::Scale(resize) => self.resize(name, resize, asker),
+            StepChange::Scale(resize) => self.scale(name, resize, asker),
             StepChange::Vacate(hosts) => {
                 let mut cluster = lookup::running_cluster(self.objects(), name)?.clone();
                 cluster.requests.stays_on.retain(|host| !hosts.contains(host));
@@ -125,7 +152,8 @@ impl Transaction<'_> {
         if pace.at_once == 0 {
             return Err(Error::invalid("--at-once must be 1 or more"));
         }
-        let (what, changes) = self.changes_of(command, asker)?;
+        let mut warnings = Vec::new();
+        let (what, changes) = self.changes_of(command, asker, &mut warnings)?;
         let previews = self.rehearse(|rehearsal| rehearsal.roll_through(&changes, pace, asker))?;
         let mut steps = Vec::new();
         for ((cluster, change), preview) in changes.into_iter().zip(&previews) {
@@ -152,6 +180,9 @@ impl Transaction<'_> {
                 change,
                 before,
                 stage: StepStage::Waiting,
+                is_overtaken: false,
+                holds_cluster: false,
+                origin: None,
                 started_at: None,
                 usual_micros: None,
                 bytes,
@@ -162,11 +193,16 @@ impl Transaction<'_> {
         }
         let rollout =
             (!steps.is_empty()).then(|| self.create_rollout(what, pace, steps, &previews, asker.by).into());
-        Ok(Outcome { clusters: previews, rollout, ..Default::default() })
+        Ok(Outcome { clusters: previews, rollout, warnings, ..Default::default() })
     }
 
     /// What the command asks of each cluster. Hosts are marked as retiring at once, so that they get no new members.
-    fn changes_of(&mut self, command: Command, asker: Asker) -> Result<(String, Vec<(String, StepChange)>)> {
+    fn changes_of(
+        &mut self,
+        command: Command,
+        asker: Asker,
+        warnings: &mut Vec<String>,
+    ) -> Result<(String, Vec<(String, StepChange)>)> {
         Ok(match command {
             Command::Apply { manifests, if_generation } => {
                 for manifest in &manifests {
@@ -182,8 +218,9 @@ impl Transaction<'_> {
                 (what, names.map(|name| (name, StepChange::Scale(resize.clone()))).collect())
             }
             Command::Retire { hosts, undo: false } => {
-                let moving =
-                    self.rehearse(|rehearsal| rehearsal.retire(&hosts, false, false, asker))?.clusters;
+                let Outcome { clusters: moving, warnings: stopped, .. } =
+                    self.rehearse(|rehearsal| rehearsal.retire(&hosts, false, false, asker))?;
+                *warnings = stopped;
                 self.edit_hosts(&hosts, |host| host.retiring = true)?;
                 for preview in &moving {
                     let mut cluster = self.objects().clusters[&preview.name].clone();
@@ -255,7 +292,8 @@ impl Transaction<'_> {
             self.change(Change::Rollout(name, None));
         }
         let metadata = self.new_metadata(&format!("rollout-{number}"));
-        let rollout = Rollout { metadata, number, what, by: by.into(), pace, steps, halt: None };
+        let rollout =
+            Rollout { metadata, number, what, by: by.into(), pace, steps, halt: None, paused: false };
         let summary = rollout.summary(None);
         let (name, what, total) = (&summary.name, &summary.what, summary.total);
         let message = format!("{name}: {what} in {total} clusters, {} at a time, by {by}", pace.at_once);

@@ -22,6 +22,7 @@ mod recovery;
 mod rollouts;
 mod saved;
 mod specs;
+mod steering;
 mod transaction;
 
 use std::{

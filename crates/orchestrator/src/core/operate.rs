@@ -123,7 +123,10 @@ impl Transaction<'_> {
                 cluster.state.rollback =
                     Some(Rollback { from_generation, to_generation, reason, at: self.now.wall });
             }
-            Write::Finish => (cluster.requests.origin, cluster.requests.claims) = Default::default(),
+            Write::Finish => {
+                (cluster.requests.origin, cluster.requests.claims) = Default::default();
+                self.note_settled(cluster);
+            }
             Write::ConfirmAdoption => cluster.requests.adopted = false,
             Write::CheckPause { paused } => {
                 cluster.requests.pause_unchecked = false;

@@ -11,7 +11,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use ebb_api::{
-    Drain, Halt, Objects, Outcome, Result, Rollout, RolloutState, RolloutStep, StepChange, StepStage,
+    Cluster, Drain, Halt, Objects, Result, Rollout, RolloutState, RolloutStep, StepChange, StepStage,
 };
 use ebb_plan::gate::{self, Verdict};
 use ebb_protocol::{Time, guard::Guard};
@@ -40,6 +40,8 @@ pub(super) struct Streak {
 struct Look {
     is_converged: bool,
     is_troubled: bool,
+    /// Its trouble has lasted.
+    has_failed: bool,
     well_for: Duration,
     /// `None` unless it is time to store it.
     drain: Option<Drain>,
@@ -102,6 +104,14 @@ impl Transaction<'_> {
             let look = self.look(rollout, index, observed);
             is_well &= !look.is_troubled;
             let step = &mut rollout.steps[index];
+            if step.stage == StepStage::Undoing {
+                // A person has left it out, perhaps because it is broken, so it halts nothing.
+                if look.is_converged || look.has_failed {
+                    step.stage = StepStage::Dropped;
+                    self.core.streaks.remove(&step.cluster);
+                }
+                continue;
+            }
             let taken =
                 step.started_at.map_or(0.0, |at| self.now.wall.duration_since(at).as_secs_f64().max(0.0));
             match (step.stage, look.drain) {
@@ -116,7 +126,7 @@ impl Transaction<'_> {
                 (_, Some(_)) => step.seconds_left = soak.saturating_sub(look.well_for).as_secs_f64(),
                 (_, None) => {}
             }
-            if look.is_converged && look.well_for >= soak {
+            if look.is_converged && look.well_for >= soak && !rollout.paused {
                 (step.stage, step.seconds_left) = (StepStage::Done, 0.0);
                 self.core.streaks.remove(&step.cluster);
             }
@@ -131,11 +141,8 @@ impl Transaction<'_> {
         {
             let RolloutStep { cluster, change, before, .. } = rollout.steps[index].clone();
             if self.is_overtaken(&rollout.steps[index]) {
-                rollout.steps[index].stage = StepStage::Dropped;
-                let message = format!(
-                    "left out of {}, because its spec was changed after that was admitted",
-                    rollout.name()
-                );
+                rollout.steps[index].stage = StepStage::Skipped;
+                let message = format!("left out of {}, because a later request stands", rollout.name());
                 self.warn(Some(&cluster), "RolloutSkipped", message);
                 continue;
             }
@@ -143,12 +150,15 @@ impl Transaction<'_> {
                 return;
             }
             let by = format!("{} ({})", rollout.by, rollout.name());
-            let asker = Asker { by: &by, observed, is_forced: true };
+            let asker = Asker { by: &by, observed, is_forced: true, is_rollout: true };
+            let revision = |objects: &Objects| objects.clusters.get(&cluster).map(Cluster::revision);
+            let origin = revision(self.objects());
             match self.attempt(|attempt| attempt.carry_out(&cluster, &change, asker)) {
                 Ok(preview) => {
                     let step = &mut rollout.steps[index];
                     (step.stage, step.started_at) = (StepStage::Changing, Some(self.now.wall));
                     (step.bytes, step.bytes_left) = (preview.bytes_to_move, preview.bytes_to_move);
+                    step.origin = origin.or_else(|| revision(self.objects()));
                     step.usual_micros = gate::usual_micros(observed.get(&cluster));
                     self.core.streaks.remove(&cluster);
                 }
@@ -161,6 +171,8 @@ impl Transaction<'_> {
     fn is_overtaken(&self, step: &RolloutStep) -> bool {
         let now = lookup::running_cluster(self.objects(), &step.cluster).ok();
         match (&step.before, now, &step.change) {
+            _ if step.is_overtaken => true,
+            // A store that is old, or from an earlier release, has no note of the request.
             (None, now, _) => now.is_some(),
             (Some(before), Some(now), _) if before.id != now.id => true,
             (Some(before), Some(now), StepChange::Apply(_)) => before.spec != now.spec,
@@ -204,15 +216,17 @@ impl Transaction<'_> {
         streak.troubled_for = if trouble.is_some() { streak.troubled_for + gap } else { Duration::ZERO };
         let is_due = now >= streak.noted_at + PROGRESS_INTERVAL && trouble.is_none();
         streak.noted_at = if is_due { now } else { streak.noted_at };
+        let is_troubled = trouble.is_some();
+        let failure =
+            trouble.filter(|(_, limit)| streak.troubled_for >= *limit && Guard::RolloutHalts.holds());
         let look = Look {
             is_converged,
-            is_troubled: trouble.is_some(),
+            is_troubled,
+            has_failed: failure.is_some(),
             well_for: streak.well_for,
             drain: is_due.then_some(drain),
         };
-        if let Some((why, _)) =
-            trouble.filter(|(_, limit)| streak.troubled_for >= *limit && Guard::RolloutHalts.holds())
-        {
+        if let Some((why, _)) = failure.filter(|_| rollout.steps[index].stage != StepStage::Undoing) {
             self.halt(rollout, &cluster, why);
         }
         look
@@ -225,7 +239,14 @@ impl Transaction<'_> {
         }
     }
 
-    fn save_rollout(&mut self, rollout: Rollout) {
+    pub(super) fn save_rollout(&mut self, mut rollout: Rollout) {
+        // A place is kept only from the clusters that come after.
+        if rollout.count(StepStage::Waiting) == 0 {
+            for step in rollout.steps.iter_mut().filter(|step| step.stage == StepStage::Undoing) {
+                step.stage = StepStage::Dropped;
+                self.core.streaks.remove(&step.cluster);
+            }
+        }
         assert!(
             places_taken(&rollout) <= rollout.pace.at_once as usize,
             "{} changes too many clusters at once",
@@ -240,44 +261,5 @@ impl Transaction<'_> {
             );
         }
         self.put_rollout(rollout);
-    }
-
-    /// A person resumes this cluster. That lifts the halt of its rollout, and accepts its present latency.
-    pub(super) fn resume_rollout(&mut self, cluster: &str, by: &str) -> Option<String> {
-        let mut rollout = self.objects().step_of(cluster)?.0.clone();
-        let halt = rollout.halt.take()?;
-        rollout
-            .steps
-            .iter_mut()
-            .filter(|step| step.cluster == halt.cluster)
-            .for_each(|step| step.usual_micros = None);
-        self.core.streaks.remove(&halt.cluster);
-        let message = format!("{} goes on", rollout.name());
-        self.notice(None, "RolloutResumed", format!("{message}, by {by}"));
-        self.save_rollout(rollout);
-        Some(message)
-    }
-
-    /// Takes the cluster out of its rollout, and cancels its running operation.
-    pub(super) fn cancel_everything(&mut self, name: &str, asker: Asker) -> Result<Outcome> {
-        let mut outcome = Outcome::default();
-        if let Some((rollout, step)) = self.objects().step_of(name) {
-            let (mut rollout, stage) = (rollout.clone(), step.stage);
-            let step = rollout.steps.iter_mut().find(|step| step.cluster == name).expect("it was just found");
-            step.stage = if stage == StepStage::Soaking { StepStage::Done } else { StepStage::Dropped };
-            outcome.messages.push(format!("{name} is no longer part of {}", rollout.name()));
-            self.save_rollout(rollout);
-            let Ok(mut cluster) = lookup::running_cluster(self.objects(), name).cloned() else {
-                return Ok(outcome);
-            };
-            // Its volumes' labels then reveal a store that was put back to before this.
-            cluster.requests.spec_history.note_edit(self.core.run);
-            self.put_cluster(cluster);
-        }
-        outcome.clusters.extend(self.cancel(name, asker)?);
-        if outcome == Outcome::default() {
-            outcome.messages.push(format!("nothing is running on {name}, so there is nothing to cancel"));
-        }
-        Ok(outcome)
     }
 }

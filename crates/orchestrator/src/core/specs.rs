@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_api::{
-    Admission, Asked, Change, Cluster, ClusterSpec, Effect, Error, Manifest, Metadata, Preview, Result,
-    Revision, Scale, Secret, Snapshot, member_name,
+    Admission, Asked, Change, Cluster, ClusterSpec, Effect, Error, Manifest, Metadata, Preview, Resize,
+    Result, Revision, Secret, Snapshot, member_name,
 };
 use ebb_protocol::{ClusterId, MemberId, admin::Observation};
 use rand::{Rng, distr::SampleString};
@@ -24,6 +24,8 @@ pub(super) struct Asker<'a> {
     pub observed: &'a Observations,
     /// They know that the request looks like a mistake.
     pub is_forced: bool,
+    /// It is a step of a rollout, and no person's later request.
+    pub is_rollout: bool,
 }
 
 impl Transaction<'_> {
@@ -38,7 +40,7 @@ impl Transaction<'_> {
         let name = &metadata.name;
         let known = self.objects().clusters.get(name).cloned();
         let mut cluster = known.unwrap_or_else(|| self.new_cluster(name, &spec));
-        let generation = cluster.metadata.generation;
+        let (generation, labelled) = (cluster.metadata.generation, cluster.metadata.clone());
         self.check_generation(name, if_generation)?;
         (cluster.metadata.labels, cluster.metadata.annotations) = (metadata.labels, metadata.annotations);
         let (mut snapshot, observed) = self.view(cluster, asker);
@@ -50,7 +52,14 @@ impl Transaction<'_> {
             ebb_plan::scaled_away_after(&snapshot.cluster, &admission, asker.is_forced);
         let what =
             if generation == 0 { format!("create with {} members", spec.members) } else { "apply".into() };
-        Ok(self.accept(snapshot.cluster, admission, what, asker))
+        let relabelled = snapshot.cluster.metadata.clone();
+        let mut preview = self.accept(snapshot.cluster, admission, what, asker);
+        if preview.effect == Effect::Unchanged && preview.generation > generation {
+            self.note_relabelled(&labelled, &relabelled);
+        } else {
+            preview.warnings.extend(self.note_asked(name, None, asker));
+        }
+        Ok(preview)
     }
 
     pub(super) fn check_generation(&self, name: &str, expected: Option<u64>) -> Result<()> {
@@ -62,8 +71,9 @@ impl Transaction<'_> {
         })
     }
 
-    pub(super) fn scale(&mut self, name: &str, scale: &Scale, asker: Asker) -> Result<Preview> {
+    pub(super) fn scale(&mut self, name: &str, resize: &Resize, asker: Asker) -> Result<Preview> {
         let cluster = lookup::running_cluster(self.objects(), name)?.clone();
+        let scale = &resize.of(&cluster.spec);
         let (Snapshot { mut cluster, .. }, admission) = {
             let (snapshot, observed) = self.view(cluster, asker);
             let admission = ebb_plan::scale(&snapshot, observed, scale, self.now.wall)?;
@@ -75,7 +85,10 @@ impl Transaction<'_> {
             // The first is the one that was applied.
             replaced.drain(1..replaced.len().saturating_sub(SCALED_SPECS_KEPT) + 1);
         }
-        Ok(self.accept(cluster, admission, format!("scale to {} members", scale.members), asker))
+        let mut preview =
+            self.accept(cluster, admission, format!("scale to {} members", scale.members), asker);
+        preview.warnings.extend(self.note_asked(name, Some(resize), asker));
+        Ok(preview)
     }
 
     pub(super) fn replace(&mut self, name: &str, members: &[String], asker: Asker) -> Result<Preview> {
@@ -90,9 +103,21 @@ impl Transaction<'_> {
 
     /// `None` if nothing is running.
     pub(super) fn cancel(&mut self, name: &str, asker: Asker) -> Result<Option<Preview>> {
-        let (snapshot, observed) = self.view(lookup::running_cluster(self.objects(), name)?.clone(), asker);
-        let admission = ebb_plan::cancel(&snapshot, observed, self.now.wall)?;
-        Ok(admission.map(|admission| self.accept(snapshot.cluster, admission, "cancel".into(), asker)))
+        let cluster = lookup::running_cluster(self.objects(), name)?.clone();
+        let origin = cluster.requests.origin.clone();
+        origin.map(|origin| self.go_back(cluster, origin, BTreeSet::new(), asker)).transpose()
+    }
+
+    pub(super) fn go_back(
+        &mut self,
+        cluster: Cluster,
+        origin: Revision,
+        replace: BTreeSet<MemberId>,
+        asker: Asker,
+    ) -> Result<Preview> {
+        let (snapshot, observed) = self.view(cluster, asker);
+        let admission = ebb_plan::go_back(&snapshot, observed, origin, replace, self.now.wall)?;
+        Ok(self.accept(snapshot.cluster, admission, "cancel".into(), asker))
     }
 
     pub(super) fn view<'a>(&self, cluster: Cluster, asker: Asker<'a>) -> (Snapshot, Option<&'a Observation>) {
@@ -140,6 +165,11 @@ impl Transaction<'_> {
         // Asking for the restored spec accepts the rollback, which `wait` would otherwise go on reporting.
         cluster.state.rollback = None;
         let (name, generation) = (cluster.name().to_owned(), cluster.metadata.generation);
+        if effect == Effect::Created {
+            self.note_settled(&cluster);
+        } else {
+            self.note_revised(&name, &before, &cluster.revision());
+        }
         if effect != Effect::Unchanged {
             cluster.requests.claims = claims;
             let what = if what == "apply" { format!("apply generation {generation}") } else { what };

@@ -1,0 +1,226 @@
+//! A rollout has its own pause, and never overrides or undoes a person's request.
+
+use std::time::Duration;
+
+use ebb_api::{
+    Action, Cluster, Command, Manifest, Period, Resize, RolloutPace, RolloutState, Selection, Stage,
+    StepStage,
+};
+
+use crate::model::*;
+
+const ROLLOUT: &str = "rollout-1";
+/// Its turn comes before that of [`NAME`].
+const FIRST: &str = "a";
+
+fn fleet() -> Model {
+    let mut model = Model::cluster("members: 10, shards: 256");
+    model.ask(files(&[FIRST], "members: 10, shards: 256"));
+    settle(&mut model);
+    model
+}
+
+fn settle(model: &mut Model) {
+    let is_over = |model: &Model| model.core.objects().rollouts.values().all(|it| !it.is_open());
+    model.run_until("the end", |model| is_over(model) && model.statuses().all(|it| it.converged));
+}
+
+fn files(names: &[&str], keys: &str) -> Command {
+    let manifests = names.iter().map(|name| Manifest::new(*name, spec(keys))).collect();
+    Command::Apply { manifests, if_generation: None }
+}
+
+fn on(name: &str, action: Action) -> Command {
+    Command::Each { clusters: Selection::Named(vec![name.into()]), action }
+}
+
+fn on_all(action: Action) -> Command {
+    Command::Each { clusters: Selection::All, action }
+}
+
+fn size(members: u32) -> Resize {
+    Resize { members: Some(members), ..Default::default() }
+}
+
+fn cap(rate: &str) -> Resize {
+    Resize { drain_rate: Some(rate.parse().unwrap()), ..Default::default() }
+}
+
+fn roll_out(model: &mut Model, command: Command, soak_seconds: u64) {
+    let pace = RolloutPace { at_once: 1, soak: Period(Duration::from_secs(soak_seconds)) };
+    model.ask(Command::Rollout { command: command.into(), pace });
+}
+
+fn cluster<'a>(model: &'a Model, name: &str) -> &'a Cluster {
+    &model.core.objects().clusters[name]
+}
+
+fn state(model: &Model) -> RolloutState {
+    model.core.objects().rollout_rows().pop().unwrap().summary.state
+}
+
+fn stage(model: &Model, name: &str) -> Option<StepStage> {
+    model.core.objects().step_of(name).map(|(_, step)| step.stage)
+}
+
+fn run_until_step(model: &mut Model, name: &str, wanted: StepStage) {
+    model.run_until("a step's stage", |model| stage(model, name) == Some(wanted));
+}
+
+fn paused(model: &Model) -> Vec<&str> {
+    model.core.objects().clusters.values().filter(|it| it.requests.paused).map(Cluster::name).collect()
+}
+
+#[test]
+fn a_cancel_leaves_a_persons_change_of_a_waiting_or_soaking_cluster() {
+    let mut model = fleet();
+    roll_out(&mut model, on_all(Action::Scale(size(5))), 600);
+    run_until_step(&mut model, FIRST, StepStage::Soaking);
+    model.ask(on_all(Action::Scale(size(12))));
+    model.ask(on(ROLLOUT, Action::Cancel));
+    settle(&mut model);
+    assert_eq!([FIRST, NAME].map(|name| cluster(&model, name).spec.members), [12, 12]);
+}
+
+#[test]
+fn a_cancel_undoes_only_the_rollouts_part_of_a_running_operation() {
+    let mut model = Model::cluster("members: 10, shards: 1024");
+    model.ask(scale(15));
+    model.ask(replace(model.members().first().copied()));
+    roll_out(&mut model, on_all(Action::Scale(size(5))), 0);
+    run_until_step(&mut model, NAME, StepStage::Changing);
+    model.ask(on(NAME, Action::Scale(cap("5MiB"))));
+    model.ask(on(ROLLOUT, Action::Cancel));
+    let Cluster { spec, requests, .. } = cluster(&model, NAME);
+    assert_eq!((spec.members, spec.drain_rate.to_string(), requests.replace.len()), (15, "5MiB".into(), 1));
+    model.converge();
+
+    roll_out(&mut model, on_all(Action::Scale(size(5))), 0);
+    run_until_step(&mut model, NAME, StepStage::Changing);
+    model.ask(scale(12));
+    model.ask(on("rollout-2", Action::Cancel));
+    model.converge();
+    assert_eq!(model.members().len(), 12);
+}
+
+#[test]
+fn a_later_request_stands_even_if_it_changed_nothing() {
+    let requests = [
+        (on(NAME, Action::Scale(cap("5MiB"))), 5, "5MiB"),
+        (on(NAME, Action::Scale(cap("auto"))), 5, "auto"),
+        (scale(10), 10, "auto"),
+        (apply("members: 10, shards: 256"), 10, "auto"),
+    ];
+    for (request, members, rate) in requests {
+        let mut model = fleet();
+        roll_out(&mut model, on_all(Action::Scale(Resize { members: Some(5), ..cap("9MiB") })), 0);
+        assert_eq!(model.ask(request).clusters[0].warnings.len(), 1);
+        settle(&mut model);
+        let spec = &cluster(&model, NAME).spec;
+        assert_eq!((spec.members, spec.drain_rate.to_string()), (members, rate.into()));
+        assert_eq!(state(&model), RolloutState::Done);
+    }
+}
+
+#[test]
+fn a_later_label_stands_and_keeps_no_file_from_its_turn() {
+    let mut model = fleet();
+    roll_out(&mut model, files(&[FIRST, NAME], "members: 12, shards: 256"), 0);
+    let mut labelled = Manifest::new(NAME, cluster(&model, NAME).spec.clone());
+    labelled.metadata.labels.insert("tier".into(), "gold".into());
+    model.ask(Command::Apply { manifests: vec![labelled], if_generation: None });
+    settle(&mut model);
+    assert_eq!((model.members().len(), cluster(&model, NAME).metadata.labels.len()), (12, 1));
+}
+
+#[test]
+fn a_cluster_that_is_destroyed_while_it_waits_is_not_created_again() {
+    let mut model = fleet();
+    model.ask(Command::DeleteCluster { cluster: NAME.into(), destroy_data: None });
+    roll_out(&mut model, files(&[FIRST, NAME], "members: 12, shards: 256"), 0);
+    model.database = Default::default();
+    model.ask(Command::DeleteCluster { cluster: NAME.into(), destroy_data: Some(NAME.into()) });
+    settle(&mut model);
+    assert!(!model.core.objects().clusters.contains_key(NAME));
+}
+
+#[test]
+fn a_paused_rollout_creates_no_cluster_and_a_resumed_one_leaves_none_paused() {
+    for steer in [|action| on(ROLLOUT, action), on_all] {
+        let mut model = Model::cluster("members: 5");
+        roll_out(&mut model, files(&[NAME, "new"], "members: 6"), 2);
+        run_until_step(&mut model, NAME, StepStage::Soaking);
+        assert!(model.refused(on("new", Action::Pause)).contains("ebb pause rollout-1"));
+        model.ask(steer(Action::Pause));
+        model.run_for(10);
+        model.restore_store(model.saved.len());
+        model.run_for(10);
+        assert_eq!((stage(&model, "new"), state(&model)), (Some(StepStage::Waiting), RolloutState::Paused));
+        model.ask(steer(Action::Resume));
+        assert!(paused(&model).is_empty());
+        settle(&mut model);
+        assert_eq!(cluster(&model, "new").spec.members, 6);
+    }
+}
+
+#[test]
+fn a_rollout_lifts_its_own_pauses_and_no_others() {
+    for (end, is_earlier) in [(Action::Resume, true), (Action::Resume, false), (Action::Cancel, true)] {
+        let mut model = fleet();
+        roll_out(&mut model, on_all(Action::Scale(size(5))), 0);
+        run_until_step(&mut model, FIRST, StepStage::Changing);
+        let order = if is_earlier { [NAME, ROLLOUT] } else { [ROLLOUT, NAME] };
+        order.into_iter().for_each(|name| drop(model.ask(on(name, Action::Pause))));
+        assert_eq!(paused(&model), [FIRST, NAME]);
+        model.ask(on(ROLLOUT, end));
+        assert_eq!(paused(&model), [NAME]);
+    }
+}
+
+#[test]
+fn a_cancelled_cluster_keeps_its_place_until_its_change_is_undone() {
+    let mut model = fleet();
+    roll_out(&mut model, on_all(Action::Scale(size(15))), 0);
+    model.run_until("the growth", |model| model.core.objects().volumes_of(FIRST).count() == 15);
+    model.ask(on(FIRST, Action::Cancel));
+    run_until_step(&mut model, NAME, StepStage::Changing);
+    assert_eq!(model.core.objects().volumes_of(FIRST).count(), 10);
+}
+
+#[test]
+fn a_cancelled_retirement_keeps_its_leavers_and_holds_up_no_later_rollout() {
+    let mut model = Model::cluster("members: 15, shards: 1024");
+    let (hosts, before) = (["a-1".to_owned()], model.members());
+    roll_out(&mut model, retire(&hosts, false), 0);
+    model.run_until_stage(Stage::Excluded);
+    model.ask(on(ROLLOUT, Action::Cancel));
+    model.run_for(60);
+    assert_eq!(model.members(), before);
+
+    roll_out(&mut model, on_all(Action::Scale(size(17))), 0);
+    model.assert_waits_on("a new request to leave a-1");
+    model.run_until("the rollout's end", |model| state(model) == RolloutState::Done);
+    assert_eq!(model.members().len(), 17);
+    model.assert_waits_on("a new request to leave a-1");
+}
+
+#[test]
+fn a_cancel_leaves_a_retirement_that_a_person_has_asked_for_since() {
+    let mut model = Model::cluster("members: 15, shards: 1024");
+    let hosts = ["a-1".to_owned()];
+    roll_out(&mut model, retire(&hosts, false), 0);
+    model.run_until_stage(Stage::Excluded);
+    model.ask(retire(&hosts, false));
+    model.ask(on(ROLLOUT, Action::Cancel));
+    model.converge();
+}
+
+#[test]
+fn a_rollout_of_retire_names_a_stopped_cluster() {
+    let mut model = fleet();
+    model.ask(Command::DeleteCluster { cluster: NAME.into(), destroy_data: None });
+    let command = retire(&[model.host_of(*model.members().first().unwrap())], false).into();
+    let outcome = model
+        .ask(Command::Rollout { command, pace: RolloutPace { at_once: 1, soak: Period(Duration::ZERO) } });
+    assert!(outcome.warnings[0].contains("db is stopped"));
+}

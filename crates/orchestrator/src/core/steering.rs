@@ -1,0 +1,296 @@
+//! What people's requests do to a rollout that is under way.
+//!
+//! A rollout takes back only what it did itself. Each step knows whether the rollout paused its cluster, and the spec
+//! that its change began from. A later request about a cluster is written into its step as it is accepted, so the
+//! rollout neither overrides it when the turn comes, nor undoes it on a cancel.
+
+use std::collections::BTreeMap;
+
+use ebb_api::{
+    Cluster, Error, Metadata, Outcome, Preview, Resize, Result, Revision, Rollout, RolloutStep, StepChange,
+    StepStage,
+};
+
+use super::{Transaction, specs::Asker};
+use crate::lookup;
+
+impl Transaction<'_> {
+    /// Holds the rollout, and the clusters that it has yet to finish with.
+    pub(super) fn pause_rollout(&mut self, mut rollout: Rollout, by: &str) -> Result<Outcome> {
+        let mut messages = Vec::new();
+        for step in rollout.steps.iter_mut().filter(|step| step.stage.is_open()) {
+            if let Ok(cluster) = lookup::running_cluster(self.objects(), &step.cluster) {
+                step.holds_cluster |= !cluster.requests.paused;
+                messages.push(self.set_paused(&step.cluster, true, by)?);
+            }
+        }
+        messages.push(self.hold_rollout(rollout, by));
+        Ok(Outcome { messages, ..Default::default() })
+    }
+
+    /// No step starts or ends until it is resumed.
+    pub(super) fn hold_rollout(&mut self, mut rollout: Rollout, by: &str) -> String {
+        let message = format!("{} is paused", rollout.name());
+        if !std::mem::replace(&mut rollout.paused, true) {
+            self.notice(None, "RolloutPaused", format!("{message}, by {by}"));
+        }
+        self.save_rollout(rollout);
+        message
+    }
+
+    /// Lifts its pause, its halt, and that of a change of config which it made. A person's pause of a cluster stays.
+    pub(super) fn resume_rollout(&mut self, mut rollout: Rollout, by: &str) -> Result<Outcome> {
+        let (name, mut warnings) = (rollout.name().to_owned(), Vec::new());
+        for RolloutStep { cluster, stage, .. } in rollout.open_steps().filter(|step| !step.holds_cluster) {
+            match self.objects().clusters.get(cluster) {
+                Some(it) if it.requests.paused => warnings.push(format!(
+                    "{cluster} has a pause of its own, which holds {name} until `ebb resume {cluster}`"
+                )),
+                Some(_) if *stage == StepStage::Changing => drop(self.set_paused(cluster, false, by)?),
+                _ => {}
+            }
+        }
+        let was_still = std::mem::take(&mut rollout.paused) | self.lift_halt(&mut rollout);
+        if was_still {
+            self.notice(None, "RolloutResumed", format!("{name} is resumed, by {by}"));
+        }
+        let mut messages = self.release_and_save(rollout, by)?;
+        messages
+            .push(format!("{name} is {}", if was_still { "resumed" } else { "neither paused nor halted" }));
+        Ok(Outcome { messages, warnings, ..Default::default() })
+    }
+
+    /// Whoever lifts a halt accepts the present latency. Returns whether there was one.
+    fn lift_halt(&mut self, rollout: &mut Rollout) -> bool {
+        let Some(halt) = rollout.halt.take() else { return false };
+        let halted = rollout.steps.iter_mut().filter(|step| step.cluster == halt.cluster);
+        halted.for_each(|step| step.usual_micros = None);
+        self.core.streaks.remove(&halt.cluster);
+        true
+    }
+
+    /// A person's own pause of a cluster, or its end. That also lifts the halt of its rollout, and of its change of config.
+    pub(super) fn pause(&mut self, name: &str, paused: bool, by: &str) -> Result<Outcome> {
+        let Some(mut rollout) = self.objects().step_of(name).map(|(rollout, _)| rollout.clone()) else {
+            lookup::running_cluster(self.objects(), name)?;
+            return Ok(Outcome { messages: vec![self.set_paused(name, paused, by)?], ..Default::default() });
+        };
+        let (mut outcome, rollout_name) = (Outcome::default(), rollout.name().to_owned());
+        if !paused && self.lift_halt(&mut rollout) {
+            self.notice(None, "RolloutResumed", format!("{rollout_name} is no longer halted, by {by}"));
+            outcome.messages.push(format!("{rollout_name} is no longer halted"));
+        }
+        if self.objects().clusters.contains_key(name) {
+            outcome.messages.push(self.set_paused(name, paused, by)?);
+        } else if paused && !rollout.paused {
+            return Err(Error::refused(format!(
+                "{rollout_name} has yet to create {name}; `ebb pause {rollout_name}` holds that"
+            )));
+        }
+        if !paused && rollout.paused {
+            outcome.warnings.push(format!("{rollout_name} stays paused until `ebb resume {rollout_name}`"));
+        }
+        step_mut(&mut rollout, name).holds_cluster = false;
+        self.save_rollout(rollout);
+        Ok(outcome)
+    }
+
+    /// Ends the rollout, and undoes the changes that it has under way.
+    pub(super) fn cancel_rollout(&mut self, mut rollout: Rollout, asker: Asker) -> Result<Outcome> {
+        let mut outcome = Outcome::default();
+        for step in rollout.steps.iter_mut().filter(|step| step.stage.is_open()) {
+            outcome.clusters.extend(self.undo(step, asker)?);
+            outcome.messages.push(self.leave_out(step, false, &rollout.metadata.name));
+        }
+        outcome.messages.extend(self.release_and_save(rollout, asker.by)?);
+        Ok(outcome)
+    }
+
+    /// Takes the cluster out of its rollout, and cancels its running operation, whoever began that.
+    pub(super) fn cancel_everything(&mut self, name: &str, asker: Asker) -> Result<Outcome> {
+        let mut outcome = Outcome::default();
+        let Some(mut rollout) = self.objects().step_of(name).map(|(rollout, _)| rollout.clone()) else {
+            let cancelled = self.cancel(name, asker)?;
+            let idle = || format!("nothing is running on {name}, so there is nothing to cancel");
+            outcome.messages.extend(cancelled.is_none().then(idle));
+            return Ok(Outcome { clusters: Vec::from_iter(cancelled), ..outcome });
+        };
+        let rollout_name = rollout.name().to_owned();
+        let step = step_mut(&mut rollout, name);
+        if lookup::running_cluster(self.objects(), name).is_ok() {
+            let stayed = self.stay_on_hosts(step, asker)?;
+            outcome.clusters.extend(self.cancel(name, asker)?.or(stayed));
+        }
+        outcome.messages.push(self.leave_out(step, !outcome.clusters.is_empty(), &rollout_name));
+        outcome.messages.extend(self.release_and_save(rollout, asker.by)?);
+        Ok(outcome)
+    }
+
+    fn leave_out(&mut self, step: &mut RolloutStep, keeps_its_place: bool, rollout: &str) -> String {
+        step.stage = match step.stage {
+            StepStage::Soaking => StepStage::Done,
+            StepStage::Changing if keeps_its_place => StepStage::Undoing,
+            _ => StepStage::Dropped,
+        };
+        self.core.streaks.remove(&step.cluster);
+        if let Ok(mut cluster) = lookup::running_cluster(self.objects(), &step.cluster).cloned() {
+            // Its volumes' labels then reveal a store that was put back to before this.
+            cluster.requests.spec_history.note_edit(self.core.run);
+            self.put_cluster(cluster);
+        }
+        format!("{} is no longer part of {rollout}", step.cluster)
+    }
+
+    /// The step's cluster, if the step's own change is running on it.
+    fn changing_cluster(&self, step: &RolloutStep) -> Option<Cluster> {
+        let cluster = lookup::running_cluster(self.objects(), &step.cluster).ok()?;
+        (step.stage == StepStage::Changing && cluster.requests.origin.is_some()).then(|| cluster.clone())
+    }
+
+    fn undo(&mut self, step: &RolloutStep, asker: Asker) -> Result<Option<Preview>> {
+        if let StepChange::Vacate(_) = step.change {
+            return self.stay_on_hosts(step, asker);
+        }
+        let Some(cluster) = self.changing_cluster(step) else { return Ok(None) };
+        // A step that an earlier release began has no origin of its own.
+        let origin = step.origin.clone().or(cluster.requests.origin.clone());
+        let origin = origin.filter(|it| (&it.spec, &it.layout) != (&cluster.spec, &cluster.layout));
+        let replace = cluster.requests.replace.clone();
+        origin.map(|origin| self.go_back(cluster, origin, replace, asker)).transpose()
+    }
+
+    /// Undoes a running [`StepChange::Vacate`].
+    fn stay_on_hosts(&mut self, step: &RolloutStep, asker: Asker) -> Result<Option<Preview>> {
+        match (&step.change, self.changing_cluster(step)) {
+            (StepChange::Vacate(hosts), Some(mut cluster)) if !hosts.is_empty() => {
+                cluster.requests.stays_on.extend(hosts.iter().cloned());
+                let (snapshot, observed) = self.view(cluster, asker);
+                // Staying only adds choices, so it is never refused.
+                let judged = ebb_plan::check_hosts(&snapshot, observed, false, self.now.wall);
+                Ok(Some(self.begin_move(snapshot.cluster, judged.unwrap_or_default(), "cancel", asker)))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Resumes the clusters that the rollout has paused, and has no more reason to hold.
+    fn release_and_save(&mut self, mut rollout: Rollout, by: &str) -> Result<Vec<String>> {
+        let mut messages = Vec::new();
+        for step in &mut rollout.steps {
+            let is_held = rollout.paused && step.stage.is_open() && step.stage != StepStage::Undoing;
+            if !is_held
+                && std::mem::take(&mut step.holds_cluster)
+                && self.objects().clusters.contains_key(&step.cluster)
+            {
+                messages.push(self.set_paused(&step.cluster, false, by)?);
+            }
+        }
+        self.save_rollout(rollout);
+        Ok(messages)
+    }
+
+    /// Edits the cluster's step, if it has one at this stage. Returns its rollout's name if that changed anything.
+    fn edit_step(
+        &mut self,
+        name: &str,
+        stage: StepStage,
+        edit: impl FnOnce(&mut RolloutStep),
+    ) -> Option<String> {
+        let (stored, _) = self.objects().step_of(name).filter(|(_, step)| step.stage == stage)?;
+        let mut rollout = stored.clone();
+        edit(step_mut(&mut rollout, name));
+        let edited = (rollout != *stored).then(|| rollout.name().to_owned())?;
+        self.put_rollout(rollout);
+        Some(edited)
+    }
+
+    /// A person has asked for these keys of a spec, or for all of it, whether or not that changed anything. Returns a
+    /// warning if a waiting change gives way.
+    pub(super) fn note_asked(&mut self, name: &str, keys: Option<&Resize>, asker: Asker) -> Option<String> {
+        let give_way = |step: &mut RolloutStep| match (&mut step.change, keys) {
+            (StepChange::Vacate(_), _) => {}
+            (StepChange::Scale(planned), Some(keys)) if planned.size().is_none() || keys.size().is_none() => {
+                planned.coordinator_zones.take_if(|_| keys.coordinator_zones.is_some());
+                planned.drain_rate.take_if(|_| keys.drain_rate.is_some());
+                planned.volume_size.take_if(|_| keys.volume_size.is_some());
+                step.is_overtaken |= *planned == Resize::default();
+            }
+            _ => step.is_overtaken = true,
+        };
+        let rollout = (!asker.is_rollout).then(|| self.edit_step(name, StepStage::Waiting, give_way))??;
+        Some(format!("this request takes the place of what {rollout} was to ask"))
+    }
+
+    /// A person has changed only a cluster's labels or annotations, which a waiting file would put back.
+    pub(super) fn note_relabelled(&mut self, before: &Metadata, after: &Metadata) {
+        type Keys = BTreeMap<String, String>;
+        let follow_keys = |planned: &mut Keys, before: &Keys, after: &Keys| {
+            planned.retain(|key, _| after.contains_key(key) || !before.contains_key(key));
+            planned.extend(after.clone().into_iter().filter(|(key, value)| before.get(key) != Some(value)));
+        };
+        self.edit_step(&after.name, StepStage::Waiting, |step| {
+            if let StepChange::Apply(manifest) = &mut step.change {
+                follow_keys(&mut manifest.metadata.labels, &before.labels, &after.labels);
+                follow_keys(&mut manifest.metadata.annotations, &before.annotations, &after.annotations);
+            }
+        });
+    }
+
+    /// A person has changed a spec. A cancel of its rollout is to leave those keys as they now are.
+    pub(super) fn note_revised(&mut self, name: &str, before: &Revision, after: &Revision) {
+        self.edit_step(name, StepStage::Changing, |step| {
+            step.origin.iter_mut().for_each(|origin| follow(origin, before, after));
+        });
+    }
+
+    /// A person has retired these hosts, or ended that, for every cluster at once. No rollout is to undo it.
+    pub(super) fn note_retired(&mut self, hosts: &[String]) {
+        for name in Vec::from_iter(self.objects().clusters.keys().cloned()) {
+            self.edit_step(&name, StepStage::Changing, |step| {
+                if let StepChange::Vacate(planned) = &mut step.change {
+                    planned.retain(|host| !hosts.contains(host));
+                }
+            });
+        }
+    }
+
+    /// A person has stopped or destroyed a cluster, so a rollout that was to start it must not.
+    pub(super) fn note_deleted(&mut self, name: &str) {
+        self.edit_step(name, StepStage::Waiting, |step| step.is_overtaken |= step.before.is_none());
+    }
+
+    /// The cluster's operation is over, or it is a new cluster, so its step has nothing left to undo.
+    pub(super) fn note_settled(&mut self, cluster: &Cluster) {
+        self.edit_step(cluster.name(), StepStage::Changing, |step| step.origin = Some(cluster.revision()));
+    }
+}
+
+fn step_mut<'a>(rollout: &'a mut Rollout, cluster: &str) -> &'a mut RolloutStep {
+    let is_it = |step: &&mut RolloutStep| step.cluster == cluster && step.stage.is_open();
+    rollout.steps.iter_mut().find(is_it).expect("the cluster is part of it")
+}
+
+/// Gives `origin` each key that differs between `before` and `after`.
+fn follow(origin: &mut Revision, before: &Revision, after: &Revision) {
+    macro_rules! take_changed {
+        ($($($key:ident).+),*) => {$(
+            if before.spec.$($key).+ != after.spec.$($key).+ {
+                origin.spec.$($key).+ = after.spec.$($key).+;
+            }
+        )*};
+    }
+    take_changed!(
+        coordinators,
+        coordinator_zones,
+        shards,
+        min_members,
+        volume_size,
+        drain_rate,
+        replace_after
+    );
+    take_changed!(config.log_level, config.cache_size);
+    if before.layout.zones != after.layout.zones {
+        (origin.spec.members, origin.spec.zones) = (after.spec.members, after.spec.zones.clone());
+        origin.layout = after.layout.clone();
+    }
+}
