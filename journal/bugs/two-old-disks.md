@@ -1,23 +1,30 @@
-# Two old disks after a reboot outvoted the replica that was merely late
+# Two old disks after a reboot outvoted the replica that was merely away
 
 Known from the project's own records, where it had been written down as a limit.
 
-**How it showed.** Two replicas of a shard came back on old disks, on hosts that had rebooted, a few seconds before the third. The shard went on from them, and
-the third's later writes were thrown away.
+**How it showed.** Two replicas of a shard came back on old disks, on hosts that had rebooted, before the third. The shard went on from them, and the third's later
+writes were thrown away.
 
 **Cause.** Two witnesses were enough, though with no marks nothing shows that either is current.
 
-**Fix.** While no witness has a mark, the new primary also waits for the third replica, until that one answers or the coordinators give it up for lost. That is
-their existing judgement of when to rebuild a member elsewhere: after 15 s to about 5 minutes, by how much it holds.
+**Fix.** While no witness has a mark, the new primary also waits for the third replica, until it answers or a person gives it up. `ebb forget` does that: the
+operator tells the coordinators whose hosts are gone. So does `ebb recover --give-up`. `status` names both. Either way the third's volume is set aside if it returns.
 
-**Why not wait until its host is forgotten.** Two current disks beside a dead third are, bit for bit, what two old disks look like. Waiting for `ebb forget` would
-have every power cut that a machine doesn't survive need a person, and the cluster promises to return from that by itself. The coordinators' rule stays as it is
-for the same reason: five already wait for four, and three for all.
+**Attempts that failed.**
 
-**Cost.** After a power cut that a member doesn't return from, its shards serve nothing for those 15 s to 5 minutes, where they went on in about a second.
-Nothing changes when a witness has stayed up or has its mark.
+- Waiting only until the coordinators give the third up for lost, after 15 s to 5 minutes. That put the loss off by as long.
+- Having the coordinators record how far each volume has got, which we only thought through. The record trails the acknowledgements, so a disk that reaches it may still
+  lack the last ones. The script stops the replicas right after its writes, inside that gap. Closing it needs a fourth sync before each acknowledgement, on a
+  coordinator, and healthy shards would no longer serve without them.
 
-**What is left.** Two old disks on rebooted hosts still lose writes silently if the third replica stays away for longer than that, or has lost its disk. So do two
-old coordinators' logs on rebooted hosts, if the voter with the latest commit is away.
+Two current disks beside a dead third are, bit for bit, what two old ones look like. So no rule can both go on unaided and never lose a write.
 
-**Tests.** `crates/replication/tests/old_disks.rs` and `after_a_reboot_two_replicas_...` in `crates/cli/tests/old_disks.rs`.
+**Cost.** If a member doesn't return from a power cut that also hit its shards' other two replicas, those shards serve nothing until a person acts. They went on in about a
+second in 02cd9fd. Nothing changes when one replica has stayed up or has its mark, as after the deletion of every pod, or when the third returns with an empty disk.
+The map has one more field, and Raft logs one more kind of change.
+
+**What is left.** Two old disks on rebooted hosts beside a third that has lost its disk: all three copies of the later writes are then gone, and the shard goes on from
+the old ones with no warning. It looks just like a power cut that cost one disk.
+
+**Tests.** `crates/director/tests/model/reboots.rs`, `after_a_reboot_two_replicas_...` in `crates/cli/tests/old_disks.rs`, the simulator's `TwoOldWitnesses`, and
+`regressions/loss/two_old_disks_after_a_reboot.py`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Two replicas of a shard come back on old disks, on hosts that have rebooted. The third, which is whole, returns a minute later.
 
 Every acknowledged write must read back. With --control the hosts don't reboot.

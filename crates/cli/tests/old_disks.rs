@@ -29,8 +29,8 @@ fn an_old_disk_is_noticed_after_its_home_was_missing_and_then_moved() {
 }
 
 #[test]
-fn after_a_reboot_two_replicas_wait_for_the_third_until_it_is_given_up_for_lost() {
-    let ebb = Ebb::up_with("a=1,b=1,c=1,d=1,e=1");
+fn after_a_reboot_two_replicas_wait_for_the_third_until_a_person_forgets_its_host() {
+    let ebb = Ebb::up_with("a=2,b=2,c=2,d=2,e=2");
     ebb.create("db", "members: 10, coordinators: 5, shards: 20");
     let client =
         || eventually("a connection", || Client::connect(&ebb.endpoint("db")).ok()).with_patience(PATIENCE);
@@ -58,8 +58,21 @@ fn after_a_reboot_two_replicas_wait_for_the_third_until_it_is_given_up_for_lost(
     ebb.wait("db");
     assert_eq!(client().call(&["GET", &key]), Ok(Value::Bulk("new".into())));
 
+    let host = text(&ebb.pod(third)["host"]).to_owned();
     chaos("down", &format!("{old} {third}"));
+    chaos("down", &host);
     ["drop-marks", "revive"].into_iter().for_each(|verb| drop(chaos(verb, &old)));
-    let value = eventually("the shard to go on unaided", || client().call(&["GET", &key]).ok());
-    assert_eq!(value, Value::Bulk("new".into()));
+    eventually("status to name the way out", || {
+        ebb.ok("status db").contains(&format!("`ebb forget {host}`")).then_some(())
+    });
+    eventually("the host to be missed", || {
+        (ebb.run(&format!("forget {host}")).code == Some(0)).then_some(())
+    });
+    ebb.wait("db");
+    assert_eq!(client().call(&["GET", &key]), Ok(Value::Bulk("new".into())));
+
+    // It might have had writes that the other two lacked.
+    chaos("revive", &host);
+    let set_aside = ebb.home().join("hosts").join(&host).join("volumes/set-aside");
+    eventually("its volume to be set aside", || fs::read_dir(&set_aside).ok()?.next()?.ok());
 }

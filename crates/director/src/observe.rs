@@ -129,6 +129,7 @@ impl Observer<'_> {
             last_member: self.view.map.last_member(),
             policy: self.view.map.policy.clone(),
             rest_limits: self.view.map.rest_limits.clone(),
+            given_up: self.view.map.given_up.clone(),
             quorum: self.quorum(),
             members: self.view.map.members.values().map(|member| self.member_view(member, silent)).collect(),
             shards,

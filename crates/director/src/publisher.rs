@@ -151,13 +151,14 @@ impl Publisher {
 
     fn peer(view: View, id: MemberId) -> Option<Peer> {
         let member = view.map.members.get(&id)?;
+        let up = view.roster.is(id, |it| it.liveness != crate::roster::Liveness::Down);
         Some(Peer {
             id,
             address: member.start.map(|start| start.address),
             boot: member.start.map(|start| start.boot),
-            up: view.roster.is(id, |it| it.liveness != crate::roster::Liveness::Down),
+            up,
             leaving: member.standing != Standing::Active,
-            lost: member.lost || member.standing == Standing::Retired,
+            given_up: !up && view.map.given_up.contains(&id),
         })
     }
 

@@ -95,7 +95,7 @@ impl Cluster {
             boot: Some(BOOT),
             up: true,
             leaving: false,
-            lost: false,
+            given_up: false,
         };
         let map = MapUpdate {
             sharding: ebb_protocol::sharding::Sharding::even(SHARDS as usize),

@@ -374,6 +374,9 @@ fn orders(
     if policy != seen.policy || seen.fence < lease {
         changes.push(Change::SetPolicy(policy));
     }
+    let is_gone = |member: &&Member| member.host.is_some_and(|host| host.is_gone());
+    let given_up = BTreeSet::from_iter(world.members().filter(is_gone).map(|member| member.id));
+    changes.extend((given_up != seen.given_up).then_some(Change::GiveUp(given_up)));
     let differs =
         |member: &&Member| !member.is_retired() && member.view.is_none_or(|view| view.spec != member.spec());
     let admit: Vec<MemberSpec> = world.members().filter(differs).map(Member::spec).collect();

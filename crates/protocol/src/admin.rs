@@ -82,6 +82,8 @@ pub enum Change {
     /// How much longer each member may be in [`Policy::resting`]. The leader counts down, so that a rest ends though no
     /// operator runs. Replaces all earlier limits.
     LimitRests(BTreeMap<MemberId, Duration>),
+    /// The members whose hosts a person has forgotten. Replaces the whole set.
+    GiveUp(BTreeSet<MemberId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,6 +156,7 @@ pub struct Observation {
     pub policy: Policy,
     /// What is left of [`Change::LimitRests`].
     pub rest_limits: BTreeMap<MemberId, Duration>,
+    pub given_up: BTreeSet<MemberId>,
     pub quorum: Quorum,
     pub members: Vec<MemberView>,
     pub shards: ShardCounts,

@@ -130,8 +130,8 @@ pub struct Peer {
     pub up: bool,
     /// Excluded or retired. A leaver keeps its files until its volume goes.
     pub leaving: bool,
-    /// Away for so long that its replicas are rebuilt elsewhere.
-    pub lost: bool,
+    /// It is down, and a person has said that it is gone for good, so no shard waits for its word.
+    pub given_up: bool,
 }
 
 /// Committed changes to the map. The first update of a session is `complete`, and is sent only once

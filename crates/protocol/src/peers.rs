@@ -14,7 +14,7 @@ const LEAVING: u8 = 2;
 const HAS_ADDRESS: u8 = 4;
 const HAS_NEW_IP: u8 = 8;
 const HAS_BOOT: u8 = 16;
-const LOST: u8 = 32;
+const GIVEN_UP: u8 = 32;
 
 /// A row's flags say which of the other lists have an item for it.
 #[derive(Default, Serialize, Deserialize)]
@@ -32,7 +32,7 @@ pub fn serialize<S: Serializer>(peers: &[Peer], serializer: S) -> Result<S::Ok, 
         let facts = [
             (UP, peer.up),
             (LEAVING, peer.leaving),
-            (LOST, peer.lost),
+            (GIVEN_UP, peer.given_up),
             (HAS_ADDRESS, peer.address.is_some()),
             (HAS_NEW_IP, new_ip.is_some()),
             (HAS_BOOT, peer.boot.is_some()),
@@ -63,7 +63,14 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Pee
             None
         };
         let boot = if has(HAS_BOOT) { Some(boots.next()?) } else { None };
-        Some(Peer { id: MemberId(id), address, boot, up: has(UP), leaving: has(LEAVING), lost: has(LOST) })
+        Some(Peer {
+            id: MemberId(id),
+            address,
+            boot,
+            up: has(UP),
+            leaving: has(LEAVING),
+            given_up: has(GIVEN_UP),
+        })
     };
     rows.into_iter()
         .map(peer)
@@ -83,7 +90,7 @@ mod tests {
             boot: None,
             up: true,
             leaving: false,
-            lost: false,
+            given_up: false,
         }
     }
 
@@ -96,7 +103,7 @@ mod tests {
             bytes.len()
         };
         sent(vec![
-            Peer { up: false, lost: true, ..peer(9, "none") },
+            Peer { up: false, given_up: true, ..peer(9, "none") },
             Peer { boot: Some(BootId(u64::MAX)), ..peer(u32::MAX, "10.0.0.1:1") },
             Peer { leaving: true, ..peer(3, "[::1]:65535") },
             peer(4, "10.0.0.1:2"),

@@ -207,7 +207,7 @@ impl Candidate {
         let have_all_answered = old.epoch.replicas.iter().all(|replica| answered(replica).is_some());
         let witnesses: Vec<Witness> = old.epoch.replicas.iter().filter_map(witness).collect();
         let is_awaited = |replica: &Replica| {
-            answered(replica).is_none() && routing.peer(replica.member).is_some_and(|peer| !peer.lost)
+            answered(replica).is_none() && !routing.peer(replica.member).is_some_and(|peer| peer.given_up)
         };
         let awaits_third = old.epoch.replicas.iter().any(is_awaited) && Guard::ThirdWitnessIsAwaited.holds();
         // A disk with no mark may be an old copy, so such a witness needs a second. Both may be, so the third is heard

@@ -37,6 +37,11 @@ impl ClusterMap {
                 self.rest_limits = limits;
                 Ok(())
             }
+            Change::GiveUp(members) => {
+                outcome.members.extend(members.symmetric_difference(&self.given_up));
+                self.given_up = members;
+                Ok(())
+            }
             Change::ProveAndRetire(leavers) => self.retire(&leavers, outcome),
             Change::Forget(members) => self.forget(&members, outcome),
         }

@@ -43,6 +43,8 @@ pub struct ClusterMap {
     splits: u32,
     /// How much longer each may rest.
     pub(crate) rest_limits: BTreeMap<MemberId, Duration>,
+    /// Gone for good, on a person's word.
+    pub(crate) given_up: BTreeSet<MemberId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -85,9 +87,9 @@ impl Shard {
 }
 
 impl ClusterMap {
-    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last three fields, or some of them.
+    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last four fields, or some of them.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let map: Self = postcard::from_bytes(&[bytes, &[0, 0, 0]].concat())?;
+        let map: Self = postcard::from_bytes(&[bytes, &[0; 4]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), ..map })
     }
 
@@ -284,7 +286,7 @@ mod tests {
         let unused_leads = [(([127, 0, 0, 1], 7001).into(), [ShardId(3)].into())].into();
         let with_leads = postcard::to_stdvec(&ClusterMap { unused_leads, ..map.clone() }).unwrap();
         let own = postcard::to_stdvec(&map).unwrap();
-        for bytes in (0..=3).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
+        for bytes in (0..=4).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
             assert_eq!(ClusterMap::decode(bytes), Ok(map.clone()));
         }
     }

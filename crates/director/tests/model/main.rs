@@ -7,6 +7,7 @@ mod failover;
 mod moves;
 mod random;
 mod rebalancing;
+mod reboots;
 mod recovery;
 mod removal;
 mod repairs;

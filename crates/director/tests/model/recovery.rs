@@ -323,7 +323,7 @@ fn a_shard_that_falls_short_of_the_decided_position_waits_for_a_new_decision() {
 fn a_decision_is_void_once_the_shard_has_gone_on_by_itself() {
     let mut cluster = down_to_one_holder();
     let rulings = plan(&mut cluster);
-    cluster.start(MemberId(2));
+    [2, 3].into_iter().for_each(|member| cluster.start(MemberId(member)));
     cluster.run_until(Cluster::is_whole);
     assert_eq!(submit(&mut cluster, rulings), AdminReply::Refused(Refusal::Conflict));
 }

@@ -86,7 +86,7 @@ pub struct Cluster {
     replies: BTreeMap<Ticket, Outcome<u8>>,
     /// Members that hear nothing and aren't heard, by peers or coordinators.
     pub cut_off: BTreeSet<u32>,
-    /// The coordinators give up for lost any other member that is cut off.
+    /// A person has given up any other member that is cut off.
     pub awaited: BTreeSet<u32>,
     /// Those that the map says are down.
     pub known_down: BTreeSet<u32>,
@@ -236,7 +236,7 @@ impl Cluster {
             id: MemberId(id),
             address: Some(address(id)),
             boot: Some(*boot),
-            lost: self.cut_off.contains(&id) && !self.awaited.contains(&id),
+            given_up: self.cut_off.contains(&id) && !self.awaited.contains(&id),
             up: !self.known_down.contains(&id),
             leaving: false,
         });
@@ -265,7 +265,7 @@ impl Cluster {
             address: Some(address(primary)),
             boot: None,
             up: true,
-            lost: false,
+            given_up: false,
             leaving: false,
         };
         let update = MapUpdate {

@@ -1,7 +1,7 @@
 //! Faults that destroy what was durable, within what the promises allow.
 //!
-//! The first may come at any time. Each later one waits until the cluster is whole again, so no shard and no
-//! quorum ever has two old disks at once. A loss at a time when the cluster wasn't whole may leave too little to
+//! The first may come at any time. Each later one waits until the cluster is whole again, so a shard has two
+//! old disks only by a scheme, and a quorum never. A loss at a time when the cluster wasn't whole may leave too little to
 //! prove the latest state. Ebb must then wait, so such a run need not converge. Some runs empty
 //! disks at any time instead, and never put an old one back.
 

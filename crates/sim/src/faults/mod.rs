@@ -120,6 +120,7 @@ impl Fault {
         (Fault::Disk(DiskFault::OldStore), 1),
         (Fault::Disk(DiskFault::LostStore), 1),
         (Fault::Scheme(Scheme::OldWitness), 1),
+        (Fault::Scheme(Scheme::TwoOldWitnesses), 1),
         (Fault::Scheme(Scheme::OldAndEmptyWitnesses), 1),
         (Fault::Scheme(Scheme::DeposedPrimary), 1),
         (Fault::Scheme(Scheme::LateMap), 1),

@@ -132,6 +132,7 @@ impl World {
             self.story.fresh_observation(self.env.now),
             self.orchestrator.now(&self.env).wall,
         );
+        self.give_up_awaited_host(&snapshot, &status.waiting_on.concat());
         let is_held =
             status.blockers.iter().flat_map(|it| &it.help).any(|help| help.starts_with("ebb resume"));
         let (mut cluster, now) = (snapshot.cluster, self.orchestrator.now(&self.env).wall);
@@ -149,6 +150,18 @@ impl World {
             return true;
         }
         false
+    }
+
+    /// Only when `status` says to, and the host really is gone. A store that doesn't know the host leaves only
+    /// `ebb recover`.
+    fn give_up_awaited_host(&mut self, snapshot: &Snapshot, advice: &str) {
+        let gone = self.hosts.iter().find(|(_, host)| host.is_destroyed).map(|(id, _)| id.to_string());
+        let Some(host) = gone.filter(|host| advice.contains(&format!("`ebb forget {host}`"))) else { return };
+        match snapshot.hosts.get(&host) {
+            Some(known) if known.forgotten => {}
+            Some(_) => _ = self.command(Command::Forget { host }),
+            None => self.nemesis.losses.may_be_stuck = true,
+        }
     }
 
     /// A store that didn't know the cluster may have let too many hosts retire.

@@ -15,8 +15,8 @@ use crate::world::{Event, World};
 pub enum Scheme {
     /// A replica returns on a slightly old disk while the other two are away.
     OldWitness,
-    /// Two return on old disks with no marks, and the third a few seconds later. Other faults could keep it away until
-    /// it is given up for lost, so this one is played alone.
+    /// Two return on old disks with no marks, while the third is away, perhaps for longer than the coordinators wait
+    /// before they rebuild a member elsewhere.
     TwoOldWitnesses,
     /// One replica returns on an old disk and one on an empty disk, while the third is away.
     OldAndEmptyWitnesses,
@@ -168,8 +168,12 @@ impl World {
                 self.swap_disk(DiskFault::Old, last, soon);
                 others.iter().for_each(|member| self.crash_member(*member, away));
             }
-            Scheme::TwoOldWitnesses if self.may_lose_disks(true) => {
+            Scheme::TwoOldWitnesses
+                if !self.env.conditions.loses_disks_freely && self.may_lose_disks(true) =>
+            {
+                let away = away + self.env.up_to(millis(30_000));
                 self.crash_member(cast[0], away);
+                self.expect_repair_within(away);
                 for id in &cast[1..] {
                     self.crash_member(*id, soon);
                     let member = self.members.get_mut(id).expect("it exists");

@@ -139,6 +139,7 @@ impl ToyDatabase {
             }
             Change::SetPolicy(policy) => self.seen.policy = policy,
             Change::LimitRests(limits) => self.seen.rest_limits = limits,
+            Change::GiveUp(members) => self.seen.given_up = members,
             Change::ProveAndRetire(members) => {
                 let proof = self.prove(&members)?;
                 for view in self.seen.members.iter_mut().filter(|view| members.contains(&view.spec.id)) {
