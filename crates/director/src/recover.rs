@@ -72,7 +72,7 @@ impl Situation<'_> {
             };
         }
         if self.is_unrecovered() {
-            return Some("the coordinators were restarted by force, and can't prove the latest state".into());
+            return Some("the coordinators came back on old disks or were restarted by force, and can't prove the latest state".into());
         }
         if self.record.active.is_none()
             || (self.is_serving() && self.record.proposed.is_none() && self.live_copies() > 0)
