@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """One bit flips in one volume's `label.json` while its host is down.
 
 By default it is in the member's number, which becomes that of a member that was removed earlier; the store is intact. With

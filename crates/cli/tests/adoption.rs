@@ -164,6 +164,25 @@ fn a_lost_store_keeps_a_pause_a_retirement_the_labels_and_the_way_back() {
 }
 
 #[test]
+fn a_label_with_a_flipped_bit_is_not_believed_and_is_written_again() {
+    let ebb = Ebb::up_with("a=2,b=1,c=1");
+    ebb.create("db", SIX);
+    let volume = ebb.list("get volumes").into_iter().find(|volume| volume["name"] == "db-1").unwrap();
+    let path = format!("{}/label.json", text(&volume["path"]));
+    ebb.ok("down");
+    let sound = fs::read_to_string(&path).unwrap();
+    fs::write(&path, sound.replacen("\"member\": 1", "\"member\": 3", 1)).unwrap();
+    fs::remove_file(ebb.home().join(STORE)).unwrap();
+    ebb.ok("up");
+    ebb.wait("db");
+    assert!(field(ebb.list("get volumes"), "path").contains(&volume["path"]));
+    let log = fs::read_to_string(ebb.home().join(format!("hosts/{}/log", text(&volume["host"])))).unwrap();
+    assert!(log.contains("label.json: it fails its checksum"), "{log}");
+    assert!(!ebb.ok("events").contains("StrayVolume"));
+    assert!(!fs::read_to_string(&path).unwrap().contains("\"member\": 3"));
+}
+
+#[test]
 fn a_folder_on_a_host_that_was_away_goes_only_on_a_new_proof() {
     let ebb = Ebb::up_with("a=2,b=1,c=1");
     ebb.create("db", SIX);

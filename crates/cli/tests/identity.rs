@@ -97,7 +97,8 @@ fn a_copy_that_takes_over_from_a_live_original_gets_a_vote_of_its_own() {
     let volume = fs::read_dir(copy.home().join("hosts/far/volumes")).unwrap().map(|it| it.unwrap().path());
     let volume = volume.into_iter().find(|folder| folder.join("coordinator").exists()).unwrap();
     let label = volume.join("label.json");
-    fs::write(&label, fs::read_to_string(&label).unwrap().replace(from, to)).unwrap();
+    let edited = fs::read_to_string(&label).unwrap().replace(from, to);
+    fs::write(&label, edited.replacen("checksum", "former checksum", 1)).unwrap();
     let _heir = agent(&copy, &control, "--zone c --advertise 127.0.0.2 --take-over");
     let log = copy.home().join("hosts/far/pods/db-3/log");
     eventually("the copy to take a new node id", || {

@@ -47,7 +47,11 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
 
 /// Replaces a file atomically and durably.
 pub fn save_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    let saved = ebb_files::replace(path, &serde_json::to_vec_pretty(value)?);
+    save(path, &serde_json::to_vec_pretty(value)?)
+}
+
+pub fn save(path: &Path, bytes: &[u8]) -> Result<()> {
+    let saved = ebb_files::replace(path, bytes);
     saved.map_err(explain).with_context(|| format!("cannot write {}", path.display()))
 }
 

@@ -6,6 +6,7 @@
 mod directories;
 mod disk;
 mod host;
+mod label;
 mod place;
 mod pod;
 mod reporter;

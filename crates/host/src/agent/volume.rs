@@ -13,28 +13,20 @@ use ebb_api::{Place, Reply, Request, Volume, VolumeLabel};
 use ebb_protocol::ClusterId;
 use ebb_protocol::launch::{MemberLaunch, TAKEN_OVER};
 use ebb_protocol::recovery::SET_ASIDE;
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
-use super::Agent;
 use super::host::Ended;
+use super::{Agent, label};
 use crate::host_dir::{HostDir, LABEL, children};
-use crate::{FORMAT, files, off_thread};
+use crate::{files, off_thread};
 
 /// How soon a label is put back on a disk that was emptied or swapped.
 const RECHECK: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_secs(1);
 /// Ends the name of a folder whose deletion is still to be confirmed.
 const ASIDE: &str = "aside";
-
-#[derive(PartialEq, Serialize, Deserialize)]
-struct LabelFile {
-    format: u32,
-    #[serde(flatten)]
-    label: VolumeLabel,
-}
 
 /// Keeps one folder in being, with a current label.
 pub(super) struct Folder {
@@ -84,12 +76,12 @@ impl Folder {
 
 /// A label that merely reads back may be one whose sync failed, so it counts only if this task's last save worked.
 fn write_label(folder: &Path, label: VolumeLabel, was_saved: bool) -> Result<()> {
-    let (path, wanted) = (folder.join(LABEL), LabelFile { format: FORMAT, label });
-    if was_saved && files::read_json::<LabelFile>(&path).is_ok_and(|present| present == wanted) {
+    let path = folder.join(LABEL);
+    if was_saved && label::is_written(&path, label.clone()) {
         return Ok(());
     }
     create(folder)?;
-    files::save_json(&path, &wanted)
+    label::save(&path, label)
 }
 
 /// Durably, or a power cut could take the folder and everything synced inside it.
@@ -135,9 +127,8 @@ pub(super) fn note_take_over(host: &HostDir, place: &Place, labels: &[VolumeLabe
 /// Every volume on the host's disk that says whose it is.
 pub(super) fn labels(host: &HostDir) -> Vec<VolumeLabel> {
     let read = |folder: PathBuf| {
-        let file: LabelFile =
-            files::read_json(&folder.join(LABEL)).inspect_err(|error| warn!("{error:#}")).ok()?;
-        (file.format == FORMAT && folder.ends_with(file.label.volume.folder_name())).then_some(file.label)
+        let label = label::read(&folder.join(LABEL)).inspect_err(|error| warn!("{error:#}")).ok()?;
+        folder.ends_with(label.volume.folder_name()).then_some(label)
     };
     children(&host.volumes())
         .filter(|folder| !super::trash::is_trash(folder) && *folder != host.set_aside())
