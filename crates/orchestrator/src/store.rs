@@ -1,6 +1,6 @@
 //! A lone controller's entries on disk, in redb.
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 use anyhow::{Result, ensure};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
@@ -16,6 +16,14 @@ const FORMAT: u32 = 1;
 /// Enough for a whole fleet, since the kernel keeps no copy of what is written.
 const CACHE_BYTES: usize = 32 << 20;
 
+/// With less, it would only fail again.
+const ROOM_TO_GO_ON: u64 = 1 << 20;
+
+/// redb's errors don't give the system's as their source.
+pub fn is_full(error: &anyhow::Error) -> bool {
+    format!("{error:#}").contains("No space left")
+}
+
 pub struct Store {
     database: Database,
 }
@@ -26,9 +34,20 @@ impl Store {
         Self::load(path).map_err(|error| Self::explain(path, error))
     }
 
+    pub async fn open_once_there_is_room(path: &Path) -> Result<(Store, Rows)> {
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let space = rustix::fs::statvfs(path)?;
+            match (space.f_bavail * space.f_frsize >= ROOM_TO_GO_ON).then(|| Self::open(path)) {
+                Some(Err(error)) if is_full(&error) => {}
+                Some(opened) => return opened,
+                None => {}
+            }
+        }
+    }
+
     pub fn explain(path: &Path, error: anyhow::Error) -> anyhow::Error {
-        // redb's errors don't give the system's as their source.
-        let advice = match format!("{error:#}").contains("No space left") {
+        let advice = match is_full(&error) {
             true => "the disk is full; free some space and run `ebb up`",
             false => "if it is damaged, move it aside and run `ebb up`, which adopts the volumes again",
         };

@@ -62,7 +62,7 @@ pub struct Writer {
 
 impl Writer {
     /// The receiver gets the error that stopped the thread. After a failed write the core is ahead of the disk, so
-    /// the process must end.
+    /// its term must end.
     pub fn spawn(
         core: Core,
         save: Save,
@@ -164,7 +164,7 @@ fn refuse_for_a_while(
     decisions: &mpsc::Receiver<Decision>,
 ) {
     let message = format!(
-        "the orchestrator cannot write its store, and stops: {error:#}; check its disk, then run `ebb up` and see \
+        "the orchestrator cannot write its store: {error:#}; check its disk, then run `ebb up` and see \
          whether this request took effect"
     );
     let end = Instant::now() + TIME_FOR_LAST_REPLIES;

@@ -202,8 +202,7 @@ fn the_orchestrators_disk_fills_up_and_no_accepted_request_is_lost() {
         ebb.ok(&format!("up --hosts {HOSTS}"));
         let trial = Trial::start_on(ebb, TEN_MEMBERS);
         trial.ebb.ok("pause db");
-        // Its store has some room inside it, and opening the store may free more. If that is enough to
-        // start on, it must refuse and stop as before.
+        // Its store has some room inside it, so the first requests still succeed.
         let mut accepted = 0;
         let refusal = (0..5).find_map(|_| {
             disk.fill();
@@ -221,6 +220,7 @@ fn the_orchestrators_disk_fills_up_and_no_accepted_request_is_lost() {
         trial.serves();
 
         disk.free();
+        eventually("it to go on by itself", || (trial.ebb.run("get clusters").code == Some(0)).then_some(()));
         trial.chaos("kill orchestrator");
         trial.ebb.ok("up");
         let stored = trial.ebb.list("get clusters").remove(0);

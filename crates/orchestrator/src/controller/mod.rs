@@ -26,7 +26,7 @@ use tokio::sync::{oneshot, watch};
 use crate::{
     Settings,
     replica::{Amendment, Call, Replica, Rows, Salvage, name_of, not_leader},
-    store::Store,
+    store::{self, Store},
 };
 
 /// What this controller knows of all of them.
@@ -43,6 +43,8 @@ pub struct Standing {
     pub rows: Vec<ControllerRow>,
     /// Of the controllers that a leader hasn't given up on.
     endpoint_ips: BTreeSet<IpAddr>,
+    /// It is alone, and leads again once there is room for its store.
+    is_disk_full: bool,
 }
 
 pub struct Controller {
@@ -93,7 +95,7 @@ impl Controller {
         let this = controller.clone();
         let run = async move {
             let founding = match alone {
-                Some((store, rows)) => this.lead_alone(store, rows, company).await?,
+                Some(stored) => this.lead_alone(stored, company).await?,
                 None => None,
             };
             Runner::run(this, founding, queue).await
@@ -104,9 +106,25 @@ impl Controller {
     /// Returns what it has stored, if that is what the controllers are to start from.
     async fn lead_alone(
         &self,
+        (mut store, mut rows): (Store, Rows),
+        mut company: oneshot::Receiver<Company>,
+    ) -> anyhow::Result<Option<Rows>> {
+        loop {
+            match self.lead_one_term_alone(store, rows, &mut company).await {
+                Err(error) if store::is_full(&error) => tracing::error!("{error:#}"),
+                outcome => return outcome,
+            }
+            self.standing.send_modify(|standing| standing.is_disk_full = true);
+            (store, rows) = Store::open_once_there_is_room(&self.home.store_file()).await?;
+            self.standing.send_modify(|standing| standing.is_disk_full = false);
+        }
+    }
+
+    async fn lead_one_term_alone(
+        &self,
         store: Store,
         rows: Rows,
-        company: oneshot::Receiver<Company>,
+        company: &mut oneshot::Receiver<Company>,
     ) -> anyhow::Result<Option<Rows>> {
         let store = Arc::new(Mutex::new(Some(store)));
         let journal = store.clone();
@@ -120,12 +138,12 @@ impl Controller {
         let row = ControllerRow { name, address: self.place.address, pid, leader: true, ready: true };
         self.standing.send_modify(|standing| (standing.term, standing.rows) = (Some(term), vec![row]));
         let company = tokio::select! {
-            failure = duties => return Err(failure),
-            company = company => company?,
+            failure = duties => Err(failure),
+            company = company => company.map_err(anyhow::Error::from),
         };
         self.end_term();
         let store = store.lock().expect("a panic ends the process").take().expect("it is taken once");
-        match company {
+        match company? {
             Company::Founding => Ok(Some(store.read()?)),
             Company::Found(others) => {
                 tracing::warn!(
@@ -212,7 +230,11 @@ impl Controller {
 
     /// Succeeds only if no other controller had been elected when this was called.
     pub async fn confirmed_term(&self) -> Result<Arc<Term>> {
-        self.until(|standing| standing.term.is_some() || !standing.addresses.is_empty()).await;
+        self.until(|it| it.term.is_some() || !it.addresses.is_empty() || it.is_disk_full).await;
+        if self.standing.borrow().is_disk_full {
+            let message = "the orchestrator can't write its store: the disk is full; free some space";
+            return Err(Error::failed(message));
+        }
         let term = self.standing.borrow().term.clone().ok_or_else(not_leader)?;
         match term.number {
             Some(number) => self.call(Call::Confirm { term: number }).await.map_err(|_| not_leader())?,
