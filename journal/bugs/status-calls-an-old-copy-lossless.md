@@ -14,4 +14,4 @@ A first fix counted logs and blank disks. A former epoch whose logs were all the
 
 **Cost.** The assurance is withheld in some cases where it would be true. While the coordinators wait for a person, one of them is asked for its map three times a second.
 
-**Test.** `regressions/loss/status_calls_an_old_copy_lossless.py`, and the plan's own tests for a whole former epoch.
+**Test.** `regressions/loss/status_calls_an_old_copy_lossless.py`, and the plan's own tests for a whole former epoch. The simulator holds every such assurance to its word.

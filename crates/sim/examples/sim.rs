@@ -77,6 +77,9 @@ struct Kind {
     /// Restart the quorum by force while its voters are away, and bring them back
     #[arg(long)]
     old_quorum: bool,
+    /// Empty disks at any time, among crashes and power cuts
+    #[arg(long)]
+    wipes: bool,
     /// Roll a change out over several clusters with toy databases
     #[arg(long)]
     fleet: bool,
@@ -125,6 +128,7 @@ fn run_seed(seed: u64, kind: Kind) -> Result<Summary, Broken> {
         None if kind.slow_survivor => ebb_sim::slow_survivor(seed),
         None if kind.aftermath => ebb_sim::aftermath(seed),
         None if kind.old_quorum => ebb_sim::old_quorum(seed),
+        None if kind.wipes => ebb_sim::wipes(seed),
         None if kind.fleet => ebb_sim::fleet::run(seed),
         None if kind.rough => ebb_sim::rough(seed),
         None if kind.controllers => ebb_sim::controllers::run(&[], seed).map(Summary::from),

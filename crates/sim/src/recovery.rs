@@ -21,13 +21,26 @@ use tracing::info;
 
 use crate::clients::Version;
 use crate::environment::{Site, millis};
-use crate::faults::Repair;
+use crate::faults::{DiskFault, Fault, Reach, Repair};
 use crate::member::Input;
 use crate::operator::Caller;
-use crate::verdict::{Promise, fail, require};
+use crate::scenario::{Plot, Scenario};
+use crate::verdict::{Promise, catch, fail, require};
 use crate::world::{Event, World};
+use crate::{Broken, Summary};
 
 const LONGEST_SETBACK: Duration = Duration::from_secs(15);
+
+/// An ordinary seed, but disks are emptied at any time while members drop out and the power fails. None is put back, so
+/// whenever `status` says that a recovery loses nothing, it is held to that.
+pub fn wipes(seed: u64) -> Result<Summary, Broken> {
+    let [wipe, crash] = [Fault::Disk(DiskFault::Empty), Fault::Crash(Reach::Member)];
+    let faults = vec![wipe, wipe, wipe, crash, crash, Fault::PowerLoss(Reach::Everything)];
+    let plot = Plot::Storm { faults, length: millis(8000), mean_gap: millis(600), during_creation: false };
+    let mut scenario = Scenario { plot, ..Scenario::random(seed) };
+    (scenario.conditions.client_gap, scenario.conditions.loses_disks_freely) = (millis(30), true);
+    catch(|| World::new(scenario).run())
+}
 
 #[derive(Default)]
 pub struct Person {
@@ -78,6 +91,8 @@ impl World {
         let is_repeat = person.may_decide_again();
         person.expects_impasse = is_repeat;
         (person.was_refused, person.may_be_overturned) = (false, false);
+        let keys = self.clients.keys.iter().map(|(_, key)| (key.clone(), self.checks.history.latest(key).0));
+        let shown = Vec::from_iter(keys);
         self.checks.waive();
         self.take_stock();
         if self.find_leader(Site::Orchestrator, 0).is_some() {
@@ -89,7 +104,17 @@ impl World {
         for (member, answer) in &mut answers {
             answer.log = self.take_seat(*member).0.core.survivor();
         }
+        if let Some(best) = answers.values().filter_map(|it| it.log.as_ref()).max().map(|log| log.member) {
+            let map = self.take_seat(best).0.core.last_map();
+            answers.entry(best).and_modify(|answer| answer.map = Some(map));
+        }
         let plan = Plan::new(&snapshot, &answers, None);
+        if plan.loses_nothing() && !self.may_have_old_disks() {
+            info!("`status` says that nothing is lost");
+            for (key, count) in shown {
+                self.checks.history.left.entry(key).and_modify(|floor| *floor = count.max(*floor));
+            }
+        }
         let given_up = GivenUp { members: plan.away(&GivenUp::default()), unknown: true };
         let QuorumRestart { founder, inventory, .. } = (plan.check(&given_up).and(plan.quorum_restart()))
             .unwrap_or_else(|error| fail(Promise::Convergence, format!("`ebb recover` is refused: {error}")));
@@ -109,6 +134,18 @@ impl World {
         self.checks.retired.extend(retired);
         self.take_stock();
         self.story.had_no_log = log.is_none();
+    }
+
+    fn may_have_old_disks(&self) -> bool {
+        let Plot::Storm { faults, .. } = &self.scenario.plot else { return false };
+        let puts_back = |fault: &Fault| match fault {
+            Fault::Disk(DiskFault::Old | DiskFault::DamagedLog) => {
+                !self.scenario.conditions.loses_disks_freely
+            }
+            Fault::Scheme(_) => true,
+            _ => false,
+        };
+        faults.iter().any(puts_back)
     }
 
     /// The latest version of a key that any whole copy on a running or paused member holds, or that such a copy can reach
@@ -208,10 +245,15 @@ impl World {
             self.story.person.was_refused = true;
             return info!("`ebb recover` is refused: {refusal}");
         }
-        let (cluster, members) = (snapshot.cluster.name().to_owned(), plan.recalled());
+        let stopped = plan.stopped(&self.story.person.given_up);
+        let (cluster, members) = (snapshot.cluster.name().to_owned(), &stopped | &plan.recalled());
         if !members.is_empty() {
             self.story.person.recalled.extend(&members);
             self.command(Command::Recall { cluster: cluster.clone(), members });
+        }
+        if !stopped.is_empty() {
+            self.story.person.was_refused = true;
+            return info!("`ebb recover` waits for retired members to start");
         }
         self.command(Command::KeepVolumes { cluster, members: plan.passed_over(), unknown: false });
         self.story.person.damaged.extend(plan.shards.iter().filter(|it| it.best.has_holes).map(|it| it.id));
