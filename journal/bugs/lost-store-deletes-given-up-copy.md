@@ -9,8 +9,7 @@ Found by an independent test of the rebuilt `ebb recover`, by a model.
 **Fix.** The kept members are among the cluster's requests, which every label carries. Adoption takes their union, in any order of hosts, and marks volumes
 and tombstones from it. It also takes over the wish to keep volumes that couldn't be named.
 
-The command waits for hosts in three zones to save the mark, as any request does, and now says so if fewer have. A volume that an old store couldn't name at all is kept
-if its label is from before the quorum's restart.
+The command waits for hosts in three zones to save the mark, as any request does, and now says so if fewer have.
 
 **Cost.** One optional JSON field in the store and the labels.
 

@@ -8,6 +8,7 @@ Found by an independent test of the rebuilt `ebb recover`, by a model.
 
 **Fix.** Members that the ledger shows as destroyed count only while they have a tombstone. This cost nothing.
 
-**Still open.** Afterwards the cluster serves but doesn't converge: the operator waits for those members' hosts to report their volumes. The released version does so too.
+Afterwards the cluster served but didn't converge, on the released version too: the operator waited `replaceAfter` for those members' hosts to report their volumes.
+It now gives up at once on a member that the ledger shows as destroyed. One whose records have been archived still takes that wait.
 
-**Test.** `regressions/outage/recover_refuses_after_stopping_every_shard.py`, which is expected to fail at its last check.
+**Test.** `regressions/outage/recover_refuses_after_stopping_every_shard.py`.

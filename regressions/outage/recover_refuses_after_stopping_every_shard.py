@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A cluster goes from five coordinators to three, and later shrinks. Then the three lose their logs, so the best log is a former
 coordinator's, from before the shrink. Every member is up, and the shards still serve. The dry run finds nothing to refuse.
 

@@ -1,7 +1,7 @@
 //! The whole of the orchestrator's state, the changes that keep a copy of it current, and one cluster's part of it.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
     ops::Bound::{Excluded, Included},
 };
@@ -238,6 +238,12 @@ impl Objects {
                 .filter(|gone| gone.cluster_id == cluster.id)
                 .cloned()
                 .collect(),
+            destroyed: (self.ledgers.get(&cluster.id).into_iter().flat_map(Ledger::records))
+                .map(|record| record.member_id)
+                .filter(|id| {
+                    self.newest_record(cluster.id, *id).is_some_and(|it| it.stage == Stage::Destroyed)
+                })
+                .collect(),
             removals: self
                 .volumes_of(name)
                 .filter_map(|(id, _)| Some((id, self.newest_record(cluster.id, id)?.clone())))
@@ -283,6 +289,8 @@ pub struct Snapshot {
     pub tombstones: Vec<Volume>,
     /// The newest ledger record of every member on the roster that has one.
     pub removals: BTreeMap<MemberId, Record>,
+    /// Members whose newest record says so, unless it has been archived.
+    pub destroyed: BTreeSet<MemberId>,
     pub turn: Option<Turn>,
 }
 

@@ -144,9 +144,12 @@ impl<'a> World<'a> {
             .is_some_and(|seen| seen.shards.total > 0 && seen.shards.fully_replicated == seen.shards.total)
     }
 
-    /// A stray that has been away for so long that it is given up on, like any dead member.
+    /// A stray that has been away for so long that it is given up on, like any dead member, or that was destroyed
+    /// and is back only because the coordinators were restarted from an old log.
     pub fn is_lost(&self, stray: &MemberView) -> bool {
-        stray.standing == Standing::Active && down_for(stray) > self.cluster.spec.replace_after.0
+        let is_destroyed = self.snapshot.destroyed.contains(&stray.spec.id);
+        stray.standing == Standing::Active
+            && (is_destroyed || down_for(stray) > self.cluster.spec.replace_after.0)
     }
 
     pub fn running_operation(&self) -> Option<&'a Operation> {

@@ -107,6 +107,10 @@ pub struct Requests {
     /// Members whose copies `ebb recover` passed over. Every label has them, since their own hosts may be away.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub kept: BTreeSet<MemberId>,
+    /// Rises with each `ebb recover`, so a label with less is on a disk that was away then.
+    pub recoveries: u32,
+    /// The last to get a volume, so that the labels show which members an old store lacks.
+    pub newest_member: MemberId,
     /// A person has brought it back from a backup after destroying it, so no later cluster of its name displaces it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub restored: bool,

@@ -16,7 +16,7 @@ use super::{Entry, Grave, Transaction};
 
 impl Transaction<'_> {
     /// Returns the folders that can't be taken for what their labels say.
-    pub(super) fn adopt(&mut self, host: &Host, labels: Vec<VolumeLabel>, running: &[Pod]) -> Vec<SetAside> {
+    pub(super) fn adopt(&mut self, host: &Host, labels: &[VolumeLabel], running: &[Pod]) -> Vec<SetAside> {
         let (mut clusters, mut set_aside) = (BTreeSet::new(), Vec::new());
         for label in labels {
             let mut volume = label.volume.clone();
@@ -38,7 +38,7 @@ impl Transaction<'_> {
                 self.change(Change::Tombstone(volume.metadata.uid, Some(volume)));
                 continue;
             }
-            self.drop_predecessor(&label);
+            self.drop_predecessor(label);
             if let Some(why) = self.clash(&label.volume, host) {
                 let namesake = (why == namesake(&volume.cluster)).then_some(volume.cluster_id);
                 let folder = SetAside { cluster: volume.cluster, path: volume.path, why, namesake };
@@ -48,8 +48,8 @@ impl Transaction<'_> {
                     self.warn(Some(cluster), "StrayVolume", message);
                 }
                 set_aside.push(folder);
-            } else if self.adopt_volume(&label, volume, running) | self.adopt_host_requests(&label) {
-                clusters.insert(label.volume.cluster);
+            } else if self.adopt_volume(label, volume, running) | self.adopt_host_requests(label) {
+                clusters.insert(label.volume.cluster.clone());
             }
         }
         // In this very transaction, since the labels are no news to the store after it.
@@ -250,11 +250,8 @@ impl Transaction<'_> {
         cluster.state.presumed |= !cluster.state.initialised && !volume_known;
         cluster.state.presumed &= !label.initialised;
         cluster.state.initialised |= label.initialised || !volume_known;
-        // It was away when the quorum was restarted, and the store couldn't name it then.
-        if !volume_known && label.lineage < cluster.state.lineage {
-            cluster.requests.kept.insert(volume.member);
-        }
         cluster.state.lineage = cluster.state.lineage.max(label.lineage);
+        cluster.requests.newest_member = cluster.requests.newest_member.max(label.requests.newest_member);
         cluster.requests.restored |= label.requests.restored;
         cluster.requests.kept.extend(&label.requests.kept);
         cluster.requests.keeps_found_volumes |= label.requests.keeps_found_volumes;

@@ -58,7 +58,8 @@ impl Transaction<'_> {
         }
         self.follow_moved_volumes(&host);
         self.stop_destroyed(&name, &destroyed, &volumes);
-        let set_aside = self.adopt(&host, volumes, &pods);
+        let set_aside = self.adopt(&host, &volumes, &pods);
+        self.keep_folders_that_missed_a_recovery(&volumes);
         if set_aside != host.set_aside {
             self.put_host(Host { set_aside, ..host });
         }

@@ -155,6 +155,7 @@ impl Transaction<'_> {
         let host = lookup::host(self.objects(), host)?.clone();
         let volume = Volume::new(cluster, member, &host, self.new_uid(), self.now.wall);
         self.put_volume(volume);
+        cluster.requests.newest_member = cluster.requests.newest_member.max(member);
         cluster.state.next_member = cluster.state.next_member.max(MemberId(member.0.saturating_add(1)));
         Ok(())
     }

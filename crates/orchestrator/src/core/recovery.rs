@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ebb_api::{Change, Cluster, Outcome, Record, Result, Stage, Volume};
+use ebb_api::{Change, Cluster, Outcome, Record, Result, Stage, Volume, VolumeLabel};
 use ebb_protocol::{Lineage, MemberId};
 
 use super::Transaction;
@@ -17,11 +17,29 @@ impl Transaction<'_> {
     ) -> Result<Outcome> {
         let mut cluster = lookup::cluster(self.objects(), name)?.clone();
         cluster.requests.kept.extend(members);
+        cluster.requests.recoveries += 1;
         let known = self.mark_kept_volumes(&cluster);
         // The coordinators may name members whose hosts have yet to join a new store.
         cluster.requests.keeps_found_volumes |= unknown || !members.is_subset(&known);
         self.put_cluster(cluster);
         Ok(Outcome::default())
+    }
+
+    /// A folder that was away during a recovery may have what that went on without, whether its member was silent,
+    /// unknown to the store, or answered from an empty folder in its place.
+    pub(super) fn keep_folders_that_missed_a_recovery(&mut self, labels: &[VolumeLabel]) {
+        for VolumeLabel { volume, requests: theirs, .. } in labels {
+            let known = self.objects().clusters.get(&volume.cluster).filter(|it| it.id == volume.cluster_id);
+            let Some(known) = known.cloned() else { continue };
+            let mut cluster = known.clone();
+            let ours = &mut cluster.requests;
+            ours.kept.extend((theirs.recoveries < ours.recoveries).then_some(volume.member));
+            ours.recoveries = ours.recoveries.max(theirs.recoveries);
+            if cluster != known {
+                self.mark_kept_volumes(&cluster);
+                self.put_cluster(cluster);
+            }
+        }
     }
 
     /// Returns the kept members that have a volume or a tombstone.

@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use super::{
     ledger::{LEAVER, proof},
     *,
@@ -192,18 +194,22 @@ fn a_restored_cluster_keeps_its_name_against_its_successor_and_its_folders_after
 }
 
 #[test]
-fn a_volume_that_an_old_store_could_not_name_when_the_quorum_was_restarted_is_kept() {
+fn a_folder_that_was_away_during_a_recovery_is_kept_whether_or_not_the_store_could_name_it() {
     let mut story = Story::with_cluster();
     let old_copy = story.disk.clone();
     story.add_member(11);
-    let disks = story.objects().clone();
+    let away = story.objects().clone();
     story.disk = old_copy;
     story.restart();
-    story.rejoin();
-    story.command(Command::RaiseLineage { cluster: "db".into(), lineage: 7 }).unwrap();
-    rejoin(&mut story, &disks);
-    let kept = story.objects().volumes.values().filter(|volume| volume.is_kept);
-    assert_eq!(Vec::from_iter(kept.map(|volume| volume.member)), [MemberId(11)]);
+    ZONES[1..].iter().for_each(|zone| rejoin_zone(&mut story, zone, &away));
+    story.pass(20, &["a-1"]);
+    assert!(story.cluster().requests.adopted && story.cluster().requests.newest_member == MemberId(11));
+    story.command(Command::KeepVolumes { cluster: "db".into(), members: [].into(), unknown: false }).unwrap();
+
+    let present = story.objects().clone();
+    rejoin_unevenly(&mut story, &away, &present);
+    let kept = story.objects().volumes_of("db").filter(|(_, volume)| volume.is_kept);
+    assert_eq!(BTreeSet::from_iter(kept.map(|(member, _)| member.0)), [1, 6, 11].into());
 }
 
 fn pause(paused: bool) -> Command {
