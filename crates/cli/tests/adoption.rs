@@ -74,7 +74,10 @@ fn a_host_that_slept_through_a_destruction_does_not_decide_what_a_lost_store_ado
         });
         signal_agents(rustix::process::Signal::CONT);
     });
-    eventually("the earlier cluster's folder to go", || (folders(&ebb) == 3).then_some(()));
+    let kept = ebb.home().join("hosts/d-1/volumes/set-aside");
+    eventually("the earlier cluster's folder to be set aside", || {
+        (fs::read_dir(&kept).ok()?.count() == 1 && folders(&ebb) == 3 + 1).then_some(())
+    });
     ebb.wait("db");
     assert_eq!(field(ebb.member_pods(), "pid"), field(pods, "pid"));
     check(load);
