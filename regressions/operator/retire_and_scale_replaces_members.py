@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """The runbook's way to shrink by a host's members: pause, retire the host, scale to the present size less its
 members, resume. The host has 3 of the 30 members.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """The "nearest request that would work" must keep what the refused request asked for and could have had.
 
 A shrink with `--drain-rate` is refused for its size, and a smaller `--volume-size` for lack of room. After running the suggested

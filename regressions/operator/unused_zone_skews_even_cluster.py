@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A cluster's spec gives no `zones`, so its members are spread evenly. It has 6 members in 5 zones when a host joins in
 a sixth zone. It is scaled to 10, and then to 30.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """`ebb up` in the home of a storage machine must not start a second orchestrator over that machine's volumes.
 
 A storage machine, set up with `ebb agent --join`, has stopped. `ebb status` says `try: ebb up`, and so does `ebb status`

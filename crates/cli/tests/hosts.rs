@@ -167,6 +167,13 @@ fn another_home_joins_as_a_host_but_only_with_the_right_token() {
     other.ok("down");
     agent.wait().unwrap();
     assert_eq!(other.processes().len(), 0);
+
+    // `status` suggests this. An orchestrator here would adopt the volume.
+    assert!(other.fails(3, "up --hosts c=1").contains("`ebb agent`"));
+    other.ok("up");
+    assert!(!other.home().join("orchestrator").exists());
+    assert!(ebb.list("get hosts").iter().all(|host| host["ready"] == true));
+    ebb.wait("db");
 }
 
 #[test]

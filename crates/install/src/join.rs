@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use ebb_api::{Client, ControllerList, Credentials, validate_name};
 use ebb_host::host_dir::{HostDir, TAKE_OVER};
 use ebb_host::process::Role;
-use ebb_host::{FORMAT, PortRange, Settings, files};
+use ebb_host::{FORMAT, PortRange, Settings, Setup, files};
 
 use super::Installation;
 
@@ -68,6 +68,21 @@ impl Installation {
         files::write_json(&dir.settings(), &settings)?;
         close_fds::set_fds_cloexec_threadsafe(3, &[]);
         Err(Role::Agent.command(&self.executable, &dir.settings()).exec()).context("cannot start the agent")
+    }
+
+    /// The hosts that `ebb agent` has set up in this home.
+    pub(super) fn joined_hosts(&self) -> Result<Vec<Settings>> {
+        let has_setup = Setup::read(&self.home)?.is_some();
+        let mut joined = Vec::new();
+        for file in self.hosts().map(|dir| dir.settings()).filter(|file| file.exists()) {
+            match files::read_json::<Settings>(&file) {
+                Ok(settings) => joined.extend(settings.url.is_some().then_some(settings)),
+                // `ebb up` writes its own hosts' settings anew.
+                Err(_) if has_setup => {}
+                Err(error) => return Err(error.context("start this host again with `ebb agent`")),
+            }
+        }
+        Ok(joined)
     }
 }
 

@@ -1,6 +1,6 @@
 //! `ebb up`: starts whatever is missing, and waits until it is ready.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -22,7 +22,7 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(60);
 pub(super) const POLL: Duration = Duration::from_millis(4);
 
 /// Each is remembered, so a later `ebb up` needs none of them.
-#[derive(Clone, Debug, Default, clap::Args)]
+#[derive(Clone, Debug, Default, PartialEq, clap::Args)]
 pub struct UpOptions {
     /// Hosts in each zone, or `none`; adds to those the home has [default: a=3,b=3,c=3,d=3,e=3]
     #[arg(long, value_name = "ZONE=COUNT,...")]
@@ -116,6 +116,10 @@ impl Installation {
     /// Blocks, so it must not be called from async code.
     pub fn up(&self, options: &UpOptions) -> Result<UpReport> {
         if options.join.is_none() {
+            let wants_no_hosts = options.hosts.as_ref().is_some_and(|hosts| hosts.0.is_empty());
+            if Setup::read(&self.home)?.is_none() && !self.joined_hosts()?.is_empty() && !wants_no_hosts {
+                return self.up_on_a_storage_machine(options);
+            }
             self.ensure_local()?;
         }
         let has_joined = options.join.is_some() || Setup::read(&self.home)?.is_some_and(|it| it.has_joined);
@@ -146,6 +150,34 @@ impl Installation {
         ebb_host::block_on(self.start_missing(&setup, options, running)).map_err(|error| {
             limits::warnings().into_iter().fold(error, |error, warning| error.context(warning))
         })
+    }
+
+    /// Starts its agents alone. An orchestrator here would adopt the volumes, and give orders to live clusters.
+    fn up_on_a_storage_machine(&self, options: &UpOptions) -> Result<UpReport> {
+        if *options != UpOptions::default() {
+            bail!(ebb_api::Error::refused(format!(
+                "{} is the home of a host that joined with `ebb agent`; run `ebb up` without flags to start that \
+                 agent, or choose another home with --home or EBB_HOME",
+                self.home.root().display()
+            )));
+        }
+        let _turn = self.take_turn()?;
+        let (mut running, mut zones) = (self.processes()?, BTreeSet::new());
+        let mut report = UpReport { warnings: limits::warnings(), ..Default::default() };
+        let mut agents = Vec::new();
+        for settings in self.joined_hosts()? {
+            agents.extend(self.start_agent(&settings, &mut running, &mut report)?.map(|it| (it, settings)));
+        }
+        for (agent, settings) in agents {
+            let client = settings.client(&HostDir(self.home.host_dir(&settings.name)).settings())?;
+            report.url = client.url()?;
+            ebb_host::block_on(async {
+                self.await_ready(&mut client.watch(Filter::All), &[agent], 0).await
+            })?;
+            zones.insert(settings.zone);
+            (report.hosts, report.zones) = (report.hosts + 1, zones.len());
+        }
+        Ok(report)
     }
 
     /// A further controller has no hosts, and listens where the others can reach it: on their port, if that is free.
@@ -216,8 +248,15 @@ impl Installation {
         let old_lease = if has_operator { 0 } else { watch.objects().lease.number };
 
         start_endpoint()?;
-        let (mut agents, mut zones) = (Vec::new(), std::collections::BTreeSet::new());
-        for settings in setup.agents(&self.home) {
+        let (joined, own) = (self.joined_hosts()?, setup.agents(&self.home));
+        // A service that repeats `ebb up` has flags, and leaves those agents to services of their own.
+        let is_due =
+            |host: &&Settings| *options == UpOptions::default() || own.iter().any(|it| it.name == host.name);
+        for settings in joined.iter().filter(is_due) {
+            self.start_agent(settings, &mut running, &mut report)?;
+        }
+        let (mut agents, mut zones) = (Vec::new(), BTreeSet::new());
+        for settings in own.into_iter().filter(|host| joined.iter().all(|it| it.name != host.name)) {
             let forgotten = watch.objects().hosts.get(&settings.name).is_some_and(|host| host.forgotten);
             let started = self.start_agent(&settings, &mut running, &mut report);
             // It may hold the last copies of shards, so it gets its chance. But nothing waits for it.

@@ -15,14 +15,17 @@ use crate::guards::check_min_members;
 use crate::membership::{Membership, keepers_by_zone};
 use crate::preview::preview;
 use crate::target::{ADMISSION, Target, usable_zones};
-use crate::world::World;
+use crate::world::{Member, World};
 use crate::zones::{self, ZoneCounts};
 
 /// How a suggestion is to be written.
 #[derive(Clone, Copy)]
 enum Wording {
     SpecKeys,
+    /// As far as `ebb scale` has flags for what was asked.
     ScaleCommand,
+    /// A change of size that has to come before the request.
+    ScaleFirst,
 }
 
 pub fn apply(
@@ -67,7 +70,8 @@ pub fn scale(
     if spec.zones.is_none() && (world.cluster.spec.zones.is_some() || !is_default) {
         spec.zones = Some(zones.clone());
     }
-    let is_rounded = scale.zones.is_none() && spec.zones.is_some() && zones != world.cluster.layout.zones;
+    let is_new = zones != world.cluster.layout.zones || world.cluster.spec.zones.is_none();
+    let is_rounded = scale.zones.is_none() && spec.zones.is_some() && is_new;
     let zones = (zones, is_rounded.then(|| proportions(&world)));
     let replace = world.cluster.requests.replace.clone();
     let mut admission = admit(&world, spec, zones, replace, Wording::ScaleCommand)?;
@@ -84,7 +88,7 @@ pub fn replace(
     let world = World::new(snapshot, seen, now);
     let cluster = world.cluster;
     let replace = members | &cluster.requests.replace;
-    admit(&world, cluster.spec.clone(), (cluster.layout.zones.clone(), None), replace, Wording::ScaleCommand)
+    admit(&world, cluster.spec.clone(), (cluster.layout.zones.clone(), None), replace, Wording::ScaleFirst)
 }
 
 /// Returns to an earlier spec, with these members still to be replaced.
@@ -135,7 +139,7 @@ pub fn check_hosts(
         .host_problem(&world)
         .map(|it| format!("{it}. Add a host to that zone, or empty the zone first"));
     match lacks_a_host.or_else(lacks_room).filter(|_| !world.cluster.requests.deleted) {
-        Some(problem) => Err(refusal(&world, &target, problem, Wording::ScaleCommand)),
+        Some(problem) => Err(refusal(&world, &world.cluster.spec, &target, problem, Wording::ScaleFirst)),
         None => Ok(preview(&world, &snapshot)),
     }
 }
@@ -143,7 +147,10 @@ pub fn check_hosts(
 /// Going by what a person last gave keeps one size's rounding from passing for a wish at the next.
 fn proportions(world: &World) -> ZoneCounts {
     let (layout, usable) = (&world.cluster.layout, usable_zones(world));
-    let mut given = layout.scaled_from.clone().unwrap_or_else(|| layout.zones.clone());
+    let mut given = match world.cluster.spec.zones {
+        Some(_) => layout.scaled_from.clone().unwrap_or_else(|| layout.zones.clone()),
+        None => zones::tally(layout.zones.keys().map(String::as_str)),
+    };
     given.retain(|zone, _| layout.zones.contains_key(zone) || usable.contains(zone.as_str()));
     given
 }
@@ -159,10 +166,26 @@ fn scaled_zones(world: &World, spec: &ClusterSpec) -> ZoneCounts {
         None if present.len() == members as usize => zones::even(spec.members, usable_zones(world), &keepers),
         None => zones::even(spec.members, present.keys().map(String::as_str), &keepers),
     };
+    let wished = match undisplaced(world).filter(|_| spec.members < members) {
+        Some(most) => zones::capped(wished, &most),
+        None => wished,
+    };
     let works = |zones: &ZoneCounts| {
         Target::new(spec, zones.clone(), cluster.requests.replace.clone()).problem(world).is_none()
     };
     std::iter::successors(Some(wished.clone()), zones::flatten).find(works).unwrap_or(wished)
+}
+
+/// Each zone's count without the members whose replacement a pause is holding back, if there are any. A shrink goes by
+/// those members first, but empties no zone for them.
+fn undisplaced(world: &World) -> Option<ZoneCounts> {
+    let requests = &world.cluster.requests;
+    let displaced = world.staying().filter(|it| it.host_is_leaving() || requests.replace.contains(&it.id));
+    let displaced = zones::tally(displaced.map(Member::zone));
+    let left = |(zone, count): (&String, &u32)| {
+        (zone.clone(), count.saturating_sub(displaced.get(zone).copied().unwrap_or(0)).max(1))
+    };
+    (requests.paused && !displaced.is_empty()).then(|| world.cluster.layout.zones.iter().map(left).collect())
 }
 
 /// `zones` comes with the sizes that it was rounded from, if it was.
@@ -181,7 +204,7 @@ fn admit(
         ));
     }
     if let Some(problem) = target.problem(world) {
-        return Err(refusal(world, &target, problem, wording));
+        return Err(refusal(world, &spec, &target, problem, wording));
     }
     let mut after = world.snapshot.clone();
     if !target.moves_nothing(world) {
@@ -198,22 +221,34 @@ fn admit(
     Ok(Admission { spec, layout, replace, claims, preview })
 }
 
-fn refusal(world: &World, target: &Target, problem: String, wording: Wording) -> Error {
-    let name = world.cluster.name();
+fn refusal(world: &World, asked: &ClusterSpec, target: &Target, problem: String, wording: Wording) -> Error {
+    let (name, present) = (world.cluster.name(), &world.cluster.spec);
     let Some(near) = target.nearest(world) else {
         return Error::refused(format!(
             "{name}: {problem}. No size works on the present hosts and volumeSize"
         ));
     };
     let (members, layout, spread) = (near.members(), zones::show(&near.zones), near.spread.zones);
+    let scale = Scale {
+        members: asked.members,
+        zones: asked.zones.clone(),
+        coordinator_zones: None,
+        drain_rate: Some(asked.drain_rate).filter(|rate| *rate != present.drain_rate),
+        volume_size: Some(asked.volume_size).filter(|size| *size != present.volume_size),
+    };
+    let mut command =
+        format!("ebb scale {name} --members {members} --zones {layout} --coordinator-zones {spread}");
+    command.extend(scale.drain_rate.map(|rate| format!(" --drain-rate {rate}")));
+    command.extend(scale.volume_size.map(|size| format!(" --volume-size {size}")));
+    let has_flags =
+        ClusterSpec { coordinator_zones: asked.coordinator_zones, ..scale.applied_to(present) } == *asked;
     let suggestion = match wording {
-        Wording::ScaleCommand => {
-            format!("ebb scale {name} --members {members} --zones {layout} --coordinator-zones {spread}")
-        }
-        Wording::SpecKeys => {
+        Wording::ScaleCommand if has_flags => format!("`{command}`"),
+        Wording::ScaleFirst => format!("`{command}`, and then this one again"),
+        _ => {
             let layout = layout.replace('=', ": ").replace(',', ", ");
-            format!("members: {members}, zones: {{{layout}}}, coordinatorZones: {spread}")
+            format!("`members: {members}, zones: {{{layout}}}, coordinatorZones: {spread}`")
         }
     };
-    Error::refused(format!("{name}: {problem}. The nearest request that would work is `{suggestion}`"))
+    Error::refused(format!("{name}: {problem}. The nearest request that would work is {suggestion}"))
 }

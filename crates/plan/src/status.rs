@@ -180,7 +180,7 @@ fn warnings(world: &World, converged: bool) -> Vec<String> {
     if !unattended.is_empty() {
         let hosts = list(unattended);
         warnings.push(format!(
-            "no agent reports from {hosts}, so a member that stops there stays down; try `ebb up`"
+            "no agent reports from {hosts}, so a member that stops there stays down; try `ebb up` there"
         ));
     }
     for member in world.members().filter(|member| member.is_up()) {

@@ -40,6 +40,20 @@ pub fn proportional(members: u32, base: &ZoneCounts, present: &ZoneCounts) -> Zo
     shares.into_iter().filter(|(_, given)| *given > 0).map(|(zone, given)| (zone.clone(), given)).collect()
 }
 
+/// Moves members from zones that have more than `most` gives them to those with the most to spare, while any has.
+pub fn capped(mut counts: ZoneCounts, most: &ZoneCounts) -> ZoneCounts {
+    let count = |counts: &ZoneCounts, zone: &str| i64::from(counts.get(zone).copied().unwrap_or(0));
+    loop {
+        let spare = |zone: &&String| count(most, zone) - count(&counts, zone);
+        let from = counts.keys().min_by_key(spare).filter(|zone| spare(zone) < 0).cloned();
+        let to = most.keys().max_by_key(spare).filter(|zone| spare(zone) > 0).cloned();
+        let Some((from, to)) = from.zip(to) else { return counts };
+        counts.entry(from).and_modify(|count| *count -= 1);
+        *counts.entry(to).or_default() += 1;
+        counts.retain(|_, count| *count > 0);
+    }
+}
+
 /// Moves one member from the largest zone to the smallest, or gives `None` if the zones are even.
 pub fn flatten(counts: &ZoneCounts) -> Option<ZoneCounts> {
     let (largest, most) = counts.iter().max_by_key(|(_, count)| **count)?;

@@ -1,6 +1,7 @@
 //! What the operator does over time, on a model that runs minutes in milliseconds.
 
 mod admission;
+mod advice;
 mod config;
 mod coordinators;
 mod crashes;
