@@ -14,4 +14,5 @@ Shards get stuck one after another, so a dry run waits up to 5 s for those that 
 
 **Cost.** A dry run from an incident that ended by itself makes the next command ask for a new one. A dry run from another home doesn't bind.
 
-**Test.** `recover_loses_no_more_than_its_dry_run_showed` in the command's tests.
+**Test.** `recover_loses_no_more_than_its_dry_run_showed` in the command's tests. `regressions/outage/faults_during_recover.py` kills the orchestrator and the new
+quorum at each step of the command, and found nothing.

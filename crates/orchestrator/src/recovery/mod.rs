@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ebb_api::words::count;
-use ebb_api::{Command, Error, Recovery, Result, Shown, Snapshot, Stage, Volume, member_name};
+use ebb_api::{Command, Error, Recovery, Result, Shown, Snapshot, Volume, member_name};
 use ebb_net::admin::{AdminClient, AdminError};
 use ebb_net::{Channel, Endpoint, FrameReader};
 use ebb_protocol::MemberId;
@@ -85,7 +85,7 @@ impl Run<'_> {
         let (name, observer) = (self.name, &self.service.observer);
         let mut client = observer.client(name)?;
         let has_time = Instant::now() < self.deadline;
-        let mut impasses = match client.request(&AdminRequest::Impasses).await {
+        let impasses = match client.request(&AdminRequest::Impasses).await {
             Ok(AdminReply::Impasses(impasses)) => Some(impasses),
             Ok(AdminReply::Refused(Refusal::Waiting(_))) if has_time => return Ok(false),
             Err(AdminError::NoLeader(_)) if !self.has_restarted_quorum => None,
@@ -98,20 +98,13 @@ impl Run<'_> {
         let snapshot = self.service.feed.read().objects.snapshot(name);
         let snapshot = snapshot.ok_or_else(|| Error::failed(format!("{name} was destroyed meanwhile")))?;
         let endpoint = observer.endpoint(name)?;
-        let mut answers = match &impasses {
+        let answers = match &impasses {
             Some(impasses) if self.recovery.dry_run && self.may_list_more(impasses).await => {
                 return Ok(false);
             }
             Some(_) => survey(&endpoint, &snapshot, ANSWER_WITHIN).await,
             None => survey_with_logs(&endpoint, &client, &snapshot, ANSWER_WITHIN).await,
         };
-        let maps = answers.values_mut().filter_map(|answer| Some(&mut answer.map.as_mut()?.members));
-        for members in maps.chain(impasses.as_mut().map(|it| &mut it.members)) {
-            // An old log brings back members that have left since. One whose folder remains has a tombstone.
-            let objects = &self.service.feed.read().objects;
-            let stage = |member| objects.newest_record(snapshot.cluster.id, member).map(|it| it.stage);
-            members.retain(|(spec, _)| stage(spec.id) != Some(Stage::Destroyed));
-        }
         let has_leader = impasses.is_some();
         let plan = Plan::new(&snapshot, &answers, impasses);
         if has_time && !plan.away(&self.given_up).is_disjoint(&self.started) {
@@ -135,8 +128,12 @@ impl Run<'_> {
             self.command(Command::Recall { cluster: name.into(), members: recalled.clone() }).await?;
             self.started.extend(recalled);
         }
-        if !stopped.is_empty() && has_time {
-            return Ok(false);
+        if !stopped.is_empty() {
+            return if has_time {
+                Ok(false)
+            } else {
+                Err(Error::refused("retired members have yet to start; run this again"))
+            };
         }
         self.shown.as_ref().map_or(Ok(()), |shown| plan.check_shown(shown))?;
         let (members, unknown) = (plan.passed_over(), plan.lacks_names);
@@ -144,6 +141,7 @@ impl Run<'_> {
         let kept = self.service.command(keep, self.by.into(), false).await?;
         let about_the_mark = |warning| format!("of the order to keep what is passed over: {warning}");
         self.recovery.messages.extend(kept.warnings.iter().map(about_the_mark));
+        self.recovery.messages.dedup();
         if !has_leader {
             return self.restart_quorum(&client, &plan).await.map(|()| false);
         }

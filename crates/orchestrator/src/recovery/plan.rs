@@ -93,11 +93,12 @@ impl<'a> Plan<'a> {
         let is_adopted = cluster.requests.adopted || cluster.state.coordinators.is_empty();
         let has_leader = impasses.is_some();
         // Ids are given out in a row, so a gap may be a member on a host that has yet to join.
-        let last = roster.keys().next_back().map_or(0, |member| member.0);
+        let last = roster.keys().copied().fold(cluster.requests.newest_member, Ord::max).0;
         let has_gaps = roster.len() < last.max(cluster.spec.members) as usize;
         let last_map = answers.values().find_map(|answer| answer.map.as_ref());
         let named = impasses.as_ref().map(|it| &it.members).or(last_map.map(|it| &it.members));
-        let named = || named.into_iter().flatten();
+        // An old log brings back members that have left since. One whose folder remains has a tombstone.
+        let named = || named.into_iter().flatten().filter(|(spec, _)| !snapshot.destroyed.contains(&spec.id));
         let on_map = BTreeSet::from_iter(named().map(|(spec, _)| spec.id));
         // A retired member with no volume has just lost its folder, unless it is the store that was lost.
         let members = named().filter(|(_, it)| is_adopted || *it != Standing::Retired);

@@ -79,6 +79,15 @@ fn a_member_that_only_the_map_names_is_awaited_before_the_quorum_is_restarted() 
 }
 
 #[test]
+fn an_old_store_knows_from_the_labels_that_it_lacks_the_newest_members() {
+    let (mut snapshot, answers) = after_a_move();
+    snapshot.cluster.requests.adopted = true;
+    assert!(!Plan::new(&snapshot, &answers, None).lacks_names);
+    snapshot.cluster.requests.newest_member = MemberId(11);
+    assert!(Plan::new(&snapshot, &answers, None).lacks_names);
+}
+
+#[test]
 fn a_copy_that_is_lost_or_damaged_after_the_dry_run_is_not_covered_by_it() {
     let (snapshot, mut answers) = after_a_move();
     let shown = Plan::new(&snapshot, &answers, None).shown();
