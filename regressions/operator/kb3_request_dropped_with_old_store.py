@@ -38,6 +38,5 @@ with Lab() as lab:
     destroyed = lambda: sorted(member for member, stages in lab.stages().items() if "destroyed" in stages)
     lab.until(destroyed, 45, 0.5)
     lab.show()
-    warned = "saved" in done.stderr
-    lab.expect(warned or not destroyed(), f"the {request} holds, so no volume is destroyed (destroyed: {destroyed()})")
+    lab.expect(not destroyed(), f"the {request} holds, so no volume is destroyed (destroyed: {destroyed()})")
     lab.figure = f"{len(destroyed())} volumes destroyed after an accepted {request}"

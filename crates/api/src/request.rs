@@ -363,6 +363,10 @@ pub enum Write {
     CheckPause {
         paused: bool,
     },
+    /// The coordinators have heard of a request that neither the store nor any label has: pauses the cluster.
+    HoldForLostRequest {
+        number: u64,
+    },
     Event {
         warning: bool,
         reason: String,

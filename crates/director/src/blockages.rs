@@ -54,9 +54,7 @@ impl Situation<'_> {
             return Some((Hindrance::Damaged, text.into()));
         }
         let reads_only = self.active().is_some_and(|epoch| !epoch.takes_writes());
-        if let zones @ ..COPIES = self.roster.live_zones()
-            && reads_only
-        {
+        if reads_only && let zones @ ..COPIES = self.usable_zones() {
             let text = format!("reads only: writes need {COPIES} live zones, and there are {zones}");
             return Some((Hindrance::TooFewZones, text));
         }

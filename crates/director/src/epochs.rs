@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use ebb_protocol::admin::Standing;
 use ebb_protocol::control::Obstacle;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::map::{Epoch, Forced, Proposal, Replica};
@@ -172,9 +171,7 @@ impl Situation<'_> {
         }
         members.sort_unstable();
         members.dedup();
-        members.retain(|id| {
-            self.roster.is(*id, |member| member.is_up() && member.standing != Standing::Retired)
-        });
+        members.retain(|id| self.may_join(*id));
         members
     }
 
@@ -300,10 +297,8 @@ impl Situation<'_> {
                 && member.is_heard(self.now)
                 && member.has_room_for_logs()
                 && !self.known.holders.contains_key(&id);
-            let able = member.standing != Standing::Retired
-                && !self.has_stalled(id)
-                && !self.has(id, Fault::Unconnected);
-            able && (ideal || !choosy)
+            let able = !self.has_stalled(id) && !self.has(id, Fault::Unconnected);
+            able && (ideal || !choosy) && self.may_join(id)
         })
     }
 

@@ -130,6 +130,7 @@ impl Observer<'_> {
             policy: self.view.map.policy.clone(),
             rest_limits: self.view.map.rest_limits.clone(),
             given_up: self.view.map.given_up.clone(),
+            request: self.view.map.request,
             quorum: self.quorum(),
             members: self.view.map.members.values().map(|member| self.member_view(member, silent)).collect(),
             shards,
@@ -185,10 +186,7 @@ impl Observer<'_> {
                 .flat_map(|record| &record.active)
                 .filter(|it| it.epoch.primary == id)
                 .count(),
-            // A shard forgets its former replicas only once it has three full ones.
-            drained: presence.is_leaving()
-                && self.view.map.check_drained(id).is_ok()
-                && member.held.iter().all(|shard| !self.view.map.shard(*shard).record.former.contains(&id)),
+            drained: presence.is_leaving() && self.view.map.is_drained(id),
         }
     }
 }

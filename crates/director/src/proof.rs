@@ -156,9 +156,9 @@ impl Proofs {
             leavers: leavers.iter().map(|leaver| (*leaver, count(*leaver))).collect(),
             replicas: replicas.map(|replica| replica.member).collect(),
         };
-        // A step that retires nobody still shows that this leader and that operator are the present ones.
-        let retired = if round.retires { leavers } else { BTreeSet::new() };
-        let step = Step::Change { fence: round.fence, change: Change::ProveAndRetire(retired) };
+        let change =
+            if round.retires { Change::ProveAndRetire(leavers) } else { Change::MarkProved(leavers) };
+        let step = Step::Change { fence: round.fence, change };
         proposer.push_for(round.request, step, AdminReply::Proved(proof));
         Ok(())
     }

@@ -1,5 +1,8 @@
 //! One shard's record, home and holders, seen together.
 
+use std::collections::BTreeSet;
+
+use ebb_protocol::admin::Standing;
 use ebb_protocol::map::{Epoch, Proposal, Replica, ShardRecord};
 use ebb_protocol::recovery::Decision;
 use ebb_protocol::{COPIES, MemberId, Time};
@@ -114,6 +117,24 @@ impl<'a> Situation<'a> {
 
     pub fn is_leaving(&self, member: MemberId) -> bool {
         self.roster.get(member).is_none_or(Presence::is_leaving)
+    }
+
+    /// Whether an epoch may name it. A leaver that has passed a proof may be `verified` by now, and then nobody keeps
+    /// it running. Only `ebb recover` calls on one.
+    pub fn may_join(&self, member: MemberId) -> bool {
+        self.roster.is(member, |it| it.is_up() && it.standing != Standing::Retired)
+            && (self.decision.is_some() || !self.map.is_proved(member))
+    }
+
+    /// The zones with a member that may join, counted up to [`COPIES`].
+    pub fn usable_zones(&self) -> usize {
+        let mut zones = BTreeSet::new();
+        for (id, member) in &self.roster.members {
+            if zones.len() < COPIES && !zones.contains(&member.zone) && self.may_join(*id) {
+                zones.insert(member.zone);
+            }
+        }
+        zones.len()
     }
 
     /// Whether every process that the active epoch names is up.

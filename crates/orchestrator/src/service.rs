@@ -147,11 +147,12 @@ impl Service {
             let previews = outcome.clusters.iter_mut().filter(|preview| answering.contains(&preview.name));
             join_all(previews.map(|preview| self.refine(preview, &volume_sizes, deadline))).await;
         }
-        if !dry_run && version > before {
-            outcome.warnings.extend(self.await_labels(version).await);
-        }
+        let unsaved =
+            if !dry_run && version > before { self.await_labels(version).await } else { Vec::new() };
+        let is_unsaved = !unsaved.is_empty();
+        outcome.warnings.extend(unsaved);
         if !dry_run {
-            let policies = answering.union(&pausing).map(|name| self.await_policy(name));
+            let policies = answering.union(&pausing).map(|name| self.await_policy(name, is_unsaved));
             outcome.warnings.extend(join_all(policies).await.into_iter().flatten());
         }
         if kills {
@@ -233,15 +234,18 @@ impl Service {
         join_all(holders.into_iter().map(confirm)).await.into_iter().flatten().collect()
     }
 
-    /// Sees to it that the coordinators hold what the request holds, even if the operator hangs. Returns a warning if
-    /// they may not know of a pause.
-    async fn await_policy(&self, name: &str) -> Option<String> {
+    /// Sees to it that the coordinators hold what the request holds, and know of one that labels may not
+    /// keep, even if the operator hangs. Returns a warning if they may not know of a pause.
+    async fn await_policy(&self, name: &str, is_unsaved: bool) -> Option<String> {
         let heard = async {
             let operators_turn = Instant::now() + OPERATOR_PATIENCE;
             loop {
                 let seen = self.observer.observe(name).await?;
                 let snapshot = self.feed.read().objects.snapshot(name)?;
-                let Some(change) = ebb_plan::urgent_policy(&snapshot, &seen, jiff::Timestamp::now()) else {
+                let note = || ebb_plan::request_note(&snapshot, &seen).filter(|_| is_unsaved);
+                let Some(change) =
+                    ebb_plan::urgent_policy(&snapshot, &seen, jiff::Timestamp::now()).or_else(note)
+                else {
                     return Some(());
                 };
                 if Instant::now() >= operators_turn {
@@ -341,7 +345,7 @@ impl Service {
         let unseen = || snapshot.hosts.iter().filter(|(name, _)| !self.relay.has_joined(name));
         let holds_removals = || {
             let holders = snapshot.volumes.values().filter_map(|it| snapshot.hosts.get_key_value(&it.host));
-            let unseen = holders.filter(|(name, host)| !host.forgotten && !self.relay.has_joined(name));
+            let unseen = holders.filter(|(_, host)| host.unheard && !host.forgotten);
             let by_zone = BTreeMap::from_iter(unseen.map(|(name, host)| (&host.zone, (name, host))));
             let is_removing = snapshot.volumes.keys().any(|&member| snapshot.stage(member).is_some());
             by_zone.values().next().copied().filter(|_| is_removing && by_zone.len() >= COPIES)

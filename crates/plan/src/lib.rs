@@ -46,4 +46,4 @@ pub use names::name_members;
 pub use pods::{directory, missing_pods};
 pub use preview::{placement_question, refine_preview};
 pub use status::{Hindsight, status, status_with};
-pub use step::{Orders, Step, next_step, record_verified, urgent_policy};
+pub use step::{Orders, Step, next_step, record_verified, request_note, urgent_policy};

@@ -62,11 +62,16 @@ pub fn next_step(snapshot: &Snapshot, observation: Option<&Observation>, lease: 
     if !draft.writes.is_empty() {
         return Step::Write(draft.finish(&world));
     }
+    let requests = &world.cluster.requests;
     match observation {
         _ if !world.state.initialised => create(&world, draft),
         // Before any order, which would make the coordinators forget it.
-        Some(seen) if world.cluster.requests.pause_unchecked => {
+        Some(seen) if requests.pause_unchecked => {
             Step::Write(vec![Write::CheckPause { paused: seen.policy.paused }])
+        }
+        // It may have been a cancel, so the change that the store remembers must not go on.
+        Some(seen) if seen.request > requests.latest.number => {
+            Step::Write(vec![Write::HoldForLostRequest { number: seen.request }])
         }
         Some(seen) => operate(&world, seen, lease, draft),
         None if world.state.presumed => resume_creation(&world, draft),
@@ -91,6 +96,12 @@ pub fn urgent_policy(snapshot: &Snapshot, seen: &Observation, now: Timestamp) ->
     let is_met = (wanted.paused, wanted.drain_rate) == (had.paused, had.drain_rate)
         && wanted.resting.is_subset(&had.resting);
     (!is_met).then_some(Change::SetPolicy(wanted))
+}
+
+/// Tells the coordinators of the newest request, if they haven't heard of it. They are one more witness of an old store.
+pub fn request_note(snapshot: &Snapshot, seen: &Observation) -> Option<Change> {
+    let request = snapshot.cluster.requests.latest.number;
+    (request > seen.request).then_some(Change::NoteRequest(request))
 }
 
 /// Writes that are being gathered into one batch.
@@ -374,6 +385,7 @@ fn orders(
     if policy != seen.policy || seen.fence < lease {
         changes.push(Change::SetPolicy(policy));
     }
+    changes.extend(request_note(world.snapshot, seen));
     let is_gone = |member: &&Member| member.host.is_some_and(|host| host.is_gone());
     let given_up = BTreeSet::from_iter(world.members().filter(is_gone).map(|member| member.id));
     changes.extend((given_up != seen.given_up).then_some(Change::GiveUp(given_up)));

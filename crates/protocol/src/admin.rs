@@ -84,6 +84,10 @@ pub enum Change {
     LimitRests(BTreeMap<MemberId, Duration>),
     /// The members whose hosts a person has forgotten. Replaces the whole set.
     GiveUp(BTreeSet<MemberId>),
+    /// The number of the newest request that the orchestrator has accepted. It reveals a store that has gone back.
+    NoteRequest(u64),
+    /// What [`AdminRequest::Prove`] commits. These drained members stand in for nobody while they stay excluded.
+    MarkProved(BTreeSet<MemberId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -157,6 +161,8 @@ pub struct Observation {
     /// What is left of [`Change::LimitRests`].
     pub rest_limits: BTreeMap<MemberId, Duration>,
     pub given_up: BTreeSet<MemberId>,
+    /// See [`Change::NoteRequest`].
+    pub request: u64,
     pub quorum: Quorum,
     pub members: Vec<MemberView>,
     pub shards: ShardCounts,

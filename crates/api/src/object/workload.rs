@@ -31,6 +31,9 @@ pub struct Host {
     pub fingerprint: String,
     /// Its agent's heartbeats are arriving. Its pods may well be alive when they aren't.
     pub ready: bool,
+    /// It has not shown its labels since the store was last in doubt, so it may know of a request that the store doesn't.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unheard: bool,
     pub retiring: bool,
     /// Gone for good. The object stays until its last member has left through the ledger.
     pub forgotten: bool,
@@ -94,6 +97,7 @@ impl Host {
             volume_root: PathBuf::new(),
             fingerprint: String::new(),
             ready: true,
+            unheard: false,
             retiring: false,
             forgotten: false,
             maintenance_until: None,

@@ -42,6 +42,15 @@ impl ClusterMap {
                 self.given_up = members;
                 Ok(())
             }
+            Change::NoteRequest(number) => {
+                self.request = self.request.max(number);
+                Ok(())
+            }
+            Change::MarkProved(leavers) => {
+                leavers.iter().try_for_each(|leaver| self.check_drained(*leaver))?;
+                self.proved.extend(leavers.iter().filter(|leaver| self.members.contains_key(leaver)));
+                Ok(())
+            }
             Change::ProveAndRetire(leavers) => self.retire(&leavers, outcome),
             Change::Forget(members) => self.forget(&members, outcome),
         }
@@ -118,6 +127,7 @@ impl ClusterMap {
             self.check_enough_zones(|member| wanted(member) == Standing::Active)?;
         }
         self.exclusion_version += 1;
+        self.proved.retain(|member| excluded.contains(member));
         for member in self.members.values_mut().filter(|member| member.standing != wanted(member)) {
             member.standing = wanted(member);
             outcome.members.insert(member.spec.id);
@@ -158,6 +168,17 @@ impl ClusterMap {
             Some(shard) => waiting(&format!("still holds shard {shard}")),
             None => Ok(()),
         }
+    }
+
+    /// And no shard may need its old files: a shard forgets its former replicas only once it has three full ones.
+    pub(crate) fn is_drained(&self, id: MemberId) -> bool {
+        let mut held = self.members.get(&id).into_iter().flat_map(|member| &member.held);
+        self.check_drained(id).is_ok() && held.all(|shard| !self.shard(*shard).record.former.contains(&id))
+    }
+
+    /// It has passed a proof, and `ebb recover` has not called on it since.
+    pub(crate) fn is_proved(&self, id: MemberId) -> bool {
+        self.proved.contains(&id) && self.is_drained(id)
     }
 
     /// What a proof for this member must cover. `None` is every shard: the member is forgotten, or the quorum was
@@ -223,6 +244,7 @@ impl ClusterMap {
         );
         for &member in members {
             self.members.remove(&member);
+            self.proved.remove(&member);
             self.forgotten.insert(member);
             outcome.members.insert(member);
         }

@@ -45,6 +45,10 @@ pub struct ClusterMap {
     pub(crate) rest_limits: BTreeMap<MemberId, Duration>,
     /// Gone for good, on a person's word.
     pub(crate) given_up: BTreeSet<MemberId>,
+    /// The number of the newest request that the orchestrator is known to have accepted.
+    pub(crate) request: u64,
+    /// Leavers that have passed a proof.
+    proved: BTreeSet<MemberId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,9 +91,9 @@ impl Shard {
 }
 
 impl ClusterMap {
-    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last four fields, or some of them.
+    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last six fields, or some of them.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let map: Self = postcard::from_bytes(&[bytes, &[0; 4]].concat())?;
+        let map: Self = postcard::from_bytes(&[bytes, &[0; 6]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), ..map })
     }
 
@@ -286,7 +290,7 @@ mod tests {
         let unused_leads = [(([127, 0, 0, 1], 7001).into(), [ShardId(3)].into())].into();
         let with_leads = postcard::to_stdvec(&ClusterMap { unused_leads, ..map.clone() }).unwrap();
         let own = postcard::to_stdvec(&map).unwrap();
-        for bytes in (0..=4).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
+        for bytes in (0..=6).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
             assert_eq!(ClusterMap::decode(bytes), Ok(map.clone()));
         }
     }

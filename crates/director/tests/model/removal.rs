@@ -58,6 +58,28 @@ fn an_id_that_was_passed_over_is_proved_like_a_forgotten_one_and_never_admitted(
 }
 
 #[test]
+fn a_proved_leaver_stands_in_for_nobody_until_it_is_called_back() {
+    let mut cluster = Cluster::new(&[2, 1, 1], 16, MIB);
+    let leavers = cluster.pick(&[1]);
+    cluster.exclude(&leavers);
+    cluster.settle();
+    let fence = cluster.observe().fence;
+    assert!(matches!(
+        cluster.request(AdminRequest::Prove { fence, leavers: leavers.clone() }),
+        AdminReply::Proved(_)
+    ));
+    cluster.change_leader();
+    let other = cluster.in_zone('a').into_iter().find(|member| !leavers.contains(member)).unwrap();
+    cluster.kill(other);
+    cluster.run_for(seconds(30));
+    assert!(cluster.map.records().all(|record| leavers.iter().all(|leaver| !record.names(*leaver))));
+    cluster.assert_blocked_by("writes need 3 live zones");
+
+    cluster.exclude(&[].into());
+    cluster.run_until(Cluster::is_writable);
+}
+
+#[test]
 fn a_zone_that_froze_unnoticed_fails_the_proof() {
     let (mut cluster, leavers) = drained();
     cluster.in_zone('c').into_iter().for_each(|member| cluster.disturb(member, |it| it.frozen = true));

@@ -49,6 +49,34 @@ fn a_pause_reaches_the_coordinators_without_the_operator_and_a_resumption_does_n
 }
 
 #[test]
+fn a_cancel_that_only_the_coordinators_have_heard_of_holds_the_shrink() {
+    for operator_runs in [true, false] {
+        let mut model = Model::cluster("members: 15, shards: 1024");
+        let before = model.members();
+        model.ask(scale(9));
+        model.run_until_stage(Stage::Excluded);
+        let old_copy = model.saved.len();
+        (model.operator_runs, model.saves_labels) = (operator_runs, false);
+        model.ask(cancel());
+        model.run_for(1);
+        // As the service does before it answers.
+        if let Some(change) = ebb_plan::request_note(&model.snapshot(), &model.database.seen) {
+            model.database.answer(AdminRequest::Change { fence: model.database.seen.fence, change });
+        }
+        model.restore_store(old_copy);
+        model.kill_operator();
+        (model.operator_runs, model.saves_labels) = (true, true);
+        model.run_for(60);
+        assert!(model.status().paused && model.members() == before);
+
+        model.ask(cancel());
+        model.ask(pause(false));
+        model.converge();
+        assert_eq!(model.members(), before);
+    }
+}
+
+#[test]
 fn a_paused_growth_stays_open_with_its_claims_and_can_be_cancelled() {
     let mut model = Model::cluster("members: 5, shards: 512");
     model.ask(scale(10));

@@ -1,11 +1,10 @@
 //! Growing, shrinking, changing one's mind, and hardware that goes away.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ebb_api::{Command, Stage};
 use ebb_protocol::MemberId;
-use ebb_protocol::admin::Standing;
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change};
 
 use crate::model::*;
 
@@ -55,20 +54,26 @@ fn a_cancel_brings_back_every_leaver_that_is_not_retired() {
 
 #[test]
 fn a_cancel_that_comes_after_retirement_fills_the_gap_with_new_members() {
-    let mut model = Model::cluster("members: 15");
-    model.ask(scale(14));
-    model.run_until_stage(Stage::Verified);
-    // The operator takes a ticket, has the coordinators retire the leavers, and dies.
-    model.crash = Some(Crash { at_effect: model.effects + 1, after_it: true, everything: false });
-    model.step();
-    let retired = model.database.seen.members.iter().filter(|view| view.standing == Standing::Retired);
-    let retired: BTreeSet<_> = retired.map(|view| view.spec.id).collect();
-    assert!(!retired.is_empty() && model.reached(Stage::Destroyed).is_empty());
+    // An old store, or the last release, can leave a member retired while the ledger still says `drained`.
+    for (stage, is_retired) in [(Stage::Drained, true), (Stage::Verified, true), (Stage::Verified, false)] {
+        let mut model = Model::cluster("members: 15");
+        model.ask(scale(14));
+        model.run_until_stage(stage);
+        let leavers = model.reached(stage);
+        if is_retired {
+            let (fence, change) = (model.database.seen.fence, Change::ProveAndRetire(leavers.clone()));
+            let reply = model.database.answer(AdminRequest::Change { fence, change });
+            assert!(matches!(reply, Some(AdminReply::Proved(_))));
+        }
+        model.kill_operator();
+        assert!(leavers.len() == 1 && model.reached(Stage::Destroyed).is_empty());
+        assert_eq!(model.reached(Stage::Verified).is_empty(), stage == Stage::Drained);
 
-    model.ask(cancel());
-    model.converge();
-    assert_eq!(model.reached(Stage::Destroyed), retired);
-    assert_eq!(model.members_where(|volume| volume.member > MemberId(15)).len(), retired.len());
+        assert!(model.ask(cancel()).clusters[0].staying.is_empty());
+        model.converge();
+        assert_eq!(model.reached(Stage::Destroyed), leavers);
+        assert_eq!(model.members_where(|volume| volume.member > MemberId(15)).len(), leavers.len());
+    }
 }
 
 #[test]

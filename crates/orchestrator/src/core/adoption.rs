@@ -110,26 +110,40 @@ impl Transaction<'_> {
         !self.core.heard.contains_key(&host.metadata.name) || host.set_aside.iter().any(is_free)
     }
 
+    /// Its labels may hold a request that the store has missed.
+    fn may_know_more(&self, host: &Host) -> bool {
+        let is_in_doubt = host.unheard || !self.core.is_current || self.core.has_adopted;
+        is_in_doubt && !host.forgotten && self.must_rejoin(host)
+    }
+
+    /// In the store, since a leader that takes over has no other way to know what this one still waited for.
+    pub(super) fn note_unheard_hosts(&mut self) {
+        let has_changed = |host: &&Host| host.unheard != self.may_know_more(host);
+        for host in Vec::from_iter(self.objects().hosts.values().filter(has_changed).cloned()) {
+            self.put_host(Host { unheard: !host.unheard, ..host });
+        }
+    }
+
     /// After a start the store may be an old copy, which only the agents can reveal. So nothing is decided from it
     /// until each has joined or has been given up on.
     fn awaited_host(&self) -> Option<String> {
         let is_rebuilding = self.objects().clusters.values().any(|cluster| cluster.requests.adopted);
         let may_be_old = !self.core.is_current || self.core.has_adopted || is_rebuilding;
-        let host =
-            self.objects().hosts.values().find(|host| may_be_old && host.ready && self.must_rejoin(host))?;
+        let is_awaited = |host: &&Host| (may_be_old || host.unheard) && host.ready && self.must_rejoin(host);
+        let host = self.objects().hosts.values().find(is_awaited)?;
         Some(format!("host {} has yet to rejoin after the restart", host.metadata.name))
     }
 
     /// A host that has been given up on may have the only label with a pause, so the coordinators are asked instead.
     pub(super) fn end_roll_call(&mut self) {
-        if self.core.has_called_the_roll || self.core.is_current || self.awaited_host().is_some() {
+        if self.core.has_called_the_roll || self.awaited_host().is_some() {
             return;
         }
         self.core.has_called_the_roll = true;
         let is_in_doubt = |cluster: &&Cluster| {
             cluster.state.initialised
                 && !cluster.requests.paused
-                && self.hosts_of(cluster.name()).any(|host| !host.forgotten && self.must_rejoin(host))
+                && self.hosts_of(cluster.name()).any(|host| self.may_know_more(host))
         };
         for mut cluster in Vec::from_iter(self.objects().clusters.values().filter(is_in_doubt).cloned()) {
             cluster.requests.pause_unchecked = true;
@@ -163,9 +177,8 @@ impl Transaction<'_> {
     /// Before a step of a removal that can't be taken back. A request counts as saved once hosts in [`COPIES`] zones have
     /// it, so it can't have been missed if those that have yet to show their labels are in fewer.
     pub(super) fn check_no_request_is_missed(&self, cluster: &str) -> Result<()> {
-        let unseen = self.hosts_of(cluster).filter(|host| !host.forgotten && self.must_rejoin(host));
-        if self.core.is_current && !self.core.has_adopted
-            || BTreeSet::from_iter(unseen.map(|host| &host.zone)).len() < COPIES
+        let unseen = self.hosts_of(cluster).filter(|host| self.may_know_more(host));
+        if BTreeSet::from_iter(unseen.map(|host| &host.zone)).len() < COPIES
             || !Guard::HostsRejoinFirst.holds()
         {
             return Ok(());
@@ -304,6 +317,8 @@ impl Transaction<'_> {
             _ => Some(by_generation),
         };
         ours.spec_history.merge(&theirs.spec_history);
+        // The coordinators know the highest, whichever request stands.
+        let number = ours.latest.number.max(theirs.latest.number);
         if order == Some(Ordering::Greater) {
             cluster.metadata.generation = cluster.metadata.generation.max(label.generation);
             (cluster.spec, cluster.layout) = (label.spec.clone(), label.layout.clone());
@@ -323,6 +338,7 @@ impl Transaction<'_> {
             );
             self.warn(Some(&label.volume.cluster), "Overruled", message);
         }
+        ours.latest.number = number;
     }
 
     /// Where the order of a pause and a resumption can't be proved, the cluster is paused.

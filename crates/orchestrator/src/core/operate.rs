@@ -135,6 +135,16 @@ impl Transaction<'_> {
                     self.hold(cluster, "its coordinators say");
                 }
             }
+            Write::HoldForLostRequest { number } => {
+                (cluster.requests.paused, cluster.requests.latest.number) = (true, number);
+                cluster.requests.pause_history.note_edit(self.core.run);
+                let name = cluster.name();
+                let message = format!(
+                    "the store has lost the latest request for {name}, so {name} is paused; make that request again, \
+                     and run `ebb resume {name}`"
+                );
+                self.warn(Some(name), "Held", message);
+            }
             Write::Event { warning, reason, message } => {
                 self.event(Some(cluster.name()), warning, &reason, message)
             }

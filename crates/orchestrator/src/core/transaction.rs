@@ -39,6 +39,7 @@ impl<'a> Transaction<'a> {
         if !keep {
             return Vec::new();
         }
+        self.note_unheard_hosts();
         self.end_roll_call();
         self.place_operator();
         super::invariants::check(self.objects(), &self.undo);

@@ -297,6 +297,27 @@ fn no_volume_goes_while_hosts_in_three_zones_may_know_of_a_later_request() {
 }
 
 #[test]
+fn a_failover_keeps_the_doubts_that_the_last_leader_had_and_adds_none() {
+    for was_in_doubt in [true, false] {
+        let mut story = Story::with_verified_leaver();
+        let disks = story.objects().clone();
+        for is_failover in [!was_in_doubt, true] {
+            story.change_leader(is_failover);
+            ["b", "c"].iter().for_each(|zone| rejoin_zone(&mut story, zone, &disks));
+            story.pass(7, &["a-1", "d-1", "e-1"]);
+        }
+        story.take_lease();
+        if was_in_doubt {
+            let ticket = story.ticket(LEAVER);
+            assert_fails(story.destroy(ticket, proof(2)), ErrorKind::Conflict, "may know of a later request");
+            rejoin_zone(&mut story, "d", &disks);
+        }
+        let ticket = story.ticket(LEAVER);
+        story.destroy(ticket, proof(2)).unwrap();
+    }
+}
+
+#[test]
 fn a_request_about_a_host_that_is_away_is_adopted_from_the_other_hosts() {
     for (undo, is_lost) in [(false, false), (false, true), (true, false), (true, true)] {
         let retire = |undo| Command::Retire { hosts: vec!["a-1".into()], undo };

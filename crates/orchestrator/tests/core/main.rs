@@ -88,12 +88,12 @@ impl Story {
     }
 
     fn restart(&mut self) {
-        self.core = Core::restore(
-            self.disk.values().cloned(),
-            Settings::default(),
-            self.objects().version + 2,
-            self.now,
-        );
+        self.change_leader(false);
+    }
+
+    fn change_leader(&mut self, is_failover: bool) {
+        let (saved, seed) = (self.disk.values().cloned(), self.objects().version + 2);
+        self.core = Core::restore(saved, Settings::default(), seed, self.now).after_failover(is_failover);
     }
 
     /// With empty lists, which change no volume.

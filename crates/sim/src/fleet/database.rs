@@ -137,6 +137,7 @@ impl ToyDatabase {
                 assert!(spanned.len() >= zones, "{voters:?} span too few zones");
                 self.seen.quorum.target = (voters != self.seen.quorum.voters).then_some(voters);
             }
+            Change::NoteRequest(number) => self.seen.request = self.seen.request.max(number),
             Change::SetPolicy(policy) => self.seen.policy = policy,
             Change::LimitRests(limits) => self.seen.rest_limits = limits,
             Change::GiveUp(members) => self.seen.given_up = members,
@@ -148,7 +149,7 @@ impl ToyDatabase {
                 return Ok(AdminReply::Proved(proof));
             }
             Change::Forget(ids) => self.seen.members.retain(|view| !ids.contains(&view.spec.id)),
-            Change::CreateShards { .. } | Change::Bootstrap { .. } => {}
+            Change::CreateShards { .. } | Change::MarkProved(_) | Change::Bootstrap { .. } => {}
         }
         Ok(AdminReply::Done)
     }

@@ -34,6 +34,8 @@ pub struct Model {
     /// Hosts that lack the memory for any config.
     pub cramped: BTreeSet<String>,
     pub operator_runs: bool,
+    /// Whether agents bring their volumes' labels up to date.
+    pub saves_labels: bool,
     /// Everything that the orchestrator has stored, in order.
     pub saved: Vec<Entry>,
     /// Calls by the operator that could change something.
@@ -103,6 +105,7 @@ impl Model {
             drifted: BTreeMap::new(),
             cramped: BTreeSet::new(),
             operator_runs: true,
+            saves_labels: true,
             saved: Vec::new(),
             effects: 0,
             crash: None,
@@ -249,7 +252,7 @@ impl Model {
         let mut reports: BTreeMap<&String, Report> = BTreeMap::new();
         let lit = self.hosts.keys().filter(|host| !self.dark.contains(*host));
         reports.extend(lit.map(|host| (host, Report { host: host.clone(), ..Default::default() })));
-        for volume in objects.volumes.values() {
+        for volume in objects.volumes.values().filter(|_| self.saves_labels) {
             let label = VolumeLabel::new(
                 volume,
                 &objects.clusters[&volume.cluster],
