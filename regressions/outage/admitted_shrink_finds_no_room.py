@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """15 members with 40 MiB of evenly spread data shrink to 7, and one zone is given up. The request is accepted, since
 no member need be over 78% full. Nothing is written meanwhile but a few bytes.
 

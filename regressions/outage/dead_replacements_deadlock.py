@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A cluster in 3 zones has grown from 12 to 18 members, each about 70% full. The host with zone a's 6 members dies
 for good, and the zone has a spare host.
 

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use ebb_api::words::{bytes, list};
 use ebb_api::{Host, HostPreview, Size};
-use ebb_protocol::capacity::{Claim, Claims, DiskSpace, Holder, Limit, spread, weight};
+use ebb_protocol::capacity::{Claim, Claims, DiskSpace, Grain, Holder, Limit, spread, weight};
 use ebb_protocol::{COPIES, ClusterId, MemberId};
 
 use crate::membership::Membership;
@@ -96,6 +96,14 @@ fn on_disk(world: &World, member: &Member) -> u64 {
     member.host.map_or(0, |host| reported(host, world.cluster.id, member.id))
 }
 
+/// After the splits that the spec asks for, since those go first.
+fn grain(world: &World, data: u64) -> Grain {
+    let present = crate::shards::present(world).max(1) as u64;
+    let count = present.max(crate::shards::required(world) as u64);
+    let largest = world.members().filter_map(|it| it.view).map(|it| it.largest_shard).max().unwrap_or(0);
+    Grain { mean: data / count, largest: largest / (count / present) }
+}
+
 /// What is asked of a forecast.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Goal {
@@ -147,6 +155,13 @@ impl<'a> Forecast<'a> {
         let largest_to_move =
             leavers.iter().filter_map(|it| it.view).map(|it| it.largest_shard).max().unwrap_or(0);
 
+        let grain = grain(world, data);
+        // Copies stop at the limit for moves, and what is left below it may be too little for a shard.
+        let usable = |limit: Limit, capacity: u64, taken: u64| {
+            let left = |limit: Limit| limit.of(capacity).saturating_sub(taken);
+            left(limit).min(grain.fills(left(limit.max(Limit::Move))))
+        };
+
         let disks = Disks::new(world);
         let (mut members_on, mut held_on, mut freed_on) = <(Vec<u64>, Vec<u64>, Vec<u64>)>::default();
         [&mut members_on, &mut held_on, &mut freed_on]
@@ -163,7 +178,7 @@ impl<'a> Forecast<'a> {
             let Disk { space, promised, .. } = &disks.disks[index];
             space.map_or(u64::MAX, |space| {
                 let taken = space.usage.data.saturating_sub(freed_on[index]).saturating_add(*promised);
-                limit.of(space.with_shard(largest_to_move).capacity()).saturating_sub(taken)
+                usable(limit, space.with_shard(largest_to_move).capacity(), taken)
             })
         };
         let may_stay = |bytes: u64| if goal == Goal::NoWorse(limit) { bytes } else { 0 };
@@ -180,7 +195,7 @@ impl<'a> Forecast<'a> {
                 zone: *zones.entry(share.zone).or_insert(next_zone),
                 disk,
                 weight: weight(volume_size, part_of_disk, total / shares.len() as u64),
-                limit: limit.of(volume_size).max(if is_resized { 0 } else { may_stay(share.bytes) }),
+                limit: usable(limit, volume_size, 0).max(if is_resized { 0 } else { may_stay(share.bytes) }),
             }
         };
         let holders = Vec::from_iter(shares.iter().map(holder));

@@ -163,7 +163,12 @@ impl<'a> Membership<'a> {
             });
             is_dead(world, member) && tried && has_a_home && !self.leavers.contains_key(&member.id)
         };
-        let dead = world.staying().filter(replaceable).take(MOST_DEAD_REPLACEMENTS.saturating_sub(under_way));
+        // New members take any dead one's shards, so those under way may need the room that the next would bring.
+        let most = match world.lacks_room() {
+            true => usize::MAX,
+            false => MOST_DEAD_REPLACEMENTS.saturating_sub(under_way),
+        };
+        let dead = world.staying().filter(replaceable).take(most);
         let dead: Vec<_> = dead.map(|member| (member.id, Cause::Dead)).collect();
         self.leavers.extend(dead);
     }

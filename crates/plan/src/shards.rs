@@ -5,7 +5,7 @@
 
 use ebb_api::{ClusterSpec, Error, Result};
 use ebb_protocol::COPIES;
-use ebb_protocol::admin::{Change, Hindrance, Observation, default_shard_count};
+use ebb_protocol::admin::{Change, Observation, default_shard_count};
 use ebb_protocol::sharding::Sharding;
 
 use crate::waits::Wait;
@@ -59,7 +59,7 @@ fn even_count(world: &World, count: usize) -> usize {
 }
 
 /// What the spec asks for, whatever the data.
-fn required(world: &World) -> usize {
+pub fn required(world: &World) -> usize {
     match world.cluster.spec.shards {
         Some(count) => first_sharding(world).with_count(count as usize).count(),
         None => even_count(world, default_shard_count(world.cluster.spec.members as usize) as usize),
@@ -84,8 +84,7 @@ fn wanted(world: &World, seen: &Observation) -> usize {
 /// joins or is marked while this holds. Moves that have begun go on to their end, unless they wait for room, which
 /// smaller shards may find.
 pub fn splits_are_due(world: &World, seen: &Observation) -> bool {
-    let lacks_room = seen.blocked.iter().any(|blockage| blockage.kind == Hindrance::NoRoom);
-    let is_copying = !seen.balanced && seen.bytes_left > 0 && !lacks_room;
+    let is_copying = !seen.balanced && seen.bytes_left > 0 && !world.lacks_room();
     // A split's own epoch change, if it is slow, makes its shards look unwell. Moves must not take that for their turn.
     let is_only_changing = seen.shards.changing > 0
         && seen.shards.by_copies[COPIES] == seen.shards.total

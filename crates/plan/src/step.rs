@@ -204,7 +204,8 @@ fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> S
             mark_leavers(world, &feasible, &mut draft);
             add_joiners(world, &feasible, &mut draft);
         }
-        let accounted_for = world.strays.iter().all(|stray| stray.standing == Standing::Retired);
+        let accounted_for =
+            world.strays.iter().all(|stray| stray.standing == Standing::Retired || world.is_overdue(stray));
         draft
             .writes
             .extend((world.cluster.requests.adopted && accounted_for).then_some(Write::ConfirmAdoption));

@@ -147,9 +147,17 @@ impl<'a> World<'a> {
     /// A stray that has been away for so long that it is given up on, like any dead member, or that was destroyed
     /// and is back only because the coordinators were restarted from an old log.
     pub fn is_lost(&self, stray: &MemberView) -> bool {
-        let is_destroyed = self.snapshot.destroyed.contains(&stray.spec.id);
-        stray.standing == Standing::Active
-            && (is_destroyed || down_for(stray) > self.cluster.spec.replace_after.0)
+        stray.standing == Standing::Active && self.is_overdue(stray)
+    }
+
+    pub fn is_overdue(&self, stray: &MemberView) -> bool {
+        self.snapshot.destroyed.contains(&stray.spec.id)
+            || down_for(stray) > self.cluster.spec.replace_after.0
+    }
+
+    /// Some copy waits for space.
+    pub fn lacks_room(&self) -> bool {
+        self.observation.is_some_and(|seen| seen.blocked.iter().any(|it| it.kind == Hindrance::NoRoom))
     }
 
     pub fn running_operation(&self) -> Option<&'a Operation> {

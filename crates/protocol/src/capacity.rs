@@ -277,6 +277,22 @@ pub fn weight(volume_size: u64, part_of_disk: u64, mean_bytes: u64) -> u64 {
     volume_size.min(part_of_disk).min(AMPLE_BYTES.max(mean_bytes.saturating_mul(10))).max(1)
 }
 
+/// The sizes of a cluster's shards.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Grain {
+    pub mean: u64,
+    pub largest: u64,
+}
+
+impl Grain {
+    /// How much of `room` placement can be sure to fill, since shards move whole. An outsized one is left out of
+    /// account, because the others make way for it.
+    pub fn fills(self, room: u64) -> u64 {
+        let largest = self.largest.clamp(self.mean, self.mean.saturating_mul(2));
+        room.checked_div(largest).map_or(room, |count| (count * self.mean).max(room.saturating_sub(largest)))
+    }
+}
+
 /// Shares out `total` bytes by weight, within the limits of members, disks and zones. The shares add up to less if
 /// there is no room for it all.
 pub fn spread(holders: &[Holder], disk_limits: &[u64], zone_limits: &[u64], total: u64) -> Vec<u64> {

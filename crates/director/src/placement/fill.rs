@@ -76,7 +76,7 @@ impl Layout<'_> {
 
     /// The zone that lacks most goes first, or a large one would run out of shards that it can take.
     /// Repairs go to as many sites as possible, to be over soon.
-    pub(super) fn neediest(&self, item: usize, repairs: &[usize]) -> Option<usize> {
+    fn neediest(&self, item: usize, repairs: &[usize]) -> Option<usize> {
         let candidates = (0..self.sites.len()).filter(|site| self.accepts(*site, item, None));
         candidates.min_by_key(|&site| {
             let is_covered = self.items[item].live_zones.contains(&self.sites[site].zone);

@@ -100,7 +100,7 @@ pub(crate) fn place(sites: &[Site], items: Vec<Item>, goals: Goals) -> Vec<Vec<u
     let mut layout = Layout::new(sites, items);
     layout.fill_vacancies(goals.scatter_width);
     if goals.rebalance != Rebalance::Never {
-        layout.make_way_for_large_items();
+        layout.make_way();
     }
     layout.level_planned();
     layout.level_held(goals.rebalance);

@@ -1,6 +1,6 @@
 //! Placement on disks of finite size.
 
-use ebb_protocol::capacity::{LOG_RESERVE_BYTES, Usage};
+use ebb_protocol::capacity::{Grain, Holder, LOG_RESERVE_BYTES, Usage, spread};
 
 use super::*;
 
@@ -78,6 +78,48 @@ fn a_member_near_its_limit_sheds_data_though_it_is_within_the_usual_tolerance() 
     let absent = [(0, 16), (1, 29), (2, 29), (3, 30)].into_iter().flat_map(|(site, count)| vec![site; count]);
     let items = absent.map(|absent| item(10, &Vec::from_iter((0..4).filter(|site| *site != absent))));
     assert!(placed(&sites, items.collect()).0[0] <= 800);
+}
+
+/// By the rule of the operator's forecast.
+fn is_admitted(sites: &[Site], items: &[Item]) -> bool {
+    let sizes = items.iter().map(|item| item.bytes);
+    let data: u64 = sizes.clone().sum();
+    let grain = Grain { mean: data / items.len() as u64, largest: sizes.max().unwrap() };
+    let holder = |&Site { zone, volume_size, .. }: &Site| {
+        let limit = Limit::Admit.of(volume_size).min(grain.fills(Limit::Move.of(volume_size)));
+        Holder { zone, disk: 0, weight: 1, limit }
+    };
+    let holders = Vec::from_iter(sites.iter().map(holder));
+    spread(&holders, &[u64::MAX], &[data; 5], 3 * data).iter().sum::<u64>() >= 3 * data - 3 * data / 1000
+}
+
+#[test]
+fn every_shrink_that_is_admitted_finds_room_for_every_shard() {
+    let (mut admitted, mut stuck) = (0, Vec::new());
+    for seed in 0..3000 {
+        let random = |salt: u64, below: u64| crate::scramble(seed, salt) % below;
+        let before = Vec::from_iter((0..5 + 5 * random(0, 5) as usize).map(|it| site(it % 5, 0, 1 << 30)));
+        let shards = [before.len() as u64, 64, 128, 256][random(1, 4) as usize];
+        let unevenness = [1, 100, 300, 1000][random(2, 4) as usize];
+        let sized = |shard| Item { bytes: (1000 + random(100 + shard, unevenness)) << 10, ..item(0, &[]) };
+        let mut items = Vec::from_iter((0..shards).map(sized));
+        let kept = Vec::from_iter((0..before.len()).filter(|&site| random(1000 + site as u64, 5) < 3));
+        for (item, home) in std::iter::zip(0.., place(&before, items.clone(), GOALS)) {
+            let staying = home.iter().filter_map(|site| kept.binary_search(site).ok());
+            items[item].slots = staying.map(|site| Slot { site, tie: Tie::Held }).collect();
+        }
+        let after = |volume_size| Vec::from_iter(kept.iter().map(|&it| Site { volume_size, ..before[it] }));
+        let mut sizes = std::iter::successors(Some(MIB), |size| Some(size + size / 100)).take(700);
+        // The smallest volumes with which it is admitted, and some a little larger.
+        let Some(least) = sizes.find(|&size| is_admitted(&after(size), &items)) else { continue };
+        let sites = after(least + least * random(3, 4) / 100);
+        admitted += 1;
+        if placed(&sites, items).1 > 0 {
+            stuck.push((seed, shards, unevenness, sites.len()));
+        }
+    }
+    assert_eq!(stuck, []);
+    assert!(admitted > 2500);
 }
 
 /// Run with `--release --ignored --nocapture`.

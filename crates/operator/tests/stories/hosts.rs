@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ebb_api::{Command, Stage};
 use ebb_protocol::MemberId;
+use ebb_protocol::admin::{Blockage, Hindrance};
 
 use crate::model::*;
 
@@ -106,4 +107,29 @@ fn no_batch_restarts_on_the_strength_of_hung_coordinators() {
     model.ask(apply("members: 5, config: {logLevel: debug}"));
     model.run_for(10);
     assert_eq!(pods(&model), before);
+}
+
+#[test]
+fn more_than_three_dead_members_are_replaced_at_once_if_repairs_wait_for_room() {
+    for (lacks_room, at_once) in [(false, 3), (true, 5)] {
+        let mut model = Model::cluster("members: 20, replaceAfter: 5s");
+        let dead = Vec::from_iter((&model.members() - &model.voters()).into_iter().take(5));
+        model.frozen.extend(dead);
+        let (text, shards, members) = Default::default();
+        let no_room = Blockage { kind: Hindrance::NoRoom, text, shards, members };
+        model.database.seen.blocked.extend(lacks_room.then_some(no_room));
+        model.run_until_stage(Stage::Marked);
+        assert_eq!(model.reached(Stage::Marked).len(), at_once);
+    }
+}
+
+#[test]
+fn a_zones_only_member_is_replaced_though_the_store_was_lost_with_it() {
+    let mut model = Model::cluster("members: 5, replaceAfter: 5s");
+    let dead = member_on(&model, "d-1");
+    model.frozen.insert(dead);
+    model.lose_folder(dead);
+    model.restore_store(0);
+    model.converge();
+    assert!(model.members().len() == 5 && !model.members().contains(&dead));
 }
