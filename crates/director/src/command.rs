@@ -69,6 +69,8 @@ pub(crate) enum Step {
     Reinstate(Vec<MemberSpec>),
     /// This much of every rest has gone by.
     Rested(Duration),
+    /// A member's disk shows commits that this log has lost.
+    Disown,
 }
 
 /// A shard that goes on without witnesses.

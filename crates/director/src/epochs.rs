@@ -116,6 +116,10 @@ impl Situation<'_> {
     /// A stand-in for a member that is about to register would only have to be swapped out again.
     fn awaits_anyone_in(&self, epoch: &Epoch) -> bool {
         let all_restarted = !self.replicas().iter().any(|replica| self.roster.has_stayed(replica));
+        // After a power cut, any member's disk may show that the map is old.
+        if all_restarted && self.roster.registration_deadline().is_some() {
+            return true;
+        }
         epoch.replicas.iter().chain(self.replicas()).any(|&Replica { member, .. }| {
             let expected = self.roster.is(member, |member| member.liveness == Liveness::Expected);
             let restarting = all_restarted && self.roster.may_be_restarting(self.now, member);

@@ -117,11 +117,15 @@ impl Director {
     pub fn poll(&mut self, now: Time, map: &ClusterMap) -> Vec<Action> {
         self.advance(now);
         self.settle_contests(map);
+        let was_registering = self.facts.roster.registration_deadline().is_some();
         for member in self.facts.roster.end_registration(self.facts.now) {
             // One that has registered is up as soon as its boot is committed.
             if self.facts.roster.is(member, |member| member.session.is_none()) {
                 self.set_liveness(member, Liveness::Down);
             }
+        }
+        if was_registering && self.facts.roster.registration_deadline().is_none() {
+            self.dirty.extend(&self.facts.unfinished);
         }
         for (stall, lasted) in self.facts.health.overdue_stalls(self.facts.now, &self.facts.roster) {
             self.on_overdue_stall(map, stall, lasted);

@@ -78,6 +78,12 @@ impl Director {
         member: MemberId,
         registration: Registration,
     ) {
+        if let Some(holding) = registration.holdings.iter().find(|it| map.has_lost_track_of(member, it)) {
+            tracing::error!(%member, ?holding, "the coordinators' logs are old copies, so every shard waits");
+            self.proposer.push(Step::Disown);
+            self.facts.roster.note_registration(self.facts.now, true);
+            return self.refuse(session, "the map is older than this member's disk".into());
+        }
         let Some(presence) = self.facts.roster.get(member).filter(|_| registration.member == member) else {
             let why =
                 if map.forgotten.contains(&member) { "was removed for good" } else { "is not admitted" };

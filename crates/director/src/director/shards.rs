@@ -25,6 +25,8 @@ impl Director {
         if epochs.1 != before.1 {
             known.attempt = Attempt { since: self.facts.now, ..Attempt::default() };
         }
+        // Members that register now get no route for it.
+        known.routed_to.take_if(|_| active.is_none());
         if let Some(active) = active.filter(|_| epochs.0 != before.0) {
             known.timeouts = 0;
             known.filled.clear();

@@ -217,6 +217,7 @@ impl ClusterMap {
                 self.recover(newest_epoch, shards, outcome)
             }
             Step::Rested(time) => self.count_rests_down(time, outcome),
+            Step::Disown => self.disown_shards(outcome),
             Step::Reinstate(members) => members.into_iter().for_each(|spec| self.reinstate(spec, outcome)),
         }
         Ok(())

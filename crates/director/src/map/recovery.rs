@@ -3,13 +3,16 @@
 //! A quorum that is restarted by force may have lost any number of commits, so its map can't say where a shard
 //! is. Every shard is then *unrecovered*: its record is blank, so no member drops a copy, and it gets no epoch until
 //! the members have said what they hold and a person's request has picked the best.
+//!
+//! The same goes for a quorum that came back on old disks. It finds that out from what members hold.
 
 use ebb_protocol::admin::{Inventory, MemberSpec, Refusal, Standing};
+use ebb_protocol::control::Holding;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::map::{Forced, Proposal};
 use ebb_protocol::recovery::next_era;
 use ebb_protocol::slots::SLOTS;
-use ebb_protocol::{EpochNumber, ShardId};
+use ebb_protocol::{EpochNumber, MemberId, ShardId};
 
 use super::{ClusterMap, Member, Shard, shards};
 use crate::command::{Outcome, Salvage};
@@ -29,6 +32,31 @@ impl ClusterMap {
         self.forgotten.extend(Guard::IdsPassedOver.holds().then_some(last.past_lost_ids()));
         let count =
             if self.shards.is_empty() { SLOTS.min(inventory.shards as usize) } else { self.shards.len() };
+        self.blank_shards(count);
+    }
+
+    /// Whether a member holds what only lost commits can have given it. An epoch's proposal is committed before any of
+    /// its entries is written, and so is the order that makes a member a shard's holder.
+    pub(crate) fn has_lost_track_of(&self, member: MemberId, holding: &Holding) -> bool {
+        let record = self.shards.get(usize::from(holding.shard.0)).map(|shard| &shard.record);
+        let is_later = holding.last.epoch > record.map_or(0, shards::latest_epoch).max(self.epoch_floor);
+        let was_never_given = self.known_holdings(member).is_some_and(|held| !held.contains(&holding.shard));
+        (is_later || was_never_given) && !self.has_unrecovered_shards()
+    }
+
+    /// Any record may be out of date, not only the one that showed it.
+    pub(super) fn disown_shards(&mut self, outcome: &mut Outcome) {
+        // Many members may show it at once.
+        if self.has_unrecovered_shards() {
+            return;
+        }
+        self.leap(self.records().map(shards::latest_epoch).max().unwrap_or(0));
+        self.blank_shards(self.shards.len());
+        outcome.members.extend(self.members.keys());
+        outcome.records.extend(self.records().map(|record| record.id));
+    }
+
+    fn blank_shards(&mut self, count: usize) {
         self.shards = (0..count as u16).map(ShardId).map(Shard::new).collect();
         self.plan_basis = 0;
     }

@@ -370,3 +370,42 @@ fn going_on_from_a_last_copy_is_not_called_harmless_if_it_is_damaged() {
     cluster.run_for(seconds(30));
     cluster.assert_blocked_by("too few replicas can vouch");
 }
+
+#[test]
+fn a_map_that_came_back_on_old_disks_is_found_out_before_any_shard_goes_on_from_it() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::empty(seed, Default::default()).create(&[2; 5], SHARDS, MIB);
+        let replicas = Vec::from_iter(cluster.epochs().next().unwrap().replicas.iter().map(|it| it.member));
+        let old_map = cluster.map.clone();
+        let old_disks =
+            [replicas[0], replicas[1]].map(|member| (member, cluster.store(member).disk().clone()));
+        // Only a stand-in will have the write.
+        cluster.kill(replicas[2]);
+        cluster.run_until(Cluster::is_writable);
+        cluster.write_after(0, millis(0));
+        cluster.run_for(millis(100));
+        let written = cluster.members[&replicas[0]].state(ShardId(0)).log.last();
+
+        cluster.ids().into_iter().for_each(|member| cluster.stop(member));
+        old_disks.into_iter().for_each(|(member, disk)| cluster.member(member).disk = disk);
+        cluster.change_leader();
+        cluster.map = old_map;
+        cluster.change_leader();
+        for member in replicas.iter().copied().chain(cluster.ids()) {
+            if cluster.members[&member].process.is_none() {
+                cluster.start(member);
+                cluster.run_for(millis(100));
+                assert_eq!(cluster.observe().shards.writable, 0, "seed {seed}");
+            }
+        }
+        cluster.run_for(seconds(30));
+        cluster.assert_blocked_by("came back on old disks");
+        assert_eq!(recover(&mut cluster, false)[0].decision.position, written, "seed {seed}");
+        cluster.settle();
+        cluster.run_for(seconds(1));
+        let primaries = Vec::from_iter(cluster.epochs().map(|epoch| epoch.primary));
+        for member in cluster.ids() {
+            assert!(cluster.process(member).told.routes.values().eq(&primaries), "seed {seed}");
+        }
+    }
+}

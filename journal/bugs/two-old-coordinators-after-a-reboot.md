@@ -1,0 +1,23 @@
+# Two old coordinators' logs took the map back in time
+
+Known from the project's own records, where it had been written down as a limit.
+
+**How it showed.** Two of five coordinators were down while a shard took in a stand-in. After a power cut, two others came back on disks from before that, and the fifth was
+late. The four agreed on the old map. The shard went on from its former replicas, the stand-in dropped its log, and 136 of 800 keys reverted while `status` said converged.
+
+**Cause.** Logs with no mark count all but one, so two old ones beside two that had missed the commits pass for a quorum. Nothing compared the map with the members' disks.
+
+**Fix.** The leader compares at each registration. An entry of an epoch that the map never proposed, or a shard that it never gave that member, proves that commits were
+lost. The map then forgets where every shard is, as after a forced restart, so nobody drops a copy and `status` asks for `ebb recover`. That finds the stand-in's log,
+and lost nothing in the script. A shard whose replicas have all restarted now waits until the members have registered with a new leader, so the check comes first.
+
+**Why not wait for the fifth coordinator, as shards wait for a third replica.** One dead machine would then keep the whole database down after a power cut, and three
+coordinators with two old logs would still pass.
+
+**Cost.** After a restart of everything, no shard serves until the last member has registered, or for about a second more if one stays away. Raft logs have one more kind of
+step. No run of 4,000 simulator seeds raised a false alarm.
+
+**What is left.** This detects, and proves nothing when it finds nothing. Writes can still be lost if every member that took part in the lost epochs is late too, or if
+the only lost commit is an epoch's activation. With three coordinators or five, it also takes two old disks, a reboot, and the other logs lagging or late.
+
+**Tests.** `a_map_that_came_back_on_old_disks_...` in `crates/director/tests/model/recovery.rs`, and the script of this name.
