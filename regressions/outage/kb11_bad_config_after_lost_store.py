@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Every pod is deleted, a config that no member can start with is applied, and the orchestrator's store is lost before the
 operator has made new pods.
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_api::RestartPhase::{HandingOff, Lingering, Starting};
-use ebb_api::{ClusterSpec, Pod, Restart, Write};
+use ebb_api::{Cluster, ClusterSpec, Config, Pod, PodStatus, Restart, Write};
 use ebb_protocol::{COPIES, MemberId};
 
 use crate::gate;
@@ -31,15 +31,16 @@ const RETRY_FAILED_POD: Duration = Duration::from_secs(5);
 pub fn undo_failures(world: &World, draft: &mut Draft) {
     let spec = &world.cluster.spec;
     let failed: Vec<&Member> = world.members().filter(|member| cannot_start(world, member)).collect();
-    let on_the_spec = failed.iter().find(|member| member.assigned == spec.config);
+    let on_the_spec = failed.iter().copied().find(|member| member.assigned == spec.config);
     // A lost store takes the settled config with it, and the database may be too far down to report one.
     let shows_another = |member: &&Member| {
         member.assigned != spec.config && member.is_running() && !cannot_start(world, member)
     };
     let running = || world.members().find(shows_another).map(|member| member.assigned);
-    let settled = world.state.settled_config.or_else(running).filter(|settled| *settled != spec.config);
-    if let Some((member, config)) = on_the_spec.zip(settled) {
-        let why = member.exit().map_or("", |exit| &exit.message);
+    let settled = world.state.settled_config.or_else(running).or_else(|| config_at_origin(world.cluster));
+    let victim = on_the_spec.or_else(|| killed_by_the_spec(world));
+    if let Some((member, config)) = victim.zip(settled.filter(|settled| *settled != spec.config)) {
+        let why = member.pod.and_then(|pod| pod.status.last_exit.as_ref()).map_or("", |exit| &exit.message);
         let reason = format!("{} could not start with the new config: {why}", world.name(member.id));
         draft.state.restart = None;
         let (spec, layout) = (ClusterSpec { config, ..spec.clone() }, world.cluster.layout.clone());
@@ -54,15 +55,49 @@ pub fn undo_failures(world: &World, draft: &mut Draft) {
     }
 }
 
+/// What the cluster ran before the change that is under way. Unlike the settled config, it is in the volumes' labels.
+pub fn config_at_origin(cluster: &Cluster) -> Option<Config> {
+    let has_run = cluster.state.initialised && !cluster.state.presumed;
+    cluster.requests.origin.as_ref().filter(|_| has_run).map(|origin| origin.spec.config)
+}
+
 fn cannot_start(world: &World, member: &Member) -> bool {
-    let just_restarted = world
-        .state
-        .restart
-        .as_ref()
-        .is_some_and(|batch| batch.phase == Starting && batch.members.contains(&member.id));
     let keeps_failing = member.pod.is_some_and(|pod| pod.status.restarts >= FAILED_STARTS)
         && member.exit().is_some_and(|exit| exit.code.is_some_and(|code| code != 0));
-    member.rejects_its_config() || (just_restarted && keeps_failing)
+    let wanted = world.cluster.spec.config;
+    let was_rolled_back =
+        member.assigned != wanted && world.state.settled_config.is_none_or(|it| it == wanted);
+    member.rejects_its_config()
+        || (was_just_restarted(world, member) && keeps_failing)
+        || (was_rolled_back && is_in_a_crash_loop(world, member))
+}
+
+/// A config may have a signal end its members, as they start or soon after. Anybody can send one, so the config is
+/// blamed only for crash loops, and only while other members are left in peace.
+fn killed_by_the_spec<'w, 'a>(world: &'w World<'a>) -> Option<&'w Member<'a>> {
+    let has_it = |member: &&Member| member.assigned == world.cluster.spec.config;
+    let (victims, others): (Vec<&Member>, Vec<_>) =
+        world.staying().partition(|member| has_it(member) && is_in_a_crash_loop(world, member));
+    let mut bystanders = others.iter().filter(|member| !was_just_restarted(world, member)).peekable();
+    let is_peaceful = bystanders.peek().is_some() && !bystanders.any(|member| has_just_ended(world, member));
+    let spares_none = !others.iter().any(has_it);
+    let is_its_doing = |member: &&Member| spares_none || was_just_restarted(world, member) && !member.is_up();
+    victims.into_iter().find(is_its_doing).filter(|_| is_peaceful)
+}
+
+fn was_just_restarted(world: &World, member: &Member) -> bool {
+    let batch = world.state.restart.as_ref();
+    batch.is_some_and(|batch| batch.phase == Starting && batch.members.contains(&member.id))
+}
+
+/// By its agent's word alone.
+fn is_in_a_crash_loop(world: &World, member: &Member) -> bool {
+    member.pod.is_some_and(|pod| pod.status.crash_loop().is_some()) && has_just_ended(world, member)
+}
+
+fn has_just_ended(world: &World, member: &Member) -> bool {
+    let exit = member.pod.and_then(|pod| pod.status.last_exit.as_ref());
+    exit.is_some_and(|exit| world.since(exit.at) < PodStatus::STEADY)
 }
 
 pub fn roll(world: &World, draft: &mut Draft) {

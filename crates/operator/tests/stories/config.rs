@@ -122,3 +122,38 @@ fn a_bad_config_that_costs_the_quorum_is_rolled_back_after_the_store_is_lost() {
     model.converge();
     assert_eq!(model.snapshot().cluster.spec.config, spec("members: 15, config: {logLevel: warn}").config);
 }
+
+#[test]
+fn a_bad_config_is_rolled_back_though_every_pod_and_the_store_are_lost() {
+    let mut model = Model::cluster("members: 5, config: {logLevel: warn}");
+    model.operator_runs = false;
+    model.ask(delete_all_pods());
+    model.ask(apply("members: 5, config: {cacheSize: 1TiB}"));
+    model.run_for(2);
+    model.restore_store(0);
+    model.operator_runs = true;
+    model.converge();
+    assert_eq!(model.snapshot().cluster.spec.config, spec("members: 5, config: {logLevel: warn}").config);
+}
+
+#[test]
+fn a_config_is_rolled_back_if_signals_keep_ending_its_members_and_no_others() {
+    for is_a_storm in [false, true] {
+        let mut model = Model::cluster("members: 10");
+        let before = model.snapshot().cluster.spec.config;
+        model.ask(apply("members: 10, config: {logLevel: debug}"));
+        let given = |model: &Model| {
+            let pods = model.snapshot().pods.into_iter();
+            BTreeSet::from_iter(pods.filter(|(_, pod)| pod.config() != Some(before)).map(|(id, _)| id))
+        };
+        model.run_until("the first batch", |model| !given(model).is_empty());
+        // So that no second batch begins between two deaths.
+        model.ask(pause(true));
+        for _ in 0..10 {
+            let victims = if is_a_storm { model.members() } else { given(&model) };
+            victims.into_iter().for_each(|member| model.crash_member(member));
+        }
+        assert_eq!(model.snapshot().cluster.spec.config != before, is_a_storm);
+        assert_eq!(given(&model).is_empty(), !is_a_storm);
+    }
+}
