@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A cluster that is destroyed while it runs must give back its gateways' and its endpoint's ports.
 
 With `--control` it is stopped first, and destroyed a few seconds later.

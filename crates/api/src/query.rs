@@ -1,12 +1,14 @@
 //! Requests that change no object in the orchestrator. [`crate::Client`] has typed methods for them.
 
 use std::{
+    collections::BTreeSet,
     fs::File,
     io::{self, Read, Seek, SeekFrom},
     path::Path,
     time::Duration,
 };
 
+use ebb_protocol::ClusterId;
 use serde::{Deserialize, Serialize};
 
 use crate::{Change, OperatorMetrics};
@@ -43,6 +45,8 @@ pub enum Query {
         patience: Duration,
     },
     Fleet,
+    /// Those of these clusters that a person has destroyed.
+    Destroyed(BTreeSet<ClusterId>),
     Shards {
         cluster: String,
     },

@@ -4,7 +4,7 @@
 //! It follows the orchestrator by itself, so it needs no agent once it runs. It keeps what it knows in a file, so it
 //! serves on, and starts again on the same ports, while the orchestrator is down.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
@@ -175,6 +175,7 @@ impl Front {
         loop {
             let opened = self.open_ports();
             let step = async {
+                self.drop_destroyed(client, watch.objects()).await?;
                 self.publish_endpoints(client, watch.objects()).await?;
                 let touched = if opened.is_ok() { watch.next().await? } else { watch.refresh().await? };
                 self.has_peers = !client.known_controllers().is_empty();
@@ -197,7 +198,7 @@ impl Front {
     }
 
     /// A host serves a cluster from its first member there until the cluster is destroyed, since clients keep its
-    /// address. A cluster that is merely no longer listed is served on, as the store may have been lost.
+    /// address.
     fn learn(&mut self, objects: &Objects, touched: &Touched) {
         let mut has_changed = false;
         for (name, cluster) in &objects.clusters {
@@ -218,15 +219,30 @@ impl Front {
             self.clusters.insert(name.clone(), served);
             has_changed = true;
         }
-        let is_destroyed = |name: &String, served: &mut Served| {
-            !objects.clusters.contains_key(name) && (served.is_deleted || served.members.addresses.is_empty())
-        };
-        for (name, _) in Vec::from_iter(self.clusters.extract_if(.., is_destroyed)) {
+        if has_changed {
+            self.save();
+        }
+        self.let_go(objects, |served| served.is_deleted || served.members.addresses.is_empty());
+    }
+
+    /// A running cluster that is merely no longer listed is served on, as the store may have been lost.
+    async fn drop_destroyed(&mut self, client: &Client, objects: &Objects) -> Result<()> {
+        let unlisted = self.clusters.iter().filter(|(name, _)| !objects.clusters.contains_key(*name));
+        let unlisted = BTreeSet::from_iter(unlisted.map(|(_, served)| served.access.cluster));
+        if objects.version > 0 && !unlisted.is_empty() {
+            let destroyed = client.destroyed(unlisted).await?;
+            self.let_go(objects, |served| destroyed.contains(&served.access.cluster));
+        }
+        Ok(())
+    }
+
+    /// Closes the ports, and forgets the secrets, of the unlisted clusters that are over.
+    fn let_go(&mut self, objects: &Objects, is_over: impl Fn(&Served) -> bool) {
+        let goes =
+            |name: &String, served: &mut Served| !objects.clusters.contains_key(name) && is_over(served);
+        for (name, _) in Vec::from_iter(self.clusters.extract_if(.., goes)) {
             self.services.remove(&name);
             let _ = std::fs::remove_dir(self.port_owner(&name));
-            has_changed = true;
-        }
-        if has_changed {
             self.save();
         }
     }

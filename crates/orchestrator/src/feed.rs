@@ -24,6 +24,7 @@ pub struct Feed {
 pub struct View {
     pub objects: Objects,
     pub events: VecDeque<Event>,
+    pub graves: BTreeSet<ClusterId>,
     /// Of all ledgers, each one's in order.
     pages: Vec<Arc<Page>>,
     boot: u64,
@@ -42,13 +43,14 @@ pub struct Logged {
 }
 
 impl Feed {
-    /// `history` is the stored events and pages, in key order.
+    /// `history` is the stored events, pages and graves, in key order.
     pub fn new(objects: Objects, history: Vec<Entry>, boot: u64) -> Self {
-        let (mut events, mut pages) = (Vec::new(), Vec::new());
+        let (mut events, mut pages, mut graves) = (Vec::new(), Vec::new(), BTreeSet::new());
         for entry in history {
             match entry {
                 Entry::Event(event) => events.push(event),
                 Entry::Page(page) => pages.push(page.into()),
+                Entry::Grave(grave) => drop(graves.insert(grave.id)),
                 _ => {}
             }
         }
@@ -57,6 +59,7 @@ impl Feed {
         let view = View {
             objects,
             events: events.into(),
+            graves,
             pages,
             boot,
             recent: VecDeque::new(),
@@ -142,7 +145,8 @@ impl View {
                 self.objects.drop_records_before(page.cluster, page.end);
                 self.pages.push(page.into());
             }
-            Entry::Grave(_) | Entry::FormerHost(..) | Entry::Archived(..) => {}
+            Entry::Grave(grave) => drop(self.graves.insert(grave.id)),
+            Entry::FormerHost(..) | Entry::Archived(..) => {}
         }
     }
 

@@ -7,11 +7,13 @@ mod transport;
 mod watch;
 
 use std::{
+    collections::BTreeSet,
     net::SocketAddr,
     path::{Path, PathBuf},
     time::Duration,
 };
 
+use ebb_protocol::ClusterId;
 pub use link::Link;
 use link::Location;
 use serde::de::DeserializeOwned;
@@ -201,6 +203,11 @@ impl Client {
     /// Every record, oldest first.
     pub async fn ledger(&self, cluster: &str) -> Result<Vec<Record>> {
         self.query(Query::Ledger { cluster: cluster.into() }).await
+    }
+
+    /// Those of these clusters that a person has destroyed. One that a lost store merely doesn't list isn't among them.
+    pub async fn destroyed(&self, clusters: BTreeSet<ClusterId>) -> Result<BTreeSet<ClusterId>> {
+        self.query(Query::Destroyed(clusters)).await
     }
 
     /// Events with a sequence number above `after`, oldest first.

@@ -35,7 +35,8 @@ impl Term {
         save: Save,
     ) -> Result<(Arc<Term>, impl Future<Output = anyhow::Error> + use<>)> {
         let (saved, settings, clock) = (entries_of(rows)?, controller.settings.clone(), Clock::start());
-        let history = saved.iter().filter(|entry| matches!(entry, Entry::Event(_) | Entry::Page(_)));
+        let history =
+            saved.iter().filter(|entry| matches!(entry, Entry::Event(_) | Entry::Page(_) | Entry::Grave(_)));
         let (history, operator_timeout) = (history.cloned().collect(), settings.operator_timeout);
         let core = Core::restore(saved, settings, rand::random(), clock.now()).after_failover(is_failover);
         let feed = Arc::new(Feed::new(core.objects().clone(), history, rand::random_range(1..u64::MAX)));

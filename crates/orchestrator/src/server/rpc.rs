@@ -54,6 +54,7 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
         ),
         Query::Rollouts => json(view().objects.rollout_rows()),
         Query::Select(clusters) => json(crate::select(&view().objects, &clusters)?),
+        Query::Destroyed(clusters) => json(&clusters & &view().graves),
         Query::Ledger { cluster } => {
             let id = lookup::cluster(&view().objects, &cluster)?.id;
             json(service.feed.ledger(id)?)
