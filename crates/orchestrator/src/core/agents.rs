@@ -23,7 +23,7 @@ impl Transaction<'_> {
         validate_name("zone", &join.zone)?;
         let known = self.known_host(&join);
         let contest = known.as_ref().and_then(|known| self.contest(known, &join));
-        let must_stop = contest.is_some();
+        let must_stop = contest.is_some() && !self.may_be_the_holder_restarted(&join);
         let before = known.unwrap_or_else(|| {
             let zone = join.volumes.first().map_or(&join.zone, |label| &label.volume.zone);
             let (ip, volume_root) = (join.ip, join.volume_root.clone());

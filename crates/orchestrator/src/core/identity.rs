@@ -6,7 +6,7 @@
 
 use std::cmp::Ordering;
 
-use ebb_api::{Error, Host, Join, Result};
+use ebb_api::{Error, Host, Join, Pod, Result};
 use ebb_protocol::guard::Guard;
 
 use super::Transaction;
@@ -64,6 +64,22 @@ impl Transaction<'_> {
                  for good, run `ebb agent` on the new one with --take-over"
             )
         })
+    }
+
+    /// An agent that comes back with another network card or address finds its earlier self still counted as live. It
+    /// has the very processes that the holder reported, and keeps them unless the holder is heard again.
+    pub(super) fn may_be_the_holder_restarted(&self, join: &Join) -> bool {
+        let process = |pod: &Pod| (pod.metadata.uid, pod.status.pid, pod.status.started_at);
+        let is_the_holders = |pod: &Pod| {
+            let stored = self.objects().pods.get(&pod.metadata.name);
+            pod.status.pid.is_some()
+                && stored.is_some_and(|it| it.host == join.host && process(it) == process(pod))
+        };
+        let Some(host) = self.objects().hosts.get(&join.host) else { return false };
+        let last_refusal = host.contest.as_ref().and(self.core.contested.get(&join.host));
+        let is_silent =
+            last_refusal.is_none_or(|at| self.core.heard.get(&join.host).is_some_and(|heard| heard <= at));
+        host.ready && is_silent && join.pods.iter().any(is_the_holders)
     }
 
     /// The zone in which the cluster maps have this host's volumes, if it has any.

@@ -52,3 +52,39 @@ fn a_forgotten_hosts_successor_is_the_later_one_to_any_store() {
     assert!(is_taken(&mut story, other_machine()));
     assert!(story.objects().hosts[NAME].history > first);
 }
+
+#[test]
+fn an_agent_that_restarts_with_another_network_card_keeps_its_members() {
+    for (is_a_copy_of_the_disk, holder_lives) in [(false, false), (false, true), (true, true)] {
+        let mut story = Story::with_cluster();
+        let mut pod = story.objects().pods.values().find(|pod| pod.host == NAME).unwrap().clone();
+        pod.status.pid = Some(7);
+        let report = ebb_api::PodReport {
+            name: pod.metadata.name.clone(),
+            uid: pod.metadata.uid,
+            status: pod.status.clone(),
+        };
+        story
+            .send(Request::Report(ebb_api::Report {
+                host: NAME.into(),
+                pods: vec![report],
+                ..Default::default()
+            }))
+            .unwrap();
+        pod.status.pid = Some(if is_a_copy_of_the_disk { 8 } else { 7 });
+        let join =
+            Join { fingerprint: "new card".into(), pods: vec![pod], ..join_with_labels(story.objects()) };
+        let must_stop = |story: &mut Story| {
+            matches!(
+                story.send(Request::Join(join.clone())).unwrap(),
+                Reply::Contested { must_stop: true, .. }
+            )
+        };
+        let silent: &[&str] = if holder_lives { &[] } else { &[NAME] };
+        assert_eq!(must_stop(&mut story), is_a_copy_of_the_disk);
+        story.pass(2, silent);
+        assert_eq!(must_stop(&mut story), holder_lives);
+        story.pass(5, silent);
+        assert_eq!(is_taken(&mut story, join), !holder_lives);
+    }
+}
