@@ -252,9 +252,8 @@ impl Service {
                 Output::Raft(RaftOutput::Send { to, message }) => {
                     self.peers.send(to, message, self.core.map())
                 }
-                Output::Raft(RaftOutput::Write(write)) => {
-                    self.writes.send(write).expect("the writer outlives the service")
-                }
+                // A writer that has gone is about to stop the process, and to say why.
+                Output::Raft(RaftOutput::Write(write)) => drop(self.writes.send(write)),
                 Output::Order { session, order } => self.callers.send(session, &order),
                 Output::Reply { id, reply } => self.callers.reply(id, &reply),
                 // A caller that has hung up needs no answer.
