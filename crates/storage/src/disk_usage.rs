@@ -5,7 +5,7 @@
 
 use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
@@ -16,6 +16,8 @@ use bytes::{Buf, BufMut};
 use ebb_protocol::capacity::{DiskSpace, Usage};
 use ebb_protocol::{ClusterId, MemberId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::pools;
 
 /// The file's name in a host's folder in memory.
 pub const DISK_USAGE_FILE: &str = "disk-users";
@@ -79,6 +81,8 @@ impl Record {
 pub struct SpaceMeter {
     folder: PathBuf,
     records: PathBuf,
+    /// The folder's own device, and what that is part of.
+    shared_device: Mutex<Option<(u64, u64)>>,
     last_reading: Mutex<Option<Reading>>,
     log_share: AtomicU64,
     /// Of all on the disk, when the whole file was last read.
@@ -97,10 +101,11 @@ struct Reading {
 impl SpaceMeter {
     /// `memory` is the host's folder in memory.
     pub fn new(folder: &Path, memory: &Path) -> Self {
-        let (last_reading, log_share, log_shares) = Default::default();
+        let (shared_device, last_reading, log_share, log_shares) = Default::default();
         Self {
             folder: folder.into(),
             records: memory.join(DISK_USAGE_FILE),
+            shared_device,
             last_reading,
             log_share,
             log_shares,
@@ -184,10 +189,12 @@ impl SpaceMeter {
         Ok(place)
     }
 
-    /// A new mount may get the device number of one that has just gone, whose records have yet to lapse.
+    /// The same for all folders that share their free space.
     fn device(&self) -> io::Result<u64> {
-        let number = self.folder.metadata()?.dev();
-        Ok(xxh3_64_with_seed(&number.to_le_bytes(), rustix::fs::statvfs(&self.folder)?.f_fsid))
+        let own = pools::device_of(&self.folder)?;
+        let mut known = self.shared_device.lock().expect("a panic ends the process");
+        known.take_if(|(device, _)| *device != own);
+        Ok(known.get_or_insert_with(|| (own, pools::pool_of(&self.folder).unwrap_or(own))).1)
     }
 
     fn open(&self) -> io::Result<File> {
