@@ -215,5 +215,4 @@ The last also ran 7,000 seeds each of `--rough`, `--controllers`, `--fleet` and 
 
 Seed 30045682 at `859fc01` was the check's mistake. All three replicas went back to empty disks, and the only data was on a member that the forced restart itself retired. The check has always left retired members out, but hadn't seen that one.
 
-Seed 50039721 at `095d73c` is still open. One of three voters has a log with no entries, apparently from an old disk, and all three hosts have rebooted. Ebb waits for a person, as the rules say.
-`may_have_lost_too_much` doesn't count such a log as lost, so the simulator's person never runs `ebb recover`. We read this from the trace, and haven't changed the check.
+Seed 50039721 at `095d73c` was the check's mistake too: it didn't count [a voter's empty log](bugs/reboot-beside-lost-disks.md) as lost.

@@ -19,5 +19,6 @@ step. No run of 4,000 simulator seeds raised a false alarm.
 
 **What is left.** This detects, and proves nothing when it finds nothing. Writes can still be lost if every member that took part in the lost epochs is late too, or if
 the only lost commit is an epoch's activation. With three coordinators or five, it also takes two old disks, a reboot, and the other logs lagging or late.
+`with_its_stand_ins_away_...` shows it, and is expected to fail.
 
 **Tests.** `a_map_that_came_back_on_old_disks_...` in `crates/director/tests/model/recovery.rs`, and the script of this name.

@@ -24,7 +24,7 @@ second in 02cd9fd. Nothing changes when one replica has stayed up or has its mar
 The map has one more field, and Raft logs one more kind of change.
 
 **What is left.** Two old disks on rebooted hosts beside a third that has lost its disk: all three copies of the later writes are then gone, and the shard goes on from
-the old ones with no warning. It looks just like a power cut that cost one disk.
+the old ones with no warning. It looks just like a power cut that cost one disk. `two_old_disks_beside_an_empty_one` is expected to fail.
 
 **Tests.** `crates/director/tests/model/reboots.rs`, `after_a_reboot_two_replicas_...` in `crates/cli/tests/old_disks.rs`, the simulator's `TwoOldWitnesses`, and
 `regressions/loss/two_old_disks_after_a_reboot.py`.

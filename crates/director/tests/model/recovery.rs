@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ebb_director::ClusterMap;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, Refusal};
 use ebb_protocol::control::{Report, ShardNews};
+use ebb_protocol::log::Position;
 use ebb_protocol::recovery::{Impasse, Impasses, Ruling, Survey, best_copy};
 use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
@@ -371,26 +372,41 @@ fn going_on_from_a_last_copy_is_not_called_harmless_if_it_is_damaged() {
     cluster.assert_blocked_by("too few replicas can vouch");
 }
 
+/// Everything is stopped, and the map and two of the first shard's replicas are from before a write. Returns its
+/// replicas of that time, and the write.
+fn put_back_the_map(seed: u64, shards: u32) -> (Cluster, Vec<MemberId>, Position) {
+    let mut cluster = Cluster::empty(seed, Default::default()).create(&[2; 5], shards, MIB);
+    let replicas = Vec::from_iter(cluster.epochs().next().unwrap().replicas.iter().map(|it| it.member));
+    let old_map = cluster.map.clone();
+    let old_disks = [replicas[0], replicas[1]].map(|member| (member, cluster.store(member).disk().clone()));
+    // Only a stand-in will have the write.
+    cluster.kill(replicas[2]);
+    cluster.run_until(Cluster::is_writable);
+    cluster.write_after(0, millis(0));
+    cluster.run_for(millis(100));
+    let written = cluster.members[&replicas[0]].state(ShardId(0)).log.last();
+
+    cluster.ids().into_iter().for_each(|member| cluster.stop(member));
+    old_disks.into_iter().for_each(|(member, disk)| cluster.member(member).disk = disk);
+    cluster.change_leader();
+    cluster.map = old_map;
+    cluster.change_leader();
+    (cluster, replicas, written)
+}
+
+#[test]
+#[should_panic(expected = "it goes on without the write")]
+fn with_its_stand_ins_away_an_old_map_passes() {
+    let (mut cluster, replicas, _) = put_back_the_map(0, 1);
+    replicas.into_iter().for_each(|member| cluster.start(member));
+    cluster.run_for(seconds(30));
+    assert!(!cluster.is_readable(), "it goes on without the write");
+}
+
 #[test]
 fn a_map_that_came_back_on_old_disks_is_found_out_before_any_shard_goes_on_from_it() {
     for seed in 0..20 {
-        let mut cluster = Cluster::empty(seed, Default::default()).create(&[2; 5], SHARDS, MIB);
-        let replicas = Vec::from_iter(cluster.epochs().next().unwrap().replicas.iter().map(|it| it.member));
-        let old_map = cluster.map.clone();
-        let old_disks =
-            [replicas[0], replicas[1]].map(|member| (member, cluster.store(member).disk().clone()));
-        // Only a stand-in will have the write.
-        cluster.kill(replicas[2]);
-        cluster.run_until(Cluster::is_writable);
-        cluster.write_after(0, millis(0));
-        cluster.run_for(millis(100));
-        let written = cluster.members[&replicas[0]].state(ShardId(0)).log.last();
-
-        cluster.ids().into_iter().for_each(|member| cluster.stop(member));
-        old_disks.into_iter().for_each(|(member, disk)| cluster.member(member).disk = disk);
-        cluster.change_leader();
-        cluster.map = old_map;
-        cluster.change_leader();
+        let (mut cluster, replicas, written) = put_back_the_map(seed, SHARDS);
         for member in replicas.iter().copied().chain(cluster.ids()) {
             if cluster.members[&member].process.is_none() {
                 cluster.start(member);
