@@ -14,8 +14,8 @@ use ebb_protocol::{DiskId, ShardId};
 use super::backlog;
 use super::block::invalid;
 use super::entry::{Arena, Head, StoredEntry};
-use super::log::bad_sectors;
 use super::log::frame::{Salt, sound_frames};
+use super::log::mirror::{self, read_segment};
 use super::log::record::{self, Manifest, Record};
 use super::replica::{Replica, Stamp};
 use super::table::TableCache;
@@ -32,6 +32,8 @@ pub struct Recovered {
     pub reach: Reach,
     /// The segment and the frame at which the log ends, if there is a log.
     pub end: Option<(u64, Range<u64>)>,
+    /// How far that segment's mirror goes.
+    mirrored: u64,
     pub highest_segment: u64,
     pub clock: u64,
     /// Something that was synced is missing.
@@ -40,6 +42,7 @@ pub struct Recovered {
 
 pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
     let volume = &table_cache.volume;
+    mirror::restore_names(volume)?;
     let segments = volume.list(Kind::Segment)?;
     let mut recovered = Recovered {
         disk: volume.first_disk_id,
@@ -51,7 +54,9 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
     let mut buffer = Vec::with_capacity(lengths.map(|file| file.len() as usize).max().unwrap_or(0));
     let mut buffered = None;
     for &number in segments.iter().rev() {
-        recovered.damaged |= !read_segment(volume, number, &mut buffer)?;
+        let reading = read_segment(volume, number, &mut buffer)?;
+        recovered.damaged |= reading.end_is_in_doubt;
+        recovered.mirrored = reading.mirrored;
         buffered = Some(number);
         if let Some(manifests) =
             replay(Salt::new(volume.first_disk_id, number), number, &buffer, &mut recovered)?
@@ -100,7 +105,11 @@ pub fn make_durable(volume: &Volume, found: &Recovered, rewrites_last_frame: boo
         ebb_files::rewrite(&File::options().read(true).write(true).open(path(number))?, bytes)
     };
     if let Some((number, last_frame)) = found.end.clone() {
-        rewrite(number, if rewrites_last_frame { last_frame } else { 0..0 })?;
+        let is_mirrored = last_frame.end <= found.mirrored;
+        rewrite(number, if rewrites_last_frame && !is_mirrored { last_frame.clone() } else { 0..0 })?;
+        if !is_mirrored {
+            mirror::add_frame(volume, number, last_frame)?;
+        }
     }
     // The name of a segment with no frame may not be durable either, so the segment is made again.
     let is_unused = found.highest_segment > found.end.as_ref().map_or(0, |(number, _)| *number);
@@ -109,11 +118,6 @@ pub fn make_durable(volume: &Volume, found: &Recovered, rewrites_last_frame: boo
         true => std::fs::remove_file(path(found.highest_segment)),
         false => Ok(()),
     }
-}
-
-/// Returns false if it has bad sectors.
-fn read_segment(volume: &Volume, number: u64, buffer: &mut Vec<u8>) -> io::Result<bool> {
-    bad_sectors::read(&File::open(volume.path(Kind::Segment, number))?, buffer)
 }
 
 fn unreadable(error: postcard::Error) -> io::Error {

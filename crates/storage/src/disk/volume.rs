@@ -38,6 +38,8 @@ pub fn in_context(path: &Path) -> impl Fn(io::Error) -> io::Error {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
     Segment,
+    /// A second copy of the segment with its number.
+    Mirror,
     /// A segment that is no longer needed, and waits to be written over.
     Spare,
     Table,
@@ -49,6 +51,7 @@ impl Kind {
     fn extension(self) -> &'static str {
         match self {
             Self::Segment => "log",
+            Self::Mirror => "mirror",
             Self::Spare => "spare",
             Self::Table => "table",
             Self::Suspect => "suspect",

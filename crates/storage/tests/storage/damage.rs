@@ -11,7 +11,7 @@ use ebb_storage::{DiskStore, Limits, Unlimited};
 
 use crate::support::{Home, Image, Running, SHARD, TINY, at, flip_bit, numbered, transfer};
 
-/// One segment with an entry in each of its last five frames, and the offset at which each of those ends.
+/// One segment with no mirror and an entry in each of its last five frames, and the offset at which each of those ends.
 fn short_log(home: &Home) -> (Image, DiskId, Vec<usize>) {
     let mut running = home.open(Limits::default());
     let ends = (1..=5).map(|index| {
@@ -20,6 +20,7 @@ fn short_log(home: &Home) -> (Image, DiskId, Vec<usize>) {
         log.windows(4).rposition(|bytes| bytes == b"\xebBL\x01").expect("a trailer follows the frame")
     });
     let ends = ends.collect();
+    home.lose_mirrors();
     (home.image(), running.store.disk_id(), ends)
 }
 
@@ -122,6 +123,7 @@ fn whatever_is_damaged_the_store_is_right_or_says_what_it_lost() {
     running.sync();
     let disk = running.store.disk_id();
     drop(running);
+    home.lose_mirrors();
     let (image, mark_path) = (home.image(), home.options().marks_dir.join("storage"));
     let mark = fs::read(&mark_path).unwrap();
     let files: Vec<_> = [home.files("log"), home.files("table")].concat();
@@ -161,17 +163,20 @@ fn a_start_on_a_damaged_log_deletes_no_table_and_writes_over_no_frame() {
     let home = Home::new();
     drop(flush_one_table(&home, Limits::default()));
     let (log, table) = (home.files("log").remove(0), home.files("table").remove(0));
-    flip_bit(&log, 50, 0);
-    let files = [&log, &table].map(|file| fs::read(file).unwrap());
+    let mirror = log.with_extension("mirror");
+    [&log, &mirror].into_iter().for_each(|file| flip_bit(file, 50, 0));
+    let files = [&log, &mirror, &table].map(|file| fs::read(file).unwrap());
     let mut running = home.open(TINY);
     assert_eq!(running.store.state(SHARD).log.last().index, 0);
     running.store.hold_log(SHARD, false);
     running.write(SHARD, 1..=1000);
-    running.eventually(|| !log.exists() && !table.exists());
+    running.eventually(|| !log.exists() && !mirror.exists() && !table.exists());
 
     let mut folders = fs::read_dir(home.data().with_file_name(SET_ASIDE)).unwrap();
     let folder = folders.next().unwrap().unwrap().path();
-    assert!([log, table].map(|file| fs::read(folder.join(file.file_name().unwrap())).unwrap()) == files);
+    assert!(
+        [log, mirror, table].map(|file| fs::read(folder.join(file.file_name().unwrap())).unwrap()) == files
+    );
 }
 
 /// Leaves entries 1 to 60 in one table and nowhere else.
@@ -236,6 +241,7 @@ fn the_scrub_finds_damage_in_the_log_and_has_its_entries_written_again() {
         running.eventually(|| !home.files("table").is_empty());
         assert!(running.vouches(SHARD));
         drop(running);
+        home.lose_mirrors();
         let mut running = home.open(Limits::default());
         assert_eq!(running.store.disk_id(), disk);
         running.assert_holds(SHARD, 1..=10);
@@ -273,6 +279,7 @@ fn a_proof_has_a_damaged_log_written_again_before_it_passes() {
     fs::File::options().write(true).open(&log).unwrap().write_all_at(b"rot", offset as u64).unwrap();
     assert!(running.vouches(SHARD));
     drop(running);
+    home.lose_mirrors();
     let mut running = home.open(Limits::default());
     assert_eq!(running.store.disk_id(), disk);
     running.assert_holds(SHARD, 1..=10);
@@ -342,5 +349,6 @@ fn a_removed_segment_fails_the_proof_until_its_entries_are_written_again() {
 
     assert!(running.vouches(SHARD));
     drop(running);
+    home.lose_mirrors();
     home.open(limits).assert_holds(SHARD, 1..=200);
 }

@@ -139,6 +139,7 @@ fn a_name_whose_sync_failed_is_made_again() {
         if extension == "log" {
             drop(home.open(Limits::default()));
             std::fs::remove_file(&home.files("log")[0]).unwrap();
+            home.lose_mirrors();
             File::open(home.data()).unwrap().sync_all().unwrap();
         }
         device.fails_folder_syncs.store(true, SeqCst);

@@ -7,6 +7,7 @@ mod damage;
 mod device;
 mod failing_disk;
 mod holes;
+mod mirrors;
 mod receipts;
 mod restarts;
 mod space;

@@ -115,6 +115,7 @@ fn a_backup_does_not_pass_for_a_disk_that_was_found_damaged() {
     running.write(SHARD, 1..=10);
     drop(running);
     home.lose_mark();
+    home.lose_mirrors();
     flip_bit(&home.files("log")[0], 100, 0);
     assert_ne!(home.open(Limits::default()).store.disk_id(), disk);
 

@@ -63,6 +63,11 @@ impl Home {
         fs::remove_dir_all(self.options().marks_dir).unwrap();
     }
 
+    /// As a power cut may, since they are never synced.
+    pub fn lose_mirrors(&self) {
+        self.files("mirror").iter().for_each(|file| fs::remove_file(file).unwrap());
+    }
+
     /// The volume of a store that is closed, or has nothing to do.
     pub fn image(&self) -> Image {
         let paths = fs::read_dir(self.data()).unwrap().map(|file| file.unwrap().path());

@@ -1,7 +1,8 @@
 //! The process's one log. The event loop fills batches, and one thread syncs all that are waiting at once.
 
-pub mod bad_sectors;
+mod bad_sectors;
 pub mod frame;
+pub mod mirror;
 pub mod record;
 pub mod scrub;
 mod segment;
@@ -86,7 +87,7 @@ impl Log {
     ) -> io::Result<Self> {
         segments.write(segment, &[records])?;
         let shared = Arc::new(Shared::default());
-        shared.queue.lock().unwrap().current_file = Some(segments.sync()?.clone());
+        shared.queue.lock().unwrap().current_file = Some(segments.sync(&[records])?.clone());
         let syncer = Syncer { shared: shared.clone(), segments, segment, wake };
         let thread = Some(spawn("ebb-log", move || syncer.run()));
         Ok(Self {
@@ -210,10 +211,12 @@ impl Syncer {
         while let Some(batch) = self.next_batch() {
             std::thread::sleep(batch.orders.delay);
             let began = Instant::now();
-            if !self.write(&batch) {
+            let records = Vec::from_iter(batch.pieces.iter().map(|piece| &piece[..]));
+            if !self.write(batch.segment, &records) {
                 return;
             }
-            let file = self.segments.sync().unwrap_or_else(|error| stop("the log can't be synced", error));
+            let file =
+                self.segments.sync(&records).unwrap_or_else(|error| stop("the log can't be synced", error));
             GOVERNOR.note_sync(began, Instant::now());
             if std::mem::replace(&mut self.segment, batch.segment) != batch.segment {
                 self.shared.queue.lock().unwrap().current_file = Some(file.clone());
@@ -231,10 +234,9 @@ impl Syncer {
     }
 
     /// Waits for space if there is none. Returns false if the log was closed meanwhile.
-    fn write(&mut self, batch: &Batch) -> bool {
+    fn write(&mut self, segment: u64, records: &[&[u8]]) -> bool {
         let mut warned = false;
-        let records = Vec::from_iter(batch.pieces.iter().map(|piece| &piece[..]));
-        while let Err(error) = self.segments.write(batch.segment, &records) {
+        while let Err(error) = self.segments.write(segment, records) {
             if !is_full(&error) {
                 stop("the log can't be written", error);
             }

@@ -1,4 +1,4 @@
-//! Writes frames to segment files, and keeps the mark in step with them.
+//! Writes frames to segment files, and keeps the mark and the mirrors in step with them.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
@@ -10,6 +10,7 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 
 use super::frame::{self, Salt};
+use super::mirror::Mirror;
 use super::segment::{FileId, Segment};
 use crate::disk::block;
 use crate::disk::volume::{Kind, Volume, in_context};
@@ -70,7 +71,9 @@ fn read_block<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
 
 pub struct Segments {
     volume: Arc<Volume>,
-    current: Option<Segment>,
+    current: Option<(Segment, Mirror)>,
+    /// The offset and the header of the frame that was last written.
+    last_frame: (u64, Vec<u8>),
     live: BTreeSet<u64>,
     spares: BTreeSet<u64>,
     reach: Reach,
@@ -80,31 +83,34 @@ pub struct Segments {
 impl Segments {
     pub fn new(volume: Arc<Volume>, reach: Reach, mark: MarkFile) -> io::Result<Self> {
         let (live, spares) = (volume.list(Kind::Segment)?, volume.list(Kind::Spare)?);
-        Ok(Self { volume, current: None, live, spares, reach, mark })
+        Ok(Self { volume, current: None, last_frame: Default::default(), live, spares, reach, mark })
     }
 
     /// Goes on after a segment's last frame.
     pub fn resume(&mut self, number: u64, end: u64) -> io::Result<()> {
-        self.current = Some(Segment::open(self.volume.path(Kind::Segment, number), number, end)?);
+        let segment = Segment::open(self.volume.path(Kind::Segment, number), number, end)?;
+        self.current = Some((segment, Mirror::open(&self.volume, number)));
         Ok(())
     }
 
     /// Adds a frame to segment `number`, which is the current one or a new one. If the disk is full,
     /// nothing has changed and the call can be repeated.
     pub fn write(&mut self, number: u64, records: &[&[u8]]) -> io::Result<()> {
-        if self.current.as_ref().is_none_or(|segment| segment.number != number) {
+        if self.current.as_ref().is_none_or(|(segment, _)| segment.number != number) {
             self.start(number)?;
         }
-        let segment = self.current.as_mut().expect("a segment was started");
+        let (segment, _) = self.current.as_mut().expect("a segment was started");
         let reach = Reach { syncs: self.reach.syncs + 1, ..self.reach };
         let salt = Salt::new(self.volume.first_disk_id, number);
-        segment.append(&frame::header(salt, segment.offset(), reach, records), records)?;
+        self.last_frame = (segment.offset(), frame::header(salt, segment.offset(), reach, records));
+        segment.append(&self.last_frame.1, records)?;
         self.reach = reach;
         Ok(())
     }
 
-    pub fn sync(&mut self) -> io::Result<&FileId> {
-        let segment = self.current.as_mut().expect("a frame was written");
+    /// `records` are those of the frame that was just written.
+    pub fn sync(&mut self, records: &[&[u8]]) -> io::Result<&FileId> {
+        let (segment, mirror) = self.current.as_mut().expect("a frame was written");
         segment.sync()?;
         if !segment.id.is_still_there() {
             return Err(io::Error::other(format!("{} was removed or replaced", segment.id.path.display())));
@@ -112,12 +118,14 @@ impl Segments {
         self.mark.advance(self.reach)?;
         let salt = Salt::new(self.volume.first_disk_id, segment.number);
         segment.write_trailer(&frame::header(salt, segment.offset(), self.reach, &[]));
+        let (offset, header) = &self.last_frame;
+        mirror.write(*offset, [&header[..]].into_iter().chain(records.iter().copied()));
         Ok(&segment.id)
     }
 
     fn start(&mut self, number: u64) -> io::Result<()> {
         // Otherwise a new segment could be started in a folder that has taken the place of ours.
-        if self.current.as_ref().is_some_and(|segment| !segment.id.is_still_there()) {
+        if self.current.as_ref().is_some_and(|(segment, _)| !segment.id.is_still_there()) {
             return Err(io::Error::other("the log was removed or replaced"));
         }
         if let Some(spare) = self.spares.pop_first() {
@@ -126,13 +134,14 @@ impl Segments {
         let segment = Segment::open(self.volume.path(Kind::Segment, number), number, 0)?;
         self.volume.sync_folder().map_err(io::Error::other)?;
         self.live.insert(number);
-        self.current = Some(segment);
+        self.current = Some((segment, Mirror::open(&self.volume, number)));
         Ok(())
     }
 
     pub fn retire_below(&mut self, number: u64) {
         while self.live.first().is_some_and(|&oldest| oldest < number) {
             let oldest = self.live.pop_first().expect("there is a first");
+            self.volume.remove(self.volume.path(Kind::Mirror, oldest));
             let path = self.volume.path(Kind::Segment, oldest);
             // One that was set aside has a second name, and mustn't be written over.
             if self.spares.len() < MAX_SPARES

@@ -1,0 +1,158 @@
+//! Damage to the log that its mirror makes good.
+
+use std::fs;
+use std::ops::Range;
+use std::path::Path;
+
+use ebb_protocol::DiskId;
+use ebb_protocol::store::Store;
+use ebb_storage::Limits;
+
+use crate::support::{Home, SHARD, TINY, flip_bit, numbered};
+
+const SECTOR: usize = 4096;
+
+/// One segment with a frame for each entry.
+fn write_log(home: &Home, entries: u64) -> DiskId {
+    let mut running = home.open(Limits::default());
+    (1..=entries).for_each(|index| running.write(SHARD, index..=index));
+    running.store.disk_id()
+}
+
+/// The entries that a start finds, and its disk id. No mark helps it.
+fn start(home: &Home) -> (u64, DiskId) {
+    home.lose_mark();
+    let mut running = home.open(Limits::default());
+    let last = running.store.state(SHARD).log.last().index;
+    running.assert_logs(SHARD, 1..=last);
+    (last, running.store.disk_id())
+}
+
+fn offset_of(home: &Home, index: u64) -> usize {
+    memchr::memmem::find(&fs::read(&home.files("log")[0]).unwrap(), numbered(index).encoded()).unwrap()
+}
+
+fn end_of_frames(home: &Home) -> usize {
+    memchr::memmem::rfind(&fs::read(&home.files("log")[0]).unwrap(), b"\xebBL\x01").unwrap()
+}
+
+fn zero(path: &Path, range: Range<usize>) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[range].fill(0);
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_flipped_bit_in_any_frame_costs_nothing_and_is_repaired() {
+    let home = Home::new();
+    let disk = write_log(&home, 5);
+    let image = home.image();
+    for offset in (0..end_of_frames(&home)).step_by(7) {
+        home.restore(&image);
+        flip_bit(&home.files("log")[0], offset, offset);
+        assert_eq!(start(&home), (5, disk), "flip at {offset}");
+        home.lose_mirrors();
+        assert_eq!(start(&home), (5, disk), "flip at {offset}");
+    }
+}
+
+#[test]
+fn a_frame_that_is_sound_in_either_file_is_kept() {
+    let home = Home::new();
+    let disk = write_log(&home, 200);
+    [0, 2].into_iter().for_each(|it| zero(&home.files("log")[0], it * SECTOR..(it + 1) * SECTOR));
+    zero(&home.files("mirror")[0], 4 * SECTOR..5 * SECTOR);
+    assert_eq!(start(&home), (200, disk));
+    zero(&home.files("log")[0], 4 * SECTOR..5 * SECTOR);
+    assert_eq!(start(&home), (200, disk));
+}
+
+#[test]
+fn a_frame_that_is_bad_in_both_files_still_cuts_the_log() {
+    let home = Home::new();
+    let disk = write_log(&home, 10);
+    let (early, late) = (offset_of(&home, 2), offset_of(&home, 6));
+    flip_bit(&home.files("log")[0], early, 0);
+    ["log", "mirror"].into_iter().for_each(|kind| flip_bit(&home.files(kind)[0], late, 0));
+    let (kept, new_disk) = start(&home);
+    assert!(kept == 5 && new_disk != disk);
+}
+
+#[test]
+fn a_log_that_lost_its_end_keeps_what_is_mirrored_but_is_no_witness() {
+    let home = Home::new();
+    let disk = write_log(&home, 10);
+    let (image, middle, end) = (home.image(), offset_of(&home, 5), end_of_frames(&home));
+    let late = offset_of(&home, 9);
+    for (log_length, (mirror_length, entries)) in
+        itertools::iproduct!([None, Some(0), Some(middle)], [(end, 10), (late, 8)])
+    {
+        home.restore(&image);
+        let cut = |kind, length| {
+            fs::File::options().write(true).open(&home.files(kind)[0]).unwrap().set_len(length as u64)
+        };
+        cut("mirror", mirror_length).unwrap();
+        log_length.map_or_else(|| fs::remove_file(&home.files("log")[0]), |it| cut("log", it)).unwrap();
+        // This start fails after it has read the log, and must leave the damage for the next to see.
+        let marks_dir = home.data().join("identity");
+        assert!(ebb_storage::DiskStore::open(ebb_storage::Options { marks_dir, ..home.options() }).is_err());
+
+        let found = start(&home);
+        assert!(found.0 == entries && found.1 != disk, "{log_length:?} {mirror_length} {found:?}");
+        assert_eq!(start(&home), found);
+    }
+}
+
+#[test]
+fn the_mirror_exposes_damage_to_a_last_frame_that_has_no_trailer() {
+    let home = Home::new();
+    let disk = write_log(&home, 10);
+    let end = end_of_frames(&home);
+    zero(&home.files("log")[0], end - 10..end + 40);
+    let (kept, new_disk) = start(&home);
+    assert!(kept == 10 && new_disk != disk);
+}
+
+#[test]
+fn a_start_mirrors_what_an_earlier_release_or_a_power_cut_left_without() {
+    let home = Home::new();
+    let disk = write_log(&home, 10);
+    let end = end_of_frames(&home);
+    home.lose_mirrors();
+    zero(&home.files("log")[0], end..end + 40);
+    assert_eq!(start(&home), (10, disk));
+    zero(&home.files("log")[0], 0..end);
+    assert_eq!(start(&home), (10, disk));
+}
+
+#[test]
+fn the_mirror_of_another_history_is_never_mixed_in() {
+    let home = Home::new();
+    let disk = write_log(&home, 5);
+    let fork = home.image();
+    home.open(Limits::default()).write(SHARD, 6..=30);
+    let other = fs::read(&home.files("mirror")[0]).unwrap();
+    home.restore(&fork);
+    home.lose_mark();
+    home.open(Limits::default()).write(SHARD, 6..=7);
+    fs::write(&home.files("mirror")[0], other).unwrap();
+    let (kept, new_disk) = start(&home);
+    assert!(kept == 7 && new_disk != disk);
+}
+
+#[test]
+fn older_segments_are_made_good_too_and_their_mirrors_go_with_them() {
+    let home = Home::new();
+    let mut running = home.open(Limits { window_bytes: 1 << 20, ..TINY });
+    running.write(SHARD, 1..=300);
+    let disk = running.store.disk_id();
+    drop(running);
+    let logs = home.files("log");
+    logs.iter().for_each(|log| flip_bit(log, 45, 0));
+    fs::remove_file(&logs[1]).unwrap();
+    assert_eq!(start(&home), (300, disk));
+
+    let mut running = home.open(TINY);
+    running.write(SHARD, 301..=2000);
+    running.eventually(|| logs.iter().all(|log| !log.with_extension("mirror").exists()));
+}
