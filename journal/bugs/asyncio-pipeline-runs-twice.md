@@ -6,10 +6,14 @@ Found by an independent test of clients and gateways, by a model.
 
 **Cause.** That client has one timeout of 5 s for a whole send, and the gateway read only as fast as it committed.
 
-**Fix and cost.** The gateway [reads ahead](long-pipeline-in-a-stall.md), and [then refuses](pipeline-past-backlog-runs-twice.md).
+**Fix.** A pipeline of redis-py or go-redis starts only once it has arrived whole (`gathering.rs`), so a send that times out has run nothing. It is whole when the bytes end with a request and
+no more come, for a millisecond for each 64 KiB so far, and 250 ms at most.
 
-**An attempt that failed.** Refusing after 3.5 s left too little time. The client spent 0.7 s before its first byte, and the rest of 210 MB took over 1 s to read.
+**Attempts that failed.** Reading ahead and refusing the rest after 2.25 s still doubled the head of a pipeline that took over 5 s to read. Treating the two clients of redis-py differently failed because they send the same bytes.
+Waiting to see whether the client hangs up after 5 s would fail too: asyncio sends all that is left before it closes.
 
-**What is left.** A send that takes over 5 s although the gateway reads on after 2.25 s is still repeated. That takes several hundred megabytes, or a slow link.
+**What is left.** A network that stalls exactly between two requests passes for the end, and no server can tell the two apart.
 
-**Test.** `regressions/wrong/asyncio_pipeline_runs_twice.py`, also with `COUNT=400000`.
+**Cost.** Such a pipeline doesn't run while it is being sent, and is parsed twice. One of over 256 MiB for a node is refused whole, though the blocking client could have sent it safely.
+
+**Tests.** `nothing_runs_of_a_pipeline_of_redis_py_...` in `crates/cli/tests/clients/giving_up.rs`, and in `regressions/wrong/` the scripts `asyncio_pipeline_runs_twice.py` and `huge_asyncio_pipeline_runs_twice.py`.

@@ -1,12 +1,14 @@
-# Many large redis-py pipelines at one gateway are refused
+# A few redis-py loaders had most of their commands refused
 
-**Found by** an independent test of the fixes to clients, by a model. **It is open.**
+Found by an independent test of the fixes, by a model.
 
-**How it shows.** With no fault, 12 processes that each send pipelines of 40 MB to one node get `UNCERTAIN not run` for over half of their commands. 02cd9fd ran them all.
+**How it showed.** With no fault, 12 clients with pipelines of 40 MB got over 11,000 refusals in 19,224 commands. The last release gave none.
 
-**Cause.** A gateway reads ahead for redis-py, and refuses what it still has no room for after about 2 s, since the client would otherwise time out and send everything
-again. These loaders fill its 256 MiB. The blocking client times each chunk and was in no danger, but it gives the same name as the asyncio one, which times a whole send.
+**Cause.** A client was refused 2.25 s after it was first left unread, however steadily it was read since. Clients that can't take replies before their sends end also shared the budget evenly, so none ended.
 
-**Why it stands.** The bug that the refusal replaced applied writes twice and reported success. Keeping the backlog on disk would serve both, and has not been tried.
+**Fix.** The blocking client times each part of its send, and reading 10 MiB ends any part. So its wait counts from 10 MiB ago, and shortly before it would time out it is read into a reserve of 192 MiB.
+Of those that free nothing until their sends end, whoever holds most may use most of the reserve, so they finish one after another.
 
-**Test.** The script of this name, which is expected to fail.
+**Cost.** A gateway may hold 448 MiB of requests. Past that it still refuses.
+
+**Test.** `regressions/outage/bulk_loaders_are_refused.py`.

@@ -8,7 +8,8 @@ Found by an independent test of clients and gateways, by a model.
 
 **Fix.** A library that times out is read ahead, up to 64 MiB, whatever its window does. [Past that](pipeline-past-backlog-runs-twice.md) it is refused.
 
-go-redis has one deadline for all of a pipeline's replies, so for it a reply no longer starts the wait anew. That follows its source, and no test runs it.
+go-redis has one deadline for all of a pipeline's replies, so for it a reply no longer starts the wait anew. It also has one for the whole send, and resends everything after either, as its source (9.22) shows.
+No test runs it.
 
 **Cost.** A gateway holds more of a long pipeline. What a go-redis pipeline has not sent to the members after 1.7 s is refused.
 

@@ -1,13 +1,16 @@
-# A pipeline can go on after a refusal
+# A pipeline went on after some of its commands were refused
 
-**Found by** an independent test of the fixes to clients, by a model. **It is open.**
+Found by an independent test of the fixes, by a model.
 
-**How it shows.** A full gateway refused part of a long pipeline, and ran its later commands. Each reply was true, but the manual said to send all the remaining
-commands again, and a caller that did counted 34,792 for 30,000 increments.
+**How it showed.** redis-py got 1,024 `OK`, 12,012 refusals and 6,964 `OK` in one pipeline. A caller that sent the rest again from the first refusal counted increments twice.
 
-**Cause.** The gateway refuses until it has caught up with the client. Nothing in the protocol marks a pipeline's end, so it can catch up in the middle.
+**Cause.** Refusing ended whenever the socket was empty, and it is faster than sending. In a stall, each window of requests also waited and was given up by itself.
 
-**So far.** The manual and the error now say to go by each reply. That is no fix: a caller still can't simply resend a refused write that a later one has passed.
-Refusing until the client has been quiet for a while would be a guess, and would never end for a busy one.
+**Fix.** For a library with one pipeline on a connection at a time, refusing ends only after 750 ms of silence. The last reply is withheld until then, so the next pipeline is never taken for part of this one.
+Once a request is given up, the later writes that aren't in doubt are too, and what has not started is refused.
 
-**Test.** The script of this name, which is expected to fail.
+**What is left.** Commands that were already under way on other slots may have run, and a sender that is held up for over 750 ms goes on. Each reply is true, so the manual says to go by each.
+
+**Cost.** A refused pipeline takes 750 ms longer. One shard's outage refuses the rest of a long pipeline for that node's other shards too.
+
+**Tests.** `a_pipeline_that_outgrows_the_backlog_...`, `no_write_runs_behind_one_of_its_pipeline_...`, `the_last_refusal_is_withheld_...`, and `regressions/wrong/refused_pipeline_resumes.py`.

@@ -12,7 +12,8 @@ the shard is in its first epoch, and the primary's own gateway has never been ab
 at itself, and answers for any slot from then on, as it does after a restart. The page now reads only the slot, and not its whole shard.
 
 **Cost.** Once a slot's shard has had a second epoch, a scan of every node with such a pattern gives its keys once for each node. Some repeats can't be
-avoided: a client with an old map that asks one node, and a client with a new map that asks all, send a former owner the same bytes.
+avoided: a client with an old map that asks one node, and a client with a new map that asks all, send a former owner the same bytes. A redirect or an error would fail the second client's scan, and an empty answer would make the first miss keys.
+Only a new address for a gateway each time that it loses a slot would tell them apart. `regressions/wrong/tag_scan_repeats_after_a_move.py` is expected to fail.
 
 **Attempts that failed**, on paper. A gateway's own record of the slots that it has had would repeat less. But it may skip a view that another gateway has
 shown to a client, and then it misses keys. Only a record kept by the coordinators would be both sound and small.

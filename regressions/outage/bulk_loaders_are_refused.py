@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A healthy cluster takes redis-py's pipelines of under 64 MiB for each node (docs/clients.md, Limits), as 02cd9fd did.
 
 There is no fault. 12 processes of default blocking redis-py each send two pipelines of 40 MB to one node: 400 times a GET

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A pipeline keeps each key's order, and nothing in it runs behind a refusal on which clients resend (docs/guarantees.md).
 
-There is no fault. A connection to a host's gateway has had MOVED for 257 lone commands on different slots. It then sends
+There is no fault. A connection to a member's own port has had MOVED for 257 lone commands on different slots. It then sends
 one pipeline: a GET of another node's key, and then `SET k n` and `INCR total` in turn, both of this node. As any cluster
 client does, it then sends what got MOVED again, in order. With --control it has had 200 MOVEDs.
 """
@@ -20,7 +20,9 @@ with Lab() as lab:
     ranges = Link((url.hostname, url.port), url.password).call("CLUSTER", "SLOTS")
     owner = lambda key: next((row[2][0].decode(), row[2][1]) for row in ranges if row[0] <= slot(key) <= row[1])
     here = owner("k")
-    link = Link(here, url.password, 10)
+    shard = next(shard for shard in lab.json("shards", "db") if shard["slots"][0] <= slot("k") <= shard["slots"][1])
+    host, port = lab.get("pods")[shard["primary"]]["address"].rsplit(":", 1)
+    link = Link((host, int(port)), url.password, 10)
     others = list({slot(key): key for n in range(2000) if owner(key := f"other:{n}") != here}.values())
     for _ in range(50):
         link.call("PING")

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Once a pipeline is refused for room, "the rest of its pipeline then gets `UNCERTAIN not run`", and the caller is to send
 that command again, "and in a pipeline the remaining commands too, in order" (docs/clients.md).
 

@@ -103,7 +103,7 @@ impl Gateway {
             is_elsewhere: elsewhere.contains(&op.slot()),
             is_redirectable: client != UNWILLING,
         };
-        self.core.submit(client, &mut ops.into_iter().map(submission).collect(), false);
+        self.core.submit(client, &mut ops.into_iter().map(submission).collect());
         self.flush();
     }
 
@@ -327,16 +327,16 @@ fn a_slot_is_not_redirected_while_a_write_that_was_left_in_doubt_may_still_run()
 }
 
 #[test]
-fn a_slot_that_comes_back_is_served_but_not_in_the_middle_of_a_pipeline() {
+fn a_slot_that_comes_back_is_never_served_ahead_of_its_redirected_requests() {
     let mut gateway = Gateway::new();
     gateway.submit(1, [Op::Set(7, 1)], &[7]);
-    for (is_elsewhere, more_follows) in [(true, true), (false, true), (false, false)] {
-        let (operation, since) = (Op::Set(7, 1), gateway.now);
-        let repeat = Submission { tag: 0, operation, since, is_elsewhere, is_redirectable: false };
-        gateway.core.submit(1, &mut vec![repeat], more_follows);
-    }
-    gateway.submit(1, [Op::Set(7, 1), Op::Set(7, 2)], &[]);
-    assert_eq!(gateway.replies(), vec![Reply::Moved { slot: 7 }; 4]);
+    gateway.submit(1, [Op::Set(7, 2), Op::Set(7, 3)], &[7]);
+    gateway.submit(1, [Op::Set(7, 4), Op::Set(7, 5)], &[]);
+    // Nothing tells these from the rest of a pipeline whose sender was held up.
+    [1, 1, 4].into_iter().for_each(|value| gateway.submit(1, [Op::Set(7, value)], &[]));
+    assert_eq!(gateway.replies(), vec![Reply::Moved { slot: 7 }; 8]);
+    gateway.submit(1, [Op::Set(8, 1)], &[]);
+    gateway.submit(2, [Op::Set(7, 1)], &[]);
     assert_eq!(gateway.outside.sent.len(), 2);
 }
 
@@ -450,4 +450,18 @@ fn a_copy_names_only_serials_of_the_connection_that_it_goes_on() {
     gateway.core.routes_changed();
     gateway.flush();
     assert_eq!(serials(&gateway), Serials::default());
+}
+
+#[test]
+fn no_write_runs_behind_one_of_its_pipeline_that_was_given_up_unless_it_is_in_doubt() {
+    let mut gateway = Gateway::new();
+    gateway.core.set_patience(1, Patience { is_for_all: true, ..Patience::of(PATIENCE) });
+    for value in [1, 2] {
+        gateway.submit(1, [Op::Set(7, value)], &[]);
+        gateway.refuse_for(PATIENCE / 2);
+    }
+    assert_eq!(gateway.replies(), vec![Reply::Dropped("no primary".into()); 2]);
+    gateway.submit(1, [Op::Set(7, 3)], &[]);
+    gateway.answer(Verdict::Done(OK));
+    assert_eq!(gateway.replies(), [Reply::Done(OK)]);
 }

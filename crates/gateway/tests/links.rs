@@ -1,7 +1,7 @@
 //! Which process a gateway's link goes to, when the map and the orchestrator give a member different addresses.
 
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ebb_gateway::server::view::{MemberView, News, Presence, Question, View};
 use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Role, Service};
@@ -122,4 +122,35 @@ async fn the_orchestrators_address_serves_while_the_maps_is_silent() {
     let ((_silent, stale), (listener, listed)) = (listen().await, listen().await);
     run(listener, watch::channel(stale).1, watch::channel(listed).1);
     Client::start(listed).await.expect_answer_from(listed).await;
+}
+
+#[tokio::test]
+async fn dbsize_is_answered_in_time_however_many_members_are_silent() {
+    const MEMBERS: u32 = 256;
+    let ((_frozen, silent), (listener, listed)) = (listen().await, listen().await);
+    let ids = || (1..=MEMBERS).map(MemberId);
+    let address = |id| Some(if id == MEMBER { listed } else { silent });
+    let member = |id| MemberView {
+        id,
+        address: address(id),
+        is_up: true,
+        is_leaving: false,
+        gateway: Presence::Absent,
+    };
+    let (primaries, members) = (ids().map(Some).collect(), ids().map(member).collect());
+    let view = View { version: 1, sharding: Sharding::even(MEMBERS as usize), primaries, members };
+    tokio::spawn(async move {
+        let endpoint = Endpoint::new(CLUSTER, MEMBER, BootId(1), KEY);
+        let (peer, stream) = endpoint.accept(listener.accept().await?.0).await?;
+        let (mut reader, mut writer) = endpoint.framed(peer.member, stream);
+        while reader.next::<Question>().await.is_ok() {
+            writer.send(&News { lineage: 0, is_cut_off: false, view: Some(view.clone()) }).await?;
+            sleep(Duration::from_millis(100)).await;
+        }
+        Ok::<_, NetError>(())
+    });
+    let mut client = Client::start(listed).await;
+    let began = Instant::now();
+    assert_eq!(client.ask("DBSIZE\r\n").await, ":0\r\n");
+    assert!((1000..5000).contains(&began.elapsed().as_millis()), "{:?}", began.elapsed());
 }

@@ -198,7 +198,7 @@ fn run(folder: &Path, keeps_receipts: bool) {
         gateway.set_time(since);
         for (client, operation) in cluster.idle_clients.drain(..).zip(&mut writes) {
             burst.push(Submission { tag: 0, operation, since, is_elsewhere: false, is_redirectable: true });
-            gateway.submit(client, &mut burst, false);
+            gateway.submit(client, &mut burst);
         }
         gateway.flush(&mut cluster);
         if !cluster.step(start.elapsed(), &mut gateway, &mut records) && cluster.idle_clients.is_empty() {

@@ -80,6 +80,10 @@ impl Command {
         !matches!(self, Self::Get(_) | Self::Exists(_) | Self::StrLen(_) | Self::MGet(_) | Self::Answered(_))
     }
 
+    pub fn may_return_values(&self) -> bool {
+        matches!(self, Self::Get(_) | Self::MGet(_) | Self::GetDel(_) | Self::Set { returns_old: true, .. })
+    }
+
     pub fn may_add_data(&self) -> bool {
         self.may_write() && !matches!(self, Self::Del(_) | Self::GetDel(_))
     }

@@ -18,6 +18,7 @@ mod topology;
 
 use std::sync::Arc;
 
+pub use parser::Skimmer;
 pub use reply::{Protocol, Reply, command, encode};
 pub use request::Request;
 pub use scan::Duty;

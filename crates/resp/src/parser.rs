@@ -53,6 +53,45 @@ pub(crate) struct Parser {
     body: Vec<u8>,
     /// How much of an unfinished inline command has been searched for its end.
     inline_searched: usize,
+    /// It keeps no arguments.
+    skims: bool,
+    /// How many requests have ended.
+    requests: u64,
+}
+
+/// Tells where requests end, in bytes that are to be parsed later.
+pub struct Skimmer {
+    parser: Parser,
+    rest: BytesMut,
+    /// Nothing past a protocol error is a request.
+    has_failed: bool,
+}
+
+impl Default for Skimmer {
+    fn default() -> Self {
+        Self { parser: Parser { skims: true, ..Parser::default() }, rest: BytesMut::new(), has_failed: false }
+    }
+}
+
+impl Skimmer {
+    pub fn feed(&mut self, bytes: &[u8]) {
+        self.rest.extend_from_slice(bytes);
+        while !self.has_failed {
+            match self.parser.next(&mut self.rest, true) {
+                Ok(None) => return,
+                parsed => self.has_failed = parsed.is_err(),
+            }
+        }
+        self.rest.clear();
+    }
+
+    pub fn requests(&self) -> u64 {
+        self.parser.requests
+    }
+
+    pub fn is_between_requests(&self) -> bool {
+        self.has_failed || self.parser.is_between_requests() && self.rest.is_empty()
+    }
 }
 
 /// Of a request or a transaction.
@@ -117,6 +156,7 @@ impl Parser {
                 if !self.read_body(input)? {
                     break;
                 }
+                self.requests += u64::from(self.arguments_left == 0);
                 if self.arguments_left == 0 && !mem::take(&mut self.discarding) {
                     self.arguments_bytes = 0;
                     return Ok(Some(Parsed::Request(mem::take(&mut self.arguments))));
@@ -137,6 +177,7 @@ impl Parser {
             } else {
                 let Some(words) = self.read_inline(input)? else { break };
                 if !words.is_empty() {
+                    self.requests += 1;
                     return Ok(Some(Parsed::Request(words)));
                 }
             }
@@ -153,7 +194,7 @@ impl Parser {
         if count > MAX_DISCARDED_BYTES / ARGUMENT_OVERHEAD {
             return Err(ProtocolError("invalid multibulk length: a request may hold 32 MiB"));
         }
-        self.arguments_left = count;
+        (self.arguments_left, self.discarding) = (count, self.skims && count > 0);
         self.size = Size { arguments: count, bytes: 0 };
         self.arguments = Vec::with_capacity(count.min(64));
         Ok(self.refuse_if_too_large(0))

@@ -55,6 +55,15 @@ impl Request {
         }
     }
 
+    /// Whether its reply may be far larger than it.
+    pub fn may_return_values(&self) -> bool {
+        match &self.work {
+            Work::One(command) => command.may_return_values(),
+            Work::Transaction(commands) => commands.iter().any(Command::may_return_values),
+            Work::Scan(_) => true,
+        }
+    }
+
     /// Whether it may write anything other than deletions.
     pub fn may_add_data(&self) -> bool {
         match &self.work {

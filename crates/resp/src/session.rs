@@ -16,6 +16,7 @@ use crate::table::{self, Control, Kind, Query, Spec, is, unknown_subcommand};
 const MAX_CLIENT_NAME_BYTES: usize = 1024;
 /// Asks to be shown a cluster of one node, which takes every request.
 const PROXY_USER: &[u8] = b"proxy";
+const EXEC_ABORT: &str = "EXECABORT Transaction discarded because of previous errors.";
 
 /// What to do about one request. Each step yields exactly one reply.
 #[derive(Debug)]
@@ -38,7 +39,7 @@ pub struct Session {
     name: Option<Bytes>,
     transaction: Option<Transaction>,
     is_proxied: bool,
-    library: Bytes,
+    library: Option<Bytes>,
 }
 
 #[derive(Default)]
@@ -47,8 +48,8 @@ struct Transaction {
     size: Size,
     slot: Option<u16>,
     crosses_slots: bool,
-    /// A command was refused, so `EXEC` will be too.
-    aborted: bool,
+    /// A command was refused, so `EXEC` will be too, with this error.
+    aborted: Option<&'static str>,
 }
 
 impl Session {
@@ -57,9 +58,10 @@ impl Session {
         Self { id, ..Self::default() }
     }
 
-    /// What the client has said it is with `CLIENT SETINFO`, or nothing.
-    pub fn library(&self) -> &[u8] {
-        &self.library
+    /// What the client has said it is with `CLIENT SETINFO`. It is empty for one that gave no name, but has sent what
+    /// only libraries do when they connect.
+    pub fn library(&self) -> Option<&[u8]> {
+        self.library.as_deref()
     }
 
     /// Whether it is in the middle of neither a request nor a transaction.
@@ -95,21 +97,24 @@ impl Session {
             Err(ProtocolError(cause)) => Ok(self.close(Reply::error(format!("ERR Protocol error: {cause}")))),
         };
         Some(step.unwrap_or_else(|refusal| {
-            self.abort_transaction();
+            self.abort_transaction(EXEC_ABORT);
             self.reply(refusal)
         }))
     }
 
-    /// Frees what [`Self::held_bytes`] counts. Returns whether that dropped a request, which is then owed an error.
-    pub fn drop_unfinished(&mut self) -> bool {
-        self.abort_transaction();
-        self.parser.skip_request()
+    /// Frees the transaction if [`Self::held_bytes`] is over `most`, and has its `EXEC` get the error. Returns whether
+    /// it dropped a request too, which is then owed one. A short request stays, since it may end the transaction.
+    pub fn drop_unfinished(&mut self, most: usize, error: &'static str) -> bool {
+        if self.held_bytes() > most {
+            self.abort_transaction(error);
+        }
+        self.parser.held_bytes() > most && self.parser.skip_request()
     }
 
-    fn abort_transaction(&mut self) {
+    fn abort_transaction(&mut self, error: &'static str) {
         if let Some(transaction) = &mut self.transaction {
-            let crosses_slots = transaction.crosses_slots;
-            *transaction = Transaction { aborted: true, crosses_slots, ..Transaction::default() };
+            let (crosses_slots, aborted) = (transaction.crosses_slots, transaction.aborted.or(Some(error)));
+            *transaction = Transaction { aborted, crosses_slots, ..Transaction::default() };
         }
     }
 
@@ -192,8 +197,8 @@ impl Session {
         if transaction.crosses_slots {
             return self.reply(CROSS_SLOT);
         }
-        if transaction.aborted {
-            return self.reply(Reply::error("EXECABORT Transaction discarded because of previous errors."));
+        if let Some(error) = transaction.aborted {
+            return self.reply(Reply::error(error));
         }
         if let Some(slot) = transaction.slot {
             return self.run(slot, transaction.size, Work::Transaction(transaction.commands));
@@ -262,6 +267,9 @@ impl Session {
     }
 
     fn client(&mut self, subcommand: &[u8], arguments: &[Bytes]) -> Result<Reply, Reply> {
+        if is(subcommand, "setinfo") || is(subcommand, "maint_notifications") {
+            self.library.get_or_insert_default();
+        }
         Ok(match arguments {
             [] if is(subcommand, "id") => Reply::Integer(self.id as i64),
             [] if is(subcommand, "getname") => Reply::optional(self.name.clone()),
@@ -273,7 +281,7 @@ impl Session {
             }
             [name] if is(subcommand, "setname") => self.set_name(name)?,
             [field, name] if is(subcommand, "setinfo") && is(field, "lib-name") => {
-                self.library = Bytes::copy_from_slice(&name[..name.len().min(MAX_CLIENT_NAME_BYTES)]);
+                self.library = Some(Bytes::copy_from_slice(&name[..name.len().min(MAX_CLIENT_NAME_BYTES)]));
                 OK
             }
             [_, _] if is(subcommand, "setinfo") => OK,
@@ -315,7 +323,7 @@ impl Session {
 
 impl Transaction {
     fn queue(&mut self, command: Command, slot: Option<u16>, size: Size) -> Result<(), Reply> {
-        if self.aborted {
+        if self.aborted.is_some() {
             return Ok(());
         }
         self.size = self.size.plus(size);

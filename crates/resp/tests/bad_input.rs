@@ -3,6 +3,7 @@
 mod support;
 
 use ebb_protocol::slots::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use ebb_resp::Skimmer;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
@@ -16,6 +17,37 @@ fn the_largest_key_and_value_fit_and_one_byte_more_gets_an_error_on_a_usable_con
     assert!(connection.call(&[b"SET", b"k", &long, b"NX"]).starts_with("-ERR argument is too large"));
     assert!(connection.keys.is_empty());
     assert_eq!(connection.call(&[b"SET", &long[..MAX_KEY_BYTES], &long[..MAX_VALUE_BYTES]]), "+OK");
+}
+
+#[test]
+fn a_transaction_that_is_dropped_for_room_ends_with_its_exec_wherever_it_is_cut() {
+    let sent =
+        [request(&[b"MULTI"]), request(&["SET", "k", &"x".repeat(2000)]), request(&[b"EXEC"])].concat();
+    for cut in 0..sent.len() {
+        let mut connection = Connection::logged_in();
+        let mut replies = connection.feed(&sent[..cut]);
+        if connection.session.drop_unfinished(1000, "NOROOM") {
+            replies.extend_from_slice(b"-NOROOM\r\n");
+        }
+        replies.extend_from_slice(&connection.feed(&sent[cut..]));
+        let endings = ["+OK +QUEUED *1 +OK", "+OK +QUEUED -NOROOM", "+OK -NOROOM -NOROOM"];
+        let ending = endings.iter().position(|ending| *ending == readable(&replies));
+        assert_eq!(ending.map(|ending| ending > 0), Some(connection.keys.is_empty()), "{replies:?} at {cut}");
+        assert_eq!(connection.say("EXISTS other"), ":0");
+    }
+}
+
+#[test]
+fn a_skimmer_knows_each_end_of_a_request_and_no_other() {
+    let requests = [request(&["SET", "k", "\r\n*1\r\n"]), b"PING\r\n".to_vec(), request(&["GET", ""])];
+    let mut skimmer = Skimmer::default();
+    for (request, count) in requests.iter().zip(1..) {
+        for (place, byte) in request.iter().enumerate() {
+            skimmer.feed(&[*byte]);
+            assert_eq!(skimmer.is_between_requests(), place + 1 == request.len());
+        }
+        assert_eq!(skimmer.requests(), count);
+    }
 }
 
 #[test]

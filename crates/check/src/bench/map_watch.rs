@@ -1,7 +1,7 @@
 //! Fetches the shard map for all threads, off their paths, and never in a storm.
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, Mutex, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -11,6 +11,8 @@ use crate::routes::SlotMap;
 
 const MIN_PAUSE: Duration = Duration::from_millis(40);
 const MAX_PAUSE: Duration = Duration::from_millis(200);
+/// A gateway carries requests for a slot that has left it, and doesn't say so.
+const UNASKED_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct MapWatch {
     endpoint: Endpoint,
@@ -49,7 +51,7 @@ impl MapWatch {
 }
 
 fn fetch_on_request(watch: &Weak<MapWatch>, requests: &Receiver<()>) {
-    while requests.recv().is_ok()
+    while requests.recv_timeout(UNASKED_AFTER) != Err(RecvTimeoutError::Disconnected)
         && let Some(watch) = watch.upgrade()
     {
         let started = Instant::now();

@@ -24,6 +24,16 @@ fn is_moved(reply: &Value) -> bool {
     matches!(reply, Value::Error(error) if error.starts_with("MOVED "))
 }
 
+pub fn url_at(gateway: SocketAddr, url: &str) -> String {
+    format!("redis://:{}@{gateway}", Endpoint::parse(url).unwrap().password)
+}
+
+/// Until each of them shows a map with this many gateways.
+pub fn await_maps(all: &[SocketAddr], url: &str, count: usize) {
+    let has_heard = |&gateway: &SocketAddr| gateways(&url_at(gateway, url)).len() == count;
+    eventually("every gateway to hear of the moves", || all.iter().all(has_heard).then_some(()));
+}
+
 #[test]
 fn connections_outlive_agents_and_their_hosts_last_members() {
     let ebb = Ebb::up_with("a=2,b=2,c=2");
@@ -40,13 +50,12 @@ fn connections_outlive_agents_and_their_hosts_last_members() {
     ebb.wait("db");
     let after = gateways(&url);
     assert!(after.len() == 3 && after.iter().all(|address| before.contains(address)), "{after:?}");
+    await_maps(&before, &url, 3);
     for (mut connection, address) in connections.into_iter().zip(before) {
-        // A pipeline is carried wherever it must go. A lone command is redirected, once the move has settled.
+        // Commands are carried wherever they must go, alone or in a pipeline.
         connection.send_bytes(format!("INCR {address}\r\nINCR {address}\r\n").as_bytes()).unwrap();
         assert_eq!([(); 2].map(|()| connection.receive().unwrap()), [1, 2].map(Value::Integer));
-        if !after.contains(&address) {
-            eventually("a redirect", || is_moved(&connection.call(&["GET", "k"]).unwrap()).then_some(()));
-        }
+        assert_eq!(connection.call(&["INCR", &address.to_string()]).unwrap(), Value::Integer(3));
     }
 }
 
@@ -60,11 +69,7 @@ fn a_redis_rs_pipeline_with_one_command_for_a_host_that_has_been_left_succeeds()
         redis::cluster::ClusterClient::new([url.as_str()]).unwrap().get_connection().unwrap();
     ebb.ok("scale db --members 3");
     ebb.wait("db");
-    for address in before.into_iter().filter(|address| !gateways(&url).contains(address)) {
-        let mut other = log_in(address, &url);
-        let mut redirects = |key: u32| is_moved(&other.call(&["GET", &key.to_string()]).unwrap());
-        eventually("the moves to settle", || (0..100).all(&mut redirects).then_some(()));
-    }
+    await_maps(&before, &url, 3);
     for key in 0..100 {
         assert_eq!(redis::cluster::cluster_pipe().incr(key, 1).query(&mut connection), Ok((1,)));
     }
@@ -77,27 +82,23 @@ fn the_node_clients_are_given_no_cause_to_reload_their_maps() {
     ebb.create("db", "members: 6, coordinators: 3, shards: 12");
     let url = ebb.endpoint("db");
     let before = eventually("six gateways", || Some(gateways(&url)).filter(|all| all.len() == 6));
-    let mut clients = [("ioredis", ioredis(&url, "default")), ("node-redis", node_redis(&url))];
+    // ioredis keeps to the gateway that it starts from.
+    let at_each = before.iter().map(|&gateway| ioredis(&url_at(gateway, &url), "default"));
+    let mut clients = Vec::from_iter(at_each.chain([node_redis(&url)]));
     let mut count = |when: &str| {
-        for ((name, round), key) in clients.iter_mut().zip(std::iter::repeat(0..60)) {
-            key.for_each(|key| assert_eq!(round(&format!("count {name}:{when}:{key}")), REPLIES));
+        for (name, round) in clients.iter_mut().enumerate() {
+            (0..60).for_each(|key| assert_eq!(round(&format!("count {name}:{when}:{key}")), REPLIES));
         }
     };
     count("before");
     let mut probes = Vec::from_iter(before.iter().map(|&address| log_in(address, &url)));
-    // Each has its probe and node-redis, and one has ioredis.
+    // Each has its probe, node-redis and an ioredis.
     let connected = eventually("ioredis to close the connections of its start", || {
-        Some(Vec::from_iter(probes.iter_mut().map(connections))).filter(|all| all.iter().sum::<u32>() == 13)
+        Some(Vec::from_iter(probes.iter_mut().map(connections))).filter(|all| *all == [3; 6])
     });
-    assert!(connected.iter().all(|&count| count >= 2), "{connected:?}");
     ebb.ok("scale db --members 3");
     ebb.wait("db");
-    let redirects_all = |probe: &mut ebb_check::Connection| {
-        (0..100).all(|key: u32| is_moved(&probe.call(&["GET", &key.to_string()]).unwrap()))
-    };
-    eventually("the moves to settle", || {
-        (probes.iter_mut().map(redirects_all).filter(|&all| all).count() == 3).then_some(())
-    });
+    await_maps(&before, &url, 3);
     (0..3).for_each(|round| count(&round.to_string()));
     assert_eq!(Vec::from_iter(probes.iter_mut().map(connections)), connected);
 }

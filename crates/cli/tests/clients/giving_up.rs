@@ -75,13 +75,22 @@ fn redis_py_is_answered_in_time_and_read_to_the_end_in_an_outage_even_as_the_use
 #[test]
 fn a_pipeline_that_outgrows_the_backlog_is_refused_from_there_on_and_its_send_ends() {
     let (_ebb, url) = crate::small_cluster();
-    let (mut connection, value) = (as_redis_py(gateways(&url)[0], &url, "proxy"), "v".repeat(MEBIBYTE));
+    let (mut connection, value) = (as_redis_py(gateways(&url)[0], &url, "default"), "v".repeat(MEBIBYTE));
     connection.call(&["SET", "{k}in", &value]).unwrap();
     connection.send_bytes(b"INCR k\r\n").unwrap();
     connection.send_bytes("GET {k}in\r\n".repeat(100).as_bytes()).unwrap();
+    // A pause between two requests passes for the end, so those start.
+    let mut other = log_in_as_proxy(&url);
+    eventually("the first to run", || other.call(&["GET", "k"]).unwrap().number());
+    thread::sleep(Duration::from_millis(500));
     (0..100).for_each(|_| connection.send(&["SET", "{k}out", &value]).unwrap());
+    // The gateway catches up with the sender meanwhile.
+    for _ in 0..20 {
+        thread::sleep(Duration::from_millis(20));
+        connection.send_bytes(b"INCR k\r\n").unwrap();
+    }
 
-    let replies = Vec::from_iter((0..201).map(|_| connection.receive().unwrap()));
+    let replies = Vec::from_iter((0..221).map(|_| connection.receive().unwrap()));
     assert_eq!(replies[0], Value::Integer(1));
     assert!(replies.iter().any(|reply| is_error(reply, "UNCERTAIN not run")));
     assert!(replies.iter().all(|reply| !is_error(reply, "") || is_error(reply, "UNCERTAIN not run")));
@@ -103,17 +112,44 @@ fn a_slow_reader_gets_more_replies_than_the_gateway_can_hold() {
 }
 
 #[test]
-fn redis_py_is_redirected_only_from_a_port_that_is_in_no_map_and_never_in_a_pipeline() {
+fn no_library_is_redirected_and_no_hosts_gateway_redirects_anyone() {
     let (_ebb, url) = crate::small_cluster();
     let all = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
+    let endpoint = Endpoint::parse(&url).unwrap().address;
     let is_moved = |connection: &mut Connection| is_error(&connection.call(&["GET", "k"]).unwrap(), "MOVED");
-    let wrong = eventually("a redirect", || {
-        all.iter().copied().find(|&address| is_moved(&mut log_in(address, &url)))
-    });
-    assert!(!is_moved(&mut as_redis_py(wrong, &url, "default")));
+    eventually("a redirect", || is_moved(&mut log_in(endpoint, &url)).then_some(()));
+    assert!(!is_moved(&mut as_redis_py(endpoint, &url, "default")));
+    for address in all {
+        assert!(
+            !is_moved(&mut log_in(address, &url)) && !is_moved(&mut as_redis_py(address, &url, "default"))
+        );
+    }
+}
 
-    let mut connection = as_redis_py(Endpoint::parse(&url).unwrap().address, &url, "default");
-    connection.send_bytes(b"INCR a\r\nINCR b\r\n").unwrap();
-    assert_eq!([(); 2].map(|()| connection.receive().unwrap()), [1, 1].map(Value::Integer));
-    eventually("a redirect", || is_moved(&mut connection).then_some(()));
+#[test]
+fn a_library_that_gives_no_name_is_answered_in_time() {
+    let (ebb, url) = crate::small_cluster();
+    let signs = ["CLIENT SETINFO LIB-VER 8", "CLIENT MAINT_NOTIFICATIONS ON"];
+    let mut connections = signs.map(|sign| {
+        let mut connection = log_in_as_proxy(&url);
+        connection.call(&Vec::from_iter(sign.split(' '))).unwrap();
+        connection
+    });
+    ebb.ok("chaos freeze db-1 db-2 db-3");
+    let began = Instant::now();
+    connections.iter_mut().for_each(|connection| connection.send(&["INCR", "k"]).unwrap());
+    assert!(connections.iter_mut().all(|connection| is_error(&connection.receive().unwrap(), "UNCERTAIN")));
+    assert!(began.elapsed() < 2 * TIMEOUT);
+}
+
+#[test]
+fn nothing_runs_of_a_pipeline_of_redis_py_whose_send_has_not_ended() {
+    let (_ebb, url) = crate::small_cluster();
+    let (mut connection, mut other) =
+        (as_redis_py(gateways(&url)[0], &url, "default"), log_in_as_proxy(&url));
+    connection.send_bytes(b"INCR k\r\nINCR k\r\nINCR").unwrap();
+    thread::sleep(Duration::from_secs(1));
+    assert_eq!(other.call(&["INCR", "k"]).unwrap(), Value::Integer(1));
+    connection.send_bytes(b" k\r\n").unwrap();
+    assert_eq!([(); 3].map(|()| connection.receive().unwrap()), [2, 3, 4].map(Value::Integer));
 }

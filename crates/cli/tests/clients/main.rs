@@ -5,6 +5,7 @@ mod comparison;
 mod counting;
 mod crowds;
 mod dead_machine;
+mod enduring;
 mod gateways;
 mod giving_up;
 mod pipelining;

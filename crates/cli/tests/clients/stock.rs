@@ -12,9 +12,8 @@ use ebb_check::{Client, Connection, Endpoint, Value};
 use redis::RedisResult;
 use redis::cluster::ClusterClient;
 
-use crate::support::{
-    Ebb, Outcome, PATIENCE, Tool, eventually, gateways, items, log_in, log_in_as_proxy, text,
-};
+use crate::gateways::await_maps;
+use crate::support::{Ebb, Outcome, PATIENCE, Tool, eventually, gateways, items, log_in_as_proxy, text};
 
 /// Sets a key to its own name and reads it back. Returns `ok`, `wrong: ...` or `failed: ...`.
 pub type Round = Box<dyn FnMut(&str) -> String + Send>;
@@ -82,11 +81,7 @@ fn redis_benchmark_runs_on_while_the_members_that_it_is_connected_to_are_removed
     let before = gateways(&url);
     ebb.ok("scale db --members 3");
     ebb.wait("db");
-    let emptied = *before.iter().find(|gateway| !gateways(&url).contains(gateway)).unwrap();
-    let mut other = log_in(emptied, &url);
-    eventually("other clients to be redirected", || {
-        matches!(other.call(&["GET", "k"]).unwrap(), Value::Error(_)).then_some(())
-    });
+    await_maps(&before, &url, 3);
     benchmark.await_writes(&url);
     benchmark.0.kill().unwrap();
     assert_eq!(
@@ -196,7 +191,7 @@ impl Drop for User {
 
 impl Tool {
     /// A client in another language, which runs a round for each line.
-    fn script(program: &str, file: &str, url: &str, settings: &str) -> Round {
+    pub fn script(program: &str, file: &str, url: &str, settings: &str) -> Round {
         let mut command = Command::new(program);
         command.arg(format!("{}/tests/clients/{file}", env!("CARGO_MANIFEST_DIR"))).arg(settings);
         command.env("EBB_URL", url).stdin(Stdio::piped()).stdout(Stdio::piped());

@@ -65,11 +65,13 @@ pub struct Patience {
     pub without_zones: Duration,
     /// Each reply starts the wait for the next anew.
     pub is_renewed: bool,
+    /// Once a request is given up, so are the later ones that can't have run.
+    pub is_for_all: bool,
 }
 
 impl Patience {
     pub const fn of(usual: Duration) -> Self {
-        Self { usual, without_zones: usual, is_renewed: true }
+        Self { usual, without_zones: usual, is_renewed: true, is_for_all: false }
     }
 }
 
@@ -84,9 +86,9 @@ pub struct Submission<O> {
     pub operation: O,
     /// When the client began to wait, which is earlier than now if it was not read at once.
     pub since: Time,
-    /// Its slot belongs to another gateway.
+    /// Its slot belongs to another gateway, and the client is not known to have sent anything around it.
     pub is_elsewhere: bool,
-    /// The client would follow a `MOVED` to it. It may get one regardless, behind an earlier one on its slot.
+    /// The client would follow a `MOVED`.
     pub is_redirectable: bool,
 }
 
@@ -95,7 +97,7 @@ pub struct Submission<O> {
 pub enum Reply {
     /// Encoded for the client.
     Done(Bytes),
-    /// To the slot's gateway, which may be this one.
+    /// To a host's gateway.
     Moved {
         slot: u16,
     },
@@ -175,7 +177,7 @@ impl<O: Operation> Request<O> {
         };
         let lacks_zones = stream.is_some_and(|stream| stream.trouble.as_deref() == Some(TOO_FEW_ZONES));
         let is_refused = lacks_zones && self.number().is_some() && self.copies_in_doubt == 0;
-        let Patience { usual, without_zones, is_renewed } = client.patience;
+        let Patience { usual, without_zones, is_renewed, .. } = client.patience;
         let since = if is_renewed { self.arrived.max(client.served_at) } else { self.arrived };
         since + if is_refused { without_zones } else { usual }
     }
@@ -198,6 +200,8 @@ struct Client {
     patience: Patience,
     /// When its oldest open request last got a true reply. A client that gets replies doesn't time out.
     served_at: Time,
+    /// Its writes up to this one are sent no more, unless they are in doubt.
+    stopped_until: RequestId,
     /// From the oldest open request on. Later ones may be finished.
     requests: VecDeque<RequestId>,
     credit: Credit,
@@ -276,19 +280,17 @@ impl<O: Operation + Serialize> Forwarder<O> {
         !self.fresh.is_empty()
     }
 
-    /// Takes all the requests that were read from a connection in one go, and leaves `burst` empty. `more_follows`
-    /// says that the client is known to have sent more: part of a request, or bytes that were left unread.
-    pub fn submit(&mut self, client_id: ClientId, burst: &mut Vec<Submission<O>>, more_follows: bool) {
+    /// Takes all the requests that were read from a connection in one go, and leaves `burst` empty.
+    pub fn submit(&mut self, client_id: ClientId, burst: &mut Vec<Submission<O>>) {
         let client = self.clients.entry(client_id).or_insert_with(Client::new);
-        let is_lone = client.requests.is_empty() && burst.len() == 1 && !more_follows;
+        let is_lone = client.requests.is_empty() && burst.len() == 1;
         // Another gateway's write would not stop a stray one from coming after it.
         let has_stray = |slot| self.streams.get(&slot).is_some_and(|stream| stream.stray.is_some());
         let may_redirect = is_lone && !has_stray(burst[0].operation.slot());
-        client.redirects.review(burst, may_redirect, more_follows);
         let first = self.last_request + 1;
-        for Submission { tag, operation, since, .. } in burst.drain(..) {
+        for Submission { tag, operation, since, is_elsewhere, is_redirectable } in burst.drain(..) {
             let slot = operation.slot();
-            if client.redirects.covers(slot) {
+            if is_redirectable && client.redirects.sends_away(slot, may_redirect && is_elsewhere) {
                 self.replies.push((client_id, tag, Reply::Moved { slot }));
                 continue;
             }
@@ -554,12 +556,16 @@ impl<O: Operation + Serialize> Forwarder<O> {
         if !is_repeat {
             request.generation = stream.generation;
         }
+        let client = request.work.as_ref().and_then(|work| self.clients.get(&work.client));
+        let is_stopped = client.is_some_and(|client| id <= client.stopped_until);
         let session = Session { generation: request.generation, ..self.session };
         let stamp = match request.stage {
             Stage::Queued | Stage::Parked { .. } => unreachable!("a request is admitted before it is sent"),
             Stage::Read { follows } => stream.stamp_read(slot, session, follows),
             Stage::Numbered(_)
-                if !is_repeat && self.now + LAST_CALL > request.deadline(&self.clients, Some(stream)) =>
+                if !is_repeat
+                    && (is_stopped
+                        || self.now + LAST_CALL > request.deadline(&self.clients, Some(stream))) =>
             {
                 return self.give_up(id);
             }
@@ -650,6 +656,10 @@ impl<O: Operation + Serialize> Forwarder<O> {
 
     fn give_up(&mut self, id: RequestId) {
         let request = &self.requests[&id];
+        let client = request.work.as_ref().and_then(|work| self.clients.get_mut(&work.client));
+        if let Some(client) = client.filter(|client| client.patience.is_for_all) {
+            client.stopped_until = self.last_request;
+        }
         let reason = self.streams.get(&request.slot).and_then(|stream| stream.trouble.as_deref());
         let reason = reason.unwrap_or(NO_ANSWER);
         let reply = if request.is_in_doubt() && Guard::DoubtIsNoRefusal.holds() {
@@ -723,6 +733,7 @@ impl Client {
         Self {
             patience: Patience::of(PATIENCE),
             served_at: Time::ZERO,
+            stopped_until: 0,
             requests: VecDeque::new(),
             credit: Credit::default(),
             redirects: Redirects::default(),

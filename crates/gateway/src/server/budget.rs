@@ -2,6 +2,7 @@
 //!
 //! Past the budget, a client that holds little is still served, so a crowd delays only itself. The others stop being
 //! read from, except for one at a time, which may finish its request: unfinished ones free nothing by waiting.
+//! Those that would otherwise time out, or never free what they hold, may use a reserve.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -117,9 +118,10 @@ impl Budget {
         self.used.total > 2 * self.limit
     }
 
-    /// How much the client may read now.
-    pub fn readable(&self, client: usize, charge: Charge) -> usize {
-        match self.is_exceeded() && self.turn.is_none_or(|(holder, _)| holder != client) {
+    /// How much the client may read now, if it has a claim to this much of the reserve.
+    pub fn readable(&self, client: usize, charge: Charge, claim: usize) -> usize {
+        let is_full = self.used.total > self.limit + claim.min(self.limit / 4 * 3);
+        match is_full && self.turn.is_none_or(|(holder, _)| holder != client) {
             true if charge.total < ALLOWANCE => ALLOWANCE,
             true => 0,
             false => usize::MAX,

@@ -11,9 +11,11 @@ use ebb_resp::{Request, Session, Step};
 use mio::net::TcpStream;
 
 use super::budget::{ALLOWANCE, Charge};
+use super::gathering::{Gathering, MOST_GATHERED_BYTES};
 use super::hold::Hold;
-use super::library::{Library, Redirects};
-use super::replies::{BACKLOG_BYTES, Replies};
+use super::input::Input;
+use super::library::Library;
+use super::replies::{BACKLOG_BYTES, GIVEN_UP, NO_ROOM, Replies};
 use super::service::Service;
 use super::slot_map::{Nodes, Viewer};
 use super::{ServiceId, tcp};
@@ -29,6 +31,8 @@ pub const PAUSE: Duration = Duration::from_millis(100);
 const HALF_CLOSE_WITHIN: Duration = Duration::from_secs(1);
 /// A reply from the gateway itself that is larger takes more room than a refusal is worth.
 const SHORT_REPLY_BYTES: usize = 256;
+/// A pipeline that is being refused has ended once its client has sent nothing for this long.
+const REFUSAL_QUIET: Duration = Duration::from_millis(750);
 
 pub struct Client {
     pub socket: TcpStream,
@@ -48,18 +52,23 @@ pub struct Client {
     pub is_due: bool,
     pub is_unsent: bool,
     pub is_waiting: bool,
+    /// When the event loop will next review it.
+    pub alarm: Option<Time>,
     /// The end of the stream has arrived, so a short read doesn't mean that there is nothing left.
     has_hung_up: bool,
     /// The connection was reset, or its stream ended after a wait.
     has_left: bool,
     hold: Hold,
+    gathering: Option<Box<Gathering>>,
     last_read: Time,
+    /// Of the bytes that were read then.
+    last_arrival: Time,
     last_written: Time,
     session: Session,
     /// It was known to have sent more than the last burst.
     is_in_a_pipeline: bool,
     has_sent_a_write: bool,
-    input: BytesMut,
+    input: Input,
     /// `input` holds no whole request.
     needs_bytes: bool,
     /// Nothing more will be read.
@@ -84,7 +93,9 @@ impl Client {
             service,
             number,
             opened: now,
+            gathering: None,
             last_read: now,
+            last_arrival: now,
             last_written: now,
             replies: Replies::default(),
             charge: Charge::default(),
@@ -100,8 +111,9 @@ impl Client {
             is_due: false,
             is_unsent: false,
             is_waiting: false,
+            alarm: None,
             session: Session::new(number),
-            input: BytesMut::new(),
+            input: Input::default(),
             needs_bytes: true,
             is_ending: false,
             taken: 0,
@@ -140,52 +152,108 @@ impl Client {
 
     /// Whether closing it could make its library send a write again. redis-py resends even those that were answered.
     pub fn may_resend_a_write(&self) -> bool {
-        self.has_sent_a_write && !self.session.library().is_empty()
+        self.has_sent_a_write && self.session.library().is_some()
     }
 
     pub fn is_refusing(&self) -> bool {
-        self.hold.is_refusing
+        self.hold.refusal.is_some()
     }
 
-    /// Refuses all that it has sent and that has not started, until the gateway has caught up with it.
-    pub fn refuse(&mut self, now: Time) {
-        self.hold.refuse(now);
-        self.needs_bytes = false;
+    /// Refuses all that it has sent and that has not started, and the rest of its pipeline.
+    pub fn refuse(&mut self, error: &'static str) {
+        (self.hold.refusal, self.needs_bytes, self.gathering) = (Some(error), false, None);
     }
 
-    /// Notes whether it is left unread. Returns when to look again, if it would time out.
-    pub fn review_hold(&mut self, has_budget: bool, now: Time) -> Option<Time> {
+    /// The rest would run behind a gap, after a wait of its own for each window.
+    pub fn note_given_up(&mut self) {
+        if self.library.is_pooled && self.is_in_a_pipeline && !self.is_refusing() {
+            self.refuse(GIVEN_UP);
+        }
+    }
+
+    fn is_gathering(&self) -> bool {
+        self.gathering.as_ref().is_some_and(|gathering| gathering.has_a_request())
+    }
+
+    /// How far past the budget it may be read.
+    pub fn claim_to_reserve(&self, now: Time) -> usize {
+        if self.hold.urgent_at(self.library).is_some_and(|at| at <= now) {
+            usize::MAX
+        } else if self.is_gathering() || self.library.times_out && !self.is_writable {
+            // It frees nothing until its send has ended. So whoever has got furthest goes on, and the others wait.
+            3 * self.charge.total.max(BACKLOG_BYTES / 8)
+        } else {
+            0
+        }
+    }
+
+    /// Ends the waits that are over. Returns when to look again.
+    pub fn review_waits(&mut self, has_budget: bool, now: Time) -> Option<Time> {
+        let ends = [self.review_gathering(now), self.review_hold(has_budget, now), self.review_refusal(now)];
+        ends.into_iter().flatten().min()
+    }
+
+    fn review_gathering(&mut self, now: Time) -> Option<Time> {
+        let quiet = self.gathering.as_ref()?.quiet_needed().filter(|_| !self.is_readable);
+        let end = quiet.map(|quiet| self.last_read + quiet);
+        if self.is_ending || end.is_some_and(|end| end <= now) {
+            self.gathering = None;
+        } else if self.input.len() > MOST_GATHERED_BYTES {
+            self.refuse(NO_ROOM);
+        }
+        end.filter(|end| *end > now)
+    }
+
+    /// Notes whether it is left unread.
+    fn review_hold(&mut self, has_budget: bool, now: Time) -> Option<Time> {
         let is_held = !has_budget || self.library.times_out && !self.has_bytes_to_read();
         if !is_held || !self.is_readable || self.is_ending || self.is_refusing() {
             return None;
         }
         self.hold.note(now);
-        self.end_long_hold(now)
+        self.end_long_hold(now);
+        [self.hold.urgent_at(self.library), self.hold.ends_at(self.library)]
+            .into_iter()
+            .flatten()
+            .find(|at| *at > now)
     }
 
-    fn end_long_hold(&mut self, now: Time) -> Option<Time> {
-        let end = self.hold.ends_at(self.library.patience.usual, now).filter(|_| self.library.times_out)?;
+    fn end_long_hold(&mut self, now: Time) {
+        if self.hold.ends_at(self.library).is_some_and(|end| end <= now) {
+            self.refuse(NO_ROOM);
+        }
+    }
+
+    /// Refusing is faster than sending, so an empty socket doesn't show that a pipeline has ended. A silence does, and
+    /// as the last reply is withheld until then, no later pipeline is taken for part of this one.
+    fn review_refusal(&mut self, now: Time) -> Option<Time> {
+        let has_caught_up = self.needs_bytes && (!self.is_readable || self.is_ending);
+        if !(self.is_refusing() && self.library.is_pooled && has_caught_up) {
+            return None;
+        }
+        let end = self.last_arrival + REFUSAL_QUIET;
         if end <= now {
-            self.refuse(now);
+            self.replies.release_refusal();
+            if self.has_no_backlog() {
+                self.hold = Hold::default();
+            }
         }
         (end > now).then_some(end)
     }
 
     fn has_room(&self) -> bool {
-        match self.is_refusing() {
-            true => self.replies.held_bytes() < 2 * BACKLOG_BYTES,
-            false => self.replies.is_window_open() && !self.replies.is_backed_up(self.taken),
-        }
+        self.is_refusing() || self.replies.is_window_open() && !self.replies.is_backed_up(self.taken)
     }
 
     pub fn has_requests_to_start(&self) -> bool {
-        !self.needs_bytes && self.has_room()
+        !self.needs_bytes && self.has_room() && !self.is_gathering()
     }
 
     /// Some clients read nothing until they have sent everything, and some time their sends. Both are read ahead.
     pub fn has_bytes_to_read(&self) -> bool {
-        let is_read_ahead = self.is_admitted && (!self.is_writable || self.library.times_out);
-        let has_backlog_room = is_read_ahead && !self.is_refusing() && self.input.len() < BACKLOG_BYTES;
+        let is_read_ahead = self.is_admitted && (!self.is_writable || self.library.is_read_ahead);
+        let has_backlog_room =
+            is_read_ahead && !self.is_refusing() && (self.input.len() < BACKLOG_BYTES || self.is_gathering());
         self.is_readable && !self.is_ending && (has_backlog_room || self.needs_bytes && self.has_room())
     }
 
@@ -204,7 +272,9 @@ impl Client {
 
     /// It holds its memory because it reads nothing, or sends only part of a request.
     pub fn is_stalling(&self) -> bool {
-        !self.is_writable || self.is_in_a_request() && !self.is_readable
+        let is_sending = self.library.times_out && self.is_readable && !self.is_refusing();
+        !self.is_writable && !is_sending
+            || (self.is_in_a_request() || self.is_gathering()) && !self.is_readable
     }
 
     pub fn is_finished(&self) -> bool {
@@ -219,11 +289,18 @@ impl Client {
         match self.socket.read(scratch) {
             Ok(0) => self.is_ending = true,
             Ok(count) => {
-                self.input.extend_from_slice(&scratch[..count]);
-                (self.needs_bytes, self.last_read) = (false, now);
+                if self.library.sends_in_parts {
+                    self.hold.note_read(count, now);
+                }
+                if self.library.is_pooled && self.is_idle() && !self.is_refusing() {
+                    self.gathering = Some(Box::default());
+                }
+                self.gathering.iter_mut().for_each(|gathering| gathering.feed(&scratch[..count]));
+                self.input.push(&scratch[..count]);
+                (self.needs_bytes, self.last_read, self.last_arrival) = (false, now, now.saturating_sub(age));
                 self.is_readable = count == scratch.len() || self.has_hung_up;
                 if age > PAUSE {
-                    self.hold.note(now.saturating_sub(age));
+                    self.hold.note(self.last_arrival);
                     self.end_long_hold(now);
                 }
             }
@@ -272,6 +349,7 @@ impl Client {
         burst: &mut Vec<Submission<Request>>,
         now: Time,
     ) {
+        self.review_gathering(now);
         let was_at_rest = !self.is_in_a_pipeline && self.replies.awaits_none();
         if was_at_rest {
             self.replies.begin_pipeline();
@@ -280,18 +358,22 @@ impl Client {
         let mut steps = 0;
         while steps < STEPS_PER_TURN && self.has_requests_to_start() && !self.awaits_admission() {
             let (before, viewer) = (self.input.len(), self.viewer());
-            let step = self.session.next(&mut self.input, &service.front(viewer));
+            let step = self.session.next(self.input.front(), &service.front(viewer));
             self.taken += before - self.input.len();
-            self.needs_bytes = step.is_none() || self.input.is_empty();
+            self.needs_bytes =
+                step.is_none() && !self.input.has_more_than_its_front() || self.input.is_empty();
             steps += usize::from(step.is_some());
+            let is_small = |reply: &[u8]| {
+                reply.len() <= SHORT_REPLY_BYTES && self.replies.held_bytes() < 2 * BACKLOG_BYTES
+            };
             match step {
                 None => self.drop_refused_part(service),
-                Some(Step::Reply(reply)) if !self.is_refusing() || reply.len() <= SHORT_REPLY_BYTES => {
+                Some(Step::Reply(reply)) if !self.is_refusing() || is_small(&reply) => {
                     self.replies.push(reply);
                 }
                 Some(Step::Close(reply)) => {
                     self.replies.push(reply);
-                    (self.is_ending, self.needs_bytes, self.input) = (true, true, BytesMut::new());
+                    (self.is_ending, self.needs_bytes, self.input) = (true, true, Input::default());
                 }
                 Some(_) if self.is_refusing() => self.push_refusal(service),
                 Some(Step::Reply(_)) => unreachable!("it was pushed or refused"),
@@ -303,7 +385,7 @@ impl Client {
                     let may_write = operation.may_write();
                     self.has_sent_a_write |= may_write;
                     self.hold.has_written |= may_write;
-                    let tag = self.replies.reserve(operation.bytes(), !may_write, now);
+                    let tag = self.replies.reserve(operation.bytes(), operation.may_return_values(), now);
                     burst.push(Submission {
                         tag,
                         operation,
@@ -315,32 +397,30 @@ impl Client {
             }
         }
         if self.input.is_empty() {
-            release(&mut self.input);
+            release(self.input.front());
         }
-        self.library =
-            Library::named(self.session.library(), self.session.is_proxied() || self.ignores_redirects);
+        self.library = Library::of(&self.session, self.ignores_redirects);
         let more_follows = self.is_readable && !self.is_ending || !self.has_no_backlog();
         self.is_in_a_pipeline = more_follows;
-        if !more_follows {
-            self.hold.catch_up();
+        if !(more_follows || self.is_refusing() && self.library.is_pooled) {
+            self.hold = Hold::default();
         }
         if burst.is_empty() && self.replies.awaits_none() {
             return;
         }
         // A stock client follows the redirect of a lone command. That of a pipeline or a transaction it may not.
         let is_lone = was_at_rest && steps == 1 && !more_follows;
-        if self.library.redirects != Redirects::Nowhere {
-            let follows = || self.library.redirects == Redirects::Anywhere || !service.map.has_slots_here();
+        if self.library.is_redirected {
             for Submission { operation, is_elsewhere, is_redirectable, .. } in burst.iter_mut() {
-                *is_elsewhere = !operation.is_scan() && service.map.is_elsewhere(operation.slot(), now);
-                *is_redirectable = is_lone && *is_elsewhere && follows();
+                *is_elsewhere = is_lone && service.map.is_elsewhere(operation.slot());
+                *is_redirectable = !operation.is_scan();
             }
         }
         let patience = self.library.patience;
         if std::mem::replace(&mut self.patience, patience) != patience {
             service.forwarder.set_patience(id, patience);
         }
-        service.submit(id, burst, more_follows, now);
+        service.submit(id, burst, now);
     }
 
     /// When the timeout began to run for the requests that start now.
@@ -352,21 +432,21 @@ impl Client {
     }
 
     fn drop_refused_part(&mut self, service: &mut Service) {
-        if self.is_refusing() && self.session.held_bytes() > ALLOWANCE && self.session.drop_unfinished() {
+        if self.is_refusing() && self.session.drop_unfinished(ALLOWANCE, NO_ROOM) {
             self.push_refusal(service);
         }
     }
 
     fn push_refusal(&mut self, service: &mut Service) {
         service.metrics.cluster_down += 1;
-        self.replies.push_refusal();
+        self.replies.push_refusal(self.hold.refusal.unwrap_or(NO_ROOM), self.library.is_pooled);
     }
 
     fn viewer(&self) -> Viewer {
         let nodes = match self.session.library() {
             _ if self.session.is_proxied() => Nodes::This,
             // It forgets a node whose connection closes, and then sends each of that node's commands to any other.
-            library if library.starts_with(b"ioredis") => Nodes::OneHost(self.number),
+            Some(library) if library.starts_with(b"ioredis") => Nodes::OneHost(self.number),
             _ => Nodes::All,
         };
         Viewer { port: self.port, nodes }
@@ -392,7 +472,7 @@ mod tests {
         let (socket, source) = listener.accept().unwrap();
         std::thread::spawn(move || io::copy(&mut peer, &mut io::sink()));
         let mut client = Client::new(TcpStream::from_std(socket), source.ip(), 1, 1, Time::ZERO);
-        (0..100_000).for_each(|_| client.replies.push_refusal());
+        (0..100_000).for_each(|_| client.replies.push_refusal(NO_ROOM, false));
         client.write(Time::ZERO).unwrap();
         assert!(client.is_idle());
     }

@@ -13,13 +13,15 @@ use serde::de::DeserializeOwned;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::view::Question;
 use super::{Access, Event, Events, Gateway, Limits, Members, Role, ServiceId};
 
 /// `DBSIZE` does without a member that takes longer.
 const COUNT_WITHIN: Duration = Duration::from_secs(1);
+/// And without all that have not answered by then. It may wait for two counts, and its client must not time out.
+const COUNT_ALL_WITHIN: Duration = Duration::from_millis(1250);
 const COUNTED_AT_ONCE: usize = 32;
 /// Each count dials its members, so a client that keeps asking is held to this pace.
 const COUNT_GAP_PER_MEMBER: Duration = Duration::from_millis(5);
@@ -164,11 +166,19 @@ impl Contacts {
     pub fn count_keys(self: &Arc<Self>, members: Vec<(MemberId, Option<SocketAddr>)>) {
         let contacts = self.clone();
         self.runtime.spawn(async move {
-            let (_turn, gap) =
-                (contacts.count_turn.lock().await, COUNT_GAP_PER_MEMBER * members.len() as u32);
+            let (end, gap) = (Instant::now() + COUNT_ALL_WITHIN, COUNT_GAP_PER_MEMBER * members.len() as u32);
+            let Ok(_turn) = timeout_at(end, contacts.count_turn.lock()).await else {
+                return contacts.tell(Event::Counted);
+            };
             let count = |(member, mapped)| timeout(COUNT_WITHIN, contacts.count_keys_of(member, mapped));
-            futures::stream::iter(members).map(count).buffer_unordered(COUNTED_AT_ONCE).count().await;
+            let all = futures::stream::iter(members).map(count).buffer_unordered(COUNTED_AT_ONCE).count();
+            let mut all = Box::pin(all);
+            let is_over = timeout_at(end, &mut all).await.is_ok();
             contacts.tell(Event::Counted);
+            // The rest are for the next `DBSIZE`.
+            if !is_over {
+                all.await;
+            }
             sleep(gap).await;
         });
     }

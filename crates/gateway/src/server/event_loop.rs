@@ -3,6 +3,7 @@
 //! Each turn reads once from every socket that has something, lets the forwarders decide, and then writes once to
 //! every socket that is owed something. A client that has more waits for the next turn, so none can hold up the rest.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::mpsc;
@@ -26,6 +27,7 @@ use super::contacts::Connection;
 use super::contacts::Contacts;
 use super::link::Link;
 use super::pacer::Pacer;
+use super::replies::{NO_ROOM, REPLY_DROPPED};
 use super::service::{self, Service};
 use super::slot_map::SlotMap;
 use super::{Event, Limits, ServiceId};
@@ -44,14 +46,13 @@ const LINK_KEPT_IDLE: Duration = Duration::from_secs(60);
 const SWEEP: Duration = Duration::from_secs(5);
 /// While clients wait for a map, for memory or for a link.
 const URGENT_SWEEP: Duration = Duration::from_millis(250);
-/// A client whose library would resend a write is closed for its unread replies only after this long.
+/// A client whose library would resend a write is never closed for its unread replies. It loses the long ones after this.
 const WRITERS_STALL: Duration = Duration::from_secs(30);
 /// Each kind of trouble that clients can cause is logged at most this often.
 const LOG_EVERY: Duration = Duration::from_secs(60);
 
 const TOO_MANY: &str = "ERR max number of clients reached";
 const TOO_MUCH: &str = "ERR the gateway's buffers are full, and this connection held too much of them";
-const REPLY_DROPPED: &[u8] = b"-UNCERTAIN it has run, but the gateway has no room for its reply\r\n";
 const NO_LOGIN: &str = "NOAUTH the connection was closed, as it did not log in within a minute";
 
 /// A token is a key, with one of these in its low bits.
@@ -88,8 +89,8 @@ pub struct EventLoop {
 /// A key on a list may have passed to another socket, for which the extra look does no harm.
 struct Sockets {
     now: Time,
-    /// When a client next has been left unread for as long as it may be.
-    hold_ends: Option<Time>,
+    /// When clients' waits may be over.
+    alarms: BTreeSet<(Time, usize)>,
     budget: Budget,
     pacer: Pacer,
     clients: Slab<Client>,
@@ -106,7 +107,7 @@ impl EventLoop {
         let waker = Waker::new(poll.registry(), token(WAKER, 0))?;
         let sockets = Sockets {
             now: Time::ZERO,
-            hold_ends: None,
+            alarms: BTreeSet::new(),
             budget: Budget::new(limits.buffer_bytes),
             pacer: Pacer::default(),
             clients: Slab::new(),
@@ -153,6 +154,7 @@ impl EventLoop {
             }
             events.iter().for_each(|event| self.note_readiness(event));
             std::mem::take(&mut self.accepting).into_iter().for_each(|service| self.accept(service));
+            self.sockets.ring_alarms();
             self.drain(&mut keys, |sockets| &mut sockets.due_links, Self::read_link);
             self.drain(&mut keys, |sockets| &mut sockets.due_clients, Self::serve_client);
             if self.next_sweep().is_some_and(|at| at <= self.sockets.now) {
@@ -177,19 +179,23 @@ impl EventLoop {
     }
 
     fn next_turn(&self) -> Option<Time> {
-        let Sockets { due_clients, due_links, now, .. } = &self.sockets;
+        let Sockets { due_clients, due_links, alarms, now, .. } = &self.sockets;
         if !(due_clients.is_empty() && due_links.is_empty() && self.accepting.is_empty()) {
             return Some(*now);
         }
-        self.services.values().filter_map(|service| service.due).chain(self.next_sweep()).min()
+        self.services
+            .values()
+            .filter_map(|service| service.due)
+            .chain(self.next_sweep())
+            .chain(alarms.first().map(|(at, _)| *at))
+            .min()
     }
 
     fn next_sweep(&self) -> Option<Time> {
-        let Sockets { budget, links, hold_ends, .. } = &self.sockets;
+        let Sockets { budget, links, .. } = &self.sockets;
         let is_urgent = !self.held.is_empty() || budget.is_exceeded() || self.is_short_of_links();
         let is_needed = is_urgent || self.admission.has_strangers() || !links.is_empty();
-        let usual = is_needed.then_some(self.last_sweep + if is_urgent { URGENT_SWEEP } else { SWEEP });
-        usual.into_iter().chain(hold_ends.map(|end| end.max(self.last_sweep + PAUSE))).min()
+        is_needed.then_some(self.last_sweep + if is_urgent { URGENT_SWEEP } else { SWEEP })
     }
 
     /// The rest of the links may be dials under way.
@@ -370,7 +376,9 @@ impl EventLoop {
         if client.has_bytes_to_read() {
             pacer.note_burst();
             // What is refused takes no room.
-            let room = if client.is_refusing() { usize::MAX } else { budget.readable(key, client.charge) };
+            let claim = client.claim_to_reserve(*now);
+            let room =
+                if client.is_refusing() { usize::MAX } else { budget.readable(key, client.charge, claim) };
             let room = room.min(CLIENT_READ_BYTES);
             if room == 0 && !std::mem::replace(&mut client.is_waiting, true) {
                 budget.wait(key);
@@ -511,8 +519,7 @@ impl EventLoop {
                 |client: &Client| !client.is_admitted && client.charge.total > STRANGERS_ALLOWANCE;
             self.close_clients(is_greedy, Some(TOO_MUCH));
         }
-        let may_close =
-            |client: &Client| !client.may_resend_a_write() || now > client.last_heard() + WRITERS_STALL;
+        let may_close = |client: &Client| !client.may_resend_a_write();
         while self.sockets.budget.is_exceeded()
             && let Some(key) = self.largest_holder(|key, client| {
                 let stall = if self.sockets.budget.is_overrun() { URGENT_SWEEP } else { STALL };
@@ -525,7 +532,15 @@ impl EventLoop {
                 self.metrics_of(key).over_budget += 1;
                 self.close_client(key, Some(TOO_MUCH));
             } else {
-                self.sockets.clients[key].refuse(now);
+                self.sockets.clients[key].refuse(NO_ROOM);
+                self.sockets.review(key);
+            }
+        }
+        let has_stalled = |client: &Client| !client.is_writable && now > client.last_heard() + WRITERS_STALL;
+        let stalled = self.sockets.clients.iter().filter(|(_, client)| has_stalled(client));
+        for key in Vec::from_iter(stalled.map(|(key, _)| key)) {
+            if self.sockets.budget.is_exceeded() {
+                self.sockets.clients[key].replies.drop_long();
                 self.sockets.review(key);
             }
         }
@@ -539,7 +554,8 @@ impl EventLoop {
             |client| !client.is_admitted && now > client.opened + LOGIN_WITHIN,
             Some(NO_LOGIN),
         );
-        if self.sockets.hold_ends.take_if(|end| *end <= now).is_some() {
+        // Room may have come free in the reserve.
+        if self.sockets.budget.is_exceeded() {
             let keys = Vec::from_iter(self.sockets.clients.iter().map(|(key, _)| key));
             keys.into_iter().for_each(|key| self.sockets.review(key));
         }
@@ -567,8 +583,14 @@ impl Sockets {
         let client = &mut self.clients[key];
         let charge = client.current_charge();
         self.budget.recharge(client.service, std::mem::replace(&mut client.charge, charge), charge);
-        let has_budget = !client.is_waiting || self.budget.readable(key, charge) > 0;
-        self.hold_ends = self.hold_ends.into_iter().chain(client.review_hold(has_budget, self.now)).min();
+        let has_budget =
+            !client.is_waiting || self.budget.readable(key, charge, client.claim_to_reserve(self.now)) > 0;
+        if let Some(at) = client.review_waits(has_budget, self.now)
+            && client.alarm.is_none_or(|alarm| at < alarm)
+        {
+            client.alarm = Some(at);
+            self.alarms.insert((at, key));
+        }
         let may_read = has_budget || client.is_refusing();
         if !client.is_due && (client.has_requests_to_start() || client.has_bytes_to_read() && may_read) {
             client.is_due = true;
@@ -579,6 +601,15 @@ impl Sockets {
         {
             client.is_unsent = true;
             self.unsent_clients.push(key);
+        }
+    }
+
+    fn ring_alarms(&mut self) {
+        while let Some(&(at, key)) = self.alarms.first().filter(|(at, _)| *at <= self.now) {
+            self.alarms.pop_first();
+            if self.clients.get_mut(key).and_then(|client| client.alarm.take_if(|due| *due == at)).is_some() {
+                self.review(key);
+            }
         }
     }
 
@@ -626,6 +657,9 @@ impl Shell<Request> for Outlet<'_> {
     }
 
     fn reply(&mut self, client: ClientId, tag: Tag, reply: Reply) {
+        if matches!(reply, Reply::Dropped(_) | Reply::Uncertain) {
+            self.sockets.clients[client as usize].note_given_up();
+        }
         let mut reply = service::encode(reply, self.map, self.metrics);
         if reply.len() > ALLOWANCE && self.sockets.budget.is_overrun() {
             reply = Bytes::from_static(REPLY_DROPPED);

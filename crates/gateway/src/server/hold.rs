@@ -1,25 +1,36 @@
 //! How long a client's bytes may be left unread.
 //!
 //! A client that times out while it sends, or while its request lies unread, sends everything again, including what
-//! has run. So before that can happen the gateway reads on, and refuses what it has no room for.
+//! has run. So before that can happen the gateway reads on: into its reserve if that keeps the client going, and
+//! otherwise by refusing the rest.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use ebb_protocol::Time;
+use ebb_protocol::slots::MAX_VALUE_BYTES;
+
+use super::library::Library;
 
 /// The end of a client's patience, which is kept for reading the rest of what it sends.
 const TO_CATCH_UP: Duration = Duration::from_secs(1);
+/// The time before that, in which it is read into the reserve.
+const TO_READ_A_PART: Duration = Duration::from_millis(750);
+const STEP_BYTES: usize = 1 << 20;
+/// Reading this much ends any part of a send: a value, and the third of its socket's buffer that a sender waits for.
+const PART_STEPS: usize = MAX_VALUE_BYTES / STEP_BYTES + 2;
 
 #[derive(Default)]
 pub struct Hold {
-    /// When it was first left unread, since the gateway last caught up with it.
+    /// The earliest at which its timeout may have begun to run, if it has been left unread.
     pub since: Option<Time>,
-    /// Until the gateway has caught up, its requests are refused.
-    pub is_refusing: bool,
+    /// The error that its requests get, until its pipeline has ended.
+    pub refusal: Option<&'static str>,
     /// A write has started in that time, so a timeout would make it run twice.
     pub has_written: bool,
-    /// The send that was refused may last until then, so no other hold may delay it.
-    hurries_until: Time,
+    /// When each step since then had been read.
+    steps: VecDeque<Time>,
+    bytes_in_step: usize,
 }
 
 impl Hold {
@@ -27,20 +38,29 @@ impl Hold {
         self.since = Some(self.since.map_or(since, |known| known.min(since)));
     }
 
-    pub fn ends_at(&self, patience: Duration, now: Time) -> Option<Time> {
-        // The asyncio client of redis-py has one timeout for a whole pipeline's send, of which much may be left.
-        let longest = if self.has_written { patience / 2 } else { patience - TO_CATCH_UP };
-        self.since.map(|since| if now < self.hurries_until { now } else { since + longest })
-    }
-
-    pub fn refuse(&mut self, now: Time) {
-        if now >= self.hurries_until {
-            self.hurries_until = now + 3 * TO_CATCH_UP;
+    /// For a client that sends in parts.
+    pub fn note_read(&mut self, bytes: usize, now: Time) {
+        self.bytes_in_step += if self.since.is_some() { bytes } else { 0 };
+        if self.bytes_in_step >= STEP_BYTES {
+            self.bytes_in_step -= STEP_BYTES;
+            self.steps.push_back(now);
+            if self.steps.len() > PART_STEPS {
+                self.since = self.steps.pop_front();
+            }
         }
-        self.is_refusing = true;
     }
 
-    pub fn catch_up(&mut self) {
-        *self = Self { hurries_until: self.hurries_until, ..Self::default() };
+    /// From then on it is read even if the budget is exceeded.
+    pub fn urgent_at(&self, library: Library) -> Option<Time> {
+        self.ends_at(library).filter(|_| library.sends_in_parts).map(|end| end - TO_READ_A_PART)
+    }
+
+    /// If it can't be read by then, it is refused.
+    pub fn ends_at(&self, library: Library) -> Option<Time> {
+        let patience = library.patience.usual;
+        // With one timeout for a whole send, much of that may be left.
+        let is_hurried = self.has_written && !library.sends_in_parts;
+        let longest = if is_hurried { patience / 2 } else { patience - TO_CATCH_UP };
+        self.since.filter(|_| library.times_out).map(|since| since + longest)
     }
 }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use ebb_resp::Session;
+
 use crate::forward::{PATIENCE, Patience};
 
 const LONG_PATIENCE: Duration = Duration::from_secs(30);
@@ -11,54 +13,64 @@ pub struct Library {
     pub patience: Patience,
     /// It gives up on a send or a reply soon after its patience, and sends its requests again as new ones.
     pub times_out: bool,
-    pub redirects: Redirects,
+    /// That timeout may start anew with each part of a pipeline, and no part is larger than a value. The asyncio client
+    /// of redis-py has one for the whole, and can't be told from the blocking one. So neither starts before it is whole.
+    pub sends_in_parts: bool,
+    /// A connection carries one pipeline at a time, and the next only once every reply is in.
+    pub is_pooled: bool,
+    /// It gives up on what it can't send.
+    pub is_read_ahead: bool,
+    /// No library is. They hold a map, and a `MOVED` makes them load another while they work: redis-py then sends one
+    /// pipeline's writes of a key to two nodes, and ioredis and node-redis close connections that are in use.
+    pub is_redirected: bool,
 }
 
-/// Where a command that it sends alone may get `MOVED`.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Redirects {
-    Anywhere,
-    /// At a gateway that has no slots, so that the client leaves a host before that is switched off. Elsewhere it
-    /// keeps the connection, and its later pipelines on that slot would have to follow the redirect.
-    OffTheMap,
-    Nowhere,
-}
-
-/// The blocking pipeline of redis-rs fails on a `MOVED`, and its part for one node may be a single command. The other
-/// two reload their map, and close each connection to a node that has left it, with whatever is under way there.
-const PATIENT: Library =
-    Library { patience: Patience::of(LONG_PATIENCE), times_out: false, redirects: Redirects::Nowhere };
-const KNOWN: [(&str, Library); 5] = [
+const PATIENT: Library = Library {
+    patience: Patience::of(LONG_PATIENCE),
+    times_out: false,
+    sends_in_parts: false,
+    is_pooled: false,
+    is_read_ahead: false,
+    is_redirected: false,
+};
+const UNKNOWN: Library =
+    Library { patience: Patience::of(PATIENCE), times_out: true, is_read_ahead: true, ..PATIENT };
+const POOLED: Library =
+    Library { patience: Patience { is_for_all: true, ..UNKNOWN.patience }, is_pooled: true, ..UNKNOWN };
+const KNOWN: [(&str, Library); 6] = [
     ("ioredis", PATIENT),
-    ("node-redis", PATIENT),
+    ("node-redis", Library { is_read_ahead: true, ..PATIENT }),
     ("redis-rs", PATIENT),
+    ("redis-py", Library { sends_in_parts: true, ..POOLED }),
     // It has one deadline for all of a pipeline's replies.
-    ("go-redis", impatient(Patience { is_renewed: false, ..Patience::of(Duration::from_millis(2700)) })),
-    ("jedis", impatient(Patience::of(Duration::from_millis(1800)))),
+    (
+        "go-redis",
+        Library {
+            patience: Patience {
+                is_renewed: false,
+                is_for_all: true,
+                ..Patience::of(Duration::from_millis(2700))
+            },
+            ..POOLED
+        },
+    ),
+    ("jedis", Library { patience: Patience::of(Duration::from_millis(1800)), ..UNKNOWN }),
 ];
 
-const fn impatient(patience: Patience) -> Library {
-    Library { patience, times_out: true, redirects: Redirects::OffTheMap }
-}
-
 impl Library {
-    /// For `redis-cli` and others that give no name. Every stock client whose timeout is over [`PATIENCE`] and that
-    /// resends gives one. A person may be waiting, so a refusal that will last comes as soon as ever.
+    /// For `redis-cli` and others that show no sign of a library. A person may be waiting, so a refusal that will last
+    /// comes as soon as ever.
     pub const NAMELESS: Self = Self {
         patience: Patience { without_zones: PATIENCE, ..PATIENT.patience },
-        redirects: Redirects::Anywhere,
+        is_redirected: true,
         ..PATIENT
     };
 
-    /// `is_plain` is for a client that follows no redirect. That says nothing of its timeout.
-    pub fn named(name: &[u8], is_plain: bool) -> Self {
-        let known = KNOWN.iter().find(|(known, _)| name.starts_with(known.as_bytes()));
-        let library = match known {
-            Some((_, library)) => *library,
-            None if !name.is_empty() => impatient(Patience::of(PATIENCE)),
-            None if is_plain => PATIENT,
-            None => Self::NAMELESS,
+    pub fn of(session: &Session, ignores_redirects: bool) -> Self {
+        let Some(name) = session.library() else {
+            return if session.is_proxied() || ignores_redirects { PATIENT } else { Self::NAMELESS };
         };
-        Self { redirects: if is_plain { Redirects::Nowhere } else { library.redirects }, ..library }
+        let known = KNOWN.iter().find(|(known, _)| name.starts_with(known.as_bytes()));
+        known.map_or(UNKNOWN, |(_, library)| *library)
     }
 }

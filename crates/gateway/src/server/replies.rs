@@ -1,6 +1,7 @@
 //! One client's replies, put back in the order of its requests.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
 use ebb_protocol::Time;
@@ -18,8 +19,12 @@ const FIRST_READS: usize = 64;
 const UNREAD_BYTES: usize = 256 << 10;
 /// The most that waits in either direction, for a client that sends a whole pipeline before it reads.
 pub const BACKLOG_BYTES: usize = 64 << 20;
-const REFUSAL: &[u8] =
-    b"-UNCERTAIN not run, though later requests may have: the gateway has no room for it; send shorter pipelines, or fewer at once\r\n";
+pub const NO_ROOM: &str = "UNCERTAIN not run, though later requests may have: the gateway has no room for it; send shorter pipelines, or fewer at once";
+pub const GIVEN_UP: &str =
+    "UNCERTAIN not run, though later requests may have: an earlier request of its pipeline was given up";
+pub const REPLY_DROPPED: &[u8] = b"-UNCERTAIN it has run, but the gateway has no room for its reply\r\n";
+/// A longer reply may be dropped if its client leaves it unread.
+const KEPT_REPLY_BYTES: usize = 1 << 10;
 
 enum Place {
     Awaited {
@@ -29,12 +34,15 @@ enum Place {
     },
     Ready(Bytes),
     /// This many in a row, which are written out only as the client reads.
-    Refused(usize),
+    Refused(usize, &'static str),
 }
 
 pub struct Replies {
     /// Ready for the socket.
     pub output: BytesMut,
+    /// How many bytes have entered it, and where its long replies are among those.
+    entered: usize,
+    long_replies: VecDeque<Range<usize>>,
     places: VecDeque<Place>,
     first_tag: Tag,
     awaited_bytes: usize,
@@ -42,13 +50,17 @@ pub struct Replies {
     window: usize,
     awaited_reads: usize,
     read_window: usize,
+    /// The last refusal is kept back until another reply follows it.
+    withholds: bool,
 }
 
 impl Default for Replies {
     fn default() -> Self {
-        let (output, places) = Default::default();
+        let (output, long_replies, places) = Default::default();
         Self {
             output,
+            entered: 0,
+            long_replies,
             places,
             first_tag: 0,
             awaited_bytes: 0,
@@ -56,6 +68,7 @@ impl Default for Replies {
             window: FIRST_WINDOW,
             awaited_reads: 0,
             read_window: FIRST_READS,
+            withholds: false,
         }
     }
 }
@@ -107,12 +120,35 @@ impl Replies {
         self.fill(tag, reply);
     }
 
-    pub fn push_refusal(&mut self) {
+    /// A client can't end its pipeline while a reply `is_withheld`.
+    pub fn push_refusal(&mut self, error: &'static str, is_withheld: bool) {
+        self.withholds = is_withheld;
         match self.places.back_mut() {
-            Some(Place::Refused(count)) => *count += 1,
-            _ => self.places.push_back(Place::Refused(1)),
+            Some(Place::Refused(count, _)) => *count += 1,
+            _ => self.places.push_back(Place::Refused(1, error)),
         }
         self.refill_output();
+    }
+
+    pub fn release_refusal(&mut self) {
+        self.withholds = false;
+        self.refill_output();
+    }
+
+    /// Puts an error in the place of each long reply of which the socket has taken nothing.
+    pub fn drop_long(&mut self) {
+        let (old, mut kept_from) = (std::mem::take(&mut self.output), 0);
+        let sent = self.entered - old.len();
+        if self.long_replies.back().is_none_or(|reply| reply.start < sent) {
+            self.output = old;
+        } else {
+            for reply in self.long_replies.drain(..).filter(|reply| reply.start >= sent) {
+                self.output.extend_from_slice(&old[kept_from..reply.start - sent]);
+                self.output.extend_from_slice(REPLY_DROPPED);
+                kept_from = reply.end - sent;
+            }
+            self.output.extend_from_slice(&old[kept_from..]);
+        }
     }
 
     /// Returns when the request came.
@@ -132,17 +168,25 @@ impl Replies {
     }
 
     pub fn refill_output(&mut self) {
+        let sent = self.entered - self.output.len();
+        while self.long_replies.pop_front_if(|reply| reply.start < sent).is_some() {}
         loop {
+            let withheld = usize::from(self.withholds && self.places.len() == 1);
             match self.places.front_mut() {
                 None | Some(Place::Awaited { .. }) => return,
                 Some(Place::Ready(reply)) => {
                     self.output.extend_from_slice(reply);
                     self.ready_bytes -= reply.len();
+                    let place = self.entered..self.entered + reply.len();
+                    self.entered = place.end;
+                    self.long_replies.extend((place.len() > KEPT_REPLY_BYTES).then_some(place));
                 }
-                Some(Place::Refused(count)) => {
-                    let fitting =
-                        (UNREAD_BYTES.saturating_sub(self.output.len()) / REFUSAL.len()).min(*count);
-                    (0..fitting).for_each(|_| self.output.extend_from_slice(REFUSAL));
+                Some(Place::Refused(count, error)) => {
+                    let fitting = (UNREAD_BYTES.saturating_sub(self.output.len()) / (error.len() + 3))
+                        .min(*count - withheld);
+                    let line = ["-", *error, "\r\n"].map(str::as_bytes);
+                    (0..fitting).flat_map(|_| line).for_each(|part| self.output.extend_from_slice(part));
+                    self.entered += fitting * (error.len() + 3);
                     *count -= fitting;
                     if *count > 0 {
                         return;
@@ -175,7 +219,7 @@ mod tests {
     #[test]
     fn any_number_of_refusals_keep_their_place_in_little_memory() {
         let mut replies = Replies::default();
-        (0..100_000).for_each(|_| replies.push_refusal());
+        (0..100_000).for_each(|_| replies.push_refusal(NO_ROOM, true));
         replies.push("last".into());
         let mut sent = Vec::new();
         while !replies.output.is_empty() {
@@ -183,7 +227,29 @@ mod tests {
             sent.extend_from_slice(&replies.output.split());
             replies.refill_output();
         }
-        assert!(sent == [&REFUSAL.repeat(100_000)[..], b"last"].concat());
+        assert!(sent == (format!("-{NO_ROOM}\r\n").repeat(100_000) + "last").as_bytes());
+    }
+
+    #[test]
+    fn the_last_refusal_is_withheld_until_it_is_released() {
+        let mut replies = Replies::default();
+        (0..3).for_each(|_| replies.push_refusal("no", true));
+        assert_eq!(replies.output, "-no\r\n".repeat(2));
+        replies.release_refusal();
+        assert!(replies.output == "-no\r\n".repeat(3) && replies.awaits_none());
+    }
+
+    #[test]
+    fn only_long_replies_that_are_wholly_unsent_are_dropped() {
+        let (mut replies, long) = (Replies::default(), Bytes::from(vec![b'x'; 2 * KEPT_REPLY_BYTES]));
+        [long.clone(), "a".into(), long.clone()].into_iter().for_each(|reply| replies.push(reply));
+        replies.push_refusal("no", false);
+        drop(replies.output.split_to(long.len() - 1));
+        for _ in 0..2 {
+            replies.drop_long();
+            replies.push(long.clone());
+        }
+        assert_eq!(replies.output, [b"xa", REPLY_DROPPED, b"-no\r\n", REPLY_DROPPED, &long].concat());
     }
 
     #[test]

@@ -81,15 +81,9 @@ impl Service {
         &mut self.forwarder
     }
 
-    pub fn submit(
-        &mut self,
-        client: ClientId,
-        burst: &mut Vec<Submission<Request>>,
-        more_follows: bool,
-        now: Time,
-    ) {
+    pub fn submit(&mut self, client: ClientId, burst: &mut Vec<Submission<Request>>, now: Time) {
         self.metrics.requests += burst.len() as u64;
-        self.feed(now).submit(client, burst, more_follows);
+        self.feed(now).submit(client, burst);
     }
 
     /// Tells the forwarder that a client has read replies, which may make room for more.
@@ -103,7 +97,7 @@ impl Service {
     pub fn hear(&mut self, news: News, now: Time) {
         self.is_cut_off = news.is_cut_off;
         if let Some(view) = news.view
-            && self.map.update(view, now)
+            && self.map.update(view)
         {
             self.feed(now).routes_changed();
         }
@@ -199,7 +193,7 @@ impl Server for Front<'_> {
 pub fn encode(reply: Reply, map: &SlotMap, metrics: &mut GatewayMetrics) -> Bytes {
     let (outcome, count) = match reply {
         Reply::Done(reply) => return reply,
-        Reply::Moved { slot } => (Outcome::Moved { slot, to: map.shown_at(slot) }, &mut metrics.moved),
+        Reply::Moved { slot } => (Outcome::Moved { slot, to: map.redirect_for(slot) }, &mut metrics.moved),
         Reply::NoRoom => (Outcome::NoRoom, &mut metrics.no_room),
         Reply::Uncertain => (Outcome::Uncertain, &mut metrics.uncertain),
         Reply::ClusterDown(reason) => (error(format!("CLUSTERDOWN {reason}")), &mut metrics.cluster_down),

@@ -1,34 +1,28 @@
 //! One gateway's copy of a cluster's map, and the map that it shows to clients.
 //!
 //! A slot is shown at the gateway of its primary's host. If that gateway is dead, another stands in, which any
-//! gateway can do, since each carries what it is given to the primary. So gateways that disagree cost a hop or a
-//! redirect, and never a wrong answer. Which of a gateway's two ports is shown is a matter of [`scans`].
+//! gateway can do, since each carries what it is given to the primary. So gateways that disagree cost a hop,
+//! and never a wrong answer. Which of a gateway's two ports is shown is a matter of [`scans`].
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use ebb_protocol::map::GatewayAddress;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::SLOTS;
-use ebb_protocol::{ClusterId, MemberId, ShardId, Time};
+use ebb_protocol::{ClusterId, MemberId, ShardId};
 use ebb_resp::{Duty, SlotRange, Topology};
 
 use super::view::{MemberView, Presence, View};
 use super::{Role, scans};
-
-/// All gateways hear of a move within about this long. Until then a redirect could be sent straight back.
-const SETTLING: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default)]
 struct Shard {
     primary: Option<MemberId>,
     is_up: bool,
     gateway: Option<GatewayAddress>,
-    /// When it last left this gateway.
-    left: Option<Time>,
 }
 
 /// Who is shown a map.
@@ -93,7 +87,7 @@ impl SlotMap {
     }
 
     /// Returns whether a primary has changed.
-    pub fn update(&mut self, view: View, now: Time) -> bool {
+    pub fn update(&mut self, view: View) -> bool {
         let has_new_primary = !self.shards.iter().map(|shard| &shard.primary).eq(&view.primaries);
         let with_last_gateway = |mut member: MemberView| {
             if let (Presence::Unknown, Some(known)) = (member.gateway, self.members.get(&member.id)) {
@@ -123,9 +117,8 @@ impl SlotMap {
             is_whole &= member.is_some_and(|member| !member.is_up || member.gateway != Presence::Unknown);
             self.is_standing_in |= member.is_some_and(|member| member.gateway == Presence::Unknown);
             let gateway = member.map(gateway_of);
-            let leaves = shard.gateway == Some(self.myself) && gateway != shard.gateway;
             let is_up = member.is_some_and(|member| member.is_up);
-            *shard = Shard { primary, is_up, gateway, left: if leaves { Some(now) } else { shard.left } };
+            *shard = Shard { primary, is_up, gateway };
         }
         (self.version, self.is_ready) = (view.version, self.is_ready || is_whole);
         self.show();
@@ -200,25 +193,26 @@ impl SlotMap {
         self.members.get(&member).is_some_and(|member| member.gateway == Presence::At(self.myself))
     }
 
-    pub fn shown_at(&self, slot: u16) -> SocketAddr {
-        self.topologies[0].node_of(slot).unwrap_or(self.myself.main)
-    }
-
-    /// Whether clients' maps name this gateway.
-    pub fn has_slots_here(&self) -> bool {
-        self.shards.iter().any(|shard| shard.gateway == Some(self.myself))
+    /// Where the slot is shown, or else at any host's gateway, since a client that is redirected here stays so.
+    pub fn redirect_for(&self, slot: u16) -> SocketAddr {
+        let shown = self.topologies[0].node_of(slot).filter(|_| !self.is_here(slot));
+        let known = self.members.values().filter_map(|member| match member.gateway {
+            Presence::At(gateway) => Some((!member.is_up, scans::node(gateway, None))),
+            _ => None,
+        });
+        shown.or_else(|| Some(known.min()?.1)).unwrap_or(self.myself.main)
     }
 
     fn is_here(&self, slot: u16) -> bool {
         self.shard(slot).and_then(|shard| shard.gateway).is_none_or(|gateway| gateway == self.myself)
     }
 
-    /// Whether the slot is shown at another gateway, and a client that is sent there can expect to be served.
-    pub fn is_elsewhere(&self, slot: u16, now: Time) -> bool {
+    /// Whether a client had better be sent to the slot's gateway. A host's gateway sends none on: that would change
+    /// the client's map while it may be using it, and the slot could come back.
+    pub fn is_elsewhere(&self, slot: u16) -> bool {
         let Some(shard) = self.shard(slot) else { return false };
         let is_own = matches!(self.role, Role::Member(member) if shard.primary == Some(member));
-        let is_settled = shard.is_up && shard.left.is_none_or(|left| now >= left + SETTLING);
-        is_settled && !is_own && !self.is_here(slot)
+        self.role != Role::Host && shard.is_up && !is_own && !self.is_here(slot)
     }
 
     /// `slot` is that of every key that the scan's pattern matches.

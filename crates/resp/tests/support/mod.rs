@@ -17,7 +17,7 @@ pub const PRIMARIES: [u32; 4] = [1, 1, 2, 1];
 
 #[derive(Default)]
 pub struct Connection {
-    session: Session,
+    pub session: Session,
     pub input: BytesMut,
     pub keys: BTreeMap<Bytes, Bytes>,
     pub closed: bool,

@@ -146,9 +146,7 @@ impl World {
             (self.clients.pipelines.get_mut(&id).expect("it runs"), &self.gateways.running[&to]);
         let (mut burst, mut ticket) = (Vec::new(), 0);
         let flap = (self.env.now < self.clients.flap_until).then(|| self.env.chance(0.5));
-        let is_redirectable = self.env.chance(0.8);
-        // No server could tell a slot's return between the pieces of a pipeline from one between two pipelines.
-        let is_redirected = pipeline.steps[..places.start].iter().any(|step| step.state == State::Due);
+        let may_redirect = self.env.chance(0.8);
         let since = self.env.now;
         for place in places {
             let step = &mut pipeline.steps[place];
@@ -160,10 +158,10 @@ impl World {
             self.checks.history.sent(&operation, (id, place, to));
             let primary = gateway.routes.primary(ebb_protocol::slots::slot_of(&step.key));
             let is_remote = primary.is_some_and(|primary| self.env.hosts[&primary] != gateway.host);
-            let is_elsewhere = is_redirected || flap.unwrap_or(is_remote) && pipeline.resends < MOST_RESENDS;
-            burst.push(Submission { tag: ticket, operation, since, is_elsewhere, is_redirectable });
+            let is_elsewhere = may_redirect && flap.unwrap_or(is_remote) && pipeline.resends < MOST_RESENDS;
+            burst.push(Submission { tag: ticket, operation, since, is_elsewhere, is_redirectable: true });
         }
-        self.gateway(to).expect("it runs").core.submit(id, &mut burst, false);
+        self.gateway(to).expect("it runs").core.submit(id, &mut burst);
         self.flush_gateway(to);
         ticket
     }

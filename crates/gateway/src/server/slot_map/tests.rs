@@ -1,6 +1,5 @@
 use super::*;
 
-const SECOND: Duration = Duration::from_secs(1);
 const MAIN: u16 = 7000;
 const QUIET: u16 = 7001;
 
@@ -47,7 +46,7 @@ fn all_views() -> Vec<View> {
 
 fn map_at(host: u32, view: View) -> SlotMap {
     let mut map = SlotMap::new(ClusterId(1), Role::Host, gateway(host), true);
-    map.update(view, Time::ZERO);
+    map.update(view);
     map
 }
 
@@ -59,7 +58,8 @@ fn nodes(topology: &Topology) -> BTreeSet<SocketAddr> {
 fn a_dead_gateways_slots_are_shown_at_a_live_one() {
     let mut view = view([1, 2]);
     view.members[1].gateway = Presence::Absent;
-    let [one, three] = [1, 3].map(|host| map_at(host, view.clone()).shown_at(16_000));
+    let [one, three] =
+        [1, 3].map(|host| map_at(host, view.clone()).topology(at(MAIN)).node_of(16_000).unwrap());
     assert!(one == three && [gateway(1).main.ip(), gateway(3).main.ip()].contains(&one.ip()));
 }
 
@@ -68,16 +68,22 @@ fn a_member_that_has_forgotten_the_gateways_changes_nothing() {
     let (mut map, mut forgetful) = (map_at(1, view([1, 2])), view([1, 2]));
     forgetful.members.iter_mut().for_each(|member| member.gateway = Presence::Unknown);
     assert!(!map_at(1, forgetful.clone()).is_ready());
-    map.update(forgetful, SECOND);
-    assert_eq!(Some(map.shown_at(16_000)), gateway(2).quiet());
+    map.update(forgetful);
+    assert_eq!(map.topology(at(MAIN)).node_of(16_000), gateway(2).quiet());
 }
 
 #[test]
-fn a_slot_that_has_just_left_is_not_redirected() {
-    let mut map = map_at(2, view([1, 2]));
-    map.update(view([1, 3]), 5 * SECOND);
-    assert!(map.is_elsewhere(0, 5 * SECOND) && !map.is_elsewhere(16_000, 5 * SECOND));
-    assert!(map.is_elsewhere(16_000, 5 * SECOND + SETTLING));
+fn a_redirect_always_leads_to_a_gateway_that_gives_none() {
+    for view in all_views() {
+        assert!([1, 2, 3].iter().all(|&host| !map_at(host, view.clone()).is_elsewhere(0)));
+        for role in [Role::Endpoint, Role::Member(MemberId(1))] {
+            let mut map = SlotMap::new(ClusterId(1), role, gateway(9).main.into(), true);
+            for view in [view.clone(), View { primaries: vec![None; 2], ..view.clone() }] {
+                map.update(view);
+                assert_ne!(map.redirect_for(0), gateway(9).main);
+            }
+        }
+    }
 }
 
 #[test]
@@ -100,7 +106,7 @@ fn exactly_one_node_of_any_map_answers_a_scan_whatever_the_gateways_know_by_then
 fn no_gateway_skips_a_scan_of_one_slot_by_its_own_knowledge() {
     let mut map = map_at(3, view([1, 2]));
     assert_eq!([MAIN, QUIET].map(|port| map.scan_duty(at(port), Some(0))), [Duty::AnswerIfMoved; 2]);
-    map.update(view([3, 2]), SECOND);
+    map.update(view([3, 2]));
     assert_eq!(map.scan_duty(at(QUIET), Some(0)), Duty::Answer);
 }
 
@@ -111,7 +117,7 @@ fn a_gateway_that_may_have_stood_in_unknown_to_the_primary_answers_for_any_slot(
     let mut stand_in = map_at(3, unknown);
     assert_eq!(stand_in.topology(at(MAIN)).node_of(0), Some(gateway(3).main));
     for map in [&mut stand_in, &mut SlotMap::new(ClusterId(1), Role::Host, gateway(3), false)] {
-        map.update(view([1, 2]), SECOND);
+        map.update(view([1, 2]));
         assert_eq!(map.scan_duty(at(QUIET), Some(0)), Duty::Answer);
     }
 }
@@ -119,7 +125,7 @@ fn a_gateway_that_may_have_stood_in_unknown_to_the_primary_answers_for_any_slot(
 #[test]
 fn clients_of_one_host_are_spread_by_the_endpoint_and_then_stay() {
     let mut endpoint = SlotMap::new(ClusterId(1), Role::Endpoint, gateway(9).main.into(), true);
-    endpoint.update(view([1, 2]), Time::ZERO);
+    endpoint.update(view([1, 2]));
     let shown =
         |map: &SlotMap, number| nodes(&map.topology(Viewer { port: QUIET, nodes: Nodes::OneHost(number) }));
     let picked = BTreeSet::from_iter((0..50).map(|number| shown(&endpoint, number)));
