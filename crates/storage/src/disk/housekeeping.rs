@@ -119,6 +119,7 @@ impl DiskStore {
         self.flush_from_damaged_log();
         for shard in self.replicas.changed().to_vec() {
             self.drop_suspect_entries(shard);
+            self.let_deletions_merge(shard);
             if self.replicas.change(shard).trim(self.limits.held_log_bytes) {
                 self.log_manifest(shard);
             }
@@ -139,6 +140,14 @@ impl DiskStore {
         self.set_delay(self.limits.longest_delay.mul_f64(self.housekeeping.pressure.powi(2)));
         self.oldest_pinned_segment = self.summaries.oldest().map_or(self.log.segment, |stamp| stamp.segment);
         self.schedule_tick();
+    }
+
+    /// A copy may be paused for days. If it keeps a shard short of room, it had better take the merged files later.
+    fn let_deletions_merge(&mut self, shard: ShardId) {
+        let has_deletions = || self.replicas[&shard].tree.tables().any(|table| table.meta.deletions > 0);
+        if self.housekeeping.kept_compact.contains(&shard) && has_deletions() {
+            self.replicas.change(shard).tree.runs.iter_mut().for_each(|run| run.held = false);
+        }
     }
 
     pub(super) fn summarize(&mut self) {
