@@ -10,6 +10,6 @@
 **Fix.** It prints both flags where they differ from the stored spec. A refused `cancel` that changes other keys gets
 spec keys in place of a command. For `retire` and `replace`, the refusal says that the suggested `scale` comes first.
 
-**Cost.** None.
+**Cost.** None. `scale` now takes the last of a repeated flag, so one that is added to a suggestion overrides it.
 
 **Test.** `a_suggestion_keeps_the_cap_and_the_volume_size_that_were_asked_for`.

@@ -136,10 +136,10 @@ pub enum Change {
         #[arg(long, value_name = "N", group = "change")]
         coordinator_zones: Option<u32>,
         /// A cap on the bytes a second copied into each member, or `auto` [default: as now]
-        #[arg(long, value_name = "RATE", group = "change")]
+        #[arg(long, value_name = "RATE", group = "change", overrides_with = "drain_rate")]
         drain_rate: Option<DrainRate>,
         /// Each member's capacity [default: as now]
-        #[arg(long, value_name = "SIZE", value_parser = Size::parse_large, group = "change")]
+        #[arg(long, value_name = "SIZE", value_parser = Size::parse_large, group = "change", overrides_with = "volume_size")]
         volume_size: Option<Size>,
         #[command(flatten)]
         pace: Pace,

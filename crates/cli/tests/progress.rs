@@ -195,6 +195,17 @@ fn the_count_of_bytes_stands_while_the_database_is_down() {
 }
 
 #[test]
+fn a_bench_with_more_keys_than_can_be_checked_is_refused() {
+    let ebb = Ebb::with_three_members(4);
+    assert!(ebb.fails(2, "bench db --keys 4294967295 --duration 1s").contains("number of keys"));
+
+    let mut limited = std::process::Command::new("prlimit");
+    limited.args(["--as=16000000000", env!("CARGO_BIN_EXE_ebb"), "bench", "db", "--keys", "4200000000"]);
+    let outcome = support::Outcome::from(limited.env("EBB_HOME", ebb.home()).output().unwrap());
+    assert!(outcome.exited(2, "bench").stderr.contains("more memory than there is"));
+}
+
+#[test]
 fn a_member_that_keeps_stopping_is_shown_with_its_last_words() {
     let ebb = Ebb::up_with(HOSTS);
     ebb.create("db", "members: 6, shards: 16");

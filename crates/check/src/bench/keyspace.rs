@@ -8,7 +8,7 @@ use super::workload::Workload;
 use crate::oracle::{ABSENT, Version};
 
 const MAX_GROUP_BYTES: usize = 1 << 20;
-const NEW_KEYS: u64 = 1 << 24;
+pub(super) const NEW_KEYS: u64 = 1 << 24;
 /// Inserts go round this many groups at a time, so that they spread over the slots and still fill their groups.
 const OPEN_GROUPS: u64 = 1 << 12;
 

@@ -66,6 +66,9 @@ impl Default for Workload {
     }
 }
 
+/// Its version, and at most one byte for its group.
+const CHECKER_BYTES_PER_KEY: u64 = 5;
+
 impl Workload {
     /// Sets the number of keys so that their values add up to `bytes`.
     pub fn with_data(self, bytes: u64) -> Self {
@@ -73,8 +76,16 @@ impl Workload {
     }
 
     pub fn validate(&self) -> anyhow::Result<()> {
-        let most = u64::from(u32::MAX);
+        let most = u64::from(u32::MAX) - super::keyspace::NEW_KEYS;
         ensure!((1..=most).contains(&self.keys), "the number of keys must be from 1 to {most}");
+        let memory = usize::try_from(self.keys * CHECKER_BYTES_PER_KEY)?;
+        let can_have = std::hint::black_box(&mut Vec::<u8>::new()).try_reserve_exact(memory).is_ok();
+        ensure!(
+            can_have,
+            "checking {} keys takes {} MiB, which is more memory than there is",
+            self.keys,
+            memory >> 20
+        );
         ensure!(self.counters <= 1_000_000, "there can be 1,000,000 counters at most");
         ensure!(self.counters > 0 || self.mix.increments == 0, "increments need at least one counter");
         ensure!((1..=MAX_VALUE_BYTES).contains(&self.value_bytes), "values must have from 1 B to 8 MiB");
