@@ -380,16 +380,6 @@ def waits_for_a_person_only_as_documented(record: Record) -> Cases:
         yield unless(all(facts.values()), f"it waited for a person at {at}: {facts}")
 
 
-def is_in_a_recall(record: Record, settled: Event) -> bool:
-    """Whether `wait` met a recalled member. That one is whole for the moment, and "may still be sidelined afterwards"."""
-    return any(
-        settled["start"] - 0.5 < view["end"] < settled["end"]
-        and view["out"]["safety"] == "safe"
-        and "recalled" in str(view["out"])
-        for view in record.views("status")
-    )
-
-
 def converges(record: Record) -> Cases:
     for s in record.of("settled"):
         if s["code"] != 0:
@@ -412,8 +402,6 @@ def converges(record: Record) -> Cases:
             *unmet(s["status"], s["clusters"][0]["spec"]),
             *(n for n, met in facts.items() if not met),
         ]
-        if short and is_in_a_recall(record, s):
-            short = [name for name in short if name not in ("copies", "shards")]
         yield unless(
             not short, f"`wait` exited 0 before {s['end']}, but short in {short}"
         )

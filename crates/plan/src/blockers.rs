@@ -32,6 +32,11 @@ pub fn harmful(world: &World) -> Vec<Wait> {
     reported(world).filter(|wait| wait.harm > Harm::Delay).collect()
 }
 
+/// Those of [`reported`] about copies that are counted, and can't be counted on.
+pub fn doubts(world: &World) -> Vec<Wait> {
+    world.blockages().filter(|it| it.kind == Hindrance::InDoubt).map(|it| explain(world, it)).collect()
+}
+
 fn harm_of(kind: Hindrance) -> Harm {
     match kind {
         Hindrance::Impasse | Hindrance::SoleWitness | Hindrance::Damaged => Harm::Data,
@@ -145,18 +150,17 @@ pub fn absent_operator(world: &World, away: Duration) -> Option<Wait> {
 
 /// Why the coordinators gave no answer.
 pub fn silence(world: &World, is_down: bool, hindsight: Hindsight) -> Wait {
-    let name = world.cluster.name();
     let voters = world.voters();
     let mut needed = world.members().filter(|member| voters.is_empty() || voters.contains(&member.id));
     let unaccounted = (world.cluster.spec.members as usize).saturating_sub(world.members.len());
     if world.state.presumed && unaccounted > 0 && needed.all(|it| it.is_running() && it.host_is_ready()) {
         let text = format!(
             "the store was lost, perhaps before the creation had finished: no volume says that the database ever \
-             ran, but no host reports the volumes of {}. Bring any missing host back or, if the cluster never \
-             took a write, destroy it and apply its spec again",
+             ran, but no host reports the volumes of {}. Bring any missing host back, since it may have data. \
+             Only if you know that it never took a write, destroy the cluster and apply its spec again",
             count(unaccounted, "member")
         );
-        return Wait::on(text).helped_by(format!("ebb delete cluster {name} --destroy-data {name}"));
+        return Wait::on(text).helped_by("ebb get hosts");
     }
     if is_down { database_down(world, hindsight) } else { unreachable(world) }
 }

@@ -24,7 +24,7 @@ use crate::waits::{self, Wait};
 use crate::world::World;
 
 /// Troubles that keep a cluster from being called converged, though its spec is met and no operation waits for them.
-const FAULTS: &[fn(&World) -> Vec<Wait>] = &[crate::disks::failed, blockers::harmful];
+const FAULTS: &[fn(&World) -> Vec<Wait>] = &[crate::disks::failed, blockers::harmful, blockers::doubts];
 
 pub struct Judgement {
     pub state: State,

@@ -138,10 +138,11 @@ impl<'a> World<'a> {
         Some((held * seen.shards.total as u128 / copies.max(1)) as u64)
     }
 
-    /// Every shard has 3 full live replicas.
+    /// Every shard has 3 full live replicas, and none of them is about to be left out for being slow.
     pub fn is_whole(&self) -> bool {
         self.observation
             .is_some_and(|seen| seen.shards.total > 0 && seen.shards.fully_replicated == seen.shards.total)
+            && self.blockages().all(|blockage| blockage.kind != Hindrance::InDoubt)
     }
 
     /// A stray that has been away for so long that it is given up on, like any dead member, or that was destroyed

@@ -228,6 +228,8 @@ pub enum Hindrance {
     Unresponsive,
     /// A shard serves from a damaged copy, since no sound one is up.
     Damaged,
+    /// A slow member is in the epochs, and may be about to be left out of them.
+    InDoubt,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -64,7 +64,11 @@ fn explains(blockage: &Blockage, seen: &Observation, record: &ShardRecord) -> bo
     match blockage.kind {
         Hindrance::Registering => true,
         // None of these may hold a repair.
-        Hindrance::Paused | Hindrance::Awaited | Hindrance::Full | Hindrance::SlowMember => false,
+        Hindrance::Paused
+        | Hindrance::Awaited
+        | Hindrance::Full
+        | Hindrance::SlowMember
+        | Hindrance::InDoubt => false,
         // Another member is to take the copy. If there is none, that is the cause.
         Hindrance::SlowCopies => false,
         // It goes by itself, so it needs a copy that is running.
@@ -91,7 +95,7 @@ fn could_take(view: &MemberView, seen: &Observation, record: &ShardRecord) -> bo
     view.up
         && view.standing == Standing::Active
         && seen.members.iter().filter(holds).all(|holder| holder.spec.zone != view.spec.zone)
-        && !seen.blocked.iter().any(|blockage| blockage.members.contains(&view.spec.id))
+        && !seen.blocked.iter().any(|it| it.kind != Hindrance::InDoubt && it.members.contains(&view.spec.id))
         && view.bytes + largest < view.spec.capacity_bytes / 2
         && view.disk.is_some_and(|disk| disk.usage.data + largest < disk.capacity() / 2)
 }

@@ -31,19 +31,14 @@ pub fn aftermath(seed: u64) -> Result<Summary, Broken> {
     let mut scenario = Scenario { plot, ..Scenario::random(seed) };
     // A message that is lost or late is a fault that nobody could time the end of.
     scenario.conditions.mishap = 0.0;
-    let (mut next_question, mut has_returned, mut has_sidelined) = (Time::ZERO, false, false);
+    let (mut next_question, mut has_returned) = (Time::ZERO, false);
     let wait = |world: &mut World| {
         let (now, repaired_at) = (world.env.now, world.nemesis.repaired_at);
         if world.story.is_creating() || world.story.is_stormy() || now <= repaired_at {
             return;
         }
         if has_returned {
-            // Slowness is judged over seconds, so that verdict may come after it has ended.
-            let mut processes = world.members.values().filter_map(|member| member.awake());
-            has_sidelined |= processes.any(|process| process.node.sidelined().is_some());
-            return if !has_sidelined {
-                check_that_none_fails_over(world)
-            };
+            return check_that_none_fails_over(world);
         }
         has_returned = world.checks.reports.converged_at().is_some_and(|asked| asked > repaired_at);
         if has_returned {

@@ -43,6 +43,8 @@ const WAIT_MARGIN: Duration = Duration::from_millis(20);
 const LINKS_STAND_OUT_BY: f64 = 2.5;
 /// A hiccup of 2 s stays within it.
 const SCORE_MARGIN: Duration = Duration::from_millis(2200);
+/// From here, a score can pass the margin on a wait that is over: one heartbeat to report it, and then while it stands.
+const SUSPECT_SCORE: Duration = SCORE_MARGIN.checked_div(2).unwrap();
 /// A reported wait stands for this long, so that evidence has no gaps between heartbeats.
 const WAIT_STANDS_FOR: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
 /// A longer wait adds to the score faster, by half at most.

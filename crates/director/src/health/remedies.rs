@@ -24,7 +24,7 @@ use ebb_protocol::{MemberId, Time};
 use super::evidence::Evidence;
 use super::{
     HOLD_DOWN, Health, LONGEST_MOVE, MEMORY, MOVE_BYTES_PER_SECOND, PEAK_MEMORY, QUICK_FOR, RECALL,
-    SCORE_MARGIN, STANDS_OUT_BY, fits_budget,
+    SCORE_MARGIN, STANDS_OUT_BY, SUSPECT_SCORE, fits_budget,
 };
 use crate::blockages::blockage;
 use crate::map::named;
@@ -356,6 +356,25 @@ impl Health {
     }
 
     pub fn blockages(&self, roster: &Roster) -> impl Iterator<Item = Blockage> {
+        let doubt = |member| {
+            let text = format!("{} has been slow, so its shards may soon fall to two copies", named(member));
+            Blockage { members: [member].into(), ..blockage(Hindrance::InDoubt, text) }
+        };
+        self.verdicts(roster).chain(self.in_doubt().filter(|member| roster.is_up(*member)).map(doubt))
+    }
+
+    /// Those that may be left out of the epochs with no further fault: when a recall ends, or on waits that are over
+    /// but still count.
+    fn in_doubt(&self) -> impl Iterator<Item = MemberId> {
+        let recalled =
+            self.cases.open.iter().filter(|(_, case)| matches!(case.phase, Phase::Recalled { .. }));
+        let suspects = self.evidence.findings().filter(|(member, finding)| {
+            finding.score >= SUSPECT_SCORE && !self.cases.open.contains_key(member)
+        });
+        recalled.map(|(member, _)| *member).chain(suspects.map(|(member, _)| member))
+    }
+
+    fn verdicts(&self, roster: &Roster) -> impl Iterator<Item = Blockage> {
         self.cases.open.iter().filter_map(|(&member, case)| {
             roster.get(member).filter(|it| it.is_up() && it.standing != Standing::Retired)?;
             let (kind, state) = match case.phase {

@@ -136,6 +136,26 @@ fn a_cured_member_is_back_within_three_seconds_though_the_network_is_never_quite
 }
 
 #[test]
+fn a_member_that_is_not_in_doubt_when_its_disk_recovers_is_never_sidelined() {
+    let mut outcomes = BTreeSet::new();
+    for slow_for in (400..3200).step_by(200) {
+        let mut cluster = loaded(&[3; 5], 10 * MIB);
+        timing(&mut cluster).disks.insert(SLOW, millis(120));
+        cluster.run_for(millis(slow_for));
+        timing(&mut cluster).disks.clear();
+        let kinds = [Hindrance::InDoubt, Hindrance::Sidelined];
+        let named = kinds.into_iter().position(|kind| !named_as(&mut cluster, kind).is_empty());
+        if named.is_none() {
+            watch(&mut cluster, seconds(3), |cluster| serves(cluster, SLOW));
+        }
+        outcomes.insert(named);
+        cluster.run_for(seconds(2));
+        assert!(named_as(&mut cluster, Hindrance::InDoubt).is_empty());
+    }
+    assert_eq!(outcomes.len(), 3, "{outcomes:?}");
+}
+
+#[test]
 fn a_sidelined_survivor_takes_its_copies_and_is_recalled_for_the_proof_and_no_longer() {
     let [(sound, _), (mut cluster, leavers)] = [false, true].map(|is_slow| {
         let mut cluster = loaded(&[3; 5], GIB);
@@ -150,6 +170,7 @@ fn a_sidelined_survivor_takes_its_copies_and_is_recalled_for_the_proof_and_no_lo
         (cluster, leavers)
     });
     cluster.assert_blocked_by("recalled for a proof");
+    assert_eq!(named_as(&mut cluster, Hindrance::InDoubt), [SLOW].into());
     assert!(cluster.epochs().all(|epoch| epoch.primary != SLOW));
     assert!(matches!(cluster.try_change(Change::ProveAndRetire(leavers)), AdminReply::Proved(_)));
     assert!(cluster.totals.copied_bytes <= sound.totals.copied_bytes * 102 / 100);

@@ -1,6 +1,8 @@
-//! The runbook's recipes, and the commands that Ebb suggests, do what they say.
+//! The runbook's recipes and Ebb's suggestions do what they say, and its verdicts hold.
 
 use ebb_api::{Command, Scale, Stage};
+use ebb_protocol::MemberId;
+use ebb_protocol::admin::{Blockage, Hindrance};
 
 use crate::model::*;
 
@@ -62,4 +64,21 @@ fn a_suggestion_keeps_the_cap_and_the_volume_size_that_were_asked_for() {
     let scale = Scale { members: 4, drain_rate, volume_size, ..Scale::default() };
     let reason = model.refused(Command::Scale { cluster: NAME.into(), scale });
     assert!(reason.ends_with(" --drain-rate 20MiB --volume-size 25MiB`"), "{reason}");
+}
+
+#[test]
+fn nothing_converges_or_restarts_on_the_copies_of_a_member_that_is_only_recalled() {
+    let mut model = Model::cluster("members: 15");
+    let (text, members) = ("it has been slow".into(), [MemberId(15)].into());
+    model.database.seen.blocked = vec![Blockage { kind: Hindrance::InDoubt, text, shards: vec![], members }];
+    assert!(!model.status().converged);
+    model.assert_waits_on("has been slow");
+
+    let pods = model.snapshot().pods;
+    model.ask(apply("members: 15, config: {logLevel: debug}"));
+    model.run_for(5);
+    assert_eq!(model.snapshot().pods, pods);
+
+    model.database.seen.blocked.clear();
+    model.converge();
 }

@@ -87,7 +87,9 @@ fn a_creation_that_may_have_missing_volumes_is_not_bootstrapped_and_says_what_he
     model.operator_runs = true;
     model.run_for(10);
     assert!(model.database.bootstrapped.is_empty());
-    assert_eq!(model.status().blockers[0].help.as_deref(), Some("ebb delete cluster db --destroy-data db"));
+    // A label can lag, so this may as well be a cluster with data whose coordinators' hosts are away.
+    assert_eq!(model.status().blockers[0].help.as_deref(), Some("ebb get hosts"));
+    model.assert_waits_on("Only if you know that it never took a write");
 }
 
 fn random_request(model: &Model, random: &mut StdRng) -> Command {
