@@ -6,8 +6,10 @@
 
 **Cause.** The check counted the zones that were out, and not those that were left.
 
-**Fix.** Three zones must keep a member that is up, sound, staying and not in maintenance.
+**Fix.** Three zones must keep a member that is up, sound, staying and not in maintenance. A later shrink or
+retirement could take that zone away again, so such a leaver stays `drained`, able to stand in, until the maintenance ends.
 
 **Cost.** In a cluster of 3 zones, maintenance of a zone's only host takes `--force`.
 
-**Test.** `maintenance_leaves_three_zones_to_write_in`, and `regressions/operator/maintenance_stops_all_writes.py`.
+**Test.** `maintenance_leaves_three_zones_to_write_in`, `a_later_shrink_keeps_the_third_zone_until_the_maintenance_ends`,
+and `regressions/operator/maintenance_stops_all_writes.py`.

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use ebb_api::words::{count, list};
-use ebb_api::{Error, Result, Snapshot};
+use ebb_api::{Error, Result, Snapshot, Stage};
 use ebb_protocol::admin::Observation;
 use ebb_protocol::{COPIES, MemberId};
 use jiff::Timestamp;
 
-use crate::world::{Member, World};
+use crate::waits::Wait;
+use crate::world::{Member, World, ids};
 
 /// Judges a snapshot in which hosts have just been put in maintenance. Nothing is rebuilt for them, so with all of
 /// them stopped every shard must have a full live copy and zones to write in, and the coordinators a majority.
@@ -65,4 +66,24 @@ fn lacks_zones(world: &World) -> Option<String> {
     (zones < COPIES).then(|| {
         format!("it would have live members in {}, and a write needs {COPIES}", count(zones, "zone"))
     })
+}
+
+/// Drained leavers that are kept until the maintenance ends, since without them it would leave too few zones to write
+/// in. Until it is proved, a leaver can stand in.
+pub fn held_leavers(world: &World) -> BTreeSet<MemberId> {
+    let zones = BTreeSet::from_iter(world.staying().filter(|it| !it.in_maintenance).map(Member::zone));
+    let is_short = zones.len() < COPIES && world.staying().any(|it| it.in_maintenance);
+    let helps = |it: &&Member| {
+        it.stage == Some(Stage::Drained) && it.is_up() && !it.in_maintenance && !zones.contains(it.zone())
+    };
+    ids(world.members().filter(|it| is_short && helps(it)))
+}
+
+pub fn held_removals(world: &World) -> Option<Wait> {
+    let wait = Wait::about(world, held_leavers(world), |names| {
+        format!("the removal of {names} waits for maintenance to end, so that {COPIES} zones can take writes")
+    })?;
+    let hosts = world.staying().filter(|it| it.in_maintenance).map(|it| it.volume.host.as_str());
+    let hosts = Vec::from_iter(BTreeSet::from_iter(hosts)).join(" ");
+    Some(wait.helped_by(format!("ebb maintenance {hosts} --for 0s")))
 }

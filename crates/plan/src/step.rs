@@ -184,7 +184,7 @@ fn resume_creation(world: &World, mut draft: Draft) -> Step {
 fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> Step {
     let plan = Membership::plan(world);
     let paused = world.cluster.requests.paused;
-    let held = crate::disks::held_leavers(world, &plan);
+    let held = &crate::disks::held_leavers(world, &plan) | &crate::maintenance::held_leavers(world);
     let next = |member: &Member| {
         let next = removal::next(member.stage?, Seen::of(member), plan.recalled.contains(&member.id));
         let is_held = world.cluster.requests.hold_removals() || held.contains(&member.id);

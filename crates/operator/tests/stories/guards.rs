@@ -99,6 +99,19 @@ fn maintenance_leaves_three_zones_to_write_in() {
 }
 
 #[test]
+fn a_later_shrink_keeps_the_third_zone_until_the_maintenance_ends() {
+    let mut model = Model::cluster("members: 4, coordinators: 3, zones: {a: 1, b: 1, c: 1, d: 1}");
+    let host = model.host_of(*model.members_where(|it| it.zone == "a").first().unwrap());
+    model.ask(maintenance(&[&host]));
+    model.ask(apply("members: 3, coordinators: 3, zones: {a: 1, b: 1, c: 1}"));
+    model.run_for(60);
+    assert_eq!(model.members().len(), 4);
+    model.assert_waits_on("waits for maintenance to end");
+    model.ask(Command::Maintenance { hosts: vec![host], duration: Duration::ZERO });
+    model.converge();
+}
+
+#[test]
 fn maintenance_leaves_a_majority_of_the_coordinators_to_come() {
     let mut model = Model::cluster("members: 15");
     let voters = Vec::from_iter(model.voters());
