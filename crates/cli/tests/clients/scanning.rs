@@ -81,7 +81,7 @@ fn scan_with_the_last_member_restarted(ebb: &Ebb, url: &str, restart: &str, keys
     let mut found = scan_each(&others, url);
 
     // In maintenance, it doesn't get its shards back.
-    ebb.ok(&format!("maintenance {host} --for 10m"));
+    ebb.ok(&format!("maintenance {host} --for 10m --force"));
     eventually("its hand-offs", || {
         ebb.list("shards db").iter().all(|shard| shard["primary"] != name).then_some(())
     });
