@@ -172,7 +172,7 @@ fn a_rollout_lifts_its_own_pauses_and_no_others() {
         let order = if is_earlier { [NAME, ROLLOUT] } else { [ROLLOUT, NAME] };
         order.into_iter().for_each(|name| drop(model.ask(on(name, Action::Pause))));
         assert_eq!(paused(&model), [FIRST, NAME]);
-        model.ask(on(ROLLOUT, end));
+        assert!(model.ask(on(ROLLOUT, end)).clusters.iter().all(|undone| undone.warnings.is_empty()));
         assert_eq!(paused(&model), [NAME]);
     }
 }

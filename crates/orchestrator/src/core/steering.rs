@@ -54,7 +54,11 @@ impl Transaction<'_> {
         if was_still {
             self.notice(None, "RolloutResumed", format!("{name} is resumed, by {by}"));
         }
-        let mut messages = self.release_and_save(rollout, by)?;
+        let mut messages = Vec::new();
+        for step in &mut rollout.steps {
+            messages.extend(self.release(step, by)?);
+        }
+        self.save_rollout(rollout);
         messages
             .push(format!("{name} is {}", if was_still { "resumed" } else { "neither paused nor halted" }));
         Ok(Outcome { messages, warnings, ..Default::default() })
@@ -99,10 +103,11 @@ impl Transaction<'_> {
     pub(super) fn cancel_rollout(&mut self, mut rollout: Rollout, asker: Asker) -> Result<Outcome> {
         let mut outcome = Outcome::default();
         for step in rollout.steps.iter_mut().filter(|step| step.stage.is_open()) {
+            outcome.messages.extend(self.release(step, asker.by)?);
             outcome.clusters.extend(self.undo(step, asker)?);
             outcome.messages.push(self.leave_out(step, false, &rollout.metadata.name));
         }
-        outcome.messages.extend(self.release_and_save(rollout, asker.by)?);
+        self.save_rollout(rollout);
         Ok(outcome)
     }
 
@@ -117,12 +122,13 @@ impl Transaction<'_> {
         };
         let rollout_name = rollout.name().to_owned();
         let step = step_mut(&mut rollout, name);
+        outcome.messages.extend(self.release(step, asker.by)?);
         if lookup::running_cluster(self.objects(), name).is_ok() {
             let stayed = self.stay_on_hosts(step, asker)?;
             outcome.clusters.extend(self.cancel(name, asker)?.or(stayed));
         }
         outcome.messages.push(self.leave_out(step, !outcome.clusters.is_empty(), &rollout_name));
-        outcome.messages.extend(self.release_and_save(rollout, asker.by)?);
+        self.save_rollout(rollout);
         Ok(outcome)
     }
 
@@ -173,20 +179,11 @@ impl Transaction<'_> {
         }
     }
 
-    /// Resumes the clusters that the rollout has paused, and has no more reason to hold.
-    fn release_and_save(&mut self, mut rollout: Rollout, by: &str) -> Result<Vec<String>> {
-        let mut messages = Vec::new();
-        for step in &mut rollout.steps {
-            let is_held = rollout.paused && step.stage.is_open() && step.stage != StepStage::Undoing;
-            if !is_held
-                && std::mem::take(&mut step.holds_cluster)
-                && self.objects().clusters.contains_key(&step.cluster)
-            {
-                messages.push(self.set_paused(&step.cluster, false, by)?);
-            }
-        }
-        self.save_rollout(rollout);
-        Ok(messages)
+    /// Resumes the step's cluster if the rollout has paused it.
+    fn release(&mut self, step: &mut RolloutStep, by: &str) -> Result<Option<String>> {
+        let is_held =
+            std::mem::take(&mut step.holds_cluster) && self.objects().clusters.contains_key(&step.cluster);
+        is_held.then(|| self.set_paused(&step.cluster, false, by)).transpose()
     }
 
     /// Edits the cluster's step, if it has one at this stage. Returns its rollout's name if that changed anything.
