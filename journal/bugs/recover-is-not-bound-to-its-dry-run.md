@@ -10,7 +10,7 @@
 in another shard, fall short of an entry, or find new damage. It checks again after it has restarted a quorum. The file is in the caller's home, not in the store: a dry run
 writes nothing there, someone else's must not rebind it, and the store may be lost on the same day.
 
-Shards get stuck one after another, so a dry run waits up to 5 s for those that are still trying. One that lists nothing binds nothing, nor does a missing one.
+Shards get stuck one after another, so both runs [wait for those that are still trying](recover-misses-a-shard-that-is-still-trying.md). A dry run that lists nothing binds nothing.
 
 **Cost.** A dry run from an incident that ended by itself makes the next command ask for a new one. A dry run from another home doesn't bind.
 

@@ -132,7 +132,9 @@ pub(crate) fn impasses(view: View) -> Result<Impasses, Refusal> {
     };
     Ok(Impasses {
         sharding: view.map.sharding(),
-        members: view.map.members.values().map(|member| (member.spec.clone(), member.standing)).collect(),
+        members: view.map.standings(),
+        may_grow: (view.map.records().map(|record| view.situation(record.id)))
+            .any(|situation| !situation.is_serving() && situation.impasse().is_none()),
         shards: view.map.records().filter_map(|record| impasse(view.situation(record.id))).collect(),
     })
 }

@@ -7,6 +7,7 @@
 //! epoch that it is asked to follow, that its copy is from before a recovery, and must be set aside and not destroyed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,10 @@ use crate::{DiskId, EpochNumber, MemberId, ShardId};
 
 /// The folder, in a volume and in a host's folder, for copies that a recovery passed over. Only a person empties it.
 pub const SET_ASIDE: &str = "set-aside";
+
+/// How long `ebb recover` waits while [`Impasses::may_grow`]. Otherwise it would leave out shards that are about to be
+/// stuck, or be refused for ones that its dry run didn't show.
+pub const SETTLE_WITHIN: Duration = Duration::from_secs(5);
 
 /// Divides the leap that a restarted quorum makes, so that one begins an era too.
 const ERA: EpochNumber = 1 << 24;
@@ -85,6 +90,8 @@ pub struct Impasses {
     pub sharding: Sharding,
     pub members: Vec<(MemberSpec, Standing)>,
     pub shards: Vec<Impasse>,
+    /// Another shard doesn't serve either, and has yet to find out whether it can go on by itself.
+    pub may_grow: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,10 +13,10 @@ use ebb_coordinator::quorum::DirectCall;
 use ebb_orchestrator::recovery::{Answer, Answers, GivenUp, Plan, QuorumRestart};
 use ebb_protocol::admin::{AdminRequest, Standing};
 use ebb_protocol::map::ShardRecord;
-use ebb_protocol::recovery::{Impasses, Survey};
+use ebb_protocol::recovery::{Impasses, SETTLE_WITHIN, Survey};
 use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::{ReplicaState, Store};
-use ebb_protocol::{MemberId, ShardId};
+use ebb_protocol::{MemberId, ShardId, Time};
 use tracing::info;
 
 use crate::clients::Version;
@@ -48,6 +48,7 @@ pub struct Person {
     /// The leader's latest answer, until it is acted on.
     impasses: Option<Impasses>,
     has_begun: bool,
+    unsettled_since: Option<Time>,
     /// Of the shards in the latest decision.
     sources: Vec<MemberId>,
     /// The command was refused, and no decision has been sent since.
@@ -89,7 +90,7 @@ impl World {
     pub fn recover_quorum(&mut self) {
         let person = &mut self.story.person;
         let is_repeat = person.may_decide_again();
-        person.expects_impasse = is_repeat;
+        (person.expects_impasse, person.unsettled_since) = (is_repeat, None);
         (person.was_refused, person.may_be_overturned) = (false, false);
         let keys = self.clients.keys.iter().map(|(_, key)| (key.clone(), self.checks.history.latest(key).0));
         let shown = Vec::from_iter(keys);
@@ -223,6 +224,11 @@ impl World {
         let Some(impasses) = self.story.person.impasses.take() else {
             return self.ask_leader(AdminRequest::Impasses);
         };
+        let (now, since) = (self.env.now, &mut self.story.person.unsettled_since);
+        if impasses.may_grow && now < *since.get_or_insert(now) + SETTLE_WITHIN {
+            return;
+        }
+        since.take_if(|_| !impasses.may_grow);
         let expects_impasse = std::mem::take(&mut self.story.person.expects_impasse);
         if impasses.shards.is_empty() {
             require!(Convergence, !expects_impasse, "a shard doesn't serve, and `ebb recover` lists none");

@@ -12,5 +12,6 @@ mod recovery;
 mod removal;
 mod repairs;
 mod scale;
+mod settling;
 mod slow;
 mod support;

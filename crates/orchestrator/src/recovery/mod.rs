@@ -12,7 +12,7 @@ use ebb_net::admin::{AdminClient, AdminError};
 use ebb_net::{Channel, Endpoint, FrameReader};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Refusal};
-use ebb_protocol::recovery::Impasses;
+use ebb_protocol::recovery::SETTLE_WITHIN;
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -25,9 +25,6 @@ use crate::{
 /// For members to register with a new leader, and for retired ones to start.
 const PATIENCE: Duration = Duration::from_secs(30);
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
-/// For shards that are still trying to go on by themselves. The command would be refused if they got stuck just after
-/// its dry run.
-const SETTLE_WITHIN: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// One run of the command.
@@ -40,7 +37,7 @@ struct Run<'a> {
     /// Retired members that it has started again.
     started: BTreeSet<MemberId>,
     has_restarted_quorum: bool,
-    began: Instant,
+    unsettled_since: Option<Instant>,
     deadline: Instant,
     recovery: Recovery,
 }
@@ -62,7 +59,7 @@ impl Service {
             shown,
             started: BTreeSet::new(),
             has_restarted_quorum: false,
-            began: Instant::now(),
+            unsettled_since: None,
             deadline: Instant::now() + PATIENCE,
             recovery: Recovery { dry_run, ..Default::default() },
         };
@@ -86,11 +83,18 @@ impl Run<'_> {
         let mut client = observer.client(name)?;
         let has_time = Instant::now() < self.deadline;
         let impasses = match client.request(&AdminRequest::Impasses).await {
+            Ok(AdminReply::Impasses(impasses))
+                if impasses.may_grow
+                    && self.unsettled_since.get_or_insert_with(Instant::now).elapsed() < SETTLE_WITHIN =>
+            {
+                return Ok(false);
+            }
             Ok(AdminReply::Impasses(impasses)) => Some(impasses),
             Ok(AdminReply::Refused(Refusal::Waiting(_))) if has_time => return Ok(false),
             Err(AdminError::NoLeader(_)) if !self.has_restarted_quorum => None,
             reply => return answered(name, reply).and_then(|_| Err(unexpected_reply())),
         };
+        self.unsettled_since.take_if(|_| impasses.as_ref().is_none_or(|it| !it.may_grow));
         if impasses.as_ref().is_some_and(|impasses| impasses.shards.is_empty()) {
             self.recovery.messages.push(format!("no shard of {name} needs recovery"));
             return Ok(true);
@@ -99,9 +103,6 @@ impl Run<'_> {
         let snapshot = snapshot.ok_or_else(|| Error::failed(format!("{name} was destroyed meanwhile")))?;
         let endpoint = observer.endpoint(name)?;
         let answers = match &impasses {
-            Some(impasses) if self.recovery.dry_run && self.may_list_more(impasses).await => {
-                return Ok(false);
-            }
             Some(_) => survey(&endpoint, &snapshot, ANSWER_WITHIN).await,
             None => survey_with_logs(&endpoint, &client, &snapshot, ANSWER_WITHIN).await,
         };
@@ -157,12 +158,6 @@ impl Run<'_> {
         self.note(message.clone()).await?;
         self.report(&plan, message);
         Ok(true)
-    }
-
-    async fn may_list_more(&self, impasses: &Impasses) -> bool {
-        let stuck = impasses.shards.iter().filter(|it| it.record.proposed.is_some()).count();
-        self.began.elapsed() < SETTLE_WITHIN
-            && self.service.observer.observe(self.name).await.is_some_and(|seen| seen.shards.changing > stuck)
     }
 
     async fn restart_quorum(&mut self, client: &AdminClient, plan: &Plan<'_>) -> Result<()> {
