@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Every disk takes 2.2 s to sync. The cluster still takes writes, and every shard has 3 full live copies.
 
 A shrink from 7 to 5 members must end all the same: the fault model allows slow disks, and the proof can be made, if

@@ -472,7 +472,7 @@ fn a_lease_outlives_its_leader_and_a_ticket_does_not() {
     };
     // A ticket is checked before the ledger, which has no removal to destroy anything for.
     let spend = |ticket| {
-        let proof = Proof { nonce: 1, map_version: 1, leavers: Vec::new(), replicas: BTreeSet::new() };
+        let proof = Proof { nonce: 1, map_version: 1, ..Proof::default() };
         let destroy = Request::Destroy { cluster: "db".into(), members: members.clone(), ticket, proof };
         runtime.block_on(client.request(destroy)).unwrap_err().message
     };

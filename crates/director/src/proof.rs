@@ -1,11 +1,12 @@
 //! Proves that leavers' shards are fully replicated elsewhere, by having a fresh nonce logged.
 //!
-//! A round is shared, but each leaver passes or waits on its own shards.
+//! A round is shared, but each leaver passes or waits on its own shards. It has a time limit, since it must fit into the
+//! life of the operator's ticket. Where members are known to be too slow for that, both are stretched.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_protocol::admin::{AdminReply, Change, Proof, Refusal};
+use ebb_protocol::admin::{AdminReply, Change, LONGEST_PROOF, Proof, Refusal};
 use ebb_protocol::control::Order;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::map::{Epoch, Replica};
@@ -18,8 +19,11 @@ use crate::proposer::Proposer;
 use crate::roster::Presence;
 use crate::{Action, ClusterMap, RequestId, scramble};
 
-/// A proof that takes longer would outlive the operator's ticket.
 const TIME_LIMIT: Duration = Duration::from_secs(2);
+/// The nonce, the leader's commit and the deletion may each wait for a sync that has just begun, and then for their own.
+const SYNCS_TO_A_DELETION: u32 = 6;
+/// The same, in rounds, since one takes at least a sync and mostly two.
+const ROUNDS_TO_A_DELETION: u32 = 4;
 /// A primary may meet an order with silence, as when it is still opening its epoch.
 const REPEAT_AFTER: Duration = Duration::from_millis(500);
 
@@ -38,7 +42,8 @@ struct Round {
     nonce: u64,
     leavers: BTreeSet<MemberId>,
     retires: bool,
-    deadline: Time,
+    began: Time,
+    stretch: Duration,
     repeat_at: Time,
     /// The shards still to answer, each with the epoch whose primary was asked.
     open: BTreeMap<ShardId, Option<EpochNumber>>,
@@ -92,7 +97,8 @@ impl Proofs {
             nonce: self.last_nonce,
             leavers,
             retires,
-            deadline: view.now + TIME_LIMIT,
+            began: view.now,
+            stretch: stretch(view),
             repeat_at: view.now,
             open: shards.into_iter().map(|shard| (shard, None)).collect(),
             changed: BTreeSet::new(),
@@ -104,7 +110,9 @@ impl Proofs {
     /// Call after the map is published, so that a primary knows the epoch that it is asked about.
     pub fn advance(&mut self, view: View, proposer: &mut Proposer, actions: &mut Vec<Action>) {
         for mut round in std::mem::take(&mut self.rounds) {
-            if round.open.is_empty() || view.now >= round.deadline {
+            let may_end_well = || round.open.keys().any(|shard| is_provable(view, *shard));
+            let late = view.now.checked_sub(round.began + TIME_LIMIT);
+            if round.open.is_empty() || late.is_some_and(|late| late >= round.stretch || !may_end_well()) {
                 let request = round.request;
                 if let Err(refusal) = Self::conclude(view, round, proposer) {
                     actions.push(Action::Reply { id: request, reply: AdminReply::Refused(refusal) });
@@ -155,6 +163,10 @@ impl Proofs {
             map_version: view.map.version(),
             leavers: leavers.iter().map(|leaver| (*leaver, count(*leaver))).collect(),
             replicas: replicas.map(|replica| replica.member).collect(),
+            // A quick round earns none, so one slow member doesn't make every ticket last longer.
+            grace: ((view.now - round.began) * ROUNDS_TO_A_DELETION)
+                .saturating_sub(TIME_LIMIT)
+                .min(round.stretch),
         };
         let change =
             if round.retires { Change::ProveAndRetire(leavers) } else { Change::MarkProved(leavers) };
@@ -162,6 +174,16 @@ impl Proofs {
         proposer.push_for(round.request, step, AdminReply::Proved(proof));
         Ok(())
     }
+}
+
+/// How much longer than usual a proof may take. It is zero unless some member takes over a third of a second to sync.
+pub(crate) fn stretch(view: View) -> Duration {
+    let takes_part = |(&id, member): (&MemberId, &Presence)| {
+        (member.is_up() && !member.is_leaving() && !view.health.is_sidelined(id)).then_some(id)
+    };
+    let slowest =
+        view.roster.members.iter().filter_map(takes_part).map(|id| view.health.recent_wait(id)).max();
+    (slowest.unwrap_or_default() * SYNCS_TO_A_DELETION).min(LONGEST_PROOF).saturating_sub(TIME_LIMIT)
 }
 
 fn is_provable(view: View, shard: ShardId) -> bool {

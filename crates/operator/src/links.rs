@@ -21,6 +21,8 @@ use crate::{Database, Orchestrator};
 const WATCH_LAG: Duration = Duration::from_secs(1);
 /// How long an observation may stay unanswered after addresses changed, before it is sent to the new ones.
 const REDIRECT_AFTER: Duration = Duration::from_millis(50);
+/// For the coordinators, unless they have just said that their disks are slow.
+const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 
 pub type Snapshots = watch::Receiver<Arc<Snapshot>>;
 
@@ -114,10 +116,16 @@ impl Database for DatabaseLink {
             let _ = self.snapshots.changed().await;
             sleep(REDIRECT_AFTER).await;
         };
-        tokio::select! {
+        let reply = tokio::select! {
             reply = self.client.request(&request) => reply.map_err(|error| error.to_string()),
             () = changed, if request == AdminRequest::Observe => Err("no leader has answered yet".into()),
+        };
+        match &reply {
+            Ok(AdminReply::Observation(seen)) => self.client.set_timeout(ANSWER_WITHIN + seen.proof_stretch),
+            Ok(_) => {}
+            Err(_) => self.client.set_timeout(ANSWER_WITHIN),
         }
+        reply
     }
 
     async fn are_blank(&mut self, members: &BTreeSet<MemberId>) -> bool {

@@ -269,5 +269,6 @@ fn unproved(snapshot: &Snapshot, members: &BTreeSet<MemberId>) -> Proof {
         map_version: 0,
         leavers,
         replicas: staying.collect(),
+        ..Proof::default()
     }
 }

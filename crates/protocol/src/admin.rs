@@ -158,6 +158,8 @@ pub struct Observation {
     /// The highest id ever admitted or passed over, forgotten ones included.
     pub last_member: MemberId,
     pub policy: Policy,
+    /// How much longer than usual a proof or a commit may take now, because disks are slow.
+    pub proof_stretch: Duration,
     /// What is left of [`Change::LimitRests`].
     pub rest_limits: BTreeMap<MemberId, Duration>,
     pub given_up: BTreeSet<MemberId>,
@@ -314,7 +316,7 @@ pub struct Preview {
 }
 
 /// Every shard that the leavers ever held had `nonce` synced by 3 full replicas in 3 zones, none leaving.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proof {
     pub nonce: u64,
     pub map_version: u64,
@@ -322,7 +324,12 @@ pub struct Proof {
     pub leavers: Vec<(MemberId, usize)>,
     /// Every member whose replica took part.
     pub replicas: BTreeSet<MemberId>,
+    /// How much longer its ticket lasts, because slow disks held it up.
+    pub grace: Duration,
 }
+
+/// However slow the disks are.
+pub const LONGEST_PROOF: Duration = Duration::from_secs(30);
 
 /// The fewest shards that `auto` gives a cluster. A member then holds at least 12 to 48 replicas: enough
 /// to even out bytes after a shrink, and few enough that each tree gets a useful share of memory.

@@ -18,4 +18,4 @@ pub const HOLD: Duration = ebb_protocol::operation::HOLD;
 /// How long a write waits to learn its fate.
 pub const FATE: Duration = Duration::from_secs(10);
 /// How long a primary works on one proof.
-pub const PROOF: Duration = Duration::from_secs(5);
+pub const PROOF: Duration = ebb_protocol::admin::LONGEST_PROOF;

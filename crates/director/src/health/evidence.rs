@@ -164,6 +164,10 @@ impl Evidence {
         self.members.get(&member).map_or(Duration::ZERO, |record| record.syncing_for)
     }
 
+    pub fn peak(&self, member: MemberId) -> Duration {
+        self.members.get(&member).map_or(Duration::ZERO, |record| record.peak)
+    }
+
     pub fn load(&self, member: MemberId) -> Duration {
         self.members.get(&member).map_or(Duration::ZERO, |record| record.load)
     }

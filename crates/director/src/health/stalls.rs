@@ -100,6 +100,11 @@ impl Health {
         self.stalls.patience
     }
 
+    /// The longest that the member has lately taken over its syncs, or been late to send a heartbeat.
+    pub fn recent_wait(&self, member: MemberId) -> Duration {
+        self.evidence.peak(member)
+    }
+
     /// How long a member may be silent, given the limit in a sound cluster.
     pub fn tolerated_silence(&self, usual: Duration) -> Duration {
         self.patience().clamp(usual, usual * LONGEST_SILENCE_FACTOR)

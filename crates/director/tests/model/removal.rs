@@ -6,7 +6,7 @@ use ebb_protocol::MemberId;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, MemberSpec, Refusal, Standing};
 use ebb_protocol::store::Store;
 
-use crate::support::{Cluster, MIB, millis, seconds};
+use crate::support::{Cluster, MIB, Timing, millis, seconds};
 
 fn drained() -> (Cluster, BTreeSet<MemberId>) {
     let mut cluster = Cluster::new(&[2; 4], 32, MIB);
@@ -77,6 +77,22 @@ fn a_proved_leaver_stands_in_for_nobody_until_it_is_called_back() {
 
     cluster.exclude(&[].into());
     cluster.run_until(Cluster::is_writable);
+}
+
+#[test]
+fn a_proof_waits_for_slow_disks_and_only_then_earns_its_ticket_more_time() {
+    let (mut cluster, leavers) = drained();
+    let mut grace_with = |sync| {
+        let disks = cluster.members.keys().map(|member| (*member, sync)).collect();
+        cluster.timing = Some(Timing { disks, syncs_take_time: true, ..Timing::default() });
+        cluster.run_for(seconds(5));
+        match cluster.try_change(Change::ProveAndRetire(leavers.clone())) {
+            AdminReply::Proved(proof) => proof.grace,
+            refused => panic!("{refused:?}"),
+        }
+    };
+    assert!(grace_with(millis(200)).is_zero());
+    assert!((seconds(6)..seconds(12)).contains(&grace_with(millis(2200))));
 }
 
 #[test]

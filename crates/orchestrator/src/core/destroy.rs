@@ -13,7 +13,7 @@ use ebb_api::{
 };
 use ebb_protocol::{
     COPIES, MemberId, Time,
-    admin::{Observation, Proof},
+    admin::{LONGEST_PROOF, Observation, Proof},
     guard::Guard,
 };
 
@@ -29,10 +29,10 @@ pub(super) struct IssuedTicket {
     spent_on: Option<Clearance>,
 }
 
-/// The folders that may go for as long as the ticket lasts, and the members that their proof rests on.
+/// The folders that may go for as long as the ticket lasts, and their proof.
 struct Clearance {
     volumes: BTreeSet<Uid>,
-    witnesses: BTreeSet<MemberId>,
+    proof: Proof,
 }
 
 impl IssuedTicket {
@@ -76,7 +76,7 @@ impl Transaction<'_> {
         let volumes = members.iter().map(uid_of).collect::<Result<_>>()?;
         let ticket = Ticket { id: self.new_uid().0, lease, volumes };
         let (at, lifetime) = (self.now.monotonic, self.core.settings.ticket_lifetime);
-        self.core.tickets.retain(|_, issued| at.saturating_sub(issued.at) < lifetime);
+        self.core.tickets.retain(|_, issued| at.saturating_sub(issued.at) < lifetime + LONGEST_PROOF);
         let issued = IssuedTicket {
             ticket: ticket.clone(),
             cluster: cluster.into(),
@@ -169,7 +169,7 @@ impl Transaction<'_> {
             self.drop_emptied_hosts();
         }
         if let Some(issued) = self.core.tickets.get_mut(&ticket.id) {
-            issued.spent_on = Some(Clearance { volumes, witnesses: proof.replicas.clone() });
+            issued.spent_on = Some(Clearance { volumes, proof: proof.clone() });
         }
         Ok(())
     }
@@ -189,7 +189,7 @@ impl Transaction<'_> {
         let seen = observed.get(&gone.cluster);
         let clears = |issued: &IssuedTicket| {
             let clearance = issued.spent_on.as_ref().filter(|clearance| clearance.volumes.contains(&volume));
-            clearance.is_some_and(|clearance| self.check_fresh(issued, &clearance.witnesses, seen).is_ok())
+            clearance.is_some_and(|clearance| self.check_fresh(issued, &clearance.proof, seen).is_ok())
         };
         let is_allowed = cluster.is_some_and(|cluster| !cluster.requests.hold_removals())
             && self.core.tickets.values().any(clears);
@@ -206,19 +206,14 @@ impl Transaction<'_> {
     fn check_ticket(&self, ticket: &Ticket, proof: &Proof, seen: Option<&Observation>) -> Result<Time> {
         let is_unspent = |issued: &&IssuedTicket| issued.ticket == *ticket && issued.spent_on.is_none();
         match self.core.tickets.get(&ticket.id).filter(is_unspent) {
-            Some(issued) => self.check_fresh(issued, &proof.replicas, seen),
+            Some(issued) => self.check_fresh(issued, proof, seen),
             None => Err(void("it was spent, has expired, or is from before a restart")),
         }
     }
 
-    fn check_fresh(
-        &self,
-        issued: &IssuedTicket,
-        witnesses: &BTreeSet<MemberId>,
-        seen: Option<&Observation>,
-    ) -> Result<Time> {
+    fn check_fresh(&self, issued: &IssuedTicket, proof: &Proof, seen: Option<&Observation>) -> Result<Time> {
         let (age, lifetime) =
-            (self.now.monotonic.saturating_sub(issued.at), self.core.settings.ticket_lifetime);
+            (self.now.monotonic.saturating_sub(issued.at), self.core.settings.ticket_lifetime + proof.grace);
         if age >= lifetime {
             return Err(void(&format!("it is {age:.1?} old, and lasts {lifetime:?}")));
         }
@@ -227,7 +222,7 @@ impl Transaction<'_> {
         let views = seen.ok_or_else(silent)?.members.iter();
         let unsteady = views.filter(|view| !view.up || u128::from(view.steady_millis) < age.as_millis());
         let mut failed = issued.failed.iter().copied().chain(unsteady.map(|view| view.spec.id));
-        match failed.find(|member| witnesses.contains(member)) {
+        match failed.find(|member| proof.replicas.contains(member)) {
             Some(failed) => {
                 Err(void(&format!("{} has failed since the proof", member_name(&issued.cluster, failed))))
             }

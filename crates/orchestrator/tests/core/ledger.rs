@@ -7,7 +7,13 @@ const UP_TO_VERIFIED: [Stage; 4] = [Stage::Marked, Stage::Excluded, Stage::Drain
 
 /// The proof that verifies has nonce 1.
 pub fn proof(nonce: u64) -> Proof {
-    Proof { nonce, map_version: 1, leavers: vec![(LEAVER, 4)], replicas: [2, 3, 4].map(MemberId).into() }
+    Proof {
+        nonce,
+        map_version: 1,
+        leavers: vec![(LEAVER, 4)],
+        replicas: [2, 3, 4].map(MemberId).into(),
+        ..Proof::default()
+    }
 }
 
 fn record(stage: Stage) -> Write {
@@ -74,6 +80,17 @@ fn a_fresh_proof_destroys_the_volume_and_records_it_in_one_step() {
     assert_eq!(serde_json::json!(last)["at"], "2030-01-01T00:00:01.000Z");
     assert!(!objects.volumes.contains_key("db-10") && !objects.pods.contains_key("db-10"));
     assert_eq!(objects.tombstones.len(), 1);
+}
+
+#[test]
+fn a_ticket_lasts_longer_by_just_the_grace_that_a_slow_proof_earned() {
+    for (grace, is_destroyed) in [(0, false), (2, false), (3, true)] {
+        let mut story = Story::with_verified_leaver();
+        let ticket = story.ticket(LEAVER);
+        story.pass(5, &[]);
+        let proof = Proof { grace: std::time::Duration::from_secs(grace), ..proof(2) };
+        assert_eq!(story.destroy(ticket, proof).is_ok(), is_destroyed);
+    }
 }
 
 #[test]

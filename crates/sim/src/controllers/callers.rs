@@ -23,7 +23,13 @@ const ZONES: [&str; 5] = ["a", "b", "c", "d", "e"];
 const LEAVER: MemberId = MemberId(5);
 
 fn proof(nonce: u64) -> Proof {
-    Proof { nonce, map_version: 1, leavers: vec![(LEAVER, 4)], replicas: [1, 2, 3].map(MemberId).into() }
+    Proof {
+        nonce,
+        map_version: 1,
+        leavers: vec![(LEAVER, 4)],
+        replicas: [1, 2, 3].map(MemberId).into(),
+        ..Proof::default()
+    }
 }
 
 fn host(zone: &str) -> String {

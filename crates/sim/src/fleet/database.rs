@@ -188,7 +188,7 @@ impl ToyDatabase {
             self.seen.members.iter().filter(|view| view.replicas > 0 && view.standing == Standing::Active);
         let replicas: BTreeSet<_> = holders.map(|view| view.spec.id).collect();
         let leavers = members.iter().map(|&id| (id, self.seen.shards.total)).collect();
-        Ok(Proof { nonce: self.nonce, map_version: 0, leavers, replicas })
+        Ok(Proof { nonce: self.nonce, leavers, replicas, ..Proof::default() })
     }
 
     /// Each member that must give up its replicas hands over one.

@@ -90,7 +90,9 @@ impl Hardware for Plain {
     }
 
     fn sync_time(world: &mut World<Self>, id: MemberId) -> Option<Duration> {
-        world.timing.as_ref().is_none_or(|timing| !timing.hung.contains_key(&id)).then_some(Duration::ZERO)
+        let Some(timing) = &world.timing else { return Some(Duration::ZERO) };
+        let time = timing.disks.get(&id).filter(|_| timing.syncs_take_time).copied();
+        (!timing.hung.contains_key(&id)).then_some(time.unwrap_or_default())
     }
 
     /// Without sizes, so that a story decides when the leader hears of a change in one.

@@ -16,6 +16,8 @@ use super::{Plain, millis};
 pub struct Timing {
     /// Added to the millisecond that a sync takes.
     pub disks: BTreeMap<MemberId, Duration>,
+    /// Whether those syncs hold up replication, and are not only reported.
+    pub syncs_take_time: bool,
     /// Since when the sync of each of these members has been running. It never ends.
     pub hung: BTreeMap<MemberId, Time>,
     /// Added to every round trip with the member.
