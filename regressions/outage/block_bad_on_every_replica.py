@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """`ebb recover` must be able to give up a block that is bad on every replica, so that the cluster converges again.
 
 A bit flips in the same key on all three replicas. After the documented recovery the cluster must converge, with every

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """One flipped bit must not lose a key of which two sound copies are only away for a while (D3, D14).
 
 Two of a shard's replicas are down, with their disks whole. A bit flips on the third, and clients write a little. The two stay

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf};
 
-use ebb_protocol::{ClusterId, EpochNumber, log::Position};
+use ebb_protocol::{ClusterId, EpochNumber, log::Position, store::Ranks};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -286,6 +286,9 @@ pub struct ShownShard {
     pub active: Option<EpochNumber>,
     pub position: Position,
     pub has_holes: bool,
+    /// Where it gives up the keys that no copy can read.
+    #[serde(default)]
+    pub lost: Ranks,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

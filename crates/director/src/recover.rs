@@ -124,8 +124,11 @@ pub(crate) fn impasses(view: View) -> Result<Impasses, Refusal> {
     }
     let impasse = |situation: Situation| {
         let holders = view.map.members.iter().filter(|(_, it)| it.held.contains(&situation.record.id));
+        let reason = situation.impasse();
+        let is_damaged = situation.active().is_some_and(|epoch| situation.is_best_left(epoch.primary));
         Some(Impasse {
-            reason: situation.impasse()?,
+            is_only_damaged: reason.is_none(),
+            reason: reason.or(is_damaged.then(|| "every current copy is damaged".into()))?,
             record: situation.record.clone(),
             once_held: (view.map.epoch_floor == 0).then(|| holders.map(|(id, _)| *id).collect()),
         })

@@ -70,11 +70,7 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
             concerned.first().map(|member| format!("ebb logs {}", world.name(member.id)))
         }
         Hindrance::SoleWitness => Some(format!("ebb recover {name} --dry-run")),
-        // The log names the file.
-        Hindrance::Damaged => revive(world, &down).or_else(|| {
-            let holder = concerned.iter().find(|member| member.is_up())?;
-            Some(format!("ebb logs {}", world.name(holder.id)))
-        }),
+        Hindrance::Damaged => revive(world, &down).or_else(|| Some(format!("ebb recover {name} --dry-run"))),
         Hindrance::TooFewZones => revive(world, &down).or_else(|| Some("ebb get hosts".into())),
         Hindrance::NoRoom => {
             text += "; raise volumeSize, add members or free disk space";

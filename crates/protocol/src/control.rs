@@ -14,7 +14,9 @@ use crate::capacity::DiskSpace;
 use crate::copy::{CopyReport, PaceOrder};
 use crate::log::Position;
 use crate::map::{Activation, GatewayAddress, MapUpdate};
+use crate::recovery::Decision;
 use crate::sharding::{Depth, Sharding};
+use crate::store::Ranks;
 use crate::waits::{Sidelined, Waits};
 use crate::{BootId, DiskId, EpochNumber, MemberConfig, MemberId, ShardId};
 
@@ -209,6 +211,12 @@ pub enum Order {
     VolumeSize(u64),
     /// Only to be kept, and given back at each registration.
     Sidelined(Option<Sidelined>),
+    /// To a recovery's source, ahead of its decision: among these ranks, it may give up the keys that no holder can read.
+    Salvage {
+        shard: ShardId,
+        decision: Decision,
+        lost: Ranks,
+    },
     /// To a replica that the primary of this proposed epoch can't reach. It refuses older epochs from then on.
     Seal {
         shard: ShardId,

@@ -7,6 +7,7 @@
 //! epoch that it is asked to follow, that its copy is from before a recovery, and must be set aside and not destroyed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ use crate::admin::{MemberSpec, Standing};
 use crate::log::{LogShape, Position};
 use crate::map::ShardRecord;
 use crate::sharding::Sharding;
-use crate::store::Store;
+use crate::store::{Ranks, Store};
 use crate::{DiskId, EpochNumber, MemberId, ShardId};
 
 /// The folder, in a volume and in a host's folder, for copies that a recovery passed over. Only a person empties it.
@@ -57,6 +58,8 @@ pub struct Held {
     pub full: bool,
     /// Some of the files can't be read.
     pub has_holes: bool,
+    /// Where, as far as that is known.
+    pub holes: Ranks,
 }
 
 impl Survey {
@@ -64,7 +67,8 @@ impl Survey {
         let copy = |shard| {
             let state = store.state(shard);
             let (log, has_holes) = (readable_log(store, shard), store.has_holes(shard));
-            (shard, Held { log, committed: state.committed, full: !state.log_only, has_holes })
+            let holes = store.holes(shard).into_iter().collect();
+            (shard, Held { log, committed: state.committed, full: !state.log_only, has_holes, holes })
         };
         let copies = store.shards().into_iter().map(copy).collect();
         Self { has_leader: false, disk: store.disk_id(), sharding: store.sharding(), copies }
@@ -84,6 +88,11 @@ pub fn readable_log(store: &impl Store, shard: ShardId) -> LogShape {
     log
 }
 
+/// From where a replica with the log `own` can take `other`, without replacing an entry that it has `committed`.
+pub fn catch_up_from(own: &LogShape, committed: u64, other: &LogShape) -> Option<Position> {
+    own.meeting_point(other).filter(|meeting| meeting.index >= committed)
+}
+
 /// The leader's account of the shards that can't go on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Impasses {
@@ -99,6 +108,8 @@ pub struct Impasse {
     pub record: ShardRecord,
     /// Members appear as `{member:ID}`.
     pub reason: String,
+    /// It serves, and needs a person only if some keys can be read nowhere.
+    pub is_only_damaged: bool,
     /// Those of [`Impasses::members`] that ever held it. `None` once the quorum has been restarted by force.
     pub once_held: Option<BTreeSet<MemberId>>,
 }
@@ -120,6 +131,8 @@ pub struct Ruling {
     pub decision: Decision,
     /// Those whose logs carry the source on to the position.
     pub via: Vec<MemberId>,
+    /// Where the source may give up the keys that no holder can read.
+    pub lost: Ranks,
 }
 
 /// The furthest that a shard can be rebuilt.
@@ -135,6 +148,14 @@ pub struct BestCopy {
 impl BestCopy {
     pub fn decision(&self) -> Decision {
         Decision { source: self.source, position: self.log.last() }
+    }
+
+    /// The holes that the source shares with every copy that can catch up with it.
+    pub fn unreadable(&self, copies: &[(MemberId, &Held)], ranks: Range<u64>) -> Ranks {
+        let connects = |copy: &Held| catch_up_from(&copy.log, copy.committed, &self.log).is_some();
+        let helpers = copies.iter().filter(|(_, copy)| copy.full && connects(copy));
+        let all = Ranks::from_iter(self.has_holes.then_some(ranks));
+        helpers.fold(all, |shared, (_, copy)| shared.shared_with(&copy.holes))
     }
 }
 
@@ -191,7 +212,7 @@ mod tests {
     }
 
     fn copy(full: bool, base: Position, ends: &[Position]) -> Held {
-        Held { log: LogShape { base, ends: ends.into() }, committed: base.index, full, has_holes: false }
+        Held { log: LogShape { base, ends: ends.into() }, committed: base.index, full, ..Held::default() }
     }
 
     fn best(copies: &[Held]) -> (Option<u32>, Vec<u32>, Position) {

@@ -199,7 +199,7 @@ pub trait Store {
     }
     /// Keeps another replica's layer, and fills the hole once the layers leave out no entry.
     fn add_layer(&mut self, _shard: ShardId, _layer: Layer) {}
-    /// The ranks at which [`Self::rows`] fails, as far as a second check has confirmed. They may overlap.
+    /// The ranks at which [`Self::rows`] fails, as far as that has lasted for a few seconds. They may overlap.
     fn holes(&self, shard: ShardId) -> Vec<Range<u64>>;
     /// The rows that [`Self::get`] can read, from a place in a hole up to that hole's end at most.
     fn rows_in_hole(&self, shard: ShardId, from: &Place, max_bytes: usize) -> Option<RowPage>;

@@ -67,7 +67,11 @@ impl Leader {
     pub fn open<S: Store, R>(local: &mut Local<S, R>, candidate: &Candidate) -> Self {
         let (term, epoch) = (candidate.term, candidate.proposal.epoch.clone());
         let log = local.log(term.shard);
-        assert!(log.last().epoch < term.epoch, "an epoch is opened once, after every epoch in the log");
+        // A salvage leaves an empty log that starts in this epoch.
+        assert!(
+            log.ends.last().is_none_or(|last| last.epoch < term.epoch),
+            "an epoch is opened once, after every epoch in the log"
+        );
         assert!(local.is_full(term.shard), "only a full replica leads");
         let inherited = candidate.old.as_ref().and_then(|old| {
             Some(Position { epoch: old.epoch.number, index: log.last_index_up_to(old.epoch.number)? })

@@ -37,6 +37,7 @@ mod proof;
 mod receipts;
 mod requests;
 mod routing;
+mod salvage;
 mod sending;
 mod shard;
 mod split;

@@ -1,16 +1,25 @@
-//! A primary fills the holes in its tree with rows from the other replicas.
+//! A primary fills the holes in its tree with rows from the shard's other holders.
 //!
 //! A replica with holes usually gives up the lead, and takes a copy from a sound one. It leads only if none is sound,
 //! and then the others, whose holes are most likely elsewhere, have what it lacks. Once it is whole they copy from it.
+//!
+//! Former holders are asked too. Their rows are old, which will do if the bad run is older still. Otherwise they must
+//! catch up first, and the primary's log may not reach back to them. So they take committed entries from any holder.
+//!
+//! Committed entries are one history only between two recoveries. So nobody gives rows or entries across an era.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ebb_protocol::store::{Place, Store};
-use ebb_protocol::{MemberId, Time};
+use ebb_protocol::log::{Entry, LogShape, Position};
+use ebb_protocol::map::ShardRecord;
+use ebb_protocol::recovery::{catch_up_from, next_era};
+use ebb_protocol::store::{Place, Store, SyncId};
+use ebb_protocol::{EpochNumber, MemberId, Time};
 
 use crate::leader::Leader;
 use crate::local::{Local, Term};
-use crate::message::{Answer, Ask, BATCH_BYTES};
+use crate::message::{Answer, Ask, BATCH_BYTES, Hole};
 use crate::timing;
 
 /// A mend writes the whole shard again, which is wasted if the error passes or a sound replica takes over.
@@ -22,7 +31,7 @@ const LASTING: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(crate) struct Mending {
     has_holes_since: Option<Time>,
-    asked: Option<(Place, Time)>,
+    asking: Asking,
 }
 
 impl Mending {
@@ -30,30 +39,134 @@ impl Mending {
         self.has_holes_since.is_some_and(|since| local.since(since) >= LASTING)
     }
 
-    pub fn advance<S: Store, R>(&mut self, local: &mut Local<S, R>, leader: &Leader) {
-        let (term, me) = (leader.term, local.me);
-        if !local.store.has_holes(term.shard) {
+    pub fn advance<S: Store, R>(&mut self, local: &mut Local<S, R>, leader: &Leader, record: &ShardRecord) {
+        let shard = leader.term.shard;
+        if !local.store.has_holes(shard) {
             *self = Self::default();
             return;
         }
-        if local.since(*self.has_holes_since.get_or_insert(local.now)) < PATIENCE {
-            return;
-        }
-        let Some(from) = local.store.mend(term.shard) else { return };
-        if self.asked.as_ref().is_none_or(|(asked, at)| *asked != from || local.since(*at) > timing::RESEND) {
-            for replica in leader.epoch.replicas.iter().filter(|replica| replica.member != me) {
-                local.ask(replica.member, term, Ask::Rows { from: from.clone() });
-            }
-            self.asked = Some((from, local.now));
+        if local.since(*self.has_holes_since.get_or_insert(local.now)) >= PATIENCE
+            && let Some(from) = local.store.mend(shard)
+        {
+            self.asking.ask(local, leader.term, record, &from, false);
         }
     }
 }
 
-pub(crate) fn give_rows<S: Store, R>(local: &mut Local<S, R>, to: MemberId, term: Term, from: &Place) {
-    if let Ok(page) = local.store.rows(term.shard, from, BATCH_BYTES) {
-        return local.answer(to, term, Answer::Rows(page));
+/// The last request for rows.
+#[derive(Default)]
+pub(crate) struct Asking(Option<(Place, Time)>);
+
+impl Asking {
+    pub fn ask<S: Store, R>(
+        &mut self,
+        local: &mut Local<S, R>,
+        term: Term,
+        record: &ShardRecord,
+        from: &Place,
+        is_salvage: bool,
+    ) {
+        if self.0.as_ref().is_some_and(|(asked, at)| asked == from && local.since(*at) <= timing::RESEND) {
+            return;
+        }
+        self.0 = Some((from.clone(), local.now));
+        let (log, committed) = (local.log(term.shard).clone(), local.committed(term.shard));
+        let hole = Hole { from: from.clone(), log, committed, is_salvage };
+        for member in other_holders(local, record) {
+            local.ask(member, term, Ask::Rows(Box::new(hole.clone())));
+        }
     }
-    for layer in local.store.layers(term.shard, from, BATCH_BYTES) {
-        local.answer(to, term, Answer::Layer(Box::new(layer)));
+}
+
+fn other_holders<S, R>(local: &Local<S, R>, record: &ShardRecord) -> BTreeSet<MemberId> {
+    let epochs = record.active.iter().map(|it| &it.epoch).chain(record.proposed.iter().map(|it| &it.epoch));
+    let replicas = epochs.flat_map(|epoch| &epoch.replicas).map(|replica| replica.member);
+    let is_up = |member: &MemberId| local.routing.peer(*member).is_some_and(|peer| peer.up);
+    replicas.chain(record.former.iter().copied()).filter(|member| *member != local.me).filter(is_up).collect()
+}
+
+/// The other holders' part.
+#[derive(Default)]
+pub(crate) struct Helping {
+    /// It has taken entries, and asks for more once they are synced.
+    syncing: Option<(SyncId, MemberId, Term, EpochNumber)>,
+}
+
+impl Helping {
+    pub fn give_rows<S: Store, R>(
+        &self,
+        local: &mut Local<S, R>,
+        record: &ShardRecord,
+        (primary, term): (MemberId, Term),
+        hole: &Hole,
+    ) {
+        let (shard, era) = (term.shard, next_era(hole.log.last().epoch));
+        let (committed, last) = (local.committed(shard), local.log(shard).last());
+        let has_tree = local.is_full(shard) && last != Position::default();
+        let is_behind = has_tree && committed < hole.committed;
+        let connects = catch_up_from(local.log(shard), committed, &hole.log).is_some();
+        if is_behind && self.syncing.is_none() {
+            let sources = if connects { [primary].into() } else { other_holders(local, record) };
+            sources.into_iter().for_each(|source| ask_for_entries(local, source, term, era));
+        }
+        let mut in_hole = None;
+        if has_tree && (connects || next_era(last.epoch) == era) {
+            if let Ok(page) = local.store.rows(shard, &hole.from, BATCH_BYTES) {
+                local.answer(primary, term, Answer::Rows(page));
+            } else {
+                for layer in local.store.layers(shard, &hole.from, BATCH_BYTES) {
+                    local.answer(primary, term, Answer::Layer(Box::new(layer)));
+                }
+                in_hole = hole.is_salvage.then(|| local.store.rows_in_hole(shard, &hole.from, BATCH_BYTES));
+            }
+        }
+        // One that is about to catch up may have more to give.
+        if hole.is_salvage && !(is_behind && connects) {
+            local.answer(primary, term, Answer::Rest { from: hole.from.clone(), page: in_hole.flatten() });
+        }
+    }
+
+    pub fn take_entries<S: Store, R>(
+        &mut self,
+        local: &mut Local<S, R>,
+        (source, term): (MemberId, Term),
+        (previous, era): (Position, EpochNumber),
+        entries: &[Entry],
+    ) {
+        let end = previous.index + entries.len() as u64;
+        if end > local.committed(term.shard) && local.adopt(term, previous, entries) {
+            local.store.commit(term.shard, end);
+            self.syncing = Some((local.store.pending_sync(), source, term, era));
+            // Only to be woken. No role has this epoch.
+            local.await_sync(Term { epoch: 0, ..term }, 0);
+        }
+    }
+
+    pub fn flush<S: Store, R>(&mut self, local: &mut Local<S, R>) {
+        if let Some((_, source, term, era)) = self.syncing.take_if(|(sync, ..)| *sync <= local.store.synced())
+        {
+            ask_for_entries(local, source, term, era);
+        }
+    }
+}
+
+fn ask_for_entries<S: Store, R>(local: &mut Local<S, R>, source: MemberId, term: Term, era: EpochNumber) {
+    let (log, committed) = (local.log(term.shard).clone(), local.committed(term.shard));
+    local.ask(source, term, Ask::Committed { log, committed, era });
+}
+
+pub(crate) fn give_entries<S: Store, R>(
+    local: &mut Local<S, R>,
+    (to, term): (MemberId, Term),
+    (their_log, their_committed): (&LogShape, u64),
+    era: EpochNumber,
+) {
+    let (log, committed) = (local.log(term.shard), local.committed(term.shard));
+    let has_more = next_era(log.last().epoch) == era && committed > their_committed;
+    let Some(meeting) = catch_up_from(their_log, their_committed, log).filter(|_| has_more) else { return };
+    let previous = log.position_at(meeting.index.min(committed)).expect("a log holds its commit point");
+    if let Ok(mut entries) = local.store.entries(term.shard, previous.index + 1, 8 * BATCH_BYTES) {
+        entries.retain(|entry| entry.position.index <= committed);
+        local.answer(to, term, Answer::Committed { previous, era, entries });
     }
 }

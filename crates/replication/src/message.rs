@@ -25,10 +25,12 @@ impl Message {
     pub fn bytes(&self) -> usize {
         let carried = match &self.body {
             Body::Ask(Ask::Append(Append { entries, .. }))
-            | Body::Answer(Answer::Fetched { entries, .. }) => {
+            | Body::Answer(Answer::Fetched { entries, .. } | Answer::Committed { entries, .. }) => {
                 entries.iter().map(|entry| size_of::<Entry>() + entry.size()).sum()
             }
-            Body::Answer(Answer::Rows(page)) => page.rows.iter().map(|(_, value)| value.len()).sum(),
+            Body::Answer(Answer::Rows(page) | Answer::Rest { page: Some(page), .. }) => {
+                page.rows.iter().map(|(_, value)| value.len()).sum()
+            }
             Body::Answer(Answer::Layer(it)) => it.page.rows.iter().map(|(_, value)| value.len()).sum(),
             _ => 0,
         };
@@ -56,9 +58,13 @@ pub(crate) enum Ask {
     Copy(CopyCall),
     /// To the old primary: this epoch serves already, escorted, and here is what it kept.
     HandOver(Activation),
-    /// For a hole in the primary's tree. A replica that can't read them either gives the layers that it can.
-    Rows {
-        from: Place,
+    /// A holder that can't read them either gives the layers that it can.
+    Rows(Box<Hole>),
+    /// The only one that isn't from a primary: a holder that is asked for rows catches up from any log of this era.
+    Committed {
+        log: LogShape,
+        committed: u64,
+        era: EpochNumber,
     },
     Vouch {
         nonce: u64,
@@ -78,9 +84,28 @@ pub(crate) enum Answer {
     Gap,
     Rows(RowPage),
     Layer(Box<Layer>),
+    /// Ends what a holder gives to a salvage at this place, with the rows that it can look up if it is in a hole too.
+    Rest {
+        from: Place,
+        page: Option<RowPage>,
+    },
+    Committed {
+        previous: Position,
+        era: EpochNumber,
+        entries: Vec<Entry>,
+    },
     Vouched {
         nonce: u64,
     },
+}
+
+/// Where a primary's tree can't be read, and how far that tree is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Hole {
+    pub from: Place,
+    pub log: LogShape,
+    pub committed: u64,
+    pub is_salvage: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

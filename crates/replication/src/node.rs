@@ -18,6 +18,7 @@ use crate::message::{Body, Message};
 use crate::receipts::Budget;
 use crate::requests::Request;
 use crate::routing::Routing;
+use crate::salvage::Salvage;
 use crate::sending::Verdict;
 use crate::shard::Shard;
 use crate::split::{self, Fence};
@@ -216,6 +217,9 @@ impl<S: Store, O: Operation> Node<S, O> {
             Order::Seal { shard, epoch } => self.shards.touch(shard).seal(&mut self.local, epoch),
             Order::Sealed { shard, epoch, member, witness } => {
                 self.shards.touch(shard).hear_witness(epoch, member, witness)
+            }
+            Order::Salvage { shard, decision, lost } => {
+                self.shards.touch(shard).permit(Salvage::new(decision, lost))
             }
             Order::Ping { round } => self.local.outputs.push(Output::Report(Report::Pong(self.pong(round)))),
             Order::Pace(pace) if pace.is_paused != self.local.is_paused => {

@@ -166,7 +166,7 @@ impl Receipts {
         let (mut rows, now) = (Vec::with_capacity(1), self.listened);
         let (list, mut stored) = self.open(store, shard, slot)?;
         let known = list.seat_of(session);
-        let seat = known.unwrap_or_else(|| list.seat_for(session));
+        let seat = known.map_or_else(|| list.seat_for(&mut stored, session), Ok)?;
         let cells = list.cells(&mut stored, seat)?;
         let is_answered = |cell: &Cell| cell.number < turn.oldest_open;
         if known.is_none() || (receipt.is_none() && cells.back().is_some_and(is_answered)) {
@@ -278,17 +278,18 @@ impl List {
     }
 
     /// A new seat, or one whose session is to leave.
-    fn seat_for(&mut self, newcomer: Session) -> usize {
+    fn seat_for<S: Store>(&mut self, stored: &mut Stored<S>, newcomer: Session) -> Result<usize, Damage> {
         let count = self.seats.len();
         let lowest = (0..count).min_by_key(|&seat| self.seats[seat].session).filter(|&seat| {
             let behind = newcomer.generation.saturating_sub(self.seats[seat].session.generation);
             count >= MOST_SESSIONS || (count >= SESSIONS && behind > UNUSED_SECONDS)
         });
-        lowest.unwrap_or_else(|| {
-            let cells = Some(VecDeque::new());
+        if lowest.is_none() {
+            // A list that `ebb recover` has given up leaves its cells behind, which must not pass for the newcomer's.
+            let cells = Some(stored.cells(count)?);
             self.seats.push(Seat { session: newcomer, is_bulky: false, heard: Time::ZERO, cells });
-            count
-        })
+        }
+        Ok(lowest.unwrap_or(count))
     }
 
     /// When the most silent session with bulky receipts was heard.

@@ -16,10 +16,11 @@ use crate::copying::{CopyRequest, Copying};
 use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::local::{Durable, Local, Term};
-use crate::mending::{self, Mending};
+use crate::mending::{self, Helping, Mending};
 use crate::message::{Answer, Ask, BATCH_BYTES};
 use crate::receipts::Budget;
 use crate::requests::{Request, Waiters, take_from};
+use crate::salvage::Salvage;
 use crate::sending::{self, Verdict};
 use crate::timing;
 
@@ -42,6 +43,8 @@ pub(crate) struct Shard<O: Operation> {
     /// The primary that last called for a copy, which wants to hear when it is in.
     copy_caller: Option<(MemberId, Term)>,
     mending: Mending,
+    helping: Helping,
+    salvage: Option<Box<Salvage>>,
     /// The coordinators may know of damage, from a report or a registration, and not that it has gone.
     was_damaged: bool,
     /// Requests that haven't run, in arrival order.
@@ -63,6 +66,8 @@ impl<O: Operation> Shard<O> {
             copying: Copying::new(id),
             copy_caller: None,
             mending: Mending::default(),
+            helping: Helping::default(),
+            salvage: None,
             was_damaged: false,
             held: VecDeque::new(),
             waiters: Waiters::new(),
@@ -290,10 +295,9 @@ impl<O: Operation> Shard<O> {
                 self.settle(local, activation, true);
                 local.routing.redirect(self.id, from);
             }
-            Ask::Rows { from: place } => {
-                if matches!(self.role, Role::Follower(_)) {
-                    mending::give_rows(local, from, term, &place);
-                }
+            Ask::Rows(hole) => self.helping.give_rows(local, &self.record, (from, term), &hole),
+            Ask::Committed { log, committed, era } => {
+                mending::give_entries(local, (from, term), (&log, committed), era)
             }
             Ask::Vouch { nonce, index } => {
                 if let Role::Follower(follower) = &self.role {
@@ -310,17 +314,24 @@ impl<O: Operation> Shard<O> {
         term: Term,
         answer: Answer,
     ) {
-        match &mut self.role {
-            Role::Candidate(candidate) if candidate.term == term => {
-                candidate.receive(local, from, boot, answer)
+        match (&mut self.role, answer) {
+            _ if term.epoch != self.promised => {}
+            (Role::Bystander | Role::Follower(_), Answer::Committed { previous, era, entries }) => {
+                self.helping.take_entries(local, (from, term), (previous, era), &entries)
             }
-            Role::Leader(leader) if leader.term == term => match answer {
-                Answer::Rows(page) => local.store.fill_hole(self.id, page),
-                Answer::Layer(layer) => local.store.add_layer(self.id, *layer),
-                answer => leader.receive(local, from, boot, answer),
-            },
-            _ => {}
+            (Role::Bystander | Role::Follower(_), _) => {}
+            (_, Answer::Rows(page)) => local.store.fill_hole(self.id, page),
+            (_, Answer::Layer(layer)) => local.store.add_layer(self.id, *layer),
+            (_, Answer::Rest { from: place, page }) => {
+                self.salvage.iter_mut().for_each(|salvage| salvage.take_rest(from, &place, page.clone()))
+            }
+            (Role::Candidate(candidate), answer) => candidate.receive(local, from, boot, answer),
+            (Role::Leader(leader), answer) => leader.receive(local, from, boot, answer),
         }
+    }
+
+    pub fn permit(&mut self, salvage: Salvage) {
+        self.salvage = Some(Box::new(salvage));
     }
 
     /// For a proposed primary that can reach this replica only through the coordinators.
@@ -452,7 +463,10 @@ impl<O: Operation> Shard<O> {
         }
         if let Role::Candidate(candidate) = &mut self.role
             && candidate.advance(local)
+            && self.salvage.as_mut().is_none_or(|salvage| salvage.advance(local, candidate, &self.record))
         {
+            // An epoch of an older map may open between the permission and its decision.
+            self.salvage.take_if(|_| candidate.proposal.decision().is_some());
             self.role = Role::Leader(Box::new(Leader::open(local, candidate)));
         }
         if let Role::Leader(leader) = &mut self.role
@@ -469,11 +483,12 @@ impl<O: Operation> Shard<O> {
         match &mut self.role {
             Role::Leader(leader) => {
                 leader.flush(local, &mut self.waiters);
-                self.mending.advance(local, leader);
+                self.mending.advance(local, leader, &self.record);
             }
             Role::Follower(follower) => follower.flush(local),
             Role::Bystander | Role::Candidate(_) => {}
         }
+        self.helping.flush(local);
         self.report(local);
     }
 
@@ -514,6 +529,11 @@ impl<O: Operation> Shard<O> {
     fn news<S: Store>(&self, local: &Local<S, O::Reply>) -> Vec<(Term, ShardNews)> {
         let mut of_role = Vec::new();
         match &self.role {
+            Role::Candidate(it)
+                if self.salvage.as_ref().is_some_and(|salvage| salvage.term == Some(it.term)) =>
+            {
+                of_role.push(ShardNews::Rebuilding)
+            }
             Role::Candidate(candidate) => of_role.extend(candidate.trouble(local)),
             Role::Leader(leader) => leader.news(local, &mut of_role),
             Role::Bystander | Role::Follower(_) => {}

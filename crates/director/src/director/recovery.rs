@@ -1,13 +1,14 @@
 //! Takes a person's decisions on shards that can't go on, and has them committed.
 
 use ebb_protocol::admin::{AdminReply, MemberSpec, Refusal};
+use ebb_protocol::control::Order;
 use ebb_protocol::recovery::Ruling;
 
 use super::Director;
 use crate::command::{Salvage, Step};
 use crate::map::named;
 use crate::situation::Situation;
-use crate::{ClusterMap, RequestId};
+use crate::{Action, ClusterMap, RequestId};
 
 impl Director {
     /// All or none. It is answered once it is committed, so that the next leader carries on with it.
@@ -24,8 +25,8 @@ impl Director {
             self.proposer.push(Step::Reinstate(needed));
             return Err(Refusal::Waiting(format!("{} is being called back", named(retired))));
         }
-        let mut shards = Vec::new();
-        for Ruling { shard, active, decision, via } in rulings {
+        let (mut shards, mut permissions) = (Vec::new(), Vec::new());
+        for Ruling { shard, active, decision, via, lost } in rulings {
             let mut givers = decision.source.iter().chain(&via);
             if let Some(absent) = givers.find(|member| !self.facts.roster.is_up(**member)) {
                 return Err(Refusal::Waiting(format!("{} can't reach the coordinators", named(*absent))));
@@ -37,7 +38,12 @@ impl Director {
             let mut holders = Vec::from_iter(situation.known.holders.keys().copied());
             holders.extend(via.iter().filter(|member| !situation.known.holders.contains_key(member)));
             shards.push((Salvage { shard, holders, epoch }, active, decision));
+            let source =
+                decision.source.filter(|_| !lost.is_empty()).and_then(|it| self.facts.roster.session(it));
+            let order = Order::Salvage { shard, decision, lost };
+            permissions.extend(source.map(|session| Action::Send { session: session.id, order }));
         }
+        self.actions.extend(permissions);
         for (Salvage { shard, .. }, _, decision) in &shards {
             tracing::warn!(%shard, ?decision, "recovering from the best copy left");
         }

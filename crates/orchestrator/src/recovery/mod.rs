@@ -111,6 +111,13 @@ impl Run<'_> {
         if has_time && !plan.away(&self.given_up).is_disjoint(&self.started) {
             return Ok(false);
         }
+        if plan.mending > 0 && self.began.elapsed() < SETTLE_WITHIN {
+            return Ok(false);
+        }
+        if plan.shards.is_empty() {
+            self.recovery.messages.extend(plan.remark_on_mending());
+            return Ok(true);
+        }
         plan.check(&self.given_up)?;
         if self.recovery.dry_run {
             if !has_leader {

@@ -5,6 +5,7 @@
 //! The command is also refused if it would lose more than its dry run showed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use ebb_api::words::{count, list};
 use ebb_api::{Error, Result, ShardAtRisk, Shown, ShownShard, Snapshot, Stage, Volume, split_member_name};
@@ -15,6 +16,8 @@ use ebb_protocol::log::Position;
 use ebb_protocol::map::{Replica, ShardRecord};
 use ebb_protocol::recovery::{BestCopy, Decision, Held, Impasse, Impasses, Ruling, Survey, best_copy};
 use ebb_protocol::sharding::Sharding;
+use ebb_protocol::slots::slot_of_rank;
+use ebb_protocol::store::Ranks;
 use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId};
 
 /// In `--give-up`, the members that a lost store can't name.
@@ -59,6 +62,8 @@ pub struct Plan<'a> {
     roster: BTreeMap<MemberId, MemberSpec>,
     sharding: Sharding,
     pub shards: Vec<ShardPlan>,
+    /// How many shards with no sound copy are left out, since no key is known to be unreadable on all.
+    pub mending: usize,
     /// They gave no answer, and may hold something newer.
     silent: BTreeSet<MemberId>,
     /// So may members that aren't on the roster.
@@ -69,6 +74,8 @@ pub struct Plan<'a> {
 pub struct ShardPlan {
     pub id: ShardId,
     pub best: BestCopy,
+    /// Where it gives up the keys that no copy can read.
+    pub lost: Ranks,
     impasse: Option<Impasse>,
     /// The end of each copy that was found.
     found: Vec<(MemberId, Position)>,
@@ -116,16 +123,22 @@ impl<'a> Plan<'a> {
         };
         let latest =
             last_map.filter(|map| map.records.len() == sharding.count() && has_every_commit(answers));
-        let shards = Vec::from_iter(stuck.into_iter().map(|(id, impasse)| {
+        let mut shards = Vec::from_iter(stuck.into_iter().map(|(id, impasse)| {
             let copy = |(member, answer): (&MemberId, &'a Answer)| -> Option<(MemberId, &Held)> {
                 Some((*member, answer.survey.copy_of(id, sharding)?))
             };
             let copies = Vec::from_iter(answers.iter().filter_map(copy));
             let found = copies.iter().map(|(member, copy)| (*member, copy.log.last())).collect();
-            let plan = ShardPlan { id, best: best_copy(&copies), impasse, found, is_whole: false };
+            let best = best_copy(&copies);
+            let lost = best.unreadable(&copies, sharding.ranks(id));
+            let plan = ShardPlan { id, best, lost, impasse, found, is_whole: false };
             let record = latest.and_then(|map| map.records.get(usize::from(id.0)));
             ShardPlan { is_whole: record.is_some_and(|record| plan.has_witness(record, answers)), ..plan }
         }));
+        let can_mend = |shard: &mut ShardPlan| {
+            shard.lost.is_empty() && shard.impasse.as_ref().is_some_and(|impasse| impasse.is_only_damaged)
+        };
+        let mending = shards.extract_if(.., can_mend).count();
         let matters = |member: &MemberId| {
             shards.iter().any(|shard| shard.may_be_newer_on(*member, on_map.contains(member)))
         };
@@ -134,7 +147,7 @@ impl<'a> Plan<'a> {
             answers.values().filter_map(|answer| answer.log.as_ref()).flat_map(|log| &log.voters);
         let is_store_old = voters.any(|voter| *voter >= cluster.state.next_member);
         let lacks_names = (is_adopted && has_gaps || is_store_old) && !has_leader;
-        Self { snapshot, answers, roster, sharding, shards, silent, lacks_names, has_leader }
+        Self { snapshot, answers, roster, sharding, shards, mending, silent, lacks_names, has_leader }
     }
 
     /// A forgotten host leaves the store with its last member, and only its tombstones stay.
@@ -213,6 +226,7 @@ impl<'a> Plan<'a> {
             active: shard.active(),
             position: shard.best.log.last(),
             has_holes: shard.best.has_holes,
+            lost: shard.lost.clone(),
         };
         Shown { cluster: self.snapshot.cluster.id, shards: self.shards.iter().map(shown).collect() }
     }
@@ -225,6 +239,7 @@ impl<'a> Plan<'a> {
                 then.active == shard.active()
                     && Decision { source: None, position: then.position }.is_reached_by(&shard.best.log)
                     && (then.has_holes || !shard.best.has_holes)
+                    && shard.lost.ranges().iter().all(|ranks| then.lost.cover(ranks))
             })
         };
         let worse = self.shards.iter().filter(|shard| !is_covered(shard)).count();
@@ -301,6 +316,7 @@ impl<'a> Plan<'a> {
             active: shard.active(),
             decision: shard.best.decision(),
             via: shard.best.via.clone(),
+            lost: shard.lost.clone(),
         };
         let needed = self.needed().iter().filter_map(|member| self.roster.get(member).cloned()).collect();
         AdminRequest::Recover { rulings: self.shards.iter().map(ruling).collect(), needed }
@@ -318,7 +334,12 @@ impl<'a> Plan<'a> {
                     format!("goes on from the copy on {source} and the logs on {logs}, at entry {entry}")
                 }
             };
-            if shard.best.has_holes {
+            if !shard.lost.is_empty() {
+                outcome += &format!(
+                    "; the keys that no replica can read, in slots {}, are deleted, and the damaged copies set aside",
+                    slots_in(&shard.lost)
+                );
+            } else if shard.best.has_holes {
                 outcome += "; that copy is damaged, and keys that no replica can read get an error";
             }
             let newer = Vec::from_iter(shard.newer());
@@ -346,6 +367,7 @@ impl<'a> Plan<'a> {
         let remarks = [
             about(&left_out, &|names| format!("no copy counts on {names}, which gave no answer")),
             self.remark_on_unknown(),
+            self.remark_on_mending(),
             about(&stopped, &|names| {
                 format!("retired and stopped: {names}; the command starts them, and uses any better copy there")
             }),
@@ -357,6 +379,11 @@ impl<'a> Plan<'a> {
             }),
         ];
         remarks.into_iter().flatten().collect()
+    }
+
+    pub fn remark_on_mending(&self) -> Option<String> {
+        let text = "with damage that can still be mended, or that may pass; run this again if `ebb status` goes on showing it";
+        (self.mending > 0).then(|| format!("left alone: {} {text}", count(self.mending, "shard")))
     }
 
     pub fn remark_on_unknown(&self) -> Option<String> {
@@ -441,6 +468,16 @@ fn has_every_commit(answers: &Answers) -> bool {
         let voters = || logs().filter(|log| log.lineage == best.lineage && best.voters.contains(&log.member));
         voters().count() >= best.voters.len().div_ceil(2) && voters().any(|log| log.suspects_old_disk)
     })
+}
+
+fn slots_in(ranks: &Ranks) -> String {
+    let slot = |rank| u64::from(slot_of_rank(rank).expect("it is a shard's"));
+    let slots = Ranks::from_iter(ranks.ranges().iter().map(|it| slot(it.start)..slot(it.end - 1) + 1));
+    let name = |slots: &Range<u64>| match slots.end - 1 {
+        last if last == slots.start => last.to_string(),
+        last => format!("{}-{last}", slots.start),
+    };
+    Vec::from_iter(slots.ranges().iter().map(name)).join(",")
 }
 
 pub fn inventory(snapshot: &Snapshot) -> Inventory {

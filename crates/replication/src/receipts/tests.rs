@@ -216,3 +216,15 @@ fn the_rows_of_the_first_format_are_read_and_swept() {
     let recalls = [of(9, 1), of(13, 5), of(80, 1)].map(|stamp| primary.recall(stamp));
     assert_eq!(recalls, [Recall::Forgotten { newest: 80 }, Recall::Unknown, Recall::Ran(reply(OK).unwrap())]);
 }
+
+#[test]
+fn the_cells_of_a_list_that_was_given_up_do_not_pass_for_a_newcomers() {
+    let mut primary = Primary::new();
+    (7..10).for_each(|number| _ = primary.run(stamp(1, number, 0), reply("old")));
+    let (position, loss) = (Position { epoch: 1, index: 4 }, Effect { key: page_key(9000, 0), value: None });
+    primary.store.append(SHARD, &[Entry::with_receipts(position, &[], None, &[loss])]);
+    primary.fail_over();
+    primary.run(stamp(2, 1, 0), reply("new"));
+    primary.fail_over();
+    assert_eq!(primary.recall(stamp(2, 8, 0)), Recall::Due);
+}

@@ -12,9 +12,9 @@ use ebb_protocol::map::{
     ActiveEpoch, CopyOrder, Epoch, Forced, MapUpdate, Peer, Proposal, Replica, ShardRecord,
 };
 use ebb_protocol::operation::{Keys, Operation, Outcome, Receipts, Session, Stamp, Turn};
-use ebb_protocol::recovery::next_era;
+use ebb_protocol::recovery::{Decision, next_era};
 use ebb_protocol::sharding::Sharding;
-use ebb_protocol::store::{Damage, ReplicaState, Store};
+use ebb_protocol::store::{Damage, Ranks, ReplicaState, Store};
 use ebb_protocol::{BootId, DiskId, MemberId, ShardId, Time};
 use ebb_replication::{Message, Node, Output, TICK, Ticket};
 use ebb_storage::{MemoryDisk, MemoryStore};
@@ -170,13 +170,17 @@ impl Cluster {
 
     /// The first member is the primary.
     pub fn propose(&mut self, members: &[u32]) {
+        self.propose_with(members, Forced::No);
+    }
+
+    fn propose_with(&mut self, members: &[u32], forced: Forced) {
         let replica = |member: &u32| {
             let (boot, node) = &self.nodes[member];
             Replica { member: MemberId(*member), boot: *boot, disk: node.store().disk_id(), full: false }
         };
         let replicas = members.iter().map(replica).collect();
         let epoch = Epoch { number: self.next(), primary: MemberId(members[0]), replicas };
-        self.record.proposed = Some(Proposal { epoch, forced: Forced::No });
+        self.record.proposed = Some(Proposal { epoch, forced });
         self.news.clear();
         self.publish();
     }
@@ -217,6 +221,17 @@ impl Cluster {
         (proposal.epoch.number, proposal.forced) = (number, Forced::From(Default::default()));
         self.publish();
         self.activate()
+    }
+
+    /// As `ebb recover` does when it gives up keys.
+    pub fn salvage(&mut self, members: &[u32], lost: Ranks) {
+        let position = self.state(members[0]).log.last();
+        let decision = Decision { source: Some(MemberId(members[0])), position };
+        self.node(members[0]).order(Order::Salvage { shard: SHARD, decision, lost });
+        self.counter = next_era(self.counter);
+        self.propose_with(members, Forced::From(decision));
+        self.wait_seconds(2);
+        assert!(self.activate());
     }
 
     pub fn order_copy(&mut self, to: u32, from: u32) {

@@ -23,6 +23,9 @@ use super::{DiskStore, backlog};
 /// Between these, a table waits for its next check a quarter of the time that it has been suspect.
 const RECHECK_GAPS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(60));
 
+/// Until then, an error that is about to pass must not be given up for good.
+const LASTING: Duration = Duration::from_secs(3);
+
 /// A table that fails gives its bad ranks.
 pub type Rechecked = Result<(), Vec<Range<u64>>>;
 
@@ -31,7 +34,7 @@ struct Suspect {
     since: Instant,
     /// `None` while it is being checked.
     next_check: Option<Instant>,
-    /// As the last check found them.
+    /// As the last check found them, once they have lasted.
     bad_ranks: Vec<Range<u64>>,
 }
 
@@ -161,7 +164,8 @@ impl DiskStore {
             }
         } else if let (Some(suspect), Err(bad_ranks)) = (self.suspects.0.get_mut(&number), checked) {
             let gap = (suspect.since.elapsed() / 4).clamp(RECHECK_GAPS.0, RECHECK_GAPS.1);
-            (suspect.next_check, suspect.bad_ranks) = (Some(Instant::now() + gap), bad_ranks);
+            suspect.next_check = Some(Instant::now() + gap);
+            suspect.bad_ranks = if suspect.since.elapsed() >= LASTING { bad_ranks } else { Vec::new() };
         }
     }
 }

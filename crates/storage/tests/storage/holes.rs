@@ -326,7 +326,7 @@ fn salvage(running: &mut Running) {
 #[test]
 fn a_salvage_loses_the_keys_that_gave_an_error_and_shows_no_older_value() {
     let keys = || (0..KEYS + 10).map(key).chain(["in memory".into()]);
-    for case in 0..7 {
+    let check = |case| {
         let home = Home::in_memory();
         let mut running = match case {
             0..3 => damaged_in_round(&home, case),
@@ -352,5 +352,6 @@ fn a_salvage_loses_the_keys_that_gave_an_error_and_shows_no_older_value() {
         for (key, before) in keys().zip(before) {
             assert_eq!(running.store.get(SHARD, key.as_bytes()), Ok(before.unwrap_or(None)), "{key}, {case}");
         }
-    }
+    };
+    std::thread::scope(|scope| (0..7).for_each(|case| drop(scope.spawn(move || check(case)))));
 }

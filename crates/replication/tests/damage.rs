@@ -1,0 +1,72 @@
+//! Holes that the epoch's own replicas can't fill.
+
+mod support;
+
+use ebb_protocol::operation::Outcome::Done;
+use ebb_protocol::slots::rank_of;
+use ebb_protocol::store::{Ranks, Store};
+use support::Op::{Bulk, Increment, Read};
+use support::{Cluster, SHARD};
+
+fn ranks_of(key: &[u8]) -> std::ops::Range<u64> {
+    rank_of(key)..rank_of(key) + 1
+}
+
+fn damage(cluster: &mut Cluster, member: u32, key: &[u8]) {
+    cluster.store(member).damage_ranks(SHARD, ranks_of(key));
+    cluster.store(member).scrub();
+}
+
+#[test]
+fn a_former_holder_catches_up_from_a_stand_in_and_mends_a_later_copy() {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    cluster.cut_off.extend([2, 3]);
+    assert!(cluster.change_epoch(&[1, 4, 5]));
+    cluster.ask(1, Bulk(1));
+    damage(&mut cluster, 1, b"counter");
+    cluster.order_copy(6, 1);
+    cluster.wait_seconds(1);
+    cluster.restart_empty(1);
+    assert!(cluster.change_epoch(&[6, 4, 5]));
+    assert!(cluster.state(6).log.base > cluster.state(2).log.last());
+
+    cluster.reconnect_all();
+    cluster.wait_seconds(3);
+    assert_eq!(cluster.ask(6, Read), Some(Done(1)));
+}
+
+/// The counter is bad on all three, and the other key on all but member 3.
+fn bad_everywhere() -> Cluster {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    cluster.ask(1, Bulk(1));
+    cluster.wait_seconds(1);
+    (1..=3).for_each(|member| damage(&mut cluster, member, b"counter"));
+    (1..=2).for_each(|member| damage(&mut cluster, member, b"bulk"));
+    cluster
+}
+
+#[test]
+fn a_recovery_gives_up_only_what_nobody_can_read_and_no_copy_brings_it_back() {
+    let mut cluster = bad_everywhere();
+    cluster.salvage(&[1, 4, 5], Ranks::from_iter(Some(ranks_of(b"counter"))));
+    assert_eq!(cluster.ask(1, Read), Some(Done(0)));
+    assert_eq!(cluster.store(1).get(SHARD, b"bulk"), Ok(Some(vec![0].into())));
+
+    let everywhere = (0, Default::default())..(u64::MAX, Default::default());
+    cluster.store(2).undo_damage(&everywhere);
+    cluster.order_copy(2, 1);
+    cluster.wait_seconds(1);
+    assert!(cluster.change_epoch(&[2, 1, 4]));
+    assert_eq!(cluster.ask(2, Read), Some(Done(0)));
+    assert!([1, 2].iter().all(|&member| cluster.store(member).set_aside.len() == 1));
+}
+
+#[test]
+fn a_recovery_gives_up_nothing_if_more_is_unreadable_than_was_shown() {
+    let mut cluster = bad_everywhere();
+    damage(&mut cluster, 3, b"bulk");
+    cluster.salvage(&[1, 2, 3], Ranks::from_iter(Some(ranks_of(b"counter"))));
+    assert!([&b"counter"[..], b"bulk"].iter().all(|key| cluster.store(1).get(SHARD, key).is_err()));
+}
