@@ -122,7 +122,7 @@ impl Import {
             unsynced: Vec::new(),
             synced_at: Instant::now(),
         };
-        let newest = attempt.run(tables.iter().zip(held), &unchecked, offer.position.index);
+        let newest = attempt.run(tables.iter().zip(held), &unchecked);
         self.count_held(&parts);
         self.assemble(offer, newest?).map_err(|error| {
             parts.sound.clear();
@@ -209,9 +209,10 @@ impl Import {
                 run.tables.into_iter().map(link).collect::<io::Result<_>>()?,
                 run.shadow,
                 run.clip,
+                run.last_entry,
             ));
         }
-        match Run::new(newest.finish()?, offer.shadow) {
+        match Run::new(newest.finish()?, offer.shadow, Some(offer.position.index)) {
             Some(newest) => runs.insert(0, newest),
             None if runs.is_empty() => {}
             None => self.table_cache.volume.sync_folder()?,
@@ -240,14 +241,13 @@ impl Attempt<'_> {
         &mut self,
         tables: impl Iterator<Item = (&'t TableMeta, u64)>,
         unchecked: &[TableMeta],
-        last_entry: u64,
     ) -> Result<TableWriter> {
         let (import, stop) = (self.import, AtomicBool::new(false));
         std::thread::scope(|scope| {
             let check =
                 || std::thread::Builder::new().spawn_scoped(scope, || import.check_kept(unchecked, &stop));
             let checker = (!unchecked.is_empty()).then(check).transpose().map_err(here)?;
-            let received = self.receive_rows(last_entry).and_then(|rows| {
+            let received = self.receive_rows().and_then(|rows| {
                 let mut missing = tables.filter(|(table, held)| *held < table.bytes);
                 missing.try_for_each(|(table, held)| self.receive_table(table, held)).map(|()| rows)
             });
@@ -278,8 +278,8 @@ impl Attempt<'_> {
         Ok(admitted.clamp(1, most))
     }
 
-    fn receive_rows(&mut self, last_entry: u64) -> Result<TableWriter> {
-        let mut writer = TableWriter::new(&self.import.table_cache).up_to_entry(Some(last_entry));
+    fn receive_rows(&mut self) -> Result<TableWriter> {
+        let mut writer = TableWriter::new(&self.import.table_cache);
         let mut last = None;
         loop {
             let chunk: RowChunk = block::read(self.stream).map_err(at_source)?;

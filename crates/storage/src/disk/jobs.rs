@@ -101,7 +101,7 @@ pub enum Report {
     Scrubbed(Vec<BadTable>),
     LogScrubbed(u64, std::io::Result<u64>),
     ReadBack(Findings),
-    /// Suspect tables, and whether each is sound now.
+    /// By the suspect tables' numbers.
     Rechecked(Vec<(u64, Rechecked)>),
     /// A mend waits for the rows from this place on.
     ReachedHole(Subject, Place),
@@ -208,19 +208,16 @@ impl Jobs {
                 give_way();
             }
             let sources = runs.iter().map(|run| counted(run.all_rows(), &merged_bytes));
-            let merged = Writer { boundary, ..writer }.write(
-                subject.own(newest_rows(sources.collect())),
-                is_oldest,
-                runs[0].last_entry(),
-            );
+            let merged =
+                Writer { boundary, ..writer }.write(subject.own(newest_rows(sources.collect())), is_oldest);
             let output = merged.map(|tables| {
-                let mut run = Run::new(tables, Shadow::default())?;
+                let mut run = Run::new(tables, Shadow::default(), runs[0].last_entry)?;
                 if !is_oldest {
                     run.shadow = Shadow::after_merge(&runs, &run);
                 }
                 Some(run)
             });
-            Report::Merged(subject, runs.iter().map(Run::id).collect(), output)
+            Report::Merged(subject, runs.iter().map(|run| run.id).collect(), output)
         });
     }
 
@@ -232,18 +229,14 @@ impl Jobs {
                 give_way();
             }
             let trimmed = run.tables_to_trim().into_iter().map(|(table, is_shared)| match is_shared {
-                true => writer.write(
-                    subject.own(counted(Box::new(table.all_rows()), &trimmed_bytes)),
-                    false,
-                    run.last_entry(),
-                ),
+                true => writer.write(subject.own(counted(Box::new(table.all_rows()), &trimmed_bytes)), false),
                 false => Ok(vec![table.clone()]),
             });
             let tables = trimmed.collect::<Result<Vec<_>, _>>();
             Report::Merged(
                 subject,
-                vec![run.id()],
-                tables.map(|tables| Run::new(tables.concat(), run.shadow)),
+                vec![run.id],
+                tables.map(|tables| Run::new(tables.concat(), run.shadow, run.last_entry)),
             )
         });
     }
@@ -278,8 +271,14 @@ impl Jobs {
             let volume = &writer.table_cache.volume;
             // The disk may be failing this too, and then the next check tries again.
             let _ = tables.iter().try_for_each(|table| volume.note_suspicion(table.meta.number));
-            let check =
-                |table: &Arc<Table>| (table.meta.number, table.recheck().map_err(|_| table.bad_ranks()));
+            let check = |table: &Arc<Table>| {
+                let verdict = match table.recheck().map_err(|_| table.rebuild(&writer.table_cache)) {
+                    Ok(()) => Rechecked::Sound,
+                    Err(Some(tables)) => Rechecked::Rebuilt(tables),
+                    Err(None) => Rechecked::BadAt(table.bad_ranks()),
+                };
+                (table.meta.number, verdict)
+            };
             Report::Rechecked(tables.iter().map(check).collect())
         });
     }
@@ -340,23 +339,18 @@ impl Writer {
     fn flush(&self, subject: &Subject, input: FlushInput) -> Result<Flushed, Fault> {
         let FlushInput { memtables, applied, older_runs, spilled } = input;
         let shadow = Shadow::cast_by(&memtables, &older_runs);
-        let tables = self.write(
-            subject.own(newest_rows(memtable_rows(&memtables, 0))),
-            older_runs.is_empty(),
-            Some(applied),
-        )?;
-        let spills = self.write(spilled.into_iter().map(spill_row).map(Ok), false, None)?;
-        Ok(Flushed { run: Run::new(tables, shadow), spills })
+        let tables =
+            self.write(subject.own(newest_rows(memtable_rows(&memtables, 0))), older_runs.is_empty())?;
+        let spills = self.write(spilled.into_iter().map(spill_row).map(Ok), false)?;
+        Ok(Flushed { run: Run::new(tables, shadow, Some(applied)), spills })
     }
 
     fn write(
         &self,
         rows: impl Iterator<Item = Result<Row, BadTable>>,
         drop_deletions: bool,
-        last_entry: Option<u64>,
     ) -> Result<Vec<Arc<Table>>, Fault> {
-        let mut writer =
-            TableWriter::new(&self.table_cache).divided_at(self.boundary).up_to_entry(last_entry);
+        let mut writer = TableWriter::new(&self.table_cache).divided_at(self.boundary);
         for row in rows {
             let row = row.map_err(Fault::Input)?;
             if self.closing.load(Ordering::Relaxed) {

@@ -19,8 +19,8 @@ impl Tree {
         let layer = |runs: &[Run]| {
             let (is_first, below) = (start == 0, self.runs.get(start + runs.len()));
             start += runs.len() + 1;
-            let through = if is_first { self.applied } else { runs.first()?.last_entry()? };
-            let after = below.map_or(Some(0), Run::last_entry)?;
+            let through = if is_first { self.applied } else { runs.first()?.last_entry? };
+            let after = below.map_or(Some(0), |run| run.last_entry)?;
             let mut sources = memtable_rows(if is_first { &self.memtables } else { &[] }, from.0);
             sources.extend(runs.iter().map(|run| run.rows_from(from.0, &from.1)));
             let mut deleted = Vec::new();

@@ -59,7 +59,7 @@ impl Mender {
         reporter: &Reporter,
         is_closing: impl Fn() -> bool,
     ) -> Mended {
-        let mut writer = TableWriter::new(table_cache).up_to_entry(Some(self.tree.flushed));
+        let mut writer = TableWriter::new(table_cache);
         let mut next = Some((self.subject.ranks.start, Bytes::new()));
         while let Some(from) = next {
             let page = self.tree.rows(&from, self.subject.ranks.end, PAGE_BYTES).or_else(|bad| {
@@ -73,7 +73,11 @@ impl Mender {
             }
             next = page.next;
         }
-        Ok(Some(Run::new(writer.finish().map_err(Fault::Output)?, Shadow::default())))
+        Ok(Some(Run::new(
+            writer.finish().map_err(Fault::Output)?,
+            Shadow::default(),
+            Some(self.tree.flushed),
+        )))
     }
 }
 

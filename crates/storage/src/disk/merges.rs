@@ -112,7 +112,7 @@ impl DiskStore {
         }
         if tree.runs.len() > 1 {
             let (policy, space) = (self.housekeeping.merge_policy, tree.space());
-            let jitter = self.jitter(shard, tree.runs.last().map_or(0, Run::id));
+            let jitter = self.jitter(shard, tree.runs.last().map_or(0, |run| run.id));
             let priced_ratio = policy.priced_percent.map(|percent| percent as f64 / 100.0);
             let garbage_ratio = match self.housekeeping.kept_compact.contains(&shard) {
                 // Its writes may be refused, and an estimate that is too low would keep them so for good.
@@ -167,8 +167,7 @@ impl DiskStore {
     ) {
         let Some(replica) = self.unchanged(&subject) else { return };
         let runs = &mut replica.tree.runs;
-        let first =
-            runs.iter().position(|run| run.id() == inputs[0]).expect("runs stay while they are merged");
+        let first = runs.iter().position(|run| run.id == inputs[0]).expect("runs stay while they are merged");
         let inputs = first..first + inputs.len();
         let is_trim = inputs.len() == 1 && runs[first].clip.is_some();
         match merged {

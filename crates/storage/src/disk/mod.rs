@@ -25,6 +25,7 @@ mod open_tables;
 mod options;
 mod parts;
 mod read_back;
+mod rebuild;
 mod recovery;
 mod replica;
 mod replicas;

@@ -182,7 +182,10 @@ fn change(manifests: &mut BTreeMap<ShardId, Manifest>, record: Record) -> io::Re
             manifests.insert(shard, manifest);
         }
         Record::Repeat(..) | Record::Checkpoint(..) | Record::Split(_) => {}
-        Record::ManifestV1(..) | Record::CheckpointV1(..) => {
+        Record::ManifestV1(..)
+        | Record::CheckpointV1(..)
+        | Record::ManifestV2(..)
+        | Record::CheckpointV2(..) => {
             unreachable!("they are upgraded as they are read")
         }
     }

@@ -62,7 +62,7 @@ impl Replica {
         let runs = manifest
             .runs
             .into_iter()
-            .filter_map(|run| Run::clipped(tables(run.tables), run.shadow, run.clip))
+            .filter_map(|run| Run::clipped(tables(run.tables), run.shadow, run.clip, run.last_entry))
             .collect();
         let mut replica = Self {
             treeless: manifest.state.log_only,

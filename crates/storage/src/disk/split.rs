@@ -73,7 +73,7 @@ impl Run {
             self.tables.iter().cloned().zip(spans).filter(|(_, span)| reaches_in(span)).unzip();
         let (start, end) = (spans.first()?.start, spans.last()?.end);
         let clip = (start < own.start || end > own.end).then(|| Clip { own: own.clone(), end });
-        let mut run = Self::clipped(tables, Shadow::default(), clip)?;
+        let mut run = Self::clipped(tables, Shadow::default(), clip, self.last_entry)?;
         let part = |whole| part_of(whole, run.bytes, self.bytes);
         run.shadow = Shadow { rows: part(self.shadow.rows), bytes: part(self.shadow.bytes) };
         Some(run)

@@ -26,8 +26,11 @@ const RECHECK_GAPS: (Duration, Duration) = (Duration::from_millis(250), Duration
 /// Until then, an error that is about to pass must not be given up for good.
 const LASTING: Duration = Duration::from_secs(3);
 
-/// A table that fails gives its bad ranks.
-pub type Rechecked = Result<(), Vec<Range<u64>>>;
+pub enum Rechecked {
+    Sound,
+    Rebuilt(Vec<Arc<Table>>),
+    BadAt(Vec<Range<u64>>),
+}
 
 struct Suspect {
     table: Weak<Table>,
@@ -156,13 +159,22 @@ impl DiskStore {
     }
 
     pub(super) fn finish_recheck(&mut self, number: u64, checked: Rechecked) {
-        if checked.is_ok() {
-            self.suspects.0.remove(&number);
-            self.table_cache.volume.clear_suspicion(number);
-            for shard in self.tell_users_of(number) {
-                tracing::info!(%shard, "table {number:016x} can be read again, and is sound");
+        let bad_ranks = match checked {
+            Rechecked::Sound => {
+                self.suspects.0.remove(&number);
+                self.table_cache.volume.clear_suspicion(number);
+                for shard in self.tell_users_of(number) {
+                    tracing::info!(%shard, "table {number:016x} can be read again, and is sound");
+                }
+                return;
             }
-        } else if let (Some(suspect), Err(bad_ranks)) = (self.suspects.0.get_mut(&number), checked) {
+            Rechecked::Rebuilt(tables) => {
+                self.replace_table(number, &tables);
+                Vec::new()
+            }
+            Rechecked::BadAt(ranks) => ranks,
+        };
+        if let Some(suspect) = self.suspects.0.get_mut(&number) {
             let gap = (suspect.since.elapsed() / 4).clamp(RECHECK_GAPS.0, RECHECK_GAPS.1);
             suspect.next_check = Some(Instant::now() + gap);
             suspect.bad_ranks = if suspect.since.elapsed() >= LASTING { bad_ranks } else { Vec::new() };

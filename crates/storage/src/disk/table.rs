@@ -2,8 +2,7 @@
 //!
 //! A table has uncompressed blocks with a checksum each, a two-level index and Bloom filters. A key is stored after
 //! its 8-byte big-endian rank (slot, then hash), which is the order of `SCAN`. A *spill file* is a table of encoded
-//! entries, ranked by index. The sequence number of a table's first row is the last entry in its run, or 0 if that isn't
-//! known, as in the tables of earlier releases.
+//! entries, ranked by index.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
@@ -378,7 +377,7 @@ fn ranked(rank: u64, key: &[u8]) -> Vec<u8> {
     [&rank.to_be_bytes(), key].concat()
 }
 
-fn to_row(item: InternalValue) -> Row {
+pub fn to_row(item: InternalValue) -> Row {
     let value = (!item.is_tombstone()).then(|| item.value.into());
     let mut key = Bytes::from(item.key.user_key);
     Row { rank: bytes::Buf::get_u64(&mut key), key, value }
@@ -409,7 +408,6 @@ pub struct TableWriter {
     finished: Vec<Arc<Table>>,
     current: Option<Unfinished>,
     boundary: Option<u64>,
-    last_entry: Option<u64>,
     has_filled_a_table: bool,
 }
 
@@ -431,7 +429,6 @@ impl TableWriter {
             finished: Vec::new(),
             current: None,
             boundary: None,
-            last_entry: None,
             has_filled_a_table: false,
         }
     }
@@ -439,10 +436,6 @@ impl TableWriter {
     /// Starts a new table at this rank.
     pub fn divided_at(self, boundary: Option<u64>) -> Self {
         Self { boundary, ..self }
-    }
-
-    pub fn up_to_entry(self, last_entry: Option<u64>) -> Self {
-        Self { last_entry, ..self }
     }
 
     pub fn push(&mut self, row: Row) -> io::Result<()> {
@@ -460,8 +453,6 @@ impl TableWriter {
         if row.value.as_ref().is_some_and(|value| value.len() >= LARGE_VALUE_BYTES) {
             self.current = self.current.take().map(Unfinished::end_block).transpose()?;
         }
-        // Which run a row is in decides its age, so no read depends on this.
-        let sequence = self.last_entry.filter(|_| self.current.is_none()).unwrap_or(0);
         let open = match &mut self.current {
             Some(open) => open,
             none => none.insert(Unfinished::start(&self.table_cache, &row, self.has_filled_a_table)?),
@@ -478,7 +469,7 @@ impl TableWriter {
         let value = row.value.unwrap_or_default();
         meta.bytes += (RANK_BYTES + row.key.len() + value.len()) as u64;
         open.last_rank = row.rank;
-        let item = InternalValue::from_components(ranked(row.rank, &row.key), value, sequence, kind);
+        let item = InternalValue::from_components(ranked(row.rank, &row.key), value, 0, kind);
         if let Some(previous) = open.held.replace(item) {
             open.writer.write(previous).map_err(to_io)?;
         }

@@ -26,29 +26,39 @@ pub struct RunMeta {
     pub tables: Vec<TableMeta>,
     pub shadow: Shadow,
     pub clip: Option<Clip>,
+    pub last_entry: Option<u64>,
 }
 
 /// One or more tables whose ranks don't overlap, in order.
 #[derive(Clone)]
 pub struct Run {
+    /// Names it to a merge.
+    pub id: u64,
     pub tables: Vec<Arc<Table>>,
     pub shadow: Shadow,
     pub clip: Option<Clip>,
+    /// It has the writes up to this entry, and newer runs have all later ones. Earlier releases didn't record it.
+    pub last_entry: Option<u64>,
     /// These three count only the shard's own part of the tables.
     pub bytes: u64,
     pub values: u64,
-    deletions: u64,
+    pub deletions: u64,
     pub merging: bool,
     /// A receiver may have part of it, so it isn't merged.
     pub held: bool,
 }
 
 impl Run {
-    pub fn new(tables: Vec<Arc<Table>>, shadow: Shadow) -> Option<Self> {
-        Self::clipped(tables, shadow, None)
+    pub fn new(tables: Vec<Arc<Table>>, shadow: Shadow, last_entry: Option<u64>) -> Option<Self> {
+        Self::clipped(tables, shadow, None, last_entry)
     }
 
-    pub fn clipped(tables: Vec<Arc<Table>>, shadow: Shadow, clip: Option<Clip>) -> Option<Self> {
+    pub fn clipped(
+        tables: Vec<Arc<Table>>,
+        shadow: Shadow,
+        clip: Option<Clip>,
+        last_entry: Option<u64>,
+    ) -> Option<Self> {
         let sum = |field: fn(&TableMeta) -> u64| {
             let shares = clip.iter().flat_map(|clip| clip.shares(&tables)).chain(std::iter::repeat(1.0));
             tables
@@ -59,7 +69,9 @@ impl Run {
         };
         let (bytes, deletions) = (sum(|meta| meta.bytes), sum(|meta| meta.deletions));
         let values = sum(|meta| meta.rows - meta.deletions);
-        (!tables.is_empty()).then_some(Self {
+        Some(Self {
+            id: tables.first()?.meta.number,
+            last_entry,
             tables,
             shadow,
             clip,
@@ -75,15 +87,12 @@ impl Run {
         Self { held, ..self }
     }
 
-    pub fn id(&self) -> u64 {
-        self.tables[0].meta.number
-    }
-
     pub fn meta(&self) -> RunMeta {
         RunMeta {
             tables: self.tables.iter().map(|table| table.meta).collect(),
             shadow: self.shadow,
             clip: self.clip.clone(),
+            last_entry: self.last_entry,
         }
     }
 
@@ -101,12 +110,6 @@ impl Run {
 
     pub fn rows_from<'a>(&'a self, rank: u64, key: &'a [u8]) -> Rows<'a> {
         Box::new(self.tables_from(rank).iter().flat_map(move |table| table.rows_from(rank, key)))
-    }
-
-    /// It has the writes up to this entry, and newer runs have all later ones.
-    pub fn last_entry(&self) -> Option<u64> {
-        let table = self.tables.iter().find_map(|table| table.open().ok())?;
-        Some(table.get_highest_seqno()).filter(|entry| *entry > 0)
     }
 
     /// The first is the one that could hold `rank`.

@@ -1,7 +1,7 @@
 //! A tree with a table that can't be read: what it still serves, what it never hides, and how it gets whole again.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use ebb_protocol::ShardId;
@@ -209,6 +209,10 @@ fn round_of_rows(round: u64) -> Vec<(String, Option<Bytes>)> {
 
 /// Has a run for each of three rounds, and a flipped bit in one of them.
 fn damaged_in_round(home: &Home, bad_round: u64) -> Running {
+    spoilt_in_round(home, bad_round, |table, offset| flip_bit(table, offset, 0))
+}
+
+fn spoilt_in_round(home: &Home, bad_round: u64, spoil: fn(&Path, usize)) -> Running {
     let mut running = home.open(LIMITS);
     running.store.hold_files(SHARD, true);
     for round in 0..3 {
@@ -221,7 +225,7 @@ fn damaged_in_round(home: &Home, bad_round: u64) -> Running {
     let wanted = format!(" round {bad_round}>");
     for table in home.files("table") {
         if let Some(offset) = memchr::memmem::find(&fs::read(&table).unwrap(), wanted.as_bytes()) {
-            flip_bit(&table, offset, 0);
+            spoil(&table, offset);
         }
     }
     let mut running = home.open(LIMITS);
@@ -232,9 +236,12 @@ fn damaged_in_round(home: &Home, bad_round: u64) -> Running {
 #[test]
 fn a_tree_is_mended_from_one_whose_hole_spans_the_same_keys_in_another_run() {
     let expected = std::collections::BTreeMap::from_iter((0..3).flat_map(round_of_rows));
-    for (mine, theirs) in itertools::iproduct!(0..3, 0..3) {
+    let spoilers: [fn(&Path, usize); 2] =
+        [|table, offset| flip_bit(table, offset, 0), |table, _| fs::remove_file(table).unwrap()];
+    for (mine, theirs, spoil) in itertools::iproduct!(0..3, 0..3, spoilers) {
         let (home, other_home) = (Home::in_memory(), Home::in_memory());
-        let (mut running, mut other) = (damaged_in_round(&home, mine), damaged_in_round(&other_home, theirs));
+        let (mut running, mut other) =
+            (spoilt_in_round(&home, mine, spoil), spoilt_in_round(&other_home, theirs, spoil));
         while let Some(from) = wanted(&mut running) {
             if let Ok(page) = other.store.rows(SHARD, &from, 1) {
                 running.store.fill_hole(SHARD, page);
@@ -354,4 +361,20 @@ fn a_salvage_loses_the_keys_that_gave_an_error_and_shows_no_older_value() {
         }
     };
     std::thread::scope(|scope| (0..7).for_each(|case| drop(scope.spawn(move || check(case)))));
+}
+
+#[test]
+fn a_table_whose_rows_are_sound_is_written_again_from_them() {
+    let expected = std::collections::BTreeMap::from_iter((0..3).flat_map(round_of_rows));
+    let flip_in_end = |table: &Path, _| flip_bit(table, table.metadata().unwrap().len() as usize - 200, 0);
+    for round in 0..3 {
+        let home = Home::in_memory();
+        let mut running = spoilt_in_round(&home, round, flip_in_end);
+        running.until(|store| !store.has_holes(SHARD) && store.synced() == store.pending_sync());
+        drop(running);
+        let mut running = home.open(LIMITS);
+        for (key, value) in &expected {
+            assert_eq!(running.store.get(SHARD, key.as_bytes()).as_ref(), Ok(value), "{key}, {round}");
+        }
+    }
 }

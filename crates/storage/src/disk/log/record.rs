@@ -6,6 +6,7 @@ use ebb_protocol::{DiskId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::shadow::Shadow;
+use crate::disk::split::Clip;
 use crate::disk::table::TableMeta;
 use crate::disk::tree::RunMeta;
 
@@ -31,10 +32,18 @@ impl Default for Manifest {
 
 /// As the first release wrote it, whose shards never split.
 type ManifestV1 = Manifest<(Vec<TableMeta>, Shadow)>;
+/// From before a run recorded its last entry.
+type ManifestV2 = Manifest<(Vec<TableMeta>, Shadow, Option<Clip>)>;
 
-fn upgrade(Manifest { state, flushed, runs, spills }: ManifestV1) -> Manifest {
-    let runs = runs.into_iter().map(|(tables, shadow)| RunMeta { tables, shadow, clip: None }).collect();
-    Manifest { state, flushed, runs, spills }
+fn upgrade_v1(Manifest { state, flushed, runs, spills }: ManifestV1) -> Manifest {
+    let runs = runs.into_iter().map(|(tables, shadow)| (tables, shadow, None)).collect();
+    upgrade_v2(Manifest { state, flushed, runs, spills })
+}
+
+fn upgrade_v2(Manifest { state, flushed, runs, spills }: ManifestV2) -> Manifest {
+    let mut newest = Some(flushed);
+    let run = |(tables, shadow, clip)| RunMeta { tables, shadow, clip, last_entry: newest.take() };
+    Manifest { state, flushed, runs: runs.into_iter().map(run).collect(), spills }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,14 +61,16 @@ pub enum Record<'a> {
     /// The contents of an entry again, so that an older segment can go.
     Repeat(ShardId, #[serde(serialize_with = "in_one_piece")] &'a [u8]),
     Commit(ShardId, u64),
-    /// [`decode`] gives these two in their present forms.
+    /// [`decode`] gives these four in their present forms.
     ManifestV1(ShardId, ManifestV1),
     CheckpointV1(DiskId, Vec<(ShardId, ManifestV1)>),
+    ManifestV2(ShardId, ManifestV2),
+    CheckpointV2(DiskId, Sharding, Vec<(ShardId, ManifestV2)>),
+    /// The manifests of the shards that it changes follow in the same frame.
+    Split(Sharding),
     Manifest(ShardId, Manifest),
     /// Ends the first frame of every segment, and stands for all the records before it.
     Checkpoint(DiskId, Sharding, Vec<(ShardId, Manifest)>),
-    /// The manifests of the shards that it changes follow in the same frame.
-    Split(Sharding),
 }
 
 fn in_one_piece<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -92,10 +103,15 @@ pub fn decode(mut bytes: &[u8]) -> impl Iterator<Item = postcard::Result<Record<
             let (record, rest) = postcard::take_from_bytes(unread)?;
             bytes = rest;
             Ok(match record {
-                Record::ManifestV1(shard, manifest) => Record::Manifest(shard, upgrade(manifest)),
+                Record::ManifestV1(shard, manifest) => Record::Manifest(shard, upgrade_v1(manifest)),
                 Record::CheckpointV1(disk, all) => {
-                    let all = all.into_iter().map(|(shard, manifest)| (shard, upgrade(manifest)));
+                    let all = all.into_iter().map(|(shard, manifest)| (shard, upgrade_v1(manifest)));
                     Record::Checkpoint(disk, Sharding::default(), all.collect())
+                }
+                Record::ManifestV2(shard, manifest) => Record::Manifest(shard, upgrade_v2(manifest)),
+                Record::CheckpointV2(disk, sharding, all) => {
+                    let all = all.into_iter().map(|(shard, manifest)| (shard, upgrade_v2(manifest)));
+                    Record::Checkpoint(disk, sharding, all.collect())
                 }
                 record => record,
             })
