@@ -82,7 +82,14 @@ fn other_holders<S, R>(local: &Local<S, R>, record: &ShardRecord) -> BTreeSet<Me
     let epochs = record.active.iter().map(|it| &it.epoch).chain(record.proposed.iter().map(|it| &it.epoch));
     let replicas = epochs.flat_map(|epoch| &epoch.replicas).map(|replica| replica.member);
     let is_up = |member: &MemberId| local.routing.peer(*member).is_some_and(|peer| peer.up);
-    replicas.chain(record.former.iter().copied()).filter(|member| *member != local.me).filter(is_up).collect()
+    // A leaver keeps its copies until its volume goes, which a hole holds up.
+    let leavers = local.routing.peers().filter(|peer| peer.leaving).map(|peer| peer.id);
+    replicas
+        .chain(record.former.iter().copied())
+        .chain(leavers)
+        .filter(|member| *member != local.me)
+        .filter(is_up)
+        .collect()
 }
 
 /// The other holders' part.
@@ -113,6 +120,9 @@ impl Helping {
         if has_tree && (connects || next_era(last.epoch) == era) {
             if let Ok(page) = local.store.rows(shard, &hole.from, BATCH_BYTES) {
                 local.answer(primary, term, Answer::Rows(page));
+                if !is_behind {
+                    return;
+                }
             } else {
                 for layer in local.store.layers(shard, &hole.from, BATCH_BYTES) {
                     local.answer(primary, term, Answer::Layer(Box::new(layer)));

@@ -112,8 +112,10 @@ impl Salvage {
         let next = pages().filter_map(|page| page.next.clone()).min();
         let mut rows = BTreeMap::from_iter(pages().flat_map(|page| page.rows.iter().cloned()));
         rows.retain(|place, _| next.as_ref().is_none_or(|next| place < next));
-        let end = next.as_ref().map_or(local.store.sharding().ranks(term.shard).end, end_rank);
+        // A store that has never split takes every shard to have all ranks.
+        let shard = local.routing.sharding().ranks(term.shard);
+        let ranks = from.0.max(shard.start)..next.as_ref().map_or(u64::MAX, end_rank).min(shard.end);
         let page = RowPage { index: own.index, from: from.clone(), rows: rows.into_iter().collect(), next };
-        self.permitted.cover(&(from.0..end)).then_some(page)
+        (ranks.is_empty() || self.permitted.cover(&ranks)).then_some(page)
     }
 }

@@ -42,12 +42,24 @@ pub fn damage(seed: u64) -> Result<Summary, Broken> {
     storm([&damage[..], &[Fault::Crash(Reach::Member), Fault::Split(SplitFault::Sudden)]].concat(), seed)
 }
 
+/// Damage on every replica, and disks that are emptied before it is mended.
+pub fn lasting_damage(seed: u64) -> Result<Summary, Broken> {
+    let damage = [DiskFault::DamagedEverywhere, DiskFault::DamagedTree, DiskFault::Empty].map(Fault::Disk);
+    let mut scenario = stormy([&damage[..], &[Fault::Crash(Reach::Member)]].concat(), seed);
+    scenario.conditions.loses_disks_freely = true;
+    verdict::catch(|| World::new(scenario).run())
+}
+
 fn storm(faults: Vec<Fault>, seed: u64) -> Result<Summary, Broken> {
+    verdict::catch(|| World::new(stormy(faults, seed)).run())
+}
+
+fn stormy(faults: Vec<Fault>, seed: u64) -> Scenario {
     let plot = Plot::Storm { faults, length: millis(8000), mean_gap: millis(1000), during_creation: false };
     let mut scenario = Scenario { plot, ..Scenario::random(seed) };
     scenario.conditions.client_gap = millis(30);
     scenario.conditions.loses_disks_freely = false;
-    verdict::catch(|| World::new(scenario).run())
+    scenario
 }
 
 fn faults_for(guard: Guard) -> Vec<Fault> {

@@ -14,9 +14,9 @@ use ebb_orchestrator::recovery::{Answer, Answers, GivenUp, Plan, QuorumRestart};
 use ebb_protocol::admin::{AdminRequest, Standing};
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::recovery::{Impasses, SETTLE_WITHIN, Survey};
-use ebb_protocol::slots::slot_of;
+use ebb_protocol::slots::{rank_of, slot_of};
 use ebb_protocol::store::{ReplicaState, Store};
-use ebb_protocol::{MemberId, ShardId, Time};
+use ebb_protocol::{MemberId, Time};
 use tracing::info;
 
 use crate::clients::Version;
@@ -62,8 +62,8 @@ pub struct Person {
     has_had_setback: bool,
     /// Members that were called back from `verified` or `destroyed`.
     pub recalled: Vec<MemberId>,
-    /// Shards whose best copy had holes.
-    damaged: Vec<ShardId>,
+    /// How often keys that no copy can read were to be given up.
+    pub salvages: usize,
 }
 
 impl Person {
@@ -149,7 +149,7 @@ impl World {
         faults.iter().any(puts_back)
     }
 
-    /// The latest version of a key that any whole copy on a running or paused member holds, or that such a copy can reach
+    /// The latest version of a key that any copy on a running or paused member can read, or that such a copy can reach
     /// through another member's log. Nothing older may be read after a recovery.
     fn best_left(&mut self, key: &Bytes) -> u64 {
         let sharding = self.checks.sharding;
@@ -162,12 +162,10 @@ impl World {
             self.members.iter_mut().filter(|(id, _)| counts(**id)).filter_map(|(_, it)| it.process.as_mut());
         let mut stores = Vec::from_iter(running.map(|process| process.node.store_mut()));
         let (mut count, mut reach) = (0, None);
-        for store in stores
-            .iter_mut()
-            .filter(|store| !store.state(shard_in(store)).log_only && !store.has_holes(shard_in(store)))
-        {
+        for store in &mut stores {
             let shard = shard_in(store);
-            count = count.max(Version::decode(store.get(shard, key).expect("it was scrubbed")).count);
+            let Ok(value) = store.get(shard, key) else { continue };
+            count = count.max(Version::decode(value).count);
             reach = reach.max(Some(store.state(shard).committed));
         }
         stores.sort_by_key(|store| store.state(shard_in(store)).log.base);
@@ -238,6 +236,15 @@ impl World {
         self.scrub();
         let answers = self.survey(&snapshot);
         let plan = Plan::new(&snapshot, &answers, Some(impasses));
+        let lost = Vec::from_iter(plan.shards.iter().flat_map(|shard| shard.lost.ranges()));
+        if !lost.is_empty() && !self.keeps_damage() {
+            info!("the bits flip back in {lost:?}");
+            for process in self.members.values_mut().filter_map(|member| member.process.as_mut()) {
+                let places = lost.iter().map(|ranks| (ranks.start, Bytes::new())..(ranks.end, Bytes::new()));
+                places.for_each(|places| process.node.store_mut().undo_damage(&places));
+            }
+            return;
+        }
         self.story.person.sources = plan.shards.iter().filter_map(|shard| shard.best.source).collect();
         if !std::mem::replace(&mut self.story.person.has_begun, true) && self.env.chance(0.4) {
             return self.silence_a_source();
@@ -262,19 +269,14 @@ impl World {
             return info!("`ebb recover` waits for retired members to start");
         }
         self.command(Command::KeepVolumes { cluster, members: plan.passed_over(), unknown: false });
-        self.story.person.damaged.extend(plan.shards.iter().filter(|it| it.best.has_holes).map(|it| it.id));
         self.take_stock();
+        let is_lost =
+            |key: &Bytes| plan.shards.iter().any(|it| it.lost.cover(&(rank_of(key)..rank_of(key) + 1)));
+        self.checks.history.left.retain(|key, _| !is_lost(key));
         info!("`ebb recover` shows {:?}", plan.rows());
         self.story.person.was_refused = false;
         self.ask_leader(plan.request());
         self.strike_a_source();
-    }
-
-    /// Whether every shard serves, and one does so from a copy that was shown as damaged and couldn't be mended.
-    pub fn serves_from_a_damaged_recovery(&self) -> bool {
-        let nodes = || self.members.values().filter_map(|member| Some(&member.awake()?.node));
-        let has_holes = |shard| nodes().any(|node| node.is_serving(shard) && node.store().has_holes(shard));
-        self.serves_every_shard() && self.story.person.damaged.iter().copied().any(has_holes)
     }
 
     pub fn serves_every_shard(&self) -> bool {

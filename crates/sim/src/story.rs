@@ -260,9 +260,13 @@ impl World {
                     self.story.deadline = now + RECOVERY_PATIENCE;
                     self.enter(Act::Recovery);
                 }
-                Err(why) if self.serves_from_a_damaged_recovery() => {
-                    info!("what no copy can read stays unreadable, as the person was told: {why}");
-                    self.enter(Act::Over);
+                // A fault may void the first permission.
+                Err(why) if self.story.person.salvages < 2 && self.has_lost_keys() => {
+                    info!("some keys can be read nowhere: {why}");
+                    self.story.person.salvages += 1;
+                    self.recover_quorum();
+                    self.story.deadline = now + RECOVERY_PATIENCE;
+                    self.enter(Act::Recovery);
                 }
                 Err(why) => fail(Promise::Convergence, why),
             },

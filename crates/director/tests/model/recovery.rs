@@ -36,7 +36,13 @@ fn plan(cluster: &mut Cluster) -> Vec<Ruling> {
             surveys.iter().filter_map(|(id, survey)| Some((*id, survey.copy_of(record.id, sharding)?)));
         let best = best_copy(&Vec::from_iter(copies));
         let active = record.active.map(|active| active.epoch.number);
-        Ruling { shard: record.id, active, decision: best.decision(), via: best.via }
+        Ruling {
+            shard: record.id,
+            active,
+            decision: best.decision(),
+            via: best.via,
+            lost: Default::default(),
+        }
     };
     shards.into_iter().map(ruling).collect()
 }

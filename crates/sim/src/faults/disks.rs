@@ -6,10 +6,12 @@
 //! disks at any time instead, and never put an old one back.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-use ebb_protocol::slots::rank_of;
-use ebb_protocol::store::Store;
+use ebb_protocol::map::ShardRecord;
+use ebb_protocol::slots::{first_rank, rank_of, slot_of};
+use ebb_protocol::store::{Place, Store};
 use ebb_protocol::{MemberId, Time};
 use ebb_storage::MemoryDisk;
 use rand::Rng;
@@ -61,22 +63,40 @@ impl World {
 
     /// Brings damage to light that the slow scrub hasn't come to yet.
     ///
-    /// A key that is damaged on every disk, former holders' too, gets errors for ever. So its bits, and no others, flip
-    /// back in the end, and it must then be as it was.
+    /// A key that is damaged on every disk, former holders' too, gets errors for ever. In half of the runs a person gives
+    /// it up. In the others its bits, and no others, flip back in the end, and it must then be as it was.
     pub fn scrub(&mut self) {
         let is_late = !self.story.is_stormy() && self.env.now > self.nemesis.repaired_at + millis(10_000);
-        let flips_back = is_late && self.nemesis.losses.may_be_stuck;
-        let mut lost = Vec::new();
-        for shard in self.checks.records.iter().map(|record| record.id).filter(|_| flips_back) {
-            let members = self.members.iter().filter(|(id, _)| !self.hosts[&self.env.hosts[id]].is_destroyed);
-            let disks = members.map(|(_, member)| member.durable_data());
-            let replicas = disks.map(|disk| (disk, self.checks.replica_with(shard, disk.sharding())));
-            lost.extend(MemoryDisk::bad_on_all(replicas, self.checks.sharding.ranks(shard)));
-        }
+        let lost =
+            if is_late && !self.keeps_damage() { self.bad_on_every_disk(|_, _| true) } else { Vec::new() };
         for process in self.members.values_mut().filter_map(|member| member.process.as_mut()) {
             lost.iter().for_each(|places| process.node.store_mut().undo_damage(places));
             process.node.store_mut().scrub();
         }
+    }
+
+    pub fn keeps_damage(&self) -> bool {
+        self.scenario.seed % 2 == 1
+    }
+
+    /// A copy that was left behind when the shard was last whole has no log to catch up from.
+    pub fn has_lost_keys(&self) -> bool {
+        !self
+            .bad_on_every_disk(|record, member| record.names(member) || record.former.contains(&member))
+            .is_empty()
+    }
+
+    /// Only a loss while the cluster wasn't whole can leave any.
+    fn bad_on_every_disk(&self, counts: fn(&ShardRecord, MemberId) -> bool) -> Vec<Range<Place>> {
+        let (mut lost, may_be_stuck) = (Vec::new(), self.nemesis.losses.may_be_stuck);
+        for record @ &ShardRecord { id: shard, .. } in self.checks.records.iter().filter(|_| may_be_stuck) {
+            let members = self.members.iter().filter(|(id, _)| !self.hosts[&self.env.hosts[id]].is_destroyed);
+            let disks =
+                members.filter(|(id, _)| counts(record, **id)).map(|(_, member)| member.durable_data());
+            let replicas = disks.map(|disk| (disk, self.checks.replica_with(shard, disk.sharding())));
+            lost.extend(MemoryDisk::bad_on_all(replicas, self.checks.sharding.ranks(shard)));
+        }
+        lost
     }
 
     /// Three full running replicas of each shard, and every voter running and caught up.
@@ -168,7 +188,9 @@ impl World {
     fn damage_everywhere(&mut self) {
         let Some((shard, _)) = self.env.pick(self.clients.keys.clone()) else { return };
         let (ranks, replicas) = (self.checks.sharding.ranks(shard), self.replicas_of(shard));
-        let mut cuts = Vec::from_iter(self.clients.keys.iter().map(|(_, key)| rank_of(key)));
+        // A key that is given up must take its twin with it.
+        let cut = |key| if self.keeps_damage() { first_rank(slot_of(key)) } else { rank_of(key) };
+        let mut cuts = Vec::from_iter(self.clients.keys.iter().map(|(_, key)| cut(key)));
         cuts.retain(|rank| ranks.contains(rank));
         cuts.extend([ranks.start, ranks.end]);
         cuts.sort_unstable();
