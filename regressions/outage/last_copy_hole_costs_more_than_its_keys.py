@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail: the bug is open.
 """A flipped bit in a shard's last copy must cost only the keys in its block. The shard must serve the others.
 
 Ordinary small keys are written, one bit flips in a value on one replica, and the two other replicas come back empty.

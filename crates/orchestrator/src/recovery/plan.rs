@@ -123,11 +123,14 @@ impl<'a> Plan<'a> {
         };
         let latest =
             last_map.filter(|map| map.records.len() == sharding.count() && has_every_commit(answers));
-        let mut shards = Vec::from_iter(stuck.into_iter().map(|(id, impasse)| {
+        let copies_of = |id| {
             let copy = |(member, answer): (&MemberId, &'a Answer)| -> Option<(MemberId, &Held)> {
                 Some((*member, answer.survey.copy_of(id, sharding)?))
             };
-            let copies = Vec::from_iter(answers.iter().filter_map(copy));
+            Vec::from_iter(answers.iter().filter_map(copy))
+        };
+        let mut shards = Vec::from_iter(stuck.into_iter().map(|(id, impasse)| {
+            let copies = copies_of(id);
             let found = copies.iter().map(|(member, copy)| (*member, copy.log.last())).collect();
             let best = best_copy(&copies);
             let lost = best.unreadable(&copies, sharding.ranks(id));
@@ -135,8 +138,13 @@ impl<'a> Plan<'a> {
             let record = latest.and_then(|map| map.records.get(usize::from(id.0)));
             ShardPlan { is_whole: record.is_some_and(|record| plan.has_witness(record, answers)), ..plan }
         }));
+        // Its primary asks only those that the record names. A recovery adds any other holder to them.
         let can_mend = |shard: &mut ShardPlan| {
-            shard.lost.is_empty() && shard.impasse.as_ref().is_some_and(|impasse| impasse.is_only_damaged)
+            let Some(Impasse { record, is_only_damaged: true, .. }) = &shard.impasse else { return false };
+            let mut copies = copies_of(shard.id);
+            copies.retain(|(member, _)| record.names(*member) || record.former.contains(member));
+            let best = best_copy(&copies);
+            best.source.is_some() && best.unreadable(&copies, sharding.ranks(shard.id)).is_empty()
         };
         let mending = shards.extract_if(.., can_mend).count();
         let matters = |member: &MemberId| {

@@ -158,6 +158,7 @@ impl World {
             DiskFault::HostDestroyed => self.destroy_host(member),
             DiskFault::DamagedEverywhere => self.damage_everywhere(),
             DiskFault::DamagedTree => {
+                let keeps_damage = self.keeps_damage();
                 let Some(process) = self.members.get_mut(&member).and_then(|it| it.process.as_mut()) else {
                     return;
                 };
@@ -165,7 +166,10 @@ impl World {
                 // Only files that have reached the disk can rot.
                 let on_disk =
                     store.shards().into_iter().filter(|&shard| store.disk().state(shard).committed > 0);
-                self.env.pick(on_disk).into_iter().for_each(|shard| store.damage(shard));
+                // A store that has never split takes a shard to have all ranks, but only its own flip back.
+                let own = self.checks.sharding.with_count(store.sharding().count());
+                let sharding = if keeps_damage { store.sharding() } else { own };
+                self.env.pick(on_disk).into_iter().for_each(|it| store.damage_ranks(it, sharding.ranks(it)));
             }
             _ => self.swap_disk(fault, member, length),
         }
