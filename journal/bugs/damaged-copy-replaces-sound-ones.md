@@ -10,9 +10,9 @@ gave `ERR` for good.
 **Fix.** The log has no cap while a shard has a former holder and only one full replica. That goes by the map and not by known damage, since a bad block may be found long after the log has
 gone. A replica with holes also keeps a spill file that failed a read. A copy with holes replaces a tree only if `ebb recover` has given that tree up.
 
-**Cost.** The last copy's log grows as its stand-ins' logs do, until a second sound copy exists. If a block is bad on every disk, that is never.
+**Cost.** The last copy's log grows as its stand-ins' logs do, until a second sound copy exists. If a block is bad on every disk, that is until `ebb recover` gives it up.
 
-**Left open.** If two full replicas have the same key damaged, and the log passed its cap before either knew, the third's sound tree is kept but can't be used: nothing says which keys changed since.
+**Later.** A holder that the log has left behind is in [sound-holders-cannot-catch-up-from-a-holed-copy.md](sound-holders-cannot-catch-up-from-a-holed-copy.md).
 
 **Tests.** `the_last_copy_keeps_its_log_for_former_holders_before_it_knows_of_a_hole` and `a_copy_with_holes_replaces_no_sound_tree_however_old` in `crates/replication/tests/stories.rs`, and
 `regressions/loss/damaged_copy_replaces_sound_ones.py`.

@@ -9,9 +9,9 @@ Found by an independent test of the fix for damaged tables, by a model.
 **Fix.** Each table now says which entry its run ends with. A replica that has no whole page gives the layers above and below its bad runs, and the primary stacks layers from any replicas until
 they cover every entry. Mending key by key wouldn't do: nothing lists a bad block's keys, so a key that is bad everywhere would have become nil.
 
-**Cost.** The entry is the sequence number of a table's first row, which was 0, so old tables open as they are. The peers have one more message.
+**Cost.** The entry is now [in the manifest](unopenable-tables-block-the-mend.md). The peers have one more message.
 
-**Left open.** A table of an earlier release, or a run none of whose tables can be opened, doesn't say where it ends, so no layer starts or ends there. If bad blocks on all replicas overlap both in
+**Left open.** An older run of an earlier release doesn't say where it ends, so no layer starts or ends there. If bad blocks on all replicas overlap both in
 keys and in entries, a key may be bad on all, and the hole stays. The simulator's store has no runs, so it doesn't reach this code.
 
 **Tests.** `a_tree_is_mended_from_one_whose_hole_spans_the_same_keys_in_another_run` in `crates/storage/tests/storage/holes.rs`, and `regressions/loss/holes_in_different_tables.py`.

@@ -15,8 +15,7 @@ gets an error, which for a write is kept in its receipt.
 
 **Cost.** A mend writes the shard once more, and needs room for that. Runs as old as a suspect table aren't merged meanwhile. The peers' messages and a copy's stream changed.
 
-**Left open.** A block that is bad on every replica stays a hole, and `ebb recover` has no way to give it up. The shard serves around it, but the cluster never converges. To give it
-up safely, every other copy would have to be replaced too, or a key could come back when an error passed.
+**Later.** A block that is bad on every replica is in [block-bad-on-every-replica.md](block-bad-on-every-replica.md).
 
 **Tests.** `crates/storage/tests/storage/holes.rs`, `crates/director/tests/model/damage.rs`, the simulator's `DamagedEverywhere`, and `regressions/loss/one_bit_on_each_replica.py` and
 `hole_in_the_last_copy.py`.

@@ -15,8 +15,7 @@ Three more cases of the kind:
 
 - An `EIO` from a log segment at a start counted as damage. Now the start fails, and is tried again.
 - A start that finds the log damaged deleted the tables that the older state didn't name. It now keeps them, and the log, in the volume's `set-aside` folder.
-- Nothing read the log between starts. The scrub now does, and has the entries of a bad segment written again from memory. A proof fails until then. It still
-  reads neither tables nor segments itself, which would take minutes.
+- Nothing read the log between starts. The scrub now does, and has the entries of a bad segment written again from memory. A proof fails until then.
 
 **Cost.** An empty `*.suspect` file, which earlier releases ignore, remembers the table across restarts. A member with any data wakes about every 15 s, and reads 1 MiB
 of its log each time on average.
