@@ -38,6 +38,8 @@ struct Run<'a> {
     started: BTreeSet<MemberId>,
     has_restarted_quorum: bool,
     unsettled_since: Option<Instant>,
+    /// A hole counts only once it has lasted, and a mend may be about to end.
+    mending_since: Option<Instant>,
     deadline: Instant,
     recovery: Recovery,
 }
@@ -60,6 +62,7 @@ impl Service {
             started: BTreeSet::new(),
             has_restarted_quorum: false,
             unsettled_since: None,
+            mending_since: None,
             deadline: Instant::now() + PATIENCE,
             recovery: Recovery { dry_run, ..Default::default() },
         };
@@ -111,7 +114,7 @@ impl Run<'_> {
         if has_time && !plan.away(&self.given_up).is_disjoint(&self.started) {
             return Ok(false);
         }
-        if plan.mending > 0 && self.began.elapsed() < SETTLE_WITHIN {
+        if plan.mending > 0 && self.mending_since.get_or_insert_with(Instant::now).elapsed() < SETTLE_WITHIN {
             return Ok(false);
         }
         if plan.shards.is_empty() {
