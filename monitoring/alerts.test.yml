@@ -115,3 +115,21 @@ tests:
         exp_alerts:
           - exp_labels: {host: steady, severity: ticket}
             exp_annotations: {summary: The disk of steady is over 85% full.}
+
+  - name: a dead agent and a dead endpoint are reported, and a reboot is not
+    interval: 1m
+    input_series:
+      - {series: 'ebb_host_ready{host="dead"}', values: 0+0x10}
+      - {series: 'ebb_host_ready{host="rebooted"}', values: 0+0x3 1+0x6}
+      - {series: 'ebb_endpoint_up{cluster="db"}', values: 0+0x10}
+    alert_rule_test:
+      - alertname: EbbHostDown
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {host: dead, severity: ticket}
+            exp_annotations: {summary: "No agent reports from dead. Run there: ebb up"}
+      - alertname: EbbEndpointDown
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {cluster: db, severity: page}
+            exp_annotations: {summary: "The endpoint of db is silent, so new clients may fail to connect. Run: ebb up"}

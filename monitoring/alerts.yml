@@ -131,6 +131,20 @@ groups:
         annotations:
           summary: "Syncs of {{ $labels.member }} on {{ $labels.host }} are slow, and the writes of its shards wait for them."
 
+      - alert: EbbHostDown
+        expr: ebb_host_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "No agent reports from {{ $labels.host }}. Run there: ebb up"
+
+      - alert: EbbEndpointDown
+        expr: ebb_endpoint_up == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The endpoint of {{ $labels.cluster }} is silent, so new clients may fail to connect. Run: ebb up"
+
       - alert: EbbGatewayDown
         expr: ebb_gateway_up == 0
         for: 2m

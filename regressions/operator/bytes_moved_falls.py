@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """`drain.bytesMoved` "counts from the start of the operation" (docs/cli.md), so it must not fall while one operation runs.
 
 Everything is killed in mid-shrink, and the members come back two seconds after the orchestrator. --control kills only the members.

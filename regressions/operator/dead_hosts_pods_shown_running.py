@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """docs/cli.md: "A `pid` is null while its process isn't running or isn't heard from."
 
 A host is lost with its member. Once `ebb get hosts` shows it as not ready, `ebb get pods` must give that pod no pid, and `kubectl`

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """docs/monitoring.md: "To see the errors that reached clients, use `ebb_gateway_errors_total`."
 
 A cluster is full, and answers OOM. A client logs in as `proxy` at the URL from `ebb endpoint`, as docs/clients.md tells clients

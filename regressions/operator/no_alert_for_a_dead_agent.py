@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """docs/monitoring.md: the example alerts fire "when one of Ebb's own processes is down".
 
 A real Prometheus scrapes Ebb with monitoring/alerts.yml. First a host's agent is killed, and stays dead. Then the endpoint of a

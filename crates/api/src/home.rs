@@ -25,6 +25,7 @@ use crate::{Error, ErrorKind, Result};
 ///     store.redb          every object and the ledger, while there is one controller
 ///     raft/log            the same, once there are several
 ///     marks               a link to a folder in memory, by which a controller tells an old copy of that log
+///     progress            the bytes that each cluster had copied when it last answered
 ///     tls.pem             the API's certificate and key
 ///     lock  orchestrator.log
 /// controllers/N/          a home like this one for each further controller on this machine
@@ -93,6 +94,10 @@ impl Home {
 
     pub fn store_file(&self) -> PathBuf {
         self.orchestrator_dir().join("store.redb")
+    }
+
+    pub fn progress_file(&self) -> PathBuf {
+        self.orchestrator_dir().join("progress")
     }
 
     pub fn advertise_file(&self) -> PathBuf {

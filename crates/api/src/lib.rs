@@ -26,7 +26,7 @@ pub use error::{Error, ErrorKind, Result};
 pub use fleet::{Action, Resize, Selection};
 pub use home::{ControllerList, Credentials, Home};
 pub use judgement::{Harm, Safety, State};
-pub use metrics::{OperatorMetrics, Passes};
+pub use metrics::{GatewayName, GatewayReport, OperatorMetrics, Passes};
 pub use names::{OPERATOR_POD, closest, member_name, split_member_name, validate_name};
 pub use object::*;
 pub use objects::{Change, Objects, Snapshot};

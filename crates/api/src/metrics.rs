@@ -1,8 +1,9 @@
-//! What the operator has counted since its process started.
+//! What the operator and the gateways have counted since their processes started.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 
-use ebb_protocol::metrics::Histogram;
+use ebb_protocol::metrics::{GatewayMetrics, Histogram};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -22,4 +23,17 @@ pub struct Passes {
     pub database_errors: u64,
     pub refusals: u64,
     pub durations: Histogram,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum GatewayName {
+    Host(String),
+    /// Each control machine has one.
+    Endpoint(IpAddr),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GatewayReport {
+    pub from: GatewayName,
+    pub clusters: BTreeMap<String, GatewayMetrics>,
 }

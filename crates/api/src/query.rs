@@ -86,6 +86,7 @@ pub enum Query {
     UiLink,
     /// From the operator.
     Metrics(OperatorMetrics),
+    GatewayMetrics(crate::GatewayReport),
 }
 
 /// Which objects a watch copies.

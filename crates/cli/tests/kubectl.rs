@@ -201,3 +201,14 @@ fn kubectl_changes_nothing_that_it_was_not_asked_to() {
     kubectl.fails("apply -f db.yaml", "would undo a later");
     kubectl.ok("apply --server-side --force-conflicts -f db.yaml");
 }
+
+#[test]
+fn the_pods_of_a_lost_host_turn_unknown() {
+    let ebb = Ebb::with_three_members(4);
+    let kubectl = Kubectl::new(&ebb);
+    let pods = kubectl.follow("get pods --watch");
+    pods.prints_line_with(&["db-3", "1/1"]);
+    ebb.ok("chaos down c-1");
+    pods.prints_line_with(&["db-3", "0/1", "Unknown"]);
+    assert_eq!(kubectl.ok("get pod db-3 -o jsonpath={.status.phase}"), "Unknown");
+}

@@ -190,6 +190,21 @@ fn metrics_count_a_gateways_requests_and_name_one_that_is_silent() {
 }
 
 #[test]
+fn metrics_count_the_endpoints_requests_and_say_when_it_is_silent() {
+    let ebb = Ebb::with_three_members(4);
+    let url = ebb.endpoint("db");
+    let mut connection = support::log_in(ebb_check::Endpoint::parse(&url).unwrap().address, &url);
+    connection.send_bytes(b"INCR a\r\n").unwrap();
+    let shows = |name, labels, value| (sum(&scrape(&ebb, 3), name, labels) == value).then_some(());
+    eventually("the request to be counted", || shows("ebb_gateway_requests_total", "endpoint", 1.0));
+    assert!(shows("ebb_endpoint_up", "db", 1.0).is_some());
+
+    ebb.ok("chaos freeze endpoint");
+    eventually("its silence to show", || shows("ebb_endpoint_up", "db", 0.0));
+    assert!(ebb.ok("status db").contains("the endpoint at"));
+}
+
+#[test]
 fn prometheus_scrapes_with_the_viewer_key_and_not_without() {
     let ebb = Ebb::with_three_members(4);
     let load = ebb.load("db", 1);

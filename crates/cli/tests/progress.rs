@@ -77,6 +77,10 @@ fn a_frozen_operator_and_a_dead_agent_are_named_with_what_helps() {
     });
     assert!(host["pid"].is_null(), "{host}");
     assert!(ebb.ok("status db").contains("no agent reports from e-1"));
+
+    let pid = || ebb.member_pods().into_iter().find(|pod| pod["host"] == "e-1").unwrap()["pid"].as_i64();
+    signal(eventually("its member to be heard", pid) as i32, Signal::KILL);
+    eventually("the dead member to lose its pid", || pid().is_none().then_some(()));
 }
 
 #[test]
@@ -192,6 +196,10 @@ fn the_count_of_bytes_stands_while_the_database_is_down() {
     assert_eq!(status["databaseUp"], false);
     assert!(number(&drain["bytesMoved"]) >= moved && number(&drain["bytesLeft"]) > 0, "{moved}, {drain}");
     assert!(number(&drain["bytesPerSecond"]) == 0 && drain["etaSeconds"].is_null(), "{drain}");
+
+    ebb.ok("chaos kill orchestrator");
+    ebb.ok("up");
+    assert!(number(&ebb.status("db")["drain"]["bytesMoved"]) >= moved);
 }
 
 #[test]

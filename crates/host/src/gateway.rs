@@ -11,10 +11,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use ebb_api::{Client, Cluster, Filter, Home, Objects, Touched};
-use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Role, Service};
+use ebb_api::{Client, Cluster, Filter, GatewayName, GatewayReport, Home, Objects, Touched};
+use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Meter, Role, Service};
 use ebb_protocol::map::GatewayAddress;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
@@ -30,6 +31,7 @@ const LONGEST_RETRY: Duration = Duration::from_secs(1);
 const BATCH: Duration = Duration::from_millis(5);
 /// A gateway can do without its quiet port, and a member can't without its own.
 const PORTS_LEFT_FOR_MEMBERS: usize = 10;
+const REPORT_EVERY: Duration = Duration::from_secs(2);
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 
 pub fn endpoint_folder(home: &Home) -> PathBuf {
@@ -94,6 +96,7 @@ struct Front {
     clusters: BTreeMap<String, Served>,
     /// Those of `clusters` whose ports are open.
     services: BTreeMap<String, Service>,
+    meters: watch::Sender<BTreeMap<String, Meter>>,
     saver: Saver<Remembered>,
 }
 
@@ -138,6 +141,22 @@ async fn next_settings(settings_file: &Path, known: &Settings) -> (Settings, Cli
     }
 }
 
+/// A report that is lost is made up for by the next. The watch logs an orchestrator's absence.
+async fn keep_reporting(
+    client: &Client,
+    from: GatewayName,
+    meters: watch::Receiver<BTreeMap<String, Meter>>,
+) -> ! {
+    loop {
+        let (meters, mut clusters) = (meters.borrow().clone(), BTreeMap::new());
+        for (name, meter) in meters {
+            clusters.extend(meter.read().await.map(|metrics| (name, metrics)));
+        }
+        let report = client.report_gateway(GatewayReport { from: from.clone(), clusters });
+        let _ = tokio::join!(report, sleep(REPORT_EVERY));
+    }
+}
+
 /// A main port that passed to another gateway as a quiet one would give an old map's scans no keys.
 fn may_be_quiet(port: u16) -> bool {
     port % 2 == 1
@@ -164,12 +183,22 @@ impl Front {
             gateway: Gateway::start(role, Limits::of_process()).context("cannot start a thread")?,
             clusters: remembered.unwrap_or_default().clusters,
             services: BTreeMap::new(),
+            meters: watch::Sender::default(),
             saver: Saver::start()?,
         };
         Ok((lock, front))
     }
 
     async fn follow(&mut self, client: &Client) -> ! {
+        let name = self.host.clone().map_or(GatewayName::Endpoint(self.ports.ip), GatewayName::Host);
+        let meters = self.meters.subscribe();
+        tokio::select! {
+            never = self.follow_objects(client) => never,
+            never = keep_reporting(client, name, meters) => never,
+        }
+    }
+
+    async fn follow_objects(&mut self, client: &Client) -> ! {
         let mut watch = client.watch(self.host.clone().map_or(Filter::Endpoints, Filter::Host));
         let (mut last_error, mut pause) = (String::new(), FIRST_RETRY);
         loop {
@@ -297,6 +326,10 @@ impl Front {
         let entrance = Entrance { address, listeners, is_new: served.port.is_none() };
         (served.port, served.quiet_port) = (Some(address.main.port()), quiet_port);
         let service = self.gateway.serve(served.access.clone(), entrance, served.members.clone());
+        self.meters.send_modify(|meters| {
+            meters.retain(|name, _| self.services.contains_key(name));
+            meters.insert(cluster.into(), service.meter());
+        });
         self.services.insert(cluster.into(), service);
         self.save();
         Ok(())

@@ -166,9 +166,7 @@ async fn write_messages(member: &Member, to: MemberId, socket: &LinkSocket, link
         let delay = gate.delay();
         // An acted delay is to slow each message, and not to narrow the link.
         link.encode_some(&mut sending, if delay.is_zero() { WRITE_BYTES } else { usize::MAX });
-        if !delay.is_zero() {
-            tokio::time::sleep(delay).await;
-        }
+        gate.hold_back(delay).await;
         socket.send(&sending, UNACKNOWLEDGED).await?;
         sending.clear();
         sending.shrink_to(KEPT_BUFFER_BYTES);

@@ -108,6 +108,14 @@ impl Gate {
         })
     }
 
+    /// Waits out a [`Self::delay`], unless the link is healed meanwhile.
+    pub async fn hold_back(&self, mut left: Duration) {
+        while !left.is_zero() {
+            tokio::time::sleep(left.min(Duration::from_secs(1))).await;
+            left = left.saturating_sub(Duration::from_secs(1)).min(self.delay());
+        }
+    }
+
     /// What to add to each of the sender's syncs.
     pub(crate) fn disk_drag(&self) -> Duration {
         self.consult(|file| file.drags.get(&self.from).map(|drag| drag.disk).unwrap_or_default())

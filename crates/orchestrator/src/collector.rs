@@ -1,5 +1,5 @@
 //! Metrics that other processes keep. Members are asked when somebody looks, and need no coordinators to
-//! answer. The operator has no port, so it reports by itself.
+//! answer. The operator has no port, and a gateway may have no member beside it, so they report by themselves.
 
 use std::{
     collections::BTreeMap,
@@ -8,11 +8,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ebb_api::OperatorMetrics;
+use ebb_api::{GatewayName, GatewayReport, OperatorMetrics};
 use ebb_net::{Channel, Endpoint, FrameReader, OPERATOR, open_file_limit};
 use ebb_protocol::{
     BootId, MemberId,
-    metrics::{Histogram, MemberMetrics},
+    metrics::{GatewayMetrics, Histogram, MemberMetrics},
 };
 use futures::{StreamExt, stream};
 use serde::Serialize;
@@ -33,6 +33,9 @@ const SHORTEST_WINDOW: Duration = Duration::from_millis(900);
 const WINDOW_PER_MEMBER: Duration = Duration::from_millis(3);
 /// Anything older says nothing about now.
 const LONGEST_WINDOW: Duration = Duration::from_secs(15);
+
+/// A gateway that has been silent for this long has missed several reports.
+const GATEWAY_SILENCE: Duration = Duration::from_secs(10);
 
 /// Of the members that answered.
 pub type Answers = BTreeMap<MemberId, (BootId, MemberMetrics)>;
@@ -56,12 +59,15 @@ pub struct Collector {
     descriptors: Semaphore,
     windows: Mutex<BTreeMap<String, Window>>,
     operator: Mutex<Option<(Instant, OperatorMetrics)>>,
+    gateways: Mutex<BTreeMap<GatewayName, (Instant, GatewayReport)>>,
+    started: Instant,
 }
 
 impl Collector {
     pub fn new(feed: Arc<Feed>) -> Self {
         let descriptors = Semaphore::new((open_file_limit() / 8).min(Semaphore::MAX_PERMITS));
-        Collector { feed, descriptors, windows: Mutex::default(), operator: Mutex::default() }
+        let (windows, operator, gateways) = Default::default();
+        Collector { feed, descriptors, windows, operator, gateways, started: Instant::now() }
     }
 
     pub async fn members(&self, cluster: &str) -> Answers {
@@ -118,6 +124,27 @@ impl Collector {
         if metrics.lease == self.feed.read().objects.lease.number {
             *lock(&self.operator) = Some((Instant::now(), metrics));
         }
+    }
+
+    pub fn note_gateway(&self, report: GatewayReport) {
+        lock(&self.gateways).insert(report.from.clone(), (Instant::now(), report));
+    }
+
+    /// Those that serve the cluster, and are not silent.
+    pub fn gateways(&self, cluster: &str) -> Vec<(GatewayName, GatewayMetrics)> {
+        let mut gateways = lock(&self.gateways);
+        gateways.retain(|_, (at, _)| at.elapsed() < GATEWAY_SILENCE);
+        gateways
+            .iter()
+            .filter_map(|(name, (_, it))| Some((name.clone(), *it.clusters.get(cluster)?)))
+            .collect()
+    }
+
+    /// `None` while it is too early to tell.
+    pub fn endpoint_is_up(&self, address: std::net::SocketAddr) -> Option<bool> {
+        let heard_at = lock(&self.gateways).get(&GatewayName::Endpoint(address.ip())).map(|(at, _)| *at);
+        let is_up = heard_at.is_some_and(|at| at.elapsed() < GATEWAY_SILENCE);
+        (is_up || self.started.elapsed() >= GATEWAY_SILENCE).then_some(is_up)
     }
 
     /// The last report, and its age.

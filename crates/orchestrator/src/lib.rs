@@ -14,6 +14,7 @@ mod observer;
 mod operator_presence;
 mod probe;
 mod process;
+mod progress;
 pub mod recovery;
 mod relay;
 pub mod replica;

@@ -50,3 +50,15 @@ pub fn member(objects: &Objects, cluster: &str, typed: &str) -> Result<MemberId>
         Error::not_found(format!("{cluster} has no member {typed:?}; `ebb status {cluster}` lists them"))
     })
 }
+
+/// Whether the pod's agent is reporting. If not, its status is only the last that was heard.
+pub fn is_attended(objects: &Objects, pod: &Pod) -> bool {
+    objects.hosts.get(&pod.host).is_some_and(|host| host.ready)
+}
+
+/// So that `db-2` comes before `db-10`.
+pub fn in_member_order<T>(objects: &BTreeMap<String, T>) -> impl Iterator<Item = &T> {
+    let mut named: Vec<_> = objects.iter().collect();
+    named.sort_by_cached_key(|(name, _)| ebb_api::split_member_name(name));
+    named.into_iter().map(|(_, object)| object)
+}

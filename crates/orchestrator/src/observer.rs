@@ -30,6 +30,7 @@ use crate::{
     feed::Feed,
     lookup,
     probe::{self, Leaderless},
+    progress::Progress,
     recovery::{Plan, survey_with_logs},
 };
 
@@ -55,7 +56,7 @@ pub struct Observer {
     /// What each cluster said when it last answered.
     last_words: Mutex<BTreeMap<ClusterId, LastWord>>,
     /// The bytes that each had copied, also by an answer that lacked other figures.
-    copied: Mutex<BTreeMap<ClusterId, u64>>,
+    pub progress: Progress,
     /// The coordinators that had no leader when they were last probed, since the cluster's last answer.
     leaderless: Mutex<BTreeMap<ClusterId, BTreeMap<MemberId, Leaderless>>>,
     /// The clusters for which that probe also found that `ebb recover` would lose nothing.
@@ -122,10 +123,10 @@ pub fn answered(cluster: &str, reply: Result<AdminReply, AdminError>) -> Result<
 
 impl Observer {
     pub fn new(feed: Arc<Feed>) -> Self {
-        let (lines, last_words, copied, leaderless, lossless) = Default::default();
+        let (lines, last_words, progress, leaderless, lossless) = Default::default();
         // A search for the leader dials every coordinator.
         let askers = Semaphore::new((open_file_limit() / 128).clamp(1, 256));
-        Observer { feed, askers, lines, last_words, copied, leaderless, lossless }
+        Observer { feed, askers, lines, last_words, progress, leaderless, lossless }
     }
 
     pub async fn observe(&self, cluster: &str) -> Option<Arc<Observation>> {
@@ -164,7 +165,7 @@ impl Observer {
             self.probed().remove(&contact.id);
         }
         line.last = Some((asked, seen.clone()));
-        self.copied().extend(seen.as_ref().map(|seen| (contact.id, seen.copied_bytes)));
+        seen.iter().for_each(|seen| self.progress.note(contact.id, seen.copied_bytes));
         if let Some(observation) = seen.clone().filter(|seen| !seen.is_registering()) {
             // A round of pings waits for members, so its time says nothing of the leader's speed.
             let is_late = evidence == Evidence::Heartbeats && asked.elapsed() >= SLOW_ANSWER;
@@ -249,14 +250,6 @@ impl Observer {
         Some((observation, hearing.age_if_overloaded(Instant::now())?))
     }
 
-    pub fn last_copied(&self, cluster: ClusterId) -> u64 {
-        self.copied().get(&cluster).copied().unwrap_or(0)
-    }
-
-    fn copied(&self) -> MutexGuard<'_, BTreeMap<ClusterId, u64>> {
-        self.copied.lock().expect("a panic ends the process")
-    }
-
     fn last_words(&self) -> MutexGuard<'_, BTreeMap<ClusterId, LastWord>> {
         self.last_words.lock().expect("a panic ends the process")
     }
@@ -293,7 +286,7 @@ impl Observer {
             let exists = |id: &ClusterId| clusters.values().any(|cluster| cluster.id == *id);
             lines.retain(|(id, _), _| exists(id));
             self.last_words().retain(|id, _| exists(id));
-            self.copied().retain(|id, _| exists(id));
+            self.progress.retain(exists);
             self.probed().retain(|id, _| exists(id));
         }
         let connect = || Arc::new(Line { client: contact.client(), last: None }.into());

@@ -8,8 +8,8 @@ use std::{
 
 use ebb_api::{
     Action, Change, Command, Cursor, Delta, Error, ErrorKind, Event, Filter, LONG_POLL, LogChunk,
-    LogPosition, Objects, Outcome, Preview, ReplicaRow, Reply, Request, Resize, Result, ShardRow, Size,
-    Status, member_name,
+    LogPosition, Objects, Outcome, PodRow, Preview, ReplicaRow, Reply, Request, Resize, Result, ShardRow,
+    Size, Status, member_name,
 };
 use ebb_protocol::{
     COPIES,
@@ -28,7 +28,8 @@ use crate::{
     collector::Collector,
     core::{not_joined, select},
     feed::{Feed, host_of},
-    last_look, lookup,
+    last_look,
+    lookup::{self, in_member_order, is_attended},
     observer::Observer,
     operator_presence::OperatorPresence,
     relay::Relay,
@@ -354,7 +355,7 @@ impl Service {
         let hindsight = ebb_plan::Hindsight {
             awaited_host: awaited.map(|(name, _)| name.as_str()),
             last_seen: last_seen.as_deref(),
-            last_copied: self.observer.last_copied(snapshot.cluster.id),
+            last_copied: self.observer.progress.copied(snapshot.cluster.id),
             operator_away: self.operator.away_for(),
             suspects_old_disk: self.observer.suspects_old_disk(snapshot.cluster.id),
             recovery_loses_nothing: self.observer.recovery_loses_nothing(snapshot.cluster.id),
@@ -363,7 +364,13 @@ impl Service {
             age,
             overlooks_retiring_hosts: false,
         };
-        let status = ebb_plan::status_with(&snapshot, observed, hindsight, jiff::Timestamp::now());
+        let mut status = ebb_plan::status_with(&snapshot, observed, hindsight, jiff::Timestamp::now());
+        let silent = snapshot.cluster.endpoint.filter(|it| self.collector.endpoint_is_up(*it) == Some(false));
+        status.warnings.extend(silent.map(|address| {
+            format!(
+                "the endpoint at {address} is silent, so new clients may fail to connect; try `ebb up` there"
+            )
+        }));
         Ok(Status { version, ..status })
     }
 
@@ -384,6 +391,29 @@ impl Service {
         let observed = self.observer.observe(name).await;
         let status = self.status_from(observed.as_deref(), Evidence::Heartbeats, None, name)?;
         if status.converged { self.status(name).await } else { Ok(status) }
+    }
+
+    /// A silent agent's last word stands only for members that their coordinators hear from.
+    pub async fn pods(&self) -> Vec<PodRow> {
+        let (mut rows, silent): (Vec<_>, BTreeSet<_>) = {
+            let objects = &self.feed.read().objects;
+            let silent = objects.pods.iter().filter(|(_, pod)| !is_attended(objects, pod));
+            (
+                in_member_order(&objects.pods).map(PodRow::from).collect(),
+                silent.map(|(name, _)| name.clone()).collect(),
+            )
+        };
+        let clusters =
+            rows.iter().filter(|row| silent.contains(&row.name)).filter_map(|row| row.cluster.clone());
+        let observed = self.observe_all(clusters.collect(), Instant::now() + QUESTION_PATIENCE).await;
+        let mut heard = BTreeSet::new();
+        for (cluster, seen) in &observed {
+            heard.extend(seen.members.iter().filter(|it| it.up).map(|it| member_name(cluster, it.spec.id)));
+        }
+        for row in rows.iter_mut().filter(|row| silent.contains(&row.name) && !heard.contains(&row.name)) {
+            row.pid = None;
+        }
+        rows
     }
 
     pub async fn fleet(&self) -> Vec<Status> {

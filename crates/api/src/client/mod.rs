@@ -51,10 +51,15 @@ impl Client {
             return Client::for_url_with(url.trim(), &home.token_file(), Some(home.controller_list()));
         }
         if !home.token_file().try_exists().unwrap_or(true) {
-            let message = format!(
-                "nothing is set up in {}; run `ebb up`, or `ebb connect` to use one on another machine",
-                home.root().display()
-            );
+            let root = home.root().display();
+            let message = match home.hosts_dir().exists() && !home.orchestrator_dir().exists() {
+                true => format!("{root} has only hosts; run `ebb connect` to give commands from here"),
+                false => {
+                    format!(
+                        "nothing is set up in {root}; run `ebb up`, or `ebb connect` to use one on another machine"
+                    )
+                }
+            };
             return Err(Error::new(ErrorKind::Unreachable, message));
         }
         let credentials = Credentials::read(&home.token_file())?;
@@ -334,11 +339,16 @@ impl Client {
     pub async fn report_metrics(&self, metrics: OperatorMetrics) -> Result<()> {
         self.query(Query::Metrics(metrics)).await
     }
+
+    pub async fn report_gateway(&self, report: crate::GatewayReport) -> Result<()> {
+        self.query(Query::GatewayMetrics(report)).await
+    }
 }
 
 fn url_of(link: &Link) -> Result<String> {
     let never_started = |error| {
-        Error::new(ErrorKind::Unreachable, format!("the orchestrator has no address ({error}); run `ebb up`"))
+        let advice = "run `ebb up`, or `ebb connect` if it is on another machine";
+        Error::new(ErrorKind::Unreachable, format!("the orchestrator has no address ({error}); {advice}"))
     };
     Ok(format!("https://{}", link.location.host_and_port().map_err(never_started)?))
 }

@@ -150,7 +150,24 @@ impl Gateway {
     }
 }
 
+/// Reads a service's figures.
+#[derive(Clone)]
+pub struct Meter(Arc<Contacts>);
+
+impl Meter {
+    /// `None` once the service is closed. They come from the event loop, so a stuck one gives no answer.
+    pub async fn read(&self) -> Option<GatewayMetrics> {
+        let (asker, answer) = oneshot::channel();
+        self.0.tell(Event::Measure(asker));
+        answer.await.ok()
+    }
+}
+
 impl Service {
+    pub fn meter(&self) -> Meter {
+        Meter(self.contacts.clone())
+    }
+
     pub fn set_members(&self, members: Members) {
         self.members.send_if_modified(|known| std::mem::replace(known, members.clone()) != members);
     }

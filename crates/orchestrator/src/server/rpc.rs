@@ -6,13 +6,11 @@ use axum::{
     response::{IntoResponse, Response},
     routing::post,
 };
-use ebb_api::{
-    ClusterRow, Error, HostRow, PodRow, QUERY_PATH, Query, REQUEST_PATH, Request, Result, VolumeRow,
-};
+use ebb_api::{ClusterRow, Error, HostRow, QUERY_PATH, Query, REQUEST_PATH, Request, Result, VolumeRow};
 use serde::Serialize;
 
 use super::{App, http_status};
-use crate::lookup;
+use crate::lookup::{self, in_member_order};
 
 pub fn routes() -> Router {
     // A join is as large as the labels on its host's disk, and a host that is refused could never shrink them.
@@ -47,7 +45,7 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
     Ok(match query {
         Query::Ping => json(std::process::id()),
         Query::Hosts => rows::<_, HostRow>(view().objects.hosts.values().filter(|host| !host.forgotten)),
-        Query::Pods => rows::<_, PodRow>(in_member_order(&view().objects.pods)),
+        Query::Pods => json(service.pods().await),
         Query::Volumes => rows::<_, VolumeRow>(in_member_order(&view().objects.volumes)),
         Query::Clusters => rows::<_, ClusterRow>(
             view().objects.clusters.values().filter(|cluster| !cluster.requests.deleted),
@@ -81,17 +79,14 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
             service.collector.note_operator(metrics);
             json(())
         }
+        Query::GatewayMetrics(report) => {
+            service.collector.note_gateway(report);
+            json(())
+        }
         Query::UiLink => json(&*app.ui_link),
     })
 }
 
 fn rows<T, Row: From<T> + Serialize>(objects: impl Iterator<Item = T>) -> Response {
     json(objects.map(Row::from).collect::<Vec<_>>())
-}
-
-/// So that `db-2` comes before `db-10`.
-pub fn in_member_order<T>(objects: &std::collections::BTreeMap<String, T>) -> impl Iterator<Item = &T> {
-    let mut named: Vec<_> = objects.iter().collect();
-    named.sort_by_cached_key(|(name, _)| ebb_api::split_member_name(name));
-    named.into_iter().map(|(_, object)| object)
 }

@@ -135,14 +135,16 @@ struct Watcher {
     selector: Selector,
     table: bool,
     version: u64,
-    /// Each cluster's status as last sent.
+    /// Each cluster's or pod's status as last sent.
     statuses: BTreeMap<String, Value>,
 }
 
 impl Watcher {
     fn lines(&mut self, events: Vec<Event>) -> String {
         let line = |(event, item): Event| {
-            if self.kind == Kind::Cluster {
+            if event == "DELETED" {
+                self.statuses.remove(item.name());
+            } else if matches!(self.kind, Kind::Cluster | Kind::Pod) {
                 self.statuses.insert(item.name().into(), item.object["status"].clone());
             }
             let object = if self.table { self.kind.as_table(vec![item], self.version) } else { item.object };
@@ -170,14 +172,20 @@ impl Watcher {
         let stored = self.app.service.feed.until(|view: &View| {
             let Some(recent) = view.since(*version) else { return Some(None) };
             *version = view.objects.version;
-            let events: Vec<_> = recent.filter_map(|logged| kind.event(&view.objects, logged)).collect();
+            let events: Vec<_> = recent.flat_map(|logged| kind.events(&view.objects, logged)).collect();
             (!events.is_empty()).then_some(Some(events))
         });
         let patience = if kind == Kind::Cluster { JUDGEMENT_POLL } else { Duration::MAX };
-        let events = match timeout(patience, stored).await {
+        let mut events = match timeout(patience, stored).await {
             Ok(events) => self.selector.select(&self.app, events?).await,
             Err(_) => Vec::new(),
         };
+        if kind == Kind::Pod {
+            // Most changes of a host leave its pods as they were.
+            events.retain(|(event, item)| {
+                *event != "MODIFIED" || self.statuses.get(item.name()) != Some(&item.object["status"])
+            });
+        }
         let mut lines = self.lines(events);
         if kind == Kind::Cluster {
             let mut judged = self.selector.select(&self.app, every(kind, &self.app, "MODIFIED").0).await;

@@ -5,6 +5,7 @@ use jiff::Timestamp;
 use serde_json::{Value, json};
 
 use crate::feed::Logged;
+use crate::lookup::{in_member_order, is_attended};
 use ebb_api::Change;
 
 const ZONE_LABEL: &str = "topology.kubernetes.io/zone";
@@ -60,9 +61,8 @@ impl Kind {
     }
 
     pub fn list(self, objects: &Objects) -> Vec<Rendered> {
-        use crate::server::rpc::in_member_order;
         match self {
-            Kind::Pod => in_member_order(&objects.pods).map(pod).collect(),
+            Kind::Pod => in_member_order(&objects.pods).map(|it| pod(objects, it)).collect(),
             Kind::Volume => in_member_order(&objects.volumes).map(volume).collect(),
             Kind::Node => objects.hosts.keys().filter_map(|name| self.get(objects, name)).collect(),
             Kind::Cluster => objects.clusters.keys().filter_map(|name| self.get(objects, name)).collect(),
@@ -71,7 +71,7 @@ impl Kind {
 
     pub fn get(self, objects: &Objects, name: &str) -> Option<Rendered> {
         match self {
-            Kind::Pod => objects.pods.get(name).map(pod),
+            Kind::Pod => objects.pods.get(name).map(|it| pod(objects, it)),
             Kind::Volume => objects.volumes.get(name).map(volume),
             Kind::Node => objects.hosts.get(name).filter(|host| !host.forgotten).map(node),
             Kind::Cluster => objects
@@ -82,10 +82,25 @@ impl Kind {
         }
     }
 
+    /// A pod's phase follows its host's readiness, so a host's change is one of its pods too.
+    pub fn events(self, objects: &Objects, logged: &Logged) -> Vec<(&'static str, Rendered)> {
+        let (Kind::Pod, Change::Host(host, _)) = (self, &logged.change) else {
+            return Vec::from_iter(self.event(objects, logged));
+        };
+        // One that has changed since comes in its turn.
+        let is_due = |it: &&Pod| it.host == *host && it.metadata.resource_version < logged.version;
+        let modified = |it| {
+            let mut rendered = pod(objects, it);
+            rendered.object["metadata"]["resourceVersion"] = logged.version.to_string().into();
+            ("MODIFIED", rendered)
+        };
+        objects.pods.values().filter(is_due).map(modified).collect()
+    }
+
     /// The type and the object of the watch event for a change, if it is one of this kind.
-    pub fn event(self, objects: &Objects, logged: &Logged) -> Option<(&'static str, Rendered)> {
+    fn event(self, objects: &Objects, logged: &Logged) -> Option<(&'static str, Rendered)> {
         let (mut rendered, hidden) = match (self, logged.removed.as_ref().unwrap_or(&logged.change)) {
-            (Kind::Pod, Change::Pod(_, Some(changed))) => (pod(changed), false),
+            (Kind::Pod, Change::Pod(_, Some(changed))) => (pod(objects, changed), false),
             (Kind::Volume, Change::Volume(_, Some(changed))) => (volume(changed), false),
             (Kind::Node, Change::Host(_, Some(changed))) => (node(changed), changed.forgotten),
             (Kind::Cluster, Change::Cluster(_, Some(changed))) => {
@@ -163,13 +178,16 @@ fn age(metadata: &Metadata) -> String {
     }
 }
 
-fn pod(pod: &Pod) -> Rendered {
+fn pod(objects: &Objects, pod: &Pod) -> Rendered {
     let Pod { metadata, host, zone, status, .. } = pod;
     let role = if pod.cluster().is_some() { "member" } else { "operator" };
     let mut labels = vec![("ebb/role", role), (ZONE_LABEL, zone)];
     labels.extend(pod.cluster().map(|cluster| (CLUSTER_LABEL, cluster)));
-    let running = status.pid.is_some();
+    let is_known = is_attended(objects, pod);
+    let pid = status.pid.filter(|_| is_known);
+    let running = pid.is_some();
     let (phase, shown) = match &status.last_exit {
+        _ if !is_known => ("Unknown", "Unknown"),
         _ if running => ("Running", "Running"),
         Some(_) => ("Running", "CrashLoopBackOff"),
         None => ("Pending", "Pending"),
@@ -193,17 +211,7 @@ fn pod(pod: &Pod) -> Rendered {
             "conditions": condition("Ready", running),
             "containerStatuses": [container],
         }),
-        json!([
-            metadata.name,
-            ready,
-            shown,
-            status.restarts,
-            zone,
-            age(metadata),
-            status.address,
-            host,
-            status.pid
-        ]),
+        json!([metadata.name, ready, shown, status.restarts, zone, age(metadata), status.address, host, pid]),
     )
 }
 

@@ -7,7 +7,8 @@ mod sheet;
 use std::collections::BTreeMap;
 
 use ebb_api::{
-    ControllerRow, MemberStatus, OPERATOR_POD, Objects, RolloutState, Safety, Stage, State, Status,
+    ControllerRow, GatewayName, MemberStatus, OPERATOR_POD, Objects, RolloutState, Safety, Stage, State,
+    Status,
 };
 use futures::future::join_all;
 use jiff::Timestamp;
@@ -15,7 +16,11 @@ pub use prometheus_client::encoding::prometheus_text::CONTENT_TYPE;
 use serde_json::json;
 use sheet::Sheet;
 
-use crate::{collector::Answers, service::Service};
+use crate::{
+    collector::{Answers, Collector},
+    lookup::is_attended,
+    service::Service,
+};
 
 pub async fn scrape(service: &Service, controllers: &[ControllerRow]) -> String {
     let names: Vec<_> = service.feed.read().objects.clusters.keys().cloned().collect();
@@ -45,7 +50,8 @@ pub async fn scrape(service: &Service, controllers: &[ControllerRow]) -> String 
                 database(sheet, &status);
             }
             status.members.iter().for_each(|one| member(sheet, objects, one, status.database_up, &answers));
-            gateways(sheet, objects, &status, &answers);
+            gateways_up(sheet, objects, &status, &answers);
+            gateways(sheet, objects, &status.name, &service.collector);
         });
     }
     // A large fleet has megabytes of them.
@@ -53,7 +59,10 @@ pub async fn scrape(service: &Service, controllers: &[ControllerRow]) -> String 
 }
 
 fn installation(sheet: &mut Sheet, objects: &Objects) {
-    let operator = objects.pods.get(OPERATOR_POD).is_some_and(|pod| pod.status.pid.is_some());
+    let operator = objects
+        .pods
+        .get(OPERATOR_POD)
+        .is_some_and(|pod| pod.status.pid.is_some() && is_attended(objects, pod));
     sheet.gauge("operator_up", "Whether the operator's process is running", operator);
     sheet.gauge(
         "operator_lease",
@@ -177,17 +186,33 @@ fn database(sheet: &mut Sheet, status: &Status) {
     );
 }
 
-/// Each member passes on what its host's gateway last told it.
-fn gateways(sheet: &mut Sheet, objects: &Objects, status: &Status, answers: &Answers) {
-    let mut hosts = BTreeMap::new();
+/// Each member says whether it hears from its host's gateway.
+fn gateways_up(sheet: &mut Sheet, objects: &Objects, status: &Status, answers: &Answers) {
+    let mut hosts = BTreeMap::<_, bool>::new();
     for (member, volume) in objects.volumes_of(&status.name) {
         if let Some((_, metrics)) = answers.get(&member) {
-            let known: &mut Option<_> = hosts.entry((&volume.host, &volume.zone)).or_default();
-            *known = known.or(metrics.gateway.as_ref().map(|(_, gateway)| gateway));
+            *hosts.entry((&volume.host, &volume.zone)).or_default() |= metrics.gateway.is_some();
         }
     }
-    for ((host, zone), metrics) in hosts {
-        sheet.labelled(&[("host", host), ("zone", zone)], |sheet| processes::gateway(sheet, metrics));
+    for ((host, zone), is_up) in hosts {
+        sheet.labelled(&[("host", host), ("zone", zone)], |sheet| {
+            sheet.gauge("gateway_up", "Whether the host's members hear from its gateway", is_up)
+        });
+    }
+}
+
+fn gateways(sheet: &mut Sheet, objects: &Objects, cluster: &str, collector: &Collector) {
+    let endpoint = objects.clusters.get(cluster).and_then(|cluster| cluster.endpoint);
+    if let Some(is_up) = endpoint.and_then(|address| collector.endpoint_is_up(address)) {
+        sheet.gauge("endpoint_up", "Whether the process behind `ebb endpoint` is reporting", is_up);
+    }
+    for (name, metrics) in collector.gateways(cluster) {
+        let host = match name {
+            GatewayName::Host(host) => host,
+            GatewayName::Endpoint(ip) => format!("endpoint at {ip}"),
+        };
+        let zone = objects.hosts.get(&host).map_or("", |host| &host.zone);
+        sheet.labelled(&[("host", &host), ("zone", zone)], |sheet| processes::gateway(sheet, &metrics));
     }
 }
 

@@ -45,9 +45,7 @@ pub fn member(sheet: &mut Sheet, metrics: &MemberMetrics) {
     sheet.gauge("member_keys", "An estimate of the keys in its replicas", *keys as f64);
 }
 
-pub fn gateway(sheet: &mut Sheet, metrics: Option<&GatewayMetrics>) {
-    sheet.gauge("gateway_up", "Whether the host's members hear from its gateway", metrics.is_some());
-    let Some(metrics) = metrics else { return };
+pub fn gateway(sheet: &mut Sheet, metrics: &GatewayMetrics) {
     sheet.gauge(
         "gateway_connections",
         "Open connections of this cluster's clients",
