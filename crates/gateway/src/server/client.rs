@@ -197,6 +197,10 @@ impl Client {
         let quiet = self.gathering.as_ref()?.quiet_needed().filter(|_| !self.is_readable);
         let end = quiet.map(|quiet| self.last_read + quiet);
         if self.is_ending || end.is_some_and(|end| end <= now) {
+            // Its timeout has run through the quiet, and through any pause of the gateway's.
+            if now > self.last_read + PAUSE {
+                self.hold.note(self.last_read);
+            }
             self.gathering = None;
         } else if self.input.len() > MOST_GATHERED_BYTES {
             self.refuse(NO_ROOM);
