@@ -36,6 +36,28 @@ fn a_former_holder_catches_up_from_a_stand_in_and_mends_a_later_copy() {
     assert_eq!(cluster.ask(6, Read), Some(Done(1)));
 }
 
+#[test]
+fn a_copy_with_holes_replaces_no_sound_tree_that_no_log_reaches() {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    cluster.wait_seconds(1);
+    cluster.cut_off.insert(3);
+    assert!(cluster.change_epoch(&[1, 2, 4]));
+    cluster.ask(1, Bulk(1));
+    assert!(cluster.change_epoch(&[1, 2, 5]));
+    cluster.restart_empty(4);
+    cluster.wait_seconds(1);
+    for member in [1, 2] {
+        cluster.store(member).overflow_log(SHARD);
+        damage(&mut cluster, member, b"counter");
+    }
+    cluster.reconnect_all();
+    cluster.order_copy(3, 1);
+    cluster.wait_seconds(5);
+    assert!(cluster.copies_made > 0 && cluster.store(1).has_holes(SHARD));
+    assert_eq!(cluster.store(3).get(SHARD, b"counter"), Ok(Some(vec![1].into())));
+}
+
 /// The counter is bad on all three, and the other key on all but member 3.
 fn bad_everywhere() -> Cluster {
     let mut cluster = Cluster::new();
@@ -56,6 +78,8 @@ fn a_recovery_gives_up_only_what_nobody_can_read_and_no_copy_brings_it_back() {
 
     let everywhere = (0, Default::default())..(u64::MAX, Default::default());
     cluster.store(2).undo_damage(&everywhere);
+    cluster.wait_seconds(1);
+    assert!(!cluster.store(2).has_holes(SHARD));
     cluster.order_copy(2, 1);
     cluster.wait_seconds(1);
     assert!(cluster.change_epoch(&[2, 1, 4]));

@@ -107,6 +107,18 @@ fn the_last_copy_serves_around_its_hole_and_is_copied_with_it() {
 }
 
 #[test]
+fn a_last_copy_that_knows_of_its_hole_is_copied_too() {
+    let mut cluster = Cluster::new(&[1; 3], 1, MIB);
+    let members = replicas(&cluster);
+    members[1..].iter().for_each(|&member| cluster.wipe(member));
+    damage_slot(&mut cluster, members[0], 0);
+    cluster.run_for(seconds(10));
+    members[1..].iter().for_each(|&member| cluster.start(member));
+    cluster.run_for(seconds(60));
+    assert!(members.into_iter().all(|member| cluster.store(member).get(SHARD, b"other").is_ok()));
+}
+
+#[test]
 fn copies_that_arrive_after_their_source_has_found_damage_take_over() {
     let mut cluster = Cluster::new(&[1; 3], 1, 512 * MIB);
     let members = replicas(&cluster);
