@@ -87,6 +87,7 @@ fn heartbeat(member: &Member, meter: &mut LoadMeter) -> Report {
     let disk =
         member.space.measure(store.shards().into_iter().map(|shard| (shard, store.usage(shard).bytes)));
     let load = meter.take(store.throttle());
+    core.store_mut().set_log_room(disk.room_for_a_log());
     core.sync_cycle().note_waiting_logs(member.space.waiting_logs());
     core.heartbeat(Measured { disk, load })
 }

@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 
 use ebb_api::words::{bytes, list};
 use ebb_api::{Host, HostPreview, Size};
-use ebb_protocol::capacity::{Claim, Claims, DiskSpace, Grain, Holder, Limit, spread, weight};
+use ebb_protocol::capacity::{
+    Claim, Claims, DiskSpace, Grain, Holder, LEAST_LOG_BYTES, Limit, spread, weight,
+};
 use ebb_protocol::{COPIES, ClusterId, MemberId};
 
 use crate::membership::Membership;
@@ -32,6 +34,8 @@ struct Disk {
     promised: u64,
     /// This cluster's part of the data in `space`.
     own: u64,
+    /// What the logs of a forecast's new members will take.
+    new_logs: u64,
 }
 
 fn reported(host: &Host, cluster: ClusterId, member: MemberId) -> u64 {
@@ -82,8 +86,12 @@ impl<'a> Disks<'a> {
 }
 
 impl Disk {
+    fn beside_new_logs(&self) -> Option<DiskSpace> {
+        self.space.map(|space| DiskSpace { free: space.free.saturating_sub(self.new_logs), ..space })
+    }
+
     fn fullness_with(&self, own: u64) -> f64 {
-        self.space.map_or(0.0, |mut space| {
+        self.beside_new_logs().map_or(0.0, |mut space| {
             let freed = self.own.min(space.usage.data);
             (space.usage.data, space.free) = (space.usage.data - freed, space.free.saturating_add(freed));
             space.fullness_with(own.saturating_add(self.promised))
@@ -162,7 +170,11 @@ impl<'a> Forecast<'a> {
             left(limit).min(grain.fills(left(limit.max(Limit::Move))))
         };
 
-        let disks = Disks::new(world);
+        let mut disks = Disks::new(world);
+        for joiner in &plan.joiners {
+            let disk = disks.index(&joiner.host.metadata.name);
+            disks.disks[disk].new_logs += LEAST_LOG_BYTES;
+        }
         let (mut members_on, mut held_on, mut freed_on) = <(Vec<u64>, Vec<u64>, Vec<u64>)>::default();
         [&mut members_on, &mut held_on, &mut freed_on]
             .into_iter()
@@ -175,15 +187,18 @@ impl<'a> Forecast<'a> {
             freed_on[disks.index(&member.volume.host)] += on_disk(world, member);
         }
         let left_at = |limit: Limit, index: usize| {
-            let Disk { space, promised, .. } = &disks.disks[index];
-            space.map_or(u64::MAX, |space| {
+            let disk @ Disk { promised, .. } = &disks.disks[index];
+            disk.beside_new_logs().map_or(u64::MAX, |space| {
                 let taken = space.usage.data.saturating_sub(freed_on[index]).saturating_add(*promised);
                 usable(limit, space.with_shard(largest_to_move).capacity(), taken)
             })
         };
         let may_stay = |bytes: u64| if goal == Goal::NoWorse(limit) { bytes } else { 0 };
-        let disk_limits =
-            (0..disks.disks.len()).map(|disk| left_at(limit, disk).max(may_stay(held_on[disk])));
+        // Data can't stay where new members' logs would get writes refused.
+        let beside_logs =
+            |disk: usize| if disks.disks[disk].new_logs > 0 { left_at(Limit::Write, disk) } else { u64::MAX };
+        let disk_limits = (0..disks.disks.len())
+            .map(|disk| left_at(limit, disk).max(may_stay(held_on[disk]).min(beside_logs(disk))));
         let disk_limits = Vec::from_iter(disk_limits);
 
         let (total, mut zones) = (data.saturating_mul(COPIES as u64), BTreeMap::new());

@@ -18,6 +18,10 @@ use crate::{COPIES, ClusterId, MemberId, ShardId};
 
 /// Left free on every disk, for logs, for flushes, and for what is written before members hear that it is full.
 pub const LOG_RESERVE_BYTES: u64 = 128 << 20;
+/// See [`DiskSpace::room_for_a_log`].
+const LOG_ROOM_PARTS: u64 = 16;
+/// What a member's log takes under writes however little room there is: three segments.
+pub const LEAST_LOG_BYTES: u64 = 24 << 20;
 /// A member's log grows by a segment at a time, so with less than this its next sync may hang.
 pub const LAST_DISK_BYTES: u64 = 8 << 20;
 
@@ -109,6 +113,14 @@ impl DiskSpace {
     /// A shard needs room to be merged, so the largest is refused first, at [`Limit::Write`].
     pub fn refuses_writes_to(&self, shard_bytes: u64) -> bool {
         self.free <= LOG_RESERVE_BYTES.saturating_add(shard_bytes)
+    }
+
+    /// How long each member's log may be. It is a part of what is left before writes are refused, so logs shorten as
+    /// they take that up, however many there are.
+    pub fn room_for_a_log(&self) -> u64 {
+        let kept_free =
+            LOG_RESERVE_BYTES.saturating_add(self.usage.largest_shard).saturating_add(self.usage.reserved);
+        self.free.saturating_sub(kept_free) / LOG_ROOM_PARTS
     }
 
     /// What may still be added, beside the copies under way.

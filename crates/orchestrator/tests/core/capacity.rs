@@ -208,3 +208,11 @@ fn a_rollout_is_admitted_whole_and_counts_on_the_space_that_earlier_clusters_giv
     assert_fails(roll_out(1), ErrorKind::Refused, "part of rollout-1");
     assert!(fleet.story.objects().clusters.values().all(|cluster| cluster.spec.members == 6));
 }
+
+#[test]
+fn a_growth_is_refused_if_the_new_members_logs_would_fill_the_disk() {
+    let mut fleet = Fleet::new(&[4]);
+    fleet.add_cluster("db", 1, 3);
+    assert!(fleet.scale("db", 150).unwrap_err().message.contains("won't fit"));
+    fleet.scale("db", 30).unwrap();
+}

@@ -32,6 +32,8 @@ pub struct Flushes {
     /// Shards that are to be flushed only to find their garbage.
     pub for_garbage: BTreeSet<ShardId>,
     next_for_compact_shards: Option<Instant>,
+    /// Only if it is less than the window.
+    log_room: Option<u64>,
 }
 
 impl DiskStore {
@@ -50,6 +52,21 @@ impl DiskStore {
     pub(super) fn window_bytes(&self) -> u64 {
         let whole = self.limits.window_bytes;
         whole - whole * (self.replicas.len() as u64).min(REPLICAS_IN_A_WINDOW * 3 / 4) / REPLICAS_IN_A_WINDOW
+    }
+
+    /// Keeps the log to about this length, at the cost of more flushes, where the window would let it be longer.
+    pub fn set_log_room(&mut self, bytes: u64) {
+        self.flushes.log_room = Some(bytes).filter(|bytes| *bytes < self.limits.window_bytes);
+    }
+
+    pub(super) fn is_short_of_log_room(&self) -> bool {
+        self.flushes.log_room.is_some()
+    }
+
+    /// Whole segments are freed, so a log of less than one would gain nothing.
+    fn log_bytes(&self) -> u64 {
+        self.window_bytes()
+            .min(self.flushes.log_room.map_or(u64::MAX, |room| room.max(self.limits.segment_bytes)))
     }
 
     /// Syncs slow down from the window on, and stop here.
@@ -84,7 +101,7 @@ impl DiskStore {
     /// Flushes all shards, one soon after another, once the log is long. If each had a period of its own, the
     /// log would always be that long, and a restart would read twice as much.
     fn start_sweep_if_due(&mut self) {
-        let (began, window) = (self.flushes.sweep_began, self.window_bytes());
+        let (began, window) = (self.flushes.sweep_began, self.log_bytes());
         let Some(oldest) = self.summaries.oldest().filter(|oldest| oldest.clock >= began) else { return };
         let (least, most) = if began == 0 { FIRST_SWEEP_PERCENT } else { SWEEP_PERCENT };
         let hundredths = least * 100 + (most - least) * self.jitter(ShardId(0), began);

@@ -259,7 +259,7 @@ impl DiskStore {
         // The segment before this one stands in if this one's checkpoint is damaged.
         let oldest_segment = self.oldest_pinned_segment.min(self.log.segment - 1);
         let delay = self.housekeeping.delay.saturating_add(self.sync_drag);
-        let frees_spares = !self.housekeeping.kept_compact.is_empty();
+        let frees_spares = self.is_short_of_log_room() || !self.housekeeping.kept_compact.is_empty();
         self.log.submit(Orders { oldest_segment, frees_spares, delay, cycle: self.sync_cycle });
     }
 

@@ -326,3 +326,20 @@ fn a_member_with_many_replicas_keeps_less_unflushed() {
     running.store.maintain();
     assert!(running.store.is_flushing(SHARD));
 }
+
+#[test]
+fn a_log_keeps_to_the_room_that_it_is_given() {
+    const ROOM: u64 = 1 << 20;
+    let home = Home::in_memory();
+    let mut running = home.open(Limits { segment_bytes: ROOM / 4, tick: TINY.tick, ..Limits::default() });
+    running.store.hold_log(SHARD, false);
+    running.store.set_log_room(ROOM);
+    for first in (1..=6000).step_by(50) {
+        let entry = |index| put(at(1, index), format!("key {index}"), Some(vec![7; 1000].into()));
+        running.store.append(SHARD, &Vec::from_iter((first..first + 50).map(entry)));
+        running.sync();
+        running.store.commit(SHARD, u64::MAX);
+        running.until(|store| store.usage(SHARD).backlog_bytes < ROOM);
+    }
+    running.eventually(|| bytes_in(&home, "log") + bytes_in(&home, "spare") < 3 * ROOM);
+}
