@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Role, Service};
 use ebb_net::leader::PULSE_INTERVAL;
-use ebb_net::{Channel, Handshake, LocalListener, MAGIC, Place, Unauthenticated};
+use ebb_net::{Channel, Handshake, LocalListener, MAGIC, Place, Unauthenticated, relay};
 use ebb_protocol::launch::MemberLaunch;
 use ebb_protocol::recovery::Survey;
 use rustix::net::sockopt;
@@ -118,6 +118,10 @@ impl Port {
                 }
             }
             Channel::Copy => copies::serve(member, peer, stream).await,
+            Channel::Relay => {
+                let address_of = |target| member.node.borrow().routing().peer(target)?.address;
+                let _ = relay::serve(&member.endpoint, stream, address_of).await;
+            }
             Channel::Metrics => metrics::serve(&member, peer, stream).await,
             Channel::Map => drop(map_feed::serve(&member, peer, stream).await),
             Channel::Survey => {

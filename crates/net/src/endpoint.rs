@@ -153,6 +153,6 @@ impl Endpoint {
     }
 }
 
-async fn in_time<T>(handshake: impl Future<Output = Result<T, NetError>>) -> Result<T, NetError> {
+pub(crate) async fn in_time<T>(handshake: impl Future<Output = Result<T, NetError>>) -> Result<T, NetError> {
     tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| NetError::TimedOut)?
 }

@@ -49,10 +49,12 @@ pub enum Channel {
     Lineage,
     /// The member says which copies it holds, and hangs up.
     Survey,
+    /// The member carries a gateway's link to another member.
+    Relay,
 }
 
 impl Channel {
-    const ALL: [Self; 11] = [
+    const ALL: [Self; 12] = [
         Self::Shard,
         Self::Copy,
         Self::Session,
@@ -64,6 +66,7 @@ impl Channel {
         Self::Map,
         Self::Lineage,
         Self::Survey,
+        Self::Relay,
     ];
 }
 

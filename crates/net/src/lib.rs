@@ -13,6 +13,7 @@ pub mod leader;
 pub mod lineage;
 mod link;
 mod occupants;
+pub mod relay;
 pub mod search;
 mod unauthenticated;
 

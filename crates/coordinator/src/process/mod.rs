@@ -116,6 +116,7 @@ impl ControlPlane {
             | Channel::Metrics
             | Channel::Gateway
             | Channel::Map
+            | Channel::Relay
             | Channel::Survey => {
                 unreachable!("these channels belong to the member")
             }

@@ -5,10 +5,11 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter, GATEWAY, Handshake, NetError};
+use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter, GATEWAY, Handshake, NetError, relay};
 use ebb_protocol::map::GatewayAddress;
 use ebb_protocol::{BootId, MemberId};
 use futures::{StreamExt, TryFutureExt};
+use rand::seq::SliceRandom;
 use serde::de::DeserializeOwned;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::runtime::Handle;
@@ -27,6 +28,9 @@ const COUNTED_AT_ONCE: usize = 32;
 const COUNT_GAP_PER_MEMBER: Duration = Duration::from_millis(5);
 /// After a failure, since the next try follows at once.
 const REDIAL_PAUSE: Duration = Duration::from_millis(250);
+/// A dial that has had no answer for this long is also tried through other members.
+const RELAY_AFTER: Duration = Duration::from_secs(1);
+const RELAYS_AT_ONCE: usize = 2;
 
 /// What all of a gateway's clusters share.
 pub struct Dials {
@@ -137,11 +141,33 @@ impl Contacts {
                     let dial = contacts.endpoint.dial_link(member, address, Channel::Gateway);
                     dial.map_ok(move |(peer, socket)| (peer, (socket, address)))
                 };
-                let (socket, address) = contacts.in_turn(contacts.dial(member, mapped, dial)).await?;
+                let either_way = async {
+                    tokio::select! {
+                        biased;
+                        direct = contacts.dial(member, mapped, dial) => direct,
+                        Some(relayed) = contacts.dial_through_others(member) => Some(relayed),
+                    }
+                };
+                let (socket, address) = contacts.in_turn(either_way).await?;
                 Some(Connection { socket, address, permit })
             };
             contacts.tell(Event::Dialled(member, link.await));
         });
+    }
+
+    /// For a member that is silent, perhaps only to this host. The link has the relay's address, and so gives way to a
+    /// direct one as soon as there can be one.
+    async fn dial_through_others(&self, member: MemberId) -> Option<(OwnedFd, SocketAddr)> {
+        sleep(RELAY_AFTER).await;
+        let Members { addresses, local } = self.members.borrow().clone();
+        let mut relays =
+            Vec::from_iter(addresses.into_iter().filter(|(id, _)| *id != member && !local.contains(id)));
+        relays.shuffle(&mut rand::rng());
+        let dial = |via: (MemberId, SocketAddr)| {
+            Box::pin(relay::dial(&self.endpoint, via, member).map_ok(move |socket| (socket, via.1)))
+        };
+        let dials = Vec::from_iter(relays.into_iter().take(RELAYS_AT_ONCE).map(dial));
+        Some(futures::future::select_ok((!dials.is_empty()).then_some(dials)?).await.ok()?.0)
     }
 
     /// Tries this address alone. Ends in [`Event::Redialled`].
