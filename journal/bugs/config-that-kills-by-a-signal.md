@@ -2,7 +2,7 @@
 
 **Found by** a reading of the planner, by a model.
 
-**How it showed.** In a test, the first batch aborted again and again on its new config, and the spec kept that config.
+**How it showed.** The first batch was killed again and again on its new config, and the spec kept that config.
 
 **Cause.** Only exit codes counted against a config. And after a rollback, only members that had exited with 78 got the old config back.
 
@@ -11,4 +11,4 @@ no other member has ended in the last 30 s. A member that loops on a config that
 
 **Cost.** Killing just the first batch five times in a row rolls a sound config back. A config that has reached every member and come up on all is settled, and stays.
 
-**Test.** `a_config_is_rolled_back_if_signals_keep_ending_its_members_and_no_others`.
+**Tests.** `a_config_is_rolled_back_if_signals_keep_ending_its_members_and_no_others`, and the script of this name.

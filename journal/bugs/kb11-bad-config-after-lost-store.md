@@ -6,7 +6,8 @@
 
 **Cause.** A rollback went to the settled config, which only the store had, or to that of a running member.
 
-**Fix.** Failing both, it goes to the spec from which the open change began, which the volumes' labels have.
+**Fix.** Failing both, it goes to the spec from which the open change began, which the volumes' labels have. New pods start on that one too, so a new config
+still goes to one batch at a time.
 
 **Cost.** None.
 

@@ -194,7 +194,8 @@ pub fn assigned_config(snapshot: &Snapshot, member: MemberId) -> Config {
     let state = &snapshot.cluster.state;
     let running = || snapshot.pods.get(&member)?.config();
     let recorded = state.configs.get(&member).copied().or_else(running);
-    recorded.or(state.settled_config).unwrap_or(snapshot.cluster.spec.config)
+    let settled = state.settled_config.or_else(|| crate::rollout::config_at_origin(&snapshot.cluster));
+    recorded.or(settled).unwrap_or(snapshot.cluster.spec.config)
 }
 
 impl<'a> Member<'a> {

@@ -132,6 +132,10 @@ fn a_bad_config_is_rolled_back_though_every_pod_and_the_store_are_lost() {
     model.run_for(2);
     model.restore_store(0);
     model.operator_runs = true;
+    model.run_until("the rollback", |model| {
+        assert!(given_a_bad_config(model).len() <= 1, "it reached more than one batch");
+        model.statuses().any(|status| status.converged)
+    });
     model.converge();
     assert_eq!(model.snapshot().cluster.spec.config, spec("members: 5, config: {logLevel: warn}").config);
 }
