@@ -23,7 +23,9 @@ with Lab() as lab:
     time.sleep(3)
     done = lab.ebb("scale", "db", "--members", 3 if control else 18, check=False)
     lab.say(f"MiB free: {free()}\n{done.stdout}{done.stderr}")
-    lab.expect(done.returncode == 0 or "won't fit" in done.stderr, "the request is admitted, or refused for lack of room")
+    lab.expect(
+        done.returncode == 0 or "won't fit" in done.stderr, "the request is admitted, or refused for lack of room"
+    )
     lab.converges(60)
     replies = collections.Counter()
     for _ in range(6):
