@@ -14,6 +14,9 @@ mirror isn't synced and can't show where the log ended. Otherwise it keeps the e
 
 **Cost.** The log takes twice the space, up to about 90 MiB more for a busy member, and each frame is written twice. There is no further sync on the
 write path. `*.mirror` files are new, and a start makes them for an earlier release's log.
+Three members on an idle 32-core machine showed no change beyond noise, in three runs each of `ebb bench --mix set=1`. With `--clients 64 --pipeline 16` they took
+165,000 to 188,000 writes a second before and 178,000 to 195,000 after. At `--rate 6000` the p99 was 2.7 to 2.9 ms before and 2.5 to 3.0 ms after. Slow disks
+and members with a memory limit weren't measured.
 
 **Weighed and not built.**
 

@@ -227,6 +227,35 @@ fn a_stand_in_splits_its_log_and_each_half_is_filled_by_itself() {
 }
 
 #[test]
+fn rows_of_a_sibling_that_a_shared_spill_file_brings_are_never_seen() {
+    let homes = [(); 3].map(|()| Home::in_memory());
+    let (mut source, mut running) = (homes[0].open(TINY), homes[1].open(TINY));
+    source.write(FIRST, 1..=100);
+    running.store.start_log(FIRST, at(1, 100));
+    running.write(FIRST, 101..=1000);
+    [&mut running, &mut source].into_iter().for_each(|it| it.store.split(sharding(2)));
+    running.sync();
+    drop(running);
+    assert!(!homes[1].files("table").is_empty(), "some entries were spilled");
+
+    // With this much memory nothing is flushed, so the copies carry the siblings' rows on.
+    let (mut running, mut third) = (homes[1].open(Limits::default()), homes[2].open(TINY));
+    third.store.split(sharding(2));
+    for shard in [SECOND, FIRST] {
+        let files = copy(&mut source, &mut running, shard);
+        running.store.install(shard, files);
+        assert_has(&mut running, shard, 1000);
+        let files = copy(&mut running, &mut third, shard);
+        third.store.install(shard, files);
+        assert_has(&mut third, shard, 1000);
+    }
+    for running in [&mut running, &mut third] {
+        running.store.split(sharding(4));
+        (0..4).for_each(|shard| assert_has(running, ShardId(shard), 1000));
+    }
+}
+
+#[test]
 fn damage_to_a_shared_table_leaves_holes_in_both_halves() {
     let home = Home::in_memory();
     let limits = Limits { table_bytes: 1 << 20, ..TINY };
