@@ -320,7 +320,10 @@ fn mark_leavers(world: &World, plan: &Membership, draft: &mut Draft) {
         let reason = cause.explain(world, &world.members[&member]);
         let by = if *cause == Cause::Dead { OPERATOR.into() } else { by.clone() };
         draft.writes.push(Write::Record { member, stage: Stage::Marked, operation, by, reason, proof: None });
-        draft.state.displaced.extend(cause.is_displacement().then_some(member));
+        // Why it was leaving was lost with the store, but the labels say that it is to stay.
+        let is_wanted =
+            *cause == Cause::AlreadyLeaving && world.cluster.requests.called_back.contains(&member);
+        draft.state.displaced.extend((cause.is_displacement() || is_wanted).then_some(member));
         if let Some(operation) = draft.state.operation.as_mut().filter(|_| cause.is_failure()) {
             *operation.failures.entry(world.members[&member].volume.host.clone()).or_default() += 1;
         }

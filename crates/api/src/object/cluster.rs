@@ -91,6 +91,9 @@ pub struct Requests {
     /// The room that the running operation was admitted with. Other clusters' requests count it as taken.
     #[serde(skip_serializing_if = "Claims::is_empty")]
     pub claims: Claims,
+    /// Leavers whose replacement, or whose host's retirement, the newest request took back.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub called_back: BTreeSet<MemberId>,
     /// The newest accepted request that changes members or their config.
     pub latest: Asked,
     /// Stopped, with its volumes kept. It has no pods until its spec is applied again.

@@ -133,3 +133,18 @@ fn a_zones_only_member_is_replaced_though_the_store_was_lost_with_it() {
     model.converge();
     assert!(model.members().len() == 5 && !model.members().contains(&dead));
 }
+
+#[test]
+fn the_cancel_of_a_replacement_holds_through_a_lost_store() {
+    let mut model = Model::cluster("members: 10");
+    let before = model.members();
+    model.ask(replace([*(&before - &model.voters()).first().unwrap()]));
+    model.run_until_stage(Stage::Excluded);
+    model.operator_runs = false;
+    model.ask(cancel());
+    model.run_for(1);
+    model.restore_store(0);
+    model.operator_runs = true;
+    model.converge();
+    assert_eq!(model.members(), before);
+}

@@ -327,6 +327,7 @@ impl Transaction<'_> {
             (ours.deleted, ours.replace) = (label.deleted, theirs.replace.clone());
             (ours.stays_on, ours.scaled_away) = (theirs.stays_on.clone(), theirs.scaled_away.clone());
             (ours.origin, ours.latest) = (theirs.origin.clone(), theirs.latest.clone());
+            ours.called_back.clone_from(&theirs.called_back);
             ours.pause_unchecked = true;
         } else if order.is_none() || label.generation > cluster.metadata.generation {
             // No generation may stand for two specs, or `--if-generation` would pass on the wrong one.

@@ -125,6 +125,7 @@ impl Transaction<'_> {
             }
             Write::Finish => {
                 (cluster.requests.origin, cluster.requests.claims) = Default::default();
+                cluster.requests.called_back.clear();
                 self.note_settled(cluster);
             }
             Write::ConfirmAdoption => cluster.requests.adopted = false,

@@ -196,6 +196,8 @@ impl Transaction<'_> {
         by: &str,
     ) {
         cluster.requests.origin.get_or_insert(origin);
+        let claimed = cluster.requests.claims.keys().copied();
+        cluster.requests.called_back = claimed.filter(|id| cluster.state.displaced.contains(id)).collect();
         cluster.state.rollback = None;
         self.notice(Some(cluster.name()), "Requested", format!("{what}, by {by}"));
         let number = cluster.requests.latest.number + 1;
