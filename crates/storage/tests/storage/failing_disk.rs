@@ -114,11 +114,13 @@ fn no_number_of_failed_syncs_leaves_a_hole_before_later_writes() {
         running.sync();
         drop(running);
         let log = std::fs::read(&twin.files("log")[0]).unwrap();
-        let (large_frame, _) = log.windows(4).enumerate().rfind(|(_, it)| *it == b"\xebBL\x01").unwrap();
+        let mut frames = memchr::memmem::rfind_iter(&log, b"\xebBL\x01");
+        // No trailer follows a failed sync.
+        let (trailer, large_frame) = (frames.next().unwrap(), frames.next().unwrap());
         let file = File::options().write(true).open(&home.files("log")[0]).unwrap();
         file.write_all_at(&log[..large_frame], 0).unwrap();
         file.sync_data().unwrap();
-        file.write_all_at(&log[large_frame..], large_frame as u64).unwrap();
+        file.write_all_at(&log[large_frame..trailer], large_frame as u64).unwrap();
         device.fails_syncs.store(true, SeqCst);
         file.sync_data().unwrap_err();
 
