@@ -122,15 +122,24 @@ impl Installation {
 
     /// It takes only most of the controllers.
     pub(super) async fn await_leader(&self, started: &[Awaited]) -> Result<Client> {
-        let deadline = Instant::now() + PATIENCE;
+        // One whose disk was full takes a moment to notice that there is room.
+        let (deadline, fails_after) = (Instant::now() + PATIENCE, Instant::now() + Duration::from_secs(5));
         loop {
             // The others may answer before a controller with an empty disk has written down its address.
             let is_settled = self.home.address_file().exists() || started[0].check("", deadline).is_err();
             if is_settled
                 && let Ok(client) = Client::for_home(&self.home)
-                && let Ok(Ok(_)) = timeout(Duration::from_secs(2), client.ping()).await
+                && let Ok(answer) = timeout(Duration::from_secs(2), client.ping()).await
             {
-                return Ok(client);
+                match answer {
+                    Ok(_) => return Ok(client),
+                    Err(error)
+                        if error.kind == ebb_api::ErrorKind::Failed && Instant::now() > fails_after =>
+                    {
+                        bail!(error)
+                    }
+                    Err(_) => {}
+                }
             }
             let mut troubles = started.iter().filter_map(|it| it.check(&it.name, deadline).err());
             troubles.nth(started.len() / 2).map_or(Ok(()), Err)?;
