@@ -6,9 +6,12 @@
 
 **Cause.** Since the [fix for two old disks](two-old-disks.md), two witnesses with no marks wait for the third, and the primary could only ask it directly.
 
-**Fix.** When a primary reports too few witnesses, the coordinators' leader seals the silent ones for it, and passes on how far their logs go. If the third's goes
-further, the primary is unfit and another is tried, until the third leads.
+**Fix.** A primary with too few witnesses asks its new replicas to seal the silent ones for it, and to pass on how far their logs go. If the third's goes further, the
+primary is unfit and another is tried, until the third leads. Entries that only opened a superseded epoch hold no write, and are left out of that.
 
-**Cost.** None. The shard still waits while the only log with the last entry is a stand-in's that no full copy can reach, since that entry may have been acknowledged.
+**An attempt that failed.** The coordinators' leader did the asking at first. In about one run of six the leader was itself one of the two that the third couldn't reach.
 
-**Tests.** `a_third_that_only_the_coordinators_can_reach_...` in `crates/director/tests/model/reboots.rs`, and the script of this name.
+**Cost.** None. The shard still waits if no new replica can reach the third, or if only the third has the last entry and it can't lead, since that entry may have been
+acknowledged.
+
+**Tests.** `a_third_that_the_other_two_cannot_reach_...` in `crates/replication/tests/old_disks.rs`, and the script of this name.

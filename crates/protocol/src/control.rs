@@ -167,17 +167,6 @@ pub enum ShardNews {
     /// From a copy's target, or a holder whose damage has gone, once: it is full, and its log ends here. It matters if the primary is lost before
     /// it can say [`Filled`](Self::Filled).
     Installed { last: Position },
-    /// From a replica of the active epoch. Answers [`Order::Seal`].
-    Sealed(Witness),
-}
-
-/// What shows how far a replica of the epoch being replaced had got.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Witness {
-    pub disk: DiskId,
-    pub last: Position,
-    /// The disk is known to hold all that it synced in that epoch.
-    pub unbroken: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -216,18 +205,6 @@ pub enum Order {
         shard: ShardId,
         decision: Decision,
         lost: Ranks,
-    },
-    /// To a replica that the primary of this proposed epoch can't reach. It refuses older epochs from then on.
-    Seal {
-        shard: ShardId,
-        epoch: EpochNumber,
-    },
-    /// Passes that replica's answer on to the primary.
-    Sealed {
-        shard: ShardId,
-        epoch: EpochNumber,
-        member: MemberId,
-        witness: Witness,
     },
 }
 

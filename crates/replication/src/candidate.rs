@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_protocol::control::{Obstacle, ShardNews, Witness};
+use ebb_protocol::control::{Obstacle, ShardNews};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
 use ebb_protocol::map::{ActiveEpoch, Forced, Proposal, Replica, ShardRecord};
@@ -15,7 +15,7 @@ use ebb_protocol::store::{Store, SyncId};
 use ebb_protocol::{BootId, MemberId, ShardId, Time};
 
 use crate::local::{Local, Term};
-use crate::message::{Answer, Ask, Testimony};
+use crate::message::{Answer, Ask, Testimony, Witness};
 use crate::routing::Routing;
 use crate::timing;
 
@@ -49,8 +49,8 @@ pub(crate) struct Candidate {
     /// The epoch being replaced.
     pub old: Option<ActiveEpoch>,
     pub testimonies: BTreeMap<MemberId, Testimony>,
-    /// From replicas that only the coordinators can reach. These show how far the log must go, but can't supply it.
-    pub relayed: BTreeMap<MemberId, Witness>,
+    /// From replicas that only another new replica can reach. These show how far the log must go, but can't supply it.
+    relayed: BTreeMap<MemberId, Witness>,
     /// Old and new replicas, and former holders.
     holders: BTreeSet<MemberId>,
     /// Whose log was last asked for. Its answer is taken however late, or a slow link would never deliver one.
@@ -101,6 +101,9 @@ impl Candidate {
         match answer {
             Answer::Sealed(testimony) => {
                 self.testimonies.insert(from, testimony);
+            }
+            Answer::OtherSealed(member, witness) => {
+                self.relayed.insert(member, witness);
             }
             Answer::Fetched { previous, entries } if self.source == Some(from) => {
                 let before = local.log(self.term.shard).last();
@@ -163,6 +166,9 @@ impl Candidate {
         }
         if local.since(self.asked) > timing::RESEND {
             self.seal_the_silent(local);
+            if self.required_position(&local.routing).is_none() {
+                self.seal_through_others(local);
+            }
         }
     }
 
@@ -171,11 +177,12 @@ impl Candidate {
         if !local.is_full(self.term.shard) {
             return Some(ShardNews::Stuck(Obstacle::PrimaryUnfit));
         }
-        let silent = Vec::from_iter(self.silent().filter(|member| !self.relayed.contains_key(member)));
+        let mut silent = Vec::from_iter(self.silent());
         let is_recent = local.since(self.advanced) < timing::SILENCE;
         if self.fetching.is_some() || self.pause.is_some() || (!silent.is_empty() && is_recent) {
             return (self.is_rebuilding && is_recent).then_some(ShardNews::Rebuilding);
         }
+        silent.retain(|member| !self.relayed.contains_key(member));
         Some(match (self.silent_new_replica(), self.required_position(&local.routing)) {
             (Some(member), _) => ShardNews::Stalled(member),
             (None, Some(_)) => ShardNews::Stuck(Obstacle::PrimaryUnfit),
@@ -239,6 +246,17 @@ impl Candidate {
         self.asked = local.now;
         for member in self.silent() {
             local.ask(member, self.term, Ask::Seal { old_boot: self.old_boot(member) });
+        }
+    }
+
+    /// A cut link must not keep a witness from being heard.
+    fn seal_through_others<S: Store, R>(&self, local: &mut Local<S, R>) {
+        let (me, new_replicas) = (local.me, self.proposal.epoch.replicas.iter().map(|it| it.member));
+        for member in self.silent().filter(|member| !self.relayed.contains_key(member)) {
+            let Some(old_boot) = self.old_boot(member) else { continue };
+            for other in new_replicas.clone().filter(|other| ![me, member].contains(other)) {
+                local.ask(other, self.term, Ask::SealOther { member, old_boot: Some(old_boot) });
+            }
         }
     }
 

@@ -1,11 +1,10 @@
 //! What the holders of a shard say to each other.
 
-use ebb_protocol::control::Witness;
 use ebb_protocol::log::{Entry, LogShape, Position};
 use ebb_protocol::map::Activation;
 use ebb_protocol::sharding::Depth;
 use ebb_protocol::store::{Layer, Place, RowPage};
-use ebb_protocol::{BootId, DiskId, EpochNumber, ShardId};
+use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// One batch of entries stays about this small, so that catching up doesn't hold up other shards.
@@ -51,6 +50,11 @@ pub(crate) enum Ask {
     Seal {
         old_boot: Option<BootId>,
     },
+    /// To a new replica: seal this old one, which the primary can't reach, and pass on its answer.
+    SealOther {
+        member: MemberId,
+        old_boot: Option<BootId>,
+    },
     Fetch {
         after: Position,
     },
@@ -75,6 +79,7 @@ pub(crate) enum Ask {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
     Sealed(Testimony),
+    OtherSealed(MemberId, Witness),
     Fetched {
         previous: Position,
         entries: Vec<Entry>,
@@ -153,9 +158,29 @@ pub(crate) struct Testimony {
     pub unbroken: bool,
 }
 
+/// The part of a testimony that shows how far a replica of the old epoch had got.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Witness {
+    pub disk: DiskId,
+    pub last: Position,
+    pub unbroken: bool,
+}
+
 impl Testimony {
     pub fn witness(&self) -> Witness {
         Witness { disk: self.disk, last: self.log.last(), unbroken: self.unbroken }
+    }
+
+    /// The log's end, less entries that only opened epochs after the active one. They hold no write, so a primary that
+    /// can't fetch them needn't wait for them.
+    pub fn last_needed(&self, active: EpochNumber) -> Position {
+        let mut last = self.log.last();
+        while last.epoch > active
+            && let Some(before) = self.log.position_at(last.index - 1).filter(|it| it.epoch < last.epoch)
+        {
+            last = before;
+        }
+        last
     }
 
     pub fn has_no_data(&self) -> bool {

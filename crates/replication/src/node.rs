@@ -214,10 +214,6 @@ impl<S: Store, O: Operation> Node<S, O> {
                     self.shards.touch(shard).prove(&mut self.local, epoch, nonce);
                 }
             }
-            Order::Seal { shard, epoch } => self.shards.touch(shard).seal(&mut self.local, epoch),
-            Order::Sealed { shard, epoch, member, witness } => {
-                self.shards.touch(shard).hear_witness(epoch, member, witness)
-            }
             Order::Salvage { shard, decision, lost } => {
                 self.shards.touch(shard).permit(Salvage::new(decision, lost))
             }

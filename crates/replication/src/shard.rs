@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use ebb_protocol::control::{ShardNews, Witness};
+use ebb_protocol::control::ShardNews;
 use ebb_protocol::copy::{CopyFailure, CopyReport, FilesWanted};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::Position;
@@ -17,7 +17,7 @@ use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::local::{Durable, Local, Term};
 use crate::mending::{self, Helping, Mending};
-use crate::message::{Answer, Ask, BATCH_BYTES};
+use crate::message::{Answer, Ask, BATCH_BYTES, Witness};
 use crate::receipts::Budget;
 use crate::requests::{Request, Waiters, take_from};
 use crate::salvage::Salvage;
@@ -272,6 +272,7 @@ impl<O: Operation> Shard<O> {
             Ask::Seal { old_boot } => {
                 local.answer(from, term, Answer::Sealed(local.testimony(self.id, old_boot)))
             }
+            Ask::SealOther { member, old_boot } => local.ask(member, term, Ask::Seal { old_boot }),
             Ask::Fetch { after } => {
                 if local.log(self.id).contains(after)
                     && let Ok(entries) = local.store.entries(self.id, after.index + 1, 8 * BATCH_BYTES)
@@ -319,6 +320,20 @@ impl<O: Operation> Shard<O> {
             (Role::Bystander | Role::Follower(_), Answer::Committed { previous, era, entries }) => {
                 self.helping.take_entries(local, (from, term), (previous, era), &entries)
             }
+            (Role::Bystander | Role::Follower(_), Answer::Sealed(theirs)) => {
+                if let (Some(active), Some(Proposal { epoch, .. })) =
+                    (&self.record.active, &self.record.proposed)
+                    && epoch.number == term.epoch
+                    && epoch.primary != local.me
+                {
+                    let last = theirs.last_needed(active.epoch.number);
+                    local.answer(
+                        epoch.primary,
+                        term,
+                        Answer::OtherSealed(from, Witness { last, ..theirs.witness() }),
+                    );
+                }
+            }
             (Role::Bystander | Role::Follower(_), _) => {}
             (_, Answer::Rows(page)) => local.store.fill_hole(self.id, page),
             (_, Answer::Layer(layer)) => local.store.add_layer(self.id, *layer),
@@ -332,24 +347,6 @@ impl<O: Operation> Shard<O> {
 
     pub fn permit(&mut self, salvage: Salvage) {
         self.salvage = Some(Box::new(salvage));
-    }
-
-    /// For a proposed primary that can reach this replica only through the coordinators.
-    pub fn seal<S: Store>(&mut self, local: &mut Local<S, O::Reply>, epoch: EpochNumber) {
-        let is_proposed = self.record.proposed.as_ref().is_some_and(|it| it.epoch.number == epoch);
-        let me = self.record.active.as_ref().and_then(|active| active.epoch.replica(local.me)).copied();
-        if let Some(me) = me.filter(|_| is_proposed && self.promise(local, epoch)) {
-            let witness = local.testimony(self.id, Some(me.boot)).witness();
-            local.report(Term { shard: self.id, epoch }, ShardNews::Sealed(witness));
-        }
-    }
-
-    pub fn hear_witness(&mut self, epoch: EpochNumber, member: MemberId, witness: Witness) {
-        if let Role::Candidate(candidate) = &mut self.role
-            && candidate.term.epoch == epoch
-        {
-            candidate.relayed.insert(member, witness);
-        }
     }
 
     pub fn synced(&mut self, durable: Durable) {

@@ -24,3 +24,39 @@ fn two_witnesses_with_no_marks_wait_for_the_third() {
     assert!(cluster.activate());
     assert_eq!(cluster.ask(2, Read), Some(Done(1)));
 }
+
+#[test]
+fn a_third_that_the_other_two_cannot_reach_is_heard_through_a_stand_in() {
+    for are_old in [false, true] {
+        let mut cluster = Cluster::new();
+        let old_disks = [2, 3].map(|member| (member, cluster.store(member).disk().clone()));
+        cluster.ask(1, Increment);
+        (1..=3).for_each(|member| cluster.restart(member));
+        old_disks.into_iter().filter(|_| are_old).for_each(|(member, disk)| cluster.restart_on(member, disk));
+        cluster.cut_links = [(1, 2), (1, 3)].into();
+        cluster.propose(&[2, 3, 4]);
+        cluster.wait_seconds(2);
+        assert_eq!(cluster.activate(), !are_old);
+        if are_old {
+            assert!(cluster.news.contains(&ShardNews::Stuck(Obstacle::PrimaryUnfit)));
+            cluster.propose(&[1, 4, 5]);
+            cluster.wait_seconds(2);
+            assert!(cluster.activate());
+        }
+        assert_eq!(cluster.ask(if are_old { 1 } else { 2 }, Read), Some(Done(1)));
+    }
+}
+
+#[test]
+fn a_third_that_only_opened_a_superseded_epoch_holds_nobody_up() {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    (1..=3).for_each(|member| cluster.restart(member));
+    cluster.propose(&[1, 5, 6]);
+    (cluster.cut_links, cluster.known_down) = ([(1, 2), (1, 3)].into(), [1].into());
+    assert!(cluster.state(1).log.last() > cluster.state(2).log.last());
+    cluster.propose(&[2, 3, 4]);
+    cluster.wait_seconds(2);
+    assert!(cluster.activate());
+    assert_eq!(cluster.ask(2, Read), Some(Done(1)));
+}

@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use ebb_protocol::control::{HUNG_DISK, Obstacle, Order, ShardNews};
+use ebb_protocol::control::{HUNG_DISK, Obstacle, ShardNews};
 use ebb_protocol::map::Epoch;
 use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId};
 
 use super::Director;
+use crate::ClusterMap;
 use crate::command::{ShardStep, Step};
 use crate::health::Stall;
 use crate::knowledge::{Attempt, FINDING_LASTS, Fault, Harm};
 use crate::publisher::mentioned;
-use crate::{Action, ClusterMap};
 
 impl Director {
     /// Drops what was known about epochs that the record has moved on from.
@@ -139,10 +139,6 @@ impl Director {
         // Once a change is proposed, the old primary's replicas are sealed, and of course stall.
         let latest = proposed.or(active.filter(|_| record.proposed.is_none()));
         let known = &mut self.facts.shards[usize::from(shard.0)];
-        let mut send = |member, order| {
-            let session = self.facts.roster.session(member);
-            self.actions.extend(session.map(|session| Action::Send { session: session.id, order }));
-        };
         match news {
             ShardNews::Prepared { activation, full } if proposed.is_some() => {
                 // Only a full replica gets this far. Once it leads, nobody else can report it filled.
@@ -161,20 +157,9 @@ impl Director {
                     Obstacle::Unconnected(member) => {
                         known.note_fault(member, Fault::Unconnected, now + FINDING_LASTS)
                     }
-                    // They may be out of the primary's reach, but not of the leader's.
-                    Obstacle::NoWitness { ref silent } => {
-                        silent.iter().for_each(|member| send(*member, Order::Seal { shard, epoch: number }))
-                    }
+                    Obstacle::NoWitness { .. } => {}
                 }
                 known.attempt.obstacle = Some(obstacle);
-            }
-            ShardNews::Sealed(witness) => {
-                if let Some(proposal) = record.proposed.as_ref().filter(|it| it.epoch.number == number) {
-                    send(
-                        proposal.epoch.primary,
-                        Order::Sealed { shard, epoch: number, member: from, witness },
-                    );
-                }
             }
             ShardNews::Stalled(member) if latest.is_some_and(|epoch| epoch.replica(member).is_some()) => {
                 self.facts

@@ -10,10 +10,10 @@ use crate::support::{Cluster, MIB, millis, seconds};
 const SHARD: ShardId = ShardId(0);
 
 /// The replicas, all stopped after a write, and that write. The first `old` of them have disks from before it.
-fn power_cut(old: usize, third: usize) -> (Cluster, [MemberId; 3], Position) {
+fn power_cut(old: usize) -> (Cluster, [MemberId; 3], Position) {
     let mut cluster = Cluster::new(&[2; 5], 1, MIB);
     let replicas = &cluster.epochs().next().unwrap().replicas;
-    let members = [1, 2, 0].map(|place| replicas[(third + place) % 3].member);
+    let members = [1, 2, 0].map(|place| replicas[place].member);
     let disks = members.map(|member| cluster.store(member).disk().clone());
     cluster.write_after(0, millis(1));
     cluster.run_for(millis(100));
@@ -31,7 +31,7 @@ fn primary_has(cluster: &Cluster, entry: Position) -> bool {
 
 #[test]
 fn two_old_disks_wait_for_the_third_however_long_it_is_away() {
-    let (mut cluster, [first, second, third], written) = power_cut(2, 0);
+    let (mut cluster, [first, second, third], written) = power_cut(2);
     [first, second].into_iter().for_each(|member| cluster.start(member));
     cluster.run_for(seconds(600));
     assert!(!cluster.is_readable());
@@ -45,27 +45,11 @@ fn two_old_disks_wait_for_the_third_however_long_it_is_away() {
 
 #[test]
 fn two_disks_go_on_once_a_person_gives_up_the_third() {
-    let (mut cluster, [first, second, third], written) = power_cut(1, 0);
+    let (mut cluster, [first, second, third], written) = power_cut(1);
     [first, second].into_iter().for_each(|member| cluster.start(member));
     cluster.run_for(seconds(60));
     cluster.change(Change::GiveUp([third].into()));
     assert!(cluster.run_until(Cluster::is_writable) < seconds(2));
     assert!(primary_has(&cluster, written));
     cluster.settle();
-}
-
-#[test]
-fn a_third_that_only_the_coordinators_can_reach_is_heard_through_them() {
-    for (old, third) in [0, 2].into_iter().flat_map(|old| [0, 1, 2].map(|third| (old, third))) {
-        let (mut cluster, members, written) = power_cut(old, third);
-        cluster.member(members[2]).cut_off = true;
-        members.into_iter().for_each(|member| cluster.start(member));
-        if old == 0 {
-            assert!(cluster.run_until(Cluster::is_writable) < seconds(15));
-        }
-        cluster.run_for(seconds(60));
-        assert!(primary_has(&cluster, written) || !cluster.is_readable(), "{old} old, and {third} cut off");
-        cluster.member(members[2]).cut_off = false;
-        cluster.settle();
-    }
 }

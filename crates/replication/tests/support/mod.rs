@@ -88,6 +88,8 @@ pub struct Cluster {
     pub cut_off: BTreeSet<u32>,
     /// A person has given up any other member that is cut off.
     pub awaited: BTreeSet<u32>,
+    /// Pairs that can't reach each other, the lower id first.
+    pub cut_links: BTreeSet<(u32, u32)>,
     /// Those that the map says are down.
     pub known_down: BTreeSet<u32>,
     pub without_maps: BTreeSet<u32>,
@@ -339,6 +341,7 @@ impl Cluster {
             match output {
                 Output::Reply(ticket, outcome) => assert!(self.replies.insert(ticket, outcome).is_none()),
                 _ if self.cut_off.contains(&member) => {}
+                Output::Send(to, _) if self.cut_links.contains(&(member.min(to.0), member.max(to.0))) => {}
                 Output::Send(to, message) if let Some(rate) = self.bytes_per_second => {
                     let sent = self.in_transit.back().map_or(self.now, |earlier| earlier.0);
                     let takes = Time::from_secs(postcard::to_stdvec(&message).unwrap().len() as u64) / rate;
