@@ -287,7 +287,10 @@ impl World {
                 let is_outgrown = voters.len() > 1
                     && core.membership().is_sole(**node)
                     && core.applied().index < self.checks.last_applied();
-                core.node_id() != **node || core.integrity() == Integrity::Lost || is_outgrown
+                core.node_id() != **node
+                    || core.survivor().is_none()
+                    || core.integrity() == Integrity::Lost
+                    || is_outgrown
             };
             self.hosts[&self.env.hosts[&member]].is_destroyed
                 || process.is_some_and(|it| it.seat.as_ref().is_none_or(|seat| is_lost(&seat.core)))
