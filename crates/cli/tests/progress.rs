@@ -214,6 +214,19 @@ fn a_bench_with_more_keys_than_can_be_checked_is_refused() {
 }
 
 #[test]
+fn healing_ends_a_slowdown_of_any_length() {
+    let ebb = Ebb::with_three_members(4);
+    let load = ebb.load("db", 1);
+    for part in ["disk", "link"] {
+        ebb.ok(&format!("chaos slow db-2 --{part} 1000h"));
+        eventually("writes to stall", || (number(&ebb.status("db")["shards"]["writable"]) < 4).then_some(()));
+        ebb.ok("chaos heal");
+        ebb.wait("db");
+    }
+    support::check(load);
+}
+
+#[test]
 fn a_member_that_keeps_stopping_is_shown_with_its_last_words() {
     let ebb = Ebb::up_with(HOSTS);
     ebb.create("db", "members: 6, shards: 16");

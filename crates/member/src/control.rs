@@ -45,7 +45,7 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
                 let mut core = member.node.borrow_mut();
                 member.copies.take_turns(core.pace());
                 allocator.adapt(member.now(), core.data_bytes(), core.store().back_pressure() > 0.0);
-                core.store_mut().sync_drag = member.endpoint.disk_drag();
+                core.store().set_sync_drag(member.endpoint.disk_drag());
             }
             Some(LinkEvent::SessionOpened) => {
                 info!("reached the coordinators");

@@ -76,8 +76,6 @@ use crate::mark::{Found, Mark, Reach};
 use crate::rules;
 
 pub struct DiskStore {
-    /// Added to each sync, to act a slow disk.
-    pub sync_drag: std::time::Duration,
     /// The least time between the starts of two syncs.
     pub sync_cycle: std::time::Duration,
     log: Log,
@@ -153,7 +151,6 @@ impl DiskStore {
         let mut housekeeping = Housekeeping::default();
         housekeeping.last_scrubbed = rand::random();
         Ok(Self {
-            sync_drag: Default::default(),
             sync_cycle: Default::default(),
             log: start_log(segments, &found, mark.disk, options)?,
             mends: Mends::new(),
@@ -202,6 +199,11 @@ impl DiskStore {
     /// No sync starts before this.
     pub fn next_sync(&self) -> Option<std::time::Instant> {
         self.log.next_sync()
+    }
+
+    /// Added to each sync, to act a slow disk.
+    pub fn set_sync_drag(&self, drag: std::time::Duration) {
+        self.log.set_drag(drag);
     }
 
     /// Takes a full replica as it is at its commit point, which must have reached `min_index`.
@@ -258,7 +260,7 @@ impl DiskStore {
         }
         // The segment before this one stands in if this one's checkpoint is damaged.
         let oldest_segment = self.oldest_pinned_segment.min(self.log.segment - 1);
-        let delay = self.housekeeping.delay.saturating_add(self.sync_drag);
+        let delay = self.housekeeping.delay;
         let frees_spares = self.is_short_of_log_room() || !self.housekeeping.kept_compact.is_empty();
         self.log.submit(Orders { oldest_segment, frees_spares, delay, cycle: self.sync_cycle });
     }

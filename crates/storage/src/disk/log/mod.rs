@@ -64,6 +64,7 @@ struct Shared {
     changed: Condvar,
     synced: AtomicU64,
     alarm_rang: AtomicBool,
+    drag: Mutex<Duration>,
 }
 
 pub struct Log {
@@ -181,6 +182,10 @@ impl Log {
         }
     }
 
+    pub fn set_drag(&self, drag: Duration) {
+        *self.shared.drag.lock().unwrap() = drag;
+    }
+
     pub fn alarm_rang(&self) -> bool {
         self.shared.alarm_rang.swap(false, Ordering::AcqRel)
     }
@@ -210,6 +215,7 @@ impl Syncer {
     fn run(mut self) {
         while let Some(batch) = self.next_batch() {
             std::thread::sleep(batch.orders.delay);
+            self.drag();
             let began = Instant::now();
             let records = Vec::from_iter(batch.pieces.iter().map(|piece| &piece[..]));
             if !self.write(batch.segment, &records) {
@@ -230,6 +236,15 @@ impl Syncer {
                 self.segments.remove_spares();
             }
             std::thread::sleep(next_sync.saturating_duration_since(Instant::now()));
+        }
+    }
+
+    /// In steps, so that lifting a long drag ends the sync that is in it.
+    fn drag(&self) {
+        let began = Instant::now();
+        let left = || self.shared.drag.lock().unwrap().saturating_sub(began.elapsed());
+        while !left().is_zero() {
+            std::thread::sleep(left().min(Duration::from_millis(500)));
         }
     }
 
