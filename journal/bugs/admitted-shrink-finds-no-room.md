@@ -12,7 +12,10 @@ only as much of a member's or a disk's room as whole shards are sure to fill (`G
 
 **Cost.** With shards of over 5% of a volume, some requests near 80% are now refused, and a few of those would have fitted.
 
+**What failed.** Making way only once a site was at 85%. A receiver's own sizes differ a little from the leader's, so it refused the last shard, and the script still
+failed now and then. Placement now works within 80% first, and uses the rest only for what doesn't fit. `status` calls such a refusal a lack of room, and no longer blames the disk.
+
 **What is left.** Admission treats a shard of over twice the mean size as if the others could always make way for it. Several such shards, each a large part of a
 volume, could still leave a drain waiting. The dry run warns of that, since it asks the real placement.
 
-**Tests.** `every_shrink_that_is_admitted_finds_room_for_every_shard` tries 3,000 layouts at the smallest volumes that are admitted. And the script of this name.
+**Tests.** `every_shrink_that_is_admitted_finds_room_for_every_shard` tries 3,000 layouts at the smallest volumes that are admitted. It also checks the margin. And the script of this name.

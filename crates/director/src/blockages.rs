@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::admin::{Blockage, Hindrance};
+use ebb_protocol::capacity::Shortage;
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
 use crate::knowledge::Fault;
@@ -170,11 +171,18 @@ impl Observer<'_> {
         };
         let mut short = Vec::from_iter(self.copies.short_of_space().iter().copied());
         short.retain(|member| self.view.roster.is(*member, |member| member.disk.is_some()));
-        let space = about(Hindrance::NoRoom, short, |names| format!("copies wait for space on {names}"));
+        let is_for_space =
+            |cause: &str| [Shortage::Volume, Shortage::Disk].iter().any(|it| cause.contains(&it.to_string()));
+        let (full, faulty): (Vec<_>, Vec<_>) =
+            self.copies.transfers().barred().partition(|it| is_for_space(it.1));
         let is_leaving = |member: &MemberId| self.view.roster.is(*member, Presence::is_leaving);
         let has_work = !self.view.unfinished.is_empty()
             || self.view.map.shards.iter().flat_map(|it| &it.home).any(is_leaving);
-        let barred = self.copies.transfers().barred().filter(move |_| has_work).map(|(member, cause)| {
+        short.extend(full.into_iter().filter(|_| has_work).map(|(member, _)| member));
+        short.sort_unstable();
+        short.dedup();
+        let space = about(Hindrance::NoRoom, short, |names| format!("copies wait for space on {names}"));
+        let barred = faulty.into_iter().filter(move |_| has_work).map(|(member, cause)| {
             let text =
                 format!("{} can't take copies: {cause}; check its disk and network", list_members(&[member]));
             Blockage { members: [member].into(), ..blockage(Hindrance::SlowCopies, text) }

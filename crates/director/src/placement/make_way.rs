@@ -7,8 +7,6 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_protocol::capacity::Limit;
-
 use super::{Layout, Tie};
 
 /// Of those from which something can move. The emptiest are the likeliest to work.
@@ -103,7 +101,7 @@ impl Layout<'_> {
     }
 
     fn headroom(&self, site: usize) -> u64 {
-        let on_disk = self.disks[self.disk_of[site]].map_or(u64::MAX, |disk| disk.room(Limit::Move));
-        Limit::Move.of(self.sites[site].volume_size).saturating_sub(self.bytes[site]).min(on_disk)
+        let on_disk = self.disks[self.disk_of[site]].map_or(u64::MAX, |disk| disk.room(self.limit));
+        self.limit.of(self.sites[site].volume_size).saturating_sub(self.bytes[site]).min(on_disk)
     }
 }

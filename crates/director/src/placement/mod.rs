@@ -15,7 +15,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_protocol::capacity::{DiskSpace, Limit, Purpose};
+use ebb_protocol::capacity::{DiskSpace, Limit};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{COPIES, ShardId};
 
@@ -98,9 +98,14 @@ pub(crate) fn base_weight(sharding: Sharding, shard: ShardId) -> u64 {
 /// Each shard's sites, the primary first. A shard has fewer than [`COPIES`] if no site has room.
 pub(crate) fn place(sites: &[Site], items: Vec<Item>, goals: Goals) -> Vec<Vec<usize>> {
     let mut layout = Layout::new(sites, items);
-    layout.fill_vacancies(goals.scatter_width);
-    if goals.rebalance != Rebalance::Never {
-        layout.make_way();
+    // Receivers go by their own sizes, which differ a little from these. So no site is filled to the brim while
+    // there is room elsewhere.
+    for limit in [Limit::Admit, Limit::Move] {
+        layout.limit = limit;
+        layout.fill_vacancies(goals.scatter_width);
+        if goals.rebalance != Rebalance::Never {
+            layout.make_way();
+        }
     }
     layout.level_planned();
     layout.level_held(goals.rebalance);
@@ -111,6 +116,8 @@ pub(crate) fn place(sites: &[Site], items: Vec<Item>, goals: Goals) -> Vec<Vec<u
 struct Layout<'a> {
     sites: &'a [Site],
     items: Vec<Item>,
+    /// For all but repairs.
+    limit: Limit,
     /// Each site's items with their weights, the lightest first.
     contents: Vec<BTreeSet<(i64, usize)>>,
     bytes: Vec<u64>,
@@ -177,7 +184,9 @@ impl<'a> Layout<'a> {
             .map(|site| sites[site].disk.map_or(site, |it| *first.entry(it.id).or_insert(site)));
         let (disk_of, disks) = (disk_of.collect(), sites.iter().map(|site| site.disk).collect());
         let (quota, excess, zone_excess) = Default::default();
-        let mut layout = Self { sites, items, contents, bytes, disks, disk_of, quota, excess, zone_excess };
+        let limit = Limit::Move;
+        let mut layout =
+            Self { sites, items, limit, contents, bytes, disks, disk_of, quota, excess, zone_excess };
         layout.quota = layout.share_out(&load, layout.items.iter().map(Item::weight).sum());
         layout.excess = load.iter().zip(&layout.quota).map(|(load, quota)| load - quota).collect();
         layout.zone_excess = quota::sum_by_zone(sites, |site| layout.excess[site]);
@@ -209,11 +218,11 @@ impl<'a> Layout<'a> {
 
     fn has_room(&self, site: usize, item: usize) -> bool {
         let (item, target) = (&self.items[item], &self.sites[site]);
-        let (purpose, limit) = match item.needs_repair {
-            true => (Purpose::Repair, target.repair_limit),
-            false => (Purpose::Move, Limit::Move.of(target.volume_size)),
+        let (of_disk, limit) = match item.needs_repair {
+            true => (Limit::Repair, target.repair_limit),
+            false => (self.limit, self.limit.of(target.volume_size)),
         };
-        let fits = |disk: DiskSpace| item.bytes.max(1) <= disk.room_for_copy(item.bytes, purpose);
+        let fits = |disk: DiskSpace| item.bytes.max(1) <= disk.with_shard(item.bytes).room(of_disk);
         self.bytes[site] + item.bytes <= limit && self.disks[self.disk_of[site]].is_none_or(fits)
     }
 

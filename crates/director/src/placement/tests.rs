@@ -114,7 +114,15 @@ fn every_shrink_that_is_admitted_finds_room_for_every_shard() {
         let Some(least) = sizes.find(|&size| is_admitted(&after(size), &items)) else { continue };
         let sites = after(least + least * random(3, 4) / 100);
         admitted += 1;
-        if placed(&sites, items).1 > 0 {
+        let homes = place(&sites, items.clone(), GOALS);
+        // A receiver's own sizes differ a little, so small shards must leave it a margin.
+        let is_at_the_brim = |site: usize| {
+            let own = || items.iter().zip(&homes).filter(|(_, home)| home.contains(&site));
+            own().count() > 50
+                && own().any(|(item, _)| item.tie_to(site).is_none())
+                && own().map(|(item, _)| item.bytes).sum::<u64>() > sites[site].volume_size * 84 / 100
+        };
+        if homes.iter().any(|home| home.len() < COPIES) || (0..sites.len()).any(is_at_the_brim) {
             stuck.push((seed, shards, unevenness, sites.len()));
         }
     }
