@@ -15,6 +15,9 @@ only as much of a member's or a disk's room as whole shards are sure to fill (`G
 **What failed.** Making way only once a site was at 85%. A receiver's own sizes differ a little from the leader's, so it refused the last shard, and the script still
 failed now and then. Placement now works within 80% first, and uses the rest only for what doesn't fit. `status` calls such a refusal a lack of room, and no longer blames the disk.
 
+The first rule for admission also refused a like-for-like replacement with few, uneven shards, as an independent test of the fix found. Nothing needs packing where a member has
+room for all the data, or takes over what one leaver holds (`like_for_like_replacement_is_refused`).
+
 **What is left.** Admission treats a shard of over twice the mean size as if the others could always make way for it. Several such shards, each a large part of a
 volume, could still leave a drain waiting. The dry run warns of that, since it asks the real placement.
 

@@ -168,7 +168,9 @@ impl Cluster {
     fn move_voters(&mut self, voters: BTreeSet<MemberId>) {
         self.change(Change::SetVoters { voters: voters.clone(), zones: 3 });
         self.wait_for("the voters have moved", |_, Observation { quorum, .. }| {
-            quorum.voters == voters && quorum.learners.is_empty() && quorum.target.is_none()
+            // A wiped voter keeps its name until the leader hears of that, but its old log falls behind.
+            let keep_up = voters.iter().all(|voter| !quorum.stalls.contains_key(voter));
+            quorum.voters == voters && quorum.learners.is_empty() && quorum.target.is_none() && keep_up
         });
     }
 }

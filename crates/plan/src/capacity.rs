@@ -167,7 +167,8 @@ impl<'a> Forecast<'a> {
         // Copies stop at the limit for moves, and what is left below it may be too little for a shard.
         let usable = |limit: Limit, capacity: u64, taken: u64| {
             let left = |limit: Limit| limit.of(capacity).saturating_sub(taken);
-            left(limit).min(grain.fills(left(limit.max(Limit::Move))))
+            let room = left(limit.max(Limit::Move));
+            left(limit).min(if room >= data { room } else { grain.fills(room) })
         };
 
         let mut disks = Disks::new(world);
@@ -206,11 +207,19 @@ impl<'a> Forecast<'a> {
             let (disk, next_zone) = (disks.index(share.host), zones.len());
             let part_of_disk = left_at(Limit::Write, disk) / members_on[disk];
             let is_resized = world.members.get(&share.id).is_some_and(|it| it.volume.size > volume_size);
+            // A newcomer has room for just what a leaver of its zone holds, however those shards pack.
+            let is_like = |it: &&&Member| it.zone() == share.zone && !world.members.contains_key(&share.id);
+            let held = leavers.iter().filter(is_like).map(|it| it.bytes());
+            let inherited = held.filter(|bytes| *bytes <= limit.of(volume_size)).max().unwrap_or(0);
             Holder {
                 zone: *zones.entry(share.zone).or_insert(next_zone),
                 disk,
                 weight: weight(volume_size, part_of_disk, total / shares.len() as u64),
-                limit: usable(limit, volume_size, 0).max(if is_resized { 0 } else { may_stay(share.bytes) }),
+                limit: usable(limit, volume_size, 0).max(inherited).max(if is_resized {
+                    0
+                } else {
+                    may_stay(share.bytes)
+                }),
             }
         };
         let holders = Vec::from_iter(shares.iter().map(holder));
