@@ -7,8 +7,10 @@ until `ebb resume`.
 
 **Cause.** A copy's source keeps its files unmerged, so that the copy can go on where it was.
 
-**Fix.** A shard that is short of room and has deletions is merged all the same.
+**Fix.** A shard that refuses writes and has deletions is merged all the same.
+
+**What failed.** Doing that for every shard past 90%. Copies of those no longer went on where they were, which an older test of copies caught.
 
 **Cost.** Such a shard's copy starts again if it is paused or broken.
 
-**Test.** `a_shard_that_is_short_of_room_gives_back_what_is_deleted_while_a_copy_holds_its_files`.
+**Test.** `a_full_shard_gives_back_what_is_deleted_while_a_copy_holds_its_files`.

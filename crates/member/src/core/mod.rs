@@ -49,6 +49,9 @@ pub trait MemberStore: Store {
     /// Has these shards, and no others, give back garbage promptly.
     fn keep_compact(&mut self, _shards: BTreeSet<ShardId>) {}
 
+    /// These shards, and no others, refuse writes for lack of room.
+    fn note_full(&mut self, _shards: BTreeSet<ShardId>) {}
+
     /// How far flushes and merges are behind, from 0 to 1.
     fn back_pressure(&self) -> f64 {
         0.0
@@ -60,6 +63,10 @@ impl MemberStore for MemoryStore {}
 impl MemberStore for DiskStore {
     fn keep_compact(&mut self, shards: BTreeSet<ShardId>) {
         self.keep_compact(shards);
+    }
+
+    fn note_full(&mut self, shards: BTreeSet<ShardId>) {
+        self.note_full(shards);
     }
 
     fn back_pressure(&self) -> f64 {
@@ -174,8 +181,11 @@ impl<S: MemberStore, C: Command> Core<S, C> {
     }
 
     fn note_room(&mut self, shards: BTreeMap<ShardId, Room>) {
-        self.node.store_mut().keep_compact(shards.keys().copied().collect());
+        let tight = BTreeSet::from_iter(shards.keys().copied());
         self.admission.rooms.set(shards);
+        let full = tight.iter().copied().filter(|shard| self.admission.rooms.is_full(*shard));
+        self.node.store_mut().note_full(full.collect());
+        self.node.store_mut().keep_compact(tight);
     }
 
     pub fn pace(&mut self) -> &mut Pace {

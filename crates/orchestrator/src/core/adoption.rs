@@ -95,7 +95,8 @@ impl Transaction<'_> {
             );
             self.warn(Some(&name), "ClusterDeleted", message);
             self.remove_pods_of(&name);
-            cluster.requests.deleted = true;
+            // If it was once restored, it has been destroyed since, and must not keep a successor from the name.
+            (cluster.requests.deleted, cluster.requests.restored) = (true, false);
             cluster.requests.spec_history.note_edit(self.core.run);
             self.put_cluster(cluster);
         }

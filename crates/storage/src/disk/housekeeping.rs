@@ -61,6 +61,8 @@ pub struct Housekeeping {
     pub delay: Duration,
     pub debt: Debt,
     pub kept_compact: BTreeSet<ShardId>,
+    /// Those that refuse writes for lack of room.
+    pub full: BTreeSet<ShardId>,
     /// How many segments are to be started without waiting for the one before to fill.
     pub early_rolls: u8,
     last_warning: Option<Instant>,
@@ -71,6 +73,11 @@ pub struct Housekeeping {
 }
 
 impl DiskStore {
+    /// These shards, and no others, refuse writes, so their deletions are merged even if a copy holds their files.
+    pub fn note_full(&mut self, shards: BTreeSet<ShardId>) {
+        self.housekeeping.full = shards;
+    }
+
     /// Has these shards, and no others, give back garbage promptly, at the cost of more merging.
     ///
     /// They are flushed for that, which writes their recent entries a second time, so the log gives back its space too.
@@ -142,10 +149,10 @@ impl DiskStore {
         self.schedule_tick();
     }
 
-    /// A copy may be paused for days. If it keeps a shard short of room, it had better take the merged files later.
+    /// A copy may be paused for days. If it keeps a shard from taking writes, it had better take the merged files later.
     fn let_deletions_merge(&mut self, shard: ShardId) {
         let has_deletions = || self.replicas[&shard].tree.tables().any(|table| table.meta.deletions > 0);
-        if self.housekeeping.kept_compact.contains(&shard) && has_deletions() {
+        if self.housekeeping.full.contains(&shard) && has_deletions() {
             self.replicas.change(shard).tree.runs.iter_mut().for_each(|run| run.held = false);
         }
     }

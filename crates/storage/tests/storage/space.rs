@@ -270,13 +270,14 @@ fn an_idle_shard_that_is_short_of_room_gives_back_even_what_no_estimate_shows() 
 }
 
 #[test]
-fn a_shard_that_is_short_of_room_gives_back_what_is_deleted_while_a_copy_holds_its_files() {
+fn a_full_shard_gives_back_what_is_deleted_while_a_copy_holds_its_files() {
     let home = Home::in_memory();
     let mut running = home.open(Limits { table_bytes: 64 << 20, tick: Duration::from_millis(20), ..TINY });
     let rows = |bytes| (0..2000).map(move |number| (format!("key {number}"), bytes));
     write_and_flush(&mut running, rows(Some(1000)));
     let before = running.store.usage(SHARD).bytes;
     running.store.hold_files(SHARD, true);
+    running.store.note_full([SHARD].into());
     running.store.keep_compact([SHARD].into());
     write_and_flush(&mut running, rows(None).take(1500));
     running.until(|store| store.usage(SHARD).bytes < before / 2);

@@ -1,0 +1,33 @@
+#!/usr/bin/env python3
+# Expected to fail: the bug is open.
+"""A member whose disk is full must start after an upgrade, as it does after a restart.
+
+The earlier build in EBB_OLD makes a cluster, and is stopped. Another file fills each disk. Then this build is started.
+
+--control has this build make the cluster too.
+"""
+
+import harness
+from harness import *
+
+own_mounts()
+with Lab() as lab:
+    new = harness.EBB
+    for zone in "abc":
+        lab.disk(f"{zone}-1", 300)
+    harness.EBB = new if "--control" in sys.argv else os.environ["EBB_OLD"]
+    lab.ebb("up", "--hosts", "a=1,b=1,c=1")
+    lab.create(members=3, coordinators=3)
+    lab.url = lab.json("endpoint", "db")["url"]
+    lab.fill(20)
+    lab.ebb("down")
+    for zone in "abc":
+        subprocess.run(["cp", "/dev/zero", lab.home / f"hosts/{zone}-1/volumes/junk"], capture_output=True)
+    harness.EBB = new
+    lab.ebb("up")
+    time.sleep(8)
+    stopped = [
+        name for name in ["db-1", "db-2", "db-3"] if "cannot open the volume's data" in lab.ebb("logs", name).stdout
+    ]
+    lab.figure = f"members that can't open their volumes: {stopped}"
+    lab.expect(not stopped, "every member starts")
