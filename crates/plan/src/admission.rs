@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use ebb_api::{Admission, ClusterSpec, Error, Layout, Preview, Result, Revision, Scale, Snapshot};
+use ebb_api::{Admission, Cluster, ClusterSpec, Error, Layout, Preview, Result, Revision, Scale, Snapshot};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::Observation;
 use ebb_protocol::capacity::Claims;
@@ -119,6 +119,35 @@ pub fn go_back(
     Ok(admission)
 }
 
+/// An origin that has taken over later keys may contradict itself. It then takes over the cluster's coordinators or its
+/// size too, or else both. Returns which, if any.
+pub fn reconcile_origin(origin: &mut Revision, cluster: &Cluster) -> Option<&'static str> {
+    let present = &cluster.spec;
+    let with_coordinators = |mut it: Revision| {
+        (it.spec.coordinators, it.spec.coordinator_zones) = (present.coordinators, present.coordinator_zones);
+        it
+    };
+    let with_size = |mut it: Revision| {
+        (it.spec.members, it.spec.min_members) = (present.members, present.min_members);
+        (it.spec.zones, it.layout) = (present.zones.clone(), cluster.layout.clone());
+        it
+    };
+    let is_sound = |Revision { spec, layout, .. }: &Revision| {
+        spec.validate().is_ok()
+            && spec.min_members.is_none_or(|least| least <= spec.members)
+            && Target::new(spec, layout.zones.clone(), BTreeSet::new()).spread_problem().is_none()
+    };
+    let choices = [
+        (origin.clone(), None),
+        (with_coordinators(origin.clone()), Some("coordinators")),
+        (with_size(origin.clone()), Some("size")),
+        (with_size(with_coordinators(origin.clone())), Some("size and coordinators")),
+    ];
+    let kept;
+    (*origin, kept) = choices.into_iter().find(|(choice, _)| is_sound(choice))?;
+    kept
+}
+
 /// Judges a snapshot in which hosts have just been retired, forgotten or brought back. Only a retirement
 /// `needs_room`, since the members of a host that is gone are lost either way.
 pub fn check_hosts(
@@ -180,11 +209,12 @@ fn scaled_zones(world: &World, spec: &ClusterSpec) -> ZoneCounts {
 /// those members first, but empties no zone for them.
 fn undisplaced(world: &World) -> Option<ZoneCounts> {
     let requests = &world.cluster.requests;
-    let displaced = world.staying().filter(|it| it.host_is_leaving() || requests.replace.contains(&it.id));
-    let displaced = zones::tally(displaced.map(Member::zone));
-    let left = |(zone, count): (&String, &u32)| {
-        (zone.clone(), count.saturating_sub(displaced.get(zone).copied().unwrap_or(0)).max(1))
-    };
+    let (displaced, others): (Vec<&Member>, Vec<_>) =
+        world.staying().partition(|it| it.host_is_leaving() || requests.replace.contains(&it.id));
+    let others = zones::tally(others.into_iter().map(Member::zone));
+    // An earlier shrink in this pause has taken its members off the layout already.
+    let left =
+        |(zone, &count): (&String, &u32)| (zone.clone(), count.min(others.get(zone).copied().unwrap_or(1)));
     (requests.paused && !displaced.is_empty()).then(|| world.cluster.layout.zones.iter().map(left).collect())
 }
 

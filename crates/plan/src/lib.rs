@@ -39,7 +39,7 @@ mod waits;
 mod world;
 mod zones;
 
-pub use admission::{apply, check_hosts, go_back, replace, scale};
+pub use admission::{apply, check_hosts, go_back, reconcile_origin, replace, scale};
 pub use guards::{check_keeps_scale, scaled_away_after};
 pub use maintenance::check_maintenance;
 pub use names::name_members;

@@ -76,7 +76,7 @@ impl Target {
         ))
     }
 
-    fn spread_problem(&self) -> Option<String> {
+    pub fn spread_problem(&self) -> Option<String> {
         let (members, Spread { coordinators, zones: required }) = (self.members() as usize, self.spread);
         let (spanned, names) = (self.zones.len(), list(self.zones.keys()));
         let only = format!("the members would be in only {spanned}: {names}");

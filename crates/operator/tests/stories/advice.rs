@@ -28,6 +28,23 @@ fn a_shrink_in_the_pause_that_retired_a_host_goes_by_that_hosts_members() {
 }
 
 #[test]
+fn two_shrinks_in_one_pause_each_go_by_a_retired_hosts_members() {
+    for hosts in [["a-1", "b-1"], ["c-1", "c-2"]] {
+        let mut model = Model::cluster("members: 45");
+        let mut left = model.members();
+        model.ask(pause(true));
+        for host in hosts {
+            left = &left - &model.members_where(|volume| volume.host == host);
+            model.ask(retire(&[host.into()], false));
+            model.ask(scale(left.len() as u32));
+        }
+        model.ask(pause(false));
+        model.converge();
+        assert_eq!(model.members(), left, "{hosts:?}");
+    }
+}
+
+#[test]
 fn a_shrink_by_replaced_members_empties_no_zone() {
     let mut model = Model::cluster("members: 15");
     let zone_c = model.members_where(|volume| volume.zone == "c");

@@ -224,3 +224,81 @@ fn a_rollout_of_retire_names_a_stopped_cluster() {
         .ask(Command::Rollout { command, pace: RolloutPace { at_once: 1, soak: Period(Duration::ZERO) } });
     assert!(outcome.warnings[0].contains("db is stopped"));
 }
+
+#[test]
+fn a_rollouts_pause_holds_a_cluster_that_is_being_undone_and_lifts_no_persons_pause_of_it() {
+    for (end, is_paused_by_name) in [(Action::Resume, false), (Action::Resume, true), (Action::Cancel, false)]
+    {
+        let mut model = fleet();
+        model.ask(files(&["b"], "members: 10, shards: 256"));
+        settle(&mut model);
+        let pace = RolloutPace { at_once: 2, soak: Period(Duration::from_secs(600)) };
+        model.ask(Command::Rollout { command: on_all(Action::Scale(size(15))).into(), pace });
+        model.run_until("the growth", |model| model.core.objects().volumes_of(FIRST).count() == 15);
+        model.ask(on(FIRST, Action::Cancel));
+        assert_eq!(stage(&model, FIRST), Some(StepStage::Undoing));
+        model.ask(on(ROLLOUT, Action::Pause));
+        model.run_for(60);
+        model.ask(on(NAME, Action::Cancel));
+        assert_eq!(paused(&model), [FIRST, "b"]);
+        if is_paused_by_name {
+            model.ask(on(FIRST, Action::Pause));
+        }
+        model.ask(on(ROLLOUT, end));
+        assert_eq!(paused(&model), Vec::from_iter(is_paused_by_name.then_some(FIRST)));
+    }
+}
+
+#[test]
+fn a_paused_rollout_stays_open_while_it_holds_a_cluster() {
+    let mut model = fleet();
+    roll_out(&mut model, on_all(Action::Scale(size(15))), 0);
+    model.run_until("the growth", |model| model.core.objects().volumes_of(FIRST).count() == 15);
+    for (name, action) in [(FIRST, Action::Cancel), (ROLLOUT, Action::Pause), (NAME, Action::Cancel)] {
+        model.ask(on(name, action));
+    }
+    assert_eq!((paused(&model), state(&model)), (vec![FIRST], RolloutState::Paused));
+    model.ask(on(ROLLOUT, Action::Resume));
+    assert_eq!((paused(&model), state(&model)), (vec![], RolloutState::Cancelled));
+}
+
+#[test]
+fn a_cancel_brings_back_no_config_that_was_rolled_back() {
+    let mut model = Model::cluster("members: 10, shards: 1024, drainRate: 100KiB");
+    let before = cluster(&model, NAME).spec.clone();
+    roll_out(&mut model, on_all(Action::Scale(size(5))), 0);
+    run_until_step(&mut model, NAME, StepStage::Changing);
+    model.ask(apply("members: 5, shards: 1024, drainRate: 100KiB, config: {cacheSize: 1TiB}"));
+    model.run_until("the rollback", |model| model.status().rollback.is_some());
+    model.ask(on(ROLLOUT, Action::Cancel));
+    assert_eq!(cluster(&model, NAME).spec, before);
+}
+
+#[test]
+fn a_cancel_keeps_what_a_persons_later_keys_depend_on() {
+    let (small, large) = ("members: 5, coordinators: 3", "members: 10, coordinators: 5");
+    let floored = "members: 10, minMembers: 8";
+    // The spec before, the rollout's, the person's, and what the cancel leaves.
+    let cases = [
+        [small, large, "members: 10, coordinatorZones: 5", "members: 5, coordinatorZones: 5"],
+        [small, large, floored, "members: 10, coordinators: 3, minMembers: 8"],
+        [
+            small,
+            large,
+            "members: 10, coordinators: 7, coordinatorZones: 5",
+            "members: 10, coordinators: 7, coordinatorZones: 5",
+        ],
+        [large, small, "members: 4, coordinators: 3", "members: 4, coordinators: 3"],
+        [floored, "members: 7, minMembers: 5", "members: 6, minMembers: 5", "members: 6, minMembers: 5"],
+    ];
+    for [before, planned, asked, left] in cases {
+        let mut model = Model::cluster(before);
+        roll_out(&mut model, apply(planned), 0);
+        run_until_step(&mut model, NAME, StepStage::Changing);
+        model.ask(apply(asked));
+        let warnings = model.ask(on(ROLLOUT, Action::Cancel)).warnings;
+        assert_eq!((&cluster(&model, NAME).spec, state(&model)), (&spec(left), RolloutState::Cancelled));
+        assert!(warnings[0].contains("db keeps"), "{warnings:?}");
+        model.converge();
+    }
+}

@@ -112,8 +112,9 @@ impl Transaction<'_> {
             }
             Write::RollBack { spec, layout, reason } => {
                 let from_generation = cluster.metadata.generation;
-                let to_generation = from_generation + 1;
+                let (to_generation, before) = (from_generation + 1, cluster.revision());
                 (cluster.metadata.generation, cluster.spec, cluster.layout) = (to_generation, spec, layout);
+                self.note_revised(cluster.name(), &before, &cluster.revision());
                 cluster.requests.spec_history.note_edit(self.core.run);
                 self.warn(
                     Some(cluster.name()),

@@ -107,8 +107,7 @@ impl Transaction<'_> {
             if step.stage == StepStage::Undoing {
                 // A person has left it out, perhaps because it is broken, so it halts nothing.
                 if look.is_converged || look.has_failed {
-                    step.stage = StepStage::Dropped;
-                    self.core.streaks.remove(&step.cluster);
+                    self.end_undo(step);
                 }
                 continue;
             }
@@ -239,13 +238,18 @@ impl Transaction<'_> {
         }
     }
 
+    /// A step stays open while it has its cluster paused, or nothing would know whose pause that is.
+    fn end_undo(&mut self, step: &mut RolloutStep) {
+        if step.stage == StepStage::Undoing && !step.holds_cluster {
+            step.stage = StepStage::Dropped;
+            self.core.streaks.remove(&step.cluster);
+        }
+    }
+
     pub(super) fn save_rollout(&mut self, mut rollout: Rollout) {
         // A place is kept only from the clusters that come after.
         if rollout.count(StepStage::Waiting) == 0 {
-            for step in rollout.steps.iter_mut().filter(|step| step.stage == StepStage::Undoing) {
-                step.stage = StepStage::Dropped;
-                self.core.streaks.remove(&step.cluster);
-            }
+            rollout.steps.iter_mut().for_each(|step| self.end_undo(step));
         }
         assert!(
             places_taken(&rollout) <= rollout.pace.at_once as usize,

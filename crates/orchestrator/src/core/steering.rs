@@ -104,7 +104,7 @@ impl Transaction<'_> {
         let mut outcome = Outcome::default();
         for step in rollout.steps.iter_mut().filter(|step| step.stage.is_open()) {
             outcome.messages.extend(self.release(step, asker.by)?);
-            outcome.clusters.extend(self.undo(step, asker)?);
+            outcome.clusters.extend(self.undo(step, asker, &mut outcome.warnings)?);
             outcome.messages.push(self.leave_out(step, false, &rollout.metadata.name));
         }
         self.save_rollout(rollout);
@@ -153,16 +153,27 @@ impl Transaction<'_> {
         (step.stage == StepStage::Changing && cluster.requests.origin.is_some()).then(|| cluster.clone())
     }
 
-    fn undo(&mut self, step: &RolloutStep, asker: Asker) -> Result<Option<Preview>> {
+    fn undo(
+        &mut self,
+        step: &RolloutStep,
+        asker: Asker,
+        warnings: &mut Vec<String>,
+    ) -> Result<Option<Preview>> {
         if let StepChange::Vacate(_) = step.change {
             return self.stay_on_hosts(step, asker);
         }
         let Some(cluster) = self.changing_cluster(step) else { return Ok(None) };
         // A step that an earlier release began has no origin of its own.
-        let origin = step.origin.clone().or(cluster.requests.origin.clone());
-        let origin = origin.filter(|it| (&it.spec, &it.layout) != (&cluster.spec, &cluster.layout));
+        let Some(mut origin) = step.origin.clone().or(cluster.requests.origin.clone()) else {
+            return Ok(None);
+        };
+        if let Some(kept) = ebb_plan::reconcile_origin(&mut origin, &cluster) {
+            warnings
+                .push(format!("{} keeps its present {kept}, which a later request depends on", step.cluster));
+        }
+        let differs = (&origin.spec, &origin.layout) != (&cluster.spec, &cluster.layout);
         let replace = cluster.requests.replace.clone();
-        origin.map(|origin| self.go_back(cluster, origin, replace, asker)).transpose()
+        differs.then(|| self.go_back(cluster, origin, replace, asker)).transpose()
     }
 
     /// Undoes a running [`StepChange::Vacate`].
@@ -233,7 +244,7 @@ impl Transaction<'_> {
         });
     }
 
-    /// A person has changed a spec. A cancel of its rollout is to leave those keys as they now are.
+    /// A person or a rollback has changed a spec. A cancel of its rollout is to leave those keys as they now are.
     pub(super) fn note_revised(&mut self, name: &str, before: &Revision, after: &Revision) {
         self.edit_step(name, StepStage::Changing, |step| {
             step.origin.iter_mut().for_each(|origin| follow(origin, before, after));
