@@ -26,6 +26,7 @@ class Changes:
     def __init__(self, home: Home, rng: random.Random) -> None:
         self.home, self.rng = home, rng
         self.retired: str | None = None
+        self.refused_maintenance: str | None = None
 
     def spec(self) -> Event:
         return dict(self.home.view("get clusters")[0]["spec"])
@@ -36,7 +37,7 @@ class Changes:
         wanted: Event | None = None,
         stdin: str = "",
         expect: tuple[int, ...] = (0,),
-    ) -> None:
+    ) -> Event:
         before = self.home.view("get clusters")
         result = self.home.run(line, stdin, expect)
         after, status = self.home.view("get clusters"), self.home.view("status")
@@ -50,6 +51,7 @@ class Changes:
             after=after,
             status=status,
         )
+        return result
 
     def apply(
         self, flags: str = "", expect: tuple[int, ...] = (0,), **keys: Any
@@ -124,7 +126,19 @@ class Changes:
 
     def maintain_host(self) -> None:
         host = self.rng.choice(self.home.view("get hosts"))["name"]
-        self.ask(f"maintenance {host} --for 3s --force")
+        if self.ask(f"maintenance {host} --for 3s", expect=(0, 3))["code"] == 3:
+            self.refused_maintenance = host
+            self.ask(f"maintenance {host} --for 3s --force")
+
+    def retry_maintenance(self, converged: Event) -> bool:
+        """A fault may explain a refusal, but once it is healed, a host that 3 zones can spare must be accepted."""
+        host, self.refused_maintenance = self.refused_maintenance, None
+        zones = {m["zone"] for m in converged["members"] if m["host"] != host}
+        if host is None or len(zones) < 3:
+            return False
+        self.ask(f"maintenance {host} --for 3s")
+        self.ask(f"maintenance {host} --for 0s")
+        return True
 
     def ask_the_impossible(self) -> None:
         line = self.rng.choice(
@@ -164,4 +178,7 @@ class Changes:
             start=waited["start"],
             **seen,
         )
+        status = seen["status"]
+        if status and status["converged"] and self.retry_maintenance(status):
+            return self.settle(expect)
         return bool(waited["code"] in expect)
