@@ -290,7 +290,7 @@ impl Situation<'_> {
 
     /// Members that could join with no data. The order depends on the primary, so that it gains few
     /// new peers while different primaries turn to different members.
-    fn stand_ins(&self, primary: MemberId, choosy: bool) -> impl Iterator<Item = MemberId> {
+    pub fn stand_ins(&self, primary: MemberId, choosy: bool) -> impl Iterator<Item = MemberId> {
         let seed = scramble(primary.0.into(), (self.record.id.0 % STAND_INS_PER_PRIMARY).into());
         self.roster.up_from(seed).filter(move |&id| {
             let member = &self.roster.members[&id];
@@ -306,8 +306,9 @@ impl Situation<'_> {
         })
     }
 
-    fn take_while_short(&self, chosen: &mut Vec<MemberId>, mut candidates: impl Iterator<Item = MemberId>) {
+    fn take_while_short(&self, chosen: &mut Vec<MemberId>, candidates: impl Iterator<Item = MemberId>) {
         let zone = |member: &MemberId| self.roster.members[member].zone;
+        let mut candidates = candidates.filter(|member| !self.needs_trees() || self.has_tree(*member));
         while chosen.len() < COPIES.min(self.roster.live_zones()) {
             let is_new_zone =
                 |candidate: &MemberId| chosen.iter().all(|member| zone(member) != zone(candidate));

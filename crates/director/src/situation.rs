@@ -126,6 +126,12 @@ impl<'a> Situation<'a> {
             && (self.decision.is_some() || !self.map.is_proved(member))
     }
 
+    /// A stand-in's log is of use only with another zone's tree that connects to it, and a recovery may have left none.
+    /// So only members with trees join its epochs, and it takes no writes until there are three.
+    pub fn needs_trees(&self) -> bool {
+        self.decision.is_some() || self.map.recovering.contains(&self.record.id)
+    }
+
     /// The zones with a member that may join, counted up to [`COPIES`].
     pub fn usable_zones(&self) -> usize {
         let mut zones = BTreeSet::new();

@@ -4,7 +4,8 @@
 //! has the rows, it keeps each key that a lookup finds on any holder, and so never an older value in place of a lost one.
 //!
 //! A hole elsewhere may be readable again tomorrow, and its keys must not come back. So the result is installed at a
-//! position that no other log has. Every other holder then needs a copy, and sets its own aside.
+//! position that no other log has. Every other holder then needs a copy, and sets its own aside. The coordinators give
+//! the shard no stand-ins meanwhile, so it takes no writes until two of those copies are in.
 //!
 //! The permission is kept only in memory. If it is lost, or more is unreadable than was shown, the epoch opens with the
 //! holes as they are, and the person decides again.

@@ -109,6 +109,7 @@ impl Situation<'_> {
 
     /// A member whose data doesn't connect can't stand in. If the shard takes no writes for want of its zone, it is given a
     /// copy, whatever the plan says. Its old log can't simply go, since it may link a former holder to a later stand-in.
+    /// After a recovery nobody can stand in, so any member may be given one.
     fn add_targets_for_writes(&self, targets: &mut Vec<MemberId>) {
         let zone = |member: &MemberId| self.roster.members[member].zone;
         let is_able = |member: &MemberId| {
@@ -120,7 +121,10 @@ impl Situation<'_> {
             BTreeSet::from_iter(replicas.chain(targets.iter().filter(|it| is_able(it))).map(zone));
         let stale = self.known.faults(self.now).filter(|(_, fault)| *fault == Fault::Unconnected);
         let ordered = self.record.copies.iter().map(|copy| copy.to);
-        for member in ordered.chain(stale.map(|(member, _)| member)).filter(is_able) {
+        let primary = self.active().filter(|_| self.needs_trees()).map(|epoch| epoch.primary);
+        let spares =
+            primary.into_iter().flat_map(|it| self.stand_ins(it, true).chain(self.stand_ins(it, false)));
+        for member in ordered.chain(stale.map(|(member, _)| member)).chain(spares).filter(is_able) {
             if zones.len() < COPIES && zones.insert(zone(&member)) {
                 targets.push(member);
             }

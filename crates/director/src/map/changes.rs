@@ -38,8 +38,7 @@ impl ClusterMap {
                 Ok(())
             }
             Change::GiveUp(members) => {
-                outcome.members.extend(members.symmetric_difference(&self.given_up));
-                self.given_up = members;
+                self.give_up(members, outcome);
                 Ok(())
             }
             Change::NoteRequest(number) => {

@@ -49,6 +49,8 @@ pub struct ClusterMap {
     pub(crate) request: u64,
     /// Leavers that have passed a proof.
     proved: BTreeSet<MemberId>,
+    /// Those that have had no epoch of three replicas since `ebb recover` decided on them.
+    pub(crate) recovering: BTreeSet<ShardId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -91,9 +93,9 @@ impl Shard {
 }
 
 impl ClusterMap {
-    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last six fields, or some of them.
+    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last seven fields, or some of them.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let map: Self = postcard::from_bytes(&[bytes, &[0; 6]].concat())?;
+        let map: Self = postcard::from_bytes(&[bytes, &[0; 7]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), ..map })
     }
 
@@ -115,7 +117,8 @@ impl ClusterMap {
     }
 
     pub(crate) fn next_epoch(&self, shard: ShardId) -> EpochNumber {
-        self.epoch_floor.max(shards::latest_epoch(&self.shard(shard).record) + 1)
+        let next = shards::latest_epoch(&self.shard(shard).record) + 1;
+        next.max(self.epoch_floor).max(self.era_after_giving_up(shard))
     }
 
     /// The voters last asked for. The host moves Raft's configuration to them, and keeps it there.
@@ -291,7 +294,7 @@ mod tests {
         let unused_leads = [(([127, 0, 0, 1], 7001).into(), [ShardId(3)].into())].into();
         let with_leads = postcard::to_stdvec(&ClusterMap { unused_leads, ..map.clone() }).unwrap();
         let own = postcard::to_stdvec(&map).unwrap();
-        for bytes in (0..=6).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
+        for bytes in (0..=7).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
             assert_eq!(ClusterMap::decode(bytes), Ok(map.clone()));
         }
     }

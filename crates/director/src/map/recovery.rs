@@ -6,10 +6,12 @@
 //!
 //! The same goes for a quorum that came back on old disks. It finds that out from what members hold.
 
+use std::collections::BTreeSet;
+
 use ebb_protocol::admin::{Inventory, MemberSpec, Refusal, Standing};
 use ebb_protocol::control::Holding;
 use ebb_protocol::guard::Guard;
-use ebb_protocol::map::{Forced, Proposal};
+use ebb_protocol::map::{Forced, Proposal, Replica};
 use ebb_protocol::recovery::next_era;
 use ebb_protocol::slots::SLOTS;
 use ebb_protocol::{EpochNumber, MemberId, ShardId};
@@ -88,6 +90,28 @@ impl ClusterMap {
         if stands { Ok(()) } else { Err(Refusal::Conflict) }
     }
 
+    /// No shard waits for these any more, so a proposal that does must move to the next era before it goes on.
+    pub(super) fn give_up(&mut self, members: BTreeSet<MemberId>, outcome: &mut Outcome) {
+        outcome.members.extend(members.symmetric_difference(&self.given_up));
+        self.given_up = members;
+        for shard in (0..self.shards.len() as u16).map(ShardId) {
+            let era = self.era_after_giving_up(shard);
+            let proposed = self.shard_mut(shard).record.proposed.as_mut();
+            if let Some(proposal) = proposed.filter(|proposal| proposal.epoch.number < era) {
+                proposal.epoch.number = era;
+                outcome.records.insert(shard);
+            }
+        }
+    }
+
+    /// A replica that is given up may have writes that the others lack. The next epoch then begins an era, as a
+    /// recovery does, so that its copy is set aside if it returns. 0 if the shard has no such replica.
+    pub(super) fn era_after_giving_up(&self, shard: ShardId) -> EpochNumber {
+        let active = self.shard(shard).record.active.as_ref().map(|active| &active.epoch);
+        let is_given_up = |replica: &Replica| self.given_up.contains(&replica.member);
+        active.filter(|epoch| epoch.replicas.iter().any(is_given_up)).map_or(0, |it| next_era(it.number))
+    }
+
     /// Makes it a leaver again. What it held is no longer known, so its next proof covers every shard.
     pub(super) fn reinstate(&mut self, spec: MemberSpec, outcome: &mut Outcome) {
         if self.may_vote(spec.id) {
@@ -125,6 +149,7 @@ impl ClusterMap {
                 (is_proposed, forced, &mut self.shard_mut(shard).record.proposed)
             {
                 proposal.epoch.number = proposal.epoch.number.max(next_era(latest));
+                self.recovering.insert(shard);
             }
             if is_proposed && self.is_unrecovered(shard) {
                 (self.shard_mut(shard).home, self.plan_basis) = (replicas, 0);

@@ -13,7 +13,11 @@ impl ClusterMap {
         match step {
             ShardStep::Propose(proposal) => self.propose(id, proposal)?,
             ShardStep::Activate { epoch, activation, full } => {
-                activate(&mut self.shard_mut(id).record, epoch, activation, &full)?;
+                let record = &mut self.shard_mut(id).record;
+                activate(record, epoch, activation, &full)?;
+                if record.active.as_ref().is_some_and(|active| active.epoch.takes_writes()) {
+                    self.recovering.remove(&id);
+                }
             }
             ShardStep::SetFull { epoch, member, full } => self.set_full(id, epoch, member, full)?,
             ShardStep::SetCopies(copies) => self.set_copies(id, copies)?,

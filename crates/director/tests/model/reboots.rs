@@ -53,3 +53,21 @@ fn two_disks_go_on_once_a_person_gives_up_the_third() {
     assert!(primary_has(&cluster, written));
     cluster.settle();
 }
+
+#[test]
+fn a_third_that_returns_after_it_was_given_up_sets_its_copy_aside() {
+    for is_given_up_first in [false, true] {
+        let (mut cluster, [first, second, third], _) = power_cut(2);
+        if is_given_up_first {
+            cluster.change(Change::GiveUp([third].into()));
+        }
+        [first, second].into_iter().for_each(|member| cluster.start(member));
+        cluster.run_for(seconds(60));
+        cluster.change(Change::GiveUp([third].into()));
+        cluster.run_until(Cluster::is_whole);
+        cluster.start(third);
+        cluster.run_for(seconds(10));
+        cluster.settle();
+        assert_eq!(cluster.store(third).set_aside.len(), 1);
+    }
+}

@@ -94,6 +94,29 @@ fn without_witnesses_only_recover_goes_on() {
 }
 
 #[test]
+fn a_recovered_shard_takes_no_writes_until_three_zones_have_its_tree() {
+    for wiped_return in [false, true] {
+        let mut cluster = Cluster::new(&[1; 6], 1, GIB);
+        let replicas = Vec::from_iter(cluster.epochs().next().unwrap().replicas.iter().map(|it| it.member));
+        cluster.kill(replicas[0]);
+        replicas[1..].iter().for_each(|member| cluster.wipe(*member));
+        replicas.iter().take(if wiped_return { 3 } else { 1 }).for_each(|member| cluster.start(*member));
+        cluster.run_for(seconds(5));
+        assert_eq!(recover(&mut cluster, false).len(), 1);
+        cluster.run_until(Cluster::is_readable);
+        assert!(!cluster.is_writable());
+        cluster.run_until(Cluster::is_writable);
+        assert_eq!(cluster.epochs().next().unwrap().full_copies(), 3);
+
+        // From then on, stand-ins serve as ever.
+        let follower = cluster.epochs().flat_map(|it| &it.replicas).last().unwrap().member;
+        cluster.kill(follower);
+        assert!(cluster.run_until(Cluster::is_writable) < seconds(2));
+        assert_eq!(cluster.epochs().next().unwrap().full_copies(), 2);
+    }
+}
+
+#[test]
 fn a_copy_that_came_in_just_as_its_primary_was_lost_needs_no_recovery() {
     let (mut cluster, shard) = (Cluster::new(&[1; 5], 1, GIB), ShardId(0));
     let followers = |cluster: &Cluster| {
