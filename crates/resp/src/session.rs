@@ -40,6 +40,7 @@ pub struct Session {
     transaction: Option<Transaction>,
     is_proxied: bool,
     library: Option<Bytes>,
+    has_asked_for_notices: bool,
 }
 
 #[derive(Default)]
@@ -62,6 +63,11 @@ impl Session {
     /// only libraries do when they connect.
     pub fn library(&self) -> Option<&[u8]> {
         self.library.as_deref()
+    }
+
+    /// Whether it has sent `CLIENT MAINT_NOTIFICATIONS`.
+    pub fn has_asked_for_notices(&self) -> bool {
+        self.has_asked_for_notices
     }
 
     /// Whether it is in the middle of neither a request nor a transaction.
@@ -269,6 +275,7 @@ impl Session {
     fn client(&mut self, subcommand: &[u8], arguments: &[Bytes]) -> Result<Reply, Reply> {
         if is(subcommand, "setinfo") || is(subcommand, "maint_notifications") {
             self.library.get_or_insert_default();
+            self.has_asked_for_notices |= is(subcommand, "maint_notifications");
         }
         Ok(match arguments {
             [] if is(subcommand, "id") => Reply::Integer(self.id as i64),

@@ -11,11 +11,12 @@ use ebb_resp::{Request, Session, Step};
 use mio::net::TcpStream;
 
 use super::budget::{ALLOWANCE, Charge};
-use super::gathering::{Gathering, MOST_GATHERED_BYTES};
-use super::hold::Hold;
+use super::gathering::{Gathering, LONGEST_QUIET, MOST_GATHERED_BYTES};
+use super::greeting::Greeting;
+use super::hold::{Hold, TO_CATCH_UP};
 use super::input::Input;
 use super::library::Library;
-use super::replies::{BACKLOG_BYTES, GIVEN_UP, NO_ROOM, Replies};
+use super::replies::{BACKLOG_BYTES, GIVEN_UP, NO_ROOM, Replies, TOO_SLOW};
 use super::service::Service;
 use super::slot_map::{Nodes, Viewer};
 use super::{ServiceId, tcp};
@@ -31,8 +32,6 @@ pub const PAUSE: Duration = Duration::from_millis(100);
 const HALF_CLOSE_WITHIN: Duration = Duration::from_secs(1);
 /// A reply from the gateway itself that is larger takes more room than a refusal is worth.
 const SHORT_REPLY_BYTES: usize = 256;
-/// A pipeline that is being refused has ended once its client has sent nothing for this long.
-const REFUSAL_QUIET: Duration = Duration::from_millis(750);
 
 pub struct Client {
     pub socket: TcpStream,
@@ -60,6 +59,7 @@ pub struct Client {
     has_left: bool,
     hold: Hold,
     gathering: Option<Box<Gathering>>,
+    greeting: Greeting,
     last_read: Time,
     /// Of the bytes that were read then.
     last_arrival: Time,
@@ -94,6 +94,7 @@ impl Client {
             number,
             opened: now,
             gathering: None,
+            greeting: Greeting::default(),
             last_read: now,
             last_arrival: now,
             last_written: now,
@@ -189,23 +190,34 @@ impl Client {
 
     /// Ends the waits that are over. Returns when to look again.
     pub fn review_waits(&mut self, has_budget: bool, now: Time) -> Option<Time> {
-        let ends = [self.review_gathering(now), self.review_hold(has_budget, now), self.review_refusal(now)];
+        let ends = [
+            self.greeting.review(&mut self.replies, now),
+            self.review_gathering(now),
+            self.review_hold(has_budget, now),
+            self.review_refusal(now),
+        ];
         ends.into_iter().flatten().min()
     }
 
     fn review_gathering(&mut self, now: Time) -> Option<Time> {
-        let quiet = self.gathering.as_ref()?.quiet_needed().filter(|_| !self.is_readable);
-        let end = quiet.map(|quiet| self.last_read + quiet);
-        if self.is_ending || end.is_some_and(|end| end <= now) {
-            // Its timeout has run through the quiet, and through any pause of the gateway's.
-            if now > self.last_read + PAUSE {
-                self.hold.note(self.last_read);
+        let gathering = self.gathering.as_ref()?;
+        let end =
+            if self.is_readable { None } else { gathering.end(|| tcp::segment_bytes(&self.socket).ok()) };
+        let began = gathering.pipeline_began();
+        let limit = began.map(|began| began + self.library.patience.usual - TO_CATCH_UP);
+        if limit.is_some_and(|limit| limit <= now) {
+            self.refuse(TOO_SLOW);
+        } else if self.is_ending || end.is_some_and(|end| end <= now) {
+            // Its timeout has run meanwhile, and through any pause of the gateway's.
+            let since = began.unwrap_or(self.last_read);
+            if now > since + PAUSE {
+                self.hold.note(since);
             }
             self.gathering = None;
         } else if self.input.len() > MOST_GATHERED_BYTES {
             self.refuse(NO_ROOM);
         }
-        end.filter(|end| *end > now)
+        end.into_iter().chain(limit).min().filter(|_| self.gathering.is_some())
     }
 
     /// Notes whether it is left unread.
@@ -235,7 +247,7 @@ impl Client {
         if !(self.is_refusing() && self.library.is_pooled && has_caught_up) {
             return None;
         }
-        let end = self.last_arrival + REFUSAL_QUIET;
+        let end = self.last_arrival + LONGEST_QUIET;
         if end <= now {
             self.replies.release_refusal();
             if self.has_no_backlog() {
@@ -296,10 +308,10 @@ impl Client {
                 if self.library.sends_in_parts {
                     self.hold.note_read(count, now);
                 }
-                if self.library.is_pooled && self.is_idle() && !self.is_refusing() {
-                    self.gathering = Some(Box::default());
+                if self.library.is_gathered && self.is_idle() && !self.is_refusing() {
+                    self.gathering = Some(Box::new(Gathering::new(now)));
                 }
-                self.gathering.iter_mut().for_each(|gathering| gathering.feed(&scratch[..count]));
+                self.gathering.iter_mut().for_each(|gathering| gathering.feed(&scratch[..count], now));
                 self.input.push(&scratch[..count]);
                 (self.needs_bytes, self.last_read, self.last_arrival) = (false, now, now.saturating_sub(age));
                 self.is_readable = count == scratch.len() || self.has_hung_up;
@@ -367,6 +379,7 @@ impl Client {
             self.needs_bytes =
                 step.is_none() && !self.input.has_more_than_its_front() || self.input.is_empty();
             steps += usize::from(step.is_some());
+            let step = step.and_then(|step| self.greeting.pass(step, &self.session, &mut self.replies, now));
             let is_small = |reply: &[u8]| {
                 reply.len() <= SHORT_REPLY_BYTES && self.replies.held_bytes() < 2 * BACKLOG_BYTES
             };
@@ -403,7 +416,7 @@ impl Client {
         if self.input.is_empty() {
             release(self.input.front());
         }
-        self.library = Library::of(&self.session, self.ignores_redirects);
+        self.library = Library::of(&self.session, &self.greeting, self.ignores_redirects);
         let more_follows = self.is_readable && !self.is_ending || !self.has_no_backlog();
         self.is_in_a_pipeline = more_follows;
         if !(more_follows || self.is_refusing() && self.library.is_pooled) {

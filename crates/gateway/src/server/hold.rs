@@ -13,7 +13,7 @@ use ebb_protocol::slots::MAX_VALUE_BYTES;
 use super::library::Library;
 
 /// The end of a client's patience, which is kept for reading the rest of what it sends.
-const TO_CATCH_UP: Duration = Duration::from_secs(1);
+pub const TO_CATCH_UP: Duration = Duration::from_secs(1);
 /// The time before that, in which it is read into the reserve.
 const TO_READ_A_PART: Duration = Duration::from_millis(750);
 const STEP_BYTES: usize = 1 << 20;

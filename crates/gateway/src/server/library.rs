@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ebb_resp::Session;
 
+use super::greeting::Greeting;
 use crate::forward::{PATIENCE, Patience};
 
 const LONG_PATIENCE: Duration = Duration::from_secs(30);
@@ -13,9 +14,10 @@ pub struct Library {
     pub patience: Patience,
     /// It gives up on a send or a reply soon after its patience, and sends its requests again as new ones.
     pub times_out: bool,
-    /// That timeout may start anew with each part of a pipeline, and no part is larger than a value. The asyncio client
-    /// of redis-py has one for the whole, and can't be told from the blocking one. So neither starts before it is whole.
+    /// That timeout may start anew with each part of a pipeline, and no part is larger than a value.
     pub sends_in_parts: bool,
+    /// It may have one timeout for a whole send, as redis-py's asyncio client has, so its pipeline starts only when whole.
+    pub is_gathered: bool,
     /// A connection carries one pipeline at a time, and the next only once every reply is in.
     pub is_pooled: bool,
     /// It gives up on what it can't send.
@@ -29,14 +31,19 @@ const PATIENT: Library = Library {
     patience: Patience::of(LONG_PATIENCE),
     times_out: false,
     sends_in_parts: false,
+    is_gathered: false,
     is_pooled: false,
     is_read_ahead: false,
     is_redirected: false,
 };
 const UNKNOWN: Library =
     Library { patience: Patience::of(PATIENCE), times_out: true, is_read_ahead: true, ..PATIENT };
-const POOLED: Library =
-    Library { patience: Patience { is_for_all: true, ..UNKNOWN.patience }, is_pooled: true, ..UNKNOWN };
+const POOLED: Library = Library {
+    patience: Patience { is_for_all: true, ..UNKNOWN.patience },
+    is_pooled: true,
+    is_gathered: true,
+    ..UNKNOWN
+};
 const KNOWN: [(&str, Library); 6] = [
     ("ioredis", PATIENT),
     ("node-redis", Library { is_read_ahead: true, ..PATIENT }),
@@ -66,11 +73,13 @@ impl Library {
         ..PATIENT
     };
 
-    pub fn of(session: &Session, ignores_redirects: bool) -> Self {
+    pub fn of(session: &Session, greeting: &Greeting, ignores_redirects: bool) -> Self {
         let Some(name) = session.library() else {
             return if session.is_proxied() || ignores_redirects { PATIENT } else { Self::NAMELESS };
         };
         let known = KNOWN.iter().find(|(known, _)| name.starts_with(known.as_bytes()));
-        known.map_or(UNKNOWN, |(_, library)| *library)
+        let library = known.map_or(UNKNOWN, |(_, library)| *library);
+        let is_blocking_redis_py = library.sends_in_parts && greeting.is_pipelined();
+        Self { is_gathered: library.is_gathered && !is_blocking_redis_py, ..library }
     }
 }

@@ -12,6 +12,7 @@ mod contacts;
 mod event_loop;
 mod feed;
 mod gathering;
+mod greeting;
 mod hold;
 mod input;
 mod library;

@@ -20,6 +20,8 @@ const UNREAD_BYTES: usize = 256 << 10;
 /// The most that waits in either direction, for a client that sends a whole pipeline before it reads.
 pub const BACKLOG_BYTES: usize = 64 << 20;
 pub const NO_ROOM: &str = "UNCERTAIN not run, though later requests may have: the gateway has no room for it; send shorter pipelines, or fewer at once";
+pub const TOO_SLOW: &str =
+    "UNCERTAIN not run: its pipeline took too long to arrive; send shorter pipelines, or fewer at once";
 pub const GIVEN_UP: &str =
     "UNCERTAIN not run, though later requests may have: an earlier request of its pipeline was given up";
 pub const REPLY_DROPPED: &[u8] = b"-UNCERTAIN it has run, but the gateway has no room for its reply\r\n";

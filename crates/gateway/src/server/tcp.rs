@@ -7,8 +7,17 @@ use std::time::Duration;
 use mio::net::TcpStream;
 
 /// How long ago its latest bytes arrived, whether or not they have been read.
-#[allow(unsafe_code)]
 pub fn silence(socket: &TcpStream) -> io::Result<Duration> {
+    Ok(Duration::from_millis(info(socket)?.tcpi_last_data_recv.into()))
+}
+
+/// The size of a full segment on its path.
+pub fn segment_bytes(socket: &TcpStream) -> io::Result<usize> {
+    Ok(info(socket)?.tcpi_snd_mss as usize)
+}
+
+#[allow(unsafe_code)]
+fn info(socket: &TcpStream) -> io::Result<libc::tcp_info> {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the struct is all integers, and the kernel writes at most `length` bytes of it.
     let (result, info) = unsafe {
@@ -19,5 +28,5 @@ pub fn silence(socket: &TcpStream) -> io::Result<Duration> {
     if result != 0 {
         return Err(io::Error::last_os_error());
     }
-    Ok(Duration::from_millis(info.tcpi_last_data_recv.into()))
+    Ok(info)
 }

@@ -1,0 +1,61 @@
+//! Which of redis-py's two clients is connecting.
+//!
+//! They send the same bytes, but the asyncio one waits for the reply to `CLIENT MAINT_NOTIFICATIONS`, and the blocking
+//! one doesn't. So that reply is kept back for a moment. A request that comes meanwhile shows the blocking client, and
+//! without one the gateway assumes the other, which is safe for both.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ebb_protocol::Time;
+use ebb_resp::{Session, Step};
+
+use super::replies::Replies;
+use crate::forward::Tag;
+
+const KEPT_BACK: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub enum Greeting {
+    #[default]
+    Unseen,
+    Unanswered(Tag, Bytes, Time),
+    Awaited,
+    Pipelined,
+}
+
+impl Greeting {
+    pub fn is_pipelined(&self) -> bool {
+        matches!(self, Self::Pipelined)
+    }
+
+    /// Takes note of each request's step, and returns it unless its reply is kept back.
+    pub fn pass(&mut self, step: Step, session: &Session, replies: &mut Replies, now: Time) -> Option<Step> {
+        match step {
+            Step::Reply(reply) if matches!(self, Self::Unseen) && session.has_asked_for_notices() => {
+                *self = Self::Unanswered(replies.reserve(0, false, now), reply, now + KEPT_BACK);
+                None
+            }
+            step => {
+                self.answer(Self::Pipelined, replies);
+                Some(step)
+            }
+        }
+    }
+
+    /// Returns when to look again.
+    pub fn review(&mut self, replies: &mut Replies, now: Time) -> Option<Time> {
+        let Self::Unanswered(.., until) = *self else { return None };
+        if until <= now {
+            self.answer(Self::Awaited, replies);
+        }
+        (until > now).then_some(until)
+    }
+
+    fn answer(&mut self, verdict: Self, replies: &mut Replies) {
+        if let Self::Unanswered(tag, reply, _) = self {
+            replies.fill(*tag, std::mem::take(reply));
+            *self = verdict;
+        }
+    }
+}
