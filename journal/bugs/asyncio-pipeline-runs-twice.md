@@ -6,8 +6,8 @@ Found by an independent test of clients and gateways, by a model.
 
 **Cause.** That client has one timeout of 5 s for a whole send, and the gateway read only as fast as it committed.
 
-**Fix.** A pipeline of redis-py or go-redis starts only once it has arrived whole (`gathering.rs`), so a send that times out has run nothing. It is whole when the bytes end with a request and
-no more come, for a millisecond for each 64 KiB so far, and 250 ms at most.
+**Fix.** A pipeline of that client or go-redis starts only once it has arrived whole (`gathering.rs`), so a send that times out has run nothing. It is whole when the bytes end with a request and
+no more come for a while. `gathering-ends-between-packets.md` and `gathered-pipeline-outwaits-its-reader.md` have what was wrong with this fix at first.
 
 **Attempts that failed.** Reading ahead and refusing the rest after 2.25 s still doubled the head of a pipeline that took over 5 s to read. Treating the two clients of redis-py differently failed because they send the same bytes.
 Waiting to see whether the client hangs up after 5 s would fail too: asyncio sends all that is left before it closes.

@@ -294,6 +294,7 @@ impl Front {
             members: Members {
                 addresses: objects.directory(name).members,
                 local: local.map(|(id, _)| id).collect(),
+                endpoint: cluster.endpoint,
             },
             is_deleted: cluster.requests.deleted,
         })

@@ -151,8 +151,11 @@ fn start_gateway(launch: &MemberLaunch) -> std::io::Result<Service> {
         password: launch.password.clone(),
         peer_key: launch.peer_key.clone(),
     };
-    let members =
-        Members { addresses: [(launch.member, launch.address)].into(), local: [launch.member].into() };
+    let members = Members {
+        addresses: [(launch.member, launch.address)].into(),
+        local: [launch.member].into(),
+        endpoint: None,
+    };
     Ok(Gateway::start(Role::Member(launch.member), Limits::inside_member())?.serve(
         access,
         Entrance::adopting(launch.address),

@@ -1,4 +1,4 @@
-//! The slot map as Redis Cluster clients see it. Its nodes are gateways, and none has replicas.
+//! The slot map as Redis Cluster clients see it. Its nodes are gateways, and no slot has replicas.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -41,6 +41,7 @@ pub struct Topology {
     myself: SocketAddr,
     sharding: Sharding,
     runs: Vec<Run>,
+    standby: Option<Node>,
     /// Clients ask for this again after each `MOVED`, so during a shrink they ask all the time.
     encoded_slots: OnceLock<Bytes>,
 }
@@ -61,7 +62,15 @@ impl Topology {
                 _ => runs.push(Run { first, last, node: Node { address: node, is_alias: false } }),
             }
         }
-        Self { cluster, version, myself, sharding, runs, encoded_slots: OnceLock::new() }
+        Self { cluster, version, myself, sharding, runs, standby: None, encoded_slots: OnceLock::new() }
+    }
+
+    /// Has `CLUSTER SLOTS` give its first range again, with this address as a replica. redis-py goes by a slot's first
+    /// mention, so it sends no keys there, but may load its next map from there.
+    pub fn with_standby(self, address: Option<SocketAddr>) -> Self {
+        // A primary that is also named as a replica would be left out of scans.
+        let address = address.filter(|&address| self.runs.iter().all(|run| run.node.address != address));
+        Self { standby: address.map(|address| Node { address, is_alias: false }), ..self }
     }
 
     /// Every slot is at `myself`, which has two names, because `redis-benchmark --cluster` wants two nodes.
@@ -106,20 +115,23 @@ impl Topology {
 
     /// `CLUSTER SLOTS`
     pub(crate) fn slots(&self) -> Reply {
-        let describe = |run: Run| {
-            let node = vec![
-                Reply::bulk(run.node.address.ip().to_string()),
-                Reply::Integer(run.node.address.port().into()),
-                Reply::bulk(self.node_name(run.node)),
-            ];
+        let describe_node = |node: Node| {
             Reply::Array(vec![
-                Reply::Integer(run.first.into()),
-                Reply::Integer(run.last.into()),
-                Reply::Array(node),
+                Reply::bulk(node.address.ip().to_string()),
+                Reply::Integer(node.address.port().into()),
+                Reply::bulk(self.node_name(node)),
             ])
         };
-        let encode =
-            || Reply::Array(self.runs.iter().copied().map(describe).collect()).to_bytes(Protocol::Resp2);
+        let describe = |run: &Run, replica: Option<Node>| {
+            let bounds = [run.first, run.last].map(|slot| Reply::Integer(slot.into()));
+            let nodes = [run.node].into_iter().chain(replica).map(describe_node);
+            Reply::Array(bounds.into_iter().chain(nodes).collect())
+        };
+        let encode = || {
+            let again = self.runs.first().zip(self.standby).map(|(run, node)| describe(run, Some(node)));
+            let ranges = self.runs.iter().map(|run| describe(run, None)).chain(again);
+            Reply::Array(ranges.collect()).to_bytes(Protocol::Resp2)
+        };
         Reply::Encoded(self.encoded_slots.get_or_init(encode).clone())
     }
 

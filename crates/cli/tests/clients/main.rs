@@ -10,6 +10,7 @@ mod gateways;
 mod giving_up;
 mod pipelining;
 mod proxy;
+mod redis_py;
 mod scanning;
 mod stock;
 #[path = "../support/mod.rs"]

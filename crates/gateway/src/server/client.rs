@@ -464,6 +464,8 @@ impl Client {
             _ if self.session.is_proxied() => Nodes::This,
             // It forgets a node whose connection closes, and then sends each of that node's commands to any other.
             Some(library) if library.starts_with(b"ioredis") => Nodes::OneHost(self.number),
+            // It forgets the address that it was given, and would be lost once the hosts of its map are gone.
+            Some(library) if library.starts_with(b"redis-py") => Nodes::AllAndEndpoint,
             _ => Nodes::All,
         };
         Viewer { port: self.port, nodes }

@@ -159,7 +159,7 @@ impl Contacts {
     /// direct one as soon as there can be one.
     async fn dial_through_others(&self, member: MemberId) -> Option<(OwnedFd, SocketAddr)> {
         sleep(RELAY_AFTER).await;
-        let Members { addresses, local } = self.members.borrow().clone();
+        let Members { addresses, local, .. } = self.members.borrow().clone();
         let mut relays =
             Vec::from_iter(addresses.into_iter().filter(|(id, _)| *id != member && !local.contains(id)));
         relays.shuffle(&mut rand::rng());

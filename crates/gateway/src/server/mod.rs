@@ -48,9 +48,9 @@ const ADOPTIONS_AT_ONCE: usize = 16;
 pub enum Role {
     /// Clients' maps name it for the slots that its host's members lead.
     Host,
-    /// It is in no map, and only leads new clients to the others.
+    /// It has no slots in any map, and only leads new clients to the others.
     Endpoint,
-    /// It is in no map either, and serves for as long as the member's process lives.
+    /// It is in no map, and serves for as long as the member's process lives.
     Member(MemberId),
 }
 
@@ -68,6 +68,9 @@ pub struct Members {
     pub addresses: BTreeMap<MemberId, SocketAddr>,
     /// Those on the gateway's own host.
     pub local: BTreeSet<MemberId>,
+    /// The address that clients are given, which outlasts the hosts.
+    #[serde(default)]
+    pub endpoint: Option<SocketAddr>,
 }
 
 /// Where one cluster's clients come in.
@@ -110,6 +113,7 @@ enum Event {
     Close,
     Client(TcpStream, SocketAddr, OwnedSemaphorePermit),
     News(News),
+    Endpoint(Option<SocketAddr>),
     Dialled(MemberId, Option<Connection>),
     Redialled(MemberId, Option<Connection>),
     Keys(MemberId, u64),
@@ -146,6 +150,7 @@ impl Gateway {
         let members = watch::Sender::new(members);
         let contacts = Arc::new(Contacts::new(self, access, entrance.address, members.subscribe()));
         contacts.tell(Event::Open(contacts.clone(), entrance));
+        contacts.tell(Event::Endpoint(members.borrow().endpoint));
         let tasks = tokio::spawn(feed::run(contacts.clone())).abort_handle();
         Service { contacts, members, tasks, adoptions: Arc::new(Semaphore::new(ADOPTIONS_AT_ONCE)) }
     }
@@ -170,6 +175,7 @@ impl Service {
     }
 
     pub fn set_members(&self, members: Members) {
+        self.contacts.tell(Event::Endpoint(members.endpoint));
         self.members.send_if_modified(|known| std::mem::replace(known, members.clone()) != members);
     }
 

@@ -36,6 +36,8 @@ pub struct Viewer {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Nodes {
     All,
+    /// The same, and the endpoint as a node with no slots.
+    AllAndEndpoint,
     /// This process alone.
     This,
     /// One host's gateway: this one if it is such, and else the one that the number picks.
@@ -44,7 +46,7 @@ pub enum Nodes {
 
 impl Viewer {
     pub fn sees_one_node(self) -> bool {
-        self.nodes != Nodes::All
+        !matches!(self.nodes, Nodes::All | Nodes::AllAndEndpoint)
     }
 }
 
@@ -56,8 +58,9 @@ pub struct SlotMap {
     sharding: Sharding,
     shards: Vec<Shard>,
     members: BTreeMap<MemberId, MemberView>,
-    /// As the main port shows it, and as the quiet one does.
-    topologies: [Arc<Topology>; 2],
+    endpoint: Option<SocketAddr>,
+    /// As the main port shows it, and as the quiet one does. Each is without the endpoint, and with it.
+    topologies: [[Arc<Topology>; 2]; 2],
     /// Slots are shown here only because their primary's gateway is not known.
     is_standing_in: bool,
     /// A client may hold such a map.
@@ -70,7 +73,8 @@ impl SlotMap {
     pub fn new(cluster: ClusterId, role: Role, myself: GatewayAddress, is_new: bool) -> Self {
         let topology = Arc::new(Topology::new(cluster, 0, myself.main, Sharding::default(), []));
         let (version, sharding, shards, members, is_standing_in, is_ready) = Default::default();
-        let (topologies, has_stood_in) = ([topology.clone(), topology], Cell::new(!is_new));
+        let topologies = [(); 2].map(|()| [topology.clone(), topology.clone()]);
+        let has_stood_in = Cell::new(!is_new);
         Self {
             cluster,
             role,
@@ -79,6 +83,7 @@ impl SlotMap {
             sharding,
             shards,
             members,
+            endpoint: None,
             topologies,
             is_standing_in,
             has_stood_in,
@@ -125,6 +130,11 @@ impl SlotMap {
         has_new_primary
     }
 
+    pub fn set_endpoint(&mut self, endpoint: Option<SocketAddr>) {
+        self.endpoint = endpoint;
+        self.show();
+    }
+
     fn show(&mut self) {
         let led =
             self.shards.iter().filter_map(|shard| Some((self.members.get(&shard.primary?)?, shard.gateway?)));
@@ -135,7 +145,11 @@ impl SlotMap {
             Some(SlotRange { first, last, node })
         }));
         self.topologies = [self.myself.main, self.myself.quiet().unwrap_or(self.myself.main)].map(|myself| {
-            Arc::new(Topology::new(self.cluster, self.version, myself, self.sharding, ranges.iter().copied()))
+            [None, self.endpoint].map(|standby| {
+                let topology =
+                    Topology::new(self.cluster, self.version, myself, self.sharding, ranges.iter().copied());
+                Arc::new(topology.with_standby(standby))
+            })
         });
     }
 
@@ -147,9 +161,10 @@ impl SlotMap {
     pub fn topology(&self, viewer: Viewer) -> Arc<Topology> {
         let Self { cluster, version, myself, sharding, .. } = *self;
         let host = match viewer.nodes {
-            Nodes::All => {
+            Nodes::All | Nodes::AllAndEndpoint => {
                 self.has_stood_in.update(|has| has || self.is_standing_in);
-                return self.topologies[usize::from(self.is_quiet(viewer))].clone();
+                let of_port = &self.topologies[usize::from(self.is_quiet(viewer))];
+                return of_port[usize::from(viewer.nodes == Nodes::AllAndEndpoint)].clone();
             }
             Nodes::OneHost(number) if self.role != Role::Host => self.pick_host(number),
             Nodes::OneHost(_) | Nodes::This => None,
@@ -195,7 +210,7 @@ impl SlotMap {
 
     /// Where the slot is shown, or else at any host's gateway, since a client that is redirected here stays so.
     pub fn redirect_for(&self, slot: u16) -> SocketAddr {
-        let shown = self.topologies[0].node_of(slot).filter(|_| !self.is_here(slot));
+        let shown = self.topologies[0][0].node_of(slot).filter(|_| !self.is_here(slot));
         let known = self.members.values().filter_map(|member| match member.gateway {
             Presence::At(gateway) => Some((!member.is_up, scans::node(gateway, None))),
             _ => None,

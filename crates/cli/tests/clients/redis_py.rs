@@ -1,0 +1,67 @@
+//! What a gateway does for redis-py alone.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use ebb_check::{Connection, Endpoint, Value};
+
+use crate::support::{eventually, gateways, log_in, log_in_as_proxy};
+
+const NOTICES: &[u8] = b"CLIENT MAINT_NOTIFICATIONS ON\r\n";
+const NAME: &[u8] = b"CLIENT SETINFO LIB-NAME redis-py\r\n";
+
+fn items(value: &Value) -> &[Value] {
+    let Value::Array(items) = value else { panic!("{value:?} is no array") };
+    items
+}
+
+/// Awaits the replies to each part before it sends the next.
+fn greeted(mut connection: Connection, parts: &[&[&[u8]]]) -> Connection {
+    for part in parts {
+        connection.send_bytes(&part.concat()).unwrap();
+        part.iter().for_each(|_| drop(connection.receive().unwrap()));
+    }
+    connection
+}
+
+#[test]
+fn the_blocking_clients_pipeline_is_answered_as_it_arrives() {
+    let (_ebb, url) = crate::small_cluster();
+    let mut connection = greeted(log_in_as_proxy(&url), &[&[NOTICES, NAME]]);
+    connection.send_bytes(b"INCR k\r\nINCR k\r\nINCR").unwrap();
+    assert_eq!([(); 2].map(|()| connection.receive().unwrap()), [1, 2].map(Value::Integer));
+}
+
+#[test]
+fn the_asyncio_clients_pipeline_is_refused_whole_if_it_arrives_too_slowly() {
+    let (_ebb, url) = crate::small_cluster();
+    let mut connection = greeted(log_in_as_proxy(&url), &[&[NOTICES], &[NAME]]);
+    let began = Instant::now();
+    connection.send_bytes(b"INCR k\r\nINCR k\r\nINCR").unwrap();
+    let first = connection.receive().unwrap();
+    assert!(began.elapsed() < Duration::from_secs(5));
+    sleep(Duration::from_secs(1));
+    connection.send_bytes(b" k\r\n").unwrap();
+    for reply in [first, connection.receive().unwrap(), connection.receive().unwrap()] {
+        assert!(matches!(reply, Value::Error(error) if error.starts_with("UNCERTAIN not run")));
+    }
+    assert_eq!(connection.call(&["INCR", "k"]).unwrap(), Value::Integer(1));
+}
+
+#[test]
+fn every_map_of_redis_py_names_the_endpoint_and_no_other_clients_does() {
+    let (_ebb, url) = crate::small_cluster();
+    let endpoint = Endpoint::parse(&url).unwrap().address;
+    let all = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
+    let replica_ports = |connection: &mut Connection| {
+        let ranges = connection.call(&["CLUSTER", "SLOTS"]).unwrap();
+        let replicas = items(&ranges).iter().flat_map(|range| &items(range)[3..]);
+        Vec::from_iter(replicas.map(|replica| items(replica)[1].clone()))
+    };
+    for address in all.into_iter().chain([endpoint]) {
+        let mut redis_py = greeted(log_in(address, &url), &[&[NAME]]);
+        let expected = [Value::Integer(endpoint.port().into())];
+        eventually("the endpoint in the map", || (replica_ports(&mut redis_py) == expected).then_some(()));
+        assert_eq!(replica_ports(&mut log_in(address, &url)), []);
+    }
+}
