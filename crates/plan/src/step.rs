@@ -390,8 +390,11 @@ fn orders(
         changes.push(Change::SetPolicy(policy));
     }
     changes.extend(request_note(world.snapshot, seen));
-    let is_gone = |member: &&Member| member.host.is_some_and(|host| host.is_gone());
-    let given_up = BTreeSet::from_iter(world.members().filter(is_gone).map(|member| member.id));
+    // By the coordinators' list, since an old store may lack some of a host's members.
+    let is_gone =
+        |spec: &&MemberSpec| world.snapshot.hosts.get(&spec.host).is_some_and(|host| host.is_gone());
+    let specs = seen.members.iter().map(|view| &view.spec);
+    let given_up = BTreeSet::from_iter(specs.filter(is_gone).map(|spec| spec.id));
     changes.extend((given_up != seen.given_up).then_some(Change::GiveUp(given_up)));
     let differs =
         |member: &&Member| !member.is_retired() && member.view.is_none_or(|view| view.spec != member.spec());

@@ -135,6 +135,42 @@ fn a_zones_only_member_is_replaced_though_the_store_was_lost_with_it() {
 }
 
 #[test]
+fn a_forgotten_host_takes_with_it_the_members_that_an_old_store_does_not_know() {
+    let mut model = Model::cluster("members: 15");
+    let (old_copy, known) = (model.saved.len(), model.members());
+    model.ask(scale(20));
+    model.converge();
+    let unknown = *model.members().difference(&known).next().unwrap();
+    let host = model.host_of(unknown);
+    let lost = model.members_where(|volume| volume.host == host);
+    model.dark.insert(host.clone());
+    model.lose_folder(unknown);
+    model.restore_store(old_copy);
+    model.ask(pause(true));
+    model.run_for(6);
+    assert!(!model.members().contains(&unknown));
+    model.ask(Command::Forget { host });
+    model.run_for(2);
+    assert_eq!(model.database.seen.given_up, lost);
+    assert!(model.snapshot().cluster.requests.kept.is_superset(&lost));
+}
+
+/// An open bug. A shard that waits for this member then needs `ebb recover`.
+#[test]
+#[should_panic(expected = "its member is not given up")]
+fn a_host_with_no_volume_in_the_store_cannot_stay_forgotten() {
+    let mut model = Model::cluster("members: 5");
+    let dead = member_on(&model, "d-1");
+    model.dark.insert("d-1".into());
+    model.lose_folder(dead);
+    model.restore_store(0);
+    model.run_for(6);
+    let _ = model.command(Command::Forget { host: "d-1".into() }, false);
+    model.run_for(2);
+    assert!(model.database.seen.given_up.contains(&dead), "its member is not given up");
+}
+
+#[test]
 fn the_cancel_of_a_replacement_holds_through_a_lost_store() {
     let mut model = Model::cluster("members: 10");
     let before = model.members();

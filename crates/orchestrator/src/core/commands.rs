@@ -7,7 +7,7 @@ use ebb_api::{
     Preview, Result, Volume,
 };
 
-use ebb_protocol::{MemberId, capacity::Claims, guard::Guard};
+use ebb_protocol::{capacity::Claims, guard::Guard};
 
 use super::{Observations, Transaction, specs::Asker};
 use crate::lookup;
@@ -256,12 +256,15 @@ impl Transaction<'_> {
     fn keep_needed_volumes(&mut self, host: &str, asker: Asker) -> Result<Vec<String>> {
         let mut warnings = Vec::new();
         for cluster in clusters_on(self.objects(), &[host.to_owned()]) {
-            let is_needed = |member: &MemberId| {
-                let seen = asker.observed.get(&cluster);
-                seen.is_none_or(|seen| seen.members.iter().any(|it| it.spec.id == *member && it.replicas > 0))
+            let members = match asker.observed.get(&cluster) {
+                Some(seen) => {
+                    let needed = seen.members.iter().filter(|it| it.spec.host == host && it.replicas > 0);
+                    BTreeSet::from_iter(needed.map(|it| it.spec.id))
+                }
+                None => {
+                    self.volumes_on(host).filter(|it| it.cluster == cluster).map(|it| it.member).collect()
+                }
             };
-            let volumes = self.volumes_on(host).filter(|volume| volume.cluster == cluster);
-            let members = BTreeSet::from_iter(volumes.map(|volume| volume.member).filter(is_needed));
             if !members.is_empty() && lookup::cluster(self.objects(), &cluster).is_ok() {
                 self.keep_volumes(&cluster, &members, false)?;
                 warnings.push(format!(
