@@ -150,9 +150,12 @@ impl BestCopy {
         Decision { source: self.source, position: self.log.last() }
     }
 
-    /// The holes that the source shares with every copy that can catch up with it.
+    /// The holes that the source shares with every copy that can catch up with it, from any member's log.
     pub fn unreadable(&self, copies: &[(MemberId, &Held)], ranks: Range<u64>) -> Ranks {
-        let connects = |copy: &Held| catch_up_from(&copy.log, copy.committed, &self.log).is_some();
+        let connects = |copy: &Held| {
+            let logs = [&copy.log, &rebuild(None, copy, copies).log];
+            logs.iter().any(|log| catch_up_from(log, copy.committed, &self.log).is_some())
+        };
         let helpers = copies.iter().filter(|(_, copy)| copy.full && connects(copy));
         let all = Ranks::from_iter(self.has_holes.then_some(ranks));
         helpers.fold(all, |shared, (_, copy)| shared.shared_with(&copy.holes))
@@ -164,22 +167,23 @@ impl BestCopy {
 pub fn best_copy(copies: &[(MemberId, &Held)]) -> BestCopy {
     let empty = Held::default();
     let full = copies.iter().filter(|(_, copy)| copy.full).map(|&(member, copy)| (Some(member), copy));
-    let rebuild = |(source, copy): (Option<MemberId>, &Held)| {
-        let mut best = BestCopy { source, has_holes: copy.has_holes, via: Vec::new(), log: copy.log.clone() };
-        let logs = || copies.iter().map(|(member, copy)| (*member, &copy.log));
-        while let Some((member, theirs, meeting)) = better_log(&best.log, copy.committed, logs()) {
-            best.log.ends.retain(|end| end.index < meeting.index);
-            best.log.ends.extend((meeting != best.log.base).then_some(meeting));
-            best.log.ends.extend(theirs.ends.iter().filter(|end| end.index > meeting.index));
-            best.via.push(member);
-        }
-        best
-    };
-    let all = std::iter::once((None, &empty)).chain(full).map(rebuild);
+    let all = std::iter::once((None, &empty)).chain(full).map(|(source, copy)| rebuild(source, copy, copies));
     all.max_by_key(|best| {
         (best.log.last(), best.source.is_some(), !best.has_holes, std::cmp::Reverse(best.via.len()))
     })
     .unwrap_or_default()
+}
+
+fn rebuild(source: Option<MemberId>, copy: &Held, copies: &[(MemberId, &Held)]) -> BestCopy {
+    let mut best = BestCopy { source, has_holes: copy.has_holes, via: Vec::new(), log: copy.log.clone() };
+    let logs = || copies.iter().map(|(member, copy)| (*member, &copy.log));
+    while let Some((member, theirs, meeting)) = better_log(&best.log, copy.committed, logs()) {
+        best.log.ends.retain(|end| end.index < meeting.index);
+        best.log.ends.extend((meeting != best.log.base).then_some(meeting));
+        best.log.ends.extend(theirs.ends.iter().filter(|end| end.index > meeting.index));
+        best.via.push(member);
+    }
+    best
 }
 
 /// The best log that is ahead of `mine`, and meets it at or after the index `kept`. Taking such logs one after another

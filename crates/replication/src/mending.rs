@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use ebb_protocol::log::{Entry, LogShape, Position};
 use ebb_protocol::map::ShardRecord;
-use ebb_protocol::recovery::{catch_up_from, next_era};
+use ebb_protocol::recovery::{catch_up_from, next_era, readable_log};
 use ebb_protocol::store::{Place, Store, SyncId};
 use ebb_protocol::{EpochNumber, MemberId, Time};
 
@@ -70,7 +70,8 @@ impl Asking {
             return;
         }
         self.0 = Some((from.clone(), local.now));
-        let (log, committed) = (local.log(term.shard).clone(), local.committed(term.shard));
+        // A holder would wait for ever to catch up from entries that can't be read.
+        let (log, committed) = (readable_log(&local.store, term.shard), local.committed(term.shard));
         let hole = Hole { from: from.clone(), log, committed, is_salvage };
         for member in other_holders(local, record) {
             local.ask(member, term, Ask::Rows(Box::new(hole.clone())));
@@ -172,7 +173,9 @@ pub(crate) fn give_entries<S: Store, R>(
     era: EpochNumber,
 ) {
     let (log, committed) = (local.log(term.shard), local.committed(term.shard));
-    let has_more = next_era(log.last().epoch) == era && committed > their_committed;
+    // Two that a recovery left out share a history too, which may be all that leads to the primary's log.
+    let eras = [era, next_era(their_log.last().epoch)];
+    let has_more = eras.contains(&next_era(log.last().epoch)) && committed > their_committed;
     let Some(meeting) = catch_up_from(their_log, their_committed, log).filter(|_| has_more) else { return };
     let previous = log.position_at(meeting.index.min(committed)).expect("a log holds its commit point");
     if let Ok(mut entries) = local.store.entries(term.shard, previous.index + 1, 8 * BATCH_BYTES) {

@@ -17,8 +17,8 @@ fn damage(cluster: &mut Cluster, member: u32, key: &[u8]) {
     cluster.store(member).scrub();
 }
 
-#[test]
-fn a_former_holder_catches_up_from_a_stand_in_and_mends_a_later_copy() {
+/// Member 6 has the only current tree, with a hole. Only the logs of 4 and 5 lead to it from the trees of 2 and 3.
+fn damaged_past_a_stand_in() -> Cluster {
     let mut cluster = Cluster::new();
     cluster.ask(1, Increment);
     cluster.cut_off.extend([2, 3]);
@@ -30,10 +30,27 @@ fn a_former_holder_catches_up_from_a_stand_in_and_mends_a_later_copy() {
     cluster.restart_empty(1);
     assert!(cluster.change_epoch(&[6, 4, 5]));
     assert!(cluster.state(6).log.base > cluster.state(2).log.last());
+    cluster
+}
 
+#[test]
+fn a_former_holder_catches_up_from_a_stand_in_and_mends_a_later_copy() {
+    let mut cluster = damaged_past_a_stand_in();
     cluster.reconnect_all();
     cluster.wait_seconds(3);
     assert_eq!(cluster.ask(6, Read), Some(Done(1)));
+}
+
+#[test]
+fn a_former_holder_catches_up_from_a_stand_in_that_a_recovery_has_left_out() {
+    let mut cluster = damaged_past_a_stand_in();
+    cluster.known_down.extend([2, 3]);
+    cluster.salvage(&[6, 1], Ranks::default());
+    cluster.known_down.clear();
+    cluster.order_copy(1, 6);
+    cluster.reconnect_all();
+    cluster.wait_seconds(3);
+    assert_eq!(cluster.store(6).get(SHARD, b"counter"), Ok(Some(vec![1].into())));
 }
 
 #[test]

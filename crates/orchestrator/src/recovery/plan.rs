@@ -76,6 +76,8 @@ pub struct ShardPlan {
     pub best: BestCopy,
     /// Where it gives up the keys that no copy can read.
     pub lost: Ranks,
+    /// If the best copy has holes, the others that may fill them.
+    helpers: Vec<MemberId>,
     impasse: Option<Impasse>,
     /// The end of each copy that was found.
     found: Vec<(MemberId, Position)>,
@@ -134,7 +136,9 @@ impl<'a> Plan<'a> {
             let found = copies.iter().map(|(member, copy)| (*member, copy.log.last())).collect();
             let best = best_copy(&copies);
             let lost = best.unreadable(&copies, sharding.ranks(id));
-            let plan = ShardPlan { id, best, lost, impasse, found, is_whole: false };
+            let helpers =
+                copies.iter().filter(|(_, copy)| copy.full && best.has_holes).map(|it| it.0).collect();
+            let plan = ShardPlan { id, best, lost, helpers, impasse, found, is_whole: false };
             let record = latest.and_then(|map| map.records.get(usize::from(id.0)));
             ShardPlan { is_whole: record.is_some_and(|record| plan.has_witness(record, answers)), ..plan }
         }));
@@ -300,7 +304,7 @@ impl<'a> Plan<'a> {
     fn needed(&self) -> BTreeSet<MemberId> {
         self.shards
             .iter()
-            .flat_map(|shard| shard.best.source.iter().chain(&shard.best.via))
+            .flat_map(|shard| shard.best.source.iter().chain(&shard.best.via).chain(&shard.helpers))
             .copied()
             .collect()
     }
@@ -438,10 +442,12 @@ impl ShardPlan {
     }
 
     /// Only those that the record mentions can have gone past the start of its epoch. Short of that, anyone who ever
-    /// held the shard may do better.
+    /// held the shard may do better, and may have the keys that would be given up.
     fn may_be_newer_on(&self, member: MemberId, is_on_map: bool) -> bool {
         let Some(Impasse { record, once_held, .. }) = &self.impasse else { return true };
-        if record.active.as_ref().is_some_and(|active| self.best.log.last() >= active.activation.start) {
+        let is_current =
+            record.active.as_ref().is_some_and(|active| self.best.log.last() >= active.activation.start);
+        if is_current && self.lost.is_empty() {
             return record.names(member) || record.former.contains(&member);
         }
         !is_on_map || once_held.as_ref().is_none_or(|holders| holders.contains(&member))

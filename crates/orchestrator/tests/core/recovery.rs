@@ -5,7 +5,8 @@ use ebb_orchestrator::recovery::{Answer, Answers, GivenUp, Plan};
 use ebb_protocol::admin::{MemberSpec, Standing};
 use ebb_protocol::log::{LogShape, Position};
 use ebb_protocol::map::{Activation, ActiveEpoch, Epoch, Replica, ShardRecord};
-use ebb_protocol::recovery::{Held, Survey};
+use ebb_protocol::recovery::{Held, Impasse, Impasses, Survey};
+use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{BootId, DiskId, ShardId};
 
 use super::*;
@@ -99,4 +100,42 @@ fn a_copy_that_is_lost_or_damaged_after_the_dry_run_is_not_covered_by_it() {
     assert!(!is_covered(&answers));
     wipe(&mut answers, 6);
     assert!(!is_covered(&answers));
+}
+
+/// The shard serves, but its three replicas have the same hole.
+fn damaged_everywhere() -> (Snapshot, Answers, Impasses) {
+    let (snapshot, mut answers) = after_a_move();
+    for id in [4, 5, 6] {
+        let copy = copy_on(&mut answers, id);
+        (copy.has_holes, copy.holes) = (true, std::iter::once(0..100).collect());
+    }
+    let record = answer_of(&mut answers, 9).map.take().unwrap().records.remove(0);
+    let once_held = Some((1..=6).map(MemberId).collect());
+    let shards = vec![Impasse { record, reason: String::new(), is_only_damaged: true, once_held }];
+    let members = ebb_orchestrator::recovery::inventory(&snapshot).members;
+    let members = members.into_iter().map(|spec| (spec, Standing::Active)).collect();
+    (snapshot, answers, Impasses { sharding: Sharding::even(1), members, shards, may_grow: false })
+}
+
+fn copy_on(answers: &mut Answers, id: u32) -> &mut Held {
+    answer_of(answers, id).survey.copies.get_mut(&ShardId(0)).unwrap()
+}
+
+#[test]
+fn no_key_is_given_up_while_an_earlier_holder_is_silent() {
+    let (snapshot, mut answers, impasses) = damaged_everywhere();
+    answers.retain(|member, _| ![1, 7].contains(&member.0));
+    let plan = Plan::new(&snapshot, &answers, Some(impasses));
+    assert_eq!(plan.away(&GivenUp::default()), [MemberId(1)].into());
+}
+
+#[test]
+fn no_key_is_given_up_that_an_old_copy_can_read_once_another_log_has_carried_it_on() {
+    let (snapshot, mut answers, impasses) = damaged_everywhere();
+    let gives_up =
+        |answers: &Answers| !Plan::new(&snapshot, answers, Some(impasses.clone())).shards[0].lost.is_empty();
+    assert!(gives_up(&answers));
+    *copy_on(&mut answers, 2) =
+        Held { log: LogShape { base: FORMER, ends: vec![LATEST] }, ..Held::default() };
+    assert!(!gives_up(&answers));
 }
