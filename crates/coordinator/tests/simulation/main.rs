@@ -169,6 +169,24 @@ fn one_wiped_coordinator_is_swapped_in_after_a_power_loss_and_two_after_a_crash(
     }
 }
 
+/// An open bug. All three logs are sound, but the old half of the joint change still counts the wiped one as lost.
+#[test]
+#[should_panic(expected = "three sound logs wait for a person")]
+fn a_power_loss_while_a_wiped_coordinator_is_swapped_in_needs_a_person() {
+    let (mut world, three) = (World::seeded(1), ids(1..=3));
+    world.settle_on(&three);
+    world.write_and_read();
+    world.wipe(MemberId(3));
+    world.start_all();
+    world.run_until("its successor is seated", |world| {
+        three.iter().all(|id| world.machines[id].core.as_ref().unwrap().membership().is_joint())
+    });
+    three.iter().for_each(|member| world.cut_power(*member));
+    world.start_all();
+    world.run_for(millis(10_000));
+    assert!(world.leader().is_some(), "three sound logs wait for a person");
+}
+
 /// A write reaches a bare majority. One of those returns on an older disk, and the others on empty ones.
 fn forget_a_write_beside_wiped_logs(size: u32) -> World {
     let (mut world, voters) = (World::seeded(1), ids(1..=size));
