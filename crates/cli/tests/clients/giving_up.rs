@@ -64,7 +64,7 @@ fn redis_py_is_answered_in_time_and_read_to_the_end_in_an_outage_even_as_the_use
     ebb.ok("chaos freeze db-1 db-2 db-3");
     let began = Instant::now();
     assert!(is_error(&connection.call(&["INCR", "k"]).unwrap(), "UNCERTAIN"));
-    assert!(began.elapsed() < 2 * TIMEOUT);
+    assert!(began.elapsed() < TIMEOUT);
 
     // Far more than a window and the sockets' buffers hold, so that the send ends only if the gateway reads ahead.
     let began = Instant::now();
@@ -139,7 +139,7 @@ fn a_library_that_gives_no_name_is_answered_in_time() {
     let began = Instant::now();
     connections.iter_mut().for_each(|connection| connection.send(&["INCR", "k"]).unwrap());
     assert!(connections.iter_mut().all(|connection| is_error(&connection.receive().unwrap(), "UNCERTAIN")));
-    assert!(began.elapsed() < 2 * TIMEOUT);
+    assert!(began.elapsed() < TIMEOUT);
 }
 
 #[test]
