@@ -18,4 +18,4 @@ A slot may lose its list of sessions and keep their receipts. A new session now 
 A crash of the source voids the permission, and the command must be run again.
 
 **Tests.** `crates/replication/tests/damage.rs`, `a_salvage_loses_the_keys_that_gave_an_error_and_shows_no_older_value` in `crates/storage/tests/storage/holes.rs`, and the script of this name. The simulator
-no longer excuses a damaged recovery from converging, and half of its runs keep their damage. That found a hole at a shard's edge that fell outside the permission.
+no longer excuses a damaged recovery from converging, and a run with such keys is played again with its damage kept. That found a hole at a shard's edge that fell outside the permission.

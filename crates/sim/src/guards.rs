@@ -8,7 +8,7 @@ pub use crate::faults::ControlScheme;
 use crate::faults::{DiskFault, Fault, GatewayFault, Reach, Scheme, SplitFault, UserRequest};
 use crate::scenario::{Plot, Scenario};
 use crate::world::World;
-use crate::{Broken, Summary, fleet, verdict};
+use crate::{Broken, Summary, fleet, salvage, verdict};
 
 /// An ordinary seed, but with only those faults. The caller switches the guard off, or leaves it on.
 pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
@@ -47,7 +47,7 @@ pub fn lasting_damage(seed: u64) -> Result<Summary, Broken> {
     let damage = [DiskFault::DamagedEverywhere, DiskFault::DamagedTree, DiskFault::Empty].map(Fault::Disk);
     let mut scenario = stormy([&damage[..], &[Fault::Crash(Reach::Member)]].concat(), seed);
     scenario.conditions.loses_disks_freely = true;
-    verdict::catch(|| World::new(scenario).run())
+    salvage::play(scenario)
 }
 
 fn storm(faults: Vec<Fault>, seed: u64) -> Result<Summary, Broken> {

@@ -19,6 +19,7 @@ mod operator;
 mod orchestrator;
 mod recovery;
 mod rough;
+mod salvage;
 mod scenario;
 mod slow;
 mod story;
@@ -42,5 +43,5 @@ pub fn limp(seed: u64) -> Result<Summary, Broken> {
 
 /// Runs one seed to its end, or to the first broken promise.
 pub fn run(seed: u64) -> Result<Summary, Broken> {
-    verdict::catch(|| world::World::new(scenario::Scenario::random(seed)).run())
+    salvage::play(scenario::Scenario::random(seed))
 }

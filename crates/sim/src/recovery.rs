@@ -14,7 +14,7 @@ use ebb_orchestrator::recovery::{Answer, Answers, GivenUp, Plan, QuorumRestart};
 use ebb_protocol::admin::{AdminRequest, Standing};
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::recovery::{Impasses, SETTLE_WITHIN, Survey};
-use ebb_protocol::slots::{rank_of, slot_of};
+use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::{ReplicaState, Store};
 use ebb_protocol::{MemberId, Time};
 use tracing::info;
@@ -62,13 +62,17 @@ pub struct Person {
     has_had_setback: bool,
     /// Members that were called back from `verified` or `destroyed`.
     pub recalled: Vec<MemberId>,
-    /// How often keys that no copy can read were to be given up.
+    /// How often the run has stopped at keys that no copy can read.
     pub salvages: usize,
 }
 
 impl Person {
     pub fn may_decide_again(&self) -> bool {
         self.was_refused || self.may_be_overturned
+    }
+
+    pub fn has_given_up(&self, member: MemberId) -> bool {
+        self.given_up.members.contains(&member)
     }
 }
 
@@ -86,8 +90,9 @@ impl World {
         active.epoch.takes_writes() && intact.eq([false])
     }
 
-    /// Restarts the quorum, unless it has a leader.
-    pub fn recover_quorum(&mut self) {
+    /// Restarts the quorum, unless it has a leader. With `loses_nothing`, every key that isn't given up must stay as new
+    /// as it was shown.
+    pub fn recover_quorum(&mut self, loses_nothing: bool) {
         let person = &mut self.story.person;
         let is_repeat = person.may_decide_again();
         (person.expects_impasse, person.unsettled_since) = (is_repeat, None);
@@ -96,6 +101,9 @@ impl World {
         let shown = Vec::from_iter(keys);
         self.checks.waive();
         self.take_stock();
+        if loses_nothing {
+            self.checks.history.raise_floors(&shown);
+        }
         if self.find_leader(Site::Orchestrator, 0).is_some() {
             return;
         }
@@ -112,9 +120,7 @@ impl World {
         let plan = Plan::new(&snapshot, &answers, None);
         if plan.loses_nothing() && !self.may_have_old_disks() {
             info!("`status` says that nothing is lost");
-            for (key, count) in shown {
-                self.checks.history.left.entry(key).and_modify(|floor| *floor = count.max(*floor));
-            }
+            self.checks.history.raise_floors(&shown);
         }
         let given_up = GivenUp { members: plan.away(&GivenUp::default()), unknown: true };
         let QuorumRestart { founder, inventory, .. } = (plan.check(&given_up).and(plan.quorum_restart()))
@@ -236,15 +242,6 @@ impl World {
         self.scrub();
         let answers = self.survey(&snapshot);
         let plan = Plan::new(&snapshot, &answers, Some(impasses));
-        let lost = Vec::from_iter(plan.shards.iter().flat_map(|shard| shard.lost.ranges()));
-        if !lost.is_empty() && !self.keeps_damage() {
-            info!("the bits flip back in {lost:?}");
-            for process in self.members.values_mut().filter_map(|member| member.process.as_mut()) {
-                let places = lost.iter().map(|ranks| (ranks.start, Bytes::new())..(ranks.end, Bytes::new()));
-                places.for_each(|places| process.node.store_mut().undo_damage(&places));
-            }
-            return;
-        }
         self.story.person.sources = plan.shards.iter().filter_map(|shard| shard.best.source).collect();
         if !std::mem::replace(&mut self.story.person.has_begun, true) && self.env.chance(0.4) {
             return self.silence_a_source();
@@ -265,14 +262,16 @@ impl World {
             self.command(Command::Recall { cluster: cluster.clone(), members });
         }
         if !stopped.is_empty() {
-            self.story.person.was_refused = true;
             return info!("`ebb recover` waits for retired members to start");
+        }
+        let lost = self.unreadable();
+        if !lost.is_empty() && !self.scenario.keeps_damage {
+            info!("the bits flip back in {lost:?}");
+            return self.flip_back(&lost);
         }
         self.command(Command::KeepVolumes { cluster, members: plan.passed_over(), unknown: false });
         self.take_stock();
-        let is_lost =
-            |key: &Bytes| plan.shards.iter().any(|it| it.lost.cover(&(rank_of(key)..rank_of(key) + 1)));
-        self.checks.history.left.retain(|key, _| !is_lost(key));
+        self.check_salvage(plan.shards.iter().flat_map(|shard| shard.lost.ranges()));
         info!("`ebb recover` shows {:?}", plan.rows());
         self.story.person.was_refused = false;
         self.ask_leader(plan.request());

@@ -20,6 +20,8 @@ pub struct Scenario {
     pub spec: ClusterSpec,
     pub conditions: Conditions,
     pub plot: Plot,
+    /// What is damaged on every disk stays so, and a person gives it up. Otherwise its bits flip back in the end.
+    pub keeps_damage: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -104,12 +106,19 @@ impl Scenario {
             during_creation: random.random_bool(0.1),
         };
         conditions.window = pick(random, &[None, None, Some(1), Some(4 * conditions.value_bytes + 300)]);
-        Scenario { seed, zones: zones as u8, spec, conditions, plot }
+        Scenario { seed, zones: zones as u8, spec, conditions, plot, keeps_damage: false }
     }
 
     pub fn shrink(seed: u64, crash: Option<Crash>) -> Scenario {
         let plot = Plot::Shrink { crash };
-        Scenario { seed, zones: 5, spec: spec(10, 5, 5, 6), conditions: Conditions::GOOD, plot }
+        Scenario {
+            seed,
+            zones: 5,
+            spec: spec(10, 5, 5, 6),
+            conditions: Conditions::GOOD,
+            plot,
+            keeps_damage: false,
+        }
     }
 
     pub fn limp(seed: u64) -> Scenario {
@@ -119,7 +128,7 @@ impl Scenario {
             shrinks: random.random(),
         };
         let conditions = Conditions { client_gap: millis(10), ..Conditions::GOOD };
-        Scenario { seed, zones: 5, spec: spec(10, 5, 5, 20), conditions, plot }
+        Scenario { seed, zones: 5, spec: spec(10, 5, 5, 20), conditions, plot, keeps_damage: false }
     }
 
     pub fn shards(&self) -> usize {

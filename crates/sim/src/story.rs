@@ -72,6 +72,8 @@ pub struct Summary {
     pub needed_recovery: bool,
     /// And no coordinator's log was left for it.
     pub lost_every_log: bool,
+    /// Some keys were damaged on every disk.
+    pub flipped_back: bool,
     pub members: BTreeSet<MemberId>,
     pub voters: BTreeSet<MemberId>,
     /// Each member in the ledger, with its stages.
@@ -256,21 +258,42 @@ impl World {
                         || self.waits_for_lost_data() && !self.checks.are_waived =>
                 {
                     info!("Ebb waits, as it should: {why}");
-                    self.recover_quorum();
-                    self.story.deadline = now + RECOVERY_PATIENCE;
-                    self.enter(Act::Recovery);
+                    self.begin_recovery(false);
+                }
+                Err(why) if !self.checks.are_waived && self.waits_only_for_an_unknown_host() => {
+                    info!("the store doesn't know the host that is awaited: {why}");
+                    self.begin_recovery(false);
+                }
+                Err(why)
+                    if !self.scenario.keeps_damage
+                        && self.story.person.salvages == 0
+                        && !self.unreadable().is_empty() =>
+                {
+                    info!(
+                        "the bits flip back, since no log reaches back to the copies that are sound: {why}"
+                    );
+                    self.story.person.salvages += 1;
+                    self.flip_back(&self.unreadable());
+                    self.story.deadline = now + SHORT_PATIENCE;
                 }
                 // A fault may void the first permission.
-                Err(why) if self.story.person.salvages < 2 && self.has_lost_keys() => {
+                Err(why) if self.story.person.salvages < 2 && self.needs_salvage() => {
                     info!("some keys can be read nowhere: {why}");
                     self.story.person.salvages += 1;
-                    self.recover_quorum();
-                    self.story.deadline = now + RECOVERY_PATIENCE;
-                    self.enter(Act::Recovery);
+                    self.begin_recovery(self.serves_every_shard());
                 }
-                Err(why) => fail(Promise::Convergence, why),
+                Err(why) => {
+                    self.describe_damage();
+                    fail(Promise::Convergence, why)
+                }
             },
         }
+    }
+
+    fn begin_recovery(&mut self, loses_nothing: bool) {
+        self.recover_quorum(loses_nothing);
+        self.story.deadline = self.env.now + RECOVERY_PATIENCE;
+        self.enter(Act::Recovery);
     }
 
     /// Voters that are gone for good, wiped or damaged count too, once no more than a bare majority is left: after a
@@ -388,6 +411,7 @@ impl World {
             acknowledged_writes: self.checks.history.acknowledged,
             needed_recovery: self.checks.are_waived,
             lost_every_log: self.story.had_no_log,
+            flipped_back: self.nemesis.losses.flipped_back,
             members: self.members.into_keys().collect(),
             voters: self.checks.voters,
             effects: self.story.effects.unwrap_or_default(),

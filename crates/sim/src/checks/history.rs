@@ -33,8 +33,18 @@ pub struct History {
     pub acknowledged: u64,
     /// Each key's count on the best copies that `ebb recover` had to go on from.
     pub left: BTreeMap<Bytes, u64>,
+    /// Keys that no copy could read, and that a person gave up.
+    lost: BTreeMap<Bytes, Lost>,
+    last_sent: Ticket,
     /// The history that a recovery ended. It judges the answers that were on their way then.
     before: Option<Box<History>>,
+}
+
+/// Such a key is absent, or written anew, or as new as it was ever shown. It never has an older value.
+#[derive(Clone, Copy)]
+struct Lost {
+    count: u64,
+    first_new_writer: Ticket,
 }
 
 type Place = (PipelineId, usize, GatewayId);
@@ -76,11 +86,30 @@ impl History {
         self.open = before.open.iter().map(carry_over).collect();
         self.places = before.open.keys().map(|ticket| (*ticket, before.places[ticket])).collect();
         (self.left, self.acknowledged) = (before.left.clone(), before.acknowledged);
+        (self.lost, self.last_sent) = (before.lost.clone(), before.last_sent);
+        // One that was written anew counts from 1 again, and is like any other from now on.
+        for (key, _) in self.lost.extract_if(.., |key, lost| before.latest(key).1 >= lost.first_new_writer) {
+            self.left.remove(&key);
+        }
         self.has_clock_stood_still = before.has_clock_stood_still;
         self.before = Some(Box::new(before));
     }
 
+    pub fn raise_floors(&mut self, shown: &[(Bytes, u64)]) {
+        for (key, count) in shown {
+            self.left.entry(key.clone()).and_modify(|floor| *floor = (*count).max(*floor));
+        }
+    }
+
+    pub fn give_up(&mut self, key: &Bytes) {
+        let histories = std::iter::successors(Some(&*self), |it| it.before.as_deref());
+        let count = histories.map(|it| it.latest(key).0).find(|count| *count > 0).unwrap_or(0);
+        let first_new_writer = self.open.keys().next().copied().unwrap_or(self.last_sent + 1);
+        self.lost.entry(key.clone()).or_insert(Lost { count, first_new_writer });
+    }
+
     pub fn sent(&mut self, access: &Access, place: Place) {
+        self.last_sent = self.last_sent.max(access.ticket);
         let (key, floor) = (access.key.clone(), self.latest(&access.key).0);
         self.places.insert(access.ticket, place);
         self.open.insert(access.ticket, Open { key, floor, answers: Vec::new(), ran_before_recovery: false });
@@ -129,7 +158,11 @@ impl History {
                 "request {ticket} got the reply to {}",
                 seen.ticket
             );
-            let best = self.left.get(&key).copied().filter(|_| !(ran_before_recovery && seen.wrote));
+            let best = match self.lost.get(&key) {
+                Some(lost) if seen.found.count == 0 || seen.found.writer >= lost.first_new_writer => None,
+                lost => self.left.get(&key).copied().max(lost.map(|lost| lost.count)),
+            };
+            let best = best.filter(|_| !(ran_before_recovery && seen.wrote));
             self.judge(&key, floor, best.unwrap_or(0), seen);
         }
         if *reply != Reply::Uncertain && !seen.is_some_and(|seen| seen.wrote) {
@@ -239,6 +272,23 @@ mod tests {
         history.left.insert(KEY, 3);
         let reply = Reply::Done(postcard::to_stdvec(&seen).unwrap().into());
         crate::verdict::catch(|| history.answered(9, &reply)).is_ok()
+    }
+
+    #[test]
+    fn a_key_that_is_given_up_is_absent_or_new_and_never_has_an_older_value() {
+        let accepts = |(count, writer)| {
+            let mut history = History { last_sent: 5, ..History::default() };
+            history.show(&KEY, 5, 5);
+            history.start_over(|_| false);
+            history.give_up(&KEY);
+            history.start_over(|_| false);
+            let access = Access { ticket: 9, key: KEY, kind: Kind::Read, value_bytes: 0 };
+            history.sent(&access, Default::default());
+            let seen = Seen { ticket: 9, found: Version { count, writer, has_twin: true }, wrote: false };
+            let reply = Reply::Done(postcard::to_stdvec(&seen).unwrap().into());
+            crate::verdict::catch(|| history.answered(9, &reply)).is_ok()
+        };
+        assert_eq!([(0, 0), (1, 6), (5, 5), (4, 4)].map(accepts), [true, true, true, false]);
     }
 
     #[test]

@@ -6,14 +6,11 @@
 //! disks at any time instead, and never put an old one back.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
-use ebb_protocol::map::ShardRecord;
 use ebb_protocol::slots::{first_rank, rank_of, slot_of};
-use ebb_protocol::store::{Place, Store};
+use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, Time};
-use ebb_storage::MemoryDisk;
 use rand::Rng;
 use tracing::info;
 
@@ -47,6 +44,7 @@ pub struct Losses {
     pub last_at: Option<Time>,
     /// A loss came while the cluster wasn't whole.
     pub may_be_stuck: bool,
+    pub flipped_back: bool,
     pub store_was_hit: bool,
     pub reads_fail_until: BTreeMap<MemberId, Time>,
     pub(super) seed_logs: Option<super::voters::SeedLogs>,
@@ -63,40 +61,16 @@ impl World {
 
     /// Brings damage to light that the slow scrub hasn't come to yet.
     ///
-    /// A key that is damaged on every disk, former holders' too, gets errors for ever. In half of the runs a person gives
-    /// it up. In the others its bits, and no others, flip back in the end, and it must then be as it was.
+    /// A key that is damaged on every disk, former holders' too, gets errors for ever. Unless the run keeps its damage, its
+    /// bits, and no others, flip back in the end, and it must then be as it was.
     pub fn scrub(&mut self) {
         let is_late = !self.story.is_stormy() && self.env.now > self.nemesis.repaired_at + millis(10_000);
-        let lost =
-            if is_late && !self.keeps_damage() { self.bad_on_every_disk(|_, _| true) } else { Vec::new() };
+        if is_late && !self.scenario.keeps_damage {
+            self.flip_back(&self.bad_on_every_disk(|_| true));
+        }
         for process in self.members.values_mut().filter_map(|member| member.process.as_mut()) {
-            lost.iter().for_each(|places| process.node.store_mut().undo_damage(places));
             process.node.store_mut().scrub();
         }
-    }
-
-    pub fn keeps_damage(&self) -> bool {
-        self.scenario.seed % 2 == 1
-    }
-
-    /// A copy that was left behind when the shard was last whole has no log to catch up from.
-    pub fn has_lost_keys(&self) -> bool {
-        !self
-            .bad_on_every_disk(|record, member| record.names(member) || record.former.contains(&member))
-            .is_empty()
-    }
-
-    /// Only a loss while the cluster wasn't whole can leave any.
-    fn bad_on_every_disk(&self, counts: fn(&ShardRecord, MemberId) -> bool) -> Vec<Range<Place>> {
-        let (mut lost, may_be_stuck) = (Vec::new(), self.nemesis.losses.may_be_stuck);
-        for record @ &ShardRecord { id: shard, .. } in self.checks.records.iter().filter(|_| may_be_stuck) {
-            let members = self.members.iter().filter(|(id, _)| !self.hosts[&self.env.hosts[id]].is_destroyed);
-            let disks =
-                members.filter(|(id, _)| counts(record, **id)).map(|(_, member)| member.durable_data());
-            let replicas = disks.map(|disk| (disk, self.checks.replica_with(shard, disk.sharding())));
-            lost.extend(MemoryDisk::bad_on_all(replicas, self.checks.sharding.ranks(shard)));
-        }
-        lost
     }
 
     /// Three full running replicas of each shard, and every voter running and caught up.
@@ -158,7 +132,7 @@ impl World {
             DiskFault::HostDestroyed => self.destroy_host(member),
             DiskFault::DamagedEverywhere => self.damage_everywhere(),
             DiskFault::DamagedTree => {
-                let keeps_damage = self.keeps_damage();
+                let keeps_damage = self.scenario.keeps_damage;
                 let Some(process) = self.members.get_mut(&member).and_then(|it| it.process.as_mut()) else {
                     return;
                 };
@@ -193,7 +167,7 @@ impl World {
         let Some((shard, _)) = self.env.pick(self.clients.keys.clone()) else { return };
         let (ranks, replicas) = (self.checks.sharding.ranks(shard), self.replicas_of(shard));
         // A key that is given up must take its twin with it.
-        let cut = |key| if self.keeps_damage() { first_rank(slot_of(key)) } else { rank_of(key) };
+        let cut = |key| if self.scenario.keeps_damage { first_rank(slot_of(key)) } else { rank_of(key) };
         let mut cuts = Vec::from_iter(self.clients.keys.iter().map(|(_, key)| cut(key)));
         cuts.retain(|rank| ranks.contains(rank));
         cuts.extend([ranks.start, ranks.end]);

@@ -8,7 +8,7 @@ use rand::Rng;
 use tracing::info;
 
 use crate::agent::HOST_MEMORY;
-use crate::environment::{Zone, millis};
+use crate::environment::{Site, Zone, millis};
 use crate::scenario::CLUSTER;
 use crate::world::World;
 
@@ -110,6 +110,9 @@ impl World {
             UserRequest::Pause => Command::Pause { cluster, paused: !snapshot.cluster.requests.paused },
             UserRequest::Maintenance => {
                 let command = Command::Maintenance { hosts: vec![host.to_string()], duration: millis(5000) };
+                if self.command(command.clone()) {
+                    return;
+                }
                 Command::Forced(command.into())
             }
             UserRequest::DeletePods => {
@@ -152,16 +155,30 @@ impl World {
         false
     }
 
-    /// Only when `status` says to, and the host really is gone. A store that doesn't know the host leaves only
-    /// `ebb recover`.
+    /// Only when `status` says to, and the host really is gone.
     fn give_up_awaited_host(&mut self, snapshot: &Snapshot, advice: &str) {
         let gone = self.hosts.iter().find(|(_, host)| host.is_destroyed).map(|(id, _)| id.to_string());
         let Some(host) = gone.filter(|host| advice.contains(&format!("`ebb forget {host}`"))) else { return };
-        match snapshot.hosts.get(&host) {
-            Some(known) if known.forgotten => {}
-            Some(_) => _ = self.command(Command::Forget { host }),
-            None => self.nemesis.losses.may_be_stuck = true,
+        if snapshot.hosts.get(&host).is_some_and(|known| !known.forgotten) {
+            self.command(Command::Forget { host });
         }
+    }
+
+    /// Whether each shard that doesn't serve has a replica on a host that is gone, and that a lost or old store has no
+    /// record of. Such a host can't be forgotten, which leaves only `ebb recover`.
+    pub fn waits_only_for_an_unknown_host(&mut self) -> bool {
+        let Some(snapshot) = self.orchestrator.snapshot() else { return false };
+        let is_unknown = |member: &MemberId| {
+            let host = self.env.hosts[member];
+            self.hosts[&host].is_destroyed && !snapshot.hosts.contains_key(&host.to_string())
+        };
+        let shards = self.checks.records.iter().map(|record| record.id);
+        let stuck = Vec::from_iter(shards.filter(|shard| self.would_serve(*shard).is_empty()));
+        let awaits_it = |shard| self.replicas_of(shard).iter().any(is_unknown);
+        self.nemesis.losses.store_was_hit
+            && !stuck.is_empty()
+            && stuck.into_iter().all(awaits_it)
+            && self.find_leader(Site::Orchestrator, 0).is_some()
     }
 
     /// A store that didn't know the cluster may have let too many hosts retire.
