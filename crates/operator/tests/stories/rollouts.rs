@@ -302,3 +302,28 @@ fn a_cancel_keeps_what_a_persons_later_keys_depend_on() {
         model.converge();
     }
 }
+
+#[test]
+fn a_cancel_leaves_a_persons_change_that_only_the_labels_remember() {
+    let mut model = Model::cluster("members: 10, shards: 1024");
+    roll_out(&mut model, on_all(Action::Scale(size(5))), 0);
+    run_until_step(&mut model, NAME, StepStage::Changing);
+    let before_the_request = model.saved.len();
+    model.ask(scale(15));
+    model.run_for(1);
+    model.restore_store(before_the_request);
+    model.run_until("the labels", |model| cluster(model, NAME).spec.members == 15);
+    model.ask(on(ROLLOUT, Action::Cancel));
+    assert_eq!(cluster(&model, NAME).spec.members, 15);
+}
+
+#[test]
+fn a_soak_counts_from_when_the_cluster_was_first_seen_converged() {
+    let mut model = fleet();
+    roll_out(&mut model, on_all(Action::Scale(size(5))), 4);
+    run_until_step(&mut model, NAME, StepStage::Changing);
+    let steps = &model.core.objects().rollouts[ROLLOUT].steps;
+    let between = steps[1].started_at.unwrap().duration_since(steps[0].started_at.unwrap());
+    let soaked = between.as_secs_f64() - steps[0].seconds;
+    assert!(soaked > 3.999, "{soaked} s");
+}

@@ -258,7 +258,9 @@ impl Transaction<'_> {
         let known = self.objects().clusters.get(&volume.cluster).cloned();
         let volume_known = self.objects().volumes.contains_key(&name);
         let mut cluster = known.clone().unwrap_or_else(|| self.lost_cluster(label));
+        let before = cluster.revision();
         self.take_spec(&mut cluster, label);
+        self.note_revised(cluster.name(), &before, &cluster.revision());
         self.take_pause(&mut cluster, label);
         // A label can lag, so a volume that the store never knew may hold data whatever its label says.
         cluster.state.presumed |= !cluster.state.initialised && !volume_known;

@@ -31,7 +31,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 pub(super) struct Streak {
     looked_at: Time,
     noted_at: Time,
-    well_for: Duration,
+    /// `None` unless it was converged at the last look.
+    well_for: Option<Duration>,
     troubled_for: Duration,
     /// As of its last answer.
     copied_bytes: Option<u64>,
@@ -211,7 +212,7 @@ impl Transaction<'_> {
             Verdict::Blocked(why) if !is_moving || is_waiting => Some((why, TROUBLE_LIMIT)),
             Verdict::Blocked(_) | Verdict::Busy | Verdict::Converged => None,
         };
-        streak.well_for = if is_converged { streak.well_for + gap } else { Duration::ZERO };
+        streak.well_for = is_converged.then(|| streak.well_for.map_or(Duration::ZERO, |so_far| so_far + gap));
         streak.troubled_for = if trouble.is_some() { streak.troubled_for + gap } else { Duration::ZERO };
         let is_due = now >= streak.noted_at + PROGRESS_INTERVAL && trouble.is_none();
         streak.noted_at = if is_due { now } else { streak.noted_at };
@@ -222,7 +223,7 @@ impl Transaction<'_> {
             is_converged,
             is_troubled,
             has_failed: failure.is_some(),
-            well_for: streak.well_for,
+            well_for: streak.well_for.unwrap_or_default(),
             drain: is_due.then_some(drain),
         };
         if let Some((why, _)) = failure.filter(|_| rollout.steps[index].stage != StepStage::Undoing) {

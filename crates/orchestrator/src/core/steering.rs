@@ -244,7 +244,7 @@ impl Transaction<'_> {
         });
     }
 
-    /// A person or a rollback has changed a spec. A cancel of its rollout is to leave those keys as they now are.
+    /// A request, a rollback or a newer label has changed a spec. A cancel of its rollout is to leave those keys alone.
     pub(super) fn note_revised(&mut self, name: &str, before: &Revision, after: &Revision) {
         self.edit_step(name, StepStage::Changing, |step| {
             step.origin.iter_mut().for_each(|origin| follow(origin, before, after));
