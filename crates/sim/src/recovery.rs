@@ -16,7 +16,7 @@ use ebb_protocol::map::ShardRecord;
 use ebb_protocol::recovery::{Impasses, SETTLE_WITHIN, Survey};
 use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::{ReplicaState, Store};
-use ebb_protocol::{MemberId, Time};
+use ebb_protocol::{MemberId, ShardId, Time};
 use tracing::info;
 
 use crate::clients::Version;
@@ -278,9 +278,15 @@ impl World {
         self.strike_a_source();
     }
 
+    pub fn is_served(&self, shard: ShardId) -> bool {
+        self.members
+            .values()
+            .filter_map(|member| member.awake())
+            .any(|process| process.node.is_serving(shard))
+    }
+
     pub fn serves_every_shard(&self) -> bool {
-        let nodes = || self.members.values().filter_map(|member| Some(&member.awake()?.node));
-        self.checks.records.iter().all(|record| nodes().any(|node| node.is_serving(record.id)))
+        self.checks.records.iter().all(|record| self.is_served(record.id))
     }
 
     pub fn take_impasses(&mut self, impasses: Impasses) {

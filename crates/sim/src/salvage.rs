@@ -32,7 +32,9 @@ impl World {
     fn copies_of(&self, shard: ShardId, counts: impl Fn(MemberId) -> bool) -> Vec<(&MemoryDisk, ShardId)> {
         let members =
             self.members.iter().filter(|(id, it)| counts(**id) && !self.hosts[&it.host].is_destroyed);
-        let disks = members.map(|(_, member)| member.durable_data());
+        let disks = members.map(|(_, member)| {
+            member.process.as_ref().map_or(&member.disk.data, |process| process.node.store().visible())
+        });
         disks.map(|disk| (disk, self.checks.replica_with(shard, disk.sharding()))).collect()
     }
 

@@ -236,6 +236,11 @@ impl MemoryStore {
         &self.durable
     }
 
+    /// What reads see. Damage that comes while a mend isn't synced yet lasts only here.
+    pub fn visible(&self) -> &MemoryDisk {
+        &self.visible
+    }
+
     /// Whether `maintain` has started a sync that hasn't finished.
     pub fn is_syncing(&self) -> bool {
         self.started > self.synced

@@ -173,7 +173,7 @@ impl World {
             self.hosts[&host].is_destroyed && !snapshot.hosts.contains_key(&host.to_string())
         };
         let shards = self.checks.records.iter().map(|record| record.id);
-        let stuck = Vec::from_iter(shards.filter(|shard| self.would_serve(*shard).is_empty()));
+        let stuck = Vec::from_iter(shards.filter(|shard| !self.is_served(*shard)));
         let awaits_it = |shard| self.replicas_of(shard).iter().any(is_unknown);
         self.nemesis.losses.store_was_hit
             && !stuck.is_empty()
