@@ -134,6 +134,11 @@ fn no_key_is_given_up_that_an_old_copy_can_read_once_another_log_has_carried_it_
     let (snapshot, mut answers, impasses) = damaged_everywhere();
     let gives_up =
         |answers: &Answers| !Plan::new(&snapshot, answers, Some(impasses.clone())).shards[0].lost.is_empty();
+    // With holes of their own, the old copies make no better source.
+    for id in [1, 3] {
+        let copy = copy_on(&mut answers, id);
+        (copy.has_holes, copy.holes) = (true, std::iter::once(200..300).collect());
+    }
     assert!(gives_up(&answers));
     *copy_on(&mut answers, 2) =
         Held { log: LogShape { base: FORMER, ends: vec![LATEST] }, ..Held::default() };
