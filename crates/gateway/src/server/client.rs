@@ -379,7 +379,9 @@ impl Client {
             self.needs_bytes =
                 step.is_none() && !self.input.has_more_than_its_front() || self.input.is_empty();
             steps += usize::from(step.is_some());
-            let step = step.and_then(|step| self.greeting.pass(step, &self.session, &mut self.replies, now));
+            let step = step.and_then(|step| {
+                self.greeting.pass(step, &self.session, (&mut self.replies, &service.kept_replies), now)
+            });
             let is_small = |reply: &[u8]| {
                 reply.len() <= SHORT_REPLY_BYTES && self.replies.held_bytes() < 2 * BACKLOG_BYTES
             };

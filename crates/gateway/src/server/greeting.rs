@@ -4,6 +4,7 @@
 //! one doesn't. So that reply is kept back for a moment. A request that comes meanwhile shows the blocking client, and
 //! without one the gateway assumes the other, which is safe for both.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,12 +15,17 @@ use super::replies::Replies;
 use crate::forward::Tag;
 
 const KEPT_BACK: Duration = Duration::from_millis(100);
+/// A busy asyncio client opens more connections while it waits, and fails at 100.
+const MOST_KEPT_BACK: usize = 32;
+
+/// Each reply that is kept back holds a clone, which counts them.
+pub type KeptReplies = Arc<()>;
 
 #[derive(Default)]
 pub enum Greeting {
     #[default]
     Unseen,
-    Unanswered(Tag, Bytes, Time),
+    Unanswered(Tag, Bytes, #[expect(dead_code, reason = "it is only counted")] KeptReplies, Time),
     Awaited,
     Pipelined,
 }
@@ -30,10 +36,21 @@ impl Greeting {
     }
 
     /// Takes note of each request's step, and returns it unless its reply is kept back.
-    pub fn pass(&mut self, step: Step, session: &Session, replies: &mut Replies, now: Time) -> Option<Step> {
+    pub fn pass(
+        &mut self,
+        step: Step,
+        session: &Session,
+        (replies, kept): (&mut Replies, &KeptReplies),
+        now: Time,
+    ) -> Option<Step> {
         match step {
             Step::Reply(reply) if matches!(self, Self::Unseen) && session.has_asked_for_notices() => {
-                *self = Self::Unanswered(replies.reserve(0, false, now), reply, now + KEPT_BACK);
+                if Arc::strong_count(kept) > MOST_KEPT_BACK {
+                    *self = Self::Awaited;
+                    return Some(Step::Reply(reply));
+                }
+                *self =
+                    Self::Unanswered(replies.reserve(0, false, now), reply, kept.clone(), now + KEPT_BACK);
                 None
             }
             step => {
@@ -53,7 +70,7 @@ impl Greeting {
     }
 
     fn answer(&mut self, verdict: Self, replies: &mut Replies) {
-        if let Self::Unanswered(tag, reply, _) = self {
+        if let Self::Unanswered(tag, reply, ..) = self {
             replies.fill(*tag, std::mem::take(reply));
             *self = verdict;
         }

@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 
 use super::Entrance;
 use super::contacts::Contacts;
+use super::greeting::KeptReplies;
 use super::slot_map::{SlotMap, Viewer};
 use super::view::News;
 use crate::forward::{ClientId, Forwarder, Reply, Submission, Tag, Unread};
@@ -30,6 +31,7 @@ pub struct Service {
     /// Members that are being dialled for a link to replace the one that they have.
     pub redialling: BTreeSet<MemberId>,
     pub metrics: GatewayMetrics,
+    pub kept_replies: KeptReplies,
     /// When the forwarder is next to be flushed.
     pub due: Option<Time>,
     is_cut_off: bool,
@@ -56,6 +58,7 @@ impl Service {
             links: FxHashMap::default(),
             redialling: BTreeSet::new(),
             metrics: GatewayMetrics::default(),
+            kept_replies: KeptReplies::default(),
             due: None,
             is_cut_off: false,
             keys: FxHashMap::default(),

@@ -1,0 +1,17 @@
+# A reply that was kept back made asyncio redis-py run out of connections
+
+**Found by** an independent test of the fixes to the gateway, by a model. The fix in `gathered-pipeline-outwaits-its-reader.md` caused it.
+
+**How it showed.** A new default client that got 2,000 requests a second raised `MaxConnectionsError`, and one with a timeout of 0.1 s never connected.
+
+**Cause.** Each of its connections took 100 ms to open, and it opened more meanwhile.
+
+**Fix.** A gateway keeps back at most 32 such replies at once, and answers the rest at once.
+
+**What failed.** A wait of 10 or 25 ms. Blocking clients in busy threads often take longer over their greeting, so `slow_loaders_fill_the_gateway` failed again.
+
+**What is left.** An asyncio client with a timeout of 0.1 s or less still can't connect (`--timeout`). `protocol=2` avoids that.
+
+**Cost.** A blocking client that connects in such a crowd passes for the asyncio one, so its slow pipelines are refused. That is safe.
+
+**Test.** The script of this name.
