@@ -145,15 +145,16 @@ async fn next_settings(settings_file: &Path, known: &Settings) -> (Settings, Cli
 async fn keep_reporting(
     client: &Client,
     from: GatewayName,
-    meters: watch::Receiver<BTreeMap<String, Meter>>,
+    mut served: watch::Receiver<BTreeMap<String, Meter>>,
 ) -> ! {
     loop {
-        let (meters, mut clusters) = (meters.borrow().clone(), BTreeMap::new());
+        let (meters, mut clusters) = (served.borrow_and_update().clone(), BTreeMap::new());
         for (name, meter) in meters {
             clusters.extend(meter.read().await.map(|metrics| (name, metrics)));
         }
         let report = client.report_gateway(GatewayReport { from: from.clone(), clusters });
-        let _ = tokio::join!(report, sleep(REPORT_EVERY));
+        // A cluster that it has begun to serve is reported at once, or its gateway would seem to be down.
+        let _ = tokio::join!(report, tokio::time::timeout(REPORT_EVERY, served.changed()));
     }
 }
 
