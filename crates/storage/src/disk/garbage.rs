@@ -38,25 +38,28 @@ impl Tree {
     /// Whether much of its garbage has no new value in its place. Overwrites come with flushes and merges that give
     /// their space back. After a deletion, there may be none for days.
     pub fn has_shrunk(&self) -> bool {
+        self.would_shrink_with(0)
+    }
+
+    /// The same, if this much more were found gone.
+    fn would_shrink_with(&self, gone: u64) -> bool {
         let deleted = |run: &Run| {
             let deletions: u64 = run.tables.iter().map(|table| table.meta.deletions).sum();
             let share = (deletions as f64 / run.shadow.rows.max(1) as f64).min(1.0);
             (run.shadow.bytes as f64 * share).max(run.shadow.bytes.saturating_sub(run.bytes) as f64)
         };
-        self.runs.iter().map(deleted).sum::<f64>() > DELETED_RATIO * self.space().live as f64
+        let live = self.space().live.saturating_sub(gone);
+        self.runs.iter().map(deleted).sum::<f64>() + gone as f64 > DELETED_RATIO * live as f64
     }
 
-    /// Whether a flush, which alone finds garbage, might show that: memory holds deletions, or values so small that
-    /// they could have replaced much.
+    /// Whether a flush, which alone finds garbage, might show that: memory holds deletions, or values that may have
+    /// replaced much larger ones.
     pub fn may_have_shrunk(&self) -> bool {
-        let Some(largest) = self.runs.iter().max_by_key(|run| run.bytes) else { return false };
-        let row_bytes = largest.bytes / largest.values.max(1);
-        self.memtables.iter().any(|memtable| {
-            let hidden = (memtable.rows().len() as u64 * row_bytes).saturating_sub(memtable.bytes);
-            memtable.deletions > 0
-                || memtable.has_deleted_receipts
-                || hidden as f64 > DELETED_RATIO * largest.bytes as f64
-        })
+        let is_in_memory = |rank| self.memtables.iter().any(|memtable| memtable.row_at(rank).is_some());
+        let hidden: u64 = self.tables().map(|table| table.most_bytes_of(is_in_memory)).sum();
+        let gone = hidden.saturating_sub(self.memtables.iter().map(|memtable| memtable.bytes).sum());
+        let has_deletions = self.memtables.iter().any(|it| it.deletions > 0 || it.has_deleted_receipts);
+        !self.runs.is_empty() && (has_deletions || (gone > 0 && self.would_shrink_with(gone)))
     }
 }
 

@@ -233,6 +233,14 @@ impl Table {
         Ok(self.sample.get_or_init(|| ranks.into()))
     }
 
+    /// How many bytes the rows of these ranks may take. It reads nothing, so that is all of them until there is a sample.
+    pub fn most_bytes_of(&self, is_meant: impl Fn(u64) -> bool) -> u64 {
+        self.sample.get().map_or(self.meta.bytes, |ranks| {
+            let meant = ranks.iter().filter(|rank| is_meant(**rank)).count();
+            self.meta.bytes * meant as u64 / ranks.len().max(1) as u64
+        })
+    }
+
     pub fn open(&self) -> Result<lsm_tree::Table, BadTable> {
         self.table_cache.open.get_or_insert_with(&self.meta.number, || self.open_file())
     }

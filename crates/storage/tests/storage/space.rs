@@ -203,6 +203,35 @@ fn deleted_data_stops_counting_while_small_writes_go_on() {
 }
 
 #[test]
+fn a_few_large_values_among_many_small_ones_stop_counting_once_they_are_replaced() {
+    const LARGE: u64 = 100;
+    const LARGE_BYTES: u64 = LARGE * (8 << 10);
+    let home = Home::in_memory();
+    let (window_bytes, tick) = (8 << 20, Duration::from_millis(100));
+    let mut running = home.open(Limits { window_bytes, tick, ..Limits::default() });
+    running.store.hold_log(SHARD, false);
+    let mut index = 0;
+    let mut write = |running: &mut Running, keys: std::ops::Range<u64>, bytes: &dyn Fn(u64) -> usize| {
+        let entry = |key| {
+            index += 1;
+            put(at(1, index), format!("key {key}"), Some(vec![0; bytes(key)].into()))
+        };
+        running.store.append(SHARD, &keys.map(entry).collect::<Vec<_>>());
+        running.store.commit(SHARD, u64::MAX);
+        running.sync();
+    };
+    write(&mut running, 0..LARGE * 10, &|key| if key < LARGE { 8 << 10 } else { 5 });
+    running.until(|store| store.usage(SHARD).backlog_bytes == 0);
+    write(&mut running, 0..LARGE, &|_| 5);
+    let has_fallen = (0..5000).any(|_| {
+        write(&mut running, 0..1, &|_| 5);
+        std::thread::sleep(Duration::from_millis(2));
+        running.store.usage(SHARD).bytes < LARGE_BYTES / 4
+    });
+    assert!(has_fallen, "{} bytes still count", running.store.usage(SHARD).bytes);
+}
+
+#[test]
 fn a_store_that_is_short_of_room_frees_the_log_of_what_it_flushes() {
     const DATA: u64 = 2900 * 1000;
     let home = Home::in_memory();
