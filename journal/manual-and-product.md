@@ -26,7 +26,7 @@ needs a guess. **Open** marks a point where the product should change, and hasn'
 | A scan has every key, however old its map | Fixed by the same change. It fails with an error if the scanning machine is gone. |
 | Only a whole machine's death can double a write | Manual corrected: a gateway's death or freeze is enough. [No server can prevent it](bugs/kb4-resend-after-a-gateway-dies.md). |
 | A crash shows only as a delay, and no error comes before 3.5 s | Manual corrected. A gateway must answer before its client times out and resends, so a longer failover gives an error. The 3.5 s are for the audit's client. |
-| A proof is at most 3 s old, whatever the clocks do | Wall clocks play no part. An age needs some clock that runs, and the fault model now says so. **Open:** `EBB_TICKET_LIFETIME` has no upper bound (run with 1000h). |
+| A proof is at most 3 s old, whatever the clocks do | Wall clocks play no part. An age needs some clock that runs, and the fault model now says so. `EBB_TICKET_LIFETIME` can [no longer raise it](bugs/ticket-lifetime-has-no-bound.md). |
 | A volume goes only on proof, and coordinators always span their zones | `--destroy-data` is a person's order to delete the data. A new cluster has one voter while it holds none. The guarantees name both. |
 | A bad config is rolled back after a lost store | [Product fixed](bugs/kb11-bad-config-after-lost-store.md). |
 | The ledger is whole, and a `verified` member never comes back | The second is [fixed](bugs/verified-leaver-comes-back.md), except for `ebb recover`. After a lost store, repeating a stage is safe and assuming it is not. |

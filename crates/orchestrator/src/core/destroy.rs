@@ -20,6 +20,9 @@ use ebb_protocol::{
 use super::{Entry, Evidence, Grave, Observations, Transaction};
 use crate::lookup;
 
+/// A longer setting lets the ledger record a destruction, but no folder go.
+pub(super) const TICKET_LIFETIME: Time = Time::from_secs(3);
+
 pub(super) struct IssuedTicket {
     ticket: Ticket,
     cluster: String,
@@ -187,9 +190,10 @@ impl Transaction<'_> {
         }
         let cluster = self.objects().clusters.get(&gone.cluster).filter(|it| it.id == gone.cluster_id);
         let seen = observed.get(&gone.cluster);
+        let lifetime = self.core.settings.ticket_lifetime.min(TICKET_LIFETIME);
         let clears = |issued: &IssuedTicket| {
             let clearance = issued.spent_on.as_ref().filter(|clearance| clearance.volumes.contains(&volume));
-            clearance.is_some_and(|clearance| self.check_fresh(issued, &clearance.proof, seen).is_ok())
+            clearance.is_some_and(|it| self.check_fresh(issued, lifetime, &it.proof, seen).is_ok())
         };
         let is_allowed = cluster.is_some_and(|cluster| !cluster.requests.hold_removals())
             && self.core.tickets.values().any(clears);
@@ -206,14 +210,19 @@ impl Transaction<'_> {
     fn check_ticket(&self, ticket: &Ticket, proof: &Proof, seen: Option<&Observation>) -> Result<Time> {
         let is_unspent = |issued: &&IssuedTicket| issued.ticket == *ticket && issued.spent_on.is_none();
         match self.core.tickets.get(&ticket.id).filter(is_unspent) {
-            Some(issued) => self.check_fresh(issued, proof, seen),
+            Some(issued) => self.check_fresh(issued, self.core.settings.ticket_lifetime, proof, seen),
             None => Err(void("it was spent, has expired, or is from before a restart")),
         }
     }
 
-    fn check_fresh(&self, issued: &IssuedTicket, proof: &Proof, seen: Option<&Observation>) -> Result<Time> {
-        let (age, lifetime) =
-            (self.now.monotonic.saturating_sub(issued.at), self.core.settings.ticket_lifetime + proof.grace);
+    fn check_fresh(
+        &self,
+        issued: &IssuedTicket,
+        lifetime: Time,
+        proof: &Proof,
+        seen: Option<&Observation>,
+    ) -> Result<Time> {
+        let (age, lifetime) = (self.now.monotonic.saturating_sub(issued.at), lifetime + proof.grace);
         if age >= lifetime {
             return Err(void(&format!("it is {age:.1?} old, and lasts {lifetime:?}")));
         }

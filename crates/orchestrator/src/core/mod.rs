@@ -75,7 +75,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Settings {
-            ticket_lifetime: Duration::from_secs(3),
+            ticket_lifetime: destroy::TICKET_LIFETIME,
             host_timeout: Duration::from_secs(5),
             operator_timeout: Duration::from_secs(30),
         }

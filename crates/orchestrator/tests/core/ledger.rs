@@ -286,3 +286,18 @@ fn a_folder_may_go_only_while_its_proof_is_fresh_and_a_new_proof_adds_no_record(
         assert_eq!((trail.len(), trail[4].folder_remains_on.as_deref()), (5, Some("e-1")));
     }
 }
+
+#[test]
+fn no_setting_lets_a_folder_go_on_an_older_proof() {
+    let mut story = Story::with_verified_leaver();
+    story.settings.ticket_lifetime = std::time::Duration::from_secs(3600);
+    story.restart();
+    story.rejoin();
+    let volume = story.objects().volumes["db-10"].metadata.uid;
+    let ticket = story.ticket(LEAVER);
+    story.destroy(ticket, proof(2)).unwrap();
+    let ask = || Request::MayDelete { host: "e-1".into(), volume };
+    assert!(matches!(story.send(ask()), Ok(Reply::MayDelete(true))));
+    story.pass(3, &[]);
+    assert!(matches!(story.send(ask()), Ok(Reply::MayDelete(false))));
+}

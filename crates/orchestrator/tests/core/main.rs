@@ -24,6 +24,8 @@ struct Story {
     now: Now,
     lease: u64,
     observed: Observations,
+    /// For the next restart.
+    settings: Settings,
 }
 
 impl Story {
@@ -35,6 +37,7 @@ impl Story {
             now,
             lease: 0,
             observed: Observations::new(),
+            settings: Settings::default(),
         }
     }
 
@@ -93,7 +96,7 @@ impl Story {
 
     fn change_leader(&mut self, is_failover: bool) {
         let (saved, seed) = (self.disk.values().cloned(), self.objects().version + 2);
-        self.core = Core::restore(saved, Settings::default(), seed, self.now).after_failover(is_failover);
+        self.core = Core::restore(saved, self.settings.clone(), seed, self.now).after_failover(is_failover);
     }
 
     /// With empty lists, which change no volume.
