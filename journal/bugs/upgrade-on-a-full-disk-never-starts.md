@@ -1,10 +1,12 @@
 # After an upgrade, a member on a full disk doesn't start
 
-**Found by** an independent test of the fixes to storage, by a model. **It is open**, and ends once a few KiB are freed.
+**Found by** an independent test of the fixes to storage, by a model. It ended once a few KiB were freed.
 
 **Cause.** The first start rewrites the volume's `identity` in the new format, and adds a spare. Each needs a free block. The format must be raised before the log is
 written, or the last release would spoil that log.
 
-**A fix to try.** Overwrite the file in place, since it is shorter than a sector, and write the spare later.
+**Fix.** The file is overwritten in place, since it is shorter than a sector. A spare that doesn't fit waits for a later start.
 
-**Test.** The script of this name, which is expected to fail.
+**Cost.** Until then the volume has one identity file, as it had in the last release.
+
+**Test.** `an_earlier_releases_identity_is_taken_and_raised_so_that_it_refuses_the_volume`, and the script of this name.

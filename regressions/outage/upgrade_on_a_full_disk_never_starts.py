@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A member whose disk is full must start after an upgrade, as it does after a restart.
 
 The earlier build in EBB_OLD makes a cluster, and is stopped. Another file fills each disk. Then this build is started.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
@@ -110,12 +111,21 @@ impl Volume {
         // A log is begun only once the identity is durable. Until there is one, an earlier sync may have failed.
         let bytes = block::encode_as(FORMAT, &identity);
         let differs = |path| !fs::read(path).is_ok_and(|found| found == bytes);
+        if read(&paths[0], FORMAT_WITHOUT_TRAILERS).is_ok() {
+            // In place, since a full disk has no block for a new file. It is one sector, so it can't be torn.
+            let file = File::options().write(true).open(&paths[0])?;
+            file.write_all_at(&bytes, 0)?;
+            file.sync_all()?;
+        }
         if differs(&paths[0]) || volume.list(Kind::Segment)?.is_empty() {
             ebb_files::replace(&paths[0], &bytes)?;
             ebb_files::sync_folder_of(&volume.dir)?;
         }
         if differs(&paths[1]) {
-            ebb_files::replace(&paths[1], &bytes)?;
+            match ebb_files::replace(&paths[1], &bytes) {
+                Err(error) if is_full(&error) => tracing::warn!("the disk is too full for a spare identity"),
+                outcome => outcome?,
+            }
         }
         volume.first_disk_id = identity.disk;
         Ok(volume)

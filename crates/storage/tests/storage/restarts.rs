@@ -204,6 +204,9 @@ fn an_earlier_releases_identity_is_taken_and_raised_so_that_it_refuses_the_volum
     let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&new[16..], 1).to_le_bytes();
     std::fs::write(&identity, [&[1, 0, 0, 0], &new[4..8], &checksum, &new[16..]].concat()).unwrap();
     std::fs::remove_file(identity.with_extension("spare")).unwrap();
+    let same_file = std::fs::File::open(&identity).unwrap();
     assert_eq!(home.open(TINY).store.state(SHARD).log.last().index, 10);
     assert_eq!(std::fs::read(&identity).unwrap()[..4], [2, 0, 0, 0]);
+    let bytes = Vec::from_iter(std::io::Read::bytes(std::io::BufReader::new(same_file)).flatten());
+    assert_eq!(bytes, new, "a full disk has no room for a new file");
 }
