@@ -8,7 +8,7 @@
 No forecast counted logs.
 
 **Fix.** A log may take a sixteenth of what its disk has left, so logs shorten as they use that up, however many there are. It can't get below about three segments, so
-a forecast counts 24 MiB for each new member.
+a forecast counts 48 MiB for each new member. It first counted 24 MiB, and missed the mirrors that logs gained later.
 
 **Cost.** With under 1.25 GiB to spare, members flush more often, in smaller tables, and reuse no segments. Some growths on small disks are refused.
 

@@ -214,5 +214,7 @@ fn a_growth_is_refused_if_the_new_members_logs_would_fill_the_disk() {
     let mut fleet = Fleet::new(&[4]);
     fleet.add_cluster("db", 1, 3);
     assert!(fleet.scale("db", 150).unwrap_err().message.contains("won't fit"));
+    // These would fit without their mirrors.
+    assert!(fleet.scale("db", 90).unwrap_err().message.contains("won't fit"));
     fleet.scale("db", 30).unwrap();
 }
