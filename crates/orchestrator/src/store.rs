@@ -24,6 +24,11 @@ pub fn is_full(error: &anyhow::Error) -> bool {
     format!("{error:#}").contains("No space left")
 }
 
+pub fn has_room(path: &Path) -> Result<bool> {
+    let space = rustix::fs::statvfs(path)?;
+    Ok(space.f_bavail * space.f_frsize >= ROOM_TO_GO_ON)
+}
+
 pub struct Store {
     database: Database,
 }
@@ -37,8 +42,7 @@ impl Store {
     pub async fn open_once_there_is_room(path: &Path) -> Result<(Store, Rows)> {
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            let space = rustix::fs::statvfs(path)?;
-            match (space.f_bavail * space.f_frsize >= ROOM_TO_GO_ON).then(|| Self::open(path)) {
+            match has_room(path)?.then(|| Self::open(path)) {
                 Some(Err(error)) if is_full(&error) => {}
                 Some(opened) => return opened,
                 None => {}

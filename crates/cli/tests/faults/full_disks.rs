@@ -230,3 +230,31 @@ fn the_orchestrators_disk_fills_up_and_no_accepted_request_is_lost() {
         trial.finish(7);
     });
 }
+
+#[test]
+fn controllers_whose_disks_fill_up_go_on_once_there_is_room() {
+    in_namespace(|| {
+        let ebb = Ebb::new();
+        let disks = ["orchestrator", "controllers"].map(|folder| Disk::mount(&ebb, folder, 32));
+        ebb.ok("up --hosts a=1,b=1,c=1 --controllers 3");
+        ebb.create("db", THREE_MEMBERS);
+        let ready = || {
+            let rows = ebb.run("get controllers -o json").stdout;
+            let rows: Vec<serde_json::Value> = serde_json::from_str(&rows).ok()?;
+            let ready = rows.iter().filter(|row| row["ready"] == true).map(|row| number(&row["pid"]));
+            Some(Vec::from_iter(ready)).filter(|pids| pids.len() == 3)
+        };
+        let before = eventually("the controllers to be ready", ready);
+
+        disks.iter().for_each(Disk::fill);
+        let spec = |seconds| format!("{THREE_MEMBERS}, replaceAfter: {seconds}s");
+        let accepted = (0..2000).take_while(|it| ebb.try_apply("db", &spec(1000 + it)).code == Some(0));
+        let accepted = accepted.count() as u64;
+        assert!(accepted < 2000);
+
+        disks.iter().for_each(Disk::free);
+        assert_eq!(eventually("them to go on by themselves", ready), before);
+        assert!(number(&ebb.list("get clusters")[0]["generation"]) > accepted);
+        assert_eq!(ebb.try_apply("db", &spec(999)).code, Some(0));
+    });
+}

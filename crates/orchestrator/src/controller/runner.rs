@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     net::SocketAddr,
     sync::{Arc, mpsc},
+    thread::JoinHandle,
     time::{Duration, Instant},
 };
 
@@ -12,10 +13,12 @@ use ebb_consensus::{Write, WriteId, io::Disk};
 use ebb_protocol::Lineage;
 use tokio::{runtime::Handle, sync::oneshot};
 
-use super::{Controller, Term, peers};
+use super::{Controller, Term, is_replicated, peers};
 use crate::replica::{Call, CallId, Input, Output, PeerMessage, Replica, Rows};
+use crate::store;
 
 const FIRST_WARNING: Duration = Duration::from_secs(5);
+const ROOM_LOOK_GAP: Duration = Duration::from_secs(1);
 
 pub(super) enum Job {
     Mail(peers::Envelope),
@@ -53,12 +56,33 @@ impl Runner {
         let (runtime, (stopped, outcome)) = (Handle::current(), oneshot::channel());
         std::thread::Builder::new().spawn(move || {
             let _runtime = runtime.enter();
-            let _ = stopped.send(Runner::open(controller, founding).and_then(|runner| runner.serve(&queue)));
+            let _ = stopped.send(Runner::outlast_full_disks(&controller, founding, &queue));
         })?;
         outcome.await?
     }
 
-    fn open(controller: Arc<Controller>, founding: Option<Rows>) -> Result<Runner> {
+    /// After a full disk, it starts again from what is stored, as a new process would.
+    fn outlast_full_disks(
+        controller: &Arc<Controller>,
+        mut founding: Option<Rows>,
+        queue: &mpsc::Receiver<Job>,
+    ) -> Result<()> {
+        loop {
+            let (runner, writer) = Runner::open(controller.clone(), founding.take())?;
+            match runner.serve(queue) {
+                Err(error) if store::is_full(&error) && is_replicated(&controller.home) => {
+                    tracing::error!("{error:#}; waiting until some space is freed");
+                }
+                outcome => return outcome,
+            }
+            controller.end_term();
+            controller.standing.send_modify(|it| (it.other_leader, it.log.has_leader) = (None, false));
+            let _ = writer.join();
+            await_room(controller, queue)?;
+        }
+    }
+
+    fn open(controller: Arc<Controller>, founding: Option<Rows>) -> Result<(Runner, JoinHandle<()>)> {
         let (home, started) = (&controller.home, Instant::now());
         let unreadable = || {
             let log = home.raft_log();
@@ -76,12 +100,12 @@ impl Runner {
             replica.found(Duration::ZERO, rows);
         }
         let ((writes, unwritten), jobs) = (mpsc::channel(), controller.jobs.clone());
-        std::thread::Builder::new().spawn(move || {
+        let writer = std::thread::Builder::new().spawn(move || {
             if let Err(error) = disk.serve(&unwritten, |id| drop(jobs.send(Job::Written(id)))) {
                 let _ = jobs.send(Job::Failed(anyhow!(error).context("cannot write the controller's log")));
             }
         })?;
-        Ok(Runner {
+        let runner = Runner {
             controller,
             replica,
             started,
@@ -93,7 +117,8 @@ impl Runner {
             listed,
             has_dropped_store: false,
             warn_at: started + FIRST_WARNING,
-        })
+        };
+        Ok((runner, writer))
     }
 
     fn serve(mut self, queue: &mpsc::Receiver<Job>) -> Result<()> {
@@ -186,6 +211,25 @@ impl Runner {
             is_news
         });
         Ok(())
+    }
+}
+
+/// Meanwhile callers are turned away, and what was meant for the last replica is dropped.
+fn await_room(controller: &Controller, queue: &mpsc::Receiver<Job>) -> Result<()> {
+    let mut heard_of = None;
+    loop {
+        std::thread::sleep(ROOM_LOOK_GAP);
+        for job in queue.try_iter() {
+            match job {
+                Job::Lineage(lineage) => heard_of = heard_of.max(Some(lineage)),
+                Job::Begun(term) => term.end(),
+                _ => {}
+            }
+        }
+        if store::has_room(&controller.home.orchestrator_dir())? {
+            let _ = heard_of.map(|lineage| controller.jobs.send(Job::Lineage(lineage)));
+            return Ok(());
+        }
     }
 }
 
