@@ -22,10 +22,7 @@ and members with a memory limit weren't measured.
 
 - Parity inside a frame. A bad sector takes some twenty small frames with their parity.
 - Parity across frames. It saves space, but the open stripe changes with each sync, so a power cut leaves it unusable.
-- Joining up what follows the gaps on different replicas. This alone would help where both files are bad, and is still open. A start would keep each shard's
-  runs of consecutive entries past the gap as further logs with no tree, stored under the new disk id. `Survey` would list them, `best_copy` would chain
-  them by position as it does stand-ins' logs, and a forced epoch would fetch from them. They must never count for a witness, and their commit records
-  can't be trusted. That needs several logs for one shard on a member, in the store, the protocol and the simulator.
 
 **Tests.** `crates/storage/tests/storage/mirrors.rs`, and `one_bit_in_each_log` and `one_sector_in_each_log` in `regressions/loss`. The older tests of
-damaged logs now remove the mirrors first, and assert what they did before. `one_bit_in_each_log_and_its_mirror` is expected to fail.
+damaged logs now remove the mirrors first, and assert what they did before. For a frame that is bad in both files, see
+[one-bit-in-each-log-and-its-mirror.md](one-bit-in-each-log-and-its-mirror.md).

@@ -6,8 +6,6 @@ The cluster is stopped. On each member, the same bit flips in the log and in its
 --control flips the bits on two of the three members only.
 """
 
-# Expected to fail
-
 from harness import *
 
 with Lab() as lab:

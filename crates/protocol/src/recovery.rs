@@ -60,6 +60,8 @@ pub struct Held {
     pub has_holes: bool,
     /// Where, as far as that is known.
     pub holes: Ranks,
+    /// See [`crate::fragments`].
+    pub fragments: Vec<LogShape>,
 }
 
 impl Survey {
@@ -68,9 +70,13 @@ impl Survey {
             let state = store.state(shard);
             let (log, has_holes) = (readable_log(store, shard), store.has_holes(shard));
             let holes = store.holes(shard).into_iter().collect();
-            (shard, Held { log, committed: state.committed, full: !state.log_only, has_holes, holes })
+            let (full, fragments) = (!state.log_only, store.fragments().logs(shard));
+            (shard, Held { log, committed: state.committed, full, has_holes, holes, fragments })
         };
-        let copies = store.shards().into_iter().map(copy).collect();
+        let mut copies = BTreeMap::from_iter(store.shards().into_iter().map(copy));
+        for shard in store.fragments().shards() {
+            copies.entry(shard).or_insert_with(|| Held { full: false, ..copy(shard).1 });
+        }
         Self { has_leader: false, disk: store.disk_id(), sharding: store.sharding(), copies }
     }
 
@@ -152,8 +158,10 @@ impl BestCopy {
 
     /// The holes that the source shares with every copy that can catch up with it, from any member's log.
     pub fn unreadable(&self, copies: &[(MemberId, &Held)], ranks: Range<u64>) -> Ranks {
+        // A mend takes nothing from fragments.
+        let others = Vec::from_iter(copies.iter().map(|(member, copy)| (*member, &copy.log)));
         let connects = |copy: &Held| {
-            let logs = [&copy.log, &rebuild(None, copy, copies).log];
+            let logs = [&copy.log, &rebuild(None, copy, &others).log];
             logs.iter().any(|log| catch_up_from(log, copy.committed, &self.log).is_some())
         };
         let helpers = copies.iter().filter(|(_, copy)| copy.full && connects(copy));
@@ -166,22 +174,26 @@ impl BestCopy {
 /// the one that needs the fewest other logs.
 pub fn best_copy(copies: &[(MemberId, &Held)]) -> BestCopy {
     let empty = Held::default();
+    let logs = Vec::from_iter(
+        copies
+            .iter()
+            .flat_map(|(member, copy)| copy.fragments.iter().chain([&copy.log]).map(|log| (*member, log))),
+    );
     let full = copies.iter().filter(|(_, copy)| copy.full).map(|&(member, copy)| (Some(member), copy));
-    let all = std::iter::once((None, &empty)).chain(full).map(|(source, copy)| rebuild(source, copy, copies));
+    let all = std::iter::once((None, &empty)).chain(full).map(|(source, copy)| rebuild(source, copy, &logs));
     all.max_by_key(|best| {
         (best.log.last(), best.source.is_some(), !best.has_holes, std::cmp::Reverse(best.via.len()))
     })
     .unwrap_or_default()
 }
 
-fn rebuild(source: Option<MemberId>, copy: &Held, copies: &[(MemberId, &Held)]) -> BestCopy {
+fn rebuild(source: Option<MemberId>, copy: &Held, logs: &[(MemberId, &LogShape)]) -> BestCopy {
     let mut best = BestCopy { source, has_holes: copy.has_holes, via: Vec::new(), log: copy.log.clone() };
-    let logs = || copies.iter().map(|(member, copy)| (*member, &copy.log));
-    while let Some((member, theirs, meeting)) = better_log(&best.log, copy.committed, logs()) {
+    while let Some((member, theirs, meeting)) = better_log(&best.log, copy.committed, logs.iter().copied()) {
         best.log.ends.retain(|end| end.index < meeting.index);
         best.log.ends.extend((meeting != best.log.base).then_some(meeting));
         best.log.ends.extend(theirs.ends.iter().filter(|end| end.index > meeting.index));
-        best.via.push(member);
+        best.via.extend((!best.via.contains(&member)).then_some(member));
     }
     best
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::copy::{CopyProgress, FilesWanted};
+use crate::fragments::Fragments;
 use crate::log::{Entry, LogShape, Position};
 use crate::sharding::Sharding;
 use crate::{BootId, DiskId, ShardId};
@@ -243,6 +244,10 @@ pub trait Store {
     /// A start that finds synced changes missing, because the log is damaged before its end or is behind its
     /// mark, keeps what is sound and durably takes a new id.
     fn disk_id(&self) -> DiskId;
+    /// The entries that such a start found past the damage. They outlive the process, and follow no split.
+    fn fragments(&self) -> &Fragments;
+    /// A restart may bring them back.
+    fn forget_fragments(&mut self, shard: ShardId);
 
     /// The sync that covers every change so far. It equals `synced` if there is nothing to wait for.
     fn pending_sync(&self) -> SyncId;

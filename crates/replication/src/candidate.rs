@@ -135,8 +135,8 @@ impl Candidate {
             return false;
         }
         let Some(required) = self.required_position(&local.routing) else { return false };
-        if let Some((source, after)) = self.better_log(local) {
-            self.fetch(local, source, after);
+        if let Some((source, after, fragment)) = self.better_log(local) {
+            self.fetch(local, source, after, fragment);
             return false;
         }
         local.rebuilds.turns.remove(&self.term.shard);
@@ -145,18 +145,30 @@ impl Candidate {
         keeps_promise && required <= log.last() && log.last().epoch < self.term.epoch
     }
 
-    fn fetch<S: Store, R>(&mut self, local: &mut Local<S, R>, source: MemberId, after: Position) {
+    fn fetch<S: Store, R>(
+        &mut self,
+        local: &mut Local<S, R>,
+        source: MemberId,
+        after: Position,
+        fragment: Option<Position>,
+    ) {
         let shard = self.term.shard;
-        // The two logs are one as far as `after`, and no better log that is known parts from this one sooner.
-        local.store.commit(shard, self.testimonies[&source].committed.min(after.index));
+        if fragment.is_none() {
+            // The two logs are one as far as `after`, and no better log that is known parts from this one sooner.
+            local.store.commit(shard, self.testimonies[&source].committed.min(after.index));
+        }
         let was_left_out = self.old.as_ref().is_none_or(|old| after < old.activation.start);
-        self.is_rebuilding |= was_left_out || self.source.is_some();
+        self.is_rebuilding |= was_left_out || self.source.is_some() || fragment.is_some();
         if self.is_rebuilding && !local.rebuilds.take_turn(shard, local.now) {
             (self.pause, self.advanced) = (Some(Pause::ForTurn), self.advanced.max(local.rebuilds.advanced));
             return;
         }
         (self.source, self.fetching) = (Some(source), Some(local.now));
-        local.ask(source, self.term, Ask::Fetch { after });
+        if source != local.me {
+            local.ask(source, self.term, Ask::Fetch { after, fragment });
+        } else if let Some(answer) = local.fetched(shard, after, fragment) {
+            self.receive(local, source, local.boot, answer);
+        }
     }
 
     pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>) {
@@ -232,14 +244,18 @@ impl Candidate {
         self.proposal.decision().filter(|_| Guard::RecoveryKeepsItsWord.holds())
     }
 
-    fn better_log<S: Store, R>(&self, local: &Local<S, R>) -> Option<(MemberId, Position)> {
+    /// Whose it is, where it meets this member's, and its end if it is a fragment. Only a recovery takes those.
+    fn better_log<S: Store, R>(&self, local: &Local<S, R>) -> Option<(MemberId, Position, Option<Position>)> {
         let mine = local.store.state(self.term.shard);
         let others = self.testimonies.iter().filter(|(member, _)| **member != local.me);
         let promised = self.decision().filter(|decision| decision.is_reached_by(&mine.log));
         let kept = mine.committed.max(promised.map_or(0, |decision| decision.position.index));
-        let better =
-            recovery::better_log(&mine.log, kept, others.map(|(member, theirs)| (*member, &theirs.log)));
-        better.map(|(member, _, meeting)| (member, meeting))
+        let fragments = (self.testimonies.iter().filter(|_| self.proposal.decision().is_some()))
+            .flat_map(|(member, theirs)| theirs.fragments.iter().map(|log| (*member, log)));
+        let logs = fragments.chain(others.map(|(member, theirs)| (*member, &theirs.log)));
+        let (member, log, meeting) = recovery::better_log(&mine.log, kept, logs)?;
+        let is_fragment = self.testimonies[&member].fragments.contains(log);
+        Some((member, meeting, is_fragment.then(|| log.last())))
     }
 
     fn seal_the_silent<S: Store, R>(&mut self, local: &mut Local<S, R>) {

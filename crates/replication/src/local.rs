@@ -156,10 +156,32 @@ impl<S: Store, Reply> Local<S, Reply> {
         Testimony {
             disk: self.store.disk_id(),
             log,
+            fragments: self.store.fragments().logs(shard),
             committed: self.committed(shard),
             full: self.is_sound(shard),
             unbroken: old_boot.is_some_and(|boot| self.store.is_unbroken_since(boot)),
         }
+    }
+
+    /// The answer to [`Ask::Fetch`].
+    pub fn fetched(&mut self, shard: ShardId, after: Position, fragment: Option<Position>) -> Option<Answer> {
+        let mut room = 8 * BATCH_BYTES;
+        let entries = match fragment {
+            Some(last) => {
+                let fits = |entry: &&Entry| {
+                    let has_room = room > 0;
+                    room = room.saturating_sub(entry.size());
+                    has_room
+                };
+                let entries = self.store.fragments().entries(shard, after, last);
+                Some(Vec::from_iter(entries.iter().take_while(fits).cloned())).filter(|it| !it.is_empty())?
+            }
+            None if self.log(shard).contains(after) => {
+                self.store.entries(shard, after.index + 1, room).ok()?
+            }
+            None => return None,
+        };
+        Some(Answer::Fetched { previous: after, entries })
     }
 
     /// Comes before anything that drops the replica's entries for those of `term`. A copy from before a recovery may

@@ -57,6 +57,8 @@ pub(crate) enum Ask {
     },
     Fetch {
         after: Position,
+        /// The end of the fragment that has them, if they aren't in the log.
+        fragment: Option<Position>,
     },
     Append(Append),
     Copy(CopyCall),
@@ -152,6 +154,7 @@ pub(crate) struct CopyCall {
 pub(crate) struct Testimony {
     pub disk: DiskId,
     pub log: LogShape,
+    pub fragments: Vec<LogShape>,
     pub committed: u64,
     pub full: bool,
     /// The disk is known to hold all that the boot in question synced.

@@ -17,7 +17,7 @@ use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::local::{Durable, Local, Term};
 use crate::mending::{self, Helping, Mending};
-use crate::message::{Answer, Ask, BATCH_BYTES, Witness};
+use crate::message::{Answer, Ask, Witness};
 use crate::receipts::Budget;
 use crate::requests::{Request, Waiters, take_from};
 use crate::salvage::Salvage;
@@ -159,7 +159,20 @@ impl<O: Operation> Shard<O> {
         }
         self.record = record;
         self.drop_if_unneeded(local);
+        self.forget_spare_fragments(local);
         self.routing_changed(local);
+    }
+
+    /// They are spare once a later epoch has 3 full copies, none of them on the disk that was damaged.
+    fn forget_spare_fragments<S: Store>(&self, local: &mut Local<S, O::Reply>) {
+        let newest = local.store.fragments().logs(self.id).iter().map(|log| log.last().epoch).max();
+        if let (Some(newest), Some(active)) = (newest, &self.record.active)
+            && self.record.is_settled()
+            && active.epoch.number > newest
+            && active.epoch.replica(local.me).is_none_or(|me| me.disk == local.store.disk_id())
+        {
+            local.store.forget_fragments(self.id);
+        }
     }
 
     fn follow_copy_orders<S: Store>(
@@ -273,11 +286,9 @@ impl<O: Operation> Shard<O> {
                 local.answer(from, term, Answer::Sealed(local.testimony(self.id, old_boot)))
             }
             Ask::SealOther { member, old_boot } => local.ask(member, term, Ask::Seal { old_boot }),
-            Ask::Fetch { after } => {
-                if local.log(self.id).contains(after)
-                    && let Ok(entries) = local.store.entries(self.id, after.index + 1, 8 * BATCH_BYTES)
-                {
-                    local.answer(from, term, Answer::Fetched { previous: after, entries });
+            Ask::Fetch { after, fragment } => {
+                if let Some(answer) = local.fetched(self.id, after, fragment) {
+                    local.answer(from, term, answer);
                 }
             }
             Ask::Append(append) => {

@@ -1,4 +1,4 @@
-//! Holes that the epoch's own replicas can't fill.
+//! Holes that the epoch's own replicas can't fill, and logs that are damaged on all of them.
 
 mod support;
 
@@ -110,4 +110,38 @@ fn a_recovery_gives_up_nothing_if_more_is_unreadable_than_was_shown() {
     damage(&mut cluster, 3, b"bulk");
     cluster.salvage(&[1, 2, 3], Ranks::from_iter(Some(ranks_of(b"counter"))));
     assert!([&b"counter"[..], b"bulk"].iter().all(|key| cluster.store(1).get(SHARD, key).is_err()));
+}
+
+/// The counter comes to 9. Each replica's log loses the write after the one given, and keeps the rest as a fragment.
+fn cut_after(writes: [u8; 3]) -> Cluster {
+    let (mut cluster, mut disks) = (Cluster::new(), Vec::new());
+    for count in 1..=9 {
+        assert_eq!(cluster.ask(1, Increment), Some(Done(count)));
+        let cut = (1..).zip(writes).filter(|(_, last)| *last == count);
+        disks.extend(cut.map(|(member, _)| (member, cluster.store(member).disk().clone())));
+    }
+    for (member, mut disk) in disks {
+        disk.keep_fragments_of(cluster.store(member).disk());
+        disk.damage_log();
+        cluster.restart_on(member, disk);
+    }
+    assert!(!cluster.change_epoch(&[1, 2, 3]), "a fragment is no witness");
+    cluster
+}
+
+#[test]
+fn a_recovery_joins_logs_that_are_damaged_in_different_places() {
+    for writes in [[2, 4, 6], [6, 4, 2], [3, 3, 4], [4, 3, 3]] {
+        let mut cluster = cut_after(writes);
+        let source = cluster.recover(&[1, 2, 3]).source.unwrap().0;
+        assert_eq!(cluster.ask(source, Increment), Some(Done(10)), "{writes:?}");
+        assert!((1..=3).all(|member| cluster.store(member).fragments().is_empty()));
+    }
+}
+
+#[test]
+fn a_recovery_takes_nothing_past_an_entry_that_no_log_has() {
+    let mut cluster = cut_after([3, 3, 3]);
+    let source = cluster.recover(&[1, 2, 3]).source.unwrap().0;
+    assert_eq!(cluster.ask(source, Read), Some(Done(3)));
 }

@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ebb_protocol::copy::{CopyProgress, FilesWanted};
+use ebb_protocol::fragments::Fragments;
 use ebb_protocol::log::{Entry, Position, receipt_rank};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
@@ -112,6 +113,7 @@ pub struct MemoryDisk {
     replicas: BTreeMap<ShardId, Replica>,
     partial_copies: BTreeMap<ShardId, (FilesName, CopyProgress)>,
     log_damaged: bool,
+    fragments: Fragments,
     /// After a failed sync, what the device holds. The rest is only in the kernel's cache.
     on_device: Option<Box<MemoryDisk>>,
 }
@@ -125,6 +127,7 @@ impl MemoryDisk {
             replicas: BTreeMap::new(),
             partial_copies: BTreeMap::new(),
             log_damaged: false,
+            fragments: Fragments::default(),
             on_device: None,
         }
     }
@@ -144,6 +147,17 @@ impl MemoryDisk {
     /// The next start finds the log damaged. Done to an old copy, this is a log cut in its middle.
     pub fn damage_log(&mut self) {
         self.log_damaged = true;
+    }
+
+    /// Keeps the entries of a `later` copy of this disk as fragments, but for the first that each shard lacks.
+    pub fn keep_fragments_of(&mut self, later: &Self) {
+        for (&shard, Replica { state, entries, .. }) in &later.replicas {
+            let own = self.state(shard).log.clone();
+            for entry in entries.iter().filter(|it| it.position > own.last()).skip(1) {
+                let previous = state.log.position_at(entry.position.index - 1).expect("a log has no gaps");
+                self.fragments.add(shard, previous, entry.clone());
+            }
+        }
     }
 
     /// The host loses power. The log ends where a sync failed, unless that part was written again.
@@ -506,6 +520,14 @@ impl Store for MemoryStore {
 
     fn disk_id(&self) -> DiskId {
         self.durable.id
+    }
+
+    fn fragments(&self) -> &Fragments {
+        &self.visible.fragments
+    }
+
+    fn forget_fragments(&mut self, shard: ShardId) {
+        self.visible.fragments.remove(shard);
     }
 
     fn pending_sync(&self) -> SyncId {

@@ -12,7 +12,7 @@ use ebb_protocol::map::{
     ActiveEpoch, CopyOrder, Epoch, Forced, MapUpdate, Peer, Proposal, Replica, ShardRecord,
 };
 use ebb_protocol::operation::{Keys, Operation, Outcome, Receipts, Session, Stamp, Turn};
-use ebb_protocol::recovery::{Decision, next_era};
+use ebb_protocol::recovery::{Decision, Survey, best_copy, next_era};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::{Damage, Ranks, ReplicaState, Store};
 use ebb_protocol::{BootId, DiskId, MemberId, ShardId, Time};
@@ -234,6 +234,19 @@ impl Cluster {
         self.propose_with(members, Forced::From(decision));
         self.wait_seconds(2);
         assert!(self.activate());
+    }
+
+    /// As `ebb recover` does, with the source that it would choose as the primary.
+    pub fn recover(&mut self, members: &[u32]) -> Decision {
+        let surveys = Vec::from_iter(members.iter().map(|&it| (MemberId(it), Survey::of(self.store(it)))));
+        let copies = surveys.iter().filter_map(|(member, it)| Some((*member, it.copies.get(&SHARD)?)));
+        let decision = best_copy(&Vec::from_iter(copies)).decision();
+        let mut members = members.to_vec();
+        members.sort_by_key(|&member| decision.source != Some(MemberId(member)));
+        self.counter = next_era(self.counter);
+        self.propose_with(&members, Forced::From(decision));
+        assert!(self.activate());
+        decision
     }
 
     pub fn order_copy(&mut self, to: u32, from: u32) {

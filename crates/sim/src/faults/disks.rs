@@ -189,7 +189,8 @@ impl World {
         match fault {
             DiskFault::Old if !env.conditions.loses_disks_freely => member.disk = backup,
             DiskFault::DamagedLog if !env.conditions.loses_disks_freely => {
-                member.disk.data = backup.data;
+                let later = std::mem::replace(&mut member.disk.data, backup.data);
+                member.disk.data.keep_fragments_of(&later);
                 member.disk.data.damage_log();
                 env.pick(&mut member.disk.quorum_log.bytes).into_iter().for_each(|byte| *byte ^= 1);
             }

@@ -11,6 +11,7 @@ mod copy;
 mod direct;
 mod entry;
 mod flushes;
+mod fragments;
 mod garbage;
 mod governor;
 mod holes;
@@ -46,6 +47,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
+use ebb_protocol::fragments::Fragments;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::{Store, SyncId};
 use ebb_protocol::{DiskId, ShardId};
@@ -91,6 +93,7 @@ pub struct DiskStore {
     flushes: Flushes,
     partial_copies: PartialCopies,
     mark: Mark,
+    fragments: Fragments,
     temperature: Arc<Temperature>,
 
     synced: SyncId,
@@ -146,6 +149,7 @@ impl DiskStore {
             tracing::error!("synced writes are missing from this disk, so it takes a new id: {}", mark.disk);
             aside::keep_what_the_log_has_lost(&volume, &found)?;
         }
+        let fragments = fragments::recover(&volume, &found)?;
         let mark_file = MarkFile::create(&options.marks_dir, mark.clone())?;
         let segments = Segments::new(volume, Reach { boot: options.boot, ..reach }, mark_file)?;
         let mut housekeeping = Housekeeping::default();
@@ -163,6 +167,7 @@ impl DiskStore {
             summaries: Summaries::default(),
             flushes: Flushes::default(),
             mark,
+            fragments,
             temperature: Arc::default(),
 
             synced: 0,

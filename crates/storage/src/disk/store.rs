@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ebb_protocol::copy::{CopyProgress, FilesWanted};
+use ebb_protocol::fragments::Fragments;
 use ebb_protocol::log::{Entry, Position, receipt_rank};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
@@ -20,7 +21,7 @@ use super::table::BadTable;
 use super::tree::Tree;
 use super::volume::{Kind, spawn};
 use super::warming::Temperature;
-use super::{DiskCopy, DiskStore};
+use super::{DiskCopy, DiskStore, fragments};
 use crate::rules;
 
 impl DiskStore {
@@ -288,6 +289,14 @@ impl Store for DiskStore {
 
     fn disk_id(&self) -> DiskId {
         self.mark.disk
+    }
+
+    fn fragments(&self) -> &Fragments {
+        &self.fragments
+    }
+
+    fn forget_fragments(&mut self, shard: ShardId) {
+        fragments::forget(&self.table_cache.volume, &mut self.fragments, shard);
     }
 
     fn pending_sync(&self) -> SyncId {

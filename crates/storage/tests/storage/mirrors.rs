@@ -1,14 +1,15 @@
-//! Damage to the log that its mirror makes good.
+//! Damage to the log that its mirror makes good, and the fragments that are left where it can't.
 
 use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
 use ebb_protocol::DiskId;
+use ebb_protocol::log::{Entry, LogShape};
 use ebb_protocol::store::Store;
 use ebb_storage::Limits;
 
-use crate::support::{Home, SHARD, TINY, flip_bit, numbered};
+use crate::support::{Home, SHARD, TINY, at, flip_bit, numbered, put};
 
 const SECTOR: usize = 4096;
 
@@ -155,4 +156,71 @@ fn older_segments_are_made_good_too_and_their_mirrors_go_with_them() {
     let mut running = home.open(TINY);
     running.write(SHARD, 301..=2000);
     running.eventually(|| logs.iter().all(|log| !log.with_extension("mirror").exists()));
+}
+
+#[test]
+fn a_mirror_that_cannot_be_read_stops_only_a_start_that_may_need_it() {
+    let home = Home::new();
+    let disk = write_log(&home, 10);
+    let mirror = home.files("mirror").remove(0);
+    fs::remove_file(&mirror).unwrap();
+    fs::create_dir(&mirror).unwrap();
+    assert_eq!(start(&home), (10, disk));
+    flip_bit(&home.files("log")[0], offset_of(&home, 5), 0);
+    assert!(ebb_storage::DiskStore::open(home.options()).is_err());
+}
+
+fn spoil_everywhere(home: &Home, entry: &Entry) {
+    for file in [home.files("log"), home.files("mirror")].concat() {
+        let offset = memchr::memmem::find(&fs::read(&file).unwrap(), entry.encoded());
+        offset.into_iter().for_each(|offset| flip_bit(&file, offset, 0));
+    }
+}
+
+#[test]
+fn what_follows_a_frame_that_is_bad_in_both_files_is_kept_until_it_is_forgotten() {
+    let home = Home::new();
+    write_log(&home, 10);
+    [3, 7].into_iter().for_each(|index| spoil_everywhere(&home, &numbered(index)));
+    let log = |base, last| LogShape { base: at(1, base), ends: vec![at(1, last)] };
+    for _ in 0..2 {
+        let store = home.open(Limits::default()).store;
+        assert_eq!(store.state(SHARD).log.last(), at(1, 2));
+        assert_eq!(store.fragments().logs(SHARD), [log(3, 6), log(7, 10)]);
+        assert_eq!(store.fragments().entries(SHARD, at(1, 8), at(1, 10)), [9, 10].map(numbered));
+    }
+    home.open(Limits::default()).store.forget_fragments(SHARD);
+    assert!(home.open(Limits::default()).store.fragments().is_empty());
+}
+
+#[test]
+fn damage_to_an_older_segment_leaves_a_fragment_that_spans_the_later_ones() {
+    let (home, limits) = (Home::new(), Limits { window_bytes: 1 << 20, ..TINY });
+    home.open(limits).write(SHARD, 1..=300);
+    spoil_everywhere(&home, &numbered(15));
+    let store = home.open(limits).store;
+    assert_eq!(store.state(SHARD).log.last(), at(1, 10));
+    assert_eq!(
+        store.fragments().entries(SHARD, at(1, 20), at(1, 300)),
+        Vec::from_iter((21..=300).map(numbered))
+    );
+}
+
+#[test]
+fn a_fragment_joins_an_epoch_to_the_one_before_only_where_the_log_shows_it() {
+    let home = Home::new();
+    let mut running = home.open(Limits::default());
+    running.write(SHARD, 1..=1);
+    let positions = [at(1, 2), at(1, 3), at(1, 4), at(2, 4), at(2, 5), at(3, 5), at(4, 6), at(4, 7)];
+    let entries = positions.map(|position| put(position, "key", Some("value".into())));
+    for entry in &entries {
+        running.store.append(SHARD, std::slice::from_ref(entry));
+        running.sync();
+    }
+    drop(running);
+    [0, 5].into_iter().for_each(|lost| spoil_everywhere(&home, &entries[lost]));
+    let logs = home.open(Limits::default()).store.fragments().logs(SHARD);
+    let ends = Vec::from_iter(logs.iter().map(|log| (log.base, log.last())));
+    // No log has the last one's base, so it doesn't pass for what follows entry 5 of epoch 2.
+    assert_eq!(ends, [(at(1, 2), at(1, 4)), (at(1, 3), at(2, 5)), (at(4, 5), at(4, 7))]);
 }

@@ -73,12 +73,18 @@ pub struct Reading {
 pub fn read_segment(volume: &Volume, number: u64, segment: &mut Vec<u8>) -> io::Result<Reading> {
     let is_readable = bad_sectors::read(&File::open(volume.path(Kind::Segment, number))?, segment)?;
     let (mirror_path, mut mirror) = (volume.path(Kind::Mirror, number), Vec::new());
-    if mirror_path.try_exists()? {
-        bad_sectors::read(&File::open(&mirror_path)?, &mut mirror).map_err(in_context(&mirror_path))?;
-    }
     let salt = Salt::new(volume.first_disk_id, number);
-    let frames = |bytes| Vec::from_iter(sound_frames(salt, bytes).map(|frame| frame.offset..frame.end()));
-    let (own, copies) = (frames(segment), frames(&mirror));
+    let frames = |bytes: &[u8]| Vec::from_iter(sound_frames(salt, bytes).map(|it| it.offset..it.end()));
+    let own = frames(segment);
+    match File::open(&mirror_path).and_then(|file| bad_sectors::read(&file, &mut mirror)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        Err(error) if is_readable && is_whole(&own) => {
+            tracing::warn!(segment = number, "the log is sound, but its mirror can't be read: {error}");
+            mirror.clear();
+        }
+        read => _ = read.map_err(in_context(&mirror_path))?,
+    }
+    let copies = frames(&mirror);
     let lost = lacking(segment, &copies, &mirror);
     if lost.iter().any(|bytes| has_records_in(&own, bytes)) {
         tracing::error!(segment = number, "the log and its mirror are from different copies of this disk");
@@ -106,6 +112,12 @@ pub fn read_segment(volume: &Volume, number: u64, segment: &mut Vec<u8>) -> io::
         Mirror::open(volume, number).write(bytes.start as u64, [&segment[bytes]]);
     }
     Ok(Reading { end_is_in_doubt, mirrored: copies.last().map_or(0, |frame| frame.end as u64) })
+}
+
+/// Whether the frames run with no gap from a segment's start to a trailer.
+fn is_whole(frames: &[Range<usize>]) -> bool {
+    let end = frames.iter().try_fold(0, |end, frame| (frame.start == end).then_some(frame.end));
+    end.is_some() && frames.last().is_some_and(|last| last.len() == HEADER_BYTES)
 }
 
 /// The stretches of `source`'s frames that differ in `target`.

@@ -1,0 +1,130 @@
+//! Finds a damaged log's [`Fragments`], and keeps them in a file until their shards have gone on.
+//!
+//! The segments themselves are set aside. So a failure here is logged and stops no start, which would cost more.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use ebb_protocol::ShardId;
+use ebb_protocol::fragments::Fragments;
+use ebb_protocol::log::{Entry, LogShape, Position};
+
+use super::block::{self, invalid};
+use super::log::frame::{Salt, sound_frames};
+use super::log::mirror::read_segment;
+use super::log::record::{self, Record};
+use super::recovery::Recovered;
+use super::volume::{Kind, Volume};
+use crate::rules;
+
+/// The file is a row of blocks, each with a shard, an entry's predecessor and the entry.
+const FORMAT: u32 = 1;
+
+fn path(volume: &Volume) -> PathBuf {
+    volume.dir().join("fragments")
+}
+
+/// Those of earlier starts, and this one's. It comes before the new disk id, after which no start sees the damage.
+pub fn recover(volume: &Volume, found: &Recovered) -> io::Result<Fragments> {
+    let mut fragments = Fragments::default();
+    load(volume, &mut fragments).unwrap_or_else(warn);
+    if !found.damaged {
+        return Ok(fragments);
+    }
+    let mut buffer = Vec::new();
+    for number in volume.list(Kind::Segment)? {
+        let salt = Salt::new(volume.first_disk_id, number);
+        let read = read_segment(volume, number, &mut buffer);
+        read.and_then(|_| search(salt, &buffer, found, &mut fragments)).unwrap_or_else(warn);
+    }
+    if !fragments.is_empty() {
+        let block = |(shard, previous, entry): (_, _, &Entry)| {
+            block::encode_as(FORMAT, &(shard, previous, entry.encoded()))
+        };
+        let bytes = Vec::from_iter(fragments.all().flat_map(block));
+        ebb_files::replace(&path(volume), &bytes).unwrap_or_else(warn);
+    }
+    Ok(fragments)
+}
+
+pub fn forget(volume: &Volume, fragments: &mut Fragments, shard: ShardId) {
+    fragments.remove(shard);
+    if fragments.is_empty() {
+        volume.remove(path(volume));
+    }
+}
+
+fn warn(error: io::Error) {
+    tracing::error!("some of what follows the log's damage may be left out of a recovery: {error}");
+}
+
+fn parse(encoded: Bytes) -> io::Result<Entry> {
+    Entry::parse(encoded).ok_or_else(|| invalid("an entry makes no sense"))
+}
+
+fn load(volume: &Volume, fragments: &mut Fragments) -> io::Result<()> {
+    let bytes = match fs::read(path(volume)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        read => read?,
+    };
+    let mut unread = &bytes[..];
+    while !unread.is_empty() {
+        let (shard, previous, encoded) = block::read_as(FORMAT, &mut unread)?;
+        fragments.add(shard, previous, parse(encoded)?);
+    }
+    Ok(())
+}
+
+/// Adds the segment's entries that the start has left out of the replicas.
+fn search(salt: Salt, segment: &[u8], found: &Recovered, fragments: &mut Fragments) -> io::Result<()> {
+    // Each shard's log, as far as the frames since the last gap show it.
+    let mut logs = BTreeMap::<ShardId, LogShape>::new();
+    let mut end = 0;
+    for frame in sound_frames(salt, segment) {
+        if std::mem::replace(&mut end, frame.end()) != frame.offset {
+            logs.clear();
+        }
+        for record in record::decode(frame.records) {
+            let (shard, encoded, is_new) = match record.map_err(io::Error::other)? {
+                Record::Append(shard, encoded) => (shard, encoded, true),
+                Record::Repeat(shard, encoded) => (shard, encoded, false),
+                Record::Manifest(shard, manifest) => {
+                    if manifest.state == rules::UNKNOWN {
+                        fragments.remove(shard);
+                    }
+                    logs.insert(shard, manifest.state.log);
+                    continue;
+                }
+                Record::Checkpoint(.., all) => {
+                    logs = all.into_iter().map(|(shard, manifest)| (shard, manifest.state.log)).collect();
+                    continue;
+                }
+                _ => continue,
+            };
+            let entry = parse(Bytes::copy_from_slice(encoded))?;
+            let position = entry.position;
+            let log = logs.get(&shard).filter(|log| is_new || log.contains(position));
+            let shown = log.and_then(|log| log.position_at(position.index.checked_sub(1)?));
+            let previous = shown.unwrap_or(in_same_epoch(position));
+            if is_new && previous < position && position.index > 0 {
+                if shown.is_none() {
+                    logs.insert(shard, LogShape::starting_after(previous));
+                }
+                logs.entry(shard).or_default().push(position);
+            }
+            let kept = found.replicas.get(&shard).map(|replica| &replica.state.log);
+            if !kept.is_some_and(|log| log.contains(position) || position <= log.base) {
+                fragments.add(shard, previous, entry);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// An entry's predecessor, unless the entry opened its epoch. Then no log has this position, so none is joined there.
+fn in_same_epoch(Position { epoch, index }: Position) -> Position {
+    if index > 1 { Position { epoch, index: index - 1 } } else { Position::default() }
+}
