@@ -1,6 +1,8 @@
 //! Control planes on real sockets, threads and files. Each stands in a member that only keeps a session.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -8,13 +10,15 @@ use std::time::Duration;
 use ebb_coordinator::{ControlPlane, LinkEvent};
 use ebb_net::admin::{AdminClient, AdminError, DirectCall, DirectReply};
 use ebb_net::cuts::{Cut, Cuts};
-use ebb_net::{Endpoint, OPERATOR};
+use ebb_net::{Channel, Endpoint, Handshake, OPERATOR};
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, MemberSpec, Observation};
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Registration, Report};
 use ebb_protocol::launch::{Directory, LAUNCH_FORMAT, MemberLaunch};
 use ebb_protocol::{BootId, ClusterId, DiskId, MemberConfig, MemberId};
-use tokio::net::TcpListener;
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
+use tokio::task::JoinSet;
 
 const CLUSTER: ClusterId = ClusterId(7);
 const KEY: &str = "a key";
@@ -26,6 +30,23 @@ fn ids(members: impl IntoIterator<Item = u32>) -> BTreeSet<MemberId> {
 
 fn spec(id: MemberId) -> MemberSpec {
     MemberSpec { id, zone: format!("zone-{id}"), host: format!("host-{id}"), capacity_bytes: 1 << 30 }
+}
+
+fn launch(folder: &Path, member: MemberId, address: SocketAddr) -> MemberLaunch {
+    let launch = MemberLaunch {
+        format: LAUNCH_FORMAT,
+        cluster: CLUSTER,
+        member,
+        address,
+        volume: folder.join(format!("volume-{member}")),
+        marks: folder.join(format!("marks-{member}")),
+        directory: folder.join("directory.json"),
+        config: MemberConfig::default(),
+        password: String::new(),
+        peer_key: KEY.into(),
+    };
+    [&launch.volume, &launch.marks].iter().for_each(|folder| std::fs::create_dir_all(folder).unwrap());
+    launch
 }
 
 async fn run_member(launch: MemberLaunch, listener: std::net::TcpListener, has_map: Arc<AtomicBool>) {
@@ -95,21 +116,7 @@ impl Cluster {
         for member in members {
             let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
             listener.set_nonblocking(true).unwrap();
-            let launch = MemberLaunch {
-                format: LAUNCH_FORMAT,
-                cluster: CLUSTER,
-                member,
-                address: listener.local_addr().unwrap(),
-                volume: self.folder.path().join(format!("volume-{member}")),
-                marks: self.folder.path().join(format!("marks-{member}")),
-                directory: self.folder.path().join("directory.json"),
-                config: MemberConfig::default(),
-                password: String::new(),
-                peer_key: KEY.into(),
-            };
-            [&launch.volume, &launch.marks]
-                .iter()
-                .for_each(|folder| std::fs::create_dir_all(folder).unwrap());
+            let launch = launch(self.folder.path(), member, listener.local_addr().unwrap());
             self.directory.members.insert(member, launch.address);
             self.publish(&launch.directory, serde_json::to_vec(&self.directory).unwrap());
             let runtime =
@@ -121,7 +128,7 @@ impl Cluster {
         self.admin.set_directory(self.directory.clone());
     }
 
-    fn publish(&self, path: &std::path::Path, json: Vec<u8>) {
+    fn publish(&self, path: &Path, json: Vec<u8>) {
         std::fs::write(self.folder.path().join("draft"), json).unwrap();
         std::fs::rename(self.folder.path().join("draft"), path).unwrap();
     }
@@ -294,6 +301,29 @@ fn coordinators_that_were_only_cut_off_give_way_to_a_restarted_quorum_and_keep_t
         (Endpoint::new(CLUSTER, OPERATOR, BootId(1), KEY), cluster.directory.members[&MemberId(7)]);
     let reply = cluster.runtime.block_on(endpoint.call(MemberId(7), address, &DirectCall::Inspect));
     assert_eq!(reply.unwrap(), DirectReply::Inspected(None, lineage));
+}
+
+#[tokio::test]
+async fn a_call_that_comes_just_as_an_idle_coordinator_ends_is_answered() {
+    let (folder, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (member, address) = (MemberId(1), listener.local_addr().unwrap());
+    let (control, _events) = ControlPlane::start(&launch(folder.path(), member, address), BootId(1));
+    let connect = async || (TcpStream::connect(address).await.unwrap(), listener.accept().await.unwrap().0);
+    let peer = Handshake { member: OPERATOR, boot: BootId(2), channel: Channel::Direct };
+    let (near, far) = connect().await;
+    let (mut reader, mut writer) = Endpoint::new(CLUSTER, OPERATOR, peer.boot, KEY).framed(member, near);
+    writer.send(&DirectCall::Inspect).await.unwrap();
+
+    // These say nothing, and are closed when it ends. So many make that take a while.
+    let mut idle = JoinSet::new();
+    for _ in 0..200 {
+        let (mut near, far) = connect().await;
+        control.accept(peer, far);
+        idle.spawn(async move { near.read_u8().await });
+    }
+    idle.join_next().await;
+    control.accept(peer, far);
+    assert_eq!(reader.next::<DirectReply>().await.unwrap(), DirectReply::Inspected(None, 0));
 }
 
 #[test]

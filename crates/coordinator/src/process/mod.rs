@@ -166,7 +166,6 @@ impl ControlPlane {
     fn pass_to_service(&self, peer: Handshake, stream: TcpStream) {
         let Ok(stream) = stream.into_std() else { return };
         let mut service = self.service.lock().unwrap_or_else(PoisonError::into_inner);
-        service.take_if(|thread| thread.has_ended());
         service.get_or_insert_with(|| ServiceThread::spawn(self.shared.clone())).pass((peer, stream));
     }
 }

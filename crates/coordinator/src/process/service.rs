@@ -48,20 +48,23 @@ impl Events {
     }
 }
 
+/// It runs a coordinator for as long as one is needed, and again for the next caller, so that none is turned away.
 /// Dropping it ends the thread, and waits until the files are no longer in use.
 pub(super) struct ServiceThread(Option<(mpsc::UnboundedSender<Arrival>, thread::JoinHandle<()>)>);
 
 impl ServiceThread {
     pub fn spawn(shared: Arc<Shared>) -> Self {
         let (sender, mut arrivals) = mpsc::unbounded_channel();
-        Self(Some((sender, spawn_vital("coordinator", move || run(&shared, &mut arrivals)))))
+        let work = move || {
+            run(&shared, None, &mut arrivals)?;
+            while let Some(first) = arrivals.blocking_recv() {
+                run(&shared, Some(first), &mut arrivals)?;
+            }
+            Ok(())
+        };
+        Self(Some((sender, spawn_vital("coordinator", work))))
     }
 
-    pub fn has_ended(&self) -> bool {
-        self.0.as_ref().is_none_or(|(arrivals, _)| arrivals.is_closed())
-    }
-
-    /// If the thread is just ending, the caller sees its connection close and dials again.
     pub fn pass(&self, arrival: Arrival) {
         if let Some((arrivals, _)) = &self.0 {
             let _ = arrivals.send(arrival);
@@ -89,7 +92,11 @@ fn spawn_vital(name: &str, work: impl FnOnce() -> io::Result<()> + Send + 'stati
     })
 }
 
-fn run(shared: &Arc<Shared>, arrivals: &mut mpsc::UnboundedReceiver<Arrival>) -> io::Result<()> {
+fn run(
+    shared: &Arc<Shared>,
+    first: Option<Arrival>,
+    arrivals: &mut mpsc::UnboundedReceiver<Arrival>,
+) -> io::Result<()> {
     // Refused unless the limit on niceness allows it. Linux applies it to this thread and those that it starts.
     let _ = rustix::process::setpriority_process(None, CONTROL_NICENESS);
     let (disk, mut found) = Disk::open(log_path(&shared.launch), shared.launch.marks.join("coordinator"))?;
@@ -128,7 +135,7 @@ fn run(shared: &Arc<Shared>, arrivals: &mut mpsc::UnboundedReceiver<Arrival>) ->
     tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?
-        .block_on(service.serve(arrivals, inbox));
+        .block_on(service.serve(first, arrivals, inbox));
     writer.join().expect("the writer stops the process rather than panic");
     Ok(())
 }
@@ -152,9 +159,11 @@ struct Service {
 impl Service {
     async fn serve(
         mut self,
+        first: Option<Arrival>,
         arrivals: &mut mpsc::UnboundedReceiver<Arrival>,
         mut inbox: mpsc::UnboundedReceiver<Event>,
     ) {
+        first.into_iter().for_each(|arrival| self.accept(arrival));
         let (highest, mut lineage) = (self.shared.highest.clone(), 0);
         while self.is_needed() {
             if std::mem::take(&mut self.has_news) || self.started.elapsed() >= self.core.deadline() {
