@@ -9,7 +9,14 @@ replaced. Once the disk was mounted again, its folder was deleted with the only 
 
 **Fix.** Every label counts the cluster's recoveries. A folder whose label has missed one when its host joins was away then, and is kept, whatever its member said.
 
-**Cost.** Such a folder goes to `volumes/set-aside` even if it has nothing of use. A disk that is mounted under a running agent while its member is already leaving is
-relabelled unseen, and so is one that is the first to join a store that was lost since. Format: one JSON field in the store and the labels.
+That left two ways for such a label to be brought up to date unseen, and both are closed:
 
-**Test.** The script, and `a_folder_that_was_away_during_a_recovery_is_kept_whether_or_not_the_store_could_name_it` in the orchestrator's `lost_store` tests.
+- The disk was mounted under a running agent, which shows labels only when it joins. The agent now reads the label itself before it discards a folder. Before it relabels a
+  folder that isn't the one it last labelled, or whose count has gone back, it leaves a file `returned` there, which keeps the folder of any cluster that was ever recovered.
+- The disk was the first to join a store that had been lost since, so its count looked current. When a later label raises the count, every folder seen so far is kept.
+
+**Cost.** Such a folder goes to `volumes/set-aside` even if it has nothing of use. So does one whose label can't be read, in a cluster that was recovered. Format: one JSON
+field in the store and the labels, and the empty file.
+
+**Test.** The script, the two `a_folder_that_was_away_during_a_recovery_…` in the orchestrator's `lost_store` tests, and
+`a_disk_that_missed_a_recovery_is_kept_though_it_is_mounted_under_a_running_agent` on real processes.

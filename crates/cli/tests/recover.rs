@@ -209,6 +209,42 @@ fn recover_waits_for_a_member_that_is_away_and_keeps_the_copies_of_one_that_is_g
 }
 
 #[test]
+fn a_disk_that_missed_a_recovery_is_kept_though_it_is_mounted_under_a_running_agent() {
+    for is_relabelled in [false, true] {
+        let (ebb, _, [away, second, third]) = a_shard_apart_from_the_coordinators();
+        let volume = volume_of(&ebb, &away);
+        let [disk, hidden] = ["disk", "hidden"].map(|name| ebb.home().join(name));
+        ebb.ok(&format!("chaos down {away} {second} {third}"));
+        ebb.ok(&format!("chaos wipe {second} {third}"));
+        std::fs::write(volume.join("data/proof"), "").unwrap();
+        std::fs::rename(&volume, &disk).unwrap();
+        ebb.ok(&format!("chaos revive {away} {second} {third}"));
+        eventually("every member to answer", || {
+            ebb.run("recover db --dry-run").stdout.contains("starts again empty").then_some(())
+        });
+        ebb.ok("recover db --accept-data-loss db");
+        ebb.wait("db");
+
+        // The member never runs on it, so only the agent can tell.
+        ebb.ok(&format!("chaos down {away}"));
+        let agent =
+            ebb.list("get hosts").into_iter().find(|it| it["name"] == ebb.pod(&away)["host"]).unwrap();
+        signal(number(&agent["pid"]) as i32, Signal::STOP);
+        std::fs::rename(&volume, &hidden).unwrap();
+        std::fs::rename(&disk, &volume).unwrap();
+        let label = || std::fs::read(volume.join("label.json")).unwrap();
+        let old = label();
+        signal(number(&agent["pid"]) as i32, Signal::CONT);
+        eventually("a new label", || (!is_relabelled || label() != old).then_some(()));
+        ebb.ok(&format!("replace db {away}"));
+        ebb.wait("db");
+        eventually("its volume to go", || (!volume.exists()).then_some(()));
+        let kept = volume.with_file_name("set-aside").join(volume.file_name().unwrap());
+        eventually("its volume to be kept", || kept.join("data/proof").exists().then_some(()));
+    }
+}
+
+#[test]
 fn recover_loses_no_more_than_its_dry_run_showed() {
     let (ebb, key, [last, second, third]) = a_shard_apart_from_the_coordinators();
     ebb.ok(&format!("chaos down {last} {second} {third}"));

@@ -206,8 +206,11 @@ impl Host {
     fn delete(&mut self, objects: &Objects, volume: Volume) {
         let (uid, name) = (volume.metadata.uid, &volume.metadata.name);
         let (users, name_is_free) = (self.predecessors(name), !objects.volumes.contains_key(name));
-        let agent = self.agent.clone();
-        self.deletions
-            .insert(uid, Task::spawn(|wanted| volume::delete(agent, volume, users, name_is_free, wanted)));
+        let cluster = objects.clusters.get(&volume.cluster).filter(|it| it.id == volume.cluster_id);
+        let (agent, recoveries) = (self.agent.clone(), cluster.map_or(0, |it| it.requests.recoveries));
+        self.deletions.insert(
+            uid,
+            Task::spawn(|wanted| volume::delete(agent, volume, recoveries, users, name_is_free, wanted)),
+        );
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +28,9 @@ const RECHECK: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_secs(1);
 /// Ends the name of a folder whose deletion is still to be confirmed.
 const ASIDE: &str = "aside";
+/// An empty file in a folder that turned up in place of the one that was being kept, as when a disk is mounted late.
+/// Its label is then brought up to date, and no longer shows that it was away.
+const RETURNED: &str = "returned";
 
 /// Keeps one folder in being, with a current label.
 pub(super) struct Folder {
@@ -44,11 +48,13 @@ impl Folder {
         let (writes, written) = watch::channel((0, false));
         let ended = Ended::spawn(async move {
             Ended::all(predecessors).await;
+            let mut last = None;
             loop {
                 let turn = agent.labelling.acquire().await;
                 let (path, (number, label)) = (path.clone(), labels.borrow_and_update().clone());
                 let was_saved = writes.borrow().1;
-                let outcome = off_thread(move || write_label(&path, label, was_saved)).await;
+                let outcome = off_thread(move || write_label(&path, label, was_saved, last)).await;
+                last = outcome.as_ref().ok().copied().or(last);
                 writes.send_replace((number, outcome.inspect_err(|error| warn!("{error:#}")).is_ok()));
                 drop(turn);
                 if let Ok(Err(_stopped)) = timeout(RECHECK, labels.changed()).await {
@@ -74,14 +80,39 @@ impl Folder {
     }
 }
 
+/// Which folder a label is in, and how many recoveries it counts.
+#[derive(Clone, Copy)]
+struct Labelled {
+    inode: (u64, u64),
+    recoveries: u32,
+}
+
 /// A label that merely reads back may be one whose sync failed, so it counts only if this task's last save worked.
-fn write_label(folder: &Path, label: VolumeLabel, was_saved: bool) -> Result<()> {
-    let path = folder.join(LABEL);
-    if was_saved && label::is_written(&path, label.clone()) {
-        return Ok(());
-    }
+fn write_label(
+    folder: &Path,
+    label: VolumeLabel,
+    was_saved: bool,
+    last: Option<Labelled>,
+) -> Result<Labelled> {
     create(folder)?;
-    label::save(&path, label)
+    let found = fs::metadata(folder).with_context(|| format!("cannot look at {}", folder.display()))?;
+    let now = Labelled { inode: (found.dev(), found.ino()), recoveries: label.requests.recoveries };
+    let (path, last) = (folder.join(LABEL), last.unwrap_or(now));
+    let is_written = was_saved && label::is_written(&path, label.clone());
+    if path.exists() && (now.inode != last.inode || !is_written && has_missed(folder, last.recoveries)) {
+        ebb_files::replace(&folder.join(RETURNED), &[])
+            .with_context(|| format!("cannot write in {}", folder.display()))?;
+    }
+    if !is_written {
+        label::save(&path, label)?;
+    }
+    Ok(now)
+}
+
+/// Whether the folder may have been away during one of so many recoveries, and have what that went on without.
+fn has_missed(folder: &Path, recoveries: u32) -> bool {
+    let counted = || label::read(&folder.join(LABEL)).map_or(0, |label| label.requests.recoveries);
+    recoveries > 0 && (folder.join(RETURNED).exists() || counted() < recoveries)
 }
 
 /// Durably, or a power cut could take the folder and everything synced inside it.
@@ -142,10 +173,12 @@ pub(super) fn destroyed(host: &HostDir) -> BTreeSet<ClusterId> {
     children(&host.destroyed()).filter_map(id).map(ClusterId).collect()
 }
 
-/// Deletes a tombstone's folder once its `users` have ended, unless `wanted` is dropped first.
+/// Deletes a tombstone's folder once its `users` have ended, unless `wanted` is dropped first. Its cluster has had so
+/// many `recoveries`.
 pub(super) async fn delete(
     agent: Arc<Agent>,
     volume: Volume,
+    recoveries: u32,
     users: Vec<Ended>,
     name_is_free: bool,
     mut wanted: watch::Receiver<()>,
@@ -168,7 +201,7 @@ pub(super) async fn delete(
             },
             Step::Discard => {
                 let (agent, volume) = (agent.clone(), volume.clone());
-                attempt(move || discard(&agent, &volume, name_is_free)).await
+                attempt(move || discard(&agent, &volume, recoveries, name_is_free)).await
             }
         };
         if succeeded && step == Step::Discard {
@@ -215,7 +248,7 @@ fn keep(host: &HostDir, folder: &Path, name: &str) -> Result<()> {
 }
 
 /// The folder is moved first, so that a half-removed volume is never taken for a whole one.
-fn discard(agent: &Agent, volume: &Volume, name_is_free: bool) -> Result<()> {
+fn discard(agent: &Agent, volume: &Volume, recoveries: u32, name_is_free: bool) -> Result<()> {
     let Agent { dir, ports, trash, .. } = agent;
     let folder = dir.volumes().join(volume.folder_name());
     if volume.cluster_destroyed {
@@ -223,7 +256,7 @@ fn discard(agent: &Agent, volume: &Volume, name_is_free: bool) -> Result<()> {
         let note = dir.destroyed().join(volume.cluster_id.to_string());
         let _ = files::create_private_dir(&dir.destroyed()).and_then(|()| Ok(File::create(note)?));
     }
-    if volume.is_kept {
+    if volume.is_kept || has_missed(&aside(&folder), recoveries) {
         keep(dir, &aside(&folder), &volume.folder_name())?;
     } else if !volume.cluster_destroyed {
         keep(dir, &aside(&folder).join(SET_ASIDE), &volume.folder_name())?;

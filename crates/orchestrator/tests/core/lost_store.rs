@@ -212,6 +212,19 @@ fn a_folder_that_was_away_during_a_recovery_is_kept_whether_or_not_the_store_cou
     assert_eq!(BTreeSet::from_iter(kept.map(|(member, _)| member.0)), [1, 6, 11].into());
 }
 
+#[test]
+fn a_folder_that_was_away_during_a_recovery_is_kept_though_it_is_the_first_to_join_a_lost_store() {
+    let mut story = Story::with_cluster();
+    let away = story.objects().clone();
+    story.command(Command::KeepVolumes { cluster: "db".into(), members: [].into(), unknown: false }).unwrap();
+    let present = story.objects().clone();
+
+    let mut story = Story::empty();
+    rejoin_unevenly(&mut story, &away, &present);
+    let kept = story.objects().volumes_of("db").filter(|(_, volume)| volume.is_kept);
+    assert_eq!(BTreeSet::from_iter(kept.map(|(member, _)| member.0)), [1, 6].into());
+}
+
 fn pause(paused: bool) -> Command {
     Command::Pause { cluster: "db".into(), paused }
 }
