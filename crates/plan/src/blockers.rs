@@ -56,6 +56,16 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
     if !shards.is_empty() {
         text = format!("{}: {text}", count(shards.len(), "shard"));
     }
+    // The store can't forget a host that it doesn't know.
+    for MemberView { spec, .. } in
+        world.strays.iter().filter(|it| !world.snapshot.hosts.contains_key(&it.spec.host))
+    {
+        let give_up =
+            format!("`ebb recover {name} --accept-data-loss {name} --give-up {}`", world.name(spec.id));
+        if members.contains(&spec.id) {
+            text = text.replace(&format!("`ebb forget {}`", spec.host), &give_up);
+        }
+    }
     let is_awaited = |stray: &&MemberView| members.contains(&stray.spec.id) && !world.is_lost(stray);
     let help = match kind {
         Hindrance::Impasse | Hindrance::TooFewZones if restarting => None,
