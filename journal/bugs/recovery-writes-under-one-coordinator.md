@@ -1,13 +1,15 @@
-# A recovered cluster takes writes under one coordinator
+# A recovered cluster took writes under one coordinator
 
-**Found by** a check of the manual against the product, by a model. **It is open.**
+**Found by** a check of the manual against the product, by a model.
 
-**How it shows.** After `ebb recover` has restarted a lost quorum, shards take writes at once. If a zone is down or the operator hangs, one coordinator stays alone meanwhile.
-Its loss would need another recovery.
+**How it showed.** After `ebb recover` had restarted a lost quorum, shards took writes at once. If a zone was down or the operator hung, one coordinator stayed alone meanwhile.
+Its loss would have needed another recovery.
 
-**Cause.** Only a creation waits until the seats are filled. Nothing on the way of a recovery looks at the voters.
+**Cause.** Only a creation waited until the seats were filled. Nothing on the way of a recovery looked at the voters.
 
-**A fix to try.** Have the leader refuse the shards' recovery while it is the only voter, as it refuses a proof. With a zone down, the person would then have to lower
-`coordinatorZones` first, which must work while no shard serves.
+**Fix.** While there is one voter, a recovered shard gets an epoch of two replicas at most, which serves reads. `status` says why. The command waits up to 5 s for the seats, so
+that shards usually open for writes at once. Refusing the recovery until then was rejected, because it would have stopped reads too.
 
-**Test.** The script of this name, which is expected to fail.
+**Cost.** Writes need the operator after such a recovery. If too few zones are left for `coordinatorZones`, they also wait until a person lowers it.
+
+**Test.** The script of this name, `recovery_with_a_zone_gone.py`, and `a_restarted_quorum_lets_shards_serve_reads_but_no_writes_until_it_has_more_voters` in the director's model.

@@ -16,6 +16,6 @@ it serves reads, and others join once they have a copy. If its home has no live 
 has one more field, and earlier maps are read as they are.
 
 **What is left.** If the source of a salvage is lost before its first copy is in, the shard waits for another `ebb recover`, which goes on from the old trees. No
-acknowledged write is lost by that.
+acknowledged write is lost by that, and `status` [names the command](two-primaries-take-turns.md).
 
 **Tests.** `a_recovered_shard_takes_no_writes_until_three_zones_have_its_tree` in the director's model, and `regressions/loss/salvage_leaves_one_copy.py`.

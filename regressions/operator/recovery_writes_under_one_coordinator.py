@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Every coordinator loses its disk, and `ebb recover` runs while the operator hangs, so that no seat is filled.
 
 No shard may take writes before the coordinators span their zones. With --control the operator runs.

@@ -59,6 +59,11 @@ impl Situation<'_> {
             let text = format!("reads only: writes need {COPIES} live zones, and there are {zones}");
             return Some((Hindrance::TooFewZones, text));
         }
+        if reads_only && self.awaits_coordinators() {
+            let text = "reads only, until the other coordinators are seated; if too few zones are left for them, \
+                        lower coordinatorZones";
+            return Some((Hindrance::TooFewZones, text.into()));
+        }
         let is_lost = |member: &MemberId| self.map.members.get(member).is_none_or(|member| member.lost);
         let absent: Vec<MemberId> = self.owed().filter(|member| !self.roster.is_up(*member)).collect();
         let (kind, text) = if reads_only {

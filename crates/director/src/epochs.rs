@@ -259,6 +259,9 @@ impl Situation<'_> {
             let learner_on_hold = self.replica(*member).is_none() && self.waits_for_other_copies();
             self.has_tree(*member) && !learner_on_hold
         };
+        // Its own proposal counts among the shards that it leads, so two equals would otherwise take turns.
+        let proposed =
+            self.record.proposed.as_ref().filter(|_| !self.is_overdue()).map(|it| it.epoch.primary);
         self.involved().into_iter().filter(is_candidate).min_by_key(|&member| {
             let presence = &self.roster.members[&member];
             let current = self.is_current(member);
@@ -275,7 +278,7 @@ impl Situation<'_> {
                     presence.is_leaving(),
                     !self.home.contains(&member),
                 ),
-                (self.home.first() != Some(&member), !leads_now, presence.leads),
+                (self.home.first() != Some(&member), !leads_now, proposed != Some(member), presence.leads),
             )
         })
     }
@@ -309,7 +312,8 @@ impl Situation<'_> {
     fn take_while_short(&self, chosen: &mut Vec<MemberId>, candidates: impl Iterator<Item = MemberId>) {
         let zone = |member: &MemberId| self.roster.members[member].zone;
         let mut candidates = candidates.filter(|member| !self.needs_trees() || self.has_tree(*member));
-        while chosen.len() < COPIES.min(self.roster.live_zones()) {
+        let most = if self.awaits_coordinators() { COPIES - 1 } else { COPIES };
+        while chosen.len() < most.min(self.roster.live_zones()) {
             let is_new_zone =
                 |candidate: &MemberId| chosen.iter().all(|member| zone(member) != zone(candidate));
             let Some(member) = candidates.find(is_new_zone) else { return };

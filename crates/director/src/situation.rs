@@ -132,6 +132,11 @@ impl<'a> Situation<'a> {
         self.decision.is_some() || self.map.recovering.contains(&self.record.id)
     }
 
+    /// A restarted quorum has one voter, and like a new cluster's it must have the others before any write.
+    pub fn awaits_coordinators(&self) -> bool {
+        self.needs_trees() && self.map.voters.len() == 1
+    }
+
     /// The zones with a member that may join, counted up to [`COPIES`].
     pub fn usable_zones(&self) -> usize {
         let mut zones = BTreeSet::new();

@@ -32,12 +32,14 @@ impl Highest {
     }
 
     /// Leaves both this process and that member with the higher of their lineages, if it can be reached.
-    pub fn compare_with(&self, endpoint: &Endpoint, (member, address): Contact) {
-        let (highest, endpoint) = (self.clone(), endpoint.clone());
-        tokio::spawn(async move {
-            let (_, stream) = endpoint.dial(member, address, Channel::Lineage).await?;
-            highest.exchange(endpoint, member, stream).await
-        });
+    pub fn compare_with(&self, endpoint: &Endpoint, contact: Contact) {
+        tokio::spawn(self.clone().compare(endpoint.clone(), contact));
+    }
+
+    /// The same, for a caller that waits for it.
+    pub async fn compare(self, endpoint: Endpoint, (member, address): Contact) -> Result<(), NetError> {
+        let (_, stream) = endpoint.dial(member, address, Channel::Lineage).await?;
+        self.exchange(endpoint, member, stream).await
     }
 
     /// Either end of [`Channel::Lineage`].

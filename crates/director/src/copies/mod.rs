@@ -19,7 +19,7 @@ use ebb_protocol::control::Answered;
 use ebb_protocol::copy::{CopyReport, CopyStage};
 use ebb_protocol::copy::{InFlight, PaceOrder};
 use ebb_protocol::map::CopyOrder;
-use ebb_protocol::{MemberId, ShardId, Time};
+use ebb_protocol::{COPIES, MemberId, ShardId, Time};
 
 use self::queue::CopyQueue;
 use self::reassign::Lateness;
@@ -168,6 +168,18 @@ impl Copies {
         targets.iter().filter_map(order).collect()
     }
 
+    /// The spec's `drainRate`, except while a recovered shard is being copied so that it can take writes.
+    fn cap(&self, view: View) -> Option<u64> {
+        let is_copied = |shard: &ShardId| {
+            let mut waiting = self.queue.by_shard.get(shard).into_iter().flatten();
+            self.queue.running.contains_key(shard)
+                || waiting.any(|(to, _)| !self.queue.short_of_space.contains(to))
+        };
+        let holds_writes =
+            |shard: &ShardId| is_copied(shard) && view.situation(*shard).usable_zones() == COPIES;
+        view.map.policy.drain_rate.filter(|_| !view.map.recovering.iter().any(holds_writes))
+    }
+
     fn log_progress(&mut self, view: View) {
         if view.now < self.logged_at + LOG_INTERVAL || self.queue.running.is_empty() || view.map.policy.paused
         {
@@ -204,17 +216,15 @@ impl Copies {
             let is_in = |order: &CopyOrder| order.to == to && transfers.bytes_left(situation, *order) == 0;
             situation.is_full_replica(to) || situation.record.copies.iter().any(is_in)
         };
-        if view.unfinished.is_empty()
-            || view.map.policy.paused
-            || self.speeds.cap != view.map.policy.drain_rate
-        {
-            self.speeds = Speeds::under(view.map.policy.drain_rate);
+        let cap = self.cap(view);
+        if view.unfinished.is_empty() || view.map.policy.paused || self.speeds.cap != cap {
+            self.speeds = Speeds::under(cap);
         }
         let progress = shipping.map(|(it, order)| (it.record.id, order, transfers.bytes_left(it, order)));
         self.speeds
             .sample(view.now, progress, has_arrived, |shard, order| transfers.awaits_offer(shard, order));
         let barred_have_changed = self.transfers.review(view.now, running);
-        self.traffic.review(view, self.queue.has_work(), actions);
+        self.traffic.review(view, self.queue.has_work(), cap, actions);
         self.log_progress(view);
         self.look_again();
         Review { futile, barred_have_changed }

@@ -126,7 +126,7 @@ impl Copies {
         }
         self.queue.short_of_space = short_of_space;
         if !started.is_empty() {
-            self.traffic.review(view, true, actions);
+            self.traffic.review(view, true, self.cap(view), actions);
         }
         for (shard, new) in &started {
             self.queue.running.entry(*shard).or_default().extend(new);

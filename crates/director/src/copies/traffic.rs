@@ -100,7 +100,7 @@ impl Traffic {
     }
 
     /// Due before any copy is ordered too, so that its receiver knows of a cap.
-    pub(super) fn review(&mut self, view: View, has_work: bool, actions: &mut Vec<Action>) {
+    pub(super) fn review(&mut self, view: View, has_work: bool, cap: Option<u64>, actions: &mut Vec<Action>) {
         if has_work || view.unfinished.iter().any(|shard| !view.map.shard(*shard).record.copies.is_empty()) {
             let so_far = if view.now < self.calm_from { self.crowding } else { 1.0 };
             self.crowding = so_far.max(crowding(view));
@@ -108,11 +108,7 @@ impl Traffic {
         }
         self.end_window_if_due(view.now);
         let calm = (view.now < self.calm_from).then(|| self.calm.latency().mul_f64(self.crowding));
-        let order = PaceOrder {
-            bytes_per_second: view.map.policy.drain_rate,
-            is_paused: view.map.policy.paused,
-            calm,
-        };
+        let order = PaceOrder { bytes_per_second: cap, is_paused: view.map.policy.paused, calm };
         self.told.retain(|member, _| view.roster.get(*member).is_some());
         self.paces.retain(|member, _| view.roster.get(*member).is_some());
         for (member, presence) in &view.roster.members {

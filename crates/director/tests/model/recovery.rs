@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_director::ClusterMap;
-use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, Refusal};
-use ebb_protocol::control::{Report, ShardNews};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inventory, Policy, Refusal};
+use ebb_protocol::control::{Obstacle, Report, ShardNews};
 use ebb_protocol::log::Position;
 use ebb_protocol::recovery::{Impasse, Impasses, Ruling, Survey, best_copy};
 use ebb_protocol::store::Store;
@@ -114,6 +114,63 @@ fn a_recovered_shard_takes_no_writes_until_three_zones_have_its_tree() {
         assert!(cluster.run_until(Cluster::is_writable) < seconds(2));
         assert_eq!(cluster.epochs().next().unwrap().full_copies(), 2);
     }
+}
+
+#[test]
+fn the_drain_rate_yields_until_a_recovered_shard_takes_writes() {
+    let mut cluster = Cluster::new(&[1; 3], 1, GIB);
+    cluster.set_policy(Policy { drain_rate: Some(MIB), ..Policy::default() });
+    cluster.kill(MemberId(1));
+    [2, 3].into_iter().for_each(|id| cluster.wipe(MemberId(id)));
+    cluster.ids().into_iter().for_each(|member| cluster.start(member));
+    cluster.run_for(seconds(5));
+    assert_eq!(recover(&mut cluster, false).len(), 1);
+    let cap = |cluster: &Cluster| cluster.process(MemberId(2)).told.pace;
+    cluster.run_until(|cluster| cap(cluster).is_none());
+    assert!(cluster.run_until(Cluster::is_writable) < seconds(60));
+    cluster.run_for(seconds(1));
+    assert_eq!(cap(&cluster), Some(MIB));
+}
+
+#[test]
+fn a_restarted_quorum_lets_shards_serve_reads_but_no_writes_until_it_has_more_voters() {
+    let mut cluster = Cluster::new(&[1; 5], SHARDS, MIB);
+    let mut map = cluster.map.clone();
+    map.set_quorum([MemberId(1)].into(), [].into());
+    restart_quorum(&mut cluster, map);
+    cluster.run_for(seconds(5));
+    recover(&mut cluster, false);
+    cluster.run_for(seconds(30));
+    let changes = cluster.epoch_changes();
+    cluster.run_for(seconds(30));
+    assert!(cluster.is_readable() && cluster.epoch_changes() == changes);
+    assert_eq!(cluster.observe().shards.writable, 0);
+    cluster.assert_blocked_by("until the other coordinators are seated");
+
+    cluster.map.set_quorum([1, 2, 3].map(MemberId).into(), [].into());
+    assert!(cluster.run_until(Cluster::is_writable) < seconds(3));
+    cluster.settle();
+}
+
+#[test]
+fn two_holders_that_both_have_a_fault_do_not_take_turns_to_lead() {
+    let mut cluster = Cluster::new(&[1; 3], 1, MIB);
+    let (lost, holders) = (cluster.epochs().next().unwrap().primary, cluster.ids());
+    holders.iter().for_each(|member| cluster.kill(*member));
+    let holders = Vec::from_iter(holders.into_iter().filter(|member| *member != lost));
+    holders.iter().for_each(|member| cluster.start(*member));
+    let proposed = |cluster: &Cluster| cluster.map.records().next().unwrap().proposed.clone().unwrap().epoch;
+    cluster.run_for(seconds(10));
+    let first = proposed(&cluster);
+    for holder in holders {
+        let news = ShardNews::Stuck(Obstacle::Unconnected(holder));
+        let epoch = proposed(&cluster);
+        cluster.report(epoch.primary, Report::Shard { shard: ShardId(0), epoch: epoch.number, news });
+        cluster.run_for(seconds(1));
+    }
+    cluster.run_for(seconds(5));
+    assert!(proposed(&cluster).number <= first.number + 3, "{:?}", proposed(&cluster));
+    cluster.assert_blocked_by("too few replicas can vouch");
 }
 
 #[test]

@@ -9,10 +9,11 @@ use std::time::Duration;
 use ebb_api::words::count;
 use ebb_api::{Command, Error, Recovery, Result, Shown, Snapshot, Volume, member_name};
 use ebb_net::admin::{AdminClient, AdminError};
+use ebb_net::lineage::Highest;
 use ebb_net::{Channel, Endpoint, FrameReader};
-use ebb_protocol::MemberId;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Refusal};
 use ebb_protocol::recovery::SETTLE_WITHIN;
+use ebb_protocol::{Lineage, MemberId};
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -106,7 +107,7 @@ impl Run<'_> {
         let snapshot = snapshot.ok_or_else(|| Error::failed(format!("{name} was destroyed meanwhile")))?;
         let endpoint = observer.endpoint(name)?;
         let answers = match &impasses {
-            Some(_) => survey(&endpoint, &snapshot, ANSWER_WITHIN).await,
+            Some(_) => survey(&endpoint, &snapshot, Some(client.lineage()), ANSWER_WITHIN).await,
             None => survey_with_logs(&endpoint, &client, &snapshot, ANSWER_WITHIN).await,
         };
         let has_leader = impasses.is_some();
@@ -178,7 +179,23 @@ impl Run<'_> {
         let message = format!("{found}; they have started again on {}", member_name(self.name, founder));
         self.recovery.messages.push(message.clone());
         self.recovery.messages.extend(plan.remark_on_unknown());
-        self.note(message).await
+        self.note(message).await?;
+        // Shards would otherwise open for reads first, and only then for writes.
+        if timeout(SETTLE_WITHIN, self.until_seated()).await.is_err() {
+            let name = self.name;
+            let remark = format!(
+                "no shard takes writes until the other coordinators are seated; see `ebb status {name}`"
+            );
+            self.recovery.messages.push(remark);
+        }
+        Ok(())
+    }
+
+    async fn until_seated(&self) {
+        while self.service.observer.observe(self.name).await.is_none_or(|seen| seen.quorum.voters.len() == 1)
+        {
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     fn report(&mut self, plan: &Plan, summary: String) {
@@ -202,7 +219,7 @@ pub async fn survey_with_logs(
     snapshot: &Snapshot,
     limit: Duration,
 ) -> Answers {
-    let (mut answers, mut logs) = join(survey(endpoint, snapshot, limit), client.inspect()).await;
+    let (mut answers, mut logs) = join(survey(endpoint, snapshot, None, limit), client.inspect()).await;
     answers.retain(|member, _| logs.contains_key(member) || !snapshot.volumes.contains_key(member));
     answers.iter_mut().for_each(|(member, answer)| answer.log = logs.remove(member).flatten());
     let holders = answers.iter_mut().filter(|(_, answer)| answer.log.is_some());
@@ -212,9 +229,20 @@ pub async fn survey_with_logs(
     answers
 }
 
-/// Asks everyone who has a folder, retired or not, which copies it holds.
-async fn survey(endpoint: &Endpoint, snapshot: &Snapshot, limit: Duration) -> Answers {
+/// Asks everyone who has a folder, retired or not, which copies it holds. Each is first told the leader's `lineage`, so
+/// that none whose answer counts goes on to serve for coordinators that were only cut off.
+async fn survey(
+    endpoint: &Endpoint,
+    snapshot: &Snapshot,
+    lineage: Option<Lineage>,
+    limit: Duration,
+) -> Answers {
     let ask = async |volume: &Volume| {
+        if let Some(lineage) = lineage {
+            let highest = Highest::default();
+            highest.raise(lineage);
+            highest.compare(endpoint.clone(), (volume.member, volume.address?)).await.ok()?;
+        }
         let (_, stream) = endpoint.dial(volume.member, volume.address?, Channel::Survey).await.ok()?;
         Some((
             volume.member,
