@@ -15,5 +15,16 @@ cluster, with an event that asks for the request again.
 **Cost.** One more entry in the coordinators' log for each request, and a field in their map. The request itself is
 still lost. If the coordinators were out of reach too, nothing reveals it.
 
+**Why the rest can't be closed.** Once the store has gone back, the request is only on hosts that stay away, or nowhere.
+Everything within reach is then as in a run in which nobody asked, so Ebb does the same in both. That leaves two ways:
+
+| Way | Why not |
+|---|---|
+| Hold every cluster after any restart beside a silent host | A dead host would stop its own replacement. It doesn't help either if no host saved the request. |
+| Refuse a request that 3 zones can't save | A cluster in 3 zones could be neither paused nor cancelled with one down, and `ebb forget` of that zone's host could never succeed. |
+
+Several controllers remove the cause, since their log doesn't go back when one disk does.
+`regressions/operator/request_that_only_the_store_has.py` shows the bug, and is expected to fail.
+
 **Test.** `a_cancel_that_only_the_coordinators_have_heard_of_holds_the_shrink`, and
 `kb3_request_dropped_with_old_store.py --cancel`, which no longer accepts a warning.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Two of three controllers stop, and the admin runs `ebb up --recover-controllers` on the third. The two then come back, cut off from
 it and from the agents: pausing those stands for that. A colleague on their side creates a cluster.
 

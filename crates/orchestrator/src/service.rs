@@ -21,11 +21,13 @@ use futures::{
     future::{join_all, select_all},
     stream::FuturesUnordered,
 };
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::{
     Evidence, Observations, clusters_to_observe,
     collector::Collector,
+    controller::Standing,
     core::{not_joined, select},
     feed::{Feed, host_of},
     last_look,
@@ -58,10 +60,11 @@ pub struct Service {
     pub collector: Collector,
     pub operator: OperatorPresence,
     pub writer: Writer,
+    standing: watch::Receiver<Standing>,
 }
 
 impl Service {
-    pub fn new(feed: Arc<Feed>, writer: Writer) -> Self {
+    pub fn new(feed: Arc<Feed>, writer: Writer, standing: watch::Receiver<Standing>) -> Self {
         Service {
             observer: Observer::new(feed.clone()),
             collector: Collector::new(feed.clone()),
@@ -69,6 +72,7 @@ impl Service {
             relay: Relay::default(),
             operator: OperatorPresence::new(),
             writer,
+            standing,
         }
     }
 
@@ -112,7 +116,28 @@ impl Service {
         }
     }
 
+    /// A controller that is out of touch may have been recovered alone, and what this group accepts then counts for
+    /// nothing. Any agent that reaches both would say so.
+    fn check_not_cut_off(&self) -> Result<()> {
+        let hosts = &self.feed.read().objects.hosts;
+        let hears_a_host = hosts.iter().any(|(name, host)| host.ready && self.relay.has_joined(name));
+        match self.standing.borrow().rows.iter().find(|row| row.pid.is_none()) {
+            Some(away) if !hears_a_host && !hosts.is_empty() => Err(Error::new(
+                ErrorKind::NotJoined,
+                format!(
+                    "neither {} nor any host is in touch, so these controllers may be cut off from a recovery; \
+                     bring one back, or start an agent",
+                    away.name
+                ),
+            )),
+            _ => Ok(()),
+        }
+    }
+
     async fn try_command(&self, command: Command, by: String, dry_run: bool) -> Result<Outcome> {
+        if !dry_run {
+            self.check_not_cut_off()?;
+        }
         let kills =
             !dry_run && matches!(command.inner(), Command::DeletePods { .. } | Command::DeleteCluster { .. });
         if let Command::Forget { host } = &command {
