@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use ebb_check::{Connection, Endpoint, Value};
 
-use crate::support::{eventually, gateways, log_in, log_in_as_proxy};
+use crate::support::{Ebb, eventually, gateways, log_in, log_in_as_proxy, text};
 
 const NOTICES: &[u8] = b"CLIENT MAINT_NOTIFICATIONS ON\r\n";
 const NAME: &[u8] = b"CLIENT SETINFO LIB-NAME redis-py\r\n";
@@ -64,4 +64,37 @@ fn every_map_of_redis_py_names_the_endpoint_and_no_other_clients_does() {
         eventually("the endpoint in the map", || (replica_ports(&mut redis_py) == expected).then_some(()));
         assert_eq!(replica_ports(&mut log_in(address, &url)), []);
     }
+}
+
+#[test]
+fn an_empty_retired_host_runs_nothing_of_redis_py_and_its_redirects_outlast_an_undo() {
+    let ebb = Ebb::up_with("a=2,b=1,c=1");
+    ebb.create("db", "members: 3, coordinators: 3, shards: 6");
+    let url = ebb.endpoint("db");
+    let before = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
+    let pods = ebb.member_pods();
+    let host = text(&pods.iter().find(|pod| pod["zone"] == "a").unwrap()["host"]);
+    ebb.ok(&format!("retire {host}"));
+    ebb.wait("db");
+
+    let is_moved = |reply: Value| matches!(reply, Value::Error(error) if error.starts_with("MOVED "));
+    let redis_py = |address| greeted(log_in(address, &url), &[&[NOTICES, NAME]]);
+    let redirects = |address| is_moved(redis_py(address).call(&["GET", "k"]).unwrap());
+    let retired = eventually("a redirect", || before.iter().copied().find(|&address| redirects(address)));
+    assert_eq!(before.iter().filter(|&&address| redirects(address)).count(), 1);
+    let mut connection = redis_py(retired);
+    connection.send_bytes(b"INCR a\r\nINCR b\r\nGET c\r\nINCR").unwrap();
+    assert!((0..3).all(|_| is_moved(connection.receive().unwrap())));
+
+    ebb.ok(&format!("retire --undo {host}"));
+    eventually("the end of the redirects", || (!redirects(retired)).then_some(()));
+    connection.send_bytes(b" k\r\n").unwrap();
+    assert!(is_moved(connection.receive().unwrap()));
+
+    let mut ordered = redis_py(retired);
+    ordered.send_bytes(b"INCR k\r\nINCR k\r\n").unwrap();
+    assert_eq!([(); 2].map(|()| ordered.receive().unwrap()), [1, 2].map(Value::Integer));
+    ebb.ok(&format!("retire {host}"));
+    sleep(Duration::from_secs(1));
+    assert!(!redirects(retired), "a pipeline from this address counts on its order");
 }

@@ -280,7 +280,7 @@ impl EventLoop {
                 }
                 self.redial_stray_links(id);
             }
-            Event::Endpoint(address) => service.map.set_endpoint(address),
+            Event::Members(members) => service.map.set_members(&members),
             Event::Keys(member, keys) => service.note_keys(member, keys),
             Event::Counted => {
                 service

@@ -25,6 +25,8 @@ pub struct Library {
     /// No library is. They hold a map, and a `MOVED` makes them load another while they work: redis-py then sends one
     /// pipeline's writes of a key to two nodes, and ioredis and node-redis close connections that are in use.
     pub is_redirected: bool,
+    /// The one exception: see `departure.rs`.
+    pub leaves_retired_hosts: bool,
 }
 
 const PATIENT: Library = Library {
@@ -35,6 +37,7 @@ const PATIENT: Library = Library {
     is_pooled: false,
     is_read_ahead: false,
     is_redirected: false,
+    leaves_retired_hosts: false,
 };
 const UNKNOWN: Library =
     Library { patience: Patience::of(PATIENCE), times_out: true, is_read_ahead: true, ..PATIENT };
@@ -48,7 +51,7 @@ const KNOWN: [(&str, Library); 6] = [
     ("ioredis", PATIENT),
     ("node-redis", Library { is_read_ahead: true, ..PATIENT }),
     ("redis-rs", PATIENT),
-    ("redis-py", Library { sends_in_parts: true, ..POOLED }),
+    ("redis-py", Library { sends_in_parts: true, leaves_retired_hosts: true, ..POOLED }),
     // It has one deadline for all of a pipeline's replies.
     (
         "go-redis",
@@ -80,6 +83,10 @@ impl Library {
         let known = KNOWN.iter().find(|(known, _)| name.starts_with(known.as_bytes()));
         let library = known.map_or(UNKNOWN, |(_, library)| *library);
         let is_blocking_redis_py = library.sends_in_parts && greeting.is_pipelined();
-        Self { is_gathered: library.is_gathered && !is_blocking_redis_py, ..library }
+        Self {
+            is_gathered: library.is_gathered && !is_blocking_redis_py,
+            leaves_retired_hosts: library.leaves_retired_hosts && !session.is_proxied(),
+            ..library
+        }
     }
 }

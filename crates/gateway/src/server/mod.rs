@@ -9,6 +9,7 @@ mod admission;
 mod budget;
 mod client;
 mod contacts;
+mod departure;
 mod event_loop;
 mod feed;
 mod gathering;
@@ -71,6 +72,9 @@ pub struct Members {
     /// The address that clients are given, which outlasts the hosts.
     #[serde(default)]
     pub endpoint: Option<SocketAddr>,
+    /// The gateway's own host is retired, so it will be switched off once it has no members.
+    #[serde(default)]
+    pub is_host_retired: bool,
 }
 
 /// Where one cluster's clients come in.
@@ -113,7 +117,7 @@ enum Event {
     Close,
     Client(TcpStream, SocketAddr, OwnedSemaphorePermit),
     News(News),
-    Endpoint(Option<SocketAddr>),
+    Members(Members),
     Dialled(MemberId, Option<Connection>),
     Redialled(MemberId, Option<Connection>),
     Keys(MemberId, u64),
@@ -150,7 +154,7 @@ impl Gateway {
         let members = watch::Sender::new(members);
         let contacts = Arc::new(Contacts::new(self, access, entrance.address, members.subscribe()));
         contacts.tell(Event::Open(contacts.clone(), entrance));
-        contacts.tell(Event::Endpoint(members.borrow().endpoint));
+        contacts.tell(Event::Members(members.borrow().clone()));
         let tasks = tokio::spawn(feed::run(contacts.clone())).abort_handle();
         Service { contacts, members, tasks, adoptions: Arc::new(Semaphore::new(ADOPTIONS_AT_ONCE)) }
     }
@@ -175,7 +179,7 @@ impl Service {
     }
 
     pub fn set_members(&self, members: Members) {
-        self.contacts.tell(Event::Endpoint(members.endpoint));
+        self.contacts.tell(Event::Members(members.clone()));
         self.members.send_if_modified(|known| std::mem::replace(known, members.clone()) != members);
     }
 

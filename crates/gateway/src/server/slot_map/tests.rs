@@ -132,3 +132,19 @@ fn clients_of_one_host_are_spread_by_the_endpoint_and_then_stay() {
     assert_eq!(picked, [1, 2, 3].map(|host| [gateway(host).main].into()).into());
     assert_eq!(shown(&map_at(3, view([1, 2])), 0), [gateway(3).main].into());
 }
+
+#[test]
+fn only_an_empty_retired_host_sends_its_clients_away_and_never_to_itself_or_a_scanner() {
+    let mut map = map_at(3, view([1, 2]));
+    for (is_host_retired, local) in [(false, None), (true, Some(MemberId(3))), (true, None)] {
+        map.set_members(&Members {
+            is_host_retired,
+            local: local.into_iter().collect(),
+            ..Members::default()
+        });
+        assert_eq!(map.must_leave(0), is_host_retired && local.is_none());
+    }
+    assert_eq!(Some(map.redirect_for(0)), gateway(1).quiet());
+    let back = map_at(1, view([1, 1]));
+    assert_eq!(Some(back.redirect_for(0)), gateway(2).quiet());
+}
