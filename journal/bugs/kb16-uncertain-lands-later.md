@@ -17,7 +17,12 @@ that has run on its slot had arrived. Otherwise it is refused, and a gateway tha
 hot key, so a refusal also makes writes that arrive later wait for the next copy, for a second at most.
 
 **What still needs a running clock.** Only the order against later writes to *other* slots, which the lifetime gives. Another shard's primary hears nothing of the
-later write, so only time can tell it that the earlier one is stale.
+later write. `a_clock_that_stood_still_...`, in `crates/member/tests/stopped_clock.rs`, shows it and is expected to fail.
+
+A fix with no clock exists, and isn't built. A late write can be seen to be late only by a request that ran on its own slot after it was given up. With none, it may as well have
+run before the later write. So it is enough that *reads* raise a slot's fence too. But reads would then have to wait behind a refused write's claim, or they would starve it. Every write to a key that is
+read often would take two round trips, and hold up that key's reads for one of them, or for a second if its gateway died. That is a lasting cost in plain use, for a fault that is outside the
+model: a member's clock that stops.
 
 **Cost.** One more round trip for the first write on a new link or one that was idle for over 30 s, for the first write in an epoch, and for a write that races with another
 gateway's on its slot. The last also waits for one more commit. A gateway that dies just then holds that slot's writes up for a second. Messages are about 30 bytes longer.

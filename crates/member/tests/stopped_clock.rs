@@ -1,0 +1,166 @@
+//! A write that its gateway has given up reaches the primary late, after a later write to another slot.
+
+use bytes::Bytes;
+use ebb_gateway::wire::{Answer, CopyId, Forward, Verdict};
+use ebb_member::core::{Command, Core, Identity, Outputs};
+use ebb_protocol::control::{Order, Report, ShardNews};
+use ebb_protocol::map::{ActiveEpoch, Epoch, Forced, MapUpdate, Proposal, Replica, ShardRecord};
+use ebb_protocol::operation::{Keys, Lifetime, Operation, Serials, Session, Stamp, Turn};
+use ebb_protocol::sharding::Sharding;
+use ebb_protocol::store::Damage;
+use ebb_protocol::{BootId, DiskId, MemberId, Time};
+use ebb_replication::Output;
+use ebb_storage::{MemoryDisk, MemoryStore};
+
+const BOOT: BootId = BootId(1);
+const EXPIRES: Time = Time::from_secs(4);
+
+/// On the one key of its slot. The reply is the value before.
+struct Op {
+    slot: u16,
+    writes: Option<&'static str>,
+}
+
+impl Operation for Op {
+    type Reply = Bytes;
+
+    fn slot(&self) -> u16 {
+        self.slot
+    }
+
+    fn may_write(&self) -> bool {
+        self.writes.is_some()
+    }
+
+    fn run(&self, keys: &mut dyn Keys) -> Result<Bytes, Damage> {
+        let key = Bytes::from(self.slot.to_string());
+        let before = keys.get(&key)?.unwrap_or_default();
+        self.writes.into_iter().for_each(|value| keys.set(key.clone(), Some(value.into())));
+        Ok(before)
+    }
+}
+
+impl Command for Op {
+    fn bytes(&self) -> usize {
+        1
+    }
+
+    fn may_add_data(&self) -> bool {
+        true
+    }
+
+    fn encode(&self, reply: Bytes) -> Bytes {
+        reply
+    }
+}
+
+/// Three members with one shard, which the first leads.
+struct Cluster {
+    members: [Core<MemoryStore, Op>; 3],
+    record: ShardRecord,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let members = [0, 1, 2].map(|id| {
+            let (member, address) = (MemberId(id), ([127, 0, 0, 1], 1).into());
+            let store = MemoryStore::open(MemoryDisk::empty(DiskId(1)), None, BOOT);
+            Core::new(Identity { member, boot: BOOT, address, config: Default::default() }, store)
+        });
+        let replica = |id| Replica { member: MemberId(id), boot: BOOT, disk: DiskId(1), full: true };
+        let epoch = Epoch { number: 1, primary: MemberId(0), replicas: (0..3).map(replica).collect() };
+        let record =
+            ShardRecord { proposed: Some(Proposal { epoch, forced: Forced::No }), ..Default::default() };
+        let mut cluster = Self { members, record };
+        cluster.publish();
+        cluster.run();
+        cluster
+    }
+
+    fn publish(&mut self) {
+        let map = MapUpdate {
+            sharding: Sharding::even(1),
+            shards: vec![self.record.clone()],
+            ..Default::default()
+        };
+        self.members.iter_mut().for_each(|member| member.obey(Order::Map(map.clone())));
+    }
+
+    fn run(&mut self) -> Option<Answer> {
+        let mut outputs = Outputs::default();
+        for from in (0..3).cycle().take(60) {
+            self.members[from].store_mut().sync_all();
+            self.members[from].flush(&mut outputs);
+            for output in std::mem::take(&mut outputs.others) {
+                match output {
+                    Output::Send(to, message) => {
+                        self.members[to.0 as usize].receive(MemberId(from as u32), BOOT, message)
+                    }
+                    Output::Report(Report::Shard {
+                        news: ShardNews::Prepared { activation, .. }, ..
+                    }) => {
+                        let epoch = self.record.proposed.take().unwrap().epoch;
+                        self.record.active = Some(ActiveEpoch { epoch, activation });
+                        self.publish();
+                    }
+                    _ => {}
+                }
+            }
+        }
+        outputs.answers.pop().map(|(_, answer)| answer)
+    }
+
+    fn ask(&mut self, gateway: u64, op: Op, turn: Option<Turn>) -> Answer {
+        let stamp = Stamp { slot: op.slot, session: Session { generation: 1, id: gateway }, after: 0, turn };
+        self.members[0].take(
+            0,
+            Forward { id: CopyId { request: 0, copy: 0 }, stamp, operation: Some(op) },
+            false,
+        );
+        self.run().expect("it is answered")
+    }
+
+    /// The turn of a gateway's first write, after it has read the slot.
+    fn read(&mut self, gateway: u64, slot: u16) -> (Verdict, Turn) {
+        let Answer { verdict, clock, serials, .. } = self.ask(gateway, Op { slot, writes: None }, None);
+        let (lifetime, serials) =
+            (Lifetime { sent: clock, expires: clock + EXPIRES }, Serials { arrived: 0, ..serials });
+        (verdict, Turn { number: 1, lifetime, serials, ..Turn::default() })
+    }
+
+    /// An epoch's first write is refused once.
+    fn write(&mut self, gateway: u64, slot: u16) {
+        let is_done = |_| {
+            let (_, turn) = self.read(gateway, slot);
+            matches!(
+                self.ask(gateway, Op { slot, writes: Some("later") }, Some(turn)).verdict,
+                Verdict::Done(_)
+            )
+        };
+        assert!((0..2).any(is_done));
+    }
+}
+
+/// The members' clocks show `clock` by the time that the write has been given up.
+fn deliver_a_given_up_write(clock: Time) {
+    let mut cluster = Cluster::new();
+    cluster.write(9, 9);
+    let (_, held) = cluster.read(1, 1);
+    cluster.members.iter_mut().for_each(|member| member.set_time(clock));
+    cluster.write(2, 2);
+    let (before, _) = cluster.read(2, 1);
+    cluster.ask(1, Op { slot: 1, writes: Some("given up") }, Some(held));
+    assert_eq!(cluster.read(2, 1).0, before, "it took effect after the later write");
+}
+
+#[test]
+fn a_running_clock_keeps_the_order_across_slots() {
+    deliver_a_given_up_write(EXPIRES);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "it took effect after the later write")]
+fn a_clock_that_stood_still_lets_it_land_after_a_later_write() {
+    deliver_a_given_up_write(Time::ZERO);
+}
