@@ -266,7 +266,10 @@ fn discard(agent: &Agent, volume: &Volume, recoveries: u32, name_is_free: bool) 
     }
     sync(&dir.volumes())?;
     trash.empty_soon();
-    files::remove_dir(&ports.memory.marks(&dir.0, volume.cluster_id, volume.member)?)?;
+    // A removed member's marks stay, to expose a backup of its folder.
+    if volume.cluster_destroyed {
+        files::remove_dir(&ports.memory.marks(&dir.0, volume.cluster_id, volume.member)?)?;
+    }
 
     let pod = dir.pod(&volume.metadata.name);
     if let Ok(launch) = files::read_json::<MemberLaunch>(&pod.launch()) {
