@@ -17,8 +17,12 @@ coordinators with two old logs would still pass.
 **Cost.** After a restart of everything, no shard serves until the last member has registered, or for about a second more if one stays away. Raft logs have one more kind of
 step. No run of 4,000 simulator seeds raised a false alarm.
 
-**What is left.** This detects, and proves nothing when it finds nothing. Writes can still be lost if every member that took part in the lost epochs is late too, or if
-the only lost commit is an epoch's activation. With three coordinators or five, it also takes two old disks, a reboot, and the other logs lagging or late.
-`with_its_stand_ins_away_...` shows it, and is expected to fail.
+**A second check.** The first needs a member that took part in the lost epochs. So each member also notes on its volume the highest version of the map that it was sent. At its first registration
+with a leader, a version above the one that this leader began with proves that commits were lost. The present version wouldn't do, since the registrations themselves raise it. The note is written at most four times a
+second, and never synced.
 
-**Tests.** `a_map_that_came_back_on_old_disks_...` in `crates/director/tests/model/recovery.rs`, and the script of this name.
+**What is left.** These detect, and prove nothing when they find nothing. Writes can still be lost if no member that is up was sent a later map, or the power failed before its note reached the disk, which
+takes up to 30 s. It also takes two old disks, a reboot, and the other logs lagging or late. All that answers is then what a power cut before the lost commits would have left, with those members dead,
+and that must not need a person. `with_its_stand_ins_away_...` shows it, and is expected to fail.
+
+**Tests.** `a_map_that_came_back_on_old_disks_...` in `crates/director/tests/model/recovery.rs`, `a_member_that_took_no_part_...` in `reboots.rs` beside it, and the script of this name.

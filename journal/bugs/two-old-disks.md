@@ -23,8 +23,10 @@ Two current disks beside a dead third are, bit for bit, what two old ones look l
 second in 02cd9fd. Nothing changes when one replica has stayed up or has its mark, as after the deletion of every pod, or when the third returns with an empty disk.
 The map has one more field, and Raft logs one more kind of change.
 
-**What is left.** Two old disks on rebooted hosts beside a third that has lost its disk: all three copies of the later writes are then gone, and the shard goes on from
-the old ones with no warning. It looks just like a power cut that cost one disk. `two_old_disks_beside_an_empty_one` is expected to fail.
+**What is left.** [Two old disks beside an empty one](two-old-disks-beside-an-empty-one.md).
+
+**Would marks that survive a reboot end the wait?** Not safely. One that isn't synced before each acknowledgement trails it, and so can't show that a disk is current. One that is needs a second
+disk in each host and a second sync in each write, and a snapshot of the whole machine takes it back along with the volume.
 
 **Tests.** `crates/director/tests/model/reboots.rs`, `after_a_reboot_two_replicas_...` in `crates/cli/tests/old_disks.rs`, the simulator's `TwoOldWitnesses`, and
 `regressions/loss/two_old_disks_after_a_reboot.py`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Two replicas of a shard come back on old disks, on hosts that have rebooted, and the third on an empty disk.
 
 The later writes are gone from all three, so the shard should wait for a person. No read may be stale. With --control the hosts don't reboot.

@@ -64,6 +64,7 @@ async fn run_member(launch: MemberLaunch, listener: std::net::TcpListener, has_m
         config,
         holdings: Vec::new(),
         sidelined: None,
+        map_version: 0,
     };
     loop {
         tokio::select! {

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_protocol::admin::{Change, MemberSpec, Refusal};
+use ebb_protocol::log::Position;
 use ebb_protocol::map::{Activation, CopyOrder, Epoch, Proposal};
 use ebb_protocol::recovery::Decision;
 use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
@@ -71,6 +72,8 @@ pub(crate) enum Step {
     Rested(Duration),
     /// A member's disk shows commits that this log has lost.
     Disown,
+    /// These entries of the shards' logs are committed.
+    Committed(Vec<(ShardId, Position)>),
 }
 
 /// A shard that goes on without witnesses.

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use ebb_protocol::admin::AdminReply;
+use ebb_protocol::log::Position;
 use ebb_protocol::{BootId, MemberId, ShardId};
 
 use crate::RequestId;
-use crate::command::{Command, Step};
+use crate::command::{Command, ShardStep, Step};
 
 /// While this many commands are on their way, further steps gather into one large batch.
 const COMMANDS_IN_FLIGHT: usize = 3;
@@ -24,6 +25,8 @@ pub(crate) struct Proposer {
     gathered: Vec<(Step, Sequel)>,
     /// Byte counts, which ride along with other steps.
     copied: BTreeMap<MemberId, Step>,
+    /// What members know to be committed. It is recorded from time to time, and ahead of a shard's next proposal.
+    commits: BTreeMap<ShardId, Position>,
     in_flight: BTreeMap<u64, Vec<Sequel>>,
 }
 
@@ -33,11 +36,17 @@ impl Proposer {
             next_id: seed >> 1 | 1,
             gathered: Vec::new(),
             copied: BTreeMap::new(),
+            commits: BTreeMap::new(),
             in_flight: BTreeMap::new(),
         }
     }
 
     pub fn push(&mut self, step: Step) {
+        if let Step::Shard(shard, ShardStep::Propose(_)) = step
+            && let Some(commit) = self.commits.remove_entry(&shard)
+        {
+            self.push(Step::Committed(vec![commit]));
+        }
         let sequel = match &step {
             Step::Shard(shard, _) => Sequel::Steer(*shard),
             Step::Plan { .. } => Sequel::Planned,
@@ -53,6 +62,18 @@ impl Proposer {
 
     pub fn note_copied(&mut self, member: MemberId, boot: BootId, bytes: u64) {
         self.copied.insert(member, Step::Copied { member, boot, bytes });
+    }
+
+    pub fn note_commit(&mut self, shard: ShardId, committed: Position) {
+        let known = self.commits.entry(shard).or_default();
+        *known = committed.max(*known);
+    }
+
+    pub fn record_commits(&mut self) {
+        if !self.commits.is_empty() {
+            let commits = std::mem::take(&mut self.commits).into_iter().collect();
+            self.push(Step::Committed(commits));
+        }
     }
 
     pub fn has_room(&self) -> bool {

@@ -197,6 +197,8 @@ impl Publisher {
         for &shard in shards {
             let record = &view.map.shard(shard).record;
             update.shards.push(record.clone());
+            let committed = record.proposed.as_ref().and_then(|_| view.map.committed(shard));
+            update.commits.extend(committed.map(|committed| (shard, committed)));
             if record.is_settled() && !mentioned(record).any(|other| other == member) {
                 released.push((member, shard));
             }

@@ -2,6 +2,7 @@
 
 use ebb_protocol::admin::Refusal;
 use ebb_protocol::control::Obstacle;
+use ebb_protocol::log::Position;
 use ebb_protocol::map::Replica;
 use ebb_protocol::recovery::{Impasse, Impasses};
 use ebb_protocol::{EpochNumber, MemberId};
@@ -45,16 +46,26 @@ impl Situation<'_> {
         matches!(self.known.attempt.obstacle, Some(Obstacle::NoWitness { .. }))
             && active.epoch.replicas.iter().all(|replica| self.roster.is_up(replica.member))
             && active.epoch.replicas.iter().filter(|replica| is_witness(replica)).count() == 1
+            && !self.has_only_old_witnesses()
+    }
+
+    /// Where its log ended when it registered, if it is up and still has the disk with which it joined the active epoch.
+    fn witnessed(&self, replica: &Replica) -> Option<Position> {
+        let start = self.record.active.as_ref()?.activation.start;
+        self.roster.session(replica.member).filter(|session| session.start.disk == replica.disk)?;
+        self.known.holders.get(&replica.member).map(|holder| holder.last).filter(|last| *last >= start)
+    }
+
+    /// Whether the replicas that are up all lack an entry that is known to be committed.
+    fn has_only_old_witnesses(&self) -> bool {
+        let best = self.replicas().iter().filter_map(|replica| self.witnessed(replica)).max();
+        best.zip(self.map.committed(self.record.id)).is_some_and(|(best, committed)| best < committed)
+            && !self.replicas().iter().any(|replica| self.roster.has_stayed(replica))
     }
 
     /// The one replica that is away, if the other two are witnesses that only a reboot has left in doubt.
     fn awaited_third(&self) -> Option<MemberId> {
-        let start = self.record.active.as_ref()?.activation.start;
-        let is_witness = |replica: &&Replica| {
-            self.roster.session(replica.member).is_some_and(|session| session.start.disk == replica.disk)
-                && self.known.holders.get(&replica.member).is_some_and(|holder| holder.last >= start)
-        };
-        let mut others = self.replicas().iter().filter(|it| !is_witness(it)).map(|it| it.member);
+        let mut others = self.replicas().iter().filter(|it| self.witnessed(it).is_none()).map(|it| it.member);
         others.next().filter(|third| others.next().is_none() && !self.roster.is_up(*third))
     }
 
@@ -89,6 +100,10 @@ impl Situation<'_> {
         let lacks = match (self.best_primary(), &self.known.attempt.obstacle) {
             (None, _) => "no full copy is on a member that is up",
             (_, Some(Obstacle::NoWitness { silent })) if self.record.proposed.is_some() => {
+                if self.has_only_old_witnesses() {
+                    let lacks = "the copies that are up are on old disks, and lack acknowledged writes";
+                    return Some(format!("{lacks}; {}", needs(silent)));
+                }
                 if self.has_sole_witness() {
                     return Some(
                         "one copy is left, and since its host rebooted nothing shows that its disk is current; \

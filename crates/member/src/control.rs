@@ -7,7 +7,8 @@ use std::time::Duration;
 use ebb_coordinator::LinkEvent;
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, Order, Report};
 use ebb_protocol::store::Store;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
+use tokio::task::{spawn_blocking, spawn_local};
 use tokio::time::{Instant, sleep};
 use tracing::{info, trace};
 
@@ -15,6 +16,7 @@ use crate::allocator::Allocator;
 use crate::core::Measured;
 use crate::load::LoadMeter;
 use crate::member::Member;
+use crate::note::{self, Note};
 use crate::turns::TURN;
 
 /// A heartbeat waits this much longer for the leader's pulse, so that the two fall into step. The runtime wakes up to
@@ -25,6 +27,8 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
     let mut allocator = Allocator::new(member.launch.config.cache_size);
     let mut load = LoadMeter::new();
     let mut heartbeat_due = pin!(sleep(Duration::ZERO));
+    let (map_version, to_keep) = watch::channel(member.node.borrow().map_version());
+    spawn_local(keep(note::map_version(&member.launch), to_keep));
     loop {
         member.control.note_shards(|| !member.node.borrow().store().shards().is_empty());
         let event = tokio::select! {
@@ -58,8 +62,26 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
                 info!(lineage, "the coordinators were restarted by force, so earlier epochs are over");
                 member.feed().enter_lineage(lineage);
             }
-            Some(LinkEvent::Order(order)) => obey(&member, order),
+            Some(LinkEvent::Order(order)) => {
+                obey(&member, order);
+                let latest = member.node.borrow().map_version();
+                map_version.send_if_modified(|kept| std::mem::replace(kept, latest) != latest);
+            }
         }
+    }
+}
+
+/// Writes on another thread, since the volume may hang.
+async fn keep(mut note: Note<u64>, mut values: watch::Receiver<u64>) -> Option<()> {
+    loop {
+        values.changed().await.ok()?;
+        let value = *values.borrow_and_update();
+        let write = move || {
+            note.write(&value);
+            note
+        };
+        note = spawn_blocking(write).await.ok()?;
+        sleep(HEARTBEAT_INTERVAL).await;
     }
 }
 

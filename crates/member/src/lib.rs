@@ -15,6 +15,7 @@ mod load;
 mod map_feed;
 mod member;
 mod metrics;
+mod note;
 mod peers;
 mod port;
 pub mod space;

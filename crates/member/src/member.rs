@@ -24,6 +24,7 @@ use crate::core::{Identity, Outputs};
 use crate::gateways::Gateways;
 use crate::map_feed::MapFeed;
 use crate::metrics::DiskMeter;
+use crate::note;
 use crate::peers::Peers;
 use crate::space::Space;
 use crate::turns::TURN;
@@ -55,11 +56,13 @@ impl Member {
     ) -> Self {
         let identity =
             Identity { member: launch.member, boot, address: launch.address, config: launch.config };
+        let mut core = Core::new(identity, store);
+        core.recall(note::commits(&launch).read(), note::map_version(&launch).read());
         Self {
             endpoint: Endpoint::for_member(&launch, boot),
             control,
             map_feed: MapFeed::default(),
-            node: RefCell::new(Core::new(identity, store)),
+            node: RefCell::new(core),
             gateways: Gateways::default(),
             peers: Peers::default(),
             copies: Copies::default(),
@@ -84,7 +87,7 @@ impl Member {
     }
 
     pub async fn pump(self: Rc<Self>, batching: Arc<Batching>) -> Infallible {
-        let mut outputs = Outputs::default();
+        let (mut outputs, mut commits) = (Outputs::default(), note::commits(&self.launch));
         let (mut timer, mut due) = (pin!(sleep(Time::ZERO)), Some(Time::ZERO));
         loop {
             tokio::select! {
@@ -98,6 +101,7 @@ impl Member {
                 let mut node = self.node.borrow_mut();
                 node.set_time(now);
                 node.flush_while(&mut outputs, has_time);
+                node.commits().take_if_risen().into_iter().for_each(|known| commits.write(known));
                 self.map_feed.follow(node.routing());
                 if std::mem::replace(&mut due, node.flush_due()) != due
                     && let Some(due) = due

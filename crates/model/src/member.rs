@@ -37,9 +37,11 @@ pub(crate) enum Input {
 
 pub struct Member {
     pub spec: MemberSpec,
-    /// These two are as its last process left them.
+    /// These four are as its last process left them.
     pub disk: MemoryDisk,
     pub mark: Option<Mark>,
+    pub commits: BTreeMap<ShardId, Position>,
+    pub map_version: u64,
     pub disk_free_bytes: u64,
     pub process: Option<Process>,
     pub frozen: bool,
@@ -136,6 +138,8 @@ impl<H: Hardware> World<H> {
             let member = Member {
                 disk: MemoryDisk::empty(DiskId(self.random.random())),
                 mark: None,
+                commits: BTreeMap::new(),
+                map_version: 0,
                 disk_free_bytes: spec.capacity_bytes,
                 process: None,
                 frozen: false,
@@ -164,9 +168,11 @@ impl<H: Hardware> World<H> {
         }
         let address = self.hardware.address(id, boot);
         let store = MemoryStore::open(member.disk.clone(), member.mark.clone(), boot);
+        let mut core = Core::new(Identity { member: id, boot, address, config: Default::default() }, store);
+        core.recall(member.commits.clone(), member.map_version);
         self.member(id).process = Some(Process {
             boot,
-            core: Core::new(Identity { member: id, boot, address, config: Default::default() }, store),
+            core,
             session: None,
             heartbeat_at: Time::ZERO,
             told: Told::default(),
@@ -187,7 +193,9 @@ impl<H: Hardware> World<H> {
         self.end_streams_into(id);
         let member = self.member(id);
         member.frozen = false;
-        if let Some(process) = member.process.take() {
+        if let Some(mut process) = member.process.take() {
+            member.commits = process.core.commits().all().clone();
+            member.map_version = process.core.map_version();
             let (disk, mark) = process.core.store().clone().crash(0);
             (member.disk, member.mark) = (disk, Some(mark));
         }

@@ -69,6 +69,8 @@ pub struct Registration {
     pub sharding: Sharding,
     /// The latest [`Order::Sidelined`], from any leader.
     pub sidelined: Option<Sidelined>,
+    /// The highest [`MapUpdate::version`] that it remembers, from any leader.
+    pub map_version: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +85,8 @@ pub struct Holding {
 pub struct Heartbeat {
     /// Replicas whose size changed noticeably since the session last heard of them.
     pub sizes: Vec<ReplicaSize>,
+    /// Entries that it knows to be committed, and that the session hasn't heard of.
+    pub commits: Vec<(ShardId, Position)>,
     /// The volume's file system.
     pub disk: DiskSpace,
     /// Bytes received in shard copies since this boot.

@@ -156,6 +156,8 @@ pub struct MapUpdate {
     /// Records that name this member or list it as former, and those it may still hold data for
     /// (registered holdings, or named earlier in the session), until one is sent settled.
     pub shards: Vec<ShardRecord>,
+    /// For those of them that have a proposal, the latest entry that the coordinators know to be committed.
+    pub commits: Vec<(ShardId, Position)>,
 }
 
 /// Where a gateway listens for one cluster. Its two ports differ only in how they answer a scan.

@@ -16,7 +16,6 @@ use ebb_protocol::{BootId, MemberId, ShardId, Time};
 
 use crate::local::{Local, Term};
 use crate::message::{Answer, Ask, Testimony, Witness};
-use crate::routing::Routing;
 use crate::timing;
 
 const REBUILDS_AT_ONCE: usize = 8;
@@ -134,7 +133,7 @@ impl Candidate {
         if self.proposal.forced != Forced::No && self.silent().any(may_hold_more) {
             return false;
         }
-        let Some(required) = self.required_position(&local.routing) else { return false };
+        let Some(required) = self.required_position(local) else { return false };
         if let Some((source, after, fragment)) = self.better_log(local) {
             self.fetch(local, source, after, fragment);
             return false;
@@ -178,7 +177,7 @@ impl Candidate {
         }
         if local.since(self.asked) > timing::RESEND {
             self.seal_the_silent(local);
-            if self.required_position(&local.routing).is_none() {
+            if self.required_position(local).is_none() {
                 self.seal_through_others(local);
             }
         }
@@ -195,7 +194,7 @@ impl Candidate {
             return (self.is_rebuilding && is_recent).then_some(ShardNews::Rebuilding);
         }
         silent.retain(|member| !self.relayed.contains_key(member));
-        Some(match (self.silent_new_replica(), self.required_position(&local.routing)) {
+        Some(match (self.silent_new_replica(), self.required_position(local)) {
             (Some(member), _) => ShardNews::Stalled(member),
             (None, Some(_)) => ShardNews::Stuck(Obstacle::PrimaryUnfit),
             (None, None) => ShardNews::Stuck(Obstacle::NoWitness { silent }),
@@ -203,7 +202,7 @@ impl Candidate {
     }
 
     /// A position that is known to cover every acknowledged write, once there are enough witnesses.
-    fn required_position(&self, routing: &Routing) -> Option<Position> {
+    fn required_position<S, R>(&self, local: &Local<S, R>) -> Option<Position> {
         let old = match (self.proposal.forced, &self.old) {
             (Forced::No, Some(old)) => old,
             (Forced::No, None) => return Some(Position::default()),
@@ -226,7 +225,8 @@ impl Candidate {
         let have_all_answered = old.epoch.replicas.iter().all(|replica| answered(replica).is_some());
         let witnesses: Vec<Witness> = old.epoch.replicas.iter().filter_map(witness).collect();
         let is_awaited = |replica: &Replica| {
-            answered(replica).is_none() && !routing.peer(replica.member).is_some_and(|peer| peer.given_up)
+            answered(replica).is_none()
+                && !local.routing.peer(replica.member).is_some_and(|peer| peer.given_up)
         };
         let awaits_third = old.epoch.replicas.iter().any(is_awaited) && Guard::ThirdWitnessIsAwaited.holds();
         // A disk with no mark may be an old copy, so such a witness needs a second. Both may be, so the third is heard
@@ -237,7 +237,11 @@ impl Candidate {
             || !old.epoch.takes_writes()
             || (have_all_answered && !Guard::SoleWitnessWaits.holds())
             || !Guard::TwoRestartedWitnesses.holds();
-        witnesses.iter().map(|witness| witness.last).max().filter(|_| enough)
+        // Witnesses that all lack a committed entry are old copies, and nothing shows how much more they lack.
+        let heard = self.testimonies.values().map(Testimony::witness).chain(self.relayed.values().copied());
+        let commits = heard.map(|it| it.latest_commit).chain([local.commits.of(self.term.shard)]);
+        let committed = commits.filter(|committed| committed.epoch == old.epoch.number).max();
+        witnesses.iter().map(|witness| witness.last).max().filter(|last| enough && Some(*last) >= committed)
     }
 
     fn decision(&self) -> Option<Decision> {

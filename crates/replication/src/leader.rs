@@ -60,6 +60,7 @@ pub(crate) struct Leader {
     round: u64,
     wants_round: bool,
     wants_commit_shared: bool,
+    committed_at: Time,
 }
 
 impl Leader {
@@ -93,6 +94,7 @@ impl Leader {
             round: 0,
             wants_round: false,
             wants_commit_shared: false,
+            committed_at: local.now,
         };
         leader.append(local, Vec::new(), None, &[]);
         candidate.testimonies.values().for_each(|theirs| leader.note_committed(local, theirs));
@@ -348,6 +350,9 @@ impl Leader {
         if committable > local.committed(self.term.shard) && may_commit {
             local.store.commit(self.term.shard, committable);
             self.overlay.release(committable);
+            // No append is likely to carry it soon, and only a follower that has heard of it can expose an old disk.
+            self.wants_commit_shared |=
+                local.since(std::mem::replace(&mut self.committed_at, local.now)) >= timing::TICK;
         }
         // No later epoch can lack what an active one inherited.
         let inherited = if self.epoch.takes_writes() { 0 } else { self.activation.start.index };

@@ -24,6 +24,7 @@
 
 mod candidate;
 mod catch_up;
+mod commits;
 mod copying;
 mod follower;
 mod leader;
@@ -44,6 +45,7 @@ mod split;
 mod stopwatch;
 mod timing;
 
+pub use commits::Commits;
 pub use copying::CopyRequest;
 pub use local::{CopyStream, Output, Ticket};
 pub use message::Message;

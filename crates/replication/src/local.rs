@@ -14,6 +14,7 @@ use ebb_protocol::waits::Waits;
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 
 use crate::candidate::Rebuilds;
+use crate::commits::Commits;
 use crate::copying::CopyRequest;
 use crate::message::{Answer, Ask, BATCH_BYTES, Body, Message, Testimony};
 use crate::progress::WINDOW;
@@ -64,6 +65,7 @@ pub(crate) struct Local<S, Reply> {
     pub now: Time,
     pub store: S,
     pub routing: Routing,
+    pub commits: Commits,
     pub outputs: Vec<Output<Reply>>,
     pub copies_started: u64,
     pub is_sidelined: bool,
@@ -87,6 +89,7 @@ impl<S: Store, Reply> Local<S, Reply> {
             now,
             store,
             routing,
+            commits: Commits::default(),
             outputs: Vec::new(),
             copies_started: 0,
             is_sidelined: false,
@@ -158,6 +161,7 @@ impl<S: Store, Reply> Local<S, Reply> {
             log,
             fragments: self.store.fragments().logs(shard),
             committed: self.committed(shard),
+            latest_commit: self.commits.of(shard),
             full: self.is_sound(shard),
             unbroken: old_boot.is_some_and(|boot| self.store.is_unbroken_since(boot)),
         }

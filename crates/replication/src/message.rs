@@ -156,6 +156,8 @@ pub(crate) struct Testimony {
     pub log: LogShape,
     pub fragments: Vec<LogShape>,
     pub committed: u64,
+    /// Its log may have lost this entry, or never had it.
+    pub latest_commit: Position,
     pub full: bool,
     /// The disk is known to hold all that the boot in question synced.
     pub unbroken: bool,
@@ -166,12 +168,14 @@ pub(crate) struct Testimony {
 pub(crate) struct Witness {
     pub disk: DiskId,
     pub last: Position,
+    pub latest_commit: Position,
     pub unbroken: bool,
 }
 
 impl Testimony {
     pub fn witness(&self) -> Witness {
-        Witness { disk: self.disk, last: self.log.last(), unbroken: self.unbroken }
+        let Self { disk, latest_commit, unbroken, .. } = *self;
+        Witness { disk, last: self.log.last(), latest_commit, unbroken }
     }
 
     /// The log's end, less entries that only opened epochs after the active one. They hold no write, so a primary that

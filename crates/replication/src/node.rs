@@ -12,6 +12,7 @@ use ebb_protocol::store::Store;
 use ebb_protocol::waits::{Sidelined, Waits};
 use ebb_protocol::{BootId, EpochNumber, Lineage, MemberId, ShardId, Time};
 
+use crate::commits::Commits;
 use crate::copying::CopyRequest;
 use crate::local::{Local, Output, Term, Ticket};
 use crate::message::{Body, Message};
@@ -113,6 +114,10 @@ impl<S: Store, O: Operation> Node<S, O> {
 
     pub fn routing(&self) -> &Routing {
         &self.local.routing
+    }
+
+    pub fn commits(&mut self) -> &mut Commits {
+        &mut self.local.commits
     }
 
     pub fn is_serving(&self, shard: ShardId) -> bool {
@@ -266,7 +271,9 @@ impl<S: Store, O: Operation> Node<S, O> {
                 self.shards.touch(id).forget_record(local);
             }
         }
+        update.commits.into_iter().for_each(|(shard, committed)| local.commits.note(shard, committed));
         for record in update.shards {
+            record.active.iter().for_each(|it| local.commits.forget_before(record.id, it.epoch.number));
             self.shards.touch(record.id).learn(local, record);
         }
         for shard in if update.complete { local.store.partial_copies() } else { Vec::new() } {
@@ -358,6 +365,8 @@ impl<S: Store, O: Operation> Node<S, O> {
                 let shard = self.shards.all.get_mut(&id).expect("touched shards exist");
                 shard.is_touched = false;
                 shard.flush(&mut self.local);
+                let state = self.local.store.state(id);
+                self.local.commits.note(id, state.log.position_at(state.committed).unwrap_or_default());
                 if shard.is_idle() && !shard.watches_routing() {
                     self.shards.active.remove(&id);
                 } else {

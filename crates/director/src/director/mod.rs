@@ -54,14 +54,21 @@ const WAITING_SHARDS_PER_SWEEP: usize = 1024;
 const OWN_PAUSE: Duration = Duration::from_millis(300);
 /// The time that members have rested is committed this often, so that the next leader counts on from there.
 const COUNT_RESTS_EVERY: Duration = Duration::from_secs(2);
+/// After a power cut, only a disk that is older than this is sure to be exposed.
+const RECORD_COMMITS_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Director {
     facts: Facts,
     next_sweep: Time,
     sweeps: u16,
     rests_counted_at: Time,
+    commits_recorded_at: Time,
     /// Of the leader, at the last sweep.
     is_only_slow_voter: bool,
+    /// The map's version when this leader began, unless it had no shards to lose track of.
+    inherited_version: Option<u64>,
+    /// Those that have had a session with this leader.
+    met: BTreeSet<MemberId>,
     sessions: BTreeMap<SessionId, MemberId>,
     contenders: BTreeMap<MemberId, Contender>,
     /// To be steered at the next poll.
@@ -84,7 +91,10 @@ impl Director {
             next_sweep: now,
             sweeps: 0,
             rests_counted_at: now,
+            commits_recorded_at: now,
             is_only_slow_voter: false,
+            inherited_version: (!map.shards.is_empty()).then(|| map.version()),
+            met: BTreeSet::new(),
             sessions: BTreeMap::new(),
             contenders: BTreeMap::new(),
             dirty: BTreeSet::new(),
@@ -202,6 +212,10 @@ impl Director {
         if self.proposer.has_room() {
             self.give_up_on_absent_members(map);
             self.count_rests_down(map);
+            if self.facts.now >= self.commits_recorded_at + RECORD_COMMITS_EVERY {
+                self.commits_recorded_at = self.facts.now;
+                self.proposer.record_commits();
+            }
         }
         let review = self.copies.review(self.facts.view(map), &mut self.actions);
         if review.barred_have_changed {

@@ -78,7 +78,8 @@ impl Director {
         member: MemberId,
         registration: Registration,
     ) {
-        if let Some(holding) = registration.holdings.iter().find(|it| map.has_lost_track_of(member, it)) {
+        let holding = registration.holdings.iter().find(|it| map.has_lost_track_of(member, it));
+        if holding.is_some() || self.has_heard_of_lost_commits(map, &registration) {
             tracing::error!(%member, ?holding, "the coordinators' logs are old copies, so every shard waits");
             self.proposer.push(Step::Disown);
             self.facts.roster.note_registration(self.facts.now, true);
@@ -112,6 +113,15 @@ impl Director {
         }
     }
 
+    /// Whether an earlier leader sent it a map that this one never had. What is committed since says nothing of that,
+    /// though it raises the version. A leap past the version shows that the loss is known.
+    fn has_heard_of_lost_commits(&self, map: &ClusterMap, registration: &Registration) -> bool {
+        self.inherited_version
+            .is_some_and(|inherited| registration.map_version > inherited.max(map.epoch_floor))
+            && !self.met.contains(&registration.member)
+            && !map.has_unrecovered_shards()
+    }
+
     fn refuse(&mut self, session: SessionId, reason: String) {
         self.sessions.remove(&session);
         self.actions.push(Action::Close { session, reason });
@@ -137,8 +147,9 @@ impl Director {
     }
 
     fn open_session(&mut self, map: &ClusterMap, id: SessionId, registration: Registration) {
-        let Registration { member, boot, disk, address, config, holdings, sharding, sidelined } =
+        let Registration { member, boot, disk, address, config, holdings, sharding, sidelined, .. } =
             registration;
+        self.met.insert(member);
         let (start, committed) = (Start { boot, disk, address }, &map.members[&member]);
         let restarted = committed.start.is_none_or(|committed| committed.boot != boot);
         let session =
@@ -250,6 +261,9 @@ impl Director {
         );
         if copied > 0 {
             self.proposer.note_copied(member, session.start.boot, heartbeat.copied_bytes);
+        }
+        for &(shard, committed) in heartbeat.commits.iter().filter(|it| map.is_later_commit(it.0, it.1)) {
+            self.proposer.note_commit(shard, committed);
         }
         for size in heartbeat.sizes.iter().filter(|size| map.sharding().depth(size.shard) == Some(size.depth))
         {

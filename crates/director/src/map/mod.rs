@@ -11,6 +11,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_protocol::admin::{MemberSpec, Policy, Refusal, Standing};
+use ebb_protocol::log::Position;
 use ebb_protocol::map::{Forced, ShardRecord};
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -51,6 +52,8 @@ pub struct ClusterMap {
     proved: BTreeSet<MemberId>,
     /// Those that have had no epoch of three replicas since `ebb recover` decided on them.
     pub(crate) recovering: BTreeSet<ShardId>,
+    /// An entry of each shard's log that was committed a few seconds ago. It exposes old disks when no mark is left.
+    commits: BTreeMap<ShardId, Position>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -93,9 +96,9 @@ impl Shard {
 }
 
 impl ClusterMap {
-    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last seven fields, or some of them.
+    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last eight fields, or some of them.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let map: Self = postcard::from_bytes(&[bytes, &[0; 7]].concat())?;
+        let map: Self = postcard::from_bytes(&[bytes, &[0; 8]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), ..map })
     }
 
@@ -220,6 +223,7 @@ impl ClusterMap {
                 self.recover(newest_epoch, shards, outcome)
             }
             Step::Rested(time) => self.count_rests_down(time, outcome),
+            Step::Committed(commits) => self.note_commits(commits),
             Step::Disown => self.disown_shards(outcome),
             Step::Reinstate(members) => members.into_iter().for_each(|spec| self.reinstate(spec, outcome)),
         }
@@ -294,7 +298,7 @@ mod tests {
         let unused_leads = [(([127, 0, 0, 1], 7001).into(), [ShardId(3)].into())].into();
         let with_leads = postcard::to_stdvec(&ClusterMap { unused_leads, ..map.clone() }).unwrap();
         let own = postcard::to_stdvec(&map).unwrap();
-        for bytes in (0..=7).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
+        for bytes in (0..=8).map(|missing| &own[..own.len() - missing]).chain([&with_leads[..]]) {
             assert_eq!(ClusterMap::decode(bytes), Ok(map.clone()));
         }
     }

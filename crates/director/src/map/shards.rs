@@ -1,6 +1,7 @@
 //! Changes to one shard's record.
 
 use ebb_protocol::admin::{Refusal, Standing};
+use ebb_protocol::log::Position;
 use ebb_protocol::map::{Activation, ActiveEpoch, CopyOrder, Epoch, Proposal, ShardRecord};
 use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId};
 
@@ -30,6 +31,27 @@ impl ClusterMap {
             record.former.clear();
         }
         Ok(())
+    }
+
+    /// The latest entry of the active epoch that is known to be committed, other than its first.
+    pub(crate) fn committed(&self, id: ShardId) -> Option<Position> {
+        let start = self.shard(id).record.active.as_ref()?.activation.start;
+        self.commits.get(&id).copied().filter(|committed| *committed > start)
+    }
+
+    pub(crate) fn is_later_commit(&self, id: ShardId, committed: Position) -> bool {
+        let active = self.shards.get(usize::from(id.0)).and_then(|shard| shard.record.active.as_ref());
+        active.map(|active| active.activation.start).is_some_and(|start| {
+            committed.epoch == start.epoch && committed > self.committed(id).unwrap_or(start)
+        })
+    }
+
+    pub(super) fn note_commits(&mut self, commits: Vec<(ShardId, Position)>) {
+        for (id, committed) in commits {
+            if self.is_later_commit(id, committed) {
+                self.commits.insert(id, committed);
+            }
+        }
     }
 
     pub(super) fn check_home(&self, id: ShardId, home: &[MemberId]) -> Result<(), Refusal> {

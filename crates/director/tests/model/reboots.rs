@@ -1,5 +1,7 @@
 //! A shard's three replicas restart with no marks.
 
+use std::time::Duration;
+
 use ebb_protocol::MemberId;
 use ebb_protocol::ShardId;
 use ebb_protocol::admin::Change;
@@ -11,12 +13,18 @@ const SHARD: ShardId = ShardId(0);
 
 /// The replicas, all stopped after a write, and that write. The first `old` of them have disks from before it.
 fn power_cut(old: usize) -> (Cluster, [MemberId; 3], Position) {
+    power_cut_after(millis(100), old, [1, 2, 0])
+}
+
+/// `places` orders the replicas, of which the primary is 0.
+fn power_cut_after(pause: Duration, old: usize, places: [usize; 3]) -> (Cluster, [MemberId; 3], Position) {
     let mut cluster = Cluster::new(&[2; 5], 1, MIB);
     let replicas = &cluster.epochs().next().unwrap().replicas;
-    let members = [1, 2, 0].map(|place| replicas[place].member);
+    let members = places.map(|place| replicas[place].member);
+    cluster.run_for(seconds(1));
     let disks = members.map(|member| cluster.store(member).disk().clone());
     cluster.write_after(0, millis(1));
-    cluster.run_for(millis(100));
+    cluster.run_for(pause);
     let written = cluster.members[&members[0]].state(SHARD).log.last();
     assert!(written > disks[0].state(SHARD).log.last());
     members.into_iter().for_each(|member| cluster.kill(member));
@@ -70,4 +78,95 @@ fn a_third_that_returns_after_it_was_given_up_sets_its_copy_aside() {
         cluster.settle();
         assert_eq!(cluster.store(third).set_aside.len(), 1);
     }
+}
+
+/// The third replica comes back on an empty disk. With `keeps_marks`, its host has stayed up.
+fn beside_an_empty_disk(pause: Duration, old: usize, places: [usize; 3], keeps_marks: bool) -> Cluster {
+    let (mut cluster, [first, second, third], _) = power_cut_after(pause, old, places);
+    cluster.wipe(third);
+    [first, second].into_iter().for_each(|member| cluster.start(member));
+    if keeps_marks {
+        (*cluster).start(third)
+    } else {
+        cluster.start(third)
+    }
+    cluster.run_for(seconds(60));
+    cluster
+}
+
+const ORDERS: [[usize; 3]; 2] = [[1, 2, 0], [0, 1, 2]];
+
+#[test]
+fn the_mark_of_an_emptied_third_exposes_two_old_disks() {
+    for places in ORDERS {
+        let mut cluster = beside_an_empty_disk(millis(30), 2, places, true);
+        assert!(!cluster.is_readable());
+        cluster.assert_blocked_by("on old disks");
+        // The coordinators have recorded it, so it outlasts the mark.
+        cluster.ids().into_iter().for_each(|member| cluster.kill(member));
+        cluster.ids().into_iter().for_each(|member| cluster.start(member));
+        cluster.run_for(seconds(60));
+        assert!(!cluster.is_readable());
+    }
+}
+
+#[test]
+fn with_no_mark_left_the_coordinators_expose_two_old_disks() {
+    for places in ORDERS {
+        let mut cluster = beside_an_empty_disk(seconds(6), 2, places, false);
+        assert!(!cluster.is_readable());
+        cluster.assert_blocked_by("on old disks");
+    }
+}
+
+#[test]
+fn a_reboot_beside_an_empty_disk_needs_no_person_unless_both_others_are_old() {
+    for (old, places) in [0, 1].into_iter().flat_map(|old| ORDERS.map(|places| (old, places))) {
+        for (pause, keeps_marks) in [(millis(100), true), (seconds(6), false)] {
+            assert!(beside_an_empty_disk(pause, old, places, keeps_marks).is_writable());
+        }
+    }
+}
+
+/// An open bug. Nothing that is left tells this from a power cut that cost one disk.
+#[test]
+#[should_panic(expected = "it serves without the write")]
+fn two_disks_that_lack_only_the_last_moments_writes_pass_beside_an_empty_one() {
+    let cluster = beside_an_empty_disk(millis(30), 2, ORDERS[1], false);
+    assert!(!cluster.is_readable(), "it serves without the write");
+}
+
+#[test]
+fn a_member_that_took_no_part_in_the_lost_epoch_exposes_an_old_map() {
+    let mut cluster = Cluster::new(&[2; 5], 1, MIB);
+    let members = |cluster: &Cluster| {
+        let epoch = cluster.epochs().next().unwrap();
+        (epoch.primary, Vec::from_iter(epoch.replicas.iter().map(|replica| replica.member)))
+    };
+    let (old_map, (primary, before)) = (cluster.map.clone(), members(&cluster));
+    let old = |member: &MemberId| {
+        (*member, cluster.store(*member).disk().clone(), cluster.process(*member).core.map_version())
+    };
+    let old_disks = Vec::from_iter(before.iter().map(old));
+    cluster.kill(primary);
+    cluster.run_until(Cluster::is_writable);
+    cluster.write_after(0, millis(0));
+    cluster.run_for(seconds(1));
+    let (_, after) = members(&cluster);
+
+    cluster.ids().into_iter().for_each(|member| cluster.stop(member));
+    for (member, disk, map_version) in old_disks {
+        (cluster.member(member).disk, cluster.member(member).map_version) = (disk, map_version);
+    }
+    cluster.change_leader();
+    cluster.map = old_map;
+    cluster.change_leader();
+    let bystander = cluster.ids().into_iter().find(|it| !before.contains(it) && !after.contains(it));
+    for member in before.into_iter().chain(bystander) {
+        cluster.start(member);
+        cluster.run_for(millis(100));
+    }
+    cluster.run_for(seconds(30));
+    assert!(!cluster.is_readable());
+    cluster.assert_blocked_by("came back on old disks");
 }

@@ -465,6 +465,8 @@ fn put_back_the_map(seed: u64, shards: u32) -> (Cluster, Vec<MemberId>, Position
     let replicas = Vec::from_iter(cluster.epochs().next().unwrap().replicas.iter().map(|it| it.member));
     let old_map = cluster.map.clone();
     let old_disks = [replicas[0], replicas[1]].map(|member| (member, cluster.store(member).disk().clone()));
+    let old_versions =
+        [replicas[0], replicas[1]].map(|member| (member, cluster.process(member).core.map_version()));
     // Only a stand-in will have the write.
     cluster.kill(replicas[2]);
     cluster.run_until(Cluster::is_writable);
@@ -474,6 +476,7 @@ fn put_back_the_map(seed: u64, shards: u32) -> (Cluster, Vec<MemberId>, Position
 
     cluster.ids().into_iter().for_each(|member| cluster.stop(member));
     old_disks.into_iter().for_each(|(member, disk)| cluster.member(member).disk = disk);
+    old_versions.into_iter().for_each(|(member, version)| cluster.member(member).map_version = version);
     cluster.change_leader();
     cluster.map = old_map;
     cluster.change_leader();

@@ -27,6 +27,7 @@ use std::ops::{Deref, DerefMut};
 use ebb_gateway::wire::{Answer, CopyId, Forward};
 use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::control::{Heartbeat, Order, Registration, ReplicaSize, Report, Room};
+use ebb_protocol::log::Position;
 use ebb_protocol::store::Store;
 use ebb_protocol::waits::Load;
 use ebb_protocol::{BootId, MemberConfig, MemberId, ShardId, Time};
@@ -103,6 +104,8 @@ pub struct Core<S, C: Command> {
     ticker: Ticker,
     /// What this session has been told.
     reported_sizes: BTreeMap<ShardId, ReplicaSize>,
+    reported_commits: BTreeMap<ShardId, Position>,
+    map_version: u64,
     pace: Pace,
     sync_cycle: SyncCycle,
 }
@@ -115,19 +118,43 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             admission: Admission::default(),
             ticker: Ticker::default(),
             reported_sizes: BTreeMap::new(),
+            reported_commits: BTreeMap::new(),
+            map_version: 0,
             pace: Pace::default(),
             sync_cycle: SyncCycle::default(),
         }
     }
 
+    /// Takes what earlier processes kept of [`Node::commits`] and [`Self::map_version`].
+    pub fn recall(&mut self, commits: BTreeMap<ShardId, Position>, map_version: u64) {
+        commits.into_iter().for_each(|(shard, committed)| self.node.commits().note(shard, committed));
+        self.map_version = map_version;
+    }
+
+    /// The highest that this member has been sent.
+    pub fn map_version(&self) -> u64 {
+        self.map_version
+    }
+
     /// The first report of a new session with the coordinators' leader.
     pub fn register(&mut self) -> Report {
         self.reported_sizes.clear();
+        self.reported_commits.clear();
         self.note_room(BTreeMap::new());
         let Identity { member, boot, address, config } = self.identity;
         let (disk, sidelined) = (self.node.store().disk_id(), self.node.sidelined());
         let (holdings, sharding) = (self.node.open_session(), self.node.store().sharding());
-        Report::Register(Registration { member, boot, disk, address, config, holdings, sharding, sidelined })
+        Report::Register(Registration {
+            member,
+            boot,
+            disk,
+            address,
+            config,
+            holdings,
+            sharding,
+            sidelined,
+            map_version: self.map_version,
+        })
     }
 
     pub fn heartbeat(&mut self, Measured { disk, load }: Measured) -> Report {
@@ -138,7 +165,18 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         let (sizes, answered) = (self.changed_sizes(), self.admission.meter.answered());
         self.pace.observe(now, answered, waits.disk.mean());
         let (copied_bytes, pace_percent) = (self.node.store().copied_bytes(), self.pace.percent());
-        Report::Heartbeat(Heartbeat { sizes, disk, copied_bytes, pace_percent, answered, waits })
+        let commits = self.changed_commits();
+        Report::Heartbeat(Heartbeat { sizes, commits, disk, copied_bytes, pace_percent, answered, waits })
+    }
+
+    /// Only a primary reports a shard more than once in a session, since it knows best.
+    fn changed_commits(&mut self) -> Vec<(ShardId, Position)> {
+        let known = self.node.commits().all().clone();
+        let reported = std::mem::replace(&mut self.reported_commits, known.clone());
+        let is_news = |(shard, committed): &(ShardId, Position)| {
+            reported.get(shard).is_none_or(|old| old < committed && self.node.is_serving(*shard))
+        };
+        known.into_iter().filter(is_news).collect()
     }
 
     fn changed_sizes(&mut self) -> Vec<ReplicaSize> {
@@ -169,6 +207,9 @@ impl<S: MemberStore, C: Command> Core<S, C> {
     }
 
     pub fn obey(&mut self, order: Order) {
+        if let Order::Map(update) = &order {
+            self.map_version = self.map_version.max(update.version);
+        }
         match order {
             Order::Pace(pace) => {
                 self.pace.obey(pace);

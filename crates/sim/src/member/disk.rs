@@ -1,9 +1,11 @@
 //! What outlives a member's process.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ebb_consensus::{Write, model};
-use ebb_protocol::{DiskId, Lineage};
+use ebb_protocol::log::Position;
+use ebb_protocol::{DiskId, Lineage, ShardId};
 use ebb_storage::{Mark, MemoryDisk};
 use rand::Rng;
 
@@ -16,12 +18,14 @@ pub struct Disk {
     pub quorum_log: QuorumLog,
     /// The highest that the member has heard of.
     pub lineage: Lineage,
+    pub map_version: u64,
 }
 
 /// In the host's memory, so a power cut takes them.
 #[derive(Clone, Default)]
 pub struct Marks {
     pub data: Option<Mark>,
+    pub commits: BTreeMap<ShardId, Position>,
     pub quorum: Vec<u8>,
 }
 
@@ -31,6 +35,7 @@ impl Disk {
             data: MemoryDisk::empty(DiskId(env.random.random())),
             quorum_log: QuorumLog::default(),
             lineage: 0,
+            map_version: 0,
         }
     }
 }

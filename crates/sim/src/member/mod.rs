@@ -138,7 +138,7 @@ impl Member {
     /// What a power cut now would be sure to leave.
     pub fn durable(&self) -> Disk {
         let data = self.durable_data().clone();
-        Disk { data, quorum_log: self.disk.quorum_log.clone(), lineage: self.disk.lineage }
+        Disk { data, quorum_log: self.disk.quorum_log.clone(), ..self.disk }
     }
 
     pub fn durable_data(&self) -> &ebb_storage::MemoryDisk {
@@ -171,6 +171,7 @@ impl World {
         self.checks.logs.note_durable(id, member.host.zone, store.disk());
         let mut node = Core::new(Identity { member: id, boot, address, config }, store);
         node.enter_lineage(member.disk.lineage);
+        node.recall(member.marks.commits.clone(), member.disk.map_version);
         member.process = Some(Box::new(Process {
             id: (id, boot),
             node,
@@ -201,6 +202,8 @@ impl World {
     pub fn stop_member(&mut self, id: MemberId, end: End) {
         let Some(member) = self.members.get_mut(&id) else { return };
         let Some(mut process) = member.process.take() else { return };
+        member.marks.commits = process.node.commits().all().clone();
+        member.disk.map_version = process.node.map_version();
         let store = process.node.store();
         let most = store.unsynced_changes();
         let kept = if self.env.chance(0.5) { 0 } else { self.env.random.random_range(0..=most) };

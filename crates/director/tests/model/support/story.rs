@@ -87,6 +87,7 @@ impl Cluster {
     /// As after a reboot of its host, so that it can't be a shard's only witness.
     pub fn start(&mut self, member: MemberId) {
         self.member(member).mark = None;
+        self.member(member).commits.clear();
         self.0.start(member);
     }
 
@@ -97,6 +98,7 @@ impl Cluster {
 
     pub fn wipe(&mut self, member: MemberId) {
         self.kill(member);
+        self.member(member).map_version = 0;
         self.member(member).disk = MemoryDisk::empty(DiskId(self.random.random()));
     }
 

@@ -1,0 +1,65 @@
+//! Small files that can expose another machine's old disk. They vouch for nothing, so none is synced, and a failure to
+//! read or write one is no reason to stop.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::marker::PhantomData;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use ebb_files::BlockFormat;
+use ebb_protocol::ShardId;
+use ebb_protocol::launch::MemberLaunch;
+use ebb_protocol::log::Position;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The tag ends in the format's version.
+const BLOCK: BlockFormat = BlockFormat { tag: *b"Not1", seed: 0 };
+
+pub struct Note<T> {
+    path: PathBuf,
+    file: Option<File>,
+    value: PhantomData<T>,
+}
+
+/// What the member knows to be committed. It is among the marks, and so outlives the member's disk.
+pub fn commits(launch: &MemberLaunch) -> Note<BTreeMap<ShardId, Position>> {
+    Note::at(launch.marks.join("commits"))
+}
+
+/// The highest version of the map that the member has been sent. It is on the volume, and so outlives a reboot.
+pub fn map_version(launch: &MemberLaunch) -> Note<u64> {
+    Note::at(launch.volume.join("map-version"))
+}
+
+impl<T: Default + Serialize + DeserializeOwned> Note<T> {
+    fn at(path: PathBuf) -> Self {
+        Self { path, file: None, value: PhantomData }
+    }
+
+    pub fn read(&self) -> T {
+        let bytes = std::fs::read(&self.path).unwrap_or_default();
+        BLOCK.body(&bytes).and_then(|body| postcard::from_bytes(body).ok()).unwrap_or_default()
+    }
+
+    pub fn write(&mut self, value: &T) {
+        let file = self.file.take().map_or_else(|| ebb_files::open_private(&self.path), Ok);
+        self.file = file.and_then(|file| file.write_all_at(&BLOCK.encode(value), 0).map(|()| file)).ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_value_is_read_back_though_an_earlier_one_was_longer() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Note::<Vec<u8>>::at(folder.path().join("note"));
+        assert!(open().read().is_empty());
+        let mut note = open();
+        [5, 2].into_iter().for_each(|length| note.write(&vec![7; length]));
+        assert_eq!(open().read(), [7, 7]);
+    }
+}

@@ -1,0 +1,44 @@
+//! The latest entry of each shard that a member knows to be committed, whether or not its disk still has it.
+//!
+//! It learns that from its own replicas, from the map, and from the mark that its last process left. All of these trail
+//! the acknowledgements, so they can show that a log is old, but never that it is current.
+
+use std::collections::BTreeMap;
+
+use ebb_protocol::log::Position;
+use ebb_protocol::{EpochNumber, ShardId};
+
+#[derive(Default)]
+pub struct Commits {
+    latest: BTreeMap<ShardId, Position>,
+    has_risen: bool,
+}
+
+impl Commits {
+    pub fn note(&mut self, shard: ShardId, committed: Position) {
+        if committed > self.of(shard) {
+            self.latest.insert(shard, committed);
+            self.has_risen = true;
+        }
+    }
+
+    pub fn all(&self) -> &BTreeMap<ShardId, Position> {
+        &self.latest
+    }
+
+    /// All of them, if any has risen since the last call.
+    pub fn take_if_risen(&mut self) -> Option<&BTreeMap<ShardId, Position>> {
+        std::mem::take(&mut self.has_risen).then_some(&self.latest)
+    }
+
+    pub(crate) fn of(&self, shard: ShardId) -> Position {
+        self.latest.get(&shard).copied().unwrap_or_default()
+    }
+
+    /// An active epoch's first entry says more than any earlier one.
+    pub(crate) fn forget_before(&mut self, shard: ShardId, active: EpochNumber) {
+        if self.of(shard).epoch < active {
+            self.latest.remove(&shard);
+        }
+    }
+}
