@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """The power fails while a new cluster still has one coordinator, and one member's host is dead. The cluster must come up unaided.
 
 With --control the processes are only killed.

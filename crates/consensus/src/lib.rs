@@ -37,7 +37,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::guard::Guard;
-use ebb_protocol::{Lineage, MemberId, Time};
+use ebb_protocol::{DiskId, Lineage, MemberId, Time};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -45,7 +45,7 @@ use election::Election;
 use leadership::Leadership;
 pub use log::{Integrity, LogError, LogPosition, Recovered};
 use log::{Promises, Record};
-pub use machine::Machine;
+pub use machine::{Home, Machine};
 use membership::node_id;
 pub use membership::{Membership, NodeId, member_of, members_of};
 pub use message::PeerMessage;
@@ -72,6 +72,8 @@ pub enum Input {
         voters: BTreeSet<MemberId>,
         /// The host holds something that no sole voter could have brought about.
         has_grown: bool,
+        /// The one that the host registers with, if it does.
+        disk: Option<DiskId>,
     },
     /// This write and all before it are durable, and its mark is in place.
     Written(WriteId),
@@ -110,6 +112,7 @@ pub struct Quorum<M: Machine> {
     /// As the host's directory last named them.
     named_voters: BTreeSet<MemberId>,
     has_grown: bool,
+    disk: Option<DiskId>,
     asked_for_checkpoint: Time,
 }
 
@@ -147,19 +150,24 @@ impl<M: Machine> Quorum<M> {
         node.advance(|_, _| {});
         let rejoin = (node.integrity != Integrity::Whole)
             .then(|| Rejoin::new(now, random.random(), summary(&node), &node.store().proposed_voters()));
-        Ok(Self {
+        let mut quorum = Self {
             election: Election::at_start(now, &node),
             confirming_write: 0,
             leadership: None,
             askers: BTreeMap::new(),
             named_voters: BTreeSet::new(),
             has_grown: false,
+            disk: None,
             asked_for_checkpoint: now,
             member,
             random,
             node,
             rejoin,
-        })
+        };
+        let is_alone = quorum.is_rejoining() && quorum.membership().is_sole(quorum.node_id());
+        let homes = if is_alone { quorum.last_machine().homes() } else { BTreeMap::new() };
+        quorum.rejoin = quorum.rejoin.map(|rejoin| rejoin.with_homes(homes));
+        Ok(quorum)
     }
 
     fn draw_node_id(&mut self) -> NodeId {
@@ -182,11 +190,11 @@ impl<M: Machine> Quorum<M> {
                     self.node.step_down();
                 }
             }
-            (Input::Directory { members, voters, has_grown }, _) => {
+            (Input::Directory { members, voters, has_grown, disk }, _) => {
                 if let Some(rejoin) = &mut self.rejoin {
                     rejoin.read_directory(members, &voters, has_grown, self.node.machine());
                 }
-                (self.named_voters, self.has_grown) = (voters, has_grown);
+                (self.named_voters, self.has_grown, self.disk) = (voters, has_grown, disk);
                 self.enter_least_term();
             }
             (Input::Written(id), _) => self.node.written(id),
@@ -281,6 +289,7 @@ impl<M: Machine> Quorum<M> {
         LogSummary {
             named_voters: self.named_voters.clone(),
             has_grown: self.has_grown,
+            disk: self.disk,
             ..summary(&self.node)
         }
     }
@@ -412,6 +421,7 @@ fn summary(node: &Node<impl Machine>) -> LogSummary {
         membership: node.membership().clone(),
         integrity: node.integrity,
         has_grown: false,
+        disk: None,
         named_voters: BTreeSet::new(),
     }
 }

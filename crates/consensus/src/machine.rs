@@ -1,10 +1,16 @@
 //! What a quorum replicates.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_protocol::MemberId;
+use ebb_protocol::{DiskId, MemberId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+/// Where a member is, and the disk on which it last registered.
+pub struct Home {
+    pub zone: String,
+    pub disk: Option<DiskId>,
+}
 
 /// The default is the state of a node that has had no snapshot yet.
 pub trait Machine: Default {
@@ -30,6 +36,11 @@ pub trait Machine: Default {
 
     /// Everyone who could be a voter. A sole voter with no mark must hear from them all.
     fn members(&self) -> BTreeSet<MemberId>;
+
+    /// Only for a group whose voters span three zones once there is more than one.
+    fn homes(&self) -> BTreeMap<MemberId, Home> {
+        BTreeMap::new()
+    }
 
     /// Called on every node, in the log's order, when the membership changes.
     fn set_quorum(&mut self, _voters: BTreeSet<MemberId>, _learners: BTreeSet<MemberId>) {}

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use ebb_protocol::MemberId;
 use ebb_protocol::guard::Guard;
+use ebb_protocol::{DiskId, MemberId};
 use serde::{Deserialize, Serialize};
 
 use crate::log::{Checkpoint, Integrity, LogPosition};
@@ -64,6 +64,7 @@ pub(crate) struct LogSummary {
     pub named_voters: BTreeSet<MemberId>,
     /// Its host holds something that no sole voter could have brought about.
     pub has_grown: bool,
+    pub disk: Option<DiskId>,
 }
 
 impl LogSummary {

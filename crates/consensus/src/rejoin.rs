@@ -19,6 +19,9 @@
 //! none if its own log or any member's host names another voter, and that voter's log is gone, or if
 //! any member holds something that only a larger quorum could have brought about. If anyone has a commit that such
 //! a disk lacks, the disk is known to be old, and counts as one that has lost something.
+//!
+//! One zone may stay silent, if every member of the others answers with no log, on the disk that it registered with.
+//! A larger quorum had a voter in a third zone, whose disk would have to be a second old copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,10 +29,10 @@ use std::time::Duration;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::{MemberId, Time};
 
-use crate::Machine;
 use crate::log::{Integrity, LogPosition};
 use crate::membership::{Membership, NodeId, member_of, members_of};
 use crate::message::{LogSummary, Question};
+use crate::{Home, Machine};
 
 const QUICKEST_REPEAT: Duration = Duration::from_millis(20);
 const SLOWEST_REPEAT: Duration = Duration::from_millis(200);
@@ -58,6 +61,8 @@ pub(crate) struct Rejoin {
     named_voters: BTreeSet<MemberId>,
     /// Some member has shown that the quorum once had more than one voter.
     has_grown: bool,
+    /// As a sole voter's own log has them.
+    homes: BTreeMap<MemberId, Home>,
 }
 
 impl Rejoin {
@@ -79,7 +84,12 @@ impl Rejoin {
             integrity: own.integrity,
             named_voters: members_of(proposed_voters),
             has_grown: false,
+            homes: BTreeMap::new(),
         }
+    }
+
+    pub fn with_homes(self, homes: BTreeMap<MemberId, Home>) -> Self {
+        Self { homes, ..self }
     }
 
     pub fn floor(&self) -> Option<LogPosition> {
@@ -249,7 +259,22 @@ impl Rejoin {
         !has_lost_writes
             && !is_evidence_gone
             && self.members.is_some()
-            && self.whom_to_ask().iter().all(has_answered)
+            && (self.whom_to_ask().iter().all(has_answered) || self.has_called_no_one())
+    }
+
+    /// Whether nothing speaks of another voter, and only one zone has members that may have been one.
+    fn has_called_no_one(&self) -> bool {
+        let is_untouched = |member: &MemberId| {
+            let registered = self.homes.get(member).and_then(|home| home.disk);
+            self.replies
+                .get(member)
+                .is_some_and(|summary| summary.disk.is_some() && summary.disk == registered)
+        };
+        let others = self.whom_to_ask().into_iter().filter(|member| !is_untouched(member));
+        let zones: Option<BTreeSet<_>> = others.map(|member| Some(&self.homes.get(&member)?.zone)).collect();
+        zones.is_some_and(|zones| zones.len() <= 1)
+            && self.replies.values().all(LogSummary::is_empty)
+            && self.named_voters.iter().all(|voter| *voter == member_of(self.node))
     }
 
     fn have_enough_logs(&self, old_disks: usize, counts: impl Fn(&LogSummary) -> bool) -> bool {

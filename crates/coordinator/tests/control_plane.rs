@@ -51,7 +51,7 @@ fn launch(folder: &Path, member: MemberId, address: SocketAddr) -> MemberLaunch 
 
 async fn run_member(launch: MemberLaunch, listener: std::net::TcpListener, has_map: Arc<AtomicBool>) {
     let (boot, listener) = (BootId(rand::random()), TcpListener::from_std(listener).unwrap());
-    let (control, mut events) = ControlPlane::start(&launch, boot);
+    let (control, mut events) = ControlPlane::start(&launch, boot, DiskId(1));
     let (endpoint, mut heartbeats) =
         (Endpoint::for_member(&launch, boot), tokio::time::interval(HEARTBEAT_INTERVAL));
     let MemberLaunch { member, address, config, .. } = launch;
@@ -308,7 +308,8 @@ fn coordinators_that_were_only_cut_off_give_way_to_a_restarted_quorum_and_keep_t
 async fn a_call_that_comes_just_as_an_idle_coordinator_ends_is_answered() {
     let (folder, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let (member, address) = (MemberId(1), listener.local_addr().unwrap());
-    let (control, _events) = ControlPlane::start(&launch(folder.path(), member, address), BootId(1));
+    let (control, _events) =
+        ControlPlane::start(&launch(folder.path(), member, address), BootId(1), DiskId(1));
     let connect = async || (TcpStream::connect(address).await.unwrap(), listener.accept().await.unwrap().0);
     let peer = Handshake { member: OPERATOR, boot: BootId(2), channel: Channel::Direct };
     let (near, far) = connect().await;

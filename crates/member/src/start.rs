@@ -11,6 +11,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use ebb_coordinator::ControlPlane;
 use ebb_protocol::launch::{BAD_CONFIG_EXIT_CODE, LAUNCH_FORMAT, MemberLaunch};
+use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, LogLevel};
 use ebb_storage::{DiskStore, Options};
 use tokio::net::TcpListener;
@@ -83,7 +84,7 @@ fn serve(launch: MemberLaunch) -> anyhow::Result<std::convert::Infallible> {
     runtime.enable_all().on_thread_park(move || lingering.linger());
     runtime.build_local(LocalOptions::default())?.block_on(async {
         let listener = inherited_listener().context("standard input is not a listening socket")?;
-        let (control, events) = ControlPlane::start(&launch, boot);
+        let (control, events) = ControlPlane::start(&launch, boot, store.disk_id());
         let member = Rc::new(Member::new(launch, boot, store, control, wake));
         spawn_local(control::converse(member.clone(), events));
         spawn_local(map_feed::watch_gateway(member.clone()));

@@ -19,7 +19,7 @@ use ebb_net::search::Whereabouts;
 use ebb_net::{Channel, Endpoint, Handshake, NetError};
 use ebb_protocol::control::{Order, Report};
 use ebb_protocol::launch::MemberLaunch;
-use ebb_protocol::{BootId, Lineage};
+use ebb_protocol::{BootId, DiskId, Lineage};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
@@ -51,6 +51,7 @@ struct Belief {
 
 struct Shared {
     launch: MemberLaunch,
+    disk: DiskId,
     endpoint: Endpoint,
     belief: watch::Sender<Belief>,
     highest: Highest,
@@ -83,10 +84,15 @@ pub struct ControlPlane {
 
 impl ControlPlane {
     /// Call inside a tokio runtime, once the volume is locked.
-    pub fn start(launch: &MemberLaunch, boot: BootId) -> (Self, mpsc::UnboundedReceiver<LinkEvent>) {
+    pub fn start(
+        launch: &MemberLaunch,
+        boot: BootId,
+        disk: DiskId,
+    ) -> (Self, mpsc::UnboundedReceiver<LinkEvent>) {
         let endpoint = Endpoint::for_member(launch, boot);
         let shared = Arc::new(Shared {
             launch: launch.clone(),
+            disk,
             endpoint,
             belief: watch::Sender::default(),
             highest: Highest::default(),

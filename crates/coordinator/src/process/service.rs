@@ -253,7 +253,12 @@ impl Service {
             let has_grown = self.shared.holds_shards.load(Ordering::Relaxed);
             self.core.handle(
                 self.started.elapsed(),
-                Input::Raft(RaftInput::Directory { members, voters, has_grown }),
+                Input::Raft(RaftInput::Directory {
+                    members,
+                    voters,
+                    has_grown,
+                    disk: Some(self.shared.disk),
+                }),
             );
         }
         for output in self.core.poll(self.started.elapsed()) {

@@ -1,8 +1,8 @@
 //! The cluster map as the state that Raft replicates.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_consensus::Machine;
+use ebb_consensus::{Home, Machine};
 use ebb_director::{ClusterMap, Command, Outcome};
 use ebb_protocol::MemberId;
 
@@ -36,6 +36,10 @@ impl Machine for Map {
 
     fn members(&self) -> BTreeSet<MemberId> {
         self.0.active_members().collect()
+    }
+
+    fn homes(&self) -> BTreeMap<MemberId, Home> {
+        self.0.disks().map(|(spec, disk)| (spec.id, Home { zone: spec.zone.clone(), disk })).collect()
     }
 
     fn set_quorum(&mut self, voters: BTreeSet<MemberId>, learners: BTreeSet<MemberId>) {

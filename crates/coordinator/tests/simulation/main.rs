@@ -343,6 +343,43 @@ fn a_seed_whose_old_log_proposes_voters_waits_when_their_logs_are_gone() {
     assert!(world.leader().is_none() && world.core(seed).survivor().unwrap().suspects_old_disk);
 }
 
+/// Every member has registered with the seed, which is still the only voter.
+fn new_cluster() -> World {
+    let mut world = World::seeded(1);
+    ids(1..=MEMBERS).into_iter().for_each(|member| world.register(member));
+    world.run_for(millis(100));
+    world
+}
+
+fn leads_after_a_power_loss_without(world: &mut World, dead: &[u32]) -> bool {
+    ids(1..=MEMBERS).into_iter().for_each(|member| world.cut_power(member));
+    ids((1..=MEMBERS).filter(|id| !dead.contains(id))).into_iter().for_each(|member| world.start(member));
+    world.run_for(millis(10_000));
+    world.leader().is_some()
+}
+
+#[test]
+fn after_a_power_loss_a_new_cluster_does_without_one_zone_and_not_two() {
+    assert!(leads_after_a_power_loss_without(&mut new_cluster(), &[2]));
+    assert!(!leads_after_a_power_loss_without(&mut new_cluster(), &[2, 3]));
+}
+
+#[test]
+fn the_seeds_old_log_waits_for_a_silent_member_if_another_has_a_log_or_a_new_disk() {
+    for is_wiped in [false, true] {
+        let (mut world, seed) = (new_cluster(), MemberId(1));
+        let first_log = world.machine(seed).log.clone();
+        world.settle_on(&ids(1..=3));
+        world.write_and_read();
+        world.cut_power(seed);
+        world.machine(seed).log = first_log;
+        if is_wiped {
+            world.wipe(MemberId(3));
+        }
+        assert!(!leads_after_a_power_loss_without(&mut world, &[2]));
+    }
+}
+
 #[test]
 fn a_power_loss_at_any_moment_of_the_first_voter_change_is_survived() {
     for moment in 0..60 {

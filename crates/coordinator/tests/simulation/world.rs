@@ -10,7 +10,8 @@ use ebb_coordinator::quorum::{
 use ebb_director::ClusterMap;
 use ebb_net::admin::DirectCall;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, MemberSpec, Policy};
-use ebb_protocol::{MemberId, Time};
+use ebb_protocol::control::{Registration, Report};
+use ebb_protocol::{BootId, DiskId, MemberId, Time};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -31,6 +32,7 @@ fn spec(id: MemberId) -> MemberSpec {
 #[derive(Default)]
 pub struct Machine {
     pub core: Option<Coordinator>,
+    pub disk: DiskId,
     pub log: Vec<u8>,
     pub mark: Vec<u8>,
     pub holds_shards: bool,
@@ -133,6 +135,7 @@ impl World {
                     members: ids(1..=MEMBERS),
                     voters: &machine.named_voters | &ids([1]),
                     has_grown: machine.holds_shards,
+                    disk: Some(machine.disk),
                 }),
             );
         }
@@ -164,6 +167,7 @@ impl World {
     pub fn wipe(&mut self, member: MemberId) {
         self.cut_power(member);
         self.machine(member).log.clear();
+        self.machine(member).disk.0 += 1;
     }
 
     pub fn isolate(&mut self, side: &BTreeSet<MemberId>) {
@@ -206,6 +210,22 @@ impl World {
 
     pub fn read(&mut self) {
         self.request(&AdminRequest::Observe, Pending::Read(self.acknowledged.clone()));
+    }
+
+    pub fn register(&mut self, member: MemberId) {
+        let report = Report::Register(Registration {
+            member,
+            boot: BootId(1),
+            disk: self.machines[&member].disk,
+            address: ([127, 0, 0, 1], 1).into(),
+            config: Default::default(),
+            holdings: Vec::new(),
+            sharding: Default::default(),
+            sidelined: None,
+            map_version: 0,
+        });
+        let leader = self.leader().expect("one leads");
+        self.deliver(Duration::ZERO, leader, Input::Report { session: member.0.into(), member, report });
     }
 
     pub fn ask_for_voters(&mut self, voters: &BTreeSet<MemberId>) {

@@ -13,7 +13,7 @@ use std::time::Duration;
 use ebb_protocol::admin::{MemberSpec, Policy, Refusal, Standing};
 use ebb_protocol::log::Position;
 use ebb_protocol::map::{Forced, ShardRecord};
-use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId};
+use ebb_protocol::{BootId, DiskId, EpochNumber, MemberId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Outcome, Start, Step};
@@ -136,6 +136,11 @@ impl ClusterMap {
     /// Where the member last registered.
     pub fn address(&self, member: MemberId) -> Option<SocketAddr> {
         Some(self.members.get(&member)?.start?.address)
+    }
+
+    /// Each member, and the disk on which it last registered.
+    pub fn disks(&self) -> impl Iterator<Item = (&MemberSpec, Option<DiskId>)> {
+        self.members.values().map(|member| (&member.spec, member.start.map(|start| start.disk)))
     }
 
     /// Admitted and not retired.

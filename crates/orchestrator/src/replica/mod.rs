@@ -241,7 +241,10 @@ impl Replica {
             // With no other controller to ask, its log could be a backup from before others joined. It would then lead
             // beside them, so it waits for their call or for a person.
             if members.len() > 1 || !Guard::LoneReplicaWaits.holds() {
-                self.quorum.handle(now, consensus::Input::Directory { members, voters, has_grown: false });
+                self.quorum.handle(
+                    now,
+                    consensus::Input::Directory { members, voters, has_grown: false, disk: None },
+                );
             }
         }
         loop {

@@ -196,9 +196,10 @@ impl World {
         if self.seated(id).is_some_and(|(seat, ..)| seat.needs_poll && seat.core.wants_directory()) {
             let member = &self.members[&id];
             let (members, voters) = (member.directory.clone(), member.named_coordinators.clone());
-            let has_grown = !self.running(id).0.node.store().shards().is_empty();
+            let store = self.running(id).0.node.store();
+            let (has_grown, disk) = (!store.shards().is_empty(), Some(store.disk_id()));
             let (seat, now, _) = self.take_seat(id);
-            seat.handle(now, quorum::Input::Raft(RaftInput::Directory { members, voters, has_grown }));
+            seat.handle(now, quorum::Input::Raft(RaftInput::Directory { members, voters, has_grown, disk }));
         }
         let Some((seat, now, _)) = self.seated(id).filter(|(seat, ..)| seat.needs_poll) else { return };
         seat.needs_poll = false;
