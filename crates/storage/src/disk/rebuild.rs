@@ -18,14 +18,25 @@ use super::table::{Table, TableCache, TableMeta, TableWriter, to_row};
 use super::tree::Run;
 
 impl Table {
+    /// By its table of contents.
+    fn end_of_rows(&self) -> Option<u64> {
+        let contents = sfa::Reader::from_reader(&mut self.file_with_sound_tail().ok()?).ok()?;
+        contents.toc().section(b"data").map(|rows| rows.pos() + rows.len())
+    }
+
     /// Returns false if a block of rows is bad, or `take` refuses one.
     fn read_blocks(&self, mut take: impl FnMut(DataBlock) -> bool) -> bool {
         let mut read = || -> lsm_tree::Result<bool> {
             let mut file = BufReader::new(open_for_small_reads(&self.path())?);
+            // Either the contents or the next header may be what is damaged.
+            let end = self.end_of_rows();
             while Header::decode_from(&mut file)?.block_type == BlockType::Data {
                 file.seek_relative(-(Header::serialized_len() as i64))?;
                 if !take(DataBlock::new(Block::from_reader(&mut file, CompressionType::None)?)) {
                     return Ok(false);
+                }
+                if Some(file.stream_position()?) == end {
+                    break;
                 }
             }
             Ok(file.stream_position()? > Header::serialized_len() as u64)
@@ -51,12 +62,16 @@ impl Table {
 }
 
 impl DiskStore {
-    /// In every tree that has the table, since the halves of a split share some.
+    /// In every tree or log that has the table, since the halves of a split share some.
     pub(super) fn replace_table(&mut self, number: u64, rebuilt: &[Arc<Table>]) {
         let is_it = |table: &Arc<Table>| table.meta.number == number;
-        let users = self.replicas.iter().filter(|(_, it)| !it.treeless && it.tree.tables().any(is_it));
+        let users = self.replicas.iter().filter(|(_, it)| it.tables_in_use().any(is_it));
         for shard in Vec::from_iter(users.map(|(&shard, _)| shard)) {
-            for run in &mut self.replicas.change(shard).tree.runs {
+            let replica = self.replicas.change(shard);
+            if let Some(place) = replica.backlog.spills.iter().position(is_it) {
+                replica.backlog.spills.splice(place..=place, rebuilt.iter().cloned());
+            }
+            for run in &mut replica.tree.runs {
                 let Some(place) = run.tables.iter().position(is_it) else { continue };
                 let tables = [&run.tables[..place], rebuilt, &run.tables[place + 1..]].concat();
                 let new =

@@ -250,12 +250,17 @@ impl Table {
         self.table_cache.files.remove_for_table(&self.id());
     }
 
-    fn open_file(&self) -> Result<lsm_tree::Table, BadTable> {
+    pub fn file_with_sound_tail(&self) -> Result<File, BadTable> {
         let file = open_for_small_reads(&self.path()).map_err(|error| self.bad(error))?;
         if tail_checksum(&file, self.meta.bytes).map_err(|error| self.bad(error))? != self.meta.tail_checksum
         {
             return Err(self.bad(io::Error::other("its end fails its checksum")));
         }
+        Ok(file)
+    }
+
+    fn open_file(&self) -> Result<lsm_tree::Table, BadTable> {
+        let file = self.file_with_sound_tail()?;
         let checksum = Checksum::from_raw(self.meta.checksum);
         let (blocks, files) = (self.table_cache.blocks.clone(), Some(self.table_cache.files.clone()));
         let table =

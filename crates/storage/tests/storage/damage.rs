@@ -318,6 +318,30 @@ fn a_stand_in_keeps_a_damaged_spill_file_and_takes_it_back_if_it_passes() {
 }
 
 #[test]
+fn a_spill_file_whose_entries_are_sound_is_written_again_from_them() {
+    for past_the_rows in [10, 50] {
+        let home = Home::in_memory();
+        let mut running = home.open(TINY);
+        running.store.start_log(SHARD, at(0, 0));
+        running.write(SHARD, 1..=600);
+        running.until(|store| store.back_pressure() == 0.0);
+        running.sync();
+        drop(running);
+        let mut running = home.open(Limits::default());
+        let first = numbered(1);
+        let has_it = |bytes: Vec<u8>| memchr::memmem::find(&bytes, first.encoded()).is_some();
+        let spill = home.files("table").into_iter().find(|file| has_it(fs::read(file).unwrap())).unwrap();
+        flip_bit(&spill, crate::support::end_of_rows(&spill) + past_the_rows, 0);
+        assert!(running.store.entries(SHARD, 1, 1).is_err());
+        running
+            .until(|store| store.last_unreadable_entry(SHARD) == 0 && store.synced() == store.pending_sync());
+        running.assert_logs(SHARD, 1..=600);
+        drop(running);
+        home.open(Limits::default()).assert_logs(SHARD, 1..=600);
+    }
+}
+
+#[test]
 fn a_full_replica_gives_up_its_log_as_far_as_a_damaged_spill_file() {
     let home = Home::new();
     let mut running = home.open(TINY);

@@ -10,7 +10,7 @@ use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::{Place, Ranks, Salvage, Store, end_rank};
 use ebb_storage::{DiskStore, Limits};
 
-use crate::support::{Home, Running, SHARD, TINY, at, copy, flip_bit, put};
+use crate::support::{Home, Running, SHARD, TINY, at, copy, end_of_rows, flip_bit, put};
 
 const KEYS: u64 = 40;
 const LIMITS: Limits = Limits { table_bytes: 1 << 20, ..TINY };
@@ -367,9 +367,11 @@ fn a_salvage_loses_the_keys_that_gave_an_error_and_shows_no_older_value() {
 fn a_table_whose_rows_are_sound_is_written_again_from_them() {
     let expected = std::collections::BTreeMap::from_iter((0..3).flat_map(round_of_rows));
     let flip_in_end = |table: &Path, _| flip_bit(table, table.metadata().unwrap().len() as usize - 200, 0);
-    for round in 0..3 {
+    let flip_after_rows = |table: &Path, _| flip_bit(table, end_of_rows(table) + 10, 0);
+    let spoilers: [fn(&Path, usize); 2] = [flip_in_end, flip_after_rows];
+    for (round, spoil) in itertools::iproduct!(0..3, spoilers) {
         let home = Home::in_memory();
-        let mut running = spoilt_in_round(&home, round, flip_in_end);
+        let mut running = spoilt_in_round(&home, round, spoil);
         running.until(|store| !store.has_holes(SHARD) && store.synced() == store.pending_sync());
         drop(running);
         let mut running = home.open(LIMITS);

@@ -229,6 +229,15 @@ pub fn copy(source: &mut Running, target: &mut Running, shard: ShardId) -> DiskC
     received.unwrap()
 }
 
+/// Where a table's first block that holds no rows begins.
+pub fn end_of_rows(table: &Path) -> usize {
+    let (bytes, mut end) = (fs::read(table).unwrap(), 0);
+    while bytes[end + 4] == 0 {
+        end += 33 + u32::from_le_bytes(bytes[end + 21..][..4].try_into().unwrap()) as usize;
+    }
+    end
+}
+
 pub fn flip_bit(path: &Path, offset: usize, bit: usize) {
     let mut bytes = fs::read(path).unwrap();
     bytes[offset] ^= 1 << (bit % 8);
