@@ -327,3 +327,20 @@ fn a_soak_counts_from_when_the_cluster_was_first_seen_converged() {
     let soaked = between.as_secs_f64() - steps[0].seconds;
     assert!(soaked > 3.999, "{soaked} s");
 }
+
+#[test]
+fn a_cluster_that_is_still_on_its_way_to_the_rollouts_spec_takes_a_place_and_is_not_undone() {
+    let mut model = fleet();
+    model.ask(scale(5));
+    roll_out(&mut model, on_all(Action::Scale(size(5))), 600);
+    run_until_step(&mut model, NAME, StepStage::Soaking);
+    assert_eq!((stage(&model, FIRST), model.members().len()), (Some(StepStage::Waiting), 5));
+    model.ask(on(ROLLOUT, Action::Cancel));
+
+    model.ask(scale(8));
+    roll_out(&mut model, on_all(Action::Scale(size(8))), 600);
+    assert_eq!(stage(&model, NAME), Some(StepStage::Changing));
+    model.ask(on("rollout-2", Action::Cancel));
+    settle(&mut model);
+    assert_eq!([FIRST, NAME].map(|name| cluster(&model, name).spec.members), [10, 8]);
+}

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use ebb_api::{
-    Action, Admitted, Change, Command, Effect, Error, HostPreview, Objects, Outcome, Preview, Result,
-    Rollout, RolloutPace, RolloutPreview, RolloutStep, Selection, StepChange, StepStage,
+    Action, Admitted, Change, Cluster, Command, Effect, Error, HostPreview, Objects, Outcome, Preview,
+    Result, Rollout, RolloutPace, RolloutPreview, RolloutStep, Selection, StepChange, StepStage,
 };
 
 use super::commands::{judged, said};
@@ -155,12 +155,17 @@ impl Transaction<'_> {
         let mut warnings = Vec::new();
         let (what, changes) = self.changes_of(command, asker, &mut warnings)?;
         let previews = self.rehearse(|rehearsal| rehearsal.roll_through(&changes, pace, asker))?;
-        let mut steps = Vec::new();
+        let changes_any = previews.iter().any(|preview| preview.effect != Effect::Unchanged);
+        let (mut steps, mut under_way) = (Vec::<RolloutStep>::new(), 0);
         for ((cluster, change), preview) in changes.into_iter().zip(&previews) {
-            if preview.effect == Effect::Unchanged {
+            let has_its_spec = preview.effect == Effect::Unchanged;
+            if has_its_spec {
                 // It may still have new labels.
                 self.carry_out(&cluster, &change, asker)?;
-                continue;
+                let is_changing = self.objects().clusters[&cluster].requests.origin.is_some();
+                if !(changes_any && is_changing) || self.objects().step_of(&cluster).is_some() {
+                    continue;
+                }
             }
             if let Some((other, _)) = self.objects().step_of(&cluster) {
                 let other = other.name();
@@ -175,7 +180,7 @@ impl Transaction<'_> {
                 spec: it.spec.clone(),
             });
             let (bytes, seconds) = (preview.bytes_to_move, preview.eta_seconds.unwrap_or(0.0));
-            steps.push(RolloutStep {
+            let mut step = RolloutStep {
                 cluster,
                 change,
                 before,
@@ -189,7 +194,18 @@ impl Transaction<'_> {
                 bytes_left: bytes,
                 seconds,
                 seconds_left: seconds,
-            });
+            };
+            if !has_its_spec {
+                steps.push(step);
+                continue;
+            }
+            // An earlier request is still taking it there, so the others wait for it. A cancel has nothing to undo.
+            if under_way < pace.at_once as usize {
+                (step.stage, step.started_at) = (StepStage::Changing, Some(self.now.wall));
+                step.origin = running.map(Cluster::revision);
+            }
+            steps.insert(under_way, step);
+            under_way += 1;
         }
         let rollout =
             (!steps.is_empty()).then(|| self.create_rollout(what, pace, steps, &previews, asker.by).into());
