@@ -37,7 +37,7 @@ pub struct Resize {
 }
 
 impl From<Scale> for Resize {
-    fn from(Scale { members, zones, coordinator_zones, drain_rate, volume_size }: Scale) -> Self {
+    fn from(Scale { members, zones, coordinator_zones, drain_rate, volume_size, .. }: Scale) -> Self {
         Resize { members: Some(members), zones, coordinator_zones, drain_rate, volume_size }
     }
 }
@@ -56,6 +56,7 @@ impl Resize {
             coordinator_zones,
             drain_rate,
             volume_size,
+            if_generation: None,
         }
     }
 }

@@ -196,6 +196,7 @@ pub struct Scale {
     pub coordinator_zones: Option<u32>,
     pub drain_rate: Option<crate::DrainRate>,
     pub volume_size: Option<crate::Size>,
+    pub if_generation: Option<u64>,
 }
 
 impl Scale {

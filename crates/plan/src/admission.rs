@@ -260,6 +260,7 @@ fn refusal(world: &World, asked: &ClusterSpec, target: &Target, problem: String,
     };
     let (members, layout, spread) = (near.members(), zones::show(&near.zones), near.spread.zones);
     let scale = Scale {
+        if_generation: None,
         members: asked.members,
         zones: asked.zones.clone(),
         coordinator_zones: None,

@@ -59,7 +59,7 @@ pub fn judge(
     let is_restarting = snapshot.cluster.state.restart.is_some();
     let harm = seen.and_then(|seen| harm(seen, usual_micros, is_restarting));
     let cause = || status.foremost_wait().cloned().unwrap_or_default();
-    let rollback = status.rollback.as_ref().filter(|undone| undone.to_generation > generation);
+    let rollback = status.rollback.as_ref().filter(|undone| undone.from_generation >= generation);
     let verdict = match (status.state, rollback, harm) {
         (_, Some(undone), _) => Verdict::Failed(format!("its change was rolled back: {}", undone.reason)),
         (State::Deleted, ..) => Verdict::Failed("it has been deleted".into()),

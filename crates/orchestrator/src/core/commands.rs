@@ -92,7 +92,10 @@ impl Transaction<'_> {
                     manifests.into_iter().map(|manifest| self.apply(manifest, if_generation, asker));
                 judged(applied.collect::<Result<_>>()?)
             }
-            Command::Scale { cluster, scale } => judged(vec![self.scale(&cluster, &scale.into(), asker)?]),
+            Command::Scale { cluster, scale } => {
+                self.check_generation(&cluster, scale.if_generation)?;
+                judged(vec![self.scale(&cluster, &scale.into(), asker)?])
+            }
             Command::Replace { cluster, members } => judged(vec![self.replace(&cluster, &members, asker)?]),
             Command::Cancel { cluster } => self.cancel_everything(&cluster, asker)?,
             Command::Pause { cluster, paused } => self.pause(&cluster, paused, by)?,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_api::{
     Admission, Asked, Change, Cluster, ClusterSpec, Effect, Error, Manifest, Metadata, Preview, Resize,
-    Result, Revision, Secret, Snapshot, member_name,
+    Result, Revision, Rollback, Secret, Snapshot, member_name,
 };
 use ebb_protocol::{ClusterId, MemberId, admin::Observation};
 use rand::{Rng, distr::SampleString};
@@ -163,8 +163,9 @@ impl Transaction<'_> {
         cluster.requests.deleted = false;
         cluster.requests.adopted &= is_only_relabelled;
         // Asking for the restored spec accepts the rollback, which `wait` would otherwise go on reporting.
-        cluster.state.rollback = None;
         let (name, generation) = (cluster.name().to_owned(), cluster.metadata.generation);
+        let reported = cluster.state.rollback.take().filter(|_| is_only_relabelled);
+        cluster.state.rollback = reported.map(|undone| Rollback { to_generation: generation, ..undone });
         if effect == Effect::Created {
             self.note_settled(&cluster);
         } else {

@@ -145,6 +145,29 @@ fn labels_and_annotations_raise_the_generation_and_begin_no_operation() {
 }
 
 #[test]
+fn an_annotation_does_not_accept_a_rollback() {
+    let mut story = Story::with_cluster();
+    let Revision { spec, layout, .. } = story.cluster().revision();
+    story.write([Write::RollBack { spec: spec.clone(), layout, reason: "no start".into() }]).unwrap();
+    let mut manifest = Manifest::new("db", spec);
+    manifest.metadata.annotations.insert("note".into(), "peak".into());
+    story.command(Command::Apply { manifests: vec![manifest], if_generation: None }).unwrap();
+    let undone = story.cluster().state.rollback.clone().unwrap();
+    assert_eq!((undone.from_generation, undone.to_generation), (1, story.cluster().metadata.generation));
+}
+
+#[test]
+fn of_two_scales_that_read_one_generation_only_the_first_is_accepted() {
+    let mut story = Story::with_cluster();
+    let scale = |members| Command::Scale {
+        cluster: "db".into(),
+        scale: Scale { members, if_generation: Some(1), ..Default::default() },
+    };
+    story.command(scale(15)).unwrap();
+    assert_fails(story.command(scale(20)), ErrorKind::Conflict, "generation 2");
+}
+
+#[test]
 fn a_retirement_is_not_blamed_for_an_earlier_rollback() {
     let mut story = Story::with_cluster();
     let Revision { spec, layout, .. } = story.cluster().revision();

@@ -124,10 +124,11 @@ pub async fn update_cluster(
 
 fn scale_of(app: &App, name: &str) -> Answer<Value> {
     let cluster = current(app, Kind::Cluster, name)?;
+    let metadata = &cluster["metadata"];
     Ok(json!({
         "apiVersion": "autoscaling/v1",
         "kind": "Scale",
-        "metadata": {"name": name, "resourceVersion": cluster["metadata"]["resourceVersion"]},
+        "metadata": {"name": name, "resourceVersion": metadata["resourceVersion"], "generation": metadata["generation"]},
         "spec": {"replicas": cluster["spec"]["members"]},
         "status": {"replicas": cluster["status"]["members"]},
     }))
@@ -144,12 +145,13 @@ pub async fn update_scale(
     headers: HeaderMap,
     body: Bytes,
 ) -> Answer {
-    let wanted = updated(scale_of(&app, &name)?, &headers, &body)?;
+    let before = scale_of(&app, &name)?;
+    let if_generation = before["metadata"]["generation"].as_u64();
+    let wanted = updated(before, &headers, &body)?;
     // Go leaves a count of zero out.
     let members = wanted.pointer("/spec/replicas").map_or(Ok(0), u32::deserialize).map_err(invalid)?;
-    options
-        .run(&app, Command::Scale { cluster: name.clone(), scale: Scale { members, ..Default::default() } })
-        .await?;
+    let scale = Scale { members, if_generation, ..Default::default() };
+    options.run(&app, Command::Scale { cluster: name.clone(), scale }).await?;
     scale_of(&app, &name).map(Json)
 }
 
