@@ -10,7 +10,8 @@
 
 **What failed.** A wait of 10 or 25 ms. Blocking clients in busy threads often take longer over their greeting, so `slow_loaders_fill_the_gateway` failed again.
 
-**What is left.** An asyncio client with a timeout of 0.1 s or less still can't connect (`--timeout`). `protocol=2` avoids that.
+**What is left.** The wait is now 80 ms, so a timeout of 0.1 s works (`--timeout`), but a shorter one still can't connect without `protocol=2`. The two clients
+send the same bytes whatever they are answered, so only a wait tells them apart. At 70 ms `slow_loaders_fill_the_gateway` failed in 1 of 4 runs, on an overloaded machine.
 
 **Cost.** A blocking client that connects in such a crowd passes for the asyncio one, so its slow pipelines are refused. That is safe.
 

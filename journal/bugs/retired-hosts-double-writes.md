@@ -5,7 +5,7 @@ Found by an independent test of the gateway's fixes, by a model. It is open in p
 **How it showed.** `ebb retire` had converged, and the empty hosts were switched off under a default client. About 6 of 19,000 `INCR`s counted twice. 02cd9fd had redirected the client by then, and
 [the end of redirects](shared-client-splits-a-pipeline.md) caused this.
 
-**Cause.** The client kept its map, so for it the planned switch-off was [a gateway's death](kb4-gateway-dies.md).
+**Cause.** The client kept its map, so for it the planned switch-off was [a gateway's death](kb4-resend-after-a-gateway-dies.md).
 
 **Fix.** A gateway whose host is retired and empty runs none of redis-py's commands on keys, so a resend finds nothing to repeat. It redirects pipelines and transactions too, and a connection that got one redirect gets
 them until it has been silent for 9 s. A redirect names a quiet port, so the map gains no second scanner (`departure.rs`).

@@ -40,7 +40,9 @@ pub struct Session {
     transaction: Option<Transaction>,
     is_proxied: bool,
     library: Option<Bytes>,
+    library_major: Option<u32>,
     has_asked_for_notices: bool,
+    logs_in_in_lower_case: bool,
 }
 
 #[derive(Default)]
@@ -65,9 +67,19 @@ impl Session {
         self.library.as_deref()
     }
 
+    /// The first number of the version that it has given with `CLIENT SETINFO`.
+    pub fn library_major(&self) -> Option<u32> {
+        self.library_major
+    }
+
     /// Whether it has sent `CLIENT MAINT_NOTIFICATIONS`.
     pub fn has_asked_for_notices(&self) -> bool {
         self.has_asked_for_notices
+    }
+
+    /// Whether it wrote `auth` or `hello` so, as ioredis does.
+    pub fn logs_in_in_lower_case(&self) -> bool {
+        self.logs_in_in_lower_case
     }
 
     /// Whether it is in the middle of neither a request nor a transaction.
@@ -132,6 +144,7 @@ impl Session {
         if !self.authenticated && spec.needs_auth() {
             return Err(Reply::error("NOAUTH Authentication required."));
         }
+        self.logs_in_in_lower_case |= !self.authenticated && matches!(&name[..], b"auth" | b"hello");
         let slot = common_slot(spec, &arguments)?;
         let command = match spec.kind {
             Kind::Data(data) => Command::parse(data, arguments)?,
@@ -289,6 +302,11 @@ impl Session {
             [name] if is(subcommand, "setname") => self.set_name(name)?,
             [field, name] if is(subcommand, "setinfo") && is(field, "lib-name") => {
                 self.library = Some(Bytes::copy_from_slice(&name[..name.len().min(MAX_CLIENT_NAME_BYTES)]));
+                OK
+            }
+            [field, version] if is(subcommand, "setinfo") && is(field, "lib-ver") => {
+                self.library_major =
+                    str::from_utf8(version).ok().and_then(|it| it.split('.').next()?.parse().ok());
                 OK
             }
             [_, _] if is(subcommand, "setinfo") => OK,

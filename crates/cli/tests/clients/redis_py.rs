@@ -33,9 +33,18 @@ fn the_blocking_clients_pipeline_is_answered_as_it_arrives() {
 }
 
 #[test]
+fn a_version_with_no_timeout_has_its_pipeline_answered_as_it_arrives() {
+    let (_ebb, url) = crate::small_cluster();
+    let mut connection = greeted(log_in_as_proxy(&url), &[&[NAME, b"CLIENT SETINFO LIB-VER 7.4.1\r\n"]]);
+    connection.send_bytes(b"INCR k\r\nINCR k\r\nINCR").unwrap();
+    assert_eq!([(); 2].map(|()| connection.receive().unwrap()), [1, 2].map(Value::Integer));
+}
+
+#[test]
 fn the_asyncio_clients_pipeline_is_refused_whole_if_it_arrives_too_slowly() {
     let (_ebb, url) = crate::small_cluster();
-    let mut connection = greeted(log_in_as_proxy(&url), &[&[NOTICES], &[NAME]]);
+    let mut connection =
+        greeted(log_in_as_proxy(&url), &[&[NOTICES], &[NAME, b"CLIENT SETINFO LIB-VER 8.0.0\r\n"]]);
     let began = Instant::now();
     connection.send_bytes(b"INCR k\r\nINCR k\r\nINCR").unwrap();
     let first = connection.receive().unwrap();
@@ -46,6 +55,16 @@ fn the_asyncio_clients_pipeline_is_refused_whole_if_it_arrives_too_slowly() {
         assert!(matches!(reply, Value::Error(error) if error.starts_with("UNCERTAIN not run")));
     }
     assert_eq!(connection.call(&["INCR", "k"]).unwrap(), Value::Integer(1));
+}
+
+#[test]
+fn nothing_runs_of_an_unfinished_pipeline_of_the_asyncio_client_with_its_name_turned_off() {
+    let (_ebb, url) = crate::small_cluster();
+    let mut connection = greeted(log_in_as_proxy(&url), &[&[NOTICES]]);
+    connection.send_bytes(b"INCR k\r\nINCR k\r\nINCR").unwrap();
+    assert!(
+        matches!(connection.receive().unwrap(), Value::Error(error) if error.starts_with("UNCERTAIN not run"))
+    );
 }
 
 #[test]

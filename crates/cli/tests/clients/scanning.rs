@@ -228,3 +228,22 @@ impl Scan {
         self.found
     }
 }
+
+#[test]
+fn ioredis_with_no_name_is_shown_one_node_which_answers_for_every_tag() {
+    let (_ebb, url) = crate::small_cluster();
+    let all = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
+    let Endpoint { address, password } = Endpoint::parse(&url).unwrap();
+    let as_ioredis = |address| {
+        let mut connection = Connection::open(address, PATIENCE).unwrap();
+        connection.call(&["auth", &password]).unwrap();
+        connection
+    };
+    let Value::Array(ranges) = as_ioredis(address).call(&["cluster", "SLOTS"]).unwrap() else { panic!() };
+    assert_eq!(ranges.len(), 1);
+    as_ioredis(all[0]).call(&["set", "{tag}", "v"]).unwrap();
+    for address in all {
+        let scan = Scan { pattern: "{tag}*".into(), ..Scan::on(as_ioredis(address)) };
+        assert_eq!(scan.finish(), ["{tag}"]);
+    }
+}

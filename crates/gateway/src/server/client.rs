@@ -388,7 +388,8 @@ impl Client {
                 step.is_none() && !self.input.has_more_than_its_front() || self.input.is_empty();
             steps += usize::from(step.is_some());
             let step = step.and_then(|step| {
-                self.greeting.pass(step, &self.session, (&mut self.replies, &service.kept_replies), now)
+                let replies = (&mut self.replies, &service.kept_replies);
+                self.greeting.pass(step, &self.session, self.has_been_answered, replies, now)
             });
             let step = match step {
                 Some(step) if self.library.leaves_retired_hosts => {
@@ -480,6 +481,8 @@ impl Client {
             _ if self.session.is_proxied() => Nodes::This,
             // It forgets a node whose connection closes, and then sends each of that node's commands to any other.
             Some(library) if library.starts_with(b"ioredis") => Nodes::OneHost(self.number),
+            // It may be ioredis with no name. A map of one node gives any other client right answers too.
+            None | Some(b"") if self.session.logs_in_in_lower_case() => Nodes::OneHost(self.number),
             // It forgets the address that it was given, and would be lost once the hosts of its map are gone.
             Some(library) if library.starts_with(b"redis-py") => Nodes::AllAndEndpoint,
             _ => Nodes::All,

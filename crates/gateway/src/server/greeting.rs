@@ -14,7 +14,8 @@ use ebb_resp::{Session, Step};
 use super::replies::Replies;
 use crate::forward::Tag;
 
-const KEPT_BACK: Duration = Duration::from_millis(100);
+/// The asyncio client can connect only if its timeout is longer, and a blocking one in a busy thread needs over 25 ms.
+const KEPT_BACK: Duration = Duration::from_millis(80);
 /// A busy asyncio client opens more connections while it waits, and fails at 100.
 const MOST_KEPT_BACK: usize = 32;
 
@@ -35,18 +36,24 @@ impl Greeting {
         matches!(self, Self::Pipelined)
     }
 
+    pub fn is_awaited(&self) -> bool {
+        matches!(self, Self::Unanswered(..) | Self::Awaited)
+    }
+
     /// Takes note of each request's step, and returns it unless its reply is kept back.
     pub fn pass(
         &mut self,
         step: Step,
         session: &Session,
+        has_awaited_login: bool,
         (replies, kept): (&mut Replies, &KeptReplies),
         now: Time,
     ) -> Option<Step> {
         match step {
             Step::Reply(reply) if matches!(self, Self::Unseen) && session.has_asked_for_notices() => {
-                if Arc::strong_count(kept) > MOST_KEPT_BACK {
-                    *self = Self::Awaited;
+                // node-redis sends it along with its login.
+                if !has_awaited_login || Arc::strong_count(kept) > MOST_KEPT_BACK {
+                    *self = if has_awaited_login { Self::Awaited } else { Self::Pipelined };
                     return Some(Step::Reply(reply));
                 }
                 *self =

@@ -80,11 +80,17 @@ impl Library {
         let Some(name) = session.library() else {
             return if session.is_proxied() || ignores_redirects { PATIENT } else { Self::NAMELESS };
         };
+        // redis-py's asyncio client or go-redis, with its name turned off.
+        if name.is_empty() && greeting.is_awaited() {
+            return POOLED;
+        }
         let known = KNOWN.iter().find(|(known, _)| name.starts_with(known.as_bytes()));
         let library = known.map_or(UNKNOWN, |(_, library)| *library);
-        let is_blocking_redis_py = library.sends_in_parts && greeting.is_pipelined();
+        // Only redis-py's asyncio client times a whole send, and by default only since version 8.
+        let is_old = session.library_major().is_some_and(|major| major < 8);
+        let may_send_slowly = library.sends_in_parts && (is_old || greeting.is_pipelined());
         Self {
-            is_gathered: library.is_gathered && !is_blocking_redis_py,
+            is_gathered: library.is_gathered && !may_send_slowly,
             leaves_retired_hosts: library.leaves_retired_hosts && !session.is_proxied(),
             ..library
         }

@@ -148,3 +148,12 @@ fn only_an_empty_retired_host_sends_its_clients_away_and_never_to_itself_or_a_sc
     let back = map_at(1, view([1, 1]));
     assert_eq!(Some(back.redirect_for(0)), gateway(2).quiet());
 }
+
+#[test]
+fn a_stand_in_with_no_quiet_port_is_the_only_scanner_of_its_map() {
+    let mut unknown = view([1, 2]);
+    unknown.members[1].gateway = Presence::Unknown;
+    let mut port = SlotMap::new(ClusterId(1), Role::Member(MemberId(3)), gateway(9).main.into(), true);
+    port.update(unknown);
+    assert_eq!(nodes(&port.topology(at(MAIN))), [gateway(1).quiet().unwrap(), gateway(9).main].into());
+}
