@@ -20,7 +20,8 @@ Only commits count, so the shard waits only when a loss is proved. A power cut t
 **Rejected.** Waiting whenever the emptied replica's *last* entry is missing from the other two. That entry may merely have been in flight, so a power cut in two zones and a lost disk in a third
 would have needed a person.
 
-**Cost.** One write to memory for each batch that commits something. One entry in the coordinators' log every 5 s while there are writes, of about 10 bytes for each shard that took any. The map has one more
+**Cost.** One write to memory for each batch that commits something. With 5 members on one machine and 64 clients (`ebb bench --clients 64 --skew 0`, 3 runs each, volumes in memory), the median
+rate of writes was the same with 40 shards, and 6% lower with 2,000. One entry in the coordinators' log every 5 s while there are writes, of about 10 bytes for each shard that took any. The map has one more
 field and its log one more kind of step. `ebb forget` no longer lets two disks go on that are known to be old.
 
 **What is left.** The evidence trails the acknowledgements. Two old disks still pass if they lack only the last 5 s or so of writes and the third's host has rebooted too, or only the last

@@ -30,7 +30,7 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
     let (map_version, to_keep) = watch::channel(member.node.borrow().map_version());
     spawn_local(keep(note::map_version(&member.launch), to_keep));
     loop {
-        member.control.note_shards(|| !member.node.borrow().store().shards().is_empty());
+        member.control.note_shards(|| member.node.borrow().knows_of_shards());
         let event = tokio::select! {
             event = events.recv() => Some(event.expect("the link to the coordinators runs as long as the process")),
             () = &mut heartbeat_due => None,

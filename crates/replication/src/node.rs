@@ -120,6 +120,11 @@ impl<S: Store, O: Operation> Node<S, O> {
         &mut self.local.commits
     }
 
+    /// Whether it holds a shard, or knows that one has had a commit.
+    pub fn knows_of_shards(&self) -> bool {
+        !self.local.store.shards().is_empty() || !self.local.commits.all().is_empty()
+    }
+
     pub fn is_serving(&self, shard: ShardId) -> bool {
         self.served_epoch(shard).is_some()
     }

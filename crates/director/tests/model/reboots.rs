@@ -170,3 +170,13 @@ fn a_member_that_took_no_part_in_the_lost_epoch_exposes_an_old_map() {
     assert!(!cluster.is_readable());
     cluster.assert_blocked_by("came back on old disks");
 }
+
+/// That stops a seed on its first log.
+#[test]
+fn an_emptied_member_still_knows_that_there_were_shards_until_its_host_reboots() {
+    let (mut cluster, [first, second, _], _) = power_cut(0);
+    [first, second].into_iter().for_each(|member| cluster.wipe(member));
+    (*cluster).start(first);
+    cluster.start(second);
+    assert_eq!([first, second].map(|member| cluster.process(member).core.knows_of_shards()), [true, false]);
+}

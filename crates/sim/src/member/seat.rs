@@ -196,8 +196,8 @@ impl World {
         if self.seated(id).is_some_and(|(seat, ..)| seat.needs_poll && seat.core.wants_directory()) {
             let member = &self.members[&id];
             let (members, voters) = (member.directory.clone(), member.named_coordinators.clone());
-            let store = self.running(id).0.node.store();
-            let (has_grown, disk) = (!store.shards().is_empty(), Some(store.disk_id()));
+            let node = &self.running(id).0.node;
+            let (has_grown, disk) = (node.knows_of_shards(), Some(node.store().disk_id()));
             let (seat, now, _) = self.take_seat(id);
             seat.handle(now, quorum::Input::Raft(RaftInput::Directory { members, voters, has_grown, disk }));
         }
