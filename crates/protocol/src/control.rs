@@ -144,7 +144,8 @@ pub struct ReplicaSize {
     pub depth: Depth,
     /// The tree, in files and memory.
     pub bytes: u64,
-    /// Log kept beyond the tree's needs: a stand-in's, or one held for an absent replica.
+    /// Log kept beyond the tree's needs: a stand-in's, or one held for an absent replica. It is the most there can be
+    /// if some can't be read, since the shard can no more rely on such a log than on an endless one.
     pub backlog_bytes: u64,
 }
 

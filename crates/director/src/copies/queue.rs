@@ -84,7 +84,9 @@ impl Situation<'_> {
         let home_can_help =
             targets.iter().any(|member| self.roster.is_up(*member) && !self.has_stalled(*member));
         for replica in self.replicas().iter().filter(|replica| !replica.full) {
-            let keep_going = self.is_ordered(replica.member) && self.live_copies() <= 1;
+            // Once its files are in, the log that made the copy urgent may be gone.
+            let has_installed = self.known.holders.get(&replica.member).is_some_and(|it| it.has_installed);
+            let keep_going = self.is_ordered(replica.member) && (self.live_copies() <= 1 || has_installed);
             if !targets.contains(&replica.member) && (keep_going || (!home_can_help && self.is_urgent())) {
                 targets.push(replica.member);
             }

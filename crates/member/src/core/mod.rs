@@ -186,7 +186,9 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         for shard in store.shards() {
             let usage = store.usage(shard);
             let depth = store.sharding().depth(shard).unwrap_or(0);
-            let size = ReplicaSize { shard, depth, bytes: usage.bytes, backlog_bytes: usage.backlog_bytes };
+            let is_readable = store.last_unreadable_entry(shard) == 0;
+            let backlog_bytes = if is_readable { usage.backlog_bytes } else { u64::MAX };
+            let size = ReplicaSize { shard, depth, bytes: usage.bytes, backlog_bytes };
             let is_news = |old: &ReplicaSize| {
                 old.depth != depth
                     || differs(old.bytes, size.bytes)
