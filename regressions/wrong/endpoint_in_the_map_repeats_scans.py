@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """C14: "One node of every map answers for the whole cluster and the others return nothing ... each key comes once."
 
 A default redis-py client scans every node of its map, and sums DBSIZE over them. --control asks only the primaries.

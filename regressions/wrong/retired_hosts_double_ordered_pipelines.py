@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
+# Expected to fail: the bug is open. It needs a write under way as the hosts go, so it holds now and then.
 """retired_hosts_double_pipelines.py with each key twice in a pipeline, so that a redirect could reorder them."""
 
 import pathlib

@@ -1,5 +1,4 @@
-//! The process around a [`Gateway`]: a host's, or the endpoint. The endpoint has one port for each cluster, and a host
-//! two.
+//! The process around a [`Gateway`]: a host's, or the endpoint. Each has two ports for each cluster.
 //!
 //! It follows the orchestrator by itself, so it needs no agent once it runs. It keeps what it knows in a file, so it
 //! serves on, and starts again on the same ports, while the orchestrator is down.
@@ -296,7 +295,9 @@ impl Front {
             members: Members {
                 addresses: objects.directory(name).members,
                 local: local.map(|(id, _)| id).collect(),
-                endpoint: cluster.endpoint,
+                endpoint: cluster
+                    .endpoint
+                    .map(|it| SocketAddr::new(it.ip(), cluster.quiet_port.unwrap_or(it.port()))),
                 is_host_retired: host.is_some_and(|host| host.retiring),
             },
             is_deleted: cluster.requests.deleted,
@@ -357,13 +358,11 @@ impl Front {
 
     /// Without it a scan of every node only repeats keys, so a full range is no error.
     fn listen_quietly(&self, cluster: &str) -> Result<Option<TcpListener>> {
-        if self.host.is_none() {
-            return Ok(None);
-        }
-        let Served { port: main, quiet_port, .. } = self.clusters[cluster];
+        let quiet_port = self.clusters[cluster].quiet_port;
+        let is_main = |port| self.clusters.values().any(|served| served.port == Some(port));
         let owner = self.port_owner(cluster);
         let has_room = self.ports.has_more_than(PORTS_LEFT_FOR_MEMBERS, &owner);
-        let is_wanted = |port| has_room && may_be_quiet(port) && Some(port) != main;
+        let is_wanted = |port| has_room && may_be_quiet(port) && !is_main(port);
         let listener = self.keep_or_choose(&owner, quiet_port, is_wanted)?;
         if listener.is_none() {
             warn!("{} has no odd port to spare for {cluster}, so scans repeat keys", self.ports.range);
@@ -388,13 +387,13 @@ impl Front {
 
     async fn publish_endpoints(&self, client: &Client, objects: &Objects) -> Result<()> {
         for (name, cluster) in objects.clusters.iter().filter(|_| self.host.is_none()) {
-            let port = self.services.get(name).and_then(|_| self.clusters[name].port);
-            let address = port.map(|port| SocketAddr::new(self.ports.ip, port));
+            let served = self.services.get(name).map(|_| &self.clusters[name]);
+            let Some(&Served { port: Some(port), quiet_port, .. }) = served else { continue };
+            let address = SocketAddr::new(self.ports.ip, port);
             // Among peers, only the leading controller moves an endpoint.
-            let is_news =
-                |address: &SocketAddr| cluster.endpoint.is_none_or(|it| it != *address && !self.has_peers);
-            if let Some(address) = address.filter(is_news) {
-                client.set_endpoint(cluster, address).await?;
+            let is_news = |it| if it == address { cluster.quiet_port != quiet_port } else { !self.has_peers };
+            if cluster.endpoint.is_none_or(is_news) {
+                client.set_endpoint(cluster, address, quiet_port).await?;
             }
         }
         Ok(())

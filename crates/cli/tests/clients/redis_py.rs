@@ -15,6 +15,10 @@ fn items(value: &Value) -> &[Value] {
     items
 }
 
+fn is_moved(reply: Value) -> bool {
+    matches!(reply, Value::Error(error) if error.starts_with("MOVED "))
+}
+
 /// Awaits the replies to each part before it sends the next.
 fn greeted(mut connection: Connection, parts: &[&[&[u8]]]) -> Connection {
     for part in parts {
@@ -72,6 +76,7 @@ fn every_map_of_redis_py_names_the_endpoint_and_no_other_clients_does() {
     let (_ebb, url) = crate::small_cluster();
     let endpoint = Endpoint::parse(&url).unwrap().address;
     let all = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
+    log_in_as_proxy(&url).call(&["SET", "k", "v"]).unwrap();
     let replica_ports = |connection: &mut Connection| {
         let ranges = connection.call(&["CLUSTER", "SLOTS"]).unwrap();
         let replicas = items(&ranges).iter().flat_map(|range| &items(range)[3..]);
@@ -79,9 +84,19 @@ fn every_map_of_redis_py_names_the_endpoint_and_no_other_clients_does() {
     };
     for address in all.into_iter().chain([endpoint]) {
         let mut redis_py = greeted(log_in(address, &url), &[&[NAME]]);
-        let expected = [Value::Integer(endpoint.port().into())];
-        eventually("the endpoint in the map", || (replica_ports(&mut redis_py) == expected).then_some(()));
+        let port =
+            eventually("the endpoint's quiet port in the map", || match replica_ports(&mut redis_py)[..] {
+                [Value::Integer(port)] if port != i64::from(endpoint.port()) => Some(port as u16),
+                _ => None,
+            });
         assert_eq!(replica_ports(&mut log_in(address, &url)), []);
+
+        // Only the endpoint redirects, and so it is the endpoint.
+        let mut standby = log_in((endpoint.ip(), port).into(), &url);
+        eventually("a redirect", || is_moved(standby.call(&["GET", "k"]).unwrap()).then_some(()));
+        assert_eq!(standby.call(&["DBSIZE"]).unwrap(), Value::Integer(0));
+        let page = standby.call(&["SCAN", "0"]).unwrap();
+        assert_eq!((items(&page)[0].text(), items(&items(&page)[1])), (Some("0"), &[][..]));
     }
 }
 
@@ -96,7 +111,6 @@ fn an_empty_retired_host_runs_nothing_of_redis_py_and_its_redirects_outlast_an_u
     ebb.ok(&format!("retire {host}"));
     ebb.wait("db");
 
-    let is_moved = |reply: Value| matches!(reply, Value::Error(error) if error.starts_with("MOVED "));
     let redis_py = |address| greeted(log_in(address, &url), &[&[NOTICES, NAME]]);
     let redirects = |address| is_moved(redis_py(address).call(&["GET", "k"]).unwrap());
     let retired = eventually("a redirect", || before.iter().copied().find(|&address| redirects(address)));

@@ -411,9 +411,11 @@ impl Client {
                 }
                 Some(_) if self.is_refusing() => self.push_refusal(service),
                 Some(Step::Reply(_)) => unreachable!("it was pushed or refused"),
-                Some(Step::CountKeys) => {
-                    service.count_keys(id, self.replies.reserve(0, false, now), viewer.sees_one_node())
-                }
+                Some(Step::CountKeys) => service.count_keys(
+                    id,
+                    self.replies.reserve(0, false, now),
+                    service.map.counts_all(viewer),
+                ),
                 Some(Step::Run(operation)) => {
                     self.ignores_redirects |= !self.has_been_answered;
                     let may_write = operation.may_write();

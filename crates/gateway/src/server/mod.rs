@@ -69,7 +69,7 @@ pub struct Members {
     pub addresses: BTreeMap<MemberId, SocketAddr>,
     /// Those on the gateway's own host.
     pub local: BTreeSet<MemberId>,
-    /// The address that clients are given, which outlasts the hosts.
+    /// The address that outlasts the hosts. It is the quiet port, if the endpoint has one.
     #[serde(default)]
     pub endpoint: Option<SocketAddr>,
     /// The gateway's own host is retired, so it will be switched off once it has no members.

@@ -180,7 +180,8 @@ impl Server for Front<'_> {
         let GatewayMetrics {
             connections, most_connections, requests, refused, displaced, over_budget, ..
         } = self.service.metrics;
-        let keys = self.service.keys_of(&self.service.map.counted_members(self.viewer.sees_one_node()));
+        let map = &self.service.map;
+        let keys = self.service.keys_of(&map.counted_members(map.counts_all(self.viewer)));
         vec![
             ("Clients", format!("connected_clients:{connections}\r\nmaxclients:{most_connections}")),
             (

@@ -45,7 +45,7 @@ pub enum Nodes {
 }
 
 impl Viewer {
-    pub fn sees_one_node(self) -> bool {
+    fn sees_one_node(self) -> bool {
         !matches!(self.nodes, Nodes::All | Nodes::AllAndEndpoint)
     }
 }
@@ -249,7 +249,7 @@ impl SlotMap {
     /// `slot` is that of every key that the scan's pattern matches.
     pub fn scan_duty(&self, viewer: Viewer, slot: Option<u16>) -> Duty {
         match slot {
-            _ if self.role != Role::Host || viewer.sees_one_node() => Duty::Answer,
+            _ if self.role != Role::Host && !self.is_quiet(viewer) || viewer.sees_one_node() => Duty::Answer,
             Some(slot) if self.is_here(slot) || self.has_stood_in.get() => Duty::Answer,
             Some(_) => Duty::AnswerIfMoved,
             None if self.is_quiet(viewer) => Duty::Skip,
@@ -257,12 +257,16 @@ impl SlotMap {
         }
     }
 
+    /// Whether its `DBSIZE` is that of the whole cluster.
+    pub fn counts_all(&self, viewer: Viewer) -> bool {
+        viewer.sees_one_node() || self.role == Role::Endpoint && !self.is_quiet(viewer)
+    }
+
     /// The primaries whose keys `DBSIZE` adds up.
     pub fn counted_members(&self, is_whole: bool) -> BTreeSet<MemberId> {
         let is_counted = |shard: &&Shard| match self.role {
             _ if is_whole => true,
-            Role::Host => shard.gateway == Some(self.myself),
-            Role::Endpoint => true,
+            Role::Host | Role::Endpoint => shard.gateway == Some(self.myself),
             Role::Member(member) => shard.primary == Some(member),
         };
         self.shards.iter().filter(is_counted).filter_map(|shard| shard.primary).collect()

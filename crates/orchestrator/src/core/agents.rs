@@ -150,10 +150,12 @@ impl Transaction<'_> {
         &mut self,
         cluster: &str,
         address: SocketAddr,
+        quiet_port: Option<u16>,
         replaces: Option<SocketAddr>,
     ) -> Result<()> {
         let mut cluster = lookup::cluster(self.objects(), cluster)?.clone();
-        if cluster.endpoint == replaces && cluster.endpoint.replace(address) != Some(address) {
+        if cluster.endpoint == replaces && (replaces, cluster.quiet_port) != (Some(address), quiet_port) {
+            (cluster.endpoint, cluster.quiet_port) = (Some(address), quiet_port);
             self.put_cluster(cluster);
         }
         Ok(())

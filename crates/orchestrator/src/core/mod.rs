@@ -227,8 +227,8 @@ impl Transaction<'_> {
                 Some(Reply::MayDelete(self.may_delete(&host, volume, observed)?))
             }
             Request::Report(report) => self.report(report).map(|()| None)?,
-            Request::SetEndpoint { cluster, address, replaces } => {
-                self.set_endpoint(&cluster, address, replaces).map(|()| None)?
+            Request::SetEndpoint { cluster, address, quiet_port, replaces } => {
+                self.set_endpoint(&cluster, address, quiet_port, replaces).map(|()| None)?
             }
             Request::Operate(batch) => self.operate(batch).map(|()| None)?,
             Request::AdvanceRollouts => self.advance_rollouts(observed).map(|()| None)?,
