@@ -15,11 +15,12 @@ use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
 
 use crate::facts::View;
 use crate::observe::Condition;
+use crate::proof::stretch;
 use crate::roster::QUIET;
 use crate::situation::Situation;
 use crate::{Action, RequestId, SessionId};
 
-/// The orchestrator waits only a little longer than this for the answer.
+/// Unless it is patient, the orchestrator waits only a little longer than this for the answer.
 const LONGEST_WAIT: Duration = Duration::from_millis(1100);
 /// About as long as a shard takes to change hands. Each later pause is twice as long.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
@@ -78,9 +79,10 @@ impl PingRounds {
         }
     }
 
-    pub fn begin(&mut self, view: View, request: RequestId, actions: &mut Vec<Action>) {
+    pub fn begin(&mut self, view: View, request: RequestId, is_patient: bool, actions: &mut Vec<Action>) {
         self.last_round += 1;
-        let extension = view.health.patience().min(LONGEST_WAIT).saturating_sub(QUIET);
+        let extension = view.health.patience().min(LONGEST_WAIT).saturating_sub(QUIET)
+            + if is_patient { stretch(view) } else { Duration::ZERO };
         let mut round = Round {
             request,
             deadline: view.now + QUIET + extension,

@@ -176,14 +176,16 @@ impl Proofs {
     }
 }
 
-/// How much longer than usual a proof may take. It is zero unless some member takes over a third of a second to sync.
+/// How much longer than usual a proof may take. It is zero unless some member takes over a third of a second to sync, or
+/// several are short of cores.
 pub(crate) fn stretch(view: View) -> Duration {
     let takes_part = |(&id, member): (&MemberId, &Presence)| {
         (member.is_up() && !member.is_leaving() && !view.health.is_sidelined(id)).then_some(id)
     };
     let slowest =
         view.roster.members.iter().filter_map(takes_part).map(|id| view.health.recent_wait(id)).max();
-    (slowest.unwrap_or_default() * SYNCS_TO_A_DELETION).min(LONGEST_PROOF).saturating_sub(TIME_LIMIT)
+    let slowest = slowest.unwrap_or_default().max(view.health.patience_for_cores());
+    (slowest * SYNCS_TO_A_DELETION).min(LONGEST_PROOF).saturating_sub(TIME_LIMIT)
 }
 
 fn is_provable(view: View, shard: ShardId) -> bool {

@@ -15,7 +15,8 @@ pub struct LoadMeter {
     taken_at: Instant,
     bytes: u64,
     at_work: Duration,
-    runnable: Duration,
+    running: Duration,
+    starved: Duration,
 }
 
 impl LoadMeter {
@@ -29,33 +30,37 @@ impl LoadMeter {
             taken_at: Instant::now(),
             bytes: 0,
             at_work: Duration::ZERO,
-            runnable: Duration::ZERO,
+            running: Duration::ZERO,
+            starved: Duration::ZERO,
         }
     }
 
     /// What the process has done since the last call.
     pub fn take(&mut self, throttle: Duration) -> Load {
-        let bytes = sum_of_first_two(&self.io).unwrap_or(self.bytes);
+        let bytes = first_two(&self.io).map_or(self.bytes, |[read, written]| read + written);
         // The first count misses the wait for a core after a wake-up, and the second a wait for the disk.
         let at_work = Handle::current().metrics().worker_total_busy_duration(0);
-        let runnable = sum_of_first_two(&self.scheduling).map_or(self.runnable, Duration::from_nanos);
+        let [running, starved] = first_two(&self.scheduling)
+            .map_or([self.running, self.starved], |it| it.map(Duration::from_nanos));
+        let running = running.saturating_sub(replace(&mut self.running, running));
+        let starved = starved.saturating_sub(replace(&mut self.starved, starved));
         Load {
             period: replace(&mut self.taken_at, Instant::now()).elapsed(),
             throttle,
             bytes: bytes.saturating_sub(replace(&mut self.bytes, bytes)),
-            busy: at_work
-                .saturating_sub(replace(&mut self.at_work, at_work))
-                .max(runnable.saturating_sub(replace(&mut self.runnable, runnable))),
+            busy: at_work.saturating_sub(replace(&mut self.at_work, at_work)).max(running + starved),
+            starved,
         }
     }
 }
 
 /// Those numbers are the bytes read and written in one file, and the time on a core and waiting for one in the other.
-fn sum_of_first_two(file: &Option<File>) -> Option<u64> {
+fn first_two(file: &Option<File>) -> Option<[u64; 2]> {
     let mut text = [0; 128];
     let length = file.as_ref()?.read_at(&mut text, 0).ok()?;
     let words = str::from_utf8(&text[..length]).ok()?.split_whitespace();
-    Some(words.filter_map(|word| word.parse::<u64>().ok()).take(2).sum())
+    let mut numbers = words.filter_map(|word| word.parse().ok());
+    Some([numbers.next()?, numbers.next()?])
 }
 
 #[cfg(test)]

@@ -38,21 +38,33 @@ use crate::{
 const OBSERVE_TIMEOUT: Duration = Duration::from_millis(900);
 /// A round of pings waits for silent members besides.
 const PING_TIMEOUT: Duration = Duration::from_millis(1300);
+/// A question stays open this much longer. Its caller waits too if it is patient, or the coordinators are overloaded.
+const LATE_ANSWER: Duration = Duration::from_secs(5);
 /// Coordinators that take this long to answer are overloaded.
 const SLOW_ANSWER: Duration = Duration::from_millis(200);
 /// For this long after that, their silence is more likely to be a late answer than an outage.
 const OVERLOAD_LASTS: Duration = Duration::from_secs(5);
+/// Coordinators that have missed a question are asked again after each such pause, for as long as they are overloaded.
+const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// While no answer has come, each coordinator is asked this often whether it has a leader.
 const PROBE_INTERVAL: Duration = Duration::from_millis(300);
 
 type SharedLine = Arc<tokio::sync::Mutex<Line>>;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Haste {
+    Prompt,
+    /// It allows for a slow cluster as much as a proof does, since a change can't end without the answer.
+    Patient,
+}
+
 pub struct Observer {
     feed: Arc<Feed>,
     /// One for each question that has a connection of its own.
     askers: Semaphore,
-    lines: Mutex<BTreeMap<(ClusterId, Evidence), SharedLine>>,
+    lines: Mutex<BTreeMap<(ClusterId, Evidence, Haste), SharedLine>>,
+    followed: Mutex<BTreeSet<String>>,
     /// What each cluster said when it last answered.
     last_words: Mutex<BTreeMap<ClusterId, LastWord>>,
     /// The bytes that each had copied, also by an answer that lacked other figures.
@@ -87,7 +99,7 @@ impl Hearing {
 
 struct Line {
     client: AdminClient,
-    /// The last observation, and when it was asked for.
+    /// The last observation and when it was asked for, or when the last question failed.
     last: Option<(Instant, Option<Arc<Observation>>)>,
 }
 
@@ -108,6 +120,10 @@ impl Contact {
     }
 }
 
+fn usual_limit(evidence: Evidence) -> Duration {
+    if evidence == Evidence::Ping { PING_TIMEOUT } else { OBSERVE_TIMEOUT }
+}
+
 /// Turns a refusal or silence into an error for people.
 pub fn answered(cluster: &str, reply: Result<AdminReply, AdminError>) -> Result<AdminReply> {
     match reply {
@@ -123,58 +139,101 @@ pub fn answered(cluster: &str, reply: Result<AdminReply, AdminError>) -> Result<
 
 impl Observer {
     pub fn new(feed: Arc<Feed>) -> Self {
-        let (lines, last_words, progress, leaderless, lossless) = Default::default();
+        let (lines, followed, last_words, progress, leaderless, lossless) = Default::default();
         // A search for the leader dials every coordinator.
         let askers = Semaphore::new((open_file_limit() / 128).clamp(1, 256));
-        Observer { feed, askers, lines, last_words, progress, leaderless, lossless }
+        Observer { feed, askers, lines, followed, last_words, progress, leaderless, lossless }
     }
 
-    pub async fn observe(&self, cluster: &str) -> Option<Arc<Observation>> {
-        self.observe_by(Evidence::Heartbeats, cluster).await
+    pub async fn observe(self: &Arc<Self>, cluster: &str) -> Option<Arc<Observation>> {
+        self.observe_by(Evidence::Heartbeats, Haste::Prompt, cluster).await
     }
 
     /// An observation asked for after this call began, or `None` if none came. Callers that wait
     /// together share one.
-    pub async fn observe_by(&self, evidence: Evidence, cluster: &str) -> Option<Arc<Observation>> {
-        let (request, limit) = match evidence {
-            Evidence::Heartbeats => (AdminRequest::Observe, OBSERVE_TIMEOUT),
-            Evidence::Ping => (AdminRequest::Ping, PING_TIMEOUT),
-        };
-        let wanted = Instant::now();
-        let contact = self.contact(cluster).ok()?;
-        let line = self.line(&contact, evidence);
+    pub async fn observe_by(
+        self: &Arc<Self>,
+        evidence: Evidence,
+        haste: Haste,
+        cluster: &str,
+    ) -> Option<Arc<Observation>> {
+        // The question outlives its caller. Giving it up would cost the connection, and a new one takes longer still.
+        let answer = tokio::spawn(self.clone().question(evidence, haste, cluster.into(), Instant::now()));
+        if haste == Haste::Patient || self.last_seen_if_overloaded(cluster).is_some() {
+            answer.await.ok()?
+        } else {
+            timeout(usual_limit(evidence), answer).await.ok()?.ok()?
+        }
+    }
+
+    async fn question(
+        self: Arc<Self>,
+        evidence: Evidence,
+        haste: Haste,
+        cluster: String,
+        wanted: Instant,
+    ) -> Option<Arc<Observation>> {
+        let line = self.line(&self.contact(&cluster).ok()?, evidence, haste);
         let mut line = line.lock().await;
         // Whoever waited through a failure has waited long enough.
-        let good_enough = |(asked, seen): &&(Instant, Option<_>)| {
-            *asked >= wanted || (seen.is_none() && *asked + limit >= wanted)
-        };
-        if let Some((_, seen)) = line.last.as_ref().filter(good_enough) {
+        if let Some((_, seen)) = line.last.as_ref().filter(|(as_of, _)| *as_of >= wanted) {
             return seen.clone();
         }
+        let contact = self.contact(&cluster).ok()?;
+        let request = match (evidence, haste) {
+            (Evidence::Heartbeats, _) => AdminRequest::Observe,
+            (Evidence::Ping, Haste::Prompt) => AdminRequest::Ping,
+            (Evidence::Ping, Haste::Patient) => AdminRequest::PatientPing,
+        };
+        let stretch =
+            self.last_seen(contact.id).filter(|_| haste == Haste::Patient).map(|seen| seen.proof_stretch);
+        line.client.set_timeout(usual_limit(evidence) + LATE_ANSWER + stretch.unwrap_or_default());
         line.client.set_directory(contact.directory.clone());
         let asked = Instant::now();
         let seen = tokio::select! {
-            reply = line.client.request_following(&request, || self.directory(cluster)) => match reply {
+            reply = line.client.request_following(&request, || self.directory(&cluster)) => match reply {
                 Ok(AdminReply::Observation(observation)) => Some(Arc::from(observation)),
                 _ => None,
             },
-            () = sleep(limit) => None,
-            never = self.keep_probing(cluster, &contact) => match never {},
+            never = self.keep_probing(&cluster, &contact) => match never {},
         };
-        if seen.is_some() {
-            self.probed().remove(&contact.id);
-        }
-        line.last = Some((asked, seen.clone()));
+        let was_down = seen.is_some() && self.probed().remove(&contact.id).is_some_and(|it| !it.is_empty());
+        line.last = Some((if seen.is_some() { asked } else { Instant::now() }, seen.clone()));
         seen.iter().for_each(|seen| self.progress.note(contact.id, seen.copied_bytes));
         if let Some(observation) = seen.clone().filter(|seen| !seen.is_registering()) {
-            // A round of pings waits for members, so its time says nothing of the leader's speed.
-            let is_late = evidence == Evidence::Heartbeats && asked.elapsed() >= SLOW_ANSWER;
+            // A round of pings waits for members, so its time says less of the leader's speed.
+            let slow = if evidence == Evidence::Heartbeats { SLOW_ANSWER } else { PING_TIMEOUT };
             let mut words = self.last_words();
             let earlier = words.get(&contact.id).map(|(_, hearing)| *hearing);
-            let hearing = Hearing::after(earlier, Instant::now(), is_late);
+            let hearing = Hearing::after(earlier, Instant::now(), asked.elapsed() >= slow && !was_down);
             words.insert(contact.id, (observation, hearing));
         }
         seen
+    }
+
+    /// Keeps asking coordinators that are slow, so that the next person's question finds that they still are.
+    pub fn follow(self: &Arc<Self>, cluster: &str) {
+        if !self.followed().insert(cluster.into()) {
+            return;
+        }
+        let (observer, cluster) = (Arc::downgrade(self), cluster.to_owned());
+        tokio::spawn(async move {
+            while let Some(observer) = observer.upgrade() {
+                observer
+                    .clone()
+                    .question(Evidence::Heartbeats, Haste::Prompt, cluster.clone(), Instant::now())
+                    .await;
+                if observer.last_seen_if_overloaded(&cluster).is_none() {
+                    observer.followed().remove(&cluster);
+                    return;
+                }
+                sleep(FOLLOW_INTERVAL).await;
+            }
+        });
+    }
+
+    fn followed(&self) -> MutexGuard<'_, BTreeSet<String>> {
+        self.followed.lock().expect("a panic ends the process")
     }
 
     async fn keep_probing(&self, cluster: &str, contact: &Contact) -> Infallible {
@@ -279,18 +338,18 @@ impl Observer {
         Ok(Contact { id: cluster.id, peer_key: secret.peer_key.clone(), directory: objects.directory(name) })
     }
 
-    fn line(&self, contact: &Contact, evidence: Evidence) -> SharedLine {
+    fn line(&self, contact: &Contact, evidence: Evidence, haste: Haste) -> SharedLine {
         let mut lines = self.lines.lock().expect("a panic ends the process");
-        if !lines.contains_key(&(contact.id, evidence)) {
+        if !lines.contains_key(&(contact.id, evidence, haste)) {
             let clusters = &self.feed.read().objects.clusters;
             let exists = |id: &ClusterId| clusters.values().any(|cluster| cluster.id == *id);
-            lines.retain(|(id, _), _| exists(id));
+            lines.retain(|(id, ..), _| exists(id));
             self.last_words().retain(|id, _| exists(id));
             self.progress.retain(exists);
             self.probed().retain(|id, _| exists(id));
         }
         let connect = || Arc::new(Line { client: contact.client(), last: None }.into());
-        lines.entry((contact.id, evidence)).or_insert_with(connect).clone()
+        lines.entry((contact.id, evidence, haste)).or_insert_with(connect).clone()
     }
 }
 

@@ -32,7 +32,7 @@ use crate::{
     feed::{Feed, host_of},
     last_look,
     lookup::{self, in_member_order, is_attended},
-    observer::Observer,
+    observer::{Haste, Observer},
     operator_presence::OperatorPresence,
     relay::Relay,
     writer::Writer,
@@ -56,7 +56,7 @@ const QUICK_PING: Duration = Duration::from_millis(250);
 pub struct Service {
     pub feed: Arc<Feed>,
     pub relay: Relay,
-    pub observer: Observer,
+    pub observer: Arc<Observer>,
     pub collector: Collector,
     pub operator: OperatorPresence,
     pub writer: Writer,
@@ -66,7 +66,7 @@ pub struct Service {
 impl Service {
     pub fn new(feed: Arc<Feed>, writer: Writer, standing: watch::Receiver<Standing>) -> Self {
         Service {
-            observer: Observer::new(feed.clone()),
+            observer: Arc::new(Observer::new(feed.clone())),
             collector: Collector::new(feed.clone()),
             feed,
             relay: Relay::default(),
@@ -89,7 +89,7 @@ impl Service {
         let mut observed = Observations::new();
         let look = last_look(&self.feed.read().objects, &request);
         if let Some((cluster, evidence)) = look
-            && let Some(observation) = self.observer.observe_by(evidence, &cluster).await
+            && let Some(observation) = self.observer.observe_by(evidence, Haste::Patient, &cluster).await
         {
             observed.insert(cluster, Arc::unwrap_or_clone(observation));
         }
@@ -333,7 +333,11 @@ impl Service {
     }
 
     pub async fn status(&self, name: &str) -> Result<Status> {
-        let observed = self.observer.observe_by(Evidence::Ping, name).await;
+        self.confirmed_status(Haste::Prompt, name).await
+    }
+
+    async fn confirmed_status(&self, haste: Haste, name: &str) -> Result<Status> {
+        let observed = self.observer.observe_by(Evidence::Ping, haste, name).await;
         self.status_from(observed.as_deref(), Evidence::Ping, None, name)
     }
 
@@ -367,6 +371,9 @@ impl Service {
             let objects = &self.feed.read().objects;
             (objects.snapshot_with(lookup::cluster(objects, name)?.clone()), objects.version)
         };
+        if observed.is_none() || age.is_some() {
+            self.observer.follow(name);
+        }
         let last_seen = self.observer.last_seen(snapshot.cluster.id);
         let unseen = || snapshot.hosts.iter().filter(|(name, _)| !self.relay.has_joined(name));
         let holds_removals = || {
@@ -415,7 +422,7 @@ impl Service {
         let _ = timeout(patience.min(LONG_POLL), progress).await;
         let observed = self.observer.observe(name).await;
         let status = self.status_from(observed.as_deref(), Evidence::Heartbeats, None, name)?;
-        if status.converged { self.status(name).await } else { Ok(status) }
+        if status.converged { self.confirmed_status(Haste::Patient, name).await } else { Ok(status) }
     }
 
     /// A silent agent's last word stands only for members that their coordinators hear from.

@@ -234,7 +234,7 @@ fn unreachable(world: &World) -> Wait {
         world.members().filter(|member| voters.is_empty() || voters.contains(&member.id)).collect();
     let text = format!(
         "the orchestrator can't reach the coordinators ({}), so the database may be serving, or down; check the \
-         network to their hosts, and that they are not frozen",
+         network to their hosts, and that they are not frozen or overloaded",
         world.list(ids(sought.iter().copied()))
     );
     Wait { members: ids(sought), ..Wait::on(text).helped_by("ebb get hosts") }

@@ -37,6 +37,8 @@ pub enum AdminRequest {
     },
     /// Like `Observe`, but members, copies and writable shards count only on what members say after it has arrived.
     Ping,
+    /// A `Ping` that waits for members as much longer as a proof would. A change's end depends on its answer.
+    PatientPing,
     /// Like [`Change::ProveAndRetire`], but those that pass can still be called back.
     Prove {
         fence: u64,

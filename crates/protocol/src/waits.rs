@@ -34,6 +34,8 @@ pub struct Load {
     pub bytes: u64,
     /// How long its event loop was at work, or waiting for a core.
     pub busy: Duration,
+    /// How long it was waiting for a core. A process that is frozen or hung isn't.
+    pub starved: Duration,
 }
 
 /// Waits that were timed one after another.

@@ -19,6 +19,7 @@ use crate::scenario::{HOSTS_PER_ZONE, Scenario};
 use crate::story::{Story, Summary};
 use crate::trace;
 
+#[allow(clippy::large_enum_variant, reason = "most events are for a member")]
 pub enum Event {
     /// With no boot, it is for whichever process runs.
     Member(MemberId, Option<BootId>, Input),

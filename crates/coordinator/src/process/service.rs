@@ -30,6 +30,7 @@ const LONGEST_GATHERING: Duration = Duration::from_millis(5);
 
 type Arrival = (Handshake, std::net::TcpStream);
 
+#[allow(clippy::large_enum_variant, reason = "nearly every event is an input")]
 pub(super) enum Event {
     Input(Input),
     Announced(MemberId, SocketAddr),

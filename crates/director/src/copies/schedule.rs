@@ -18,8 +18,11 @@ use crate::situation::Situation;
 
 /// At its full pace, while there are clients. More would only queue in front of the logs.
 const STREAMS_INTO_A_MACHINE: usize = 32;
-/// At its least pace, however many members share it. One disk serves about so many without a queue.
+/// At its least pace. One disk serves about so many without a queue.
 const FEWEST_STREAMS_INTO_A_MACHINE: f64 = 6.0;
+/// A machine gets a stream for this many members at any pace. Where processors are short, each member has an equal
+/// part of them, so a fixed number of streams would get the less done the more there is to copy.
+const MEMBERS_FOR_A_STREAM: f64 = 10.0;
 /// For each member of a shared machine, or under a cap that they can reach: one ships while the other starts or ends.
 const STREAMS_FOR_EACH: usize = 2;
 /// A smaller copy spends its time on round trips rather than on bytes, so it counts as part of a stream.
@@ -228,7 +231,8 @@ impl Copies {
             }
             let most = most.min(STREAMS_INTO_A_MACHINE) as f64;
             let fewest = (most * LEAST_PACE).min(FEWEST_STREAMS_INTO_A_MACHINE);
-            fewest + (most - fewest) * ((pace - LEAST_PACE) / (1.0 - LEAST_PACE)).max(0.0)
+            let paced = fewest + (most - fewest) * ((pace - LEAST_PACE) / (1.0 - LEAST_PACE)).max(0.0);
+            paced.max(members as f64 / MEMBERS_FOR_A_STREAM)
         };
         paces.into_iter().map(|(machine, pace)| (machine, slots(pace))).collect()
     }

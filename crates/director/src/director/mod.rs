@@ -281,7 +281,10 @@ impl Director {
     fn on_request(&mut self, map: &ClusterMap, id: RequestId, request: AdminRequest) {
         let reply = match request {
             AdminRequest::Observe => self.observe(map, None),
-            AdminRequest::Ping => return self.pings.begin(self.facts.view(map), id, &mut self.actions),
+            AdminRequest::Ping | AdminRequest::PatientPing => {
+                let is_patient = request == AdminRequest::PatientPing;
+                return self.pings.begin(self.facts.view(map), id, is_patient, &mut self.actions);
+            }
             AdminRequest::Shards => {
                 let views = map.records().zip(&self.facts.shards);
                 let view = |(record, known): (&_, &Knowledge)| ShardView {

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, STALL};
 use ebb_protocol::waits::{Load, SlowPart, Slowness, Waits};
-use ebb_protocol::{MemberId, Time};
+use ebb_protocol::{COPIES, MemberId, Time};
 
 use super::{
     BUDGET_ONE_IN, LINKS_STAND_OUT_BY, LONG_WAIT, MEMORY, PEAK_MEMORY, SATURATING_BYTES_PER_SECOND,
-    SCORE_MARGIN, SOUND_BYTES_PER_SECOND, WAIT_MARGIN, WAIT_STANDS_FOR, faded, median, stands_out,
+    SCORE_MARGIN, SOUND_BYTES_PER_SECOND, STANDS_OUT_BY, WAIT_MARGIN, WAIT_STANDS_FOR, faded, median,
+    stands_out,
 };
 use crate::roster::Roster;
 
@@ -18,6 +19,8 @@ pub(super) struct Evidence {
     members: BTreeMap<MemberId, Record>,
     /// The least that each member has ever taken to reach each zone.
     quickest: BTreeMap<(MemberId, usize), Duration>,
+    /// The longest that each has lately been held up for lack of a core. It outlasts the session that this may cost.
+    starved: BTreeMap<MemberId, Duration>,
     reviewed_at: Time,
     /// Those whose waits stood out at the last review, and whose scores are well above the others'.
     slow: BTreeMap<MemberId, Finding>,
@@ -119,6 +122,11 @@ fn explained_by(load: Load, gap: Duration) -> Duration {
 
 impl Evidence {
     pub fn note(&mut self, now: Time, roster: &Roster, member: MemberId, waits: Waits) {
+        let starved =
+            waits.load.starved.min(waits.load.period.saturating_sub(HEARTBEAT_INTERVAL)).min(MEMORY);
+        if starved > HEARTBEAT_INTERVAL {
+            self.starved.entry(member).and_modify(|it| *it = starved.max(*it)).or_insert(starved);
+        }
         let record = self.members.entry(member).or_default();
         let gap = record.reported_at.replace(now).map_or(HEARTBEAT_INTERVAL, |at| now.saturating_sub(at));
         record.syncing_for = waits.syncing_for;
@@ -191,7 +199,15 @@ impl Evidence {
         median(self.members.values().map(|record| record.peak).collect()).unwrap_or_default()
     }
 
-    /// The same, with heartbeats that were late on the way.
+    /// A multiple of what more than a few members have lately waited for a core. A scheduler keeps some waiting for
+    /// seconds while the median member is on time.
+    pub fn patience_for_cores(&self) -> Duration {
+        let mut longest = Vec::from_iter(self.starved.values().copied());
+        longest.sort_unstable();
+        longest.into_iter().nth_back(COPIES).unwrap_or_default() * STANDS_OUT_BY
+    }
+
+    /// The usual wait, with heartbeats that were late on the way.
     pub fn usual_wait_at_leader(&self, now: Time, roster: &Roster) -> Duration {
         let waits = roster.members.iter().filter_map(|(member, presence)| {
             // A silence that hasn't ended may never end, so it earns only so much patience.
@@ -213,6 +229,10 @@ impl Evidence {
         // A member that was down has been dealt with, and what was said of it meanwhile is no sign of slowness.
         self.members.retain(|member, _| roster.is_up(*member));
         let left = faded(MEMORY, elapsed, MEMORY).div_duration_f64(MEMORY);
+        self.starved.retain(|_, starved| {
+            *starved = starved.mul_f64(left);
+            *starved > WAIT_MARGIN
+        });
         for record in self.members.values_mut() {
             record.links.retain(|follower, link| link.is_remembered(now) && roster.is_up(*follower));
             record.traffic.fade(elapsed);

@@ -6,7 +6,8 @@
 //! - **A wait counts only if it stands out** from what other members take, and from what the member's own load and
 //!   Ebb's own throttling explain (`evidence`). The time for which its waits stand out is its *score*.
 //! - **Timeouts stretch with the cluster.** Silence and stalls are given a multiple of what the median member
-//!   takes, so they are short in a sound cluster and long in a swamped one (`stalls`).
+//!   takes, or of what several have waited for a core, so they are short in a sound cluster and long in a swamped one
+//!   (`stalls`).
 //! - **One budget bounds the verdicts.** Trouble that a zone or two, or a fifth of the members, can't account for is
 //!   nobody's fault ([`fits_budget`]). And no shard gives up a slow replica unless two other full copies are live.
 //!

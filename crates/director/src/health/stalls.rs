@@ -41,8 +41,13 @@ impl Stalls {
     /// Returns the members whose disks have begun or ceased to hang.
     pub fn review(&mut self, now: Time, roster: &Roster, evidence: &Evidence) -> Vec<MemberId> {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.reviewed_at, now));
+        let for_cores = evidence.patience_for_cores();
         let earned = |usual: Duration, before| {
-            (usual * PATIENCE_FACTOR).min(LONGEST_PATIENCE).max(faded(before, elapsed, PEAK_MEMORY))
+            (usual * PATIENCE_FACTOR).max(for_cores).min(LONGEST_PATIENCE).max(faded(
+                before,
+                elapsed,
+                PEAK_MEMORY,
+            ))
         };
         self.patience_for_load = earned(evidence.usual_wait(), self.patience_for_load);
         self.patience = earned(evidence.usual_wait_at_leader(now, roster), self.patience);
@@ -103,6 +108,11 @@ impl Health {
     /// The longest that the member has lately taken over its syncs, or been late to send a heartbeat.
     pub fn recent_wait(&self, member: MemberId) -> Duration {
         self.evidence.peak(member)
+    }
+
+    /// How long any member may be held up for lack of a core. Zero unless several have just been.
+    pub fn patience_for_cores(&self) -> Duration {
+        self.evidence.patience_for_cores()
     }
 
     /// How long a member may be silent, given the limit in a sound cluster.

@@ -96,6 +96,24 @@ fn a_proof_waits_for_slow_disks_and_only_then_earns_its_ticket_more_time() {
 }
 
 #[test]
+fn a_patient_ping_waits_for_a_late_witness_only_in_a_cluster_that_is_slow() {
+    for (sync, request, is_up) in [
+        (millis(800), AdminRequest::PatientPing, true),
+        (millis(800), AdminRequest::Ping, false),
+        (millis(1), AdminRequest::PatientPing, false),
+    ] {
+        let mut cluster = Cluster::new(&[2; 4], 32, MIB);
+        let disks = cluster.members.keys().map(|member| (*member, sync)).collect();
+        cluster.timing = Some(Timing { disks, ..Timing::default() });
+        cluster.run_for(seconds(5));
+        let late = cluster.in_zone('d')[1];
+        cluster.pause(late, seconds(2));
+        let AdminReply::Observation(seen) = cluster.request(request) else { panic!() };
+        assert_eq!(seen.members.iter().all(|member| member.up), is_up, "with syncs of {sync:?}");
+    }
+}
+
+#[test]
 fn a_zone_that_froze_unnoticed_fails_the_proof() {
     let (mut cluster, leavers) = drained();
     cluster.in_zone('c').into_iter().for_each(|member| cluster.disturb(member, |it| it.frozen = true));

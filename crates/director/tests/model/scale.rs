@@ -1,5 +1,6 @@
 //! What the director costs as clusters grow. `SIZES=90,300,1000` with `--nocapture` prints a table.
 
+use ebb_director::Settings;
 use ebb_protocol::admin::{AdminRequest, default_shard_count};
 
 use crate::support::{Cluster, MIB, Totals, millis, seconds};
@@ -93,5 +94,18 @@ fn cost_by_shards() {
             cluster.exclude(&leavers);
             cluster.run_until(|cluster| cluster.bytes_on(&leavers) == 0);
         });
+    }
+}
+
+#[test]
+fn a_machine_at_its_least_pace_gets_copies_in_proportion_to_its_members() {
+    for (in_each_zone, expected) in [(10, 6), (50, 15)] {
+        let mut cluster = Cluster::empty(1, Settings::default());
+        (cluster.has_clients, cluster.pace_percent) = (true, 37);
+        let mut cluster = cluster.create(&[in_each_zone; 5], 512, 1024 * MIB);
+        cluster.run_for(seconds(1));
+        cluster.exclude(&cluster.pick(&[in_each_zone * 2 / 5; 5]));
+        cluster.run_for(seconds(2));
+        assert_eq!(cluster.map.records().map(|record| record.copies.len()).sum::<usize>(), expected);
     }
 }

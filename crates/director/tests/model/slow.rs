@@ -396,6 +396,24 @@ fn where_members_are_starved_in_turn_the_worst_off_is_neither_sidelined_nor_down
     assert!(cluster.run_until(|cluster| !serves(cluster, SLOW)) <= seconds(10));
 }
 
+#[test]
+fn once_more_than_a_few_members_have_waited_for_a_core_the_next_is_waited_for_too() {
+    for (starved, is_waited_for) in [(3, false), (4, true)] {
+        let mut cluster = loaded(&[6; 5], MIB);
+        for member in (1..=starved).map(|it| MemberId(7 * it)) {
+            timing(&mut cluster).starved.insert(member, millis(900));
+            cluster.run_for(seconds(2));
+        }
+        cluster.pause(SLOW, seconds(2));
+        cluster.run_for(seconds(3));
+        assert_eq!(cluster.epoch_changes() == 0, is_waited_for, "after {starved} members");
+
+        cluster.run_for(seconds(30));
+        cluster.member(SLOW).frozen = true;
+        assert!(cluster.run_until(|cluster| !serves(cluster, SLOW)) <= seconds(2));
+    }
+}
+
 /// With two members in each zone, a member's links are often the only ones between its zone and another, and their
 /// delay must not pass for distance.
 #[test]

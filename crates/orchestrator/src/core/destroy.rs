@@ -191,15 +191,25 @@ impl Transaction<'_> {
         let cluster = self.objects().clusters.get(&gone.cluster).filter(|it| it.id == gone.cluster_id);
         let seen = observed.get(&gone.cluster);
         let lifetime = self.core.settings.ticket_lifetime.min(TICKET_LIFETIME);
-        let clears = |issued: &IssuedTicket| {
-            let clearance = issued.spent_on.as_ref().filter(|clearance| clearance.volumes.contains(&volume));
-            clearance.is_some_and(|it| self.check_fresh(issued, lifetime, &it.proof, seen).is_ok())
+        let check = |issued: &IssuedTicket| {
+            let clearance =
+                issued.spent_on.as_ref().filter(|clearance| clearance.volumes.contains(&volume))?;
+            let expiry = issued.at + lifetime + clearance.proof.grace;
+            Some((expiry, self.check_fresh(issued, lifetime, &clearance.proof, seen)))
         };
+        let checks = Vec::from_iter(self.core.tickets.values().filter_map(check));
         let is_allowed = cluster.is_some_and(|cluster| !cluster.requests.hold_removals())
-            && self.core.tickets.values().any(clears);
-        if !is_allowed && !gone.needs_proof {
-            let message =
-                format!("the folder of {} stays on {host} until there is a new proof", gone.metadata.name);
+            && checks.iter().any(|(_, fresh)| fresh.is_ok());
+        // A question that came just before the proof has had no last look, and the next one will.
+        let is_early = seen.is_none() && checks.iter().any(|(expiry, _)| self.now.monotonic < *expiry);
+        if !is_allowed && !is_early && !gone.needs_proof {
+            let newest =
+                checks.into_iter().max_by_key(|(expiry, _)| *expiry).and_then(|(_, fresh)| fresh.err());
+            let why = newest.map(|why| format!(", since {why}")).unwrap_or_default();
+            let message = format!(
+                "the folder of {} stays on {host} until there is a new proof{why}",
+                gone.metadata.name
+            );
             self.notice(Some(&gone.cluster), "ProofLapsed", message);
             self.change(Change::Tombstone(volume, Some(Volume { needs_proof: true, ..gone })));
         }

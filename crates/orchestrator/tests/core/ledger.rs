@@ -255,10 +255,9 @@ fn an_id_is_never_used_twice_and_a_cluster_is_initialised_once() {
 
 #[test]
 fn a_folder_may_go_only_while_its_proof_is_fresh_and_a_new_proof_adds_no_record() {
-    let lapses: [fn(&mut Story); 4] = [
+    let lapses: [fn(&mut Story); 3] = [
         |story| story.pass(3, &[]),
         |story| story.report_pid(3, None),
-        |story| drop(story.observed.remove("db")),
         |story| {
             story.restart();
             story.rejoin();
@@ -285,6 +284,25 @@ fn a_folder_may_go_only_while_its_proof_is_fresh_and_a_new_proof_adds_no_record(
         let trail = story.objects().audit_trail(story.cluster().id, Vec::new());
         assert_eq!((trail.len(), trail[4].folder_remains_on.as_deref()), (5, Some("e-1")));
     }
+}
+
+#[test]
+fn a_question_with_no_last_look_is_refused_and_costs_no_proof_that_is_still_fresh() {
+    let mut story = Story::with_verified_leaver();
+    let volume = story.objects().volumes["db-10"].metadata.uid;
+    let ask = |story: &mut Story| {
+        let reply = story.send(Request::MayDelete { host: "e-1".into(), volume });
+        (matches!(reply, Ok(Reply::MayDelete(true))), story.objects().tombstones[&volume].needs_proof)
+    };
+    let ticket = story.ticket(LEAVER);
+    story.destroy(ticket, proof(2)).unwrap();
+    story.observed.remove("db");
+    assert_eq!(ask(&mut story), (false, false));
+    story.observed.insert("db".into(), Observation::default());
+    assert_eq!(ask(&mut story), (true, false));
+    story.observed.remove("db");
+    story.pass(3, &[]);
+    assert_eq!(ask(&mut story), (false, true));
 }
 
 #[test]

@@ -11,7 +11,7 @@ use std::time::Duration;
 use ebb_director::Settings;
 pub use ebb_model::Totals;
 use ebb_model::{Delays, Flow, Hardware, Stream, World};
-use ebb_protocol::control::Heartbeat;
+use ebb_protocol::control::{Answered, Heartbeat};
 use ebb_protocol::neglect::Neglect;
 use ebb_protocol::waits::Load;
 use ebb_protocol::{BootId, MemberId};
@@ -32,6 +32,8 @@ pub struct Plain {
     pub bandwidth: u64,
     /// What every member reports.
     pub pace_percent: u8,
+    /// Whether members report clients' requests.
+    pub has_clients: bool,
     /// How long members say that they wait for each other, once clients write.
     pub timing: Option<Timing>,
     /// Where members that start from now on listen.
@@ -45,6 +47,7 @@ impl Cluster {
             sizes: Vec::new(),
             bandwidth: 150 * MIB,
             pace_percent: 100,
+            has_clients: false,
             timing: None,
             on_one_machine: true,
             neglect: Neglect::default(),
@@ -98,7 +101,8 @@ impl Hardware for Plain {
     /// Without sizes, so that a story decides when the leader hears of a change in one.
     fn heartbeat(world: &mut World<Self>, id: MemberId) -> Heartbeat {
         let (waits, pace_percent) = (timing::waits(world, id), world.pace_percent);
-        Heartbeat { sizes: Vec::new(), waits, pace_percent, ..world.measure(id, Load::default()) }
+        let answered = Answered::new(if world.has_clients { world.now.as_millis() as u64 } else { 0 }, 0, 0);
+        Heartbeat { sizes: Vec::new(), waits, pace_percent, answered, ..world.measure(id, Load::default()) }
     }
 
     fn step(world: &mut World<Self>) -> Vec<Flow> {

@@ -40,6 +40,8 @@ pub struct Timing {
     pub flooded: BTreeMap<MemberId, Duration>,
     /// The chance that a member's syncs take 400 ms longer during a heartbeat.
     pub hiccups: f64,
+    /// Members whose next heartbeat says that they have waited this long for a core.
+    pub starved: BTreeMap<MemberId, Duration>,
     /// Kept by the model.
     pub copied_at_heartbeat: BTreeMap<MemberId, u64>,
 }
@@ -56,6 +58,8 @@ pub(super) fn waits(world: &mut World<Plain>, me: MemberId) -> Waits {
     let earlier =
         world.hardware.timing.as_mut().and_then(|timing| timing.copied_at_heartbeat.insert(me, copied));
     let copied = copied.saturating_sub(earlier.unwrap_or(copied));
+    let starved =
+        world.hardware.timing.as_mut().and_then(|timing| timing.starved.remove(&me)).unwrap_or_default();
     let (mut waits, Some(timing)) = (Waits::default(), &world.hardware.timing) else {
         return Waits::default();
     };
@@ -74,7 +78,8 @@ pub(super) fn waits(world: &mut World<Plain>, me: MemberId) -> Waits {
     };
     waits.syncing_for = timing.hung.get(&me).map_or(Duration::ZERO, |since| world.now - *since);
     waits.load = Load {
-        period: HEARTBEAT_INTERVAL,
+        period: HEARTBEAT_INTERVAL + starved,
+        starved,
         throttle: timing.throttles.get(&me).copied().unwrap_or_default(),
         bytes: copied,
         busy: HEARTBEAT_INTERVAL * timing.flooded.contains_key(&me).into(),
