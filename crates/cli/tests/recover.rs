@@ -31,6 +31,10 @@ fn with_every_coordinators_log_lost_the_map_is_rebuilt_from_what_members_hold() 
 
     ebb.ok(&format!("chaos wipe {targets}"));
     ebb.ok(&format!("chaos revive {targets}"));
+    eventually("status to name the command", || {
+        let said = ebb.ok("status db");
+        (said.contains("logs are lost") && said.contains("ebb recover db --dry-run")).then_some(())
+    });
     eventually("every member to answer", || {
         let said = ebb.run("recover db --dry-run").stdout;
         (said.contains("no running member has their log") && !said.contains("no answer")).then_some(())
@@ -150,7 +154,7 @@ fn an_old_disk_beside_two_empty_ones_answers_nothing_until_a_person_accepts_it()
     ebb.ok(&format!("chaos revive {old} {second} {third}"));
     eventually("status to say why it waits", || {
         let said = ebb.ok("status db");
-        (said.contains("loses nothing unless that disk is an old copy") && said.contains("ebb recover"))
+        (said.contains("on old disks, and lack acknowledged writes") && said.contains("ebb recover"))
             .then_some(())
     });
     assert!(connect(&ebb).with_patience(Duration::from_secs(2)).call(&["GET", key]).is_err());

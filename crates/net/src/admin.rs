@@ -82,6 +82,8 @@ pub struct Survivor {
     pub voters: BTreeSet<MemberId>,
     /// It waits only because one of the logs that are left may be an old copy.
     pub suspects_old_disk: bool,
+    /// It knows that its log has lost something, so it counts toward no election.
+    pub has_lost_writes: bool,
 }
 
 impl Endpoint {

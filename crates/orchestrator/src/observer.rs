@@ -285,6 +285,12 @@ impl Observer {
         self.probed().get(&cluster).into_iter().flat_map(BTreeMap::keys).copied().collect()
     }
 
+    pub fn lost_logs(&self, cluster: ClusterId) -> Vec<MemberId> {
+        let probed = self.probed();
+        let found = probed.get(&cluster).into_iter().flatten();
+        found.filter(|(_, found)| found.has_lost_its_log).map(|(member, _)| *member).collect()
+    }
+
     pub fn suspects_old_disk(&self, cluster: ClusterId) -> bool {
         self.probed()
             .get(&cluster)

@@ -9,6 +9,8 @@ use ebb_protocol::MemberId;
 #[derive(Default)]
 pub struct Leaderless {
     pub suspects_old_disk: bool,
+    /// Its coordinator's log is gone, or known to be old or damaged.
+    pub has_lost_its_log: bool,
 }
 
 /// `Some` if the member says that it knows no leader, or its machine says that nothing listens at its address.
@@ -24,7 +26,12 @@ pub async fn ask(endpoint: &Endpoint, member: MemberId, address: SocketAddr) -> 
     if !matches!(greeting, Ok(Greeting::Elsewhere(known)) if known.leader.is_none()) {
         return None;
     }
-    let log = endpoint.call(member, address, &DirectCall::Inspect).await;
-    let suspects_old_disk = matches!(log, Ok(DirectReply::Inspected(Some(log), _)) if log.suspects_old_disk);
-    Some(Leaderless { suspects_old_disk })
+    let Ok(DirectReply::Inspected(log, _)) = endpoint.call(member, address, &DirectCall::Inspect).await
+    else {
+        return Some(Leaderless::default());
+    };
+    Some(Leaderless {
+        suspects_old_disk: log.as_ref().is_some_and(|log| log.suspects_old_disk),
+        has_lost_its_log: log.is_none_or(|log| log.has_lost_writes),
+    })
 }

@@ -391,6 +391,7 @@ impl Service {
             operator_away: self.operator.away_for(),
             suspects_old_disk: self.observer.suspects_old_disk(snapshot.cluster.id),
             recovery_loses_nothing: self.observer.recovery_loses_nothing(snapshot.cluster.id),
+            lost_logs: &self.observer.lost_logs(snapshot.cluster.id),
             leaderless: &self.observer.leaderless(snapshot.cluster.id),
             is_unconfirmed: evidence == Evidence::Heartbeats,
             age,

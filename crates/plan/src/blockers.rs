@@ -177,12 +177,21 @@ fn database_down(world: &World, hindsight: Hindsight) -> Wait {
     let may_return = |member: &&Member| member.host.is_some_and(|host| !host.is_gone());
     let needed = |member: &&Member| voters.is_empty() || voters.contains(&member.id);
     let stopped: Vec<&Member> = world.members().filter(needed).filter(is_stopped).collect();
-    let needs_a_person = hindsight.suspects_old_disk && !stopped.iter().any(may_return);
-    let too_few_logs = format!(
-        "the database is down: after a reboot, too few of its coordinators ({}) have their logs to prove that none is \
-         out of date",
-        world.list(voters.iter().copied())
-    );
+    let lost = Vec::from_iter(hindsight.lost_logs.iter().copied().filter(|id| voters.contains(id)));
+    let are_most_lost = !world.state.presumed && 2 * lost.len() > voters.len();
+    let needs_a_person = are_most_lost || hindsight.suspects_old_disk && !stopped.iter().any(may_return);
+    let too_few_logs = if are_most_lost {
+        format!(
+            "the database is down: most of its coordinators' logs are lost, old or damaged ({})",
+            world.list(lost)
+        )
+    } else {
+        format!(
+            "the database is down: after a reboot, too few of its coordinators ({}) have their logs to prove that none \
+             is out of date",
+            world.list(voters.iter().copied())
+        )
+    };
     let holders = world.members().filter(|member| member.stage != Some(Stage::Verified));
     let late: Vec<&Member> = holders.filter(is_stopped).filter(may_return).collect();
     if needs_a_person && !late.is_empty() {

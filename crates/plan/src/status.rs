@@ -26,6 +26,8 @@ pub struct Hindsight<'a> {
     pub operator_away: Duration,
     /// With no observation: the members that have just said that they know no leader, or whose port is closed.
     pub leaderless: &'a [MemberId],
+    /// Those of them whose coordinator's log is gone, or known to be old or damaged.
+    pub lost_logs: &'a [MemberId],
     /// With no observation: a coordinator says that it waits only because a log may be an old copy.
     pub suspects_old_disk: bool,
     /// And the plan that `ebb recover` would follow finds every write.

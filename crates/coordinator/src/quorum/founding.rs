@@ -9,7 +9,7 @@ use ebb_protocol::guard::Guard;
 use ebb_protocol::{Lineage, Time};
 
 use super::machine::Map;
-use super::{Coordinator, LogPosition, Output, members_of};
+use super::{Coordinator, Integrity, LogPosition, Output, members_of};
 
 impl Coordinator {
     pub(super) fn take_call(&mut self, now: Time, id: RequestId, call: DirectCall, has_session: bool) {
@@ -81,6 +81,7 @@ impl Coordinator {
             member: self.member,
             voters: members_of(self.membership().all_voters()),
             suspects_old_disk: self.quorum.suspects_old_disk(),
+            has_lost_writes: self.integrity() == Integrity::Lost,
         })
     }
 }

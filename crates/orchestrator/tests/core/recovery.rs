@@ -29,7 +29,15 @@ fn after_a_move() -> (Snapshot, Answers) {
         };
         let copies = (id <= 6).then_some((ShardId(0), held)).into_iter().collect();
         let (member, voters) = (MemberId(id), [8, 9, 10].map(MemberId).into());
-        let log = Survivor { lineage: 0, term: 1, index: 1, member, voters, suspects_old_disk: true };
+        let log = Survivor {
+            lineage: 0,
+            term: 1,
+            index: 1,
+            member,
+            voters,
+            suspects_old_disk: true,
+            has_lost_writes: false,
+        };
         let survey = Survey { disk: DiskId(id.into()), copies, ..Survey::default() };
         (member, Answer { survey, log: [8, 9].contains(&id).then_some(log), map: None })
     };
