@@ -8,8 +8,6 @@
 
 **Fix.** It also stops where the table's contents say that they end. The count of rows wouldn't do, since it leaves out receipts.
 
-**What is left.** A rebuild is all or nothing. If the index or the end is bad as well as a row, the sound rows under it can't be read. The file is then set aside.
-
 **Cost.** None.
 
 **Tests.** `a_table_whose_rows_are_sound_is_written_again_from_them`, and the script of this name.

@@ -5,25 +5,19 @@
 
 use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use ebb_protocol::store::{Place, RowPage};
-use lsm_tree::CompressionType;
 use lsm_tree::table::block::decoder::ParsedItem;
-use lsm_tree::table::{Block, BlockHandle, IndexBlock};
+use lsm_tree::table::{BlockHandle, IndexBlock};
 
 use super::direct::open_for_small_reads;
 use super::governor::GOVERNOR;
+use super::table::unindexed::{Blocks, read_block};
 use super::table::{BadTable, Table, TableKey};
 use super::tree::{Run, Tree, memtable_rows, newest_rows, newest_value};
 use crate::memtable::{self, Row};
-
-fn read_block(file: &File, handle: BlockHandle) -> Option<Block> {
-    let mut bytes = vec![0; handle.size() as usize];
-    file.read_exact_at(&mut bytes, *handle.offset()).ok()?;
-    Block::from_reader(&mut &bytes[..], CompressionType::None).ok()
-}
 
 /// The blocks that it lists, each with the first place after it.
 fn read_index(file: &File, handle: BlockHandle) -> Option<Vec<(Place, BlockHandle)>> {
@@ -35,12 +29,9 @@ fn read_index(file: &File, handle: BlockHandle) -> Option<Vec<(Place, BlockHandl
     Some(listed.collect())
 }
 
-/// A table's data blocks, each with the first place after it. Those under a bad part of the index count as one, with
-/// no handle.
-type Blocks = Vec<(Place, Option<BlockHandle>)>;
-
 impl Table {
-    fn blocks(&self) -> Option<(File, Blocks)> {
+    /// Its data blocks by its index. Those under a bad part of that count as one.
+    fn indexed_blocks(&self) -> Option<Blocks> {
         let (table, file) = (self.open().ok()?, open_for_small_reads(&self.path()).ok()?);
         let mut blocks = Vec::new();
         for (end, handle) in read_index(&file, table.regions.tli)? {
@@ -50,19 +41,39 @@ impl Table {
                 Some(Some(part)) => blocks.extend(part.into_iter().map(|(end, handle)| (end, Some(handle)))),
             }
         }
-        Some((file, blocks))
+        Some(blocks)
     }
 
-    /// The ranks at which a scan of it fails. This reads the whole file.
+    /// As a scan meets them: those of a walk, and then the `indexed` ones.
+    fn blocks(&self, indexed: Option<Blocks>) -> Blocks {
+        let walked = self.walked().map(Arc::unwrap_or_clone).unwrap_or_default();
+        let end = walked.last().map(|(end, _)| end.clone());
+        let later = indexed.into_iter().flatten().filter(|(it, _)| end.as_ref().is_none_or(|end| it > end));
+        walked.into_iter().chain(later).collect()
+    }
+
+    /// The ranks at which a scan of it fails, once a bad index has been gone round. This reads the whole file.
     pub fn bad_ranks(&self) -> Vec<Range<u64>> {
-        let Some((file, blocks)) = self.blocks() else { return Vec::from_iter(Some(0..u64::MAX)) };
+        let (indexed, file) = (self.indexed_blocks(), open_for_small_reads(&self.path()).ok());
+        let has_an_end = indexed.is_some();
+        if indexed.as_ref().is_none_or(|blocks| blocks.iter().any(|(_, handle)| handle.is_none())) {
+            self.index_by_walking();
+        } else {
+            self.set_walked(None);
+        }
         let mut start = 0;
         let bad = |((last, _), handle): (Place, Option<BlockHandle>)| {
             GOVERNOR.wait_for_turn();
             let ranks = std::mem::replace(&mut start, last)..last + 1;
-            handle.and_then(|handle| read_block(&file, handle)).is_none().then_some(ranks)
+            file.as_ref()
+                .zip(handle)
+                .and_then(|(file, handle)| read_block(file, handle))
+                .is_none()
+                .then_some(ranks)
         };
-        blocks.into_iter().filter_map(bad).collect()
+        let mut ranks = Vec::from_iter(self.blocks(indexed).into_iter().filter_map(bad));
+        ranks.extend((!has_an_end).then_some(start..u64::MAX));
+        ranks
     }
 
     fn last_rank(&self) -> Option<u64> {
@@ -81,7 +92,8 @@ impl Run {
     /// The first place after the part of the table that has failed at `from`.
     fn end_of_hole(&self, bad: &BadTable, from: &Place) -> Place {
         let table = self.tables.iter().position(|it| it.meta.number == bad.number).expect("it is this run's");
-        let mut ends = self.tables[table].blocks().into_iter().flat_map(|(_, blocks)| blocks).map(|it| it.0);
+        let blocks = self.tables[table].blocks(self.tables[table].indexed_blocks());
+        let mut ends = blocks.into_iter().map(|(end, _)| end);
         ends.find(|end| end > from).unwrap_or_else(|| (self.ranks_of(table).end, Bytes::new()))
     }
 }

@@ -4,12 +4,14 @@
 //! its 8-byte big-endian rank (slot, then hash), which is the order of `SCAN`. A *spill file* is a table of encoded
 //! entries, ranked by index.
 
+pub mod unindexed;
+
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -21,6 +23,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
+use self::unindexed::Blocks;
 use super::direct::{self, open_for_small_reads};
 use super::governor::GOVERNOR;
 use super::open_tables::{self, OpenTables};
@@ -117,6 +120,8 @@ pub struct Table {
     /// How many shards' manifests name it. After a split, there are several.
     names_in_log: AtomicU32,
     sample: OnceLock<Box<[u64]>>,
+    /// Stands in for a damaged index.
+    walked: Mutex<Option<Arc<Blocks>>>,
 }
 
 impl Drop for Table {
@@ -143,7 +148,13 @@ impl Table {
     }
 
     fn of(table_cache: &Arc<TableCache>, meta: TableMeta) -> Self {
-        Self { meta, table_cache: table_cache.clone(), names_in_log: 0.into(), sample: OnceLock::new() }
+        Self {
+            meta,
+            table_cache: table_cache.clone(),
+            names_in_log: 0.into(),
+            sample: OnceLock::new(),
+            walked: Mutex::default(),
+        }
     }
 
     pub fn add_name(&self) {
@@ -166,15 +177,38 @@ impl Table {
         self.table_cache.volume.path(Kind::Table, self.meta.number)
     }
 
+    pub fn walked(&self) -> Option<Arc<Blocks>> {
+        self.walked.lock().expect("a panic ends the process").clone()
+    }
+
+    pub(super) fn set_walked(&self, blocks: Option<Arc<Blocks>>) {
+        *self.walked.lock().expect("a panic ends the process") = blocks;
+    }
+
     pub fn get(&self, key: &TableKey) -> Lookup {
+        self.get_by_index(key).or_else(|bad| {
+            let mut wanted = Bytes::copy_from_slice(&key.bytes);
+            let place = (bytes::Buf::get_u64(&mut wanted), wanted);
+            let next = self.walked().and_then(|blocks| self.walked_rows(blocks, place.clone()).next());
+            let next = next.ok_or(bad)??;
+            Ok(((next.rank, next.key) == place).then_some(next.value))
+        })
+    }
+
+    fn get_by_index(&self, key: &TableKey) -> Lookup {
         let table = self.open()?;
         let found = table.get(&key.bytes, SeqNo::MAX, key.hash).map_err(|error| self.bad(to_io(error)))?;
         Ok(found.map(|item| to_row(item).value.map(detach)))
     }
 
     pub fn rows_from(&self, rank: u64, key: &[u8]) -> impl Iterator<Item = Result<Row, BadTable>> + use<'_> {
-        let from = Slice::from(ranked(rank, key));
-        self.rows(self.open().map(|table| table.range(from..).map_ok(detach_item)))
+        let (walked, mut from) = (self.walked(), ranked(rank, key));
+        if let Some(((rank, key), _)) = walked.as_ref().and_then(|blocks| blocks.last()) {
+            from = from.max(ranked(*rank, key));
+        }
+        let first = walked.map(|blocks| self.walked_rows(blocks, (rank, Bytes::copy_from_slice(key))));
+        let rest = self.rows(self.open().map(|table| table.range(Slice::from(from)..).map_ok(detach_item)));
+        first.into_iter().flatten().chain(rest)
     }
 
     /// Reads the file from end to end, past the block cache.
@@ -250,7 +284,7 @@ impl Table {
         self.table_cache.files.remove_for_table(&self.id());
     }
 
-    pub fn file_with_sound_tail(&self) -> Result<File, BadTable> {
+    fn file_with_sound_tail(&self) -> Result<File, BadTable> {
         let file = open_for_small_reads(&self.path()).map_err(|error| self.bad(error))?;
         if tail_checksum(&file, self.meta.bytes).map_err(|error| self.bad(error))? != self.meta.tail_checksum
         {
@@ -292,7 +326,7 @@ impl Table {
         self.uncache();
         self.verify_cached()?;
         self.close();
-        self.open().map(drop)
+        self.open().map(|_| self.set_walked(None))
     }
 
     /// With the length and checksum that the file has now.

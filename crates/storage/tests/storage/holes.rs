@@ -364,6 +364,70 @@ fn a_salvage_loses_the_keys_that_gave_an_error_and_shows_no_older_value() {
 }
 
 #[test]
+fn a_table_with_a_bad_index_and_a_bad_block_loses_only_that_block() {
+    let spoilers: [fn(&Path); 3] = [
+        |table| {
+            fs::File::options()
+                .write(true)
+                .open(table)
+                .unwrap()
+                .set_len(end_of_rows(table) as u64 - 9)
+                .unwrap()
+        },
+        |table| {
+            let end = end_of_rows(table);
+            [end - 9, end + 10].into_iter().for_each(|offset| flip_bit(table, offset, 0));
+        },
+        |table| {
+            flip_bit(table, table.metadata().unwrap().len() as usize - 200, 0);
+            flip_bit(table, 100, 0);
+        },
+    ];
+    let check = |spoil: fn(&Path)| {
+        let home = Home::in_memory();
+        let mut running = home.open(Limits { window_bytes: 1 << 20, ..LIMITS });
+        let version = |version| (0..KEYS).map(move |number| (key(number), Some(value(number, version))));
+        running.store.hold_files(SHARD, true);
+        for round in 0..2 {
+            let filler = (0..KEYS * 2).map(|_| (key(0), Some(value(0, 9))));
+            write(&mut running, SHARD, filler.chain(version(round)));
+            drop(running.store.export(SHARD, 0));
+        }
+        drop(running);
+        let is_newer = |table: &PathBuf| memchr::memmem::find(&fs::read(table).unwrap(), b" v1>").is_some();
+        spoil(&home.files("table").into_iter().find(is_newer).unwrap());
+        let mut running = home.open(LIMITS);
+        assert!(running.store.scan(SHARD, 0, 1000).is_err());
+        running.until(|store| !store.holes(SHARD).is_empty());
+        let read = |running: &mut Running, lost| {
+            let found = version(1).map(|(key, value)| (running.store.get(SHARD, key.as_bytes()).ok(), value));
+            Vec::from_iter(found.filter(|(found, value)| found.as_ref() != Some(value)).map(|it| it.0))
+                == [lost]
+        };
+        assert!(read(&mut running, None), "one key gets an error");
+        salvage(&mut running);
+        assert!(read(&mut running, Some(None)), "one key is gone");
+    };
+    std::thread::scope(|scope| spoilers.map(|spoil| drop(scope.spawn(move || check(spoil)))));
+}
+
+#[test]
+fn a_table_that_was_swapped_for_another_gives_none_of_that_ones_rows() {
+    let home = Home::in_memory();
+    let mut running = spoilt_in_round(&home, 2, |table, _| {
+        let is_oldest =
+            |other: &PathBuf| memchr::memmem::find(&fs::read(other).unwrap(), b" round 0>").is_some();
+        let others = fs::read_dir(table.parent().unwrap()).unwrap().map(|entry| entry.unwrap().path());
+        let mut others = others.filter(|other| other.extension().is_some_and(|it| it == "table"));
+        fs::copy(others.find(is_oldest).unwrap(), table).unwrap();
+    });
+    running.until(|store| !store.holes(SHARD).is_empty());
+    for (key, value) in round_of_rows(2) {
+        assert!(running.store.get(SHARD, key.as_bytes()).ok().is_none_or(|found| found == value), "{key}");
+    }
+}
+
+#[test]
 fn a_table_whose_rows_are_sound_is_written_again_from_them() {
     let expected = std::collections::BTreeMap::from_iter((0..3).flat_map(round_of_rows));
     let flip_in_end = |table: &Path, _| flip_bit(table, table.metadata().unwrap().len() as usize - 200, 0);
