@@ -13,8 +13,11 @@ A mirror that couldn't be read also stopped a sound member. It is now passed ove
 
 **Cost.** A start on a damaged log reads all its segments. Fragments stay in memory, up to the size of that log. The file `fragments` is new, and needs no upgrade step.
 
-**Limits.** Fragments hold entries only. Manifests after the gap aren't used, since the lost frame may have held a split, and a half's tree would then pass for the whole. So tables that a merge replaced after the damage are holes,
-and the new half of a later split gets no entries from before it.
+**Manifests.** A flush, merge or copy after the damage may have removed files that the older manifest needs. So a start also takes each replica up again at its next manifest. The lost frame may have held a split, after
+which a half's tree would pass for the whole. So each manifest now follows a record of the sharding, and counts past a gap only if that is unchanged. Earlier logs have no such record, and get fragments alone.
+We didn't manage to show this half on real processes: with 12 shards, some replica's older manifest always sufficed.
 
-**Tests.** `a_recovery_joins_logs_...` and `a_recovery_takes_nothing_past_...` in `crates/replication/tests/damage.rs`, the last four in `crates/storage/tests/storage/mirrors.rs`, and the script of this name. The simulator's damaged
+**Limit.** The new half of a split that followed the damage gets no fragments from before it.
+
+**Tests.** `a_recovery_joins_logs_...` and `a_recovery_takes_nothing_past_...` in `crates/replication/tests/damage.rs`, the last six in `crates/storage/tests/storage/mirrors.rs`, and the script of this name. The simulator's damaged
 logs now leave fragments.

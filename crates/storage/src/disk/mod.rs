@@ -242,6 +242,8 @@ impl DiskStore {
     /// Logs a replica's state and tables as they are now.
     fn log_manifest(&mut self, shard: ShardId) {
         let replica = self.replicas.change(shard);
+        // A start that has lost an earlier frame learns from this that no split was in it.
+        self.log.push(&Record::Split(self.sharding));
         self.clock += self.log.push(&Record::Manifest(shard, replica.manifest()));
         let tables: Vec<_> = replica.tables().cloned().collect();
         let numbers = |tables: &[Arc<Table>]| BTreeSet::from_iter(tables.iter().map(|it| it.meta.number));

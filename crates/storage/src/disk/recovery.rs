@@ -1,7 +1,7 @@
 //! Reads the log at start-up. The newest segment alone says what each replica holds. Older ones only supply
 //! the contents of recent entries, and since a position names one entry for good, any copy of it will do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -14,7 +14,7 @@ use ebb_protocol::{DiskId, ShardId};
 use super::backlog;
 use super::block::invalid;
 use super::entry::{Arena, Head, StoredEntry};
-use super::log::frame::{Salt, sound_frames};
+use super::log::frame::{Frame, Salt, sound_frames};
 use super::log::mirror::{self, read_segment};
 use super::log::record::{self, Manifest, Record};
 use super::replica::{Replica, Stamp};
@@ -58,9 +58,21 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
         recovered.damaged |= reading.end_is_in_doubt;
         recovered.mirrored = reading.mirrored;
         buffered = Some(number);
-        if let Some(manifests) =
+        if let Some(mut manifests) =
             replay(Salt::new(volume.first_disk_id, number), number, &buffer, &mut recovered)?
         {
+            for &later in segments.range(number..).filter(|_| recovered.damaged) {
+                if buffered.replace(later) != Some(later) {
+                    read_segment(volume, later, &mut buffer)?;
+                }
+                let from = recovered.end.as_ref().filter(|_| later == number).map_or(0, |(_, last)| last.end);
+                let frames = sound_frames(Salt::new(volume.first_disk_id, later), &buffer);
+                replay_past_damage(
+                    frames.skip_while(|it| it.offset < from as usize),
+                    recovered.sharding,
+                    &mut manifests,
+                )?;
+            }
             let mut tables = BTreeMap::new();
             let replicas = manifests
                 .into_iter()
@@ -166,6 +178,38 @@ fn replay(
         }
     }
     Ok(manifests)
+}
+
+/// Takes each replica up again at its next manifest, since the files that its last one needs may have gone. That holds
+/// only while shards have the same ranks, or a half's tree would pass for the whole.
+fn replay_past_damage<'a>(
+    frames: impl Iterator<Item = Frame<'a>>,
+    sharding: Sharding,
+    manifests: &mut BTreeMap<ShardId, Manifest>,
+) -> io::Result<()> {
+    let (mut end, mut is_unsplit, mut taken_up) = (0, false, BTreeSet::new());
+    for frame in frames {
+        if std::mem::replace(&mut end, frame.end()) != frame.offset {
+            (is_unsplit, taken_up) = (false, BTreeSet::new());
+        }
+        for record in record::decode(frame.records) {
+            match record.map_err(unreadable)? {
+                Record::Split(later) if later != sharding => return Ok(()),
+                Record::Split(_) => is_unsplit = true,
+                record @ Record::Manifest(shard, _) if is_unsplit => {
+                    taken_up.insert(shard);
+                    change(manifests, record)?
+                }
+                record @ (Record::Append(shard, _) | Record::Commit(shard, _))
+                    if taken_up.contains(&shard) =>
+                {
+                    change(manifests, record)?
+                }
+                _ => {}
+            }
+        }
+    }
+    Ok(())
 }
 
 fn change(manifests: &mut BTreeMap<ShardId, Manifest>, record: Record) -> io::Result<()> {

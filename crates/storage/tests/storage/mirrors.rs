@@ -4,12 +4,13 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
-use ebb_protocol::DiskId;
 use ebb_protocol::log::{Entry, LogShape};
+use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::Store;
+use ebb_protocol::{DiskId, ShardId};
 use ebb_storage::Limits;
 
-use crate::support::{Home, SHARD, TINY, at, flip_bit, numbered, put};
+use crate::support::{Home, SHARD, TINY, at, copy, flip_bit, numbered, put};
 
 const SECTOR: usize = 4096;
 
@@ -223,4 +224,41 @@ fn a_fragment_joins_an_epoch_to_the_one_before_only_where_the_log_shows_it() {
     let ends = Vec::from_iter(logs.iter().map(|log| (log.base, log.last())));
     // No log has the last one's base, so it doesn't pass for what follows entry 5 of epoch 2.
     assert_eq!(ends, [(at(1, 2), at(1, 4)), (at(1, 3), at(2, 5)), (at(4, 5), at(4, 7))]);
+}
+
+#[test]
+fn a_replica_is_taken_up_again_at_its_first_manifest_after_the_damage() {
+    let (home, source_home) = (Home::new(), Home::new());
+    let (mut running, mut source) = (home.open(Limits::default()), source_home.open(TINY));
+    source.write(SHARD, 1..=500);
+    running.write(SHARD, 1..=20);
+    let copy = copy(&mut source, &mut running, SHARD);
+    running.store.install(SHARD, copy);
+    running.write(SHARD, 501..=520);
+    let disk = running.store.disk_id();
+    drop(running);
+    spoil_everywhere(&home, &numbered(15));
+    for _ in 0..2 {
+        let mut running = home.open(Limits::default());
+        assert!(running.store.state(SHARD).log.last() == at(1, 520) && running.store.disk_id() != disk);
+        running.store.commit(SHARD, 520);
+        running.assert_holds(SHARD, 1..=520);
+    }
+}
+
+#[test]
+fn no_manifest_is_taken_up_past_a_split_that_the_damage_hides() {
+    let (home, whole) = (Home::new(), ShardId(0));
+    let mut running = home.open(Limits::default());
+    running.write(whole, 1..=20);
+    running.store.append(whole, &[numbered(21)]);
+    running.store.split(Sharding::even(1).with_count(2));
+    running.sync();
+    running.store.discard(whole);
+    running.sync();
+    drop(running);
+    spoil_everywhere(&home, &numbered(21));
+    let mut running = home.open(Limits::default());
+    running.store.commit(whole, 20);
+    running.assert_holds(whole, 1..=20);
 }

@@ -66,7 +66,7 @@ pub enum Record<'a> {
     CheckpointV1(DiskId, Vec<(ShardId, ManifestV1)>),
     ManifestV2(ShardId, ManifestV2),
     CheckpointV2(DiskId, Sharding, Vec<(ShardId, ManifestV2)>),
-    /// The manifests of the shards that it changes follow in the same frame.
+    /// The manifests of the shards that it changes follow in the same frame. It is repeated before each later manifest.
     Split(Sharding),
     Manifest(ShardId, Manifest),
     /// Ends the first frame of every segment, and stands for all the records before it.
