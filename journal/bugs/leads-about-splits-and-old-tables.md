@@ -6,6 +6,8 @@ Both came from an independent test of the core, by a model, which had no time to
 them on, but no read asks for their keys, a scan stops at the shard's end, and flushes and merges drop them. `DBSIZE`, an estimate, counts them until then.
 `rows_of_a_sibling_that_a_shared_spill_file_brings_are_never_seen` follows them through a copy and a further split.
 
-**Tables from 02cd9fd record no last entry.** By the code this is so, and it is still open; no test shows it. An upgrade knows the last entry of a shard's newest
-run only, and nothing stored gives the others'. So a replica offers no layer that ends at one of those. It matters only where every replica has a hole at
-the same key: the mend may then wait, and those keys give an error, never a wrong value. It ends once merges have replaced the old runs.
+**Tables from 02cd9fd record no last entry.** An upgrade knows the last entry of a shard's newest run only. So a replica with a bad older run offered no layer at all, though one that claims to begin at the next
+known entry is true. It now offers that, and is mended from any replica that can read its own old runs at that place.
+
+Where every replica has a bad old run at the same key, the mend still waits. Nothing stored says which of two replicas' runs is the newer, so the same bytes fit histories with different last values. Those keys
+give an error, and `ebb recover` keeps each that a lookup finds on any replica. It ends once merges have replaced the old runs. Both cases are tests in `crates/storage/src/disk/layers.rs`, the second expected to fail.

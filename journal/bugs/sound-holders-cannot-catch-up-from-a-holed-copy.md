@@ -16,5 +16,7 @@ Having the former holder lead would have reused the rebuild of a new primary, bu
 **Cost.** While a mend is stuck, each of those members is asked five times a second.
 
 **Limit.** If the bad run is newer than the holder and the log between them is gone, nothing says whether the key changed. Its value isn't guessed, and `ebb recover` sets that copy aside.
+No fix is possible. Take two histories in which a write after the holder left did, and didn't, change the key. The log with that write is trimmed, so they differ only inside the bad block. Any answer
+that is right in one is an older value in the other. Only a log with no cap would prevent it, and that fills the disk. `a_key_is_mended_from_a_sound_tree_that_no_log_reaches` is expected to fail.
 
 **Tests.** `crates/replication/tests/damage.rs`, `a_tree_that_is_far_behind_mends_a_run_that_is_no_newer_than_itself` in `crates/storage/tests/storage/holes.rs`, and the script of this name.

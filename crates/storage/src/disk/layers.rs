@@ -17,10 +17,12 @@ impl Tree {
         let is_bad = |run: &Run| run.rows_from(from.0, &from.1).next().is_some_and(|row| row.is_err());
         let mut start = 0;
         let layer = |runs: &[Run]| {
-            let (is_first, below) = (start == 0, self.runs.get(start + runs.len()));
-            start += runs.len() + 1;
+            let (is_first, below) = (start == 0, start + runs.len());
+            start = below + 1;
             let through = if is_first { self.applied } else { runs.first()?.last_entry? };
-            let after = below.map_or(Some(0), |run| run.last_entry)?;
+            // An earlier release's run doesn't know its last entry. A layer may claim fewer entries than it has.
+            let bound = |runs: &[Run]| runs.iter().rev().find_map(|run| run.last_entry);
+            let after = self.runs.get(..=below).map_or(0, |runs| bound(runs).unwrap_or(self.flushed));
             let mut sources = memtable_rows(if is_first { &self.memtables } else { &[] }, from.0);
             sources.extend(runs.iter().map(|run| run.rows_from(from.0, &from.1)));
             let mut deleted = Vec::new();
@@ -54,4 +56,62 @@ pub fn stack<'a>(layers: impl Iterator<Item = &'a Layer> + Clone, index: u64) ->
     }
     rows.retain(|place, _| next.as_ref().is_none_or(|next| place < next));
     Some(RowPage { index, from, rows: rows.into_iter().collect(), next })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use bytes::Bytes;
+    use ebb_protocol::{BootId, ClusterId, MemberId};
+
+    use super::*;
+    use crate::disk::Options;
+    use crate::disk::shadow::Shadow;
+    use crate::disk::table::{TableCache, TableWriter};
+    use crate::disk::volume::Volume;
+
+    /// Entries 1 to 4 each have a run, and write their own key and key 0. The first three are from before an upgrade.
+    fn layers_around(bad: u64) -> Vec<Layer> {
+        let home = tempfile::tempdir().unwrap();
+        let options = Options {
+            dir: home.path().into(),
+            marks_dir: home.path().into(),
+            cluster: ClusterId(1),
+            member: MemberId(1),
+            boot: BootId(1),
+            cache_bytes: 0,
+            wake: Arc::new(|| {}),
+        };
+        let tables = Arc::new(TableCache::new(Arc::new(Volume::open(&options).unwrap()), 0, 1 << 20));
+        let run = |entry: u64| {
+            let mut writer = TableWriter::new(&tables);
+            for rank in [0, entry] {
+                writer.push(Row { rank, key: "key".into(), value: Some(entry.to_string().into()) }).unwrap();
+            }
+            let run = Run::new(writer.finish().unwrap(), Shadow::default(), (entry >= 3).then_some(entry));
+            if entry == bad {
+                std::fs::write(run.as_ref()?.tables[0].path(), "").unwrap();
+            }
+            run
+        };
+        Tree::new((1..=4).rev().filter_map(run).collect(), 4).layers(&(0, Bytes::new()), u64::MAX, 1 << 20)
+    }
+
+    fn mended(bad: [u64; 2]) -> Option<Vec<Bytes>> {
+        let page = stack(bad.map(layers_around).iter().flatten(), 4)?;
+        Some(page.rows.into_iter().map(|(_, value)| value).collect())
+    }
+
+    #[test]
+    fn a_bad_run_of_an_earlier_release_is_mended_from_a_tree_whose_bad_run_is_later() {
+        [1, 2].into_iter().for_each(|old| assert_eq!(mended([old, 4]).unwrap(), ["4", "1", "2", "3", "4"]));
+    }
+
+    /// Nothing stored says how one replica's old runs lie against another's.
+    #[test]
+    #[ignore = "expected to fail"]
+    fn two_different_bad_runs_of_an_earlier_release_mend_each_other() {
+        assert!(mended([1, 2]).is_some());
+    }
 }
