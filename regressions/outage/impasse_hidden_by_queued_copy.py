@@ -29,8 +29,8 @@ with Lab() as lab:
     for _ in range(6):
         time.sleep(10)
         blockers = lab.status()["blockers"]
-        cause, advice = ("no full copy", "ebb recover") if CONTROL else ("is damaged", f"ebb logs {last}")
-        told.append(bool(blockers) and all(cause in it["cause"] and advice in it["help"] for it in blockers))
+        cause = "no full copy" if CONTROL else "is damaged"
+        told.append(bool(blockers) and all(cause in it["cause"] and "ebb recover" in it["help"] for it in blockers))
         lab.say(str([(blocker["cause"], blocker["help"]) for blocker in blockers]))
     lab.expect(lab.status()["shards"]["byCopies"][0] == 1, "the shard still has no sound copy")
     lab.expect(lab.status()["shards"]["writable"] == (0 if CONTROL else 1), "it serves only around a hole")
