@@ -10,7 +10,7 @@
 **Fix.** Before it gives up a key, the command waits for every member that ever held the shard, and calls back retired ones that have a tree. It follows any member's log when it asks which copies can
 catch up. Two members that a recovery left out may now pass committed entries to each other. Without that the plan gave up nothing and the mend never ended.
 
-**Cost.** Giving up keys is refused while an earlier holder is down, until it returns or is named in `--give-up`. If the only log that leads on from an old copy doesn't know its last entries to be committed,
-the shard is neither mended nor salvaged until that copy's member is stopped and given up (by reading).
+**Cost.** Giving up keys is refused while an earlier holder is down, until it returns or is named in `--give-up`. It also made
+[a shard stick](unnamed-copy-is-never-asked-to-mend.md), which is fixed.
 
 **Tests.** The two `no_key_is_given_up_...` in `crates/orchestrator/tests/core/recovery.rs`, and `a_former_holder_catches_up_from_a_stand_in_that_a_recovery_has_left_out` in `crates/replication/tests/damage.rs`.

@@ -64,8 +64,8 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    /// Opens the epoch with an empty entry, so that its log outranks every older one.
-    pub fn open<S: Store, R>(local: &mut Local<S, R>, candidate: &Candidate) -> Self {
+    /// Opens the epoch with an entry that writes no key, so that its log outranks every older one.
+    pub fn open<S: Store, R>(local: &mut Local<S, R>, candidate: &Candidate, receipts: &[Effect]) -> Self {
         let (term, epoch) = (candidate.term, candidate.proposal.epoch.clone());
         let log = local.log(term.shard);
         // A salvage leaves an empty log that starts in this epoch.
@@ -96,7 +96,7 @@ impl Leader {
             wants_commit_shared: false,
             committed_at: local.now,
         };
-        leader.append(local, Vec::new(), None, &[]);
+        leader.append(local, Vec::new(), None, receipts);
         candidate.testimonies.values().for_each(|theirs| leader.note_committed(local, theirs));
         let mut parts: Vec<_> =
             leader.epoch.replicas.iter().map(|replica| (*replica, Part::Replica)).collect();

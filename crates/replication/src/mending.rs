@@ -6,6 +6,9 @@
 //! Former holders are asked too. Their rows are old, which will do if the bad run is older still. Otherwise they must
 //! catch up first, and the primary's log may not reach back to them. So they take committed entries from any holder.
 //!
+//! The record doesn't name every copy: a learner keeps its own when its order is withdrawn. So each request also goes to a
+//! few other members in turn, and one that has rows is asked from then on.
+//!
 //! Committed entries are one history only between two recoveries. So nobody gives rows or entries across an era.
 
 use std::collections::BTreeSet;
@@ -28,10 +31,12 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// After this, a request that falls in a hole gets an error, and is not sent again.
 const LASTING: Duration = Duration::from_secs(3);
 
+const OTHERS_AT_ONCE: usize = 4;
+
 #[derive(Default)]
 pub(crate) struct Mending {
     has_holes_since: Option<Time>,
-    asking: Asking,
+    pub asking: Asking,
 }
 
 impl Mending {
@@ -53,9 +58,15 @@ impl Mending {
     }
 }
 
-/// The last request for rows.
 #[derive(Default)]
-pub(crate) struct Asking(Option<(Place, Time)>);
+pub(crate) struct Asking {
+    /// The last request for rows.
+    last: Option<(Place, Time)>,
+    /// Of the members that the record doesn't name.
+    turn: usize,
+    /// Those that have answered with rows.
+    pub givers: BTreeSet<MemberId>,
+}
 
 impl Asking {
     pub fn ask<S: Store, R>(
@@ -66,14 +77,19 @@ impl Asking {
         from: &Place,
         is_salvage: bool,
     ) {
-        if self.0.as_ref().is_some_and(|(asked, at)| asked == from && local.since(*at) <= timing::RESEND) {
+        if self.last.as_ref().is_some_and(|(asked, at)| asked == from && local.since(*at) <= timing::RESEND) {
             return;
         }
-        self.0 = Some((from.clone(), local.now));
+        self.last = Some((from.clone(), local.now));
         // A holder would wait for ever to catch up from entries that can't be read.
         let (log, committed) = (readable_log(&local.store, term.shard), local.committed(term.shard));
         let hole = Hole { from: from.clone(), log, committed, is_salvage };
-        for member in other_holders(local, record) {
+        let mut members = &other_holders(local, record) | &self.givers;
+        let peers = local.routing.peers().filter(|peer| peer.up).map(|peer| peer.id);
+        let others = Vec::from_iter(peers.filter(|id| *id != local.me && !members.contains(id)));
+        self.turn = (self.turn + OTHERS_AT_ONCE) % others.len().max(1);
+        members.extend(others.iter().cycle().skip(self.turn).take(OTHERS_AT_ONCE));
+        for member in members {
             local.ask(member, term, Ask::Rows(Box::new(hole.clone())));
         }
     }
@@ -113,7 +129,9 @@ impl Helping {
         let has_tree = local.is_full(shard) && last != Position::default();
         let is_behind = has_tree && committed < hole.committed;
         let connects = catch_up_from(local.log(shard), committed, &hole.log).is_some();
-        if is_behind && self.syncing.is_none() {
+        // A stand-in gives only what it knows to be committed, and may have left before it heard of its last entries.
+        let has_open_tail = committed < last.index.min(hole.committed);
+        if (is_behind || has_open_tail) && self.syncing.is_none() {
             let sources = if connects { [primary].into() } else { other_holders(local, record) };
             sources.into_iter().for_each(|source| ask_for_entries(local, source, term, era));
         }
@@ -155,6 +173,7 @@ impl Helping {
 
     pub fn flush<S: Store, R>(&mut self, local: &mut Local<S, R>) {
         if let Some((_, source, term, era)) = self.syncing.take_if(|(sync, ..)| *sync <= local.store.synced())
+            && local.is_full(term.shard)
         {
             ask_for_entries(local, source, term, era);
         }

@@ -14,6 +14,9 @@
 //! A gateway has its bulky receipts dropped. If it falls silent, the primary drops them. It keeps the last number,
 //! since the gateway may only be frozen.
 //!
+//! If `ebb recover` gives up rows of a slot, its list is *restarted*: emptied, and marked so for good. Any session may have
+//! had a seat there, so a new one goes only to a request of which no other copy can have run.
+//!
 //! A reply from a receipt acknowledges a write, so it waits for the commit like the first reply.
 
 mod rows;
@@ -98,6 +101,7 @@ struct Stored<'a, S> {
 struct List {
     floor: u64,
     seats: Vec<Seat>,
+    is_restarted: bool,
 }
 
 struct Seat {
@@ -115,6 +119,11 @@ struct Cell {
     number: u64,
     /// The entry that wrote it, or 0 if it was read from the tree.
     index: u64,
+}
+
+/// The row that restarts a slot's list.
+pub(crate) fn restart(slot: u16) -> Effect {
+    List { is_restarted: true, ..List::default() }.page_row(slot, 0)
 }
 
 impl Receipts {
@@ -145,6 +154,9 @@ impl Receipts {
                 return Ok(stored.receipt(seat, cells[found])?.map_or(Recall::Unknown, Recall::Ran));
             }
         }
+        if list.is_restarted && known.is_none() && stamp.turn.is_some_and(|turn| turn.is_repeat) {
+            return Ok(Recall::Unknown);
+        }
         // A seat with a later generation may be a new one, which knows nothing of what ran in the last.
         let has_kept_seat = known.is_some_and(|seat| list.seats[seat].session <= stamp.session);
         if stamp.turn.is_some() && stamp.session.generation < list.floor && !has_kept_seat {
@@ -172,6 +184,7 @@ impl Receipts {
         if known.is_none() || (receipt.is_none() && cells.back().is_some_and(is_answered)) {
             rows.extend(clear(cells, slot, seat));
         }
+        let count = cells.len();
         let place =
             cells.pop_front_if(|cell| is_answered(cell)).map_or(cells.len() as u32, |cell| cell.place);
         cells.push_back(Cell { place, number: turn.number, index });
@@ -183,6 +196,16 @@ impl Receipts {
         });
 
         let is_bulky = cells.len() > MANY_RECEIPTS || receipt.is_bulky();
+        // Cells and pages are read up to the first that is missing, and rows from before a restart may lie beyond.
+        if list.is_restarted && place as usize == count {
+            let is_last_seat = known.is_none() && seat + 1 == list.seats.len();
+            let page = is_last_seat.then(|| page_key(slot, seat / PAGE_SEATS + 1));
+            for key in page.into_iter().chain([cell_key(slot, seat, place + 1)]) {
+                if rows.iter().all(|row| row.key != key) {
+                    rows.push(Effect { key, value: None });
+                }
+            }
+        }
         let had_bulk = is_bulky && list.first_heard().is_some();
         let taken = &mut list.seats[seat];
         if taken.session.id != session.id {
@@ -312,7 +335,8 @@ impl List {
     fn page_row(&self, slot: u16, page: usize) -> Effect {
         let seats = self.seats.iter().skip(page * PAGE_SEATS).take(PAGE_SEATS);
         let seats = seats.map(|seat| (seat.session, seat.is_bulky)).collect();
-        Effect { key: page_key(slot, page), value: Some(Page { floor: self.floor, seats }.encode()) }
+        let stored = Page { floor: self.floor, seats, is_restarted: self.is_restarted };
+        Effect { key: page_key(slot, page), value: Some(stored.encode()) }
     }
 }
 
@@ -330,9 +354,10 @@ impl<S: Store> Stored<'_, S> {
         while list.seats.len() == pages * PAGE_SEATS
             && let Some(row) = self.row(&page_key(self.slot, pages))?
         {
-            let Page { floor, seats } = Page::decode(&row).ok_or_else(|| self.malformed())?;
+            let Page { floor, seats, is_restarted } = Page::decode(&row).ok_or_else(|| self.malformed())?;
             let seat = |(session, is_bulky)| Seat { session, is_bulky, heard: Time::ZERO, cells: None };
             list.seats.extend(seats.into_iter().map(seat));
+            list.is_restarted |= is_restarted;
             (list.floor, pages) = (list.floor.max(floor), pages + 1);
         }
         Ok(list)

@@ -7,15 +7,20 @@
 //! position that no other log has. Every other holder then needs a copy, and sets its own aside. The coordinators give
 //! the shard no stand-ins meanwhile, so it takes no writes until two of those copies are in.
 //!
+//! Receipts may be among the rows that go. So the epoch's first entry, which shares a sync with the new tree, starts the
+//! receipts of those slots again.
+//!
 //! The permission is kept only in memory. If it is lost, or more is unreadable than was shown, the epoch opens with the
 //! holes as they are, and the person decides again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
-use ebb_protocol::log::Position;
+use ebb_protocol::log::{Effect, Position};
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::recovery::Decision;
+use ebb_protocol::slots::slot_of_rank;
 use ebb_protocol::store::{self, Place, Ranks, RowPage, Store, end_rank};
 use ebb_protocol::{MemberId, Time};
 
@@ -23,6 +28,7 @@ use crate::candidate::Candidate;
 use crate::local::{Local, Term};
 use crate::mending::Asking;
 use crate::message::BATCH_BYTES;
+use crate::receipts;
 
 /// For the other holders' answers about one place. The shard serves nothing meanwhile.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -36,6 +42,8 @@ pub(crate) struct Salvage {
     hole: Option<(Place, Time)>,
     /// Of those who have given all that they can there.
     rests: BTreeMap<MemberId, Option<RowPage>>,
+    /// For the epoch's first entry, once rows have been given up.
+    pub receipts: Vec<Effect>,
 }
 
 impl Salvage {
@@ -47,6 +55,7 @@ impl Salvage {
             asking: Asking::default(),
             hole: None,
             rests: BTreeMap::new(),
+            receipts: Vec::new(),
         }
     }
 
@@ -79,6 +88,7 @@ impl Salvage {
                 store::Salvage::Ready(copy) => {
                     if local.store.set_aside(shard) {
                         local.store.install(shard, copy);
+                        self.receipts = self.slots().into_iter().map(receipts::restart).collect();
                     }
                     return true;
                 }
@@ -97,6 +107,11 @@ impl Salvage {
             let Some(page) = self.what_is_left(local, term, &from) else { return true };
             local.store.fill_hole(shard, page);
         }
+    }
+
+    fn slots(&self) -> BTreeSet<u16> {
+        let slots = |ranks: &Range<u64>| Some(slot_of_rank(ranks.start)?..=slot_of_rank(ranks.end - 1)?);
+        self.permitted.ranges().iter().filter_map(slots).flatten().collect()
     }
 
     /// `None` if that would lose more than was permitted.

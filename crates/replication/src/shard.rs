@@ -346,8 +346,14 @@ impl<O: Operation> Shard<O> {
                 }
             }
             (Role::Bystander | Role::Follower(_), _) => {}
-            (_, Answer::Rows(page)) => local.store.fill_hole(self.id, page),
-            (_, Answer::Layer(layer)) => local.store.add_layer(self.id, *layer),
+            (_, Answer::Rows(page)) => {
+                self.mending.asking.givers.insert(from);
+                local.store.fill_hole(self.id, page)
+            }
+            (_, Answer::Layer(layer)) => {
+                self.mending.asking.givers.insert(from);
+                local.store.add_layer(self.id, *layer)
+            }
             (_, Answer::Rest { from: place, page }) => {
                 self.salvage.iter_mut().for_each(|salvage| salvage.take_rest(from, &place, page.clone()))
             }
@@ -474,8 +480,9 @@ impl<O: Operation> Shard<O> {
             && self.salvage.as_mut().is_none_or(|salvage| salvage.advance(local, candidate, &self.record))
         {
             // An epoch of an older map may open between the permission and its decision.
-            self.salvage.take_if(|_| candidate.proposal.decision().is_some());
-            self.role = Role::Leader(Box::new(Leader::open(local, candidate)));
+            let salvage = self.salvage.take_if(|_| candidate.proposal.decision().is_some());
+            let receipts = salvage.map_or(Vec::new(), |salvage| salvage.receipts);
+            self.role = Role::Leader(Box::new(Leader::open(local, candidate, &receipts)));
         }
         if let Role::Leader(leader) = &mut self.role
             && !self.waiters.predate(leader.term.epoch)

@@ -3,9 +3,9 @@
 mod support;
 
 use ebb_protocol::operation::Outcome::Done;
-use ebb_protocol::slots::rank_of;
+use ebb_protocol::slots::{first_rank, rank_of};
 use ebb_protocol::store::{Ranks, Store};
-use support::Op::{Bulk, Increment, Read};
+use support::Op::{Bulk, Increment, IncrementOnce, Read};
 use support::{Cluster, SHARD};
 
 fn ranks_of(key: &[u8]) -> std::ops::Range<u64> {
@@ -54,7 +54,47 @@ fn a_former_holder_catches_up_from_a_stand_in_that_a_recovery_has_left_out() {
 }
 
 #[test]
-fn a_copy_with_holes_replaces_no_sound_tree_that_no_log_reaches() {
+fn a_former_holder_catches_up_from_a_stand_in_that_missed_its_last_commit() {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    cluster.cut_off.extend([2, 3]);
+    assert!(cluster.change_epoch(&[1, 4, 5]));
+    cluster.ask(1, Bulk(1));
+    let disk = cluster.store(4).clone().crash(0);
+    damage(&mut cluster, 1, b"counter");
+    cluster.order_copy(6, 1);
+    cluster.wait_seconds(1);
+    [1, 5].into_iter().for_each(|member| cluster.restart_empty(member));
+    assert!(cluster.change_epoch(&[6, 1, 5]));
+    cluster.restart_on(4, disk.0);
+    assert!(cluster.state(4).committed < cluster.state(6).log.base.index);
+    cluster.reconnect_all();
+    cluster.wait_seconds(3);
+    assert_eq!(cluster.ask(6, Read), Some(Done(1)));
+}
+
+#[test]
+fn a_copy_that_the_record_no_longer_names_helps_to_mend() {
+    let mut cluster = Cluster::new();
+    cluster.ask(1, Increment);
+    cluster.order_copy(6, 1);
+    cluster.wait_seconds(1);
+    assert!(cluster.change_epoch(&[1, 2, 4]));
+    cluster.ask(1, Increment);
+    (1..=3).for_each(|member| damage(&mut cluster, member, b"counter"));
+    cluster.wait_seconds(3);
+    assert_eq!(cluster.ask(1, Read), Some(Done(2)));
+}
+
+/// Nothing that can be read says whether the counter has changed since member 3 left.
+#[test]
+#[ignore = "expected to fail"]
+fn a_key_is_mended_from_a_sound_tree_that_no_log_reaches() {
+    let mut cluster = sound_only_where_no_log_reaches();
+    assert_eq!(cluster.ask(1, Read), Some(Done(1)));
+}
+
+fn sound_only_where_no_log_reaches() -> Cluster {
     let mut cluster = Cluster::new();
     cluster.ask(1, Increment);
     cluster.wait_seconds(1);
@@ -71,6 +111,12 @@ fn a_copy_with_holes_replaces_no_sound_tree_that_no_log_reaches() {
     cluster.reconnect_all();
     cluster.order_copy(3, 1);
     cluster.wait_seconds(5);
+    cluster
+}
+
+#[test]
+fn a_copy_with_holes_replaces_no_sound_tree_that_no_log_reaches() {
+    let mut cluster = sound_only_where_no_log_reaches();
     assert!(cluster.copies_made > 0 && cluster.store(1).has_holes(SHARD));
     assert_eq!(cluster.store(3).get(SHARD, b"counter"), Ok(Some(vec![1].into())));
 }
@@ -110,6 +156,20 @@ fn a_recovery_gives_up_nothing_if_more_is_unreadable_than_was_shown() {
     damage(&mut cluster, 3, b"bulk");
     cluster.salvage(&[1, 2, 3], Ranks::from_iter(Some(ranks_of(b"counter"))));
     assert!([&b"counter"[..], b"bulk"].iter().all(|key| cluster.store(1).get(SHARD, key).is_err()));
+}
+
+#[test]
+fn a_request_whose_receipt_is_given_up_does_not_run_again() {
+    let (mut cluster, receipts) = (Cluster::new(), first_rank(0)..first_rank(1));
+    assert_eq!(cluster.ask(1, IncrementOnce { number: 1, is_repeat: false }), Some(Done(1)));
+    cluster.wait_seconds(1);
+    for member in 1..=3 {
+        cluster.store(member).damage_ranks(SHARD, receipts.clone());
+        cluster.store(member).scrub();
+    }
+    cluster.salvage(&[1, 4, 5], Ranks::from_iter(Some(receipts)));
+    assert_eq!(cluster.ask(1, IncrementOnce { number: 1, is_repeat: true }), Some(Done(0)));
+    assert_eq!(cluster.ask(1, IncrementOnce { number: 2, is_repeat: false }), Some(Done(2)));
 }
 
 /// The counter comes to 9. Each replica's log loses the write after the one given, and keeps the rest as a fragment.

@@ -18,6 +18,7 @@ enum StoredPage {
     /// The only page. Once it was full, a newcomer replaced its lowest session.
     V1(Vec<Session>),
     V2(Page),
+    Restarted(Page),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -26,11 +27,14 @@ pub struct Page {
     pub floor: u64,
     /// Each with whether its receipts may be bulky.
     pub seats: Vec<(Session, bool)>,
+    #[serde(skip)]
+    pub is_restarted: bool,
 }
 
 impl Page {
     pub fn encode(self) -> Bytes {
-        postcard::to_stdvec(&StoredPage::V2(self)).expect("memory takes any page").into()
+        let stored = if self.is_restarted { StoredPage::Restarted(self) } else { StoredPage::V2(self) };
+        postcard::to_stdvec(&stored).expect("memory takes any page").into()
     }
 
     pub fn decode(stored: &[u8]) -> Option<Self> {
@@ -38,9 +42,11 @@ impl Page {
             StoredPage::V1(sessions) => {
                 let lowest = sessions.iter().min().filter(|_| sessions.len() >= PAGE_SEATS);
                 let floor = lowest.map_or(0, |lowest| lowest.generation.saturating_add(1));
-                Self { floor, seats: sessions.into_iter().map(|session| (session, true)).collect() }
+                let seats = sessions.into_iter().map(|session| (session, true)).collect();
+                Self { floor, seats, is_restarted: false }
             }
             StoredPage::V2(page) => page,
+            StoredPage::Restarted(page) => Self { is_restarted: true, ..page },
         })
     }
 }

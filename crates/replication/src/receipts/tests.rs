@@ -228,3 +228,25 @@ fn the_cells_of_a_list_that_was_given_up_do_not_pass_for_a_newcomers() {
     primary.fail_over();
     assert_eq!(primary.recall(stamp(2, 8, 0)), Recall::Due);
 }
+
+fn repeat(stamp: Stamp) -> Stamp {
+    Stamp { turn: stamp.turn.map(|turn| Turn { is_repeat: true, ..turn }), ..stamp }
+}
+
+#[test]
+fn a_restarted_list_runs_no_request_again_and_takes_up_no_row_that_was_left() {
+    let (mut primary, sessions) = (Primary::new(), 2..3 + PAGE_SEATS as u64);
+    (7..10).for_each(|number| _ = primary.run(stamp(1, number, 0), reply("old")));
+    sessions.clone().for_each(|session| _ = primary.run(stamp(session, 1, 0), reply("old")));
+    let position = Position { epoch: 1, index: primary.store.state(SHARD).log.last().index + 1 };
+    let rows = [Effect { key: cell_key(9000, 0, 0), value: None }, restart(9000)];
+    primary.store.append(SHARD, &[Entry::with_receipts(position, &[], None, &rows)]);
+    primary.fail_over();
+    assert_eq!(primary.recall(repeat(stamp(1, 7, 0))), Recall::Unknown);
+
+    (100..100 + PAGE_SEATS as u64).for_each(|session| _ = primary.run(stamp(session, 1, 0), reply("new")));
+    primary.fail_over();
+    assert_eq!(primary.recall(repeat(stamp(100, 1, 0))), Recall::Ran(reply("new").unwrap()));
+    assert_eq!(primary.recall(repeat(stamp(100, 8, 0))), Recall::Due);
+    assert!(sessions.into_iter().all(|it| primary.recall(repeat(stamp(it, 1, 0))) == Recall::Unknown));
+}

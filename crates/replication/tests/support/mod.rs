@@ -11,7 +11,7 @@ use ebb_protocol::copy::CopyFailure;
 use ebb_protocol::map::{
     ActiveEpoch, CopyOrder, Epoch, Forced, MapUpdate, Peer, Proposal, Replica, ShardRecord,
 };
-use ebb_protocol::operation::{Keys, Operation, Outcome, Receipts, Session, Stamp, Turn};
+use ebb_protocol::operation::{Keys, Operation, Outcome, Recall, Receipts, Session, Stamp, Turn};
 use ebb_protocol::recovery::{Decision, Survey, best_copy, next_era};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::{Damage, Ranks, ReplicaState, Store};
@@ -33,6 +33,11 @@ pub enum Op {
     ReadBulk,
     /// A gateway's request with this number, which leaves only a receipt.
     Numbered(u64),
+    /// A gateway's increment, which replies with 0 if it isn't due.
+    IncrementOnce {
+        number: u64,
+        is_repeat: bool,
+    },
 }
 
 impl Operation for Op {
@@ -47,10 +52,18 @@ impl Operation for Op {
     }
 
     fn run_once(&self, shard: &mut dyn Receipts) -> Result<u8, Damage> {
-        let &Op::Numbered(number) = self else { return self.run(shard) };
-        let turn = Turn { number, ..Turn::default() };
+        let turn = match *self {
+            Op::Numbered(number) => Turn { number, ..Turn::default() },
+            Op::IncrementOnce { number, is_repeat } => Turn { number, is_repeat, ..Turn::default() },
+            _ => return self.run(shard),
+        };
         let stamp = Stamp { slot: 0, session: Session { generation: 1, id: 1 }, after: 0, turn: Some(turn) };
-        shard.keep(&stamp, turn, None).map(|()| 0)
+        let reply = match self {
+            Op::Numbered(_) => 0,
+            _ if shard.recall(&stamp)? == Recall::Due => self.run(shard)?,
+            _ => return Ok(0),
+        };
+        shard.keep(&stamp, turn, None).map(|()| reply)
     }
 
     fn run(&self, keys: &mut dyn Keys) -> Result<u8, Damage> {
