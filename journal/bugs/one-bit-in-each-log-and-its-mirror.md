@@ -15,7 +15,7 @@ A mirror that couldn't be read also stopped a sound member. It is now passed ove
 
 **Manifests.** A flush, merge or copy after the damage may have removed files that the older manifest needs. So a start also takes each replica up again at its next manifest. The lost frame may have held a split, after
 which a half's tree would pass for the whole. So each manifest now follows a record of the sharding, and counts past a gap only if that is unchanged. Earlier logs have no such record, and get fragments alone.
-We didn't manage to show this half on real processes: with 12 shards, some replica's older manifest always sufficed.
+We didn't manage to show this half on real processes: in three runs with 12 shards, the older manifests sufficed.
 
 **Limit.** The new half of a split that followed the damage gets no fragments from before it.
 
