@@ -13,6 +13,6 @@ A floor wasn't possible, since the generations were in the rows that are lost. W
 
 **Cost.** The mark is for good: in those slots, a gateway's first write gets `UNCERTAIN` if a failover leaves it in doubt. A list's page has a new variant, written only by a salvage.
 
-**Limit.** A request's first copy counts as new. It could still run twice if it were held up in the network for the whole recovery, while a later copy ran, and yet arrived within its lifetime.
+**Limit.** A request's first copy counts as new. It could still run twice if it were held up in the network for the whole recovery, while a later copy ran, and yet arrived within its lifetime. A test of this is expected to fail.
 
 **Tests.** `a_request_whose_receipt_is_given_up_does_not_run_again` in `crates/replication/tests/damage.rs`, and `a_restarted_list_...` in `crates/replication/src/receipts/tests.rs`.

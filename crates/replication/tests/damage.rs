@@ -158,8 +158,8 @@ fn a_recovery_gives_up_nothing_if_more_is_unreadable_than_was_shown() {
     assert!([&b"counter"[..], b"bulk"].iter().all(|key| cluster.store(1).get(SHARD, key).is_err()));
 }
 
-#[test]
-fn a_request_whose_receipt_is_given_up_does_not_run_again() {
+/// Request 1 has run.
+fn with_receipts_given_up() -> Cluster {
     let (mut cluster, receipts) = (Cluster::new(), first_rank(0)..first_rank(1));
     assert_eq!(cluster.ask(1, IncrementOnce { number: 1, is_repeat: false }), Some(Done(1)));
     cluster.wait_seconds(1);
@@ -168,6 +168,19 @@ fn a_request_whose_receipt_is_given_up_does_not_run_again() {
         cluster.store(member).scrub();
     }
     cluster.salvage(&[1, 4, 5], Ranks::from_iter(Some(receipts)));
+    cluster
+}
+
+/// It would have to be held up for the whole recovery, and not expire.
+#[test]
+#[ignore = "expected to fail"]
+fn a_first_copy_that_arrives_after_its_receipt_is_given_up_does_not_run_again() {
+    assert_eq!(with_receipts_given_up().ask(1, IncrementOnce { number: 1, is_repeat: false }), Some(Done(0)));
+}
+
+#[test]
+fn a_request_whose_receipt_is_given_up_does_not_run_again() {
+    let mut cluster = with_receipts_given_up();
     assert_eq!(cluster.ask(1, IncrementOnce { number: 1, is_repeat: true }), Some(Done(0)));
     assert_eq!(cluster.ask(1, IncrementOnce { number: 2, is_repeat: false }), Some(Done(2)));
 }

@@ -262,3 +262,28 @@ fn no_manifest_is_taken_up_past_a_split_that_the_damage_hides() {
     running.store.commit(whole, 20);
     running.assert_holds(whole, 1..=20);
 }
+
+/// Whether the new half of a split has a fragment that leads from before the damage to an entry of this epoch.
+fn new_half_is_joined_up_to(epoch: u64) -> bool {
+    let (home, whole) = (Home::new(), ShardId(0));
+    let mut running = home.open(Limits::default());
+    running.write(whole, 1..=30);
+    running.store.append(whole, &[put(at(epoch, 31), "key", None)]);
+    running.store.split(Sharding::even(1).with_count(2));
+    running.sync();
+    drop(running);
+    spoil_everywhere(&home, &numbered(15));
+    let logs = home.open(Limits::default()).store.fragments().logs(ShardId(1));
+    logs.iter().any(|log| log.contains(at(1, 10)) && log.last() == at(epoch, 31))
+}
+
+#[test]
+fn the_new_half_of_a_split_after_the_damage_has_a_fragment() {
+    assert!(new_half_is_joined_up_to(1));
+}
+
+#[test]
+#[ignore = "expected to fail"]
+fn that_fragment_spans_an_epoch_that_began_between_the_damage_and_the_split() {
+    assert!(new_half_is_joined_up_to(2));
+}
