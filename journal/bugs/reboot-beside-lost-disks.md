@@ -6,7 +6,7 @@ Known from the project's own records. **It is open.** Each case waits safely, an
 |---|---|---|
 | Two of a shard's disks are wiped, and the third's host reboots | `last_copy_reboots` | The third is an old copy |
 | Two of five coordinators' logs are wiped and a third's host reboots, or one of three is lost in a power cut | `two_wiped_zones_and_a_reboot` | The rebooted log is an old copy, and only it and the wiped ones had the last commit |
-| The power fails just after `ebb recover`, before the new quorum has grown | None | The founder's log is an old copy, and the later voters' logs are gone |
+| The power fails just after `ebb recover`, before the new quorum has grown | The test `a_power_loss_just_after_a_restart_by_force_...` | The founder's log is an old copy, and the later voters' logs are gone |
 
 **Why Ebb doesn't go on.** Each history in the last column is within the fault model or leaves the same disks and answers, so going on would be a guess.
 

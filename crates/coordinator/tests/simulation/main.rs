@@ -448,3 +448,20 @@ fn a_lost_quorum_waits_until_it_is_restarted_by_force() {
     world.settle_on(&five());
     world.write_and_read();
 }
+
+/// An open bug. The founder's log may be an old copy, and the other voters' logs lost again.
+#[test]
+#[should_panic(expected = "the founder waits for a person")]
+fn a_power_loss_just_after_a_restart_by_force_needs_a_person() {
+    let mut world = World::new(1);
+    let leader = world.leader().unwrap();
+    five().into_iter().filter(|member| *member != leader).for_each(|member| world.wipe(member));
+    world.machines.values_mut().for_each(|machine| machine.holds_shards = true);
+    world.start_all();
+    world.isolate(&[leader].into());
+    world.run_for(millis(10_000));
+    world.call(leader, DirectCall::ForceQuorum(Default::default()));
+    world.run_until("the founder leads", |world| world.leader().is_some());
+    world.cuts.clear();
+    assert!(leads_after_a_power_loss_without(&mut world, &[]), "the founder waits for a person");
+}
