@@ -80,6 +80,9 @@ struct Kind {
     /// Empty disks at any time, among crashes and power cuts
     #[arg(long)]
     wipes: bool,
+    /// Damage every replica, and fail reads, among crashes and splits
+    #[arg(long)]
+    damage: bool,
     /// Damage every replica, and empty disks before that is mended
     #[arg(long)]
     lasting_damage: bool,
@@ -132,6 +135,7 @@ fn run_seed(seed: u64, kind: Kind) -> Result<Summary, Broken> {
         None if kind.aftermath => ebb_sim::aftermath(seed),
         None if kind.old_quorum => ebb_sim::old_quorum(seed),
         None if kind.wipes => ebb_sim::wipes(seed),
+        None if kind.damage => ebb_sim::guards::damage(seed),
         None if kind.lasting_damage => ebb_sim::guards::lasting_damage(seed),
         None if kind.fleet => ebb_sim::fleet::run(seed),
         None if kind.rough => ebb_sim::rough(seed),

@@ -9,7 +9,7 @@ use crate::faults::{Fault, Reach, Slowness};
 use crate::scenario::{Plot, Scenario};
 use crate::verdict::require;
 use crate::world::World;
-use crate::{Broken, Summary, verdict};
+use crate::{Broken, Summary, salvage};
 
 /// Not a slow disk, whose last sync goes on after the fault's end.
 const FAULTS: [Fault; 10] = [
@@ -32,7 +32,7 @@ pub fn aftermath(seed: u64) -> Result<Summary, Broken> {
     // A message that is lost or late is a fault that nobody could time the end of.
     scenario.conditions.mishap = 0.0;
     let (mut next_question, mut has_returned) = (Time::ZERO, false);
-    let wait = |world: &mut World| {
+    let wait = move |world: &mut World| {
         let (now, repaired_at) = (world.env.now, world.nemesis.repaired_at);
         if world.story.is_creating() || world.story.is_stormy() || now <= repaired_at {
             return;
@@ -48,7 +48,7 @@ pub fn aftermath(seed: u64) -> Result<Summary, Broken> {
             world.check_status();
         }
     };
-    verdict::catch(|| World::new(scenario).run_with(wait))
+    salvage::play_with(scenario, wait)
 }
 
 fn check_that_none_fails_over(world: &World) {

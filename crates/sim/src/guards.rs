@@ -7,8 +7,7 @@ use crate::environment::millis;
 pub use crate::faults::ControlScheme;
 use crate::faults::{DiskFault, Fault, GatewayFault, Reach, Scheme, SplitFault, UserRequest};
 use crate::scenario::{Plot, Scenario};
-use crate::world::World;
-use crate::{Broken, Summary, fleet, salvage, verdict};
+use crate::{Broken, Summary, fleet, salvage};
 
 /// An ordinary seed, but with only those faults. The caller switches the guard off, or leaves it on.
 pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
@@ -51,7 +50,7 @@ pub fn lasting_damage(seed: u64) -> Result<Summary, Broken> {
 }
 
 fn storm(faults: Vec<Fault>, seed: u64) -> Result<Summary, Broken> {
-    verdict::catch(|| World::new(stormy(faults, seed)).run())
+    salvage::play(stormy(faults, seed))
 }
 
 fn stormy(faults: Vec<Fault>, seed: u64) -> Scenario {

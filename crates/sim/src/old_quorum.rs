@@ -18,7 +18,7 @@ use crate::operator::Caller;
 use crate::scenario::{Plot, Scenario};
 use crate::verdict::require;
 use crate::world::World;
-use crate::{Broken, Summary, verdict};
+use crate::{Broken, Summary, salvage};
 
 /// Time for a member to give up on a silent leader.
 const SESSIONS_END_WITHIN: Time = millis(8000);
@@ -42,6 +42,7 @@ enum Stage {
     Back,
 }
 
+#[derive(Clone)]
 struct OldQuorum {
     absence: Absence,
     restarts: u32,
@@ -66,7 +67,7 @@ pub fn old_quorum(seed: u64) -> Result<Summary, Broken> {
     let (due, cuts, hosts, lineage) = Default::default();
     let restarts = 1 + (seed / 3 % 2) as u32;
     let mut play = OldQuorum { absence, restarts, stage: Stage::Leaving, due, cuts, hosts, lineage };
-    verdict::catch(|| World::new(scenario).run_with(|world| play.step(world)))
+    salvage::play_with(scenario, move |world| play.step(world))
 }
 
 impl OldQuorum {

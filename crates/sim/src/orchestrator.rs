@@ -162,7 +162,7 @@ impl World {
 
     /// When an agent discards a folder, which it took from its place at `moved_at`.
     pub fn check_deletion(&self, volume: &Volume, moved_at: Time) {
-        let Some(member) = self.members.get(&volume.member).filter(|_| !self.checks.are_waived) else {
+        let Some(member) = self.members.get(&volume.member) else {
             return;
         };
         let (id, disk) = (volume.member, member.durable().data);

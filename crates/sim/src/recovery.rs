@@ -25,21 +25,25 @@ use crate::faults::{DiskFault, Fault, Reach, Repair};
 use crate::member::Input;
 use crate::operator::Caller;
 use crate::scenario::{Plot, Scenario};
-use crate::verdict::{Promise, catch, fail, require};
+use crate::verdict::{Promise, fail, require};
 use crate::world::{Event, World};
-use crate::{Broken, Summary};
+use crate::{Broken, Summary, salvage};
 
 const LONGEST_SETBACK: Duration = Duration::from_secs(15);
 
 /// An ordinary seed, but disks are emptied at any time while members drop out and the power fails. None is put back, so
 /// whenever `status` says that a recovery loses nothing, it is held to that.
 pub fn wipes(seed: u64) -> Result<Summary, Broken> {
+    salvage::play(with_wipes(seed))
+}
+
+fn with_wipes(seed: u64) -> Scenario {
     let [wipe, crash] = [Fault::Disk(DiskFault::Empty), Fault::Crash(Reach::Member)];
     let faults = vec![wipe, wipe, wipe, crash, crash, Fault::PowerLoss(Reach::Everything)];
     let plot = Plot::Storm { faults, length: millis(8000), mean_gap: millis(600), during_creation: false };
     let mut scenario = Scenario { plot, ..Scenario::random(seed) };
     (scenario.conditions.client_gap, scenario.conditions.loses_disks_freely) = (millis(30), true);
-    catch(|| World::new(scenario).run())
+    scenario
 }
 
 #[derive(Default)]
@@ -337,4 +341,22 @@ impl World {
 
 fn has_folder(snapshot: &Snapshot, member: MemberId) -> bool {
     snapshot.volumes.contains_key(&member) || snapshot.tombstones.iter().any(|gone| gone.member == member)
+}
+
+#[cfg(test)]
+mod tests {
+    use ebb_protocol::guard::Guard;
+
+    use super::*;
+
+    /// No fault follows a recovery's last setback, so only the checks of the logs can see this.
+    #[test]
+    fn a_write_that_is_acknowledged_unsynced_is_noticed_after_a_recovery_too() {
+        let once_recovered = |world: &mut World| {
+            let is_recovered = world.checks.are_waived && !world.story.is_recovering();
+            Guard::switch_off(is_recovered.then_some(Guard::SyncBeforeAck));
+        };
+        let broken = (0..8).find_map(|seed| salvage::play_with(with_wipes(seed), once_recovered).err());
+        assert_eq!(broken.map(|it| it.promise), Some(Promise::Saved));
+    }
 }

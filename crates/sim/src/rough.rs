@@ -7,7 +7,7 @@ use crate::faults::{DiskFault, Fault};
 use crate::scenario::{Conditions, Plot, Scenario};
 use crate::verdict::require;
 use crate::world::World;
-use crate::{Broken, Summary, verdict};
+use crate::{Broken, Summary, salvage};
 
 const REPAIR_LIMIT: Duration = Duration::from_secs(60);
 
@@ -40,7 +40,7 @@ pub fn rough(seed: u64) -> Result<Summary, Broken> {
     scenario.plot = Plot::Storm { faults, length, mean_gap: length, during_creation: false };
 
     let (mut loss, mut needs_person, mut is_repaired) = (None, false, false);
-    let before_step = |world: &mut World| {
+    let before_step = move |world: &mut World| {
         let Some(record) = world.checks.records.first().filter(|_| !is_repaired) else { return };
         let (is_settled, Some(active)) = (record.is_settled(), &record.active) else { return };
         let (now, epoch, primary) = (world.env.now, active.epoch.number, active.epoch.primary);
@@ -70,5 +70,5 @@ pub fn rough(seed: u64) -> Result<Summary, Broken> {
             }
         }
     };
-    verdict::catch(|| World::new(scenario).run_with(before_step))
+    salvage::play_with(scenario, before_step)
 }

@@ -20,9 +20,13 @@ use crate::{Broken, Summary};
 
 /// The summary is of the first time.
 pub fn play(scenario: Scenario) -> Result<Summary, Broken> {
-    let summary = catch(|| World::new(scenario.clone()).run())?;
+    play_with(scenario, |_| {})
+}
+
+pub fn play_with(scenario: Scenario, before_step: impl FnMut(&mut World) + Clone) -> Result<Summary, Broken> {
+    let summary = catch(|| World::new(scenario.clone()).run_with(before_step.clone()))?;
     if summary.flipped_back {
-        catch(|| World::new(Scenario { keeps_damage: true, ..scenario }).run())?;
+        catch(|| World::new(Scenario { keeps_damage: true, ..scenario }).run_with(before_step))?;
     }
     Ok(summary)
 }
@@ -51,10 +55,13 @@ impl World {
     }
 
     /// Whether some keys are to be given up, or are sound only on a retired member, which only `ebb recover` starts again.
+    /// `status` must name that command.
     pub fn needs_salvage(&self) -> bool {
         let is_in_service = |id| self.members[&id].process.is_some() || !self.checks.retired.contains(&id);
-        self.scenario.keeps_damage && !self.unreadable().is_empty()
-            || !self.bad_on_every_disk(is_in_service).is_empty()
+        let needs_retired = self.serves_every_shard()
+            && self.bad_on_every_disk(is_in_service) != self.bad_on_every_disk(|_| true);
+        (needs_retired || self.scenario.keeps_damage && !self.unreadable().is_empty())
+            && self.advice().contains("ebb recover")
     }
 
     /// In every tree that the logs carry furthest, on the members that are awake or awaited. An older tree may have an older

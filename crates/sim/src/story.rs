@@ -134,6 +134,10 @@ impl Story {
         self.observation.as_ref().filter(|(at, _)| now < *at + millis(1200)).map(|(_, seen)| seen)
     }
 
+    pub fn last_observation(&self) -> Option<&Observation> {
+        self.observation.as_ref().map(|(_, seen)| seen)
+    }
+
     pub fn quorum_was_settled_after(&self, since: Time) -> bool {
         let is_settled = |seen: &Observation| seen.quorum.target.is_none() && seen.quorum.learners.is_empty();
         self.observation.as_ref().is_some_and(|(at, seen)| *at > since && is_settled(seen))
@@ -262,7 +266,7 @@ impl World {
                 }
                 Err(why) if !self.checks.are_waived && self.waits_only_for_an_unknown_host() => {
                     info!("the store doesn't know the host that is awaited: {why}");
-                    self.begin_recovery(false);
+                    self.begin_recovery(true);
                 }
                 Err(why)
                     if !self.scenario.keeps_damage

@@ -92,8 +92,11 @@ impl Logs {
             let ReplicaState { log, committed, .. } = store.state(shard);
             for index in (seen.committed + 1).max(log.base.index)..=*committed {
                 let position = log.position_at(index).expect("it is within the log");
-                family()
-                    .for_each(|shard| self.decide(shard, position, format_args!("member {member} commits")));
+                for shard in family() {
+                    if self.binds(shard, log.last().epoch) {
+                        self.decide(shard, position, format_args!("member {member} commits"));
+                    }
+                }
             }
             let (base, last) = (log.base.index, log.last());
             if std::mem::replace(seen, Progress { last, committed: *committed }).last != last {
@@ -119,6 +122,21 @@ impl Logs {
             let durable = store.disk().state(replica(store.disk().sharding()));
             survival.note_holder(holder, &store.state(replica(store.sharding())).log, durable, is_start);
         }
+    }
+
+    /// A person has let the shard go on in this epoch, from whatever is left. A restarted quorum, which has only `count`
+    /// shards, may not know of all its parts.
+    pub fn note_decision(&mut self, shard: ShardId, count: usize, epoch: EpochNumber) {
+        for shard in self.sharding.descendants(shard, count).chain([shard]).map(|it| usize::from(it.0)) {
+            if self.survival[shard].note_decision(epoch) {
+                self.decided[shard].clear();
+            }
+        }
+    }
+
+    /// Whether no decision has passed over the epoch.
+    pub fn binds(&self, shard: ShardId, epoch: EpochNumber) -> bool {
+        self.survival[usize::from(shard.0)].binds(epoch)
     }
 
     pub fn note_record(&mut self, record: &ShardRecord) {
@@ -187,10 +205,17 @@ impl Logs {
     }
 
     /// Only the first answer is judged, whether a member gives it or a gateway.
-    pub fn answered(&mut self, ticket: Ticket, is_acknowledged: bool) {
-        let entries = self.unanswered.remove(&ticket).unwrap_or_default();
-        if !self.answered.insert(ticket) || !is_acknowledged {
-            return;
+    pub fn answered(&mut self, ticket: Ticket, acknowledged_by: Option<MemberId>) {
+        let mut entries = self.unanswered.remove(&ticket).unwrap_or_default();
+        let is_first = self.answered.insert(ticket);
+        let Some(member) = acknowledged_by.filter(|_| is_first) else { return };
+        if let Some(shard) = entries.first().map(|tracked| tracked.shard(self.sharding)) {
+            let survival = &self.survival[usize::from(shard.0)];
+            entries.retain(|tracked| survival.binds(tracked.position.epoch));
+            // It ran before a recovery, or its primary has yet to hear of one.
+            if entries.is_empty() || !survival.binds_member(member) {
+                return;
+            }
         }
         // An old primary may answer before anyone has committed. The entry that is chosen then is decided below.
         let write = entries.into_iter().max_by_key(|tracked @ Tracked { position, holders, .. }| {
@@ -250,7 +275,7 @@ mod tests {
         };
         logs.unanswered.insert(1, entries.iter().map(tracked).collect());
         logs.decided[0].extend(decided.map(|epoch| (10, epoch)));
-        crate::verdict::catch(|| logs.answered(1, true)).is_ok()
+        crate::verdict::catch(|| logs.answered(1, Some(MemberId(0)))).is_ok()
     }
 
     #[test]

@@ -48,7 +48,7 @@ pub struct Checks {
     destroyed: BTreeSet<MemberId>,
     /// The volume of every member that there has been, long gone or not.
     pub volumes: BTreeMap<MemberId, ebb_api::Uid>,
-    /// A person has accepted the loss of data, so what came before binds nobody.
+    /// A person has accepted the loss of data, so earlier answers bind nobody.
     pub are_waived: bool,
     /// Of the coordinators that count.
     lineage: u64,
@@ -114,6 +114,7 @@ impl Checks {
             require!(
                 Saved,
                 !is_replica
+                    || !self.logs.binds(shard, active.epoch.number)
                     || store.state(self.replica_with(shard, store.sharding())).log.last()
                         >= active.activation.start,
                 "member {member} has dropped shard {shard}, of which it is a replica"
@@ -166,6 +167,10 @@ impl Checks {
             if known != record {
                 info!("{}", describe(record));
                 known.clone_from(record);
+                if let Some(proposal) = record.proposed.as_ref().filter(|it| it.decision().is_some()) {
+                    require!(Saved, self.are_waived, "shard {} is recovered unasked", record.id);
+                    self.logs.note_decision(record.id, self.sharding.count(), proposal.epoch.number);
+                }
                 self.logs.note_record(record);
             }
         }
@@ -218,6 +223,9 @@ impl World {
             *shard = self.checks.sharding.shard_of(slot_of(key)).expect("there are shards");
         }
         if self.checks.are_waived {
+            // A recovery may call back a member whose folder has yet to go. It then needs a new proof.
+            let recalled = self.checks.destroyed.iter().copied().filter(|id| self.checks.is_in_use(*id));
+            self.checks.destroyed = &self.checks.destroyed - &recalled.collect();
             return;
         }
         let Checks { voters, records, coordinator_zones, destroyed, .. } = &self.checks;
@@ -239,7 +247,7 @@ impl World {
     /// When the orchestrator orders a volume removed.
     pub fn check_destruction(&mut self, volume: &Volume, ticket_lifetime: Time) {
         let (id, checks) = (volume.member, &self.checks);
-        if checks.destroyed.contains(&id) || checks.are_waived {
+        if checks.destroyed.contains(&id) {
             return;
         }
         let Some(&excluded_at) = checks.excluded_at.get(&id) else {

@@ -4,13 +4,15 @@
 //! 2. Whichever two zones are lost, a full copy and logs that connect to it reach every acknowledged write.
 //!
 //! What a fault has destroyed still counts here, as if its zone were one of the two. So neither rule is ever excused.
+//! A person's decision lets one shard off what came before it. Both rules hold in the era that it begins.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::log::{LogShape, Position};
 use ebb_protocol::map::ActiveEpoch;
+use ebb_protocol::recovery::next_era;
 use ebb_protocol::store::ReplicaState;
-use ebb_protocol::{MemberId, ShardId};
+use ebb_protocol::{EpochNumber, MemberId, ShardId};
 
 use crate::environment::Zone;
 use crate::verdict::require;
@@ -30,6 +32,8 @@ struct Holder {
 pub struct Survival {
     holders: BTreeMap<MemberId, Holder>,
     destroyed: Vec<(Zone, ReplicaState)>,
+    /// The epoch of the first decision in the latest era. Those of earlier eras bind nobody.
+    era: EpochNumber,
     active: Option<ActiveEpoch>,
     decided: Position,
     acknowledged: Position,
@@ -61,8 +65,28 @@ impl Survival {
         }
     }
 
+    /// Returns whether it begins an era.
+    pub fn note_decision(&mut self, epoch: EpochNumber) -> bool {
+        let is_new = next_era(epoch) > next_era(self.era);
+        if is_new {
+            *self =
+                Survival { holders: std::mem::take(&mut self.holders), era: epoch, ..Survival::default() };
+        }
+        is_new
+    }
+
+    pub fn binds(&self, epoch: EpochNumber) -> bool {
+        next_era(epoch) >= next_era(self.era)
+    }
+
+    /// Whether the member's log has come into the latest era.
+    pub fn binds_member(&self, member: MemberId) -> bool {
+        self.binds(self.holders.get(&member).map_or(0, |holder| holder.log.last().epoch))
+    }
+
     pub fn note_active(&mut self, active: &ActiveEpoch) {
-        if self.active.as_ref().is_none_or(|known| known.epoch.number < active.epoch.number) {
+        let is_later = self.active.as_ref().is_none_or(|known| known.epoch.number < active.epoch.number);
+        if is_later && self.binds(active.epoch.number) {
             (self.active, self.has_changed) = (Some(active.clone()), true);
         }
     }

@@ -243,9 +243,7 @@ impl World {
                 }
                 Action::Reply(client, tag, reply) => {
                     if reply == Reply::Uncertain {
-                        // Logs aren't watched after a recovery.
-                        let may_have_run = self.checks.are_waived || self.checks.logs.has_run(tag);
-                        self.checks.history.note_given_up(tag, may_have_run);
+                        self.checks.history.note_given_up(tag, self.checks.logs.has_run(tag));
                     }
                     self.take_reply(client, tag, reply);
                 }

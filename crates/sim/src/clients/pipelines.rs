@@ -172,7 +172,7 @@ impl World {
         let is_only_a_delay = matches!(self.scenario.plot, Plot::Shrink { .. });
         require!(Convergence, is_served || !is_only_a_delay, "request {ticket} got {reply:?} in a shrink");
         self.checks.history.answered(ticket, &reply);
-        self.checks.logs.answered(ticket, false);
+        self.checks.logs.answered(ticket, None);
         let pipeline = self.clients.pipelines.get_mut(&id).expect("only an open request is answered");
         let step =
             pipeline.steps.iter_mut().find(|step| matches!(step.state, State::Sent(_, it) if it == ticket));
@@ -192,7 +192,7 @@ impl World {
         for step in pipeline.steps {
             if let State::Sent(_, ticket) = step.state {
                 self.checks.history.answered(ticket, &Reply::Uncertain);
-                self.checks.logs.answered(ticket, false);
+                self.checks.logs.answered(ticket, None);
             }
         }
         if !self.gateways.of_host.values().any(|gateway| *gateway == pipeline.gateway) {

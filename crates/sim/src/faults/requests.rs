@@ -4,6 +4,8 @@ use ebb_api::{
     ClusterSpec, Command, Manifest, OPERATOR_POD, PodSelection, Request, Scale, Size, Snapshot, member_name,
 };
 use ebb_protocol::MemberId;
+use ebb_protocol::map::{Replica, ShardRecord};
+use ebb_protocol::store::Store;
 use rand::Rng;
 use tracing::info;
 
@@ -164,17 +166,36 @@ impl World {
         }
     }
 
+    /// All that `status` says of what it waits for, and of what helps.
+    pub fn advice(&self) -> String {
+        let Some(snapshot) = self.orchestrator.snapshot() else { return String::new() };
+        let seen = self.story.last_observation();
+        let status = ebb_plan::status(&snapshot, seen, self.orchestrator.now(&self.env).wall);
+        let help = status.blockers.into_iter().flat_map(|blocker| blocker.help);
+        status.waiting_on.into_iter().chain(help).collect()
+    }
+
     /// Whether each shard that doesn't serve has a replica on a host that is gone, and that a lost or old store has no
-    /// record of. Such a host can't be forgotten, which leaves only `ebb recover`.
+    /// record of, while the hosts of its others have rebooted. Such a host can't be forgotten, which leaves only
+    /// `ebb recover`. `status` must say whom to give up.
     pub fn waits_only_for_an_unknown_host(&mut self) -> bool {
         let Some(snapshot) = self.orchestrator.snapshot() else { return false };
-        let is_unknown = |member: &MemberId| {
-            let host = self.env.hosts[member];
-            self.hosts[&host].is_destroyed && !snapshot.hosts.contains_key(&host.to_string())
+        let advice = self.advice();
+        let is_unknown = |replica: &Replica| {
+            let host = self.env.hosts[&replica.member];
+            self.hosts[&host].is_destroyed
+                && !snapshot.hosts.contains_key(&host.to_string())
+                && advice.contains(&format!("--give-up {}`", member_name(CLUSTER, replica.member)))
         };
-        let shards = self.checks.records.iter().map(|record| record.id);
-        let stuck = Vec::from_iter(shards.filter(|shard| !self.is_served(*shard)));
-        let awaits_it = |shard| self.replicas_of(shard).iter().any(is_unknown);
+        let has_rebooted = |replica: &Replica| {
+            let process = self.members.get(&replica.member).and_then(|member| member.awake());
+            process.is_some_and(|it| !it.node.store().is_unbroken_since(replica.boot))
+        };
+        let stuck = Vec::from_iter(self.checks.records.iter().filter(|record| !self.is_served(record.id)));
+        let awaits_it = |record: &ShardRecord| {
+            let replicas = || record.active.iter().flat_map(|active| &active.epoch.replicas);
+            replicas().any(is_unknown) && replicas().all(|it| is_unknown(it) || has_rebooted(it))
+        };
         self.nemesis.losses.store_was_hit
             && !stuck.is_empty()
             && stuck.into_iter().all(awaits_it)

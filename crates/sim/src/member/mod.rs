@@ -304,9 +304,6 @@ impl World {
     }
 
     fn watch_logs(&mut self, id: MemberId) {
-        if self.checks.are_waived {
-            return;
-        }
         let process = self.members.get_mut(&id).and_then(|member| member.process.as_mut()).expect("it runs");
         self.checks.logs.watch(id, self.env.now, process.node.store_mut(), &mut process.progress);
         self.checks.check_replicas_of(process);

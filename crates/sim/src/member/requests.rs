@@ -63,7 +63,7 @@ impl World {
         {
             self.checks.history.note_answer(seen);
             if wrote {
-                self.checks.logs.answered(ticket, !self.checks.are_waived);
+                self.checks.logs.answered(ticket, Some(id));
                 self.notice(Moment::WriteAcknowledged, id);
             }
         }
