@@ -1,6 +1,7 @@
 //! The processes over which the orchestrator is replicated, and the calls that concern them and not its objects.
 
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use ebb_protocol::Lineage;
 use serde::{Deserialize, Serialize};
@@ -82,4 +83,14 @@ pub struct ControllerRow {
     pub leader: bool,
     /// It votes, and has caught up with the leader.
     pub ready: bool,
+}
+
+impl ControllerRow {
+    /// The leader takes this long, several heartbeats, to miss a controller.
+    pub const SILENT_AFTER: Duration = Duration::from_secs(1);
+
+    /// Whether this many survive no more failures than one fewer, so that a dead one is dropped.
+    pub fn is_one_spare(count: usize) -> bool {
+        count > 2 && count.is_multiple_of(2)
+    }
 }

@@ -527,3 +527,18 @@ fn a_home_that_has_never_heard_of_the_leader_learns_of_it_from_a_follower() {
     fs::write(person.home().join("controller-addresses"), text(&follower["address"])).unwrap();
     assert_eq!(leader(&person), leader(&ebb));
 }
+
+#[test]
+fn a_dead_controller_is_gone_by_the_time_that_its_replacement_has_joined() {
+    let ebb = Ebb::new();
+    ebb.ok("up --hosts none --controllers 3");
+    let (leader, rows) = (leader(&ebb), await_ready(&ebb, 3));
+    let followers = Vec::from_iter(rows.iter().filter(|row| row["name"] != leader["name"]));
+    // Like a machine without power, it closes no connection.
+    send(followers[0], Signal::STOP);
+    let url = format!("https://{}", text(&leader["address"]));
+    let new = Ebb::extra();
+    new.ok(&format!("up --join {url} --token-file {}/token --listen 127.0.0.1:0", ebb.home().display()));
+    send(followers[1], Signal::KILL);
+    assert_eq!(new.list("get controllers").len(), 3);
+}

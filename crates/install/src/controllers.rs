@@ -212,9 +212,14 @@ async fn await_caught_up(
     started: &[Awaited],
     setup: &Setup,
 ) -> Result<Vec<ControllerRow>> {
-    let deadline = Instant::now() + PATIENCE;
+    let (deadline, mut all_heard_since) = (Instant::now() + PATIENCE, None);
     loop {
-        let (rows, mut are_ready) = (client.controllers().await?, true);
+        let rows = client.controllers().await?;
+        // A dead one is about to be dropped, and until then the rest can't lose another.
+        let are_all_heard = rows.iter().all(|row| row.pid.is_some());
+        all_heard_since = are_all_heard.then(|| all_heard_since.unwrap_or_else(Instant::now));
+        let mut are_ready = !ControllerRow::is_one_spare(rows.len())
+            || all_heard_since.is_some_and(|since| since.elapsed() > ControllerRow::SILENT_AFTER);
         for home in homes {
             let place = place_of(home, setup).ok();
             let row = rows.iter().find(|row| Some(row.address) == place.map(|place| place.address));

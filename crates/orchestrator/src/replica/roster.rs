@@ -11,8 +11,7 @@ use ebb_protocol::{MemberId, Time};
 use super::state::{Enrolled, State, Step, id_of, name_of};
 
 const MOST_CONTROLLERS: usize = 5;
-/// Several heartbeats.
-const SILENT_AFTER: Duration = Duration::from_secs(1);
+const SILENT_AFTER: Duration = ControllerRow::SILENT_AFTER;
 const GONE_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
@@ -122,7 +121,7 @@ impl Roster {
         if self.dropping.is_some_and(|id| state.ids().contains(&id) && self.is_gone(now, id)) {
             return None;
         }
-        let is_even = state.ids().len() > 2 && state.ids().len().is_multiple_of(2);
+        let is_even = ControllerRow::is_one_spare(state.ids().len());
         let spare = state
             .ids()
             .iter()
