@@ -11,7 +11,7 @@ use ebb_protocol::{COPIES, MemberId};
 
 use crate::gate;
 use crate::step::Draft;
-use crate::world::{Member, World, ids};
+use crate::world::{Member, SHORT_STALL, World, ids};
 
 /// Lets clients follow the redirects to the new primaries before the old ones hang up.
 const LINGER: Duration = Duration::from_millis(250);
@@ -23,8 +23,10 @@ const HANDOFF_LIMIT: Duration = Duration::from_secs(10);
 const BATCH_LIMIT: Duration = Duration::from_secs(30);
 /// This many failed starts in a row on a new config count against it, whatever the exit code.
 const FAILED_STARTS: u32 = 3;
-/// Under load, a batch runs a new config for this long before the next gets it, so that its effect can show.
+/// A batch runs a new config for this long before the next gets it or it is settled, so that its effect can show.
 const SOAK: Duration = Duration::from_secs(1);
+/// For a member that has ended on it since, which may be the start of a crash loop.
+const SOAK_AFTER_AN_EXIT: Duration = Duration::from_secs(5);
 const RETRY_FAILED_POD: Duration = Duration::from_secs(5);
 
 /// Needs nothing from the database, which a bad config may have taken down.
@@ -32,7 +34,7 @@ pub fn undo_failures(world: &World, draft: &mut Draft) {
     let spec = &world.cluster.spec;
     let failed: Vec<&Member> = world.members().filter(|member| cannot_start(world, member)).collect();
     let on_the_spec = failed.iter().copied().find(|member| member.assigned == spec.config);
-    // A lost store takes the settled config with it, and the database may be too far down to report one.
+    // Labels from earlier releases lack the settled config, and the database may be too far down to report one.
     let shows_another = |member: &&Member| {
         member.assigned != spec.config && member.is_running() && !cannot_start(world, member)
     };
@@ -55,7 +57,7 @@ pub fn undo_failures(world: &World, draft: &mut Draft) {
     }
 }
 
-/// What the cluster ran before the change that is under way. Unlike the settled config, it is in the volumes' labels.
+/// What the cluster ran before the change that is under way. Labels from earlier releases have only this.
 pub fn config_at_origin(cluster: &Cluster) -> Option<Config> {
     let has_run = cluster.state.initialised && !cluster.state.presumed;
     cluster.requests.origin.as_ref().filter(|_| has_run).map(|origin| origin.spec.config)
@@ -81,8 +83,16 @@ fn killed_by_the_spec<'w, 'a>(world: &'w World<'a>) -> Option<&'w Member<'a>> {
     let mut bystanders = others.iter().filter(|member| !was_just_restarted(world, member)).peekable();
     let is_peaceful = bystanders.peek().is_some() && !bystanders.any(|member| has_just_ended(world, member));
     let spares_none = !others.iter().any(has_it);
-    let is_its_doing = |member: &&Member| spares_none || was_just_restarted(world, member) && !member.is_up();
-    victims.into_iter().find(is_its_doing).filter(|_| is_peaceful)
+    victims
+        .into_iter()
+        .find(|member| spares_none || has_looped_from_the_start(member))
+        .filter(|_| is_peaceful)
+}
+
+/// Its exits began with its pod, and so with its config.
+fn has_looped_from_the_start(member: &Member) -> bool {
+    let began = |pod: &Pod| Some(pod.status.streak?.since.duration_since(pod.metadata.creation_timestamp));
+    member.pod.and_then(began).is_some_and(|after| after.unsigned_abs() < PodStatus::STEADY)
 }
 
 fn was_just_restarted(world: &World, member: &Member) -> bool {
@@ -153,31 +163,34 @@ fn on_trial<'w, 'a>(world: &'w World<'a>) -> impl Iterator<Item = &'w Member<'a>
 
 /// What keeps a new config from going on to the next batch.
 pub fn held_by(world: &World) -> Option<String> {
-    let usual_micros = world.running_operation().and_then(|operation| operation.usual_micros);
     on_trial(world).next().filter(|_| world.state.restart.is_none()).and(gate::harm(
         world.observation?,
-        usual_micros,
+        world.state.usual_micros(),
         false,
     ))
 }
 
-fn is_soaking(world: &World) -> bool {
-    let is_fresh =
-        |member: &Member| member.view.is_some_and(|view| u128::from(view.steady_millis) < SOAK.as_millis());
-    world.running_operation().is_some_and(|operation| operation.usual_micros.is_some())
-        && on_trial(world).any(is_fresh)
+/// Members that have yet to show that they keep running with the new config.
+pub fn soaking(world: &World) -> BTreeSet<MemberId> {
+    let is_fresh = |member: &&Member| {
+        let soak = if has_just_ended(world, member) { SOAK_AFTER_AN_EXIT } else { SOAK };
+        member.view.is_some_and(|view| Duration::from_millis(view.steady_millis) < soak)
+    };
+    ids(on_trial(world).filter(is_fresh))
 }
 
-/// A config is settled once every member that is up, and every one that was given it, runs it.
+/// A config is settled once every member that is up, and every one that was given it, keeps running with it.
 fn settle(world: &World, draft: &mut Draft) {
     let wanted = world.cluster.spec.config;
     let agrees =
         |member: &Member| member.reported().map_or(member.assigned != wanted, |config| config == wanted);
     let running = world.staying().find_map(Member::reported);
     if world.state.settled_config.is_none() {
-        // After a lost store, only leavers may be left to show a config that works.
-        draft.state.settled_config = running.or_else(|| world.members().find_map(Member::reported));
-    } else if running.is_some() && world.staying().all(agrees) {
+        // After a lost store the first zone may be trying a config, and only leavers may be left to show one that works.
+        let reported = || world.members().filter_map(Member::reported);
+        let origin = config_at_origin(world.cluster).filter(|origin| reported().any(|it| it == *origin));
+        draft.state.settled_config = origin.or(running).or_else(|| reported().next());
+    } else if running.is_some() && world.staying().all(agrees) && soaking(world).is_empty() {
         draft.state.settled_config = running;
     }
 }
@@ -190,7 +203,7 @@ fn next_batch(world: &World) -> Option<BTreeSet<MemberId>> {
         || !world.staying().any(due)
         || !halted_by(world).is_empty()
         || held_by(world).is_some()
-        || is_soaking(world)
+        || !soaking(world).is_empty()
     {
         return None;
     }
@@ -221,10 +234,13 @@ fn have_handed_off(world: &World, members: &[&Member]) -> bool {
 fn quorum_survives(world: &World, batch: &BTreeSet<MemberId>) -> bool {
     let Some(seen) = world.observation else { return false };
     let quorum = &seen.quorum;
-    let left = |id: &&MemberId| !batch.contains(id) && world.members.get(id).is_some_and(Member::can_vote);
+    // One from the last batch gets no time to catch up, since its restart may not have cured it.
+    let is_behind = |id| quorum.stalls.get(id).is_some_and(|stall| *stall > SHORT_STALL);
+    let left =
+        |id| !batch.contains(id) && !is_behind(id) && world.members.get(id).is_some_and(Member::can_vote);
     match &quorum.target {
         Some(target) => batch.is_disjoint(target) && batch.is_disjoint(&quorum.voters),
-        None => 2 * quorum.voters.iter().filter(left).count() > quorum.voters.len(),
+        None => 2 * quorum.voters.iter().filter(|id| left(*id)).count() > quorum.voters.len(),
     }
 }
 

@@ -288,6 +288,9 @@ fn keep_books(world: &World, draft: &mut Draft) {
         draft.event("Coordinators", format!("the coordinators are now {}", world.list(voters.clone())));
         draft.state.coordinators = voters;
     }
+    if let Some((operation, usual)) = draft.state.operation.as_mut().zip(draft.state.adopted_micros.take()) {
+        operation.usual_micros = Some(usual);
+    }
     draft.state.presumed = false;
     draft.state.shards = crate::shards::present(world);
     draft.state.lineage = draft.state.lineage.max(world.observation.map_or(0, |seen| seen.quorum.lineage));

@@ -221,6 +221,9 @@ fn config(world: &World) -> Vec<Wait> {
         held,
         Wait::about(world, outdated, |names| format!("{names} to run the spec's config")),
         Wait::about(world, batch, |names| format!("the restart of {names}")),
+        Wait::about(world, rollout::soaking(world), |names| {
+            format!("{names} to keep running with the new config")
+        }),
         Wait::about(world, halted, |names| {
             format!("{names} to start with the new config, before others get it")
         }),

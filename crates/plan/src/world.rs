@@ -13,7 +13,7 @@ use ebb_protocol::launch::BAD_CONFIG_EXIT_CODE;
 use jiff::Timestamp;
 
 /// A coordinator whose log has stood still for longer is not counted on for a majority.
-const SHORT_STALL: Duration = Duration::from_secs(2);
+pub const SHORT_STALL: Duration = Duration::from_secs(2);
 
 pub struct World<'a> {
     pub snapshot: &'a Snapshot,

@@ -6,7 +6,7 @@ use ebb_protocol::{ClusterId, Lineage};
 use serde::{Deserialize, Serialize};
 
 use super::{Cluster, Host, Layout, Requests, Secret, Volume};
-use crate::ClusterSpec;
+use crate::{ClusterSpec, Config};
 
 /// What an agent keeps on disk with a volume: all that people have asked of its cluster and its host, so that both
 /// can be adopted again if the orchestrator's store is lost or old. It holds the cluster's secret.
@@ -34,6 +34,11 @@ pub struct VolumeLabel {
     pub host: Option<Host>,
     #[serde(default)]
     pub lineage: Lineage,
+    /// With `usual_micros`, what a config on trial is judged by.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settled_config: Option<Config>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub usual_micros: Option<u64>,
 }
 
 impl VolumeLabel {
@@ -73,6 +78,8 @@ impl VolumeLabel {
             predecessors: cluster.predecessors.clone(),
             host: host.map(lasting),
             lineage: cluster.state.lineage,
+            settled_config: cluster.state.settled_config,
+            usual_micros: cluster.state.usual_micros(),
         }
     }
 }

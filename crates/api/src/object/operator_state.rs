@@ -33,6 +33,9 @@ pub struct OperatorState {
     pub rollback: Option<Rollback>,
     /// The last config that the members ran with. A failed change goes back to it.
     pub settled_config: Option<Config>,
+    /// [`Operation::usual_micros`] as the labels had it, until the operator has taken up the adopted request.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub adopted_micros: Option<u64>,
     pub restart: Option<Restart>,
     /// Leavers that go because of `ebb retire` or `ebb replace`, and so come back if that is undone.
     pub displaced: BTreeSet<MemberId>,
@@ -58,11 +61,26 @@ impl Default for OperatorState {
             operation: None,
             rollback: None,
             settled_config: None,
+            adopted_micros: None,
             restart: None,
             displaced: BTreeSet::new(),
             sidelined: BTreeSet::new(),
             copy_rate: None,
         }
+    }
+}
+
+impl OperatorState {
+    /// What the latency under a config on trial is compared with.
+    pub fn usual_micros(&self) -> Option<u64> {
+        let running = self.operation.as_ref().filter(|operation| operation.finished_at.is_none());
+        self.adopted_micros.or(running.and_then(|operation| operation.usual_micros))
+    }
+
+    /// A person takes the present latency as it is.
+    pub fn accept_latency(&mut self) {
+        self.adopted_micros = None;
+        self.operation.iter_mut().for_each(|operation| operation.usual_micros = None);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ebb_api::{RestartPhase, Stage};
+use ebb_api::{RestartPhase, Stage, Write};
 use ebb_protocol::{LogLevel, MemberConfig, MemberId};
 
 use crate::model::*;
@@ -160,4 +160,93 @@ fn a_config_is_rolled_back_if_signals_keep_ending_its_members_and_no_others() {
         assert_eq!(model.snapshot().cluster.spec.config != before, is_a_storm);
         assert_eq!(given(&model).is_empty(), !is_a_storm);
     }
+}
+
+fn on_the_new_config(model: &Model) -> BTreeSet<MemberId> {
+    let pods = model.snapshot().pods.into_iter();
+    pods.filter(|(_, pod)| pod.config() != Some(Default::default())).map(|(id, _)| id).collect()
+}
+
+#[test]
+fn a_config_is_rolled_back_if_it_ends_the_members_of_a_later_zone_soon_after_they_start() {
+    for (zone, reach, lifetime) in [("b", 4, 0), ("e", 10, 0), ("b", 4, 3)] {
+        let mut model = Model::cluster("members: 10");
+        let victims = model.members_where(|volume| volume.zone == zone);
+        model.ask(apply("members: 10, config: {logLevel: debug}"));
+        model.run_until("their turn", |model| victims.is_subset(&on_the_new_config(model)));
+        for _ in 0..5 {
+            (0..3).for_each(|_| model.step());
+            assert!(on_the_new_config(&model).len() == reach && !model.status().converged);
+            victims.iter().for_each(|victim| model.crash_member(*victim));
+            model.run_for(lifetime);
+        }
+        model.converge();
+        assert!(model.status().rollback.is_some() && on_the_new_config(&model).is_empty());
+    }
+}
+
+#[test]
+fn one_death_only_delays_a_config() {
+    let mut model = Model::cluster("members: 10");
+    model.ask(apply("members: 10, config: {logLevel: debug}"));
+    model.run_until("the second batch", |model| on_the_new_config(model).len() == 4);
+    model.step();
+    model.crash_member(*on_the_new_config(&model).last().unwrap());
+    model.converge();
+    assert_eq!(on_the_new_config(&model), model.members());
+}
+
+/// The first zone has had the config for long enough, and the next has yet to get it.
+fn with_a_config_on_trial(micros: u64) -> Model {
+    let mut model = Model::cluster("members: 10");
+    (model.database.seen.requests_per_second, model.database.seen.mean_request_micros) = (1000, 1_000);
+    model.ask(apply("members: 10, config: {logLevel: debug}"));
+    model.run_until("the first batch", |model| !on_the_new_config(model).is_empty());
+    model.database.seen.mean_request_micros = micros;
+    model.operator_runs = false;
+    model.run_for(2);
+    model.operator_runs = true;
+    model
+}
+
+#[test]
+fn a_config_is_still_on_trial_after_the_store_is_lost() {
+    let mut model = with_a_config_on_trial(1_000);
+    model.restore_store(0);
+    model.run_until("the second batch", |model| on_the_new_config(model).len() == 4);
+    let victims = model.members_where(|volume| volume.zone == "b");
+    (0..5).for_each(|_| victims.iter().for_each(|victim| model.crash_member(*victim)));
+    model.converge();
+    assert!(model.status().rollback.is_some() && on_the_new_config(&model).is_empty());
+}
+
+#[test]
+fn a_config_is_still_on_trial_if_the_labels_lack_the_settled_one() {
+    let model = with_a_config_on_trial(1_000);
+    let mut snapshot = model.snapshot();
+    snapshot.cluster.state.settled_config = None;
+    let now = snapshot.cluster.requests.latest.at;
+    let step = ebb_plan::next_step(&snapshot, model.database.observe().as_ref(), 1, now);
+    let ebb_plan::Step::Write(writes) = step else { panic!("{step:?}") };
+    let Write::SetState(state) = &writes[0] else { panic!("{writes:?}") };
+    assert_eq!(state.settled_config, Some(Default::default()));
+}
+
+#[test]
+fn a_held_config_stays_held_through_lost_and_old_stores_until_it_is_accepted() {
+    let mut model = with_a_config_on_trial(50_000);
+    let backup = model.saved.len();
+    model.ask(apply("members: 10, drainRate: 50MiB, config: {logLevel: debug}"));
+    model.run_for(5);
+    for length in [backup, 0, 0] {
+        model.restore_store(length);
+        model.run_for(30);
+        model.assert_waits_on("the new config goes no further");
+        assert_eq!(on_the_new_config(&model).len(), 2);
+    }
+    model.ask(pause(false));
+    model.step();
+    model.restore_store(0);
+    model.converge();
+    assert_eq!(on_the_new_config(&model), model.members());
 }

@@ -332,6 +332,8 @@ impl Transaction<'_> {
             (ours.origin, ours.latest) = (theirs.origin.clone(), theirs.latest.clone());
             ours.called_back.clone_from(&theirs.called_back);
             ours.pause_unchecked = true;
+            cluster.state.settled_config = label.settled_config.or(cluster.state.settled_config);
+            cluster.state.adopted_micros = label.usual_micros;
         } else if order.is_none() || label.generation > cluster.metadata.generation {
             // No generation may stand for two specs, or `--if-generation` would pass on the wrong one.
             cluster.metadata.generation = cluster.metadata.generation.max(label.generation) + 1;

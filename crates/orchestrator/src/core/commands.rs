@@ -123,7 +123,9 @@ impl Transaction<'_> {
         let (reason, state) = if paused { ("Paused", "paused") } else { ("Resumed", "running") };
         cluster.requests.pause_unchecked = false;
         if std::mem::replace(&mut cluster.requests.paused, paused) == paused {
-            cluster.state.operation.iter_mut().filter(|_| !paused).for_each(|it| it.usual_micros = None);
+            if !paused {
+                cluster.state.accept_latency();
+            }
             cluster.requests.pause_history.reaffirm(self.core.run);
             if self.objects().clusters[name] != cluster {
                 self.put_cluster(cluster);

@@ -200,9 +200,8 @@ impl ToyDatabase {
         }
         let resting = self.seen.policy.resting.clone();
         for view in &mut self.seen.members {
-            view.config = self.running.get(&view.spec.id).copied();
-            view.steady_millis =
-                if view.up == view.config.is_some() { view.steady_millis + millis } else { 0 };
+            let before = std::mem::replace(&mut view.config, self.running.get(&view.spec.id).copied());
+            view.steady_millis = if before == view.config { view.steady_millis + millis } else { 0 };
             view.up = view.config.is_some();
             view.primaries = usize::from(!resting.contains(&view.spec.id));
         }

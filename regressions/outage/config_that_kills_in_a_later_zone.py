@@ -1,0 +1,42 @@
+#!/usr/bin/env python3
+"""A new `cacheSize` works in zone a. In the other zones it has each member killed 0.3 s after its start, as the kernel would on
+smaller machines. The script kills those processes itself.
+
+The config must be rolled back. With `--control` it kills in zone a too.
+"""
+
+from harness import *
+
+spared = [] if "--control" in sys.argv else ["a-1"]
+
+
+def kill_those_on_small_machines():
+    first_seen = {}
+    while not stop.wait(0.03):
+        for launch in lab.home.glob("hosts/*/pods/db-*/launch.json"):
+            try:
+                if launch.parts[-4] not in spared and str(33 * MIB) in launch.read_text():
+                    for pid in subprocess.run(
+                        ["pgrep", "-f", f"internal member {launch}"], capture_output=True
+                    ).stdout.split():
+                        if time.monotonic() - first_seen.setdefault(pid, time.monotonic()) > 0.3:
+                            os.kill(int(pid), signal.SIGKILL)
+            except OSError:
+                pass
+
+
+with Lab() as lab:
+    lab.start("--hosts", "a=1,b=1,c=1,d=1,e=1", mib=1, members=5)
+    time.sleep(2)
+    stop = threading.Event()
+    threading.Thread(target=kill_those_on_small_machines, daemon=True).start()
+    lab.ebb("apply", "-f", "-", stdin=lab.spec(members=5, config={"cacheSize": "33MiB"}))
+    cache = lambda: lab.get("clusters")["db"]["spec"]["config"]["cacheSize"]
+    held = lab.until(lambda: cache() != "33MiB", 60, 1)
+    lab.show()
+    lab.expect(held, "the config is rolled back within 60 s")
+    status = lab.status()
+    lab.figure = f"cacheSize is {cache()}, and the cluster is {status['state']} and {status['safety']}"
+    stop.set()
+    lab.ebb("apply", "-f", "-", stdin=lab.spec(members=5))
+    lab.converges(30)
