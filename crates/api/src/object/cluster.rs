@@ -92,7 +92,7 @@ pub struct Requests {
     /// Retiring hosts that it doesn't leave until a rollout comes to it.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub stays_on: BTreeSet<String>,
-    /// What people last asked of the hosts of its volumes, so that more labels than a host's own hold it.
+    /// What people last asked of the hosts of its volumes and of retired ones, so that more labels than a host's own hold it.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub hosts: BTreeMap<Uid, HostRequests>,
     /// The specs that `ebb scale` has replaced, oldest first. A file may still hold any of them.
@@ -139,6 +139,8 @@ pub struct Requests {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", default)]
 pub struct HostRequests {
+    /// For a host without volumes, which gets another uid if the store is lost. Earlier releases left it out.
+    pub name: String,
     pub retiring: bool,
     pub forgotten: bool,
     pub maintenance_until: Option<Timestamp>,

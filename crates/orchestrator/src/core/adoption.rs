@@ -52,6 +52,7 @@ impl Transaction<'_> {
                 clusters.insert(label.volume.cluster.clone());
             }
         }
+        self.adopt_retirements_by_name();
         // In this very transaction, since the labels are no news to the store after it.
         if !clusters.is_empty() && !std::mem::replace(&mut self.core.has_adopted, true) {
             self.halt_rollouts_of_old_store();

@@ -1,7 +1,8 @@
 //! Keeping what people ask of a host in the labels of every cluster that it serves. The host's own labels won't do,
-//! since it is often away when it is retired, forgotten or put in maintenance.
+//! since it is often away when it is retired, forgotten or put in maintenance. A retired host ends up with no labels
+//! at all, so every cluster keeps a retirement.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_api::{Host, HostRequests, VolumeLabel};
 
@@ -9,7 +10,18 @@ use super::Transaction;
 
 fn requests_of(host: &Host) -> HostRequests {
     let Host { retiring, forgotten, maintenance_until, ref history, .. } = *host;
-    HostRequests { retiring, forgotten, maintenance_until, history: history.clone() }
+    HostRequests {
+        name: host.metadata.name.clone(),
+        retiring,
+        forgotten,
+        maintenance_until,
+        history: history.clone(),
+    }
+}
+
+/// A forgotten host's name is free for another.
+fn is_retired(asked: &HostRequests) -> bool {
+    asked.retiring && !asked.forgotten
 }
 
 impl Transaction<'_> {
@@ -17,17 +29,21 @@ impl Transaction<'_> {
     pub(super) fn note_host_requests(&mut self, names: &[String]) {
         for mut cluster in Vec::from_iter(self.objects().clusters.values().cloned()) {
             let name = cluster.name().to_owned();
-            let hosts = Vec::from_iter(self.hosts_of(&name));
+            let hosts = &self.objects().hosts;
+            let in_use = BTreeSet::from_iter(self.hosts_of(&name).map(|host| host.metadata.uid));
             let (is_whole, noted) = (!cluster.requests.adopted, &mut cluster.requests.hosts);
             if is_whole {
-                let in_use = BTreeSet::from_iter(hosts.iter().map(|host| host.metadata.uid));
-                noted.retain(|uid, _| in_use.contains(uid));
+                let known = BTreeSet::from_iter(hosts.values().map(|host| host.metadata.uid));
+                noted.retain(|uid, asked| known.contains(uid) || is_retired(asked));
             }
-            for host in hosts.into_iter().filter(|host| names.contains(&host.metadata.name)) {
-                let mut asked = requests_of(host);
-                let earlier = noted.entry(host.metadata.uid).or_default();
-                asked.history.merge(&earlier.history);
-                *earlier = asked;
+            for host in names.iter().filter_map(|name| hosts.get(name)) {
+                let (uid, mut asked) = (host.metadata.uid, requests_of(host));
+                let earlier =
+                    Vec::from_iter(noted.extract_if(.., |id, it| *id == uid || it.name == asked.name));
+                earlier.iter().for_each(|(_, it)| asked.history.merge(&it.history));
+                if in_use.contains(&uid) || host.retiring || !earlier.is_empty() {
+                    noted.insert(uid, asked);
+                }
             }
             if cluster != self.objects().clusters[&name] {
                 self.put_cluster(cluster);
@@ -62,5 +78,29 @@ impl Transaction<'_> {
             self.void_plans();
         }
         has_missed
+    }
+
+    /// A lost store gives a host without volumes a new uid. It goes by the last request for its name until it has one of its own.
+    pub(super) fn adopt_retirements_by_name(&mut self) {
+        let objects = self.objects();
+        let (mut uids, mut newest) = (BTreeSet::new(), BTreeMap::<&String, &HostRequests>::new());
+        for (uid, asked) in objects.clusters.values().flat_map(|cluster| &cluster.requests.hosts) {
+            uids.insert(uid);
+            if newest.get(&asked.name).is_none_or(|other| asked.history > other.history) {
+                newest.insert(&asked.name, asked);
+            }
+        }
+        let corrected = |asked: &HostRequests| {
+            let host = objects.hosts.get(&asked.name).filter(|host| !uids.contains(&host.metadata.uid))?;
+            let is_known = host.history >= asked.history;
+            let has_missed = !is_known && host.retiring != is_retired(asked);
+            (has_missed && self.volumes_on(&asked.name).next().is_none())
+                .then(|| Host { retiring: is_retired(asked), ..host.clone() })
+        };
+        let missed = Vec::from_iter(newest.into_values().filter_map(corrected));
+        if !missed.is_empty() {
+            missed.into_iter().for_each(|host| self.put_host(host));
+            self.void_plans();
+        }
     }
 }

@@ -352,6 +352,52 @@ fn a_request_about_a_host_that_is_away_is_adopted_from_the_other_hosts() {
 }
 
 #[test]
+fn a_host_without_volumes_stays_retired_through_lost_stores_until_that_is_undone() {
+    let retire = |undo| Command::Retire { hosts: vec!["a-2".into()], undo };
+    let join_empty = |story: &mut Story| drop(story.send(Request::Join(Join::new("a-2", "a"))).unwrap());
+    let lose_store = |story: &mut Story, stale: &Objects, is_first: bool| {
+        let disks = story.objects().clone();
+        story.disk.clear();
+        story.restart();
+        if is_first {
+            join_empty(story);
+        }
+        rejoin_unevenly(story, stale, &disks);
+        join_empty(story);
+        story.pass(7, &[]);
+        story.objects().hosts["a-2"].retiring
+    };
+    for is_first in [false, true] {
+        let mut story = Story::with_cluster();
+        join_empty(&mut story);
+        let before = story.objects().clone();
+        story.command(retire(false)).unwrap();
+        story.command(Command::Retire { hosts: vec!["b-1".into()], undo: true }).unwrap();
+        let retired = story.objects().clone();
+        assert!(lose_store(&mut story, &before, is_first) && lose_store(&mut story, &before, is_first));
+        story.command(retire(true)).unwrap();
+        rejoin(&mut story, &retired);
+        assert!(!story.objects().hosts["a-2"].retiring && !lose_store(&mut story, &retired, is_first));
+    }
+}
+
+#[test]
+fn a_new_host_does_not_inherit_the_retirement_of_a_forgotten_namesake() {
+    let mut story = Story::with_cluster();
+    story.send(Request::Join(Join::new("a-2", "a"))).unwrap();
+    story.command(Command::Retire { hosts: vec!["a-2".into()], undo: false }).unwrap();
+    let retired = story.objects().clone();
+    story.pass(7, &["a-2"]);
+    story.command(Command::Forget { host: "a-2".into() }).unwrap();
+    let disks = story.objects().clone();
+    for mut story in [story, Story::empty()] {
+        story.send(Request::Join(Join::new("a-2", "a"))).unwrap();
+        rejoin_unevenly(&mut story, &retired, &disks);
+        assert!(!story.objects().hosts["a-2"].retiring);
+    }
+}
+
+#[test]
 fn the_coordinators_are_asked_about_a_pause_if_a_host_never_shows_its_labels() {
     let mut story = Story::with_cluster();
     let state = OperatorState { initialised: true, ..story.cluster().state.clone() };
@@ -364,4 +410,20 @@ fn the_coordinators_are_asked_about_a_pause_if_a_host_never_shows_its_labels() {
     ZONES[1..].iter().for_each(|zone| rejoin_zone(&mut story, zone, &disks));
     story.pass(7, &["a-1"]);
     assert!(story.cluster().requests.pause_unchecked);
+}
+
+/// An open bug. The host may then get members, until it is retired again.
+#[test]
+#[should_panic(expected = "the retirement is lost")]
+fn a_retirement_from_before_every_cluster_outlives_a_lost_store() {
+    let mut before = Story::with_hosts();
+    before.send(Request::Join(Join::new("a-2", "a"))).unwrap();
+    before.command(Command::Retire { hosts: vec!["a-2".into()], undo: false }).unwrap();
+    before.apply("db", ClusterSpec::new(5)).unwrap();
+    before.take_lease();
+    (1..=5).for_each(|id| before.add_member(id));
+    let mut story = Story::empty();
+    rejoin(&mut story, before.objects());
+    story.send(Request::Join(Join::new("a-2", "a"))).unwrap();
+    assert!(story.objects().hosts["a-2"].retiring, "the retirement is lost");
 }
