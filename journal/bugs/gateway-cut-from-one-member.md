@@ -11,7 +11,7 @@ receipts work from end to end as before. The gateway keeps dialling the member, 
 
 **Cost.** A new channel between peers. Such requests take one more hop, and stall if the relay freezes.
 
-**What is left.** The old link is given up only after 6 s of silence, so those keys wait about 7 s. A firewall that rejects, where a cut link drops, looks like a member
-that is down, and isn't gone round. Nor is a link that is merely slow.
+**What is left.** The old link is given up only after 6 s of silence, so those keys wait about 7 s. A link that is merely slow isn't gone round.
+[A firewall that rejects](gateway-rejected-by-one-member.md) is.
 
 **Test.** The script of this name.

@@ -18,10 +18,11 @@ These came from readings and single sightings by models. Each was checked agains
 ## Still open
 
 - **One slow link** (`one_slow_link`). A gateway could go round it as it does [a cut one](gateway-cut-from-one-member.md), but it can't tell a slow link from a slow
-  member, and under overload every relay would add work.
-- **A firewall that rejects** (`gateway_rejected_by_one_member`). It looks like a member that is down. Asking relays at each refusal would multiply the dials when
-  every pod restarts.
-- **A gateway's port that is blocked for clients alone** (`gateway_port_blocked_for_clients`). No process of Ebb's stands where the clients do, so none can see it.
+  member, and under overload every relay would add work. The rule for a cut doesn't cover it: a lossy link connects and answers, so only a comparison of its times with a
+  relay's would show anything.
+- **A gateway's port that is blocked for clients alone** (`gateway_port_blocked_for_clients`). No process of Ebb's stands where the clients do, so none can see it. A rejected
+  packet never reaches the gateway, which looks the same as one that no client wants. Probes from other hosts would find a port that is shut to everybody, but not one
+  that is shut to clients.
 - **`DBSIZE` counts the first release's receipts** (`dbsize_counts_old_receipts`): for each shard, as many as the `proxy` user once had writes under way. Tables store their
   counts, so leaving them out takes a lookup for each shard at each count, in every cluster. That wasn't thought worth it for an estimate.
 - **Requests failed on one overloaded disk** while a dozen clusters grew, rolled a config and retired hosts. This was seen once, and hasn't been repeated.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A firewall rejects what one host sends to one member. A plain client of that host's gateway must be able to write
 every key within 15 s, as it can when the packets are dropped.
 

@@ -1,5 +1,6 @@
 //! Reaches a cluster's members, off the event loop's thread.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -8,13 +9,13 @@ use std::time::Duration;
 use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter, GATEWAY, Handshake, NetError, relay};
 use ebb_protocol::map::GatewayAddress;
 use ebb_protocol::{BootId, MemberId};
-use futures::{StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use rand::seq::SliceRandom;
 use serde::de::DeserializeOwned;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::view::Question;
 use super::{Access, Event, Events, Gateway, Limits, Members, Role, ServiceId};
@@ -28,7 +29,7 @@ const COUNTED_AT_ONCE: usize = 32;
 const COUNT_GAP_PER_MEMBER: Duration = Duration::from_millis(5);
 /// After a failure, since the next try follows at once.
 const REDIAL_PAUSE: Duration = Duration::from_millis(250);
-/// A dial that has had no answer for this long is also tried through other members.
+/// A member that has been silent, or has refused every dial, for this long is also tried through others.
 const RELAY_AFTER: Duration = Duration::from_secs(1);
 const RELAYS_AT_ONCE: usize = 2;
 
@@ -55,6 +56,8 @@ pub struct Contacts {
     endpoint: Endpoint,
     runtime: Handle,
     count_turn: Mutex<()>,
+    /// Since when each of these members has refused dials, and not been tried through others.
+    refusing: Mutex<BTreeMap<MemberId, Instant>>,
 }
 
 /// What becomes a link.
@@ -95,6 +98,7 @@ impl Contacts {
             events: gateway.events.clone(),
             runtime: Handle::current(),
             count_turn: Mutex::new(()),
+            refusing: Mutex::default(),
         }
     }
 
@@ -141,13 +145,7 @@ impl Contacts {
                     let dial = contacts.endpoint.dial_link(member, address, Channel::Gateway);
                     dial.map_ok(move |(peer, socket)| (peer, (socket, address)))
                 };
-                let either_way = async {
-                    tokio::select! {
-                        biased;
-                        direct = contacts.dial(member, mapped, dial) => direct,
-                        Some(relayed) = contacts.dial_through_others(member) => Some(relayed),
-                    }
-                };
+                let either_way = contacts.either_way(member, contacts.dial(member, mapped, dial));
                 let (socket, address) = contacts.in_turn(either_way).await?;
                 Some(Connection { socket, address, permit })
             };
@@ -155,10 +153,35 @@ impl Contacts {
         });
     }
 
-    /// For a member that is silent, perhaps only to this host. The link has the relay's address, and so gives way to a
-    /// direct one as soon as there can be one.
+    async fn either_way(
+        &self,
+        member: MemberId,
+        direct: impl Future<Output = Option<(OwnedFd, SocketAddr)>>,
+    ) -> Option<(OwnedFd, SocketAddr)> {
+        let relay_at = Instant::now() + RELAY_AFTER;
+        let mut link = tokio::select! {
+            biased;
+            direct = direct => direct,
+            Some(relayed) = sleep_until(relay_at).then(|()| self.dial_through_others(member)) => Some(relayed),
+        };
+        let was_refused = link.is_none() && Instant::now() < relay_at;
+        if was_refused && self.has_kept_refusing(member).await {
+            // Briefly, since the next direct dial waits for this one.
+            link = timeout(RELAY_AFTER, self.dial_through_others(member)).await.ok().flatten();
+        } else if was_refused {
+            return None;
+        }
+        self.refusing.lock().await.remove(&member);
+        link
+    }
+
+    async fn has_kept_refusing(&self, member: MemberId) -> bool {
+        self.refusing.lock().await.entry(member).or_insert_with(Instant::now).elapsed() >= RELAY_AFTER
+    }
+
+    /// For a member that is out of reach, perhaps only from this host. The link has the relay's address, and so gives
+    /// way to a direct one as soon as there can be one.
     async fn dial_through_others(&self, member: MemberId) -> Option<(OwnedFd, SocketAddr)> {
-        sleep(RELAY_AFTER).await;
         let Members { addresses, local, .. } = self.members.borrow().clone();
         let mut relays =
             Vec::from_iter(addresses.into_iter().filter(|(id, _)| *id != member && !local.contains(id)));
