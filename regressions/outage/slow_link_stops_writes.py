@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Zone c has one member, and its packets are held for 300 ms. Every member is up. The cluster shrinks from 5 members to 3.
 
 A slow member that is the whole of its zone stays in service (docs/health.md), so shards must go on taking writes (D20) and the

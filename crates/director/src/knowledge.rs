@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_protocol::control::Obstacle;
+use ebb_protocol::control::{Obstacle, STALL};
 use ebb_protocol::log::Position;
 use ebb_protocol::map::Activation;
 use ebb_protocol::{MemberId, Time};
@@ -60,6 +60,20 @@ pub(crate) struct Attempt {
     pub obstacle: Option<Obstacle>,
     /// Its primary has given up, so a new epoch is needed even if it names the same processes.
     pub abandoned: bool,
+    /// When its latest stall was first and last reported.
+    pub stall: Option<(Time, Time)>,
+}
+
+impl Attempt {
+    /// A stall is reported only once it has lasted [`STALL`], so reports that are closer than that are of the same one.
+    pub fn note_stall(&mut self, now: Time) {
+        let first = self.stall.filter(|(_, last)| now < *last + STALL).map_or(now, |(first, _)| first);
+        self.stall = Some((first, now));
+    }
+
+    pub fn stalled_for(&self) -> Duration {
+        self.stall.map_or(Duration::ZERO, |(first, last)| STALL + last - first)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

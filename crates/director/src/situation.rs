@@ -148,6 +148,13 @@ impl<'a> Situation<'a> {
         zones.len()
     }
 
+    /// Whether more than [`COPIES`] zones have a member that is up and stays.
+    pub fn has_a_zone_to_spare(&self) -> bool {
+        let mut zones = BTreeSet::new();
+        let staying = self.roster.members.values().filter(|member| member.is_up() && !member.is_leaving());
+        staying.filter(|member| zones.insert(member.zone)).nth(COPIES).is_some()
+    }
+
     /// Whether every process that the active epoch names is up.
     pub fn is_serving(&self) -> bool {
         self.active().is_some() && self.replicas().iter().all(|replica| self.roster.has_stayed(replica))

@@ -1,4 +1,4 @@
-//! A primary's part in a proof: a nonce is logged, then each replica vouches for its files.
+//! A primary's part in a proof: a nonce is logged, and each replica that has synced it vouches for its files.
 
 use ebb_protocol::control::ShardNews;
 use ebb_protocol::store::Store;
@@ -15,12 +15,13 @@ pub(crate) struct Proof {
     /// Replicas, the primary included, that haven't vouched yet.
     missing: Vec<MemberId>,
     started: Time,
-    asked: Option<Time>,
+    asked: Time,
+    was_committed: bool,
 }
 
 impl Proof {
     pub fn new(nonce: u64, index: u64, replicas: Vec<MemberId>, now: Time) -> Self {
-        Self { nonce, index, missing: replicas, started: now, asked: None }
+        Self { nonce, index, missing: replicas, started: now, asked: now, was_committed: false }
     }
 
     pub fn vouched(&mut self, member: MemberId) {
@@ -29,10 +30,12 @@ impl Proof {
 
     /// Returns whether there is more to do.
     pub fn advance<S: Store, R>(&mut self, local: &mut Local<S, R>, term: Term) -> bool {
-        let is_due = self.asked.is_none_or(|asked| local.since(asked) > timing::RESEND);
-        if is_due && local.committed(term.shard) >= self.index {
-            self.asked = Some(local.now);
-            if local.is_full(term.shard) && local.store.is_on_disk(term.shard) {
+        // A follower vouches only once it has synced the nonce. If that is slow to be heard of, it is asked meanwhile,
+        // since a slow link leaves no time for two round trips.
+        let is_committed = local.committed(term.shard) >= self.index;
+        if is_committed != self.was_committed || local.since(self.asked) > timing::RESEND {
+            (self.asked, self.was_committed) = (local.now, is_committed);
+            if is_committed && local.is_full(term.shard) && local.store.is_on_disk(term.shard) {
                 self.vouched(local.me);
             }
             let me = local.me;

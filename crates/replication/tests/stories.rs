@@ -153,6 +153,20 @@ fn a_silent_replica_is_reported_and_a_stand_in_takes_its_place() {
 }
 
 #[test]
+fn a_replica_vouches_while_the_nonce_is_being_committed_and_the_proof_waits_for_both() {
+    let (mut cluster, proved) = (Cluster::new(), ShardNews::Proved { nonce: 7 });
+    cluster.hung_disks.insert(1);
+    cluster.prove(7);
+    cluster.wait_seconds(1);
+    assert!(!cluster.news.contains(&proved), "the primary has not synced the nonce");
+    // Nothing that is asked from now on is answered.
+    cluster.cut_links.extend([(1, 2), (1, 3)]);
+    cluster.hung_disks.clear();
+    cluster.run();
+    assert!(cluster.news.contains(&proved));
+}
+
+#[test]
 fn a_returning_replica_takes_only_what_it_missed() {
     let mut cluster = Cluster::new();
     cluster.cut_off.insert(3);

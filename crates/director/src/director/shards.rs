@@ -162,6 +162,7 @@ impl Director {
                 known.attempt.obstacle = Some(obstacle);
             }
             ShardNews::Stalled(member) if latest.is_some_and(|epoch| epoch.replica(member).is_some()) => {
+                known.attempt.note_stall(now);
                 self.facts
                     .health
                     .note_stall(now, Stall { shard, epoch: number, primary: from, late: member });
@@ -209,6 +210,17 @@ impl Director {
         let situation = self.facts.view(map).situation(shard);
         let is_well =
             |it| self.facts.roster.is(it, |it| it.is_heard(now)) && !self.facts.health.waits_for_its_disk(it);
+
+        // With no zone to spare, giving up on a slow link turns slow writes into none.
+        let silence = situation.known.attempt.stalled_for();
+        if accused != primary
+            && is_well(accused)
+            && silence < HUNG_DISK
+            && !situation.has_a_zone_to_spare()
+            && [primary, accused].iter().any(|end| self.facts.health.is_usual_for(*end, silence))
+        {
+            return;
+        }
         let blamed_another = situation.known.accused_by(primary).any(|it| it != accused && is_well(it));
         let culprit = if blamed_another && is_well(accused) { primary } else { accused };
 

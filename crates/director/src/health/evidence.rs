@@ -180,6 +180,13 @@ impl Evidence {
         self.members.get(&member).map_or(Duration::ZERO, |record| record.load)
     }
 
+    /// The longest that an answer has lately taken on any link that the member is an end of.
+    pub fn round_trip(&self, member: MemberId) -> Duration {
+        let as_primary = self.members.get(&member).into_iter().flat_map(|record| record.links.values());
+        let as_follower = self.members.values().filter_map(|record| record.links.get(&member));
+        as_primary.chain(as_follower).map(|link| link.mean).max().unwrap_or_default()
+    }
+
     pub fn is_saturated(&self, member: MemberId) -> bool {
         self.members.get(&member).is_some_and(|record| record.traffic.saturates())
     }

@@ -102,6 +102,11 @@ impl Health {
         self.stalls.review(now, roster, &self.evidence)
     }
 
+    /// Whether so long a wait is nothing unusual on the member's links.
+    pub fn is_usual_for(&self, member: MemberId, wait: Duration) -> bool {
+        !stands_out(wait, self.evidence.round_trip(member), WAIT_MARGIN)
+    }
+
     /// It is slow, so others lead its shards and send its copies.
     pub fn is_sidelined(&self, member: MemberId) -> bool {
         self.cases.is_sidelined(member)

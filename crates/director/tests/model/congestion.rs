@@ -166,3 +166,36 @@ fn a_shard_may_queue_for_some_seconds_at_a_member_that_a_bulk_load_saturates() {
     complain(&mut cluster, seconds(2), |_, member| member == late);
     assert!(cluster.epoch_changes() > 0);
 }
+
+/// A round trip to the last zone takes 900 ms. Returns one of its members too.
+fn with_a_slow_zone(zones: &[usize]) -> (Cluster, MemberId) {
+    let mut cluster = Cluster::new(zones, 16, MIB);
+    let slow = cluster.in_zone((b'a' + zones.len() as u8 - 1).into());
+    let links = slow.iter().map(|member| (*member, millis(900))).collect();
+    cluster.timing = Some(Timing { links, ..Timing::default() });
+    cluster.run_for(seconds(5));
+    (cluster, slow[0])
+}
+
+#[test]
+fn answers_that_are_often_late_on_a_slow_link_cost_no_shard_its_third_zone() {
+    for zones in [[1, 1, 1], [2, 2, 1], [2, 2, 2]] {
+        let (mut cluster, slow) = with_a_slow_zone(&zones);
+        let changes = cluster.epoch_changes();
+        for _ in 0..20 {
+            complain(&mut cluster, millis(400), |primary, late| primary == slow || late == slow);
+            cluster.run_for(seconds(1));
+            assert_eq!(cluster.epoch_changes(), changes, "{zones:?}");
+        }
+    }
+}
+
+#[test]
+fn a_slow_link_that_falls_silent_is_given_up_on_and_sooner_with_a_zone_to_spare() {
+    for (zones, within) in [(&[2, 2, 1][..], seconds(3)), (&[2, 2, 2, 2], millis(200))] {
+        let (mut cluster, slow) = with_a_slow_zone(zones);
+        let changes = cluster.epoch_changes();
+        complain(&mut cluster, within, |_, late| late == slow);
+        assert!(cluster.epoch_changes() > changes, "{zones:?}");
+    }
+}
