@@ -120,8 +120,10 @@ fn status_answers_and_pods_return_among_callers_that_are_idle_or_never_read() {
     signal_members(&ebb, Signal::STOP);
     let scrapes: Vec<_> = (0..40).map(|_| ask_for_metrics(&ebb)).collect();
     let answers: Vec<_> = scrapes.into_iter().map(answer).collect();
-    let refusal = answers.iter().find(|answer| answer.contains(" 429 ")).expect("some scrapes are refused");
-    assert!(refusal.contains("try again") && answers[0].contains("ebb_cluster_up"), "{refusal}");
+    // Connections aren't served in the order in which they were opened.
+    let (refused, served): (Vec<_>, Vec<_>) = answers.iter().partition(|it| it.starts_with("HTTP/1.0 429 "));
+    assert!(!refused.is_empty() && refused.iter().all(|it| it.contains("try again")), "{refused:?}");
+    assert!(!served.is_empty() && served.iter().all(|it| it.contains("ebb_cluster_up")), "{served:?}");
 
     let _crowd: Vec<_> = (0..300).flat_map(|_| [connect(&ebb), ask_for_metrics(&ebb)]).collect();
     ebb.ok("delete pods --all");
