@@ -1,0 +1,32 @@
+# A shrink of 1,000 members did not end on an overloaded machine (KB28)
+
+**Found by** one outside run, which was stopped at 23% after 10 minutes. It is partly fixed.
+
+**What was run.** 1,000 members on 100 hosts of one 32-core machine shrank to 600, while three coordinators' hosts retired, under eight `ebb bench --clients 400 --pipeline 8`.
+Smaller runs had 200 members on 6 cores. All are single runs beside other work. The stall at 23% itself did not recur, and neither earlier release was run.
+
+| Seen at d32ead0 | Cause | Fix |
+| --- | --- | --- |
+| 7 learners added and 3 removed | No flapping: 4 joined at the creation and 3 for the retirement, and the 3 old voters left | None |
+| At its least pace the drain moved 4 to 6 MB/s, in the smaller run | A machine got six streams, however many members it had. Each copy takes seconds where processors are short. At that rate the outside run's data takes over 10 minutes, so this is the likely cause of its 23% | One stream for every ten members, at any pace |
+| `status` couldn't reach the coordinators for minutes | A question was given up after 0.9 s, and its connection with it. A new one took longer still, so no late answer ever showed that they were only slow | A question outlives its caller, and slow coordinators are asked again each second |
+| 399 folders were proved again and again for 100 s | The last looks had 0.9 and 1.3 s, and members 1.1 s to answer. A ticket allowed only for slow disks | The last looks, and the one that ends `wait`, allow as much as a proof does. A proof allows for members that wait for a core |
+| A new proof lapsed at once | An agent's question that came just before the proof had no last look, and was judged after it | Such a question is refused, and leaves a fresh proof standing |
+
+**Afterwards,** with 2 GiB of data and all but the last fix, the drain took 40 s and every volume was destroyed after 63 s. On d32ead0, under a load that began before the shrink, a quarter of the bytes were left after 110 s.
+
+**Still open.** The leavers' folders went slowly under that load: about 45 of 400 in 50 s, and the rest within seconds of its end. A ticket's grace goes by the round of nonces, which took
+under half a second. But the commit and the three last looks each waited a second or two for the leader, so most tickets ran out at 3 s. Counting the proof's commit toward the grace should
+help, and wasn't tried. A grace that needs no slow proof was rejected, since it would let any busy machine delete on an older proof.
+
+**Cost.** Where more than three members wait for a core, a slow proof's ticket lasts longer, within the same 28 s. A machine with over 60 staying members runs more copies at its least pace. For 5 s after a late answer, a
+scrape or a request may wait 5 s more for coordinators that have gone. `status` asks no longer than before unless the leader has answered it. Heartbeats have a new field.
+
+**Tests.** `a_machine_at_its_least_pace_gets_copies_in_proportion_to_its_members`, `a_patient_ping_waits_for_a_late_witness_only_in_a_cluster_that_is_slow`,
+`a_question_with_no_last_look_is_refused_and_costs_no_proof_that_is_still_fresh`, and `regressions/outage/slow_coordinators_are_called_unreachable.py`.
+`overload_keeps_leavers_folders.py` beside it is for what is open.
+
+## Reading files back for a proof
+
+This lead was harmless as far as it was run. Five members with 1.6 GiB each shrank to four on a disk, under 3,000 requests a second. The proofs took 6 s of the 13, and nobody was judged slow. By the code,
+the bytes that are read count in a member's load, which excuses its disk, and a reading that outlasts a proof goes on and is kept for the next. 9 GB a member and a slow disk were not run.
