@@ -7,7 +7,7 @@ Known from the project's own records. It is less frequent now, and still open.
 **Cause.** Timeouts stretched only with the median member's lateness. But the kernel kept single members waiting for a core for over a second, while the median one was on time.
 
 **Fix.** A member reports how long it waited for a core, by the kernel's count, which a frozen or hung process doesn't run up. Once more than three have been held up for over 250 ms, timeouts are at least
-four times that wait, which fades over 20 s. The next two such runs marked 2 and 5 members down, in 2 and 4 minutes, against 86 in 4 minutes at d32ead0. Other work shared the machine.
+four times that wait, which fades over 20 s. The next two such runs marked 5 and 6 members down in 4 minutes each, against 86 at d32ead0. Other work shared the machine.
 
 **Cost.** On such a machine a member that really hangs is failed over later.
 
