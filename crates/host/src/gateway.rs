@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
+use crate::host_dir::{HostDir, LABEL, children};
 use crate::memory::Memory;
 use crate::ports::Ports;
 use crate::process::{self, Process};
@@ -89,8 +90,11 @@ struct Front {
     host: Option<String>,
     /// There are several controllers, and each one's machine serves every endpoint, on the published port.
     has_peers: bool,
+    home: Home,
     folder: PathBuf,
     ports: Ports,
+    /// For each listed cluster, how many of the members in its spec have no address on another machine.
+    planned: Vec<usize>,
     gateway: Gateway,
     clusters: BTreeMap<String, Served>,
     /// Those of `clusters` whose ports are open.
@@ -103,7 +107,7 @@ pub(crate) async fn run_endpoint(home: &Path) -> Result<()> {
     let home = Home::new(home)?;
     let setup = Setup::read(&home)?.context("this home has never been started; run `ebb up`")?;
     let ports = Ports { ip: setup.ip, range: setup.ports, memory: Memory::of_this_user() };
-    let (_lock, mut front) = Front::start(None, endpoint_folder(&home), ports)?;
+    let (_lock, mut front) = Front::start(None, home.clone(), endpoint_folder(&home), ports)?;
     front.follow(&Client::for_home(&home)?).await
 }
 
@@ -113,7 +117,9 @@ pub(crate) async fn run_on_host(settings_file: &Path) -> Result<()> {
     let mut settings: Settings = files::read_json(settings_file)?;
     let mut client = settings.client(settings_file)?;
     let ports = Ports { ip: settings.ip, range: settings.ports, memory: Memory::of_this_user() };
-    let (_lock, mut front) = Front::start(Some(settings.name.clone()), folder_beside(settings_file), ports)?;
+    let home = Home::new(settings_file.ancestors().nth(3).context("the agent's file is not inside a home")?)?;
+    let (_lock, mut front) =
+        Front::start(Some(settings.name.clone()), home, folder_beside(settings_file), ports)?;
     while settings.ip == front.ports.ip {
         (settings, client) = tokio::select! {
             never = front.follow(&client) => never,
@@ -166,9 +172,13 @@ fn remembered_file(folder: &Path) -> PathBuf {
     folder.join("served.json")
 }
 
+fn port_owners(folder: &Path) -> PathBuf {
+    folder.join("ports")
+}
+
 impl Front {
     /// Also returns the lock that keeps a second one from starting.
-    fn start(host: Option<String>, folder: PathBuf, ports: Ports) -> Result<(File, Self)> {
+    fn start(host: Option<String>, home: Home, folder: PathBuf, ports: Ports) -> Result<(File, Self)> {
         files::create_private_dir(&folder)?;
         let lock = files::lock_soon(&folder.join("lock"))?.context("it is already running")?;
         files::keep_log_bounded(folder.join("log"))?;
@@ -178,8 +188,10 @@ impl Front {
         let front = Self {
             host,
             has_peers: false,
+            home,
             folder,
             ports,
+            planned: Vec::new(),
             gateway: Gateway::start(role, Limits::of_process()).context("cannot start a thread")?,
             clusters: remembered.unwrap_or_default().clusters,
             services: BTreeMap::new(),
@@ -229,6 +241,12 @@ impl Front {
     /// A host serves a cluster from its first member there until the cluster is destroyed, since clients keep its
     /// address.
     fn learn(&mut self, objects: &Objects, touched: &Touched) {
+        let planned = |(name, cluster): (&String, &Cluster)| {
+            let addresses = objects.addresses.get(name).into_iter().flat_map(BTreeMap::values);
+            let elsewhere = addresses.filter(|address| address.ip() != self.ports.ip).count();
+            (cluster.spec.members as usize).saturating_sub(elsewhere)
+        };
+        self.planned = objects.clusters.iter().map(planned).collect();
         let mut has_changed = false;
         for (name, cluster) in &objects.clusters {
             let is_touched = touched.everything || touched.clusters.contains(name);
@@ -311,7 +329,7 @@ impl Front {
 
     /// A port is reserved for as long as this folder exists.
     fn port_owner(&self, cluster: &str) -> PathBuf {
-        self.folder.join("ports").join(cluster)
+        port_owners(&self.folder).join(cluster)
     }
 
     fn open_ports(&mut self) -> Result<()> {
@@ -359,15 +377,38 @@ impl Front {
     /// Without it a scan of every node only repeats keys, so a full range is no error.
     fn listen_quietly(&self, cluster: &str) -> Result<Option<TcpListener>> {
         let quiet_port = self.clusters[cluster].quiet_port;
-        let is_main = |port| self.clusters.values().any(|served| served.port == Some(port));
+        // After a reboot these aren't reserved until their owners have started.
+        let known =
+            self.clusters.values().flat_map(|it| it.members.addresses.values().chain(&it.members.endpoint));
+        let mut needed =
+            BTreeSet::from_iter(known.filter(|it| it.ip() == self.ports.ip).map(SocketAddr::port));
+        needed.extend(self.clusters.values().filter_map(|served| served.port));
         let owner = self.port_owner(cluster);
-        let has_room = self.ports.has_more_than(PORTS_LEFT_FOR_MEMBERS, &owner);
-        let is_wanted = |port| has_room && may_be_quiet(port) && !is_main(port);
+        let has_room = self.ports.range.count() >= self.ports_wanted() + PORTS_LEFT_FOR_MEMBERS
+            && self.ports.has_more_than(PORTS_LEFT_FOR_MEMBERS, &owner);
+        let is_wanted = |port| has_room && may_be_quiet(port) && !needed.contains(&port);
         let listener = self.keep_or_choose(&owner, quiet_port, is_wanted)?;
         if listener.is_none() {
             warn!("{} has no odd port to spare for {cluster}, so scans repeat keys", self.ports.range);
         }
         Ok(listener)
+    }
+
+    /// One for each member of this home that shares the range, and two for each gateway and endpoint, whether or not
+    /// they have started. The folders tell of those that exist, even while the orchestrator is down.
+    fn ports_wanted(&self) -> usize {
+        let served = |folder: PathBuf| children(&port_owners(&folder)).count();
+        let (mut existing, mut local_hosts) = (2 * served(endpoint_folder(&self.home)), 0);
+        for host in children(&self.home.hosts_dir()).map(HostDir) {
+            let settings = files::read_json::<Settings>(&host.settings()).ok();
+            let Some(settings) = settings.filter(|it| it.ports == self.ports.range) else { continue };
+            existing += children(&host.volumes()).filter(|volume| volume.join(LABEL).exists()).count();
+            existing += 2 * served(folder_beside(&host.settings()));
+            local_hosts += usize::from(settings.url.is_none());
+        }
+        // Only the hosts of `ebb up` can expect the members that have no place yet.
+        let planned = self.planned.iter().filter(|_| local_hosts > 0);
+        existing.max(planned.map(|&members| members + 2 * (members.min(local_hosts) + 1)).sum())
     }
 
     fn keep_or_choose(

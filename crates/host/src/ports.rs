@@ -33,6 +33,10 @@ impl PortRange {
     pub fn contains(self, port: u16) -> bool {
         (self.first..=self.last).contains(&port)
     }
+
+    pub fn count(self) -> usize {
+        (self.first..=self.last).count()
+    }
 }
 
 impl FromStr for PortRange {
